@@ -1,0 +1,2 @@
+add_symblock_library(base fmt::fmt spdlog::spdlog PkgConfig::isal Threads::Threads)
+target_include_directories(symblock_base PUBLIC ${PROJECT_SOURCE_DIR}/src)

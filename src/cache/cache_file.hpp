@@ -1,0 +1,28 @@
+// The layout of a controller's cache memory: a header, then one equal region per shard.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace symblock {
+
+inline constexpr uint32_t kCacheFormatVersion = 1;
+// The smallest region in which a 1 MiB write always makes progress.
+inline constexpr size_t kMinShardCacheSize = size_t{16} << 20;
+
+struct CacheIdentity {
+  uint64_t cluster_id = 0;
+  uint64_t cache_id = 0;
+  uint32_t shard_count = 0;
+};
+
+// Formats `memory` with `identity` if it is unformatted, in which case it must be all zeros, and
+// returns the stored identity. Fails for another format version, cluster, size or shard count.
+Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdentity& identity);
+
+MutableByteSpan get_shard_region(MutableByteSpan memory, uint32_t shard_count,
+                                 uint32_t shard_index);
+
+}  // namespace symblock

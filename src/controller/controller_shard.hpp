@@ -1,0 +1,39 @@
+// One event loop of a controller: the home of some slices and the mirror of others.
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.hpp"
+#include "control/control_port.hpp"
+#include "io/reactor.hpp"
+#include "map/map_store.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+struct ControllerOptions {
+  Duration max_dirty_age = std::chrono::seconds(30);
+  // The share of the cache that may hold dirty data, mirrored data included, before destage runs
+  // at full speed.
+  double destage_threshold = 0.6;
+  Duration failure_timeout = std::chrono::milliseconds(500);
+};
+
+class ControllerShard {
+ public:
+  // Recovers the contents of `cache_region`, which takes time in proportion to its size, so
+  // construct every shard before asking for admission. The shard serves once a map admits
+  // `identity`. All references outlive it.
+  ControllerShard(Reactor& reactor, MapStore& store, ControlPort& control, ShardMetrics& metrics,
+                  Identity identity, MutableByteSpan cache_region,
+                  const ControllerOptions& options);
+  ~ControllerShard();
+
+  Result<void> listen(const Endpoint& endpoint);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace symblock

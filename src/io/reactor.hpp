@@ -1,0 +1,85 @@
+// The only source of I/O, time and randomness for the protocol cores. io_uring implements it in the
+// product and the simulator implements it in tests.
+//
+// A reactor and the objects that it returns belong to one thread. No callback runs inside the call
+// that registered it. Destroying a returned object cancels its callbacks, and is allowed inside one.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+#include "base/types.hpp"
+
+namespace symblock {
+
+// A TCP endpoint, or the Unix socket at the path `host` if `port` is 0.
+struct Endpoint {
+  std::string host;
+  uint16_t port = 0;
+
+  friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
+};
+
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+  // `bytes` is the next part of the stream, cut anywhere, and is valid during the call.
+  virtual void handle_input(ByteSpan bytes) = 0;
+  // The last callback. `error` is an errno value, such as ECONNREFUSED, or 0 at end of stream.
+  virtual void handle_close(int error) = 0;
+  // All output has been passed to the kernel.
+  virtual void handle_drain() {}
+};
+
+// A byte stream. Destroying it closes the stream and discards unsent output.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+  // Appends `size` uninitialized bytes to the output, which is sent at the end of the batch. The
+  // pointer is valid until the next call on this connection or the end of the callback.
+  virtual std::byte* append_output(size_t size) = 0;
+  [[nodiscard]] virtual size_t get_unsent_size() const = 0;
+  // Input that was already received may still be delivered after pausing.
+  virtual void set_input_paused(bool is_paused) = 0;
+  // An accepted connection must get its handler inside the accept callback.
+  virtual void set_handler(StreamHandler& handler) = 0;
+  [[nodiscard]] virtual Endpoint get_remote_endpoint() const = 0;
+};
+
+// Keeps a listener, timer or hook active until it is destroyed.
+class Registration {
+ public:
+  virtual ~Registration() = default;
+};
+
+class Reactor {
+ public:
+  using Task = std::function<void()>;
+  using AcceptCallback = std::function<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Reactor() = default;
+
+  // Returns the time at which the current batch of events began.
+  [[nodiscard]] virtual Timestamp get_time() const = 0;
+  // Not for secrets.
+  virtual uint64_t generate_random() = 0;
+
+  // Output may be appended at once. A failure to connect is reported through handle_close.
+  virtual std::unique_ptr<Connection> connect(const Endpoint& endpoint, StreamHandler& handler) = 0;
+  virtual Result<std::unique_ptr<Registration>> listen(const Endpoint& endpoint,
+                                                       AcceptCallback callback) = 0;
+
+  // Runs `task` every `interval`. Missed intervals are skipped.
+  [[nodiscard]] virtual std::unique_ptr<Registration> add_timer(Duration interval, Task task) = 0;
+  // Runs `task` after each batch of events and before the batch's output is sent.
+  [[nodiscard]] virtual std::unique_ptr<Registration> add_batch_hook(Task task) = 0;
+  // Runs `task` on the reactor's thread, in posting order. The only thread-safe method. The caller
+  // keeps whatever `task` refers to alive until it has run or the reactor has stopped.
+  virtual void post(Task task) = 0;
+};
+
+}  // namespace symblock

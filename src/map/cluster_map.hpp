@@ -1,0 +1,165 @@
+// One immutable version of the cluster map. Versions share their unchanged parts.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.hpp"
+#include "io/reactor.hpp"
+#include "map/routing.hpp"
+
+namespace symblock {
+
+enum class NodeRole : uint8_t { kController, kPool };
+
+struct Node {
+  NodeId id = 0;
+  std::string name;
+  NodeRole role = NodeRole::kController;
+  std::string failure_domain;
+  Endpoint control_endpoint;  // Shard i listens on the control port + 1 + i.
+  uint32_t shard_count = 0;
+  uint64_t incarnation = 0;  // Random, and new at each start of the process.
+  uint64_t storage_id = 0;   // Names the cache file or the disk. Random, set when it is formatted.
+  bool is_up = false;        // Admitted with this incarnation and not evicted since.
+  bool is_draining = false;  // Gets no new copies, and its copies move to other nodes.
+
+  [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
+    const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;
+    return {control_endpoint.host, static_cast<uint16_t>(control_endpoint.port + port_offset)};
+  }
+};
+
+// A shard's cached copy of a slice.
+struct CacheCopy {
+  ShardId shard;
+  // The map version that added the copy. A shard discards what it held of the range before.
+  MapVersion since_epoch = 0;
+  // Only for a retained copy of a slice without a home: the newest write that the copy shared with
+  // a witness, as reported by its shard. 0 until reported.
+  WriteVersion shared_version = 0;
+
+  friend bool operator==(const CacheCopy&, const CacheCopy&) = default;
+};
+
+// A range of routing keys and its cached copies. No node has two copies of one slice.
+struct Slice {
+  RoutingKey first_key = 0;
+  RoutingKey last_key = 0;
+  MapVersion epoch = 0;  // The map version at which this entry last changed.
+  // The home, the mirror and the syncing copy are on nodes that are up.
+  std::optional<CacheCopy> home;
+  std::optional<CacheCopy> mirror;   // In sync.
+  std::optional<CacheCopy> syncing;  // Replaces the mirror once it is in sync.
+  std::vector<CacheCopy> retained;   // Empty if there is a mirror or the slice is clean.
+  bool may_be_dirty = false;
+  // The home is a former retained copy. It serves nothing, destages, and marks the slice clean.
+  bool is_recovering = false;
+  // The map version at which every cached copy of this dirty range was last found destroyed.
+  MapVersion loss_version = 0;
+
+  friend bool operator==(const Slice&, const Slice&) = default;
+};
+
+enum class ReplicaState : uint8_t {
+  kInSync,    // Takes writes and serves reads.
+  kSyncing,   // Takes writes.
+  kRetained,  // Gets no requests from homes.
+};
+
+struct PoolReplica {
+  ShardId shard;
+  ReplicaState state = ReplicaState::kSyncing;
+  MapVersion since_epoch = 0;
+
+  friend bool operator==(const PoolReplica&, const PoolReplica&) = default;
+};
+
+struct BaseSlice {
+  MapVersion pool_epoch = 0;  // The map version at which pool_replicas last changed.
+  std::vector<PoolReplica> pool_replicas;
+  std::vector<Slice> slices;  // Ordered by key, and covering the base slice's range.
+};
+
+enum class WritePolicy : uint8_t { kWriteBack, kWriteThrough };
+
+struct Volume {
+  VolumeId id = 0;
+  std::string name;
+  uint64_t size = 0;  // A multiple of kSectorSize. It never decreases.
+  WritePolicy policy = WritePolicy::kWriteBack;
+  // Losses up to this map version do not affect the volume: it is newer, or they were accepted.
+  MapVersion accepted_loss_version = 0;
+};
+
+struct Session {
+  SessionId id = 0;
+  std::string owner_name;  // The host, for display and for closing a restarted agent's sessions.
+  NodeId owner_node = 0;   // If not 0, the controller whose eviction closes the session.
+};
+
+struct ClusterSettings {
+  uint64_t cluster_id = 0;
+  VolumeId next_volume_id = 1;
+  NodeId next_node_id = 1;
+  // Set for a planned stop: no slice has a mirror, so all of them are destaged and marked clean.
+  bool is_stopping = false;
+};
+
+// Ordered, so that iteration is deterministic.
+template <typename Id, typename Entry>
+using EntryTable = std::shared_ptr<const std::map<Id, Entry>>;
+
+struct ClusterMap {
+  MapVersion version = 0;
+  uint64_t hash = 0;  // Covers this version's delta and the predecessor's hash.
+  ClusterSettings settings;
+  EntryTable<NodeId, Node> nodes;
+  EntryTable<VolumeId, Volume> volumes;
+  EntryTable<SessionId, Session> sessions;  // The open sessions.
+  // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
+  // across a snapshot.
+  std::vector<std::shared_ptr<const BaseSlice>> base_slices;
+
+  [[nodiscard]] size_t get_base_index(RoutingKey key) const {
+    return key >> (64 - std::countr_zero(base_slices.size()));
+  }
+  [[nodiscard]] const BaseSlice& get_base_slice(RoutingKey key) const {
+    return *base_slices[get_base_index(key)];
+  }
+  [[nodiscard]] const Slice& get_slice(RoutingKey key) const {
+    const Slice* slice = get_base_slice(key).slices.data();
+    while (slice->last_key < key) ++slice;
+    return *slice;
+  }
+
+  // Each returns null if there is no such entry.
+  [[nodiscard]] const Node* find_node(NodeId id) const;
+  [[nodiscard]] const Node* find_node(std::string_view name) const;
+  [[nodiscard]] const Volume* find_volume(VolumeId id) const;
+  [[nodiscard]] const Volume* find_volume(std::string_view name) const;
+  [[nodiscard]] const Session* find_session(SessionId id) const;
+};
+
+using MapPointer = std::shared_ptr<const ClusterMap>;
+
+// Returns the number of consecutive blocks, starting with the one at `key`, that lie in both
+// `slice` and that block's extent.
+constexpr uint32_t count_blocks_in_slice(const Slice& slice, RoutingKey key) {
+  const RoutingKey last_extent_key = key | (kBlocksPerExtent - 1);
+  return static_cast<uint32_t>(std::min(slice.last_key, last_extent_key) - key + 1);
+}
+
+// Whether requests to `volume` in `slice` fail until an operator accepts the loss.
+constexpr bool is_data_lost(const Slice& slice, const Volume& volume) {
+  return volume.policy == WritePolicy::kWriteBack &&
+         slice.loss_version > volume.accepted_loss_version;
+}
+
+}  // namespace symblock

@@ -1,0 +1,23 @@
+// The map changes that a controller shard proposes for its copies. Each applies to the slice that
+// starts at `first_key`, and fails with ESTALE unless that slice has the epoch `epoch`.
+#pragma once
+
+#include "map/map_editor.hpp"
+
+namespace symblock {
+
+// The syncing copy becomes the mirror. Drops the previous mirror and all retained copies, and sets
+// may_be_dirty.
+Transition make_in_sync_transition(RoutingKey first_key, MapVersion epoch);
+
+// Requires a slice without a mirror. Clears may_be_dirty and drops all retained copies. A
+// recovering home stops recovering and gets a new since_epoch.
+Transition make_clean_transition(RoutingKey first_key, MapVersion epoch);
+
+// Records the shared_version of the retained copy on `shard`, in a slice without a home. A
+// `shared_version` of 0 states that the shard does not have the copy, which is then dropped.
+// The condition is not the epoch but that the map lists the copy, with the node's `incarnation`.
+Transition make_retained_report_transition(RoutingKey first_key, ShardId shard,
+                                           uint64_t incarnation, WriteVersion shared_version);
+
+}  // namespace symblock

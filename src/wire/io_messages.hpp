@@ -1,0 +1,83 @@
+// Block requests from hosts to controller shards.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/types.hpp"
+
+namespace symblock {
+
+// A host's credits on one connection. A request costs its length, except that a trim or a query
+// costs kBlockSize. One request of any cost is allowed when none is outstanding.
+inline constexpr uint32_t kMaxOutstandingRequests = 1024;
+inline constexpr uint32_t kMaxOutstandingBytes = 4 * kExtentSize;
+// A session's request IDs are less than its watermark plus this.
+inline constexpr uint64_t kMaxRequestIdWindow = 16384;
+
+enum class IoOperation : uint8_t {
+  // Within one slice and one extent. The reply has the checksums and then the data of every block
+  // that the range touches.
+  kRead = 1,
+  // Up to kMaxRequestSize, sent to the home of its first block. The request is followed by one
+  // checksum per touched block, over the request's bytes in that block, and then by the data.
+  kWrite = 2,
+  // As kWrite, but without a payload, and aligned to kBlockSize. The range then reads as zeros.
+  kTrim = 3,
+  // As kRead, but the reply is a BlockBitmap. A block whose bit is clear reads as zeros.
+  kQueryAllocation = 4,
+  // Answered at once by any shard. Only the tag is used.
+  kPing = 5,
+};
+
+struct IoRequest {
+  uint64_t tag = 0;  // Returned in the reply.
+  SessionId session_id = 0;
+  uint64_t request_id = 0;  // Writes and trims only. Starts at 1; a retry keeps its ID.
+  uint64_t watermark = 0;   // The session's lowest unanswered request ID.
+  VolumeId volume_id = 0;
+  uint64_t offset = 0;  // Offset and length are multiples of kSectorSize.
+  uint32_t length = 0;
+  IoOperation operation{};
+  uint8_t hop_count = 0;
+  uint16_t reserved = 0;
+};
+
+enum class IoStatus : uint32_t {
+  kOk = 0,
+  kRetry = 1,  // Outcome unknown. Route again with a map at least as new as the reply's.
+  kInvalid = 2,
+  kOutOfRange = 3,
+  kNoVolume = 4,
+  kSessionClosed = 5,
+  kChecksumMismatch = 6,  // The request's payload was damaged in transit and was not applied.
+  kNoSpace = 7,
+  kDataLost = 8,
+};
+
+struct IoReply {
+  uint64_t tag = 0;
+  IoStatus status{};
+  uint32_t reserved = 0;
+};
+
+// Bit i (word i / 64, bit i % 64) stands for the request's i-th block.
+struct BlockBitmap {
+  std::array<uint64_t, kBlocksPerExtent / 64> words{};
+
+  void set(uint32_t index) { words[index / 64] |= uint64_t{1} << (index % 64); }
+  [[nodiscard]] bool test(uint32_t index) const {
+    return ((words[index / 64] >> (index % 64)) & 1) != 0;
+  }
+};
+
+// Returns the number of blocks that a non-empty byte range touches.
+constexpr uint32_t count_touched_blocks(uint64_t offset, uint32_t length) {
+  return static_cast<uint32_t>((offset % kBlockSize + length + kBlockSize - 1) / kBlockSize);
+}
+
+constexpr uint32_t get_request_cost(IoOperation operation, uint32_t length) {
+  return operation == IoOperation::kRead || operation == IoOperation::kWrite ? length : kBlockSize;
+}
+
+}  // namespace symblock

@@ -1,0 +1,57 @@
+// Frames of the native protocol. docs/protocol.md describes the exchanges.
+#pragma once
+
+#include <cstdint>
+
+#include "base/types.hpp"
+
+namespace symblock {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kMaxFrameBodySize = kMaxRequestSize + kExtentSize;
+
+enum class MessageType : uint16_t {
+  // Handled by Messenger.
+  kHello = 1,
+  kHelloReply = 2,
+  kMapRequest = 3,
+  kMapUpdate = 4,
+  kMapNotice = 5,
+
+  // Hosts and forwarding shards to controller shards: wire/io_messages.hpp.
+  kIoRequest = 16,
+  kIoReply = 17,
+
+  // Between controller shards: controller/peer_messages.hpp.
+  kActivate = 32,
+  kActivateReply = 33,
+  kMirrorRecord = 34,
+  kMirrorBarrier = 35,
+  kMirrorAck = 36,
+  kSliceProgress = 37,
+  kSyncBegin = 38,
+  kSyncRecords = 39,
+  kSyncEnd = 40,
+  kPartRequest = 41,
+  kPartReply = 42,
+
+  // Controller shards to pool shards: wire/pool_messages.hpp.
+  kPoolWrite = 64,
+  kPoolRead = 65,
+  kPoolPing = 66,
+  kPoolRecover = 67,
+  kPoolReply = 68,
+
+  // Between pool shards: 80 to 95.
+
+  // To control loops: 96 to 127.
+};
+
+struct FrameHeader {
+  uint32_t body_size = 0;
+  MessageType type{};
+  uint16_t reserved = 0;
+  MapVersion map_version = 0;  // The version that the sender had adopted when it built the frame.
+};
+
+}  // namespace symblock

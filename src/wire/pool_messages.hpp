@@ -1,0 +1,74 @@
+// Requests from a slice's home to its pool replicas. Each gets one kPoolReply, in any order.
+//
+// Except for kPoolPing, a replica answers kStale unless, in its own map, the sender is the home of
+// the slice and neither the slice's epoch nor the pool epoch is newer than the frame's map version.
+#pragma once
+
+#include <cstdint>
+
+#include "base/types.hpp"
+
+namespace symblock {
+
+inline constexpr uint32_t kMaxPoolWriteSize = 2 * kExtentSize;
+
+// A host is waiting for the write, which may therefore use the space that destage may not.
+inline constexpr uint32_t kPoolWriteIsUrgent = 1U << 0;
+
+// kPoolWrite: followed by up to kMaxPoolWriteSize bytes of records, which are applied in order and
+// all or none. The reply means that they are durable. Records of deleted volumes and completion
+// records of closed sessions are acknowledged and dropped.
+struct PoolWriteRequest {
+  uint64_t tag = 0;
+  RoutingKey slice_key = 0;  // The slice's first key.
+  // If not 0, raises the base slice's version floor before the records are applied: every block
+  // whose newest version is at most this is durable on all replicas.
+  WriteVersion version_floor = 0;
+  uint32_t flags = 0;
+  uint32_t reserved = 0;
+};
+
+inline constexpr uint32_t kPoolReadBitmapOnly = 1U << 0;
+
+// kPoolRead: blocks of one extent, from an in-sync replica. The reply has a BlockBitmap of the
+// blocks that exist, then their checksums, then their data.
+struct PoolReadRequest {
+  uint64_t tag = 0;
+  VolumeId volume_id = 0;
+  uint64_t first_block = 0;
+  uint32_t block_count = 0;
+  uint32_t flags = 0;
+};
+
+// kPoolPing: answered at once. The reply's map version is the confirmation.
+struct PoolPingRequest {
+  uint64_t tag = 0;
+};
+
+// kPoolRecover: sent to every in-sync and syncing replica by a home that has no cached state. The
+// replica durably copies what the others have and it lacks, including writes that they accepted
+// and are still syncing. The reply has records: the slice's control blocks with their versions, its
+// completion records, and the watermark of every open session that the shard knows.
+struct PoolRecoverRequest {
+  uint64_t tag = 0;
+  RoutingKey slice_key = 0;
+};
+
+enum class PoolStatus : uint32_t {
+  kOk = 0,
+  kStale = 1,
+  kNoSpace = 2,
+  kUnavailable = 3,  // A disk error, or the replica cannot answer yet. The home retries.
+  kCorrupt = 4,      // No replica has an intact copy of a requested block.
+};
+
+// The shard is nearly full, so homes refuse new writes with ENOSPC until a reply lacks the flag.
+inline constexpr uint32_t kPoolIsFull = 1U << 0;
+
+struct PoolReply {
+  uint64_t tag = 0;
+  PoolStatus status{};
+  uint32_t flags = 0;
+};
+
+}  // namespace symblock

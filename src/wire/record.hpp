@@ -1,0 +1,68 @@
+// The record: the unit of change in mirror streams, slice copies and pool writes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.hpp"
+#include "base/types.hpp"
+
+namespace symblock {
+
+// The blocks are deleted, and the record has no payload.
+inline constexpr uint32_t kRecordDeletes = 1U << 0;
+// The record commits only once the pool has it, even if the slice has a mirror.
+inline constexpr uint32_t kRecordNeedsPool = 1U << 1;
+
+// Sets or deletes `block_count` consecutive blocks that share `first_block / kBlocksPerExtent`.
+// Unless it deletes, one checksum per block follows, and then the blocks.
+//
+// If session_id is not 0, the record also raises that session's watermark. If request_id is not 0
+// either, it is that request's completion record, and belongs to the routing key of first_block.
+// With a block_count of 0 it does nothing else.
+struct RecordHeader {
+  WriteVersion version = 0;
+  VolumeId volume_id = 0;
+  uint64_t first_block = 0;
+  SessionId session_id = 0;
+  uint64_t request_id = 0;
+  uint64_t watermark = 0;
+  uint32_t block_count = 0;
+  uint32_t flags = 0;
+
+  [[nodiscard]] bool is_deletion() const { return (flags & kRecordDeletes) != 0; }
+  [[nodiscard]] uint32_t get_data_block_count() const { return is_deletion() ? 0 : block_count; }
+  [[nodiscard]] size_t get_encoded_size() const {
+    return sizeof(RecordHeader) + size_t{get_data_block_count()} * (sizeof(uint32_t) + kBlockSize);
+  }
+};
+
+// A record in a buffer that outlives it.
+struct RecordView {
+  RecordHeader header;
+  const std::byte* payload = nullptr;
+
+  [[nodiscard]] uint32_t get_checksum(uint32_t index) const {
+    return load_value<uint32_t>(payload + index * sizeof(uint32_t));
+  }
+  [[nodiscard]] ByteSpan get_block(uint32_t index) const {
+    return {payload + header.block_count * sizeof(uint32_t) + size_t{index} * kBlockSize,
+            kBlockSize};
+  }
+};
+
+// Removes one record from the front of `input`. Returns nothing if it is malformed.
+inline std::optional<RecordView> consume_record(ByteSpan& input) {
+  if (input.size() < sizeof(RecordHeader)) return std::nullopt;
+  const RecordView record{load_value<RecordHeader>(input.data()),
+                          input.data() + sizeof(RecordHeader)};
+  const RecordHeader& header = record.header;
+  if (header.first_block % kBlocksPerExtent + header.block_count > kBlocksPerExtent ||
+      header.get_encoded_size() > input.size()) {
+    return std::nullopt;
+  }
+  input = input.subspan(header.get_encoded_size());
+  return record;
+}
+
+}  // namespace symblock

@@ -1,0 +1,214 @@
+"""A local cluster, controlled through the symblock command line and through signals."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from harness.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
+
+COMMAND_TIMEOUT_SECONDS = 300
+
+
+def find_binary() -> Path:
+    """Returns $SYMBLOCK_BINARY, or the binary that `make build` writes."""
+    default_path = Path(__file__).resolve().parents[2] / "build" / "bin" / "symblock"
+    return Path(os.environ.get("SYMBLOCK_BINARY", default_path)).resolve()
+
+
+class CommandError(Exception):
+    """A symblock command exited with an unexpected status."""
+
+
+@dataclasses.dataclass(frozen=True)
+class ClusterOptions:
+    """Options of `symblock up`. The defaults are a small cluster; None omits an option."""
+
+    controllers: int | None = 3
+    shards: int | None = 1
+    cache_size: str | None = "64M"
+    pool_nodes: int | None = 3
+    pool_shards: int | None = 1
+    pool_capacity: str | None = "1G"
+    etcd_members: int | None = 1
+    slices: int | None = 128
+    destage_age: str | None = None
+    failure_timeout: str | None = None
+
+    def format_arguments(self) -> list[str]:
+        return [f"--{name.replace('_', '-')}={value}"
+                for name, value in dataclasses.asdict(self).items() if value is not None]
+
+
+@dataclasses.dataclass(frozen=True)
+class Node:
+    """An entry of nodes.json. Fields that the role lacks are empty."""
+
+    name: str
+    role: str
+    pid: int = 0
+    nbd_uri: str = ""
+    cache_path: str = ""
+    data_dir: str = ""
+    log_path: str = ""
+
+
+class Cluster:
+    """As a context manager, starts the cluster on entry and destroys it on exit."""
+
+    def __init__(self, directory: Path, options: ClusterOptions = ClusterOptions()) -> None:
+        self.directory = directory.resolve()
+        self.options = options
+        self.config_path = self.directory / "client.toml"
+
+    def __enter__(self) -> "Cluster":
+        try:
+            self.start()
+        except BaseException:
+            self.destroy()
+            raise
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.destroy()
+
+    def get_environment(self) -> dict[str, str]:
+        return {**os.environ, "SYMBLOCK_CONFIG": str(self.config_path)}
+
+    def run_command(self, *arguments: object, expected_status: int | None = 0,
+                    timeout_seconds: float = COMMAND_TIMEOUT_SECONDS,
+                    ) -> subprocess.CompletedProcess[str]:
+        """Runs `symblock ARGUMENTS`. An expected_status of None accepts any exit status."""
+        command = [str(argument) for argument in (find_binary(), *arguments)]
+        result = subprocess.run(command, env=self.get_environment(), stdin=subprocess.DEVNULL,
+                                capture_output=True, text=True, timeout=timeout_seconds)
+        if expected_status not in (None, result.returncode):
+            raise CommandError(f"{' '.join(command[:12])} exited with status {result.returncode}, "
+                               f"expected {expected_status}:\n{result.stdout}{result.stderr}")
+        return result
+
+    def run_query(self, *arguments: object) -> Any:
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
+    def start(self) -> None:
+        """Creates the cluster, or starts its stopped nodes, and waits until it serves I/O."""
+        self.run_command("up", "--dir", self.directory, "--detach",
+                         *self.options.format_arguments())
+
+    def stop(self) -> None:
+        self.run_command("down", "--dir", self.directory)
+
+    def destroy(self) -> None:
+        """Kills every node and deletes all data. Keeps the configuration and the logs."""
+        nodes = self.get_nodes() if (self.directory / "nodes.json").exists() else []
+        self.kill_nodes(*(node.name for node in nodes))
+        for node in nodes:
+            self.erase_storage(node.name)
+
+    def get_nodes(self, role: str | None = None) -> list[Node]:
+        field_names = {field.name for field in dataclasses.fields(Node)}
+        entries = json.loads((self.directory / "nodes.json").read_text())
+        return [Node(**{key: value for key, value in entry.items() if key in field_names and value})
+                for entry in entries if role in (None, entry["role"])]
+
+    def get_node_names(self, role: str | None = None) -> list[str]:
+        return [node.name for node in self.get_nodes(role)]
+
+    def get_node(self, name: str) -> Node:
+        return {node.name: node for node in self.get_nodes()}[name]
+
+    def get_volume_uri(self, volume_name: str, node_name: str = "agent") -> str:
+        return f"{self.get_node(node_name).nbd_uri}/{volume_name}"
+
+    def find_process(self, name: str) -> psutil.Process | None:
+        """Returns the node's running or paused process, never one that reuses its pid."""
+        pid = self.get_node(name).pid
+        with contextlib.suppress(psutil.Error):
+            if pid and Path((process := psutil.Process(pid)).cwd()) == self.directory:
+                return process
+        return None
+
+    def send_signal(self, name: str, signal_number: int) -> None:
+        process = self.find_process(name)
+        if process is None:
+            raise ProcessLookupError(f"node {name} is not running")
+        process.send_signal(signal_number)
+
+    def kill_nodes(self, *names: str) -> None:
+        """Sends SIGKILL to the running nodes among names, and waits until they have exited.
+
+        All of them are stopped first, so that none reacts to the failure of another.
+        """
+        processes = [process for name in names if (process := self.find_process(name))]
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for process in processes:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(signal_number)
+        wait_until(lambda: all(map(has_exited, processes)), f"the exit of {names}")
+
+    def erase_storage(self, name: str) -> None:
+        """Deletes a stopped node's cache file or data directory."""
+        node = self.get_node(name)
+        if node.cache_path:
+            Path(node.cache_path).unlink(missing_ok=True)
+        if node.data_dir:
+            shutil.rmtree(node.data_dir, ignore_errors=True)
+
+    def destroy_nodes(self, *names: str) -> None:
+        """Kills the nodes at once and erases their storage, like the loss of their machines."""
+        self.kill_nodes(*names)
+        for name in names:
+            self.erase_storage(name)
+
+    def start_node(self, name: str) -> None:
+        self.run_command("start", "--dir", self.directory, name)
+
+    @contextlib.contextmanager
+    def pause_node(self, name: str) -> Iterator[None]:
+        self.send_signal(name, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                self.send_signal(name, signal.SIGCONT)
+
+    def get_status(self) -> Any:
+        return self.run_query("status")
+
+    def get_node_status(self, name: str) -> Any:
+        status = self.get_status()
+        return {node["name"]: node for node in status["controllers"] + status["pool_nodes"]}[name]
+
+    def wait_for_health(self, health: str = "ok",
+                        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+        wait_until(lambda: self.get_status()["health"] == health, f"health {health}",
+                   timeout_seconds)
+
+    def wait_for_state(self, name: str, state: str) -> None:
+        """Waits until the map lists a controller or a pool node as "up" or "down"."""
+        wait_until(lambda: self.get_node_status(name)["state"] == state, f"{name} to be {state}")
+
+    def wait_for_destage(self) -> None:
+        wait_until(lambda: self.get_status()["dirty_bytes"] == 0, "dirty_bytes to reach 0")
+
+    def create_volume(self, name: str, size: int | str, policy: str = "write-back") -> None:
+        self.run_command("volume", "create", name, "--size", size, "--policy", policy)
+
+    def locate_offset(self, volume_name: str, offset: int) -> Any:
+        return self.run_query("volume", "locate", volume_name, offset)
+
+
+def has_exited(process: psutil.Process) -> bool:
+    """The main thread is a zombie before the other threads have released the process's files."""
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
+    except psutil.NoSuchProcess:
+        return True

@@ -1,0 +1,112 @@
+/* libsymblock: block I/O on the volumes of a symblock cluster.
+ *
+ * Functions return 0 or a count on success, and a negative errno value on failure. `error` may be
+ * NULL; otherwise it receives the code and a message on failure.
+ *
+ * A cluster and its volumes may be used from any thread. A queue is used by one thread at a time.
+ * No handle may be used in a child process after fork().
+ */
+#ifndef SYMBLOCK_SYMBLOCK_H
+#define SYMBLOCK_SYMBLOCK_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* NOLINTBEGIN(modernize-*,readability-identifier-naming): this is a C header. */
+
+#define SYMBLOCK_API __attribute__((visibility("default")))
+
+/* Offsets and lengths are multiples of this. */
+#define SYMBLOCK_SECTOR_SIZE 512
+/* The longest read or write, and the longest trim that is atomic. */
+#define SYMBLOCK_MAX_REQUEST_SIZE 33554432
+
+typedef struct symblock_cluster symblock_cluster;
+typedef struct symblock_volume symblock_volume;
+typedef struct symblock_queue symblock_queue;
+
+typedef struct symblock_error {
+  int code; /* A negative errno value. */
+  char message[508];
+} symblock_error;
+
+typedef struct symblock_completion {
+  void* user_data;
+  /* 0, or -ENODEV (volume deleted), -ESHUTDOWN (session closed), -ENOSPC or -EIO. */
+  int result;
+} symblock_completion;
+
+/* Returns the library's version, such as "0.1.0". */
+SYMBLOCK_API const char* symblock_get_version(void);
+/* Returns a static description of a completion's result. */
+SYMBLOCK_API const char* symblock_describe_result(int result);
+
+/* Connects to the cluster that the file `config_path` describes. If `config_path` is NULL, the
+ * environment variable SYMBLOCK_CONFIG names the file. */
+SYMBLOCK_API int symblock_open_cluster(const char* config_path, symblock_cluster** cluster,
+                                       symblock_error* error);
+/* Close the cluster's queues and volumes first. NULL is ignored by all three close functions. */
+SYMBLOCK_API void symblock_close_cluster(symblock_cluster* cluster);
+
+/* Fails with -ENOENT if there is no volume `name`. The handle follows the volume through renames,
+ * and never refers to a later volume of the same name. */
+SYMBLOCK_API int symblock_open_volume(symblock_cluster* cluster, const char* name,
+                                      symblock_volume** volume, symblock_error* error);
+/* Asks the cluster for the current size in bytes. Requests may use the new range afterward. */
+SYMBLOCK_API int symblock_get_volume_size(symblock_volume* volume, uint64_t* size,
+                                          symblock_error* error);
+SYMBLOCK_API void symblock_close_volume(symblock_volume* volume);
+
+/* Opens a queue with its own session and connections. It holds up to `depth` requests (1 to 65536),
+ * each from its submission until symblock_poll_completions has returned it. */
+SYMBLOCK_API int symblock_open_queue(symblock_cluster* cluster, uint32_t depth,
+                                     symblock_queue** queue, symblock_error* error);
+/* Abandons unfinished requests, closes the session and frees the queue, even on failure. After a
+ * success, no abandoned write can take effect any more. */
+SYMBLOCK_API int symblock_close_queue(symblock_queue* queue, symblock_error* error);
+
+/* Each starts a request. `buffer` stays valid, and unmodified by the caller, until the completion.
+ * A request that is refused has no effect and no completion: -EAGAIN if the queue is full, -EINVAL
+ * for a bad alignment or length, -ERANGE past the end of the volume, -ENODEV or -ESHUTDOWN.
+ *
+ * A completed write is saved; there is no flush. A trimmed range reads as zeros. Requests wait
+ * through failovers without a timeout. */
+SYMBLOCK_API int symblock_submit_read(symblock_queue* queue, const symblock_volume* volume,
+                                      uint64_t offset, size_t length, void* buffer, void* user_data,
+                                      symblock_error* error);
+SYMBLOCK_API int symblock_submit_write(symblock_queue* queue, const symblock_volume* volume,
+                                       uint64_t offset, size_t length, const void* buffer,
+                                       void* user_data, symblock_error* error);
+SYMBLOCK_API int symblock_submit_trim(symblock_queue* queue, const symblock_volume* volume,
+                                      uint64_t offset, uint64_t length, void* user_data,
+                                      symblock_error* error);
+
+/* Stores up to `capacity` completions and returns their number. Waits up to `timeout_ms` for the
+ * first one, or without limit if `timeout_ms` is negative. Returns 0 at once if the queue is
+ * empty. */
+SYMBLOCK_API int symblock_poll_completions(symblock_queue* queue, symblock_completion* completions,
+                                           int capacity, int timeout_ms);
+/* Returns a descriptor, owned by the queue, that is readable while completions are waiting. Only
+ * wait on it: do not read or close it. */
+SYMBLOCK_API int symblock_get_queue_fd(const symblock_queue* queue);
+
+/* Each submits a request and waits for it. Other requests' completions stay in the queue. */
+SYMBLOCK_API int symblock_read(symblock_queue* queue, const symblock_volume* volume,
+                               uint64_t offset, size_t length, void* buffer, symblock_error* error);
+SYMBLOCK_API int symblock_write(symblock_queue* queue, const symblock_volume* volume,
+                                uint64_t offset, size_t length, const void* buffer,
+                                symblock_error* error);
+SYMBLOCK_API int symblock_trim(symblock_queue* queue, const symblock_volume* volume,
+                               uint64_t offset, uint64_t length, symblock_error* error);
+
+/* NOLINTEND(modernize-*,readability-identifier-naming) */
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,68 @@
+// A host's request to a volume. The caller owns its memory, so submitting one allocates nothing.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "base/types.hpp"
+
+namespace symblock {
+
+// A volume's ID and a lower bound on its size. Volumes never shrink, so a range within `size` is
+// valid without a lookup in the map. Any other range is checked against the newest map.
+struct VolumeHandle {
+  VolumeId id = 0;
+  uint64_t size = 0;
+};
+
+enum class RequestType : uint8_t {
+  // Up to kMaxRequestSize. Each block is read atomically.
+  kRead,
+  // Up to kMaxRequestSize, and atomic as a whole.
+  kWrite,
+  // Any length. The range then reads as zeros. Atomic up to kMaxRequestSize. It has no buffer.
+  kTrim,
+  // Any length. Sets bit i % 8 of buffer[i / 8] if the i-th touched block may hold data, and clears
+  // it otherwise.
+  kQueryAllocation,
+};
+
+struct BlockRequest;
+
+class CompletionHandler {
+ public:
+  virtual ~CompletionHandler() = default;
+  // Runs from the event loop. It may submit requests, but must not destroy the client. `error` is 0
+  // or one of these:
+  //   ENODEV     The volume was deleted.
+  //   ESHUTDOWN  The session was closed. A write may or may not have been applied.
+  //   ENOSPC     The pool is full.
+  //   EIO        The data was lost, or repeatedly failed its checksum.
+  //   EINVAL     A controller refused the request.
+  virtual void handle_completion(BlockRequest& request, int error) = 0;
+};
+
+// The request and its buffer stay valid and unmodified until its completion, or until the client is
+// destroyed. Derive from it to attach state.
+struct BlockRequest {
+  RequestType type = RequestType::kRead;
+  VolumeHandle volume;
+  uint64_t offset = 0;  // Offset and length are multiples of kSectorSize, and length is not 0.
+  uint64_t length = 0;
+  std::byte* buffer = nullptr;  // Any alignment. A write only reads it.
+  CompletionHandler* handler = nullptr;
+
+  // Private to Client.
+  struct Progress {
+    BlockRequest* next = nullptr;
+    uint64_t issued_length = 0;
+    uint32_t operation_count = 0;
+    int error = 0;
+  } progress;
+};
+
+// Returns the cause of an error that was passed to handle_completion.
+std::string_view describe_completion_error(int error);
+
+}  // namespace symblock

@@ -1,0 +1,62 @@
+// The host core: one session, which routes block requests to their homes and hides failovers.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/result.hpp"
+#include "client/block_request.hpp"
+#include "io/reactor.hpp"
+#include "map/map_store.hpp"
+#include "wire/io_messages.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+struct ClientOptions {
+  // The period of retries and of the checks below. An idle client has no timer.
+  Duration retry_interval = std::chrono::milliseconds(20);
+  // A shard that owes replies and has sent nothing for this long is pinged. After the same time
+  // again it counts as unreachable: its requests go through other controllers until it replies.
+  Duration silence_timeout = std::chrono::milliseconds(200);
+  // Lower than the protocol's limits only in tests.
+  uint32_t max_outstanding_requests = kMaxOutstandingRequests;
+  uint32_t max_outstanding_bytes = kMaxOutstandingBytes;
+  uint64_t request_id_window = kMaxRequestIdWindow;
+};
+
+struct ClientMetrics {
+  uint64_t retry_count = 0;     // Operations that were sent again.
+  uint64_t indirect_count = 0;  // Operations that were sent to a shard other than their home.
+  uint64_t checksum_failure_count = 0;
+};
+
+// Belongs to one reactor. Any number of clients, on any threads, may share a MapStore.
+class Client {
+ public:
+  // `store` has a map that is at least as new as the one that opened `session_id`, and no other
+  // client has used that session. Connections are opened when a request needs them.
+  Client(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
+         const ClientOptions& options = {});
+  // Abandons unfinished requests without completing them. Their writes may still be applied until
+  // the session is closed.
+  ~Client();
+
+  // On success the request completes later, never inside this call and never by a timeout. On
+  // failure it has no effect and does not complete: EINVAL for a bad alignment or length, ERANGE
+  // past the end of the volume, ENODEV, or ESHUTDOWN. Unfinished requests have no mutual order.
+  Result<void> submit(BlockRequest& request);
+
+  // Opens a connection to every controller shard, so that no request waits for a handshake.
+  void connect_all();
+
+  [[nodiscard]] SessionId get_session_id() const;
+  [[nodiscard]] const ClientMetrics& get_metrics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,61 @@
+// The NBD server of the host agent and of controllers. It exports every volume under its name.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+#include "client/client.hpp"
+#include "io/reactor.hpp"
+#include "map/map_store.hpp"
+
+namespace symblock {
+
+struct NbdOptions {
+  uint64_t cluster_id = 0;
+  std::vector<Endpoint> control_endpoints;  // Of any controllers.
+  // Owns the server's sessions. Sessions that are still open under this name are closed before the
+  // server serves, so no two running servers may share it.
+  std::string owner_name;
+  // In a controller, its node name: the sessions then close when that node is evicted.
+  std::string owner_node_name;
+
+  Duration handshake_timeout = std::chrono::seconds(30);
+  uint32_t max_connections = 1024;  // Per thread.
+  // Memory for request data. A request that does not fit waits until memory is free.
+  uint64_t max_connection_bytes = uint64_t{8} << 20;
+  uint64_t max_thread_bytes = uint64_t{256} << 20;
+  ClientOptions client;
+};
+
+class NbdServer {
+ public:
+  // One reactor's share of the server, with its own session. Destroy it on the reactor's thread,
+  // before the server.
+  class Worker {
+   public:
+    virtual ~Worker() = default;
+    // Serves a client. Negotiation waits until the worker has a session.
+    virtual void accept(std::unique_ptr<Connection> connection) = 0;
+    // Accepts clients from `endpoint`, which is a TCP address or a Unix socket.
+    virtual Result<void> listen(const Endpoint& endpoint) = 0;
+    // Whether the worker has an open session. Thread-safe.
+    [[nodiscard]] virtual bool is_ready() const = 0;
+  };
+
+  // `store` may be empty, and outlives the server.
+  NbdServer(MapStore& store, NbdOptions options);
+  ~NbdServer();
+
+  // Call it on the thread of `reactor`, once for each reactor that is to serve. Thread-safe.
+  [[nodiscard]] std::unique_ptr<Worker> add_worker(Reactor& reactor);
+
+  struct SharedState;
+
+ private:
+  std::unique_ptr<SharedState> state_;
+};
+
+}  // namespace symblock

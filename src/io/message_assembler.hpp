@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "base/bytes.hpp"
+#include "io/byte_buffer.hpp"
+
+namespace symblock {
+
+// Cuts a byte stream into messages. Only a message that straddles two inputs is copied.
+class MessageAssembler {
+ public:
+  // Calls `handle_message(ByteSpan) -> bool` for each message that `input` completes.
+  //
+  // `get_size(ByteSpan prefix) -> size_t` gets at least one byte from the start of the next message
+  // and possibly bytes beyond its end. It returns the message's size, or the size of the header if
+  // `prefix` is too short to tell, or 0 to reject the message. It may run repeatedly per message.
+  //
+  // Returns false as soon as a callback returns false or 0. The assembler is not accessed after
+  // that, so the callback may have destroyed it, and it must not be used again.
+  template <typename GetSize, typename HandleMessage>
+  bool consume_input(ByteSpan input, const GetSize& get_size, const HandleMessage& handle_message) {
+    while (!partial_message_.empty()) {
+      const size_t size = get_size(partial_message_.get_bytes());
+      if (size == 0) return false;
+      if (size == partial_message_.size()) {
+        if (!handle_message(partial_message_.get_bytes())) return false;
+        partial_message_.clear();
+        if (partial_message_.capacity() > kMaxRetainedCapacity) partial_message_ = {};
+        break;
+      }
+      if (input.empty()) return true;
+      input = input.subspan(append_partial(input, size));
+    }
+    while (!input.empty()) {
+      const size_t size = get_size(input);
+      if (size == 0) return false;
+      if (size > input.size()) {
+        append_partial(input, size);
+        break;
+      }
+      if (!handle_message(input.first(size))) return false;
+      input = input.subspan(size);
+    }
+    return true;
+  }
+
+ private:
+  static constexpr size_t kMaxRetainedCapacity = size_t{128} * 1024;
+
+  // Returns the number of bytes taken from `input`.
+  size_t append_partial(ByteSpan input, size_t message_size) {
+    const size_t size = std::min(input.size(), message_size - partial_message_.size());
+    partial_message_.reserve(message_size);
+    partial_message_.append(input.first(size));
+    return size;
+  }
+
+  ByteBuffer partial_message_;
+};
+
+}  // namespace symblock

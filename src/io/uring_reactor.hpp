@@ -1,0 +1,61 @@
+// The product's Reactor, and the calls that the owner of its thread makes. Needs Linux 6.1.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "io/file.hpp"
+#include "io/reactor.hpp"
+
+namespace symblock {
+
+// The defaults suit a shard. They lock about 70 KiB, and use up to 32 MiB for receive buffers.
+struct UringOptions {
+  // A power of two, at most 16384. 64 buffers are enough for a control loop or a command.
+  uint32_t receive_buffer_count = 1024;
+  uint32_t receive_buffer_size = 32 * 1024;
+  // While events keep arriving within this time, the thread polls instead of sleeping. It stops
+  // polling when other threads compete for its core. 0 always sleeps.
+  Duration max_poll_time = std::chrono::microseconds(500);
+  // SO_SNDBUF and SO_RCVBUF. 0 keeps the kernel's automatic sizing.
+  int socket_buffer_size = 0;
+  // If false, different threads may take turns running the reactor, at some cost in speed. The
+  // kernel may then interrupt those threads' other system calls with EINTR.
+  bool is_thread_bound = true;
+};
+
+// Any thread may create a reactor and set up its objects. The first call of run or run_once binds
+// it to the calling thread. Its objects are destroyed before it; once it has stopped, another
+// thread may do that, except for a File with operations in flight.
+//
+// Timestamps are those of std::chrono::steady_clock. Outside a batch, get_time reads that clock.
+// A Unix socket is created with mode 0600, replaces a stale one, and is removed with its listener.
+class UringReactor : public Reactor {
+ public:
+  static Result<std::unique_ptr<UringReactor>> create(const UringOptions& options = {});
+
+  // Handles events until stop is called.
+  virtual void run() = 0;
+  // Makes run return after the tasks posted so far, even if it has not started yet. Thread-safe.
+  virtual void stop() = 0;
+  // Runs the batch hooks and sends pending output, waits up to `timeout` for events, handles one
+  // batch, and sends its output. May return early. Not to be called from a callback.
+  virtual void run_once(Duration timeout) = 0;
+
+  // Returns a descriptor for poll or epoll that is readable when run_once has events, due timers or
+  // posted tasks to handle. Call run_once before waiting, and after any other use of the reactor.
+  [[nodiscard]] virtual int get_poll_descriptor() = 0;
+
+  // Returns the CPU time of the reactor's thread without idle polling, up to 10 ms late.
+  // Thread-safe.
+  [[nodiscard]] virtual Duration get_busy_time() const = 0;
+
+  // Opens `path` for direct I/O. A missing file is created with mode 0600, and one that is shorter
+  // than `size` is extended, sparsely and durably. A longer file keeps its size.
+  virtual Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path,
+                                                  uint64_t size) = 0;
+};
+
+}  // namespace symblock

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <vector>
 
 #include "io/file.hpp"
 #include "io/reactor.hpp"
@@ -34,6 +35,11 @@ struct UringOptions {
 // A Unix socket is created with mode 0600, replaces a stale one, and is removed with its listener.
 class UringReactor : public Reactor {
  public:
+  struct AcceptTarget {
+    UringReactor* reactor = nullptr;
+    AcceptCallback callback;
+  };
+
   static Result<std::unique_ptr<UringReactor>> create(const UringOptions& options = {});
 
   // Handles events until stop is called.
@@ -51,6 +57,11 @@ class UringReactor : public Reactor {
   // Returns the CPU time of the reactor's thread without idle polling, up to 10 ms late.
   // Thread-safe.
   [[nodiscard]] virtual Duration get_busy_time() const = 0;
+
+  // As listen, but passes the connections to `targets` in turn. Each callback is posted to its own
+  // reactor, so a target must outlive the listener and the tasks posted until its destruction.
+  virtual Result<std::unique_ptr<Registration>> listen_round_robin(
+      const Endpoint& endpoint, std::vector<AcceptTarget> targets) = 0;
 
   // Opens `path` for direct I/O. A missing file is created with mode 0600, and one that is shorter
   // than `size` is extended, sparsely and durably. A longer file keeps its size.

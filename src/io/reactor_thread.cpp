@@ -1,0 +1,43 @@
+#include "io/reactor_thread.hpp"
+
+#include <pthread.h>
+
+#include <csignal>
+#include <future>
+
+namespace symblock {
+
+Result<std::unique_ptr<ReactorThread>> ReactorThread::start(const std::string& name,
+                                                            const UringOptions& options) {
+  return UringReactor::create(options).map([&](std::unique_ptr<UringReactor> reactor) {
+    return std::unique_ptr<ReactorThread>(new ReactorThread(std::move(reactor), name));
+  });
+}
+
+ReactorThread::ReactorThread(std::unique_ptr<UringReactor> reactor, const std::string& name)
+    : reactor_(std::move(reactor)) {
+  // The new thread inherits the mask, so it has no interval in which it could take a signal.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  thread_ = std::jthread([this, short_name = name.substr(0, 15)] {
+    pthread_setname_np(pthread_self(), short_name.c_str());
+    reactor_->run();
+  });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+}
+
+ReactorThread::~ReactorThread() { reactor_->stop(); }
+
+void ReactorThread::run_and_wait(const Reactor::Task& task) const {
+  const auto promise = std::make_shared<std::promise<void>>();
+  const std::future<void> future = promise->get_future();
+  reactor_->post([&task, promise] {
+    task();
+    promise->set_value();
+  });
+  future.wait();
+}
+
+}  // namespace symblock

@@ -1,0 +1,2 @@
+add_symblock_library(simulation symblock_base)
+target_include_directories(symblock_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

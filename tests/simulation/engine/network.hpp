@@ -1,0 +1,117 @@
+// Simulated TCP. Streams are ordered and intact, and otherwise as unreliable as TCP permits.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/reactor.hpp"
+#include "simulation/engine/process.hpp"
+
+namespace symblock::simulation {
+
+struct NetworkOptions {
+  Duration min_delay = std::chrono::microseconds(10);
+  Duration max_delay = std::chrono::microseconds(200);
+  // Of each send. Later data of the same stream waits behind it.
+  double long_delay_probability = 0;
+  Duration max_long_delay = std::chrono::seconds(1);
+  // The probability that a delivery ends at a random byte.
+  double cut_probability = 0.1;
+  // The probability that closing a socket resets it, which loses a suffix of what it had sent.
+  double reset_on_close_probability = 0;
+  // Data that a partition blocked arrives up to this long after the partition ends.
+  Duration max_retransmission_delay = std::chrono::milliseconds(1);
+  // The bytes of one stream that may be sent but not yet delivered.
+  size_t socket_buffer_size = size_t{256} << 10;
+};
+
+// One direction of a connection. IDs are never reused, and `id ^ 1` is the opposite direction.
+using StreamId = uint64_t;
+
+struct StreamInfo {
+  StreamId id = 0;
+  const SimulatedReactor* source = nullptr;
+  const SimulatedReactor* destination = nullptr;  // Null until the connection is established.
+  const std::string* destination_host = nullptr;
+};
+
+class Network {
+ public:
+  using SendObserver = std::function<void(const StreamInfo& stream, ByteSpan bytes)>;
+
+  explicit Network(World& world) : world_(world) {}
+
+  NetworkOptions& get_options() { return options_; }
+
+  // Blocks one direction until the matching unblock. Calls nest. Nothing is lost: TCP retransmits.
+  void block(const std::string& source_host, const std::string& destination_host);
+  void unblock(const std::string& source_host, const std::string& destination_host);
+  // Blocks all traffic between `host` and other machines, or ends that.
+  void set_isolated(const std::string& host, bool is_isolated);
+  // Limits each stream to or from `host`. A `bytes_per_second` of 0 is unlimited.
+  void set_link_speed(const std::string& host, Duration extra_delay, uint64_t bytes_per_second);
+  // Ends all blocks, isolations, holds and speed limits.
+  void heal();
+
+  // Returns both directions of every established connection that has an open end.
+  [[nodiscard]] std::vector<StreamInfo> list_streams() const;
+  // A held stream delivers nothing, also after its sender has closed it or died.
+  void set_held(StreamId id, bool is_held);
+  // Both directions lose a random suffix, and both ends then get ECONNRESET.
+  void reset_connection(StreamId id);
+  // `observer` sees the bytes of every stream when they are sent, and may hold the stream.
+  void set_send_observer(SendObserver observer) { send_observer_ = std::move(observer); }
+
+  // For SimulatedReactor and Process.
+  std::unique_ptr<Connection> connect(SimulatedReactor& reactor, const Endpoint& endpoint,
+                                      StreamHandler& handler);
+  Result<std::unique_ptr<Registration>> listen(SimulatedReactor& reactor, const Endpoint& endpoint,
+                                               Reactor::AcceptCallback callback);
+  void close_sockets(const SimulatedReactor& reactor);
+  void set_powered(const std::string& host, bool is_powered);
+
+ private:
+  struct Machine {
+    std::string host;
+    bool is_powered = true;
+    bool is_isolated = false;
+    Duration extra_delay{0};
+    uint64_t bytes_per_second = 0;
+    std::map<std::string, int> block_counts;  // By destination host.
+  };
+  struct Listener;
+  struct Socket;
+  struct SocketPair;
+  class ListenerRegistration;
+  class SimulatedConnection;
+  using SocketPointer = std::shared_ptr<Socket>;
+
+  Machine& get_machine(const std::string& host);
+  [[nodiscard]] static bool is_reachable(const Machine& source, const Machine& destination);
+  [[nodiscard]] SocketPointer find_receiver(StreamId id) const;
+  Duration draw_delay(const Socket& receiver);
+  void retry_blocked_sockets();
+
+  void establish_connection(const SocketPointer& server);
+  void request_send(const SocketPointer& sender);
+  void send_output(const SocketPointer& sender);
+  void enqueue_end(const SocketPointer& receiver, int error, bool loses_suffix);
+  void schedule_delivery(const SocketPointer& receiver);
+  void deliver_input(const SocketPointer& receiver);
+  void close_socket(const SocketPointer& socket);
+
+  World& world_;
+  NetworkOptions options_;
+  SendObserver send_observer_;
+  std::map<std::string, Machine> machines_;
+  std::map<Endpoint, std::shared_ptr<Listener>> listeners_;
+  std::map<uint64_t, std::shared_ptr<SocketPair>> connections_;  // By StreamId / 2.
+  std::vector<SocketPointer> blocked_sockets_;
+  uint64_t next_connection_id_ = 1;
+};
+
+}  // namespace symblock::simulation

@@ -1,0 +1,1 @@
+add_symblock_test(simulation_engine symblock_simulation)

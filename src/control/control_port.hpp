@@ -25,8 +25,8 @@ struct ShardMetrics {
   std::atomic<uint64_t> write_through_count{0};  // Records that waited for the pool.
   std::atomic<uint64_t> destaged_bytes{0};
   std::atomic<uint64_t> synced_bytes{0};
-  std::atomic<uint64_t> dirty_bytes{0};        // As home.
-  std::atomic<uint64_t> single_copy_bytes{0};  // Dirty, as home of a slice without a mirror.
+  std::atomic<uint64_t> dirty_bytes{0};           // As home.
+  std::atomic<uint64_t> single_copy_bytes{0};     // Dirty, as home of a slice without a mirror.
   std::atomic<uint64_t> inactive_slice_count{0};  // Home of these, and not serving them yet.
 
   // Both roles: cache or log space.

@@ -6,10 +6,12 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/result.hpp"
 #include "base/types.hpp"
 #include "io/reactor.hpp"
 #include "map/routing.hpp"
@@ -29,6 +31,7 @@ struct Node {
   uint64_t storage_id = 0;   // Names the cache file or the disk. Random, set when it is formatted.
   bool is_up = false;        // Admitted with this incarnation and not evicted since.
   bool is_draining = false;  // Gets no new copies, and its copies move to other nodes.
+  MapVersion start_version = 0;  // The map version that first admitted this incarnation.
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;
@@ -104,17 +107,35 @@ struct Session {
   NodeId owner_node = 0;   // If not 0, the controller whose eviction closes the session.
 };
 
+// The outcome of a recent admin request, which its retries get instead of being executed again.
+struct Receipt {
+  uint64_t id = 0;  // The request's token.
+  MapVersion version = 0;
+  uint64_t first_id = 0;  // Of the volumes or sessions that it created.
+  Error error;
+};
+
 struct ClusterSettings {
   uint64_t cluster_id = 0;
   VolumeId next_volume_id = 1;
   NodeId next_node_id = 1;
   // Set for a planned stop: no slice has a mirror, so all of them are destaged and marked clean.
   bool is_stopping = false;
+  MapVersion stop_version = 0;             // The map version that last set is_stopping.
+  MapVersion dropped_receipt_version = 0;  // Receipts up to this version may have been dropped.
 };
 
 // Ordered, so that iteration is deterministic.
 template <typename Id, typename Entry>
 using EntryTable = std::shared_ptr<const std::map<Id, Entry>>;
+
+// Identifies a map version together with its history.
+struct MapHead {
+  MapVersion version = 0;
+  uint64_t hash = 0;
+
+  friend bool operator==(const MapHead&, const MapHead&) = default;
+};
 
 struct ClusterMap {
   MapVersion version = 0;
@@ -123,10 +144,13 @@ struct ClusterMap {
   EntryTable<NodeId, Node> nodes;
   EntryTable<VolumeId, Volume> volumes;
   EntryTable<SessionId, Session> sessions;  // The open sessions.
+  EntryTable<uint64_t, Receipt> receipts;
+  EntryTable<std::string, VolumeId> volume_ids;  // By name; derived from `volumes`.
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
   // across a snapshot.
   std::vector<std::shared_ptr<const BaseSlice>> base_slices;
 
+  [[nodiscard]] MapHead get_head() const { return {version, hash}; }
   [[nodiscard]] size_t get_base_index(RoutingKey key) const {
     return key >> (64 - std::countr_zero(base_slices.size()));
   }
@@ -139,12 +163,23 @@ struct ClusterMap {
     return *slice;
   }
 
+  // Returns a range over all slices, in key order.
+  [[nodiscard]] auto get_slices() const {
+    const auto get_children = [](const auto& base) -> const auto& { return base->slices; };
+    return base_slices | std::views::transform(get_children) | std::views::join;
+  }
+
   // Each returns null if there is no such entry.
   [[nodiscard]] const Node* find_node(NodeId id) const;
   [[nodiscard]] const Node* find_node(std::string_view name) const;
   [[nodiscard]] const Volume* find_volume(VolumeId id) const;
   [[nodiscard]] const Volume* find_volume(std::string_view name) const;
   [[nodiscard]] const Session* find_session(SessionId id) const;
+  [[nodiscard]] const Receipt* find_receipt(uint64_t token) const;
+
+  [[nodiscard]] bool is_node_up(NodeId id) const;
+  // Returns the nodes of `role` that are up, ordered by ID.
+  [[nodiscard]] std::vector<const Node*> list_up_nodes(NodeRole role) const;
 };
 
 using MapPointer = std::shared_ptr<const ClusterMap>;

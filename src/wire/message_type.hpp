@@ -44,7 +44,14 @@ enum class MessageType : uint16_t {
 
   // Between pool shards: 80 to 95.
 
-  // To control loops: 96 to 127.
+  // To control loops, 96 to 127: control/admin_messages.hpp and control/node_messages.hpp.
+  kAdminRequest = 96,
+  kAdminReply = 97,
+  kHeartbeat = 98,
+  kHeartbeatReply = 99,
+  kMetricsRequest = 100,
+  kMetricsReply = 101,
+  kSessionRenewal = 102,
 };
 
 struct FrameHeader {

@@ -1,0 +1,136 @@
+// MessagePack encoding of map versions and control messages.
+//
+// An aggregate is encoded as the array of its fields, and an enumeration as its integer. Decoding
+// ignores extra fields and leaves missing ones at their defaults, so a format stays compatible if
+// fields are only appended. Decoding does not check that an enumerator exists.
+#pragma once
+
+#include <boost/preprocessor/repetition/enum_params.hpp>
+#include <boost/preprocessor/repetition/repeat_from_to.hpp>
+#include <msgpack.hpp>
+
+#include <cerrno>
+#include <exception>
+#include <ranges>
+#include <string_view>
+#include <tuple>
+#include <type_traits>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace symblock {
+
+template <typename Value>
+concept SerializedAsFields =
+    std::is_class_v<Value> && std::is_aggregate_v<Value> && !std::ranges::range<Value>;
+
+// Initializes a field of any type, in unevaluated expressions.
+struct AnyField {
+  template <typename Field>
+  operator Field() const;  // NOLINT(google-explicit-constructor)
+};
+
+template <typename Value, typename... Fields>
+consteval size_t count_fields() {
+  if constexpr (requires { Value{Fields{}..., AnyField{}}; }) {
+    return count_fields<Value, Fields..., AnyField>();
+  } else {
+    return sizeof...(Fields);
+  }
+}
+
+// Returns a tuple of references to the fields of an aggregate, which has 1 to 23 of them.
+template <typename Value>
+auto tie_fields(Value& value) {
+  constexpr size_t kFieldCount = count_fields<std::remove_const_t<Value>>();
+#define SYMBLOCK_TIE_FIELDS(z, count, unused)            \
+  if constexpr (kFieldCount == (count)) {                \
+    auto& [BOOST_PP_ENUM_PARAMS(count, field)] = value;  \
+    return std::tie(BOOST_PP_ENUM_PARAMS(count, field)); \
+  }
+  BOOST_PP_REPEAT_FROM_TO(1, 24, SYMBLOCK_TIE_FIELDS, )
+#undef SYMBLOCK_TIE_FIELDS
+}
+
+// The output stream of msgpack::packer.
+struct ByteWriter {
+  ByteVector bytes;
+
+  void write(const char* data, size_t size) {
+    const auto* first = reinterpret_cast<const std::byte*>(data);
+    bytes.insert(bytes.end(), first, first + size);
+  }
+};
+
+template <typename Value>
+ByteVector encode_value(const Value& value) {
+  ByteWriter writer;
+  msgpack::pack(writer, value);
+  return std::move(writer.bytes);
+}
+
+// Fails with EBADMSG, naming `description`, unless `bytes` is exactly one Value.
+template <typename Value>
+Result<Value> decode_value(ByteSpan bytes, std::string_view description) {
+  // Every element takes at least a byte, which bounds what a declared length can allocate.
+  constexpr size_t kMaxDepth = 12;
+  const size_t size = bytes.size();
+  const msgpack::unpack_limit limit(size, size, size, size, 0, kMaxDepth);
+  try {
+    size_t offset = 0;
+    const msgpack::object_handle handle = msgpack::unpack(
+        reinterpret_cast<const char*>(bytes.data()), size, offset, nullptr, nullptr, limit);
+    if (offset != size) {
+      return make_error(EBADMSG, "malformed {}: {} trailing bytes", description, size - offset);
+    }
+    Value value{};
+    handle.get().convert(value);
+    return value;
+  } catch (const std::exception& exception) {
+    return make_error(EBADMSG, "malformed {} of {} bytes: {}", description, size, exception.what());
+  }
+}
+
+}  // namespace symblock
+
+namespace msgpack {
+MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
+  namespace adaptor {
+
+  template <typename Value>
+  struct pack<Value, std::enable_if_t<symblock::SerializedAsFields<Value>>> {
+    template <typename Stream>
+    packer<Stream>& operator()(packer<Stream>& output, const Value& value) const {
+      return output.pack(symblock::tie_fields(value));
+    }
+  };
+
+  template <typename Value>
+  struct convert<Value, std::enable_if_t<symblock::SerializedAsFields<Value>>> {
+    const msgpack::object& operator()(const msgpack::object& input, Value& value) const {
+      auto fields = symblock::tie_fields(value);
+      input.convert(fields);
+      return input;
+    }
+  };
+
+  template <typename Value>
+  struct pack<Value, std::enable_if_t<std::is_enum_v<Value>>> {
+    template <typename Stream>
+    packer<Stream>& operator()(packer<Stream>& output, Value value) const {
+      return output.pack(static_cast<std::underlying_type_t<Value>>(value));
+    }
+  };
+
+  template <typename Value>
+  struct convert<Value, std::enable_if_t<std::is_enum_v<Value>>> {
+    const msgpack::object& operator()(const msgpack::object& input, Value& value) const {
+      value = static_cast<Value>(input.as<std::underlying_type_t<Value>>());
+      return input;
+    }
+  };
+
+  }  // namespace adaptor
+}
+}  // namespace msgpack

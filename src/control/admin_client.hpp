@@ -1,0 +1,77 @@
+// Sends admin requests to the controllers, and retries each until it has one outcome.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "control/admin_messages.hpp"
+#include "io/reactor.hpp"
+#include "map/map_store.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+struct AdminClientOptions {
+  // Control endpoints of controllers, tried in turn with those that the map lists as up.
+  std::vector<Endpoint> endpoints;
+  // Without a reply for this long, requests are sent again to the next controller.
+  Duration attempt_timeout = std::chrono::seconds(1);
+  // The delay before the next attempt once every controller has been tried.
+  Duration retry_interval = std::chrono::milliseconds(50);
+  // Must be well below ControlOptions::session_timeout.
+  Duration session_renewal_interval = std::chrono::minutes(1);
+};
+
+// Belongs to one reactor. It renews the sessions that it opened for as long as it exists.
+class AdminClient final : private MessageHandler {
+ public:
+  using Callback = std::function<void(Result<AdminReply>)>;
+  static constexpr Duration kNoTimeout = Duration::max();
+
+  // `store` may be empty, and may be shared with other messengers. `identity` is a host's.
+  AdminClient(Reactor& reactor, MapStore& store, Identity identity, AdminClientOptions options);
+
+  // `callback` runs once, from the event loop, and may submit requests but not destroy the client.
+  // By then `store` has a map that includes the change. After ETIMEDOUT the outcome is unknown.
+  // Concurrent requests take effect in any order.
+  void submit(AdminRequest request, Duration timeout, Callback callback);
+
+ private:
+  struct PendingRequest {
+    AdminEnvelope envelope;
+    Timestamp start_time{};
+    Duration timeout{};
+    Timestamp send_time{};
+    uint32_t send_count = 0;
+    Callback callback;
+  };
+
+  bool handle_message(Channel& channel, const Message& message) override;
+  void handle_close(Channel& channel, int error) override;
+  void handle_map(const ClusterMap* previous) override;
+
+  void connect_next_controller();
+  void send_requests();
+  void check_timeouts();
+  void complete_request(uint64_t token, Result<AdminReply> result);
+  void renew_sessions();
+  [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
+
+  Reactor& reactor_;
+  AdminClientOptions options_;
+  Messenger messenger_;
+  std::map<uint64_t, PendingRequest> requests_;  // By token.
+  std::set<SessionId> opened_sessions_;
+  ChannelId channel_id_ = 0;
+  Timestamp connect_time_{};
+  size_t endpoint_index_ = 0;
+  size_t failure_count_ = 0;  // Consecutive attempts without a reply.
+  std::string last_failure_;
+  std::unique_ptr<Registration> timeout_timer_;
+  std::unique_ptr<Registration> renewal_timer_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,99 @@
+// Requests from hosts and administrators to a controller's control loop, encoded with
+// base/serialization.hpp. Queries other than metrics are computed by the caller from the map.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/types.hpp"
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+inline constexpr size_t kMaxAdminRequestSize = size_t{6} << 20;
+
+// Each operation names the fields of AdminRequest that it uses.
+enum class AdminOperation : uint8_t {
+  // Changes nothing. Afterward the caller's map includes every change that completed before.
+  kFetchMap = 1,
+  // The reply has the metrics of every node that is up and answers within the failure timeout.
+  kGetMetrics = 2,
+  // name (the owner), count, owner_node. The IDs are consecutive, from AdminReply::first_id.
+  kOpenSessions = 3,
+  // ids, and every session whose owner is `name`. Returns once no write of theirs can take effect.
+  kCloseSessions = 4,
+  // ids. AdminClient sends it for the sessions that it opened.
+  kRenewSessions = 5,
+  // names, size, policy. All or none. The IDs are consecutive, from AdminReply::first_id.
+  kCreateVolumes = 6,
+  kResizeVolume = 7,   // name, size.
+  kRenameVolume = 8,   // name, new_name.
+  kDeleteVolumes = 9,  // names. All or none.
+  kAcceptLoss = 10,    // names of volumes. All or none.
+  kStopCluster = 11,   // Returns once every slice is clean.
+  kResumeCluster = 12,
+  kDrainNode = 13,   // name. Returns at once; the copies move in the background.
+  kResumeNode = 14,  // name.
+  // name, accept_data_loss. The node must be down or drained.
+  kRemoveNode = 15,
+  // Overwrites a database that is behind or has forked with the newest map of the running nodes.
+  kReseedDatabase = 16,
+};
+
+struct AdminRequest {
+  AdminOperation operation{};
+  std::string name;
+  std::string new_name;
+  std::vector<std::string> names;
+  std::vector<uint64_t> ids;
+  uint64_t size = 0;
+  uint32_t count = 0;
+  NodeId owner_node = 0;
+  WritePolicy policy = WritePolicy::kWriteBack;
+  bool accept_data_loss = false;
+};
+
+// The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it
+// takes effect at most once.
+struct AdminEnvelope {
+  uint64_t token = 0;           // Random.
+  MapVersion base_version = 0;  // The sender's map version when it chose the token.
+  AdminRequest request;
+};
+
+// A reading of ShardMetrics, which describes the fields.
+struct ShardSample {
+  uint64_t busy_nanoseconds = 0;  // CPU time without idle polling.
+  uint64_t host_operation_count = 0;
+  uint64_t mirrored_record_count = 0;
+  uint64_t forwarded_request_count = 0;
+  uint64_t read_miss_count = 0;
+  uint64_t write_through_count = 0;
+  uint64_t destaged_bytes = 0;
+  uint64_t synced_bytes = 0;
+  uint64_t dirty_bytes = 0;
+  uint64_t single_copy_bytes = 0;
+  uint64_t inactive_slice_count = 0;
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+};
+
+struct NodeMetrics {
+  NodeId node = 0;
+  MapVersion settled_map_version = 0;  // The lowest of the shards'.
+  // Why the node cannot use the map database. Empty if it can.
+  std::string database_error;
+  ShardSample total;  // The sum over the shards.
+  std::vector<ShardSample> shards;
+};
+
+// The body of kAdminReply.
+struct AdminReply {
+  uint64_t token = 0;
+  Error error;  // The code is 0 on success.
+  uint64_t first_id = 0;
+  std::vector<NodeMetrics> metrics;  // Ordered by node.
+};
+
+}  // namespace symblock

@@ -1,0 +1,52 @@
+// The control plane of one controller or pool node: admission, map changes, failure detection,
+// repair and admin requests. docs/control-plane.md describes it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "control/control_options.hpp"
+#include "control/control_port.hpp"
+#include "control/map_database.hpp"
+#include "io/reactor.hpp"
+#include "map/map_store.hpp"
+
+namespace symblock {
+
+// All run on the control loop's thread and must not block. Only handle_fatal_error is required.
+struct ControlHooks {
+  // The process must stop: its admission was refused, another process has its name, or the node was
+  // removed. The loop does nothing more. It must not be destroyed inside the call.
+  std::function<void(const Error&)> handle_fatal_error;
+  // Replaces the node's durable copy of the map (I6). At the next start, pass `snapshot` to
+  // MapStore::apply_update before constructing the loop.
+  std::function<void(ByteVector snapshot)> save_map;
+  // Returns the shard's CPU time without idle polling.
+  std::function<Duration(uint32_t shard_index)> get_busy_time;
+};
+
+// Needs a reactor that no shard shares, so that heartbeats never queue behind data.
+class ControlLoop final : public ControlPort {
+ public:
+  // `node` describes this process; its id, is_up, is_draining and start_version are ignored.
+  // `metrics` has one entry per shard. All references outlive the loop. `database` belongs to
+  // `reactor`, and is destroyed with the loop.
+  ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& database, Node node,
+              std::span<const ShardMetrics> metrics, const ControlOptions& options,
+              ControlHooks hooks);
+  ~ControlLoop() override;
+
+  // Listens on the control endpoint and asks for admission. Call it once every shard listens.
+  Result<void> start();
+
+  void propose(Transition transition) override;
+  void report_unresponsive(NodeId node) override;
+
+ private:
+  class Implementation;
+  Reactor& reactor_;
+  std::shared_ptr<Implementation> implementation_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/types.hpp"
+
+namespace symblock {
+
+struct PlannerOptions {
+  uint32_t partner_count = 8;  // The shards with which one shard shares slices, approximately.
+  // Rebalancing adds no syncing copy to a shard that has this many, and makes at most this many
+  // swaps per shard and map change. Repair is not limited.
+  uint32_t max_moves_per_shard = 32;
+};
+
+struct ControlOptions {
+  // Of the first map version, which any node creates if the database is empty.
+  uint64_t cluster_id = 0;
+  uint32_t base_slice_count = 4096;
+  // Slices are first placed once this many controllers and pool nodes are up, or once no node has
+  // been admitted for startup_timeout.
+  uint32_t expected_node_count = 0;
+  // Also how long a node that has just started waits for peers that it has never reached, and how
+  // long recovery waits after an admission for the other holders of retained copies.
+  Duration startup_timeout = std::chrono::seconds(2);
+
+  Duration tick_interval = std::chrono::milliseconds(10);
+  Duration heartbeat_interval = std::chrono::milliseconds(50);
+  Duration failure_timeout = std::chrono::milliseconds(500);
+  uint32_t monitored_node_count = 8;
+  // The delay before an evicted process asks for admission again. It doubles at each eviction, and
+  // is reset once the node has been up for twice the maximum.
+  Duration min_readmission_delay = std::chrono::milliseconds(250);
+  Duration max_readmission_delay = std::chrono::seconds(30);
+
+  Duration planning_interval = std::chrono::milliseconds(50);
+  PlannerOptions planner;
+
+  Duration database_poll_interval = std::chrono::seconds(1);
+  Duration map_save_interval = std::chrono::milliseconds(250);
+  uint32_t snapshot_interval = 64;  // In map versions.
+  // A new version restarts the shards' write counters long before they can overflow.
+  Duration max_map_age = std::chrono::hours(1);
+  // A host's session is closed if it has not been renewed for this long.
+  Duration session_timeout = std::chrono::hours(24);
+};
+
+}  // namespace symblock

@@ -1,0 +1,57 @@
+// The replicated store of the map's history: etcd in the product, memory in the simulator.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+// Deltas and snapshots are opaque to the database and at most this large. The limits on slices,
+// volumes and sessions ensure that. It exceeds etcd's default --max-request-bytes.
+inline constexpr size_t kMaxMapValueSize = size_t{10} << 20;
+
+enum class AppendOutcome : uint8_t {
+  kCommitted,
+  kConflict,  // The head was not the expected one, and nothing changed.
+  kUnknown,   // Timeout or error. The append may have committed, or may still commit.
+};
+
+// One linearizable view of the database.
+struct MapHistory {
+  MapHead head;  // All zeros if the database is empty.
+  // The newest snapshot if it is newer than known_version and the delta of known_version + 1 has
+  // been discarded. Otherwise empty.
+  ByteVector snapshot;
+  // In order, every delta after the snapshot, or after known_version if there is no snapshot.
+  std::vector<ByteVector> deltas;
+};
+
+// Belongs to one reactor. Every callback runs exactly once, from the event loop and within a
+// bounded time: a request times out after 300 ms and the next one goes to another member. Several
+// requests may be in flight. Destroying the database cancels its callbacks.
+class MapDatabase {
+ public:
+  using AppendCallback = std::function<void(AppendOutcome)>;
+  using ReadCallback = std::function<void(Result<MapHistory>)>;
+  using Callback = std::function<void(Result<void>)>;
+
+  virtual ~MapDatabase() = default;
+
+  // Atomically, if the head is `expected` (all zeros: if the database is empty), stores `delta` as
+  // version next.version and sets the head to `next`. Must not resend after an unknown outcome.
+  virtual void append(MapHead expected, MapHead next, ByteVector delta,
+                      AppendCallback callback) = 0;
+  virtual void read(MapVersion known_version, ReadCallback callback) = 0;
+  // Atomically, if the head is `head`, replaces the snapshot and discards the deltas of versions
+  // below `first_kept_version`. Fails with ESTALE for another head.
+  virtual void store_snapshot(MapHead head, ByteVector snapshot, MapVersion first_kept_version,
+                              Callback callback) = 0;
+  // Atomically and unconditionally sets the head and the snapshot, and discards all deltas.
+  virtual void reseed(MapHead head, ByteVector snapshot, Callback callback) = 0;
+};
+
+}  // namespace symblock

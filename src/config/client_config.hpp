@@ -1,0 +1,28 @@
+// The client file, which tells hosts and commands how to reach a cluster.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+#include "io/reactor.hpp"
+
+namespace symblock {
+
+struct ClientConfig {
+  uint64_t cluster_id = 0;
+  std::string host_name;  // Owns this host's sessions. The file's default is the machine's name.
+  // Control endpoints of controllers. Any one of them is enough to fetch the map.
+  std::vector<Endpoint> controller_endpoints;
+
+  friend bool operator==(const ClientConfig&, const ClientConfig&) = default;
+};
+
+// An empty `path` means the value of SYMBLOCK_CONFIG.
+Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+// Replaces the file atomically. An empty host_name is omitted.
+Result<void> save_client_config(const ClientConfig& config, const std::filesystem::path& path);
+
+}  // namespace symblock

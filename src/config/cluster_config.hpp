@@ -1,0 +1,100 @@
+// The cluster file, which describes every node. docs/configuration.md lists its keys.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.hpp"
+#include "base/types.hpp"
+#include "config/client_config.hpp"
+#include "io/reactor.hpp"
+
+namespace symblock {
+
+struct EtcdConfig {
+  std::string name;
+  std::string address;
+  uint16_t client_port = 0;
+  uint16_t peer_port = 0;
+  std::filesystem::path data_directory;
+
+  friend bool operator==(const EtcdConfig&, const EtcdConfig&) = default;
+};
+
+// What controllers and pool nodes have in common.
+struct NodeConfig {
+  std::string name;
+  // Shard i listens on the control port + 1 + i, so a node uses shard_count + 1 consecutive ports.
+  Endpoint control_endpoint;
+  std::string failure_domain;  // The file's default is the address.
+  uint32_t shard_count = 1;
+  std::filesystem::path data_directory;  // Holds the newest map, and a pool node's logs.
+
+  friend bool operator==(const NodeConfig&, const NodeConfig&) = default;
+};
+
+struct NbdConfig {
+  Endpoint endpoint;
+  uint32_t thread_count = 1;
+
+  friend bool operator==(const NbdConfig&, const NbdConfig&) = default;
+};
+
+struct ControllerConfig : NodeConfig {
+  uint64_t cache_size = 0;           // For all shards together.
+  std::filesystem::path cache_path;  // A file on tmpfs or hugetlbfs.
+  std::optional<NbdConfig> nbd;
+
+  friend bool operator==(const ControllerConfig&, const ControllerConfig&) = default;
+};
+
+struct PoolConfig : NodeConfig {
+  uint64_t capacity = 0;  // For all shards together. Disk space is used as it is written.
+
+  friend bool operator==(const PoolConfig&, const PoolConfig&) = default;
+};
+
+struct AgentConfig {
+  std::string name;  // Also the host name that owns the agent's sessions.
+  NbdConfig nbd;
+
+  friend bool operator==(const AgentConfig&, const AgentConfig&) = default;
+};
+
+struct ClusterConfig {
+  uint64_t cluster_id = 0;      // Random and not 0.
+  uint32_t slice_count = 4096;  // Base slices: a power of two, fixed when the cluster is created.
+  Duration failure_timeout = std::chrono::milliseconds(500);
+  Duration max_dirty_age = std::chrono::seconds(30);
+  double destage_threshold = 0.6;
+  std::vector<EtcdConfig> etcd_members;  // 1, 3 or 5.
+  std::vector<ControllerConfig> controllers;
+  std::vector<PoolConfig> pools;
+  std::vector<AgentConfig> agents;
+
+  friend bool operator==(const ClusterConfig&, const ClusterConfig&) = default;
+};
+
+// Checks ranges, and that names, ports and paths do not collide. Errors name the key and the value.
+Result<void> validate_cluster_config(const ClusterConfig& config);
+// Reads and validates. Relative paths in the file are resolved against the file's directory.
+Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
+// Validates, and replaces the file atomically.
+Result<void> save_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
+
+ClientConfig make_client_config(const ClusterConfig& config);
+
+// Returns the entry of ClusterConfig::controllers, pools, agents or etcd_members, or null.
+template <typename Entry>
+const Entry* find_config(const std::vector<Entry>& entries, std::string_view name) {
+  for (const Entry& entry : entries) {
+    if (entry.name == name) return &entry;
+  }
+  return nullptr;
+}
+
+}  // namespace symblock

@@ -1,0 +1,30 @@
+// The main function of each role. Call one from the main thread of a process that has no other
+// threads. Each logs to stderr, and returns after SIGTERM or SIGINT, or with the error that
+// prevented its start.
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "base/result.hpp"
+#include "config/cluster_config.hpp"
+
+namespace symblock {
+
+// Runs once, on the calling thread, when the node has recovered its storage and listens on all its
+// ports. Admission to the map follows as soon as etcd has a quorum.
+using ReadyCallback = std::function<void()>;
+
+Result<void> run_controller(const ClusterConfig& config, std::string_view name,
+                            const ReadyCallback& on_ready);
+Result<void> run_pool(const ClusterConfig& config, std::string_view name,
+                      const ReadyCallback& on_ready);
+Result<void> run_agent(const ClusterConfig& config, std::string_view name,
+                       const ReadyCallback& on_ready);
+
+// Replaces the process with etcd, so it returns only an error. Set `is_bootstrap` for every member
+// of a new etcd cluster. Without it, a member that has no data waits until the others have a
+// quorum, and joins under a new member ID.
+Result<void> run_etcd(const ClusterConfig& config, std::string_view name, bool is_bootstrap);
+
+}  // namespace symblock

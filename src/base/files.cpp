@@ -1,0 +1,75 @@
+#include "base/files.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <system_error>
+
+#include "base/file_descriptor.hpp"
+
+namespace symblock {
+namespace {
+
+std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_file_error(std::string_view operation,
+                                      const std::filesystem::path& path) {
+  const int code = errno;
+  return make_error(code, "cannot {} {}: {}", operation, path.string(),
+                    std::generic_category().message(code));
+}
+
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_size) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) return make_file_error("open", path);
+  std::string contents;
+  std::array<char, 16384> buffer{};
+  while (contents.size() <= max_size) {
+    const ssize_t size = ::read(file.get(), buffer.data(), buffer.size());
+    if (size < 0) return make_file_error("read", path);
+    if (size == 0) return contents;
+    contents.append(buffer.data(), static_cast<size_t>(size));
+  }
+  return make_error(EFBIG, "{} exceeds the limit of {} bytes", path.string(), max_size);
+}
+
+Result<void> replace_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  const FileDescriptor file(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!file.is_open()) return make_file_error("create", temporary_path);
+  while (!contents.empty()) {
+    const ssize_t size = ::write(file.get(), contents.data(), contents.size());
+    if (size < 0) return make_file_error("write", temporary_path);
+    contents.remove_prefix(static_cast<size_t>(size));
+  }
+  if (::fsync(file.get()) != 0) return make_file_error("sync", temporary_path);
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
+  return sync_directory(get_parent_directory(path));
+}
+
+Result<void> create_private_directory(const std::filesystem::path& path) {
+  if (!path.has_filename() && path.has_relative_path()) {
+    return create_private_directory(path.parent_path());
+  }
+  std::error_code error;  // mkdir reports the cause if this fails.
+  std::filesystem::create_directories(get_parent_directory(path), error);
+  if (::mkdir(path.c_str(), 0700) == 0) return sync_directory(get_parent_directory(path));
+  if (errno != EEXIST) return make_file_error("create the directory", path);
+  return {};
+}
+
+Result<void> sync_directory(const std::filesystem::path& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open() || ::fsync(directory.get()) != 0) return make_file_error("sync", path);
+  return {};
+}
+
+}  // namespace symblock

@@ -1,0 +1,28 @@
+// Blocking file operations, for start-up and other work outside the event loops.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.hpp"
+
+namespace symblock {
+
+// Returns the error "cannot OPERATION PATH: REASON" for the current errno value.
+[[nodiscard]] tl::unexpected<Error> make_file_error(std::string_view operation,
+                                                    const std::filesystem::path& path);
+
+// Fails with EFBIG if the file has more than `max_size` bytes.
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_size);
+
+// Replaces the file atomically and durably. The new file is private to its owner.
+Result<void> replace_file(const std::filesystem::path& path, std::string_view contents);
+
+// Creates the directory, private to its owner, and its parents, unless it exists.
+Result<void> create_private_directory(const std::filesystem::path& path);
+
+// Makes the directory's entries durable.
+Result<void> sync_directory(const std::filesystem::path& path);
+
+}  // namespace symblock

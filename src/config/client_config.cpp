@@ -1,0 +1,54 @@
+#include "config/client_config.hpp"
+
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <cstdlib>
+
+#include "config/endpoint_text.hpp"
+#include "config/toml_file.hpp"
+
+namespace symblock {
+namespace {
+
+std::string get_machine_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  SYMBLOCK_CHECK(gethostname(name.data(), name.size()) == 0);
+  return name.data();
+}
+
+}  // namespace
+
+Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  const char* effective_path = path.empty() ? secure_getenv("SYMBLOCK_CONFIG") : path.c_str();
+  if (effective_path == nullptr || *effective_path == '\0') {
+    return make_error(EINVAL, "no client file: pass --config FILE or set SYMBLOCK_CONFIG");
+  }
+  ClientConfig config{.host_name = get_machine_name()};
+  const auto result = read_toml_file(effective_path, [&config](TableReader& reader) {
+    if (reader.has_key("etcd")) {
+      reader.reject_value("etcd", "this is a cluster file; expected a client file (client.toml)");
+    }
+    reader.require_keys({"cluster_id", "controllers"});
+    reader.read_identifier("cluster_id", config.cluster_id);
+    reader.read_string("host_name", config.host_name);
+    reader.read_endpoints("controllers", config.controller_endpoints);
+  });
+  if (!result) return tl::unexpected(result.error());
+  return config;
+}
+
+Result<void> save_client_config(const ClientConfig& config, const std::filesystem::path& path) {
+  toml::array controllers;
+  for (const Endpoint& endpoint : config.controller_endpoints) {
+    controllers.push_back(format_endpoint_text(endpoint));
+  }
+  toml::table table{{"cluster_id", format_identifier(config.cluster_id)},
+                    {"controllers", controllers}};
+  if (!config.host_name.empty()) table.insert("host_name", config.host_name);
+  return write_toml_file(path, std::move(table));
+}
+
+}  // namespace symblock

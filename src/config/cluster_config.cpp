@@ -1,0 +1,166 @@
+#include "config/cluster_config.hpp"
+
+#include "base/units.hpp"
+#include "config/endpoint_text.hpp"
+#include "config/toml_file.hpp"
+
+namespace symblock {
+namespace {
+
+EtcdConfig read_etcd(TableReader& reader) {
+  EtcdConfig member;
+  reader.require_keys({"name", "address", "client_port", "peer_port", "data_dir"});
+  reader.read_string("name", member.name);
+  reader.read_string("address", member.address);
+  reader.read_integer("client_port", member.client_port);
+  reader.read_integer("peer_port", member.peer_port);
+  reader.read_path("data_dir", member.data_directory);
+  return member;
+}
+
+void read_node(TableReader& reader, NodeConfig& node) {
+  reader.require_keys({"name", "address", "port", "data_dir"});
+  reader.read_string("name", node.name);
+  reader.read_string("address", node.control_endpoint.host);
+  reader.read_integer("port", node.control_endpoint.port);
+  node.failure_domain = node.control_endpoint.host;
+  reader.read_string("failure_domain", node.failure_domain);
+  reader.read_integer("shards", node.shard_count);
+  reader.read_path("data_dir", node.data_directory);
+}
+
+NbdConfig read_nbd(TableReader& reader) {
+  NbdConfig nbd;
+  reader.read_endpoint("nbd_listen", nbd.endpoint);
+  reader.read_integer("nbd_threads", nbd.thread_count);
+  return nbd;
+}
+
+ControllerConfig read_controller(TableReader& reader) {
+  ControllerConfig controller;
+  read_node(reader, controller);
+  reader.require_keys({"cache_size", "cache_path"});
+  reader.read_size("cache_size", controller.cache_size);
+  reader.read_path("cache_path", controller.cache_path);
+  NbdConfig nbd = read_nbd(reader);
+  if (reader.has_key("nbd_listen")) controller.nbd = std::move(nbd);
+  return controller;
+}
+
+PoolConfig read_pool(TableReader& reader) {
+  PoolConfig pool;
+  read_node(reader, pool);
+  reader.require_keys({"capacity"});
+  reader.read_size("capacity", pool.capacity);
+  return pool;
+}
+
+AgentConfig read_agent(TableReader& reader) {
+  AgentConfig agent;
+  reader.require_keys({"name", "nbd_listen"});
+  reader.read_string("name", agent.name);
+  agent.nbd = read_nbd(reader);
+  return agent;
+}
+
+template <typename Entry>
+void read_entries(TableReader& reader, std::string_view key, std::vector<Entry>& entries,
+                  Entry (*read_entry)(TableReader&)) {
+  reader.read_tables(key, [&](TableReader& table) { entries.push_back(read_entry(table)); });
+}
+
+toml::table make_table(const EtcdConfig& member) {
+  return toml::table{{"name", member.name},
+                     {"address", member.address},
+                     {"client_port", int64_t{member.client_port}},
+                     {"peer_port", int64_t{member.peer_port}},
+                     {"data_dir", member.data_directory.string()}};
+}
+
+toml::table make_node_table(const NodeConfig& node) {
+  return toml::table{{"name", node.name},
+                     {"address", node.control_endpoint.host},
+                     {"port", int64_t{node.control_endpoint.port}},
+                     {"failure_domain", node.failure_domain},
+                     {"shards", int64_t{node.shard_count}},
+                     {"data_dir", node.data_directory.string()}};
+}
+
+void insert_nbd(toml::table& table, const NbdConfig& nbd) {
+  table.insert("nbd_listen", format_endpoint_text(nbd.endpoint));
+  table.insert("nbd_threads", int64_t{nbd.thread_count});
+}
+
+toml::table make_table(const ControllerConfig& controller) {
+  toml::table table = make_node_table(controller);
+  table.insert("cache_size", format_exact_size(controller.cache_size));
+  table.insert("cache_path", controller.cache_path.string());
+  if (controller.nbd) insert_nbd(table, *controller.nbd);
+  return table;
+}
+
+toml::table make_table(const PoolConfig& pool) {
+  toml::table table = make_node_table(pool);
+  table.insert("capacity", format_exact_size(pool.capacity));
+  return table;
+}
+
+toml::table make_table(const AgentConfig& agent) {
+  toml::table table{{"name", agent.name}};
+  insert_nbd(table, agent.nbd);
+  return table;
+}
+
+template <typename Entry>
+void insert_entries(toml::table& table, std::string_view key, const std::vector<Entry>& entries) {
+  toml::array tables;
+  for (const Entry& entry : entries) tables.push_back(make_table(entry));
+  if (!tables.empty()) table.insert(key, std::move(tables));
+}
+
+}  // namespace
+
+Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
+  ClusterConfig config;
+  const auto parsed = read_toml_file(path, [&config](TableReader& reader) {
+    reader.require_keys({"cluster_id"});
+    reader.read_identifier("cluster_id", config.cluster_id);
+    reader.read_integer("slices", config.slice_count);
+    reader.read_duration("failure_timeout", config.failure_timeout);
+    reader.read_duration("destage_age", config.max_dirty_age);
+    reader.read_number("destage_threshold", config.destage_threshold);
+    read_entries(reader, "etcd", config.etcd_members, read_etcd);
+    read_entries(reader, "controller", config.controllers, read_controller);
+    read_entries(reader, "pool", config.pools, read_pool);
+    read_entries(reader, "agent", config.agents, read_agent);
+  });
+  if (!parsed) return tl::unexpected(parsed.error());
+  if (const auto valid = validate_cluster_config(config); !valid) {
+    return make_error(valid.error().code, "{}: {}", path.string(), valid.error().message);
+  }
+  return config;
+}
+
+Result<void> save_cluster_config(const ClusterConfig& config, const std::filesystem::path& path) {
+  if (auto valid = validate_cluster_config(config); !valid) return valid;
+  toml::table table{{"cluster_id", format_identifier(config.cluster_id)},
+                    {"slices", int64_t{config.slice_count}},
+                    {"failure_timeout", format_duration(config.failure_timeout)},
+                    {"destage_age", format_duration(config.max_dirty_age)},
+                    {"destage_threshold", config.destage_threshold}};
+  insert_entries(table, "etcd", config.etcd_members);
+  insert_entries(table, "controller", config.controllers);
+  insert_entries(table, "pool", config.pools);
+  insert_entries(table, "agent", config.agents);
+  return write_toml_file(path, std::move(table));
+}
+
+ClientConfig make_client_config(const ClusterConfig& config) {
+  ClientConfig client{.cluster_id = config.cluster_id};
+  for (const ControllerConfig& controller : config.controllers) {
+    client.controller_endpoints.push_back(controller.control_endpoint);
+  }
+  return client;
+}
+
+}  // namespace symblock

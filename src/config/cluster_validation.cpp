@@ -1,0 +1,191 @@
+#include <absl/strings/ascii.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <bit>
+#include <cerrno>
+#include <map>
+#include <set>
+
+#include "base/units.hpp"
+#include "cache/cache_file.hpp"
+#include "config/cluster_config.hpp"
+#include "config/endpoint_text.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kMaxNameLength = 63;
+constexpr uint32_t kMaxThreadCount = 256;
+constexpr uint32_t kMaxSliceCount = 65536;
+constexpr uint64_t kMinShardCapacity = uint64_t{64} << 20;
+constexpr uint64_t kMaxStorageSize = uint64_t{1} << 50;
+constexpr Duration kMinFailureTimeout = std::chrono::milliseconds(100);
+
+bool is_valid_name(std::string_view name) {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  return !name.empty() && name.size() <= kMaxNameLength && absl::ascii_isalnum(name.front()) &&
+         std::ranges::all_of(name, is_name_character);
+}
+
+// Keeps the first violation.
+class ClusterValidator {
+ public:
+  Result<void> validate_cluster(const ClusterConfig& config) {
+    check_settings(config);
+    for (const EtcdConfig& member : config.etcd_members) check_etcd(member);
+    for (const ControllerConfig& controller : config.controllers) check_controller(controller);
+    std::set<std::string_view> pool_domains;
+    for (const PoolConfig& pool : config.pools) {
+      check_node("pool", pool);
+      check_storage_size("capacity", pool.capacity, pool.shard_count, kMinShardCapacity);
+      pool_domains.insert(pool.failure_domain);
+    }
+    for (const AgentConfig& agent : config.agents) {
+      begin_entry("agent", agent.name);
+      check_nbd(agent.nbd);
+    }
+    context_.clear();
+    check_value(pool_domains.size() >= 2, "number of [[pool]] failure domains", pool_domains.size(),
+                "expected at least 2, since two copies never share a failure_domain");
+    return result_;
+  }
+
+ private:
+  template <typename Value>
+  void check_value(bool is_valid, std::string_view key, const Value& value,
+                   std::string_view reason) {
+    if (is_valid || !result_) return;
+    result_ = make_error(EINVAL, "{}{} = {}: {}", context_, key, value, reason);
+  }
+
+  void check_settings(const ClusterConfig& config) {
+    check_value(config.cluster_id != 0, "cluster_id", config.cluster_id, "expected a random ID");
+    check_value(std::has_single_bit(config.slice_count) && config.slice_count >= 2 &&
+                    config.slice_count <= kMaxSliceCount,
+                "slices", config.slice_count,
+                fmt::format("expected a power of two from 2 to {}", kMaxSliceCount));
+    check_value(config.failure_timeout >= kMinFailureTimeout, "failure_timeout",
+                format_duration(config.failure_timeout),
+                fmt::format("expected at least {}", format_duration(kMinFailureTimeout)));
+    check_value(config.max_dirty_age > Duration::zero(), "destage_age",
+                format_duration(config.max_dirty_age), "expected a positive duration");
+    check_value(config.destage_threshold > 0 && config.destage_threshold < 1, "destage_threshold",
+                config.destage_threshold, "expected a fraction above 0 and below 1");
+    const size_t member_count = config.etcd_members.size();
+    check_value(member_count == 1 || member_count == 3 || member_count == 5,
+                "number of [[etcd]] members", member_count, "expected 1, 3 or 5");
+    check_value(!config.controllers.empty(), "number of [[controller]] nodes", 0,
+                "expected at least 1");
+  }
+
+  void begin_entry(std::string_view role, const std::string& name) {
+    context_ = fmt::format("{} '{}': ", role, name);
+    name_ = name;
+    check_value(is_valid_name(name), "name", name,
+                fmt::format("expected 1 to {} letters, digits, '-', '_' or '.', starting with a "
+                            "letter or a digit",
+                            kMaxNameLength));
+    check_value(names_.insert(name).second, "name", name, "another entry has this name");
+  }
+
+  void check_address(const std::string& address) {
+    check_value(is_ip_address(address) && address != "0.0.0.0" && address != "::", "address",
+                address, "expected the numeric IP address at which the other nodes reach it");
+  }
+
+  // Records that the current entry uses `resource`, a port or a path, on the machine at `address`.
+  void reserve_resource(std::string_view key, const std::string& address,
+                        const std::string& resource) {
+    const auto [owner, is_new] = resource_owners_.try_emplace({address, resource}, name_);
+    check_value(is_new, key, resource,
+                fmt::format("'{}' already uses it at address {}", owner->second, address));
+  }
+
+  void reserve_port(std::string_view key, const std::string& address, uint32_t port) {
+    check_value(port != 0, key, port, "expected a port from 1 to 65535");
+    reserve_resource(key, address, std::to_string(port));
+  }
+
+  void reserve_path(std::string_view key, const std::string& address,
+                    const std::filesystem::path& path) {
+    check_value(!path.empty(), key, "''", "expected a path");
+    reserve_resource(key, address, (path / "").lexically_normal().parent_path());
+  }
+
+  void check_thread_count(std::string_view key, uint32_t count) {
+    check_value(count >= 1 && count <= kMaxThreadCount, key, count,
+                fmt::format("expected 1 to {}", kMaxThreadCount));
+  }
+
+  void check_storage_size(std::string_view key, uint64_t size, uint32_t shard_count,
+                          uint64_t min_shard_size) {
+    check_value(size >= shard_count * min_shard_size && size <= kMaxStorageSize, key,
+                format_exact_size(size),
+                fmt::format("expected {} to {} with shards = {}",
+                            format_exact_size(shard_count * min_shard_size),
+                            format_exact_size(kMaxStorageSize), shard_count));
+  }
+
+  void check_etcd(const EtcdConfig& member) {
+    begin_entry("etcd", member.name);
+    check_address(member.address);
+    reserve_port("client_port", member.address, member.client_port);
+    reserve_port("peer_port", member.address, member.peer_port);
+    reserve_path("data_dir", member.address, member.data_directory);
+  }
+
+  void check_node(std::string_view role, const NodeConfig& node) {
+    begin_entry(role, node.name);
+    const auto& [address, port] = node.control_endpoint;
+    check_address(address);
+    check_thread_count("shards", node.shard_count);
+    check_value(port + node.shard_count <= UINT16_MAX, "port", port,
+                fmt::format("the last shard's port, port + {}, exceeds 65535", node.shard_count));
+    reserve_port("port", address, port);
+    for (uint32_t offset = 1; offset <= node.shard_count && result_; ++offset) {
+      reserve_port(fmt::format("port + {}", offset), address, port + offset);
+    }
+    check_value(!node.failure_domain.empty(), "failure_domain", "''", "expected a name");
+    reserve_path("data_dir", address, node.data_directory);
+  }
+
+  void check_nbd(const NbdConfig& nbd) {
+    check_thread_count("nbd_threads", nbd.thread_count);
+    constexpr size_t kMaxPathLength = sizeof(sockaddr_un::sun_path) - 1;
+    check_value(nbd.endpoint.host.size() <= kMaxPathLength, "nbd_listen",
+                format_endpoint_text(nbd.endpoint),
+                fmt::format("a socket path has at most {} bytes", kMaxPathLength));
+  }
+
+  void check_controller(const ControllerConfig& controller) {
+    check_node("controller", controller);
+    const std::string& address = controller.control_endpoint.host;
+    // The extra extent per shard covers the header and alignment.
+    check_storage_size("cache_size", controller.cache_size, controller.shard_count,
+                       kMinShardCacheSize + kExtentSize);
+    reserve_path("cache_path", address, controller.cache_path);
+    if (!controller.nbd) return;
+    check_nbd(*controller.nbd);
+    const Endpoint& endpoint = controller.nbd->endpoint;
+    reserve_resource("nbd_listen", address,
+                     endpoint.port == 0 ? endpoint.host : std::to_string(endpoint.port));
+  }
+
+  Result<void> result_;
+  std::string context_;
+  std::string name_;
+  std::set<std::string> names_;
+  std::map<std::pair<std::string, std::string>, std::string> resource_owners_;
+};
+
+}  // namespace
+
+Result<void> validate_cluster_config(const ClusterConfig& config) {
+  return ClusterValidator().validate_cluster(config);
+}
+
+}  // namespace symblock

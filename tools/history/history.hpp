@@ -1,0 +1,85 @@
+// What clients sent and got back.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/types.hpp"
+#include "history/sector_payload.hpp"
+
+namespace symblock::history {
+
+// On one clock for the whole history; a counter will do. Events with equal times are concurrent.
+using EventTime = int64_t;
+inline constexpr EventTime kNever = INT64_MAX;
+
+enum class OperationKind : uint8_t {
+  kRead = 1,
+  kWrite = 2,
+  kTrim = 3,          // Atomic like a write. Record a trim that is split as several operations.
+  kCloseSession = 4,  // Of `session_id`, by anyone. Has no range.
+};
+
+enum class Outcome : uint8_t {
+  kUnknown = 0,  // No response, or an error after which a write may still take effect.
+  kOk = 1,
+  kRejected = 2,  // An error after which a write must never be seen.
+};
+
+// Also the stored format.
+struct Operation {
+  OperationKind kind = OperationKind::kRead;
+  Outcome outcome = Outcome::kUnknown;
+  uint16_t error_code = 0;  // The errno value of the response, or 0.
+  uint32_t length = 0;      // Offset and length are multiples of kSectorSize.
+  VolumeId volume_id = 0;
+  uint64_t offset = 0;
+  SessionId session_id = 0;
+  WriteId write_id = 0;  // Writes only.
+  EventTime invocation_time = 0;
+  EventTime response_time = kNever;
+};
+
+// Consecutive sectors of a read that held the same write. Also the stored format.
+struct SectorRun {
+  WriteId write_id = kZeroSector;
+  uint64_t sector_count = 0;
+};
+
+// Every volume starts as zeros. Operations may be added in any order.
+class History {
+ public:
+  // Returns the operation's index. `runs` covers a successful read, and is otherwise empty.
+  size_t add_operation(const Operation& operation, std::span<const SectorRun> runs = {});
+  // Sets the response of an operation that was added at its invocation. `read_data` is the result
+  // of a successful read, and is otherwise empty.
+  void complete_operation(size_t index, EventTime response_time, Outcome outcome, int error_code,
+                          ByteSpan read_data = {});
+
+  [[nodiscard]] const std::vector<Operation>& get_operations() const { return operations_; }
+  [[nodiscard]] std::span<const SectorRun> get_runs(size_t index) const;
+  // Returns one line with the operation's range, times, outcome and, for a read, its first runs.
+  [[nodiscard]] std::string describe_operation(size_t index) const;
+
+ private:
+  struct RunRange {
+    size_t first = 0;
+    size_t count = 0;
+  };
+
+  std::vector<Operation> operations_;
+  std::vector<RunRange> run_ranges_;
+  std::vector<SectorRun> runs_;
+};
+
+// Appends to `runs` what `data`, read from byte `offset` of the volume, holds.
+void append_sector_runs(ByteSpan data, VolumeId volume_id, uint64_t offset,
+                        std::vector<SectorRun>& runs);
+
+// Returns "write N", "zeros", "misplaced data" or "corrupt data".
+std::string describe_contents(WriteId write_id);
+
+}  // namespace symblock::history

@@ -30,9 +30,11 @@ struct RecordHeader {
   uint32_t block_count = 0;
   uint32_t flags = 0;
 
-  [[nodiscard]] bool is_deletion() const { return (flags & kRecordDeletes) != 0; }
-  [[nodiscard]] uint32_t get_data_block_count() const { return is_deletion() ? 0 : block_count; }
-  [[nodiscard]] size_t get_encoded_size() const {
+  [[nodiscard]] constexpr bool is_deletion() const { return (flags & kRecordDeletes) != 0; }
+  [[nodiscard]] constexpr uint32_t get_data_block_count() const {
+    return is_deletion() ? 0 : block_count;
+  }
+  [[nodiscard]] constexpr size_t get_encoded_size() const {
     return sizeof(RecordHeader) + size_t{get_data_block_count()} * (sizeof(uint32_t) + kBlockSize);
   }
 };

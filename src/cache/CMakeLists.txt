@@ -1,0 +1,1 @@
+add_symblock_library(cache symblock_base)

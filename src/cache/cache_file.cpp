@@ -1,0 +1,60 @@
+#include "cache/cache_file.hpp"
+
+#include <cerrno>
+
+#include "base/types.hpp"
+#include "cache/slot_arena.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint64_t kCacheMagic = 0x45484341'434d5953;  // "SYMCACHE"
+
+struct CacheHeader {
+  uint64_t magic = 0;
+  uint32_t format_version = 0;
+  uint32_t shard_count = 0;
+  uint64_t cluster_id = 0;
+  uint64_t cache_id = 0;
+  uint64_t size = 0;
+};
+
+}  // namespace
+
+Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdentity& identity) {
+  if (identity.shard_count == 0 || memory.size() / identity.shard_count < 16 * size_t{kBlockSize}) {
+    return make_error(EINVAL, "a cache of {} bytes is too small for {} shards", memory.size(),
+                      identity.shard_count);
+  }
+  if (load_value<uint64_t>(memory.data()) == 0) {
+    store_value(memory.data(), CacheHeader{0, kCacheFormatVersion, identity.shard_count,
+                                           identity.cluster_id, identity.cache_id, memory.size()});
+    order_stores();
+    store_value(memory.data(), kCacheMagic);
+  }
+  const auto header = load_value<CacheHeader>(memory.data());
+  if (header.magic != kCacheMagic) return make_error(EINVAL, "the file is not a symblock cache");
+  if (header.format_version != kCacheFormatVersion) {
+    return make_error(EINVAL, "the cache has format version {}, but this release reads only {}",
+                      header.format_version, kCacheFormatVersion);
+  }
+  if (header.cluster_id != identity.cluster_id) {
+    return make_error(EINVAL, "the cache belongs to cluster {:016x}, not to {:016x}",
+                      header.cluster_id, identity.cluster_id);
+  }
+  if (header.shard_count != identity.shard_count || header.size != memory.size()) {
+    return make_error(EINVAL,
+                      "the cache has {} shards and {} bytes, but the configuration has {} shards "
+                      "and {} bytes; drain the controller and delete its cache to change them",
+                      header.shard_count, header.size, identity.shard_count, memory.size());
+  }
+  return CacheIdentity{header.cluster_id, header.cache_id, header.shard_count};
+}
+
+MutableByteSpan get_shard_region(MutableByteSpan memory, uint32_t shard_count,
+                                 uint32_t shard_index) {
+  const size_t region_size = (memory.size() / kBlockSize - 1) / shard_count * kBlockSize;
+  return memory.subspan(kBlockSize + shard_index * region_size, region_size);
+}
+
+}  // namespace symblock

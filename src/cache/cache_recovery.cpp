@@ -1,0 +1,117 @@
+// Rebuilds a shard's slices from the slots and cells that a killed process left behind.
+#include <algorithm>
+#include <map>
+
+#include "base/test_hooks.hpp"
+#include "cache/cached_slice.hpp"
+
+namespace symblock {
+
+class CacheRecovery {
+ public:
+  explicit CacheRecovery(ShardCache& cache) : cache_(cache) {}
+
+  std::vector<std::unique_ptr<CachedSlice>> recover() {
+    recover_ranges();
+    recover_slots();
+    recover_completions();
+    recover_logs();
+    for (auto& [version, slots] : pending_slots_) {
+      record_probe("cache.incomplete_record_dropped");
+      for (Slot* slot : slots) cache_.arena.release(*slot);
+    }
+    return std::move(slices_);
+  }
+
+ private:
+  void recover_ranges() {
+    for (const CellTable::Handle handle : cache_.cells.list_cells(CellKind::kSlice)) {
+      const SliceCell& cell = cache_.cells.get_cell(handle).slice;
+      if (cell.shared_version == 0 || cell.first_key > cell.last_key) {
+        cache_.cells.release(handle);
+      } else {
+        slices_.emplace_back(new CachedSlice(cache_, handle));
+      }
+    }
+    std::ranges::stable_sort(slices_, {}, &CachedSlice::get_first_key);
+    // A crash inside a split or a merge leaves two ranges that overlap.
+    for (size_t index = 1; index < slices_.size(); ++index) {
+      RoutingKey& last_key = slices_[index - 1]->cell_->last_key;
+      last_key = std::min(last_key, slices_[index]->get_first_key() - 1);
+    }
+  }
+
+  [[nodiscard]] CachedSlice* find_slice(VolumeId volume_id, uint64_t block_index) const {
+    const RoutingKey key = get_routing_key(volume_id, block_index);
+    const auto entry = std::ranges::lower_bound(slices_, key, {}, &CachedSlice::get_last_key);
+    return entry != slices_.end() && (*entry)->get_first_key() <= key ? entry->get() : nullptr;
+  }
+
+  void recover_slots() {
+    for (Slot& slot : cache_.arena.get_slots()) {
+      if (slot.state != SlotState::kDirty && slot.state != SlotState::kPending) continue;
+      CachedSlice* slice = find_slice(slot.address.volume_id, slot.address.block_index);
+      if (slice == nullptr) {
+        cache_.arena.release(slot);
+      } else if (slot.state == SlotState::kPending) {
+        pending_slots_[{slice->get_first_key(), slot.version}].push_back(&slot);
+      } else if (is_control_block(slot.address.block_index)) {
+        slice->control_.push_back(slot);
+      } else {
+        slice->dirty_.push_back(slot);
+        ++slice->dirty_count_;
+      }
+    }
+  }
+
+  // The table stores each fact again before the old cell is freed, so a second crash loses none.
+  void recover_completions() {
+    auto handles = cache_.cells.list_cells(CellKind::kWatermark);
+    std::ranges::copy(cache_.cells.list_cells(CellKind::kCompletion), std::back_inserter(handles));
+    for (const CellTable::Handle handle : handles) {
+      const RecordHeader header = cache_.cells.get_cell(handle).record;
+      cache_.completions.add(header);
+      cache_.cells.release(handle);
+    }
+  }
+
+  void recover_logs() {
+    auto handles = cache_.cells.list_cells(CellKind::kLogRecord);
+    std::ranges::stable_sort(handles, {}, [&](CellTable::Handle handle) {
+      return cache_.cells.get_cell(handle).record.version;
+    });
+    for (const CellTable::Handle handle : handles) {
+      const RecordHeader header = cache_.cells.get_cell(handle).record;
+      CachedSlice* slice = find_slice(header.volume_id, header.first_block);
+      if (slice == nullptr || (header.block_count == 0 && header.request_id == 0)) {
+        cache_.cells.release(handle);
+      } else {
+        recover_record(*slice, header, handle);
+      }
+    }
+  }
+
+  void recover_record(CachedSlice& slice, const RecordHeader& header, CellTable::Handle handle) {
+    std::vector<Slot*> slots;
+    if (auto entry = pending_slots_.extract({slice.get_first_key(), header.version})) {
+      slots = std::move(entry.mapped());
+    }
+    std::ranges::sort(slots, {}, &Slot::address);
+    LogRecord& record = cache_.records.acquire();
+    for (Slot* slot : slots) record.slots.push_back(*slot);
+    slice.link_record(record, header, handle);
+    // Only a commit takes slots from a record that still has its cell, so this is the oldest one.
+    if (slots.size() < header.get_data_block_count()) slice.commit_front(false);
+  }
+
+  ShardCache& cache_;
+  std::vector<std::unique_ptr<CachedSlice>> slices_;
+  // By the slice's first key and the record's version.
+  std::map<std::pair<RoutingKey, WriteVersion>, std::vector<Slot*>> pending_slots_;
+};
+
+std::vector<std::unique_ptr<CachedSlice>> CachedSlice::recover_slices(ShardCache& cache) {
+  return CacheRecovery(cache).recover();
+}
+
+}  // namespace symblock

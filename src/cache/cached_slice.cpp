@@ -1,0 +1,211 @@
+#include "cache/cached_slice.hpp"
+
+#include <algorithm>
+
+namespace symblock {
+namespace {
+
+RoutingKey get_key(const Slot& slot) {
+  return get_routing_key(slot.address.volume_id, slot.address.block_index);
+}
+
+RoutingKey get_key(const LogRecord& record) {
+  return get_routing_key(record.header.volume_id, record.header.first_block);
+}
+
+// Moves the elements at or after `key` to `target`, in order, and returns their count.
+template <typename List>
+size_t move_from_key(List& source, List& target, RoutingKey key) {
+  size_t moved_count = 0;
+  source.remove_and_dispose_if([&](const auto& element) { return get_key(element) >= key; },
+                               [&](auto* element) {
+                                 target.push_back(*element);
+                                 ++moved_count;
+                               });
+  return moved_count;
+}
+
+}  // namespace
+
+CachedSlice::CachedSlice(ShardCache& cache, RoutingKey first_key, RoutingKey last_key)
+    : CachedSlice(cache, cache.cells.store_slice({first_key, last_key, 0})) {}
+
+CachedSlice::CachedSlice(ShardCache& cache, CellTable::Handle handle)
+    : cache_(cache),
+      cell_(&cache.cells.get_cell(handle).slice),
+      last_version_(cell_->shared_version),
+      handle_(handle) {}
+
+Slot& CachedSlice::allocate_slot(const BlockAddress& address, WriteVersion version) {
+  Slot& slot = cache_.arena.allocate();
+  slot.address = address;
+  slot.version = version;
+  return slot;
+}
+
+void CachedSlice::link_record(LogRecord& record, const RecordHeader& header,
+                              CellTable::Handle cell) {
+  record.header = header;
+  record.cell = cell;
+  record.reply = {};
+  record.is_in_pool = false;
+  log_.push_back(record);
+  last_version_ = std::max(last_version_, header.version);
+  if (header.request_id != 0) cache_.logged_requests.insert({header.session_id, header.request_id});
+}
+
+LogRecord& CachedSlice::append(const RecordView& record) {
+  return append(record.header, [&](uint32_t index, MutableByteSpan block) {
+    store_bytes(block.data(), record.get_block(index));
+    return record.get_checksum(index);
+  });
+}
+
+void CachedSlice::raise_shared_version(WriteVersion version) {
+  order_stores();
+  cell_->shared_version = std::max(cell_->shared_version, version);
+  order_stores();
+  last_version_ = std::max(last_version_, version);
+}
+
+void CachedSlice::commit_front(bool is_in_pool) {
+  LogRecord& record = log_.front();
+  if (record.header.is_deletion()) delete_blocks(record.header);
+  record.slots.clear_and_dispose([&](Slot* slot) { publish_slot(*slot, is_in_pool); });
+  cache_.completions.add(record.header);
+  release_record(record);
+}
+
+void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
+  if (is_control_block(slot.address.block_index)) {
+    cache_.arena.publish(slot, SlotState::kDirty);
+    control_.push_back(slot);
+    return;
+  }
+  const SlotState state = is_clean ? SlotState::kClean : SlotState::kDirty;
+  if (cache_.arena.publish(slot, state) == SlotState::kDirty) --dirty_count_;
+  if (!is_clean) ++dirty_count_;
+  (is_clean ? clean_ : dirty_).push_back(slot);
+}
+
+void CachedSlice::delete_blocks(const RecordHeader& header) {
+  for (uint32_t index = 0; index < header.block_count; ++index) {
+    const uint64_t block_index = header.first_block + index;
+    Slot* slot = cache_.arena.find({header.volume_id, block_index});
+    if (slot == nullptr) continue;
+    if (slot->state == SlotState::kDirty && !is_control_block(block_index)) --dirty_count_;
+    cache_.arena.release(*slot);
+  }
+}
+
+void CachedSlice::release_record(LogRecord& record) {
+  cache_.cells.release(record.cell);
+  record.slots.clear_and_dispose([&](Slot* slot) { cache_.arena.release(*slot); });
+  if (record.header.request_id != 0) {
+    cache_.logged_requests.erase({record.header.session_id, record.header.request_id});
+  }
+  record.hook.unlink();
+  cache_.records.release(record);
+}
+
+void CachedSlice::truncate_log(WriteVersion last_version) {
+  while (!log_.empty() && log_.back().header.version > last_version) release_record(log_.back());
+  last_version_ = std::min(last_version_, last_version);
+}
+
+void CachedSlice::add_committed(const RecordView& record) {
+  const RecordHeader& header = record.header;
+  for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
+    const BlockAddress address{header.volume_id, header.first_block + index};
+    const Slot* cached = cache_.arena.find(address);
+    if (cached != nullptr && cached->version >= header.version) continue;
+    Slot& slot = allocate_slot(address, header.version);
+    store_bytes(cache_.arena.get_data(slot).data(), record.get_block(index));
+    slot.checksum = record.get_checksum(index);
+    publish_slot(slot, false);
+    if (!is_control_block(address.block_index)) {
+      dirty_.splice(dirty_.begin(), dirty_, dirty_.iterator_to(slot));
+    }
+  }
+  cache_.completions.add(header);
+}
+
+void CachedSlice::add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum) {
+  Slot& slot = allocate_slot(address, 0);
+  store_bytes(cache_.arena.get_data(slot).data(), block);
+  slot.checksum = checksum;
+  publish_slot(slot, true);
+}
+
+void CachedSlice::mark_clean(Slot& slot) {
+  cache_.arena.mark_clean(slot);
+  slot.list_hook.unlink();
+  clean_.push_back(slot);
+  --dirty_count_;
+}
+
+void CachedSlice::mark_clean_through(WriteVersion version) {
+  while (!dirty_.empty() && dirty_.front().version <= version) mark_clean(dirty_.front());
+}
+
+std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
+  // Recovery gives an overlap to the range that starts later, so that cell is complete at once.
+  std::unique_ptr<CachedSlice> next(new CachedSlice(
+      cache_, cache_.cells.store_slice({key, cell_->last_key, cell_->shared_version})));
+  cell_->last_key = key - 1;
+  next->last_version_ = last_version_;
+  next->dirty_count_ = move_from_key(dirty_, next->dirty_, key);
+  dirty_count_ -= next->dirty_count_;
+  move_from_key(clean_, next->clean_, key);
+  move_from_key(control_, next->control_, key);
+  // A record without blocks or a request has no key. It changes nothing, so either side may get it.
+  move_from_key(log_, next->log_, key);
+  return next;
+}
+
+void CachedSlice::merge_next(CachedSlice& next) {
+  raise_shared_version(next.get_shared_version());
+  cell_->last_key = next.get_last_key();
+  cache_.cells.release(next.handle_);
+  last_version_ = std::max(last_version_, next.last_version_);
+  dirty_count_ += next.dirty_count_;
+  dirty_.merge(next.dirty_,
+               [](const Slot& left, const Slot& right) { return left.version < right.version; });
+  log_.merge(next.log_, [](const LogRecord& left, const LogRecord& right) {
+    return left.header.version < right.header.version;
+  });
+  clean_.splice(clean_.end(), next.clean_);
+  control_.splice(control_.end(), next.control_);
+}
+
+void CachedSlice::clear() {
+  cell_->shared_version = 0;
+  order_stores();
+  truncate_log(0);
+  for (SlotList* slots : {&dirty_, &clean_, &control_}) {
+    slots->clear_and_dispose([&](Slot* slot) { cache_.arena.release(*slot); });
+  }
+  dirty_count_ = 0;
+}
+
+void CachedSlice::discard() {
+  clear();
+  cache_.cells.release(handle_);
+}
+
+std::byte* encode_record(std::byte* output, const SlotArena& arena, const LogRecord& record) {
+  output = store_value(output, record.header);
+  for (const Slot& slot : record.slots) output = store_value(output, slot.checksum);
+  for (const Slot& slot : record.slots) output = store_bytes(output, arena.get_data(slot));
+  return output;
+}
+
+std::byte* encode_slot(std::byte* output, const SlotArena& arena, const Slot& slot) {
+  output = store_value(output, RecordHeader{.version = slot.version,
+                                            .volume_id = slot.address.volume_id,
+                                            .first_block = slot.address.block_index,
+                                            .block_count = 1});
+  return store_bytes(store_value(output, slot.checksum), arena.get_data(slot));
+}
+
+}  // namespace symblock

@@ -1,0 +1,114 @@
+// One shard's copy of a slice: its committed blocks and its log of uncommitted records.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "cache/shard_cache.hpp"
+
+namespace symblock {
+
+constexpr bool is_overlapping(const RecordHeader& header, VolumeId volume_id, uint64_t first_block,
+                              uint32_t block_count) {
+  return header.volume_id == volume_id && header.first_block < first_block + block_count &&
+         first_block < header.first_block + header.block_count;
+}
+
+class CachedSlice {
+ public:
+  // Creates an empty copy.
+  CachedSlice(ShardCache& cache, RoutingKey first_key, RoutingKey last_key);
+
+  // Returns the copies that the previous process left in `cache`, ordered by key. Their dirty
+  // blocks are in no particular order. Call once, before any other use of `cache`.
+  static std::vector<std::unique_ptr<CachedSlice>> recover_slices(ShardCache& cache);
+
+  [[nodiscard]] RoutingKey get_first_key() const { return cell_->first_key; }
+  [[nodiscard]] RoutingKey get_last_key() const { return cell_->last_key; }
+  // The newest record that this copy and a witness both have. 0 while the copy is incomplete.
+  [[nodiscard]] WriteVersion get_shared_version() const { return cell_->shared_version; }
+  [[nodiscard]] WriteVersion get_last_version() const { return last_version_; }
+  // Every record up to this version is committed.
+  [[nodiscard]] WriteVersion get_commit_version() const {
+    return log_.empty() ? last_version_ : log_.front().header.version - 1;
+  }
+  // Every block whose newest version is at most this is clean, except for control blocks.
+  [[nodiscard]] WriteVersion get_clean_version() const {
+    const WriteVersion commit_version = get_commit_version();
+    return dirty_.empty() ? commit_version : std::min(commit_version, dirty_.front().version - 1);
+  }
+  [[nodiscard]] size_t get_dirty_count() const { return dirty_count_; }
+  [[nodiscard]] RecordList& get_log() { return log_; }
+  // Oldest version first.
+  [[nodiscard]] const SlotList& get_dirty_slots() const { return dirty_; }
+  // Control blocks stay cached until they are deleted, and do not count as dirty.
+  [[nodiscard]] const SlotList& get_control_slots() const { return control_; }
+
+  // Appends a record. `fill_block(uint32_t index, MutableByteSpan block)` writes one of its blocks
+  // and returns the checksum. Clean blocks may be evicted before it runs.
+  LogRecord& append(const RecordHeader& header, auto&& fill_block) {
+    LogRecord& record = cache_.records.acquire();
+    for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
+      Slot& slot = allocate_slot({header.volume_id, header.first_block + index}, header.version);
+      slot.checksum = fill_block(index, cache_.arena.get_data(slot));
+      slot.state = SlotState::kPending;
+      record.slots.push_back(slot);
+    }
+    link_record(record, header, cache_.cells.store_record(CellKind::kLogRecord, header));
+    return record;
+  }
+  LogRecord& append(const RecordView& record);
+
+  // Also raises the last version, for a copy that is complete without any record.
+  void raise_shared_version(WriteVersion version);
+  // Commits the oldest record. Its blocks are clean if the pool has them.
+  void commit_front(bool is_in_pool);
+  void truncate_log(WriteVersion last_version);
+
+  // Adds blocks and completions that are already committed elsewhere. Dirty blocks must arrive
+  // newest first, and be older than every record that this copy has committed.
+  void add_committed(const RecordView& record);
+  // Caches a block that is not cached and was read from the pool.
+  void add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum);
+  void mark_clean(Slot& slot);
+  void mark_clean_through(WriteVersion version);
+
+  // Moves the keys from `key` on to a new copy. No record may have blocks on both sides.
+  std::unique_ptr<CachedSlice> split_at(RoutingKey key);
+  // Takes over the contents of the next range, whose copy must then be destroyed.
+  void merge_next(CachedSlice& next);
+  // Frees the contents and leaves an incomplete copy.
+  void clear();
+  // Frees the contents and the range. The copy must then be destroyed.
+  void discard();
+
+ private:
+  friend class CacheRecovery;
+
+  CachedSlice(ShardCache& cache, CellTable::Handle handle);
+
+  Slot& allocate_slot(const BlockAddress& address, WriteVersion version);
+  void link_record(LogRecord& record, const RecordHeader& header, CellTable::Handle cell);
+  void release_record(LogRecord& record);
+  void publish_slot(Slot& slot, bool is_clean);
+  void delete_blocks(const RecordHeader& header);
+
+  ShardCache& cache_;
+  SliceCell* cell_;
+  RecordList log_;
+  WriteVersion last_version_ = 0;
+  size_t dirty_count_ = 0;
+  SlotList dirty_;
+  SlotList clean_;
+  SlotList control_;
+  CellTable::Handle handle_;
+};
+
+// Each writes a record in its wire format and returns the address after it.
+std::byte* encode_record(std::byte* output, const SlotArena& arena, const LogRecord& record);
+std::byte* encode_slot(std::byte* output, const SlotArena& arena, const Slot& slot);
+
+inline constexpr size_t kEncodedSlotSize = RecordHeader{.block_count = 1}.get_encoded_size();
+
+}  // namespace symblock

@@ -1,0 +1,64 @@
+// The cache structures that all slices of a shard share.
+#pragma once
+
+#include <tsl/robin_set.h>
+
+#include <cstdint>
+#include <utility>
+
+#include "base/object_pool.hpp"
+#include "cache/cell_table.hpp"
+#include "cache/slot_arena.hpp"
+
+namespace symblock {
+
+// Where the answer to a request goes. The cache only carries it.
+struct ReplyTarget {
+  uint64_t channel_id = 0;  // 0 if nobody waits.
+  uint64_t tag = 0;
+  uint32_t cost = 0;
+};
+
+// An uncommitted record.
+struct LogRecord {
+  ListHook hook;
+  RecordHeader header;
+  SlotList slots;
+  CellTable::Handle cell = 0;
+  ReplyTarget reply;
+  bool is_in_pool = false;
+};
+
+using RecordList = IntrusiveList<LogRecord, &LogRecord::hook>;
+
+// Destroying this or a CachedSlice leaves the stored contents as a crash would.
+struct ShardCache {
+  using RequestKey = std::pair<SessionId, uint64_t>;
+  struct RequestKeyHash {
+    size_t operator()(const RequestKey& key) const {
+      return IntegerHash()(IntegerHash()(key.first) + key.second);
+    }
+  };
+
+  explicit ShardCache(MutableByteSpan region) : arena(region), cells(arena), completions(cells) {}
+
+  // Whether a record of the request is committed or in a log, or the request was answered.
+  [[nodiscard]] bool is_duplicate(SessionId session_id, uint64_t request_id) const {
+    return completions.contains(session_id, request_id) ||
+           logged_requests.contains({session_id, request_id});
+  }
+
+  // Whether `slot_count` more slots leave the reserve for cell pages intact.
+  [[nodiscard]] bool can_allocate(size_t slot_count) const {
+    return arena.get_used_count() + slot_count + arena.get_capacity() / 64 + 3 <=
+           arena.get_capacity();
+  }
+
+  SlotArena arena;
+  CellTable cells;
+  CompletionTable completions;
+  tsl::robin_set<RequestKey, RequestKeyHash> logged_requests;
+  ObjectPool<LogRecord> records;
+};
+
+}  // namespace symblock

@@ -1,0 +1,96 @@
+#include "cache/slot_arena.hpp"
+
+#include <bit>
+#include <memory>
+
+#include "base/result.hpp"
+
+namespace symblock {
+namespace {
+
+// The slot headers come first and the blocks last.
+std::span<Slot> locate_slots(MutableByteSpan region) {
+  return {reinterpret_cast<Slot*>(region.data()), region.size() / (sizeof(Slot) + kBlockSize)};
+}
+
+}  // namespace
+
+SlotArena::SlotArena(MutableByteSpan region)
+    : slots_(locate_slots(region)),
+      data_(region.last(slots_.size() * kBlockSize).data()),
+      buckets_(std::bit_ceil(slots_.size())),
+      index_(Index::bucket_traits(buckets_.data(), buckets_.size())) {
+  free_slots_.reserve(slots_.size());
+  for (size_t index = slots_.size(); index-- > 0;) {
+    Slot& slot = slots_[index];
+    std::construct_at(&slot.list_hook);
+    std::construct_at(&slot.index_hook);
+    slot.is_referenced = false;
+    if (slot.state == SlotState::kPending || slot.state == SlotState::kCells) continue;
+    if (slot.state == SlotState::kDirty) {
+      // A crash inside publish leaves two versions.
+      const Slot* other = find(slot.address);
+      if (other == nullptr || other->version < slot.version) {
+        publish(slot, SlotState::kDirty);
+        continue;
+      }
+    }
+    slot.state = SlotState::kFree;
+    free_slots_.push_back(&slot);
+  }
+}
+
+Slot& SlotArena::allocate() {
+  if (free_slots_.empty()) evict_slot();
+  Slot& slot = *free_slots_.back();
+  free_slots_.pop_back();
+  slot.is_referenced = false;
+  return slot;
+}
+
+void SlotArena::evict_slot() {
+  SYMBLOCK_CHECK(clean_count_ > 0);
+  for (;;) {
+    Slot& slot = slots_[clock_hand_];
+    if (++clock_hand_ == slots_.size()) clock_hand_ = 0;
+    if (slot.state == SlotState::kClean && !std::exchange(slot.is_referenced, false)) {
+      release(slot);
+      return;
+    }
+  }
+}
+
+SlotState SlotArena::publish(Slot& slot, SlotState state) {
+  // The slot stays dirty until its predecessor is free. Otherwise a crash would drop the clean slot
+  // and recover the predecessor.
+  order_stores();
+  slot.state = SlotState::kDirty;
+  order_stores();
+  SlotState previous_state = SlotState::kFree;
+  if (Slot* previous = find(slot.address)) {
+    previous_state = previous->state;
+    slot.is_referenced = previous->is_referenced;
+    release(*previous);
+  }
+  index_.insert(slot);
+  if (state == SlotState::kClean) mark_clean(slot);
+  return previous_state;
+}
+
+void SlotArena::mark_clean(Slot& slot) {
+  slot.state = SlotState::kClean;
+  ++clean_count_;
+}
+
+void SlotArena::release(Slot& slot) {
+  if (slot.state == SlotState::kClean) --clean_count_;
+  if (slot.state == SlotState::kClean || slot.state == SlotState::kDirty) {
+    index_.erase(index_.iterator_to(slot));
+  }
+  slot.list_hook.unlink();
+  slot.state = SlotState::kFree;
+  order_stores();
+  free_slots_.push_back(&slot);
+}
+
+}  // namespace symblock

@@ -1,0 +1,239 @@
+#include "history/register_checker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+// Written values are unique, so linearizability is decided by zones (Gibbons and Korach, "Testing
+// shared memories", 1997). A write and its reads form a zone, which must hold the register from the
+// write's deadline until the start of its last read. A history is linearizable unless two zones
+// each have to precede the other.
+//
+// Zeros are not unique. A read of zeros needs some trim, or the initial state, that was not
+// provably overwritten, and is attributed to a trim only if that is the sole candidate.
+namespace symblock::history {
+namespace {
+
+constexpr EventTime kInitialTime = INT64_MIN;
+
+struct Zone {
+  OperationIndex write = kNoOperation;  // Or a trim. None for the initial state.
+  TimeBound deadline;
+  TimeBound last_start;
+};
+
+// Checks one segment at a time: a range of sectors that all have the same accesses.
+class SegmentChecker {
+ public:
+  explicit SegmentChecker(CheckState& state) : state_(state) {}
+
+  void check_segment(uint64_t begin, uint64_t end, std::span<const Access> accesses) {
+    begin_ = begin;
+    end_ = end;
+    build_zones(accesses);
+    check_writes();
+    check_zeros();
+    record_write_order();
+  }
+
+ private:
+  Zone make_zone(OperationIndex write) const {
+    return {
+        write, state_.get_deadline(write), {state_.get_operation(write).invocation_time, write}};
+  }
+
+  static void extend_zone(Zone& zone, const Access& read) {
+    if (read.start_time > zone.last_start.time) zone.last_start = {read.start_time, read.operation};
+  }
+
+  void build_zones(std::span<const Access> accesses) {
+    zones_.clear();
+    trims_.clear();
+    zero_reads_.clear();
+    for (const Access& access : accesses) {
+      const OperationKind kind = state_.get_operation(access.operation).kind;
+      if (kind == OperationKind::kWrite) zones_.push_back(make_zone(access.operation));
+      if (kind == OperationKind::kTrim) trims_.push_back(make_zone(access.operation));
+      if (kind == OperationKind::kRead && access.source == kNoOperation) {
+        zero_reads_.push_back(access);
+      }
+    }
+    std::ranges::sort(zones_, {}, &Zone::write);
+    for (const Access& access : accesses) {
+      if (access.source == kNoOperation) continue;
+      extend_zone(*std::ranges::lower_bound(zones_, access.source, {}, &Zone::write), access);
+    }
+    std::ranges::sort(zones_, {}, [](const Zone& zone) { return zone.deadline.time; });
+    latest_zones_.clear();
+    for (const Zone& zone : zones_) {
+      const bool is_latest =
+          latest_zones_.empty() || zone.last_start.time > latest_zones_.back()->last_start.time;
+      latest_zones_.push_back(is_latest ? &zone : latest_zones_.back());
+    }
+  }
+
+  // Of the first `limit` zones, returns the one that lasts longest among those whose write had
+  // taken effect before `time`, or null.
+  const Zone* find_latest_zone(EventTime time, size_t limit = SIZE_MAX) const {
+    const auto end = std::ranges::partition_point(
+        zones_, [&](const Zone& zone) { return zone.deadline.time < time; });
+    const size_t count = std::min(limit, static_cast<size_t>(end - zones_.begin()));
+    return count == 0 ? nullptr : latest_zones_[count - 1];
+  }
+
+  // Reports a write that was in effect both before and after `successor`.
+  void check_successor(const Zone& successor, size_t limit = SIZE_MAX) {
+    const Zone* stale = find_latest_zone(successor.last_start.time, limit);
+    if (stale != nullptr && stale->last_start.time > successor.deadline.time) {
+      report_conflict(*stale, successor);
+    }
+  }
+
+  void check_writes() {
+    for (size_t index = 0; index < zones_.size(); ++index) check_successor(zones_[index], index);
+  }
+
+  void check_zeros() {
+    // Sorted by invocation, with the two latest deadlines of each prefix.
+    std::ranges::sort(trims_, {}, [](const Zone& trim) { return trim.last_start.time; });
+    Zone initial_state{kNoOperation, {kInitialTime}, {kInitialTime}};
+    candidates_.assign(1, {&initial_state, nullptr});
+    for (Zone& trim : trims_) {
+      if (state_.has_effect(trim.write)) check_successor(trim);
+      auto [first, second] = candidates_.back();
+      if (second == nullptr || trim.deadline.time > second->deadline.time) second = &trim;
+      if (second->deadline.time > first->deadline.time) std::swap(first, second);
+      candidates_.push_back({first, second});
+    }
+    for (const Access& read : zero_reads_) check_zero_read(read);
+  }
+
+  void check_zero_read(const Access& read) {
+    const EventTime response_time = state_.get_operation(read.operation).response_time;
+    const TimeBound start{read.start_time, read.operation};
+    const auto invoked_end = std::ranges::partition_point(trims_, [&](const Zone& trim) {
+      return state_.get_operation(trim.write).invocation_time <= response_time;
+    });
+    const auto [first, second] = candidates_[static_cast<size_t>(invoked_end - trims_.begin())];
+    const Zone* overwrite = find_latest_zone(read.start_time);
+    const EventTime threshold = overwrite == nullptr ? kInitialTime : overwrite->last_start.time;
+    if (overwrite != nullptr && first->deadline.time < threshold) {
+      report_conflict({first->write, first->deadline, start}, *overwrite);
+      return;
+    }
+    check_successor({kNoOperation, {response_time, read.operation}, start});
+    if (first->write != kNoOperation && second->deadline.time < threshold) {
+      state_.confirm_effect(first->write, read.operation);
+      extend_zone(*first, read);
+    }
+  }
+
+  // Real time orders other pairs, and a write within one segment has only one order.
+  void record_write_order() {
+    spanning_zones_.clear();
+    for (const auto* zones : {&zones_, &trims_}) {
+      for (const Zone& zone : *zones) {
+        if (state_.has_effect(zone.write) &&
+            state_.get_operation(zone.write).length > end_ - begin_) {
+          spanning_zones_.emplace_back(state_.get_operation(zone.write).invocation_time, &zone);
+        }
+      }
+    }
+    std::ranges::stable_sort(spanning_zones_, {}, [](const auto& entry) { return entry.first; });
+    for (auto first = spanning_zones_.begin(); first != spanning_zones_.end(); ++first) {
+      for (auto second = first + 1;
+           second != spanning_zones_.end() && second->first <= first->second->deadline.time;
+           ++second) {
+        record_pair_order(*first->second, *second->second);
+        record_pair_order(*second->second, *first->second);
+      }
+    }
+  }
+
+  void record_pair_order(const Zone& earlier, const Zone& later) {
+    if (earlier.deadline.time < later.last_start.time &&
+        later.deadline.time >= earlier.last_start.time) {
+      state_.add_order(earlier.write, later.write, later.last_start.operation,
+                       ViolationKind::kWriteOrder);
+    }
+  }
+
+  ViolationKind classify_conflict(const Zone& stale, const Zone& successor) const {
+    for (const Zone* zone : {&stale, &successor}) {
+      if (zone->deadline.operation != kNoOperation &&
+          state_.get_operation(zone->deadline.operation).kind == OperationKind::kCloseSession) {
+        return ViolationKind::kWriteAfterClose;
+      }
+    }
+    const EventTime read_time = state_.get_operation(stale.last_start.operation).invocation_time;
+    if (successor.deadline.time >= read_time) return ViolationKind::kTornBlock;
+    if (successor.last_start.operation != successor.write &&
+        state_.get_operation(successor.last_start.operation).response_time < read_time) {
+      return ViolationKind::kRepeatedWrite;
+    }
+    const Operation& evidence = state_.get_operation(successor.deadline.operation);
+    const bool is_seen_elsewhere =
+        evidence.kind == OperationKind::kRead &&
+        (end_ <= evidence.offset || evidence.offset + evidence.length <= begin_ ||
+         state_.get_history().get_runs(successor.deadline.operation).size() > 1);
+    return is_seen_elsewhere ? ViolationKind::kPartialWrite : ViolationKind::kStaleRead;
+  }
+
+  void report_conflict(const Zone& stale, const Zone& successor) {
+    if (state_.is_full()) return;
+    const auto describe_zone = [&](const Zone& zone) {
+      return describe_contents(
+          zone.write == kNoOperation ? kZeroSector : state_.get_operation(zone.write).write_id);
+    };
+    state_.report(
+        classify_conflict(stale, successor),
+        fmt::format("#{} saw {} at offset {} after {} had replaced that",
+                    stale.last_start.operation, describe_zone(stale), begin_,
+                    describe_zone(successor)),
+        {stale.write, stale.deadline.operation, successor.write, successor.deadline.operation,
+         successor.last_start.operation, stale.last_start.operation});
+  }
+
+  CheckState& state_;
+  uint64_t begin_ = 0;
+  uint64_t end_ = 0;
+  std::vector<Zone> zones_;                // Of writes, by deadline.
+  std::vector<const Zone*> latest_zones_;  // The highest last_start of each prefix of zones_.
+  std::vector<Zone> trims_;
+  std::vector<std::array<Zone*, 2>> candidates_;
+  std::vector<Access> zero_reads_;
+  std::vector<std::pair<EventTime, const Zone*>> spanning_zones_;
+};
+
+// `accesses` is sorted by `begin`.
+void check_segments(CheckState& state, std::span<const Access> accesses) {
+  SegmentChecker checker(state);
+  std::vector<Access> active;
+  auto next = accesses.begin();
+  uint64_t begin = 0;
+  while ((next != accesses.end() || !active.empty()) && !state.is_full()) {
+    if (active.empty()) begin = next->begin;
+    for (; next != accesses.end() && next->begin == begin; ++next) active.push_back(*next);
+    uint64_t end = std::ranges::min(active, {}, &Access::end).end;
+    if (next != accesses.end()) end = std::min(end, next->begin);
+    checker.check_segment(begin, end, active);
+    std::erase_if(active, [&](const Access& access) { return access.end == end; });
+    begin = end;
+  }
+}
+
+}  // namespace
+
+void check_registers(CheckState& state, std::vector<Access> accesses) {
+  std::ranges::sort(accesses, {}, &Access::begin);
+  check_segments(state, accesses);
+  // The first pass attributes reads of zeros to trims, which lowers those trims' deadlines.
+  const bool has_trim = std::ranges::any_of(accesses, [&](const Access& access) {
+    return state.get_operation(access.operation).kind == OperationKind::kTrim;
+  });
+  if (has_trim) check_segments(state, accesses);
+}
+
+}  // namespace symblock::history

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace symblock::bench {
+
+// bench_command.cpp describes each option.
+struct BenchOptions {
+  // Exactly one of these three is set.
+  std::string workload;
+  std::string verify_path;
+  std::string check_history_path;
+
+  std::vector<std::string> workload_overrides;
+  std::optional<uint32_t> host_count;
+  std::optional<uint32_t> volume_count;
+  std::optional<uint32_t> thread_count;
+  std::optional<uint64_t> seed;
+  double rate = 0;  // 0 measures saturation.
+  double duration_seconds = 60;
+  std::optional<double> warmup_seconds;
+  double timeout_seconds = 60;
+  uint32_t queue_depth = 4096;
+  std::vector<std::string> nbd_uris;
+  std::string history_path;
+  std::string keep_path;
+  std::string progress_format = "text";
+  bool reads_back = false;
+  bool removes_volumes = false;
+  bool allows_errors = false;
+  bool prints_json = false;
+};
+
+}  // namespace symblock::bench

@@ -29,6 +29,17 @@ struct ShardMetrics {
   std::atomic<uint64_t> single_copy_bytes{0};     // Dirty, as home of a slice without a mirror.
   std::atomic<uint64_t> inactive_slice_count{0};  // Home of these, and not serving them yet.
 
+  // Pool shards.
+  std::atomic<uint64_t> pool_written_bytes{0};    // For homes.
+  std::atomic<uint64_t> pool_read_bytes{0};       // For homes.
+  std::atomic<uint64_t> pool_copied_bytes{0};     // From other replicas.
+  std::atomic<uint64_t> pool_relocated_bytes{0};  // By garbage collection.
+  std::atomic<uint64_t> pool_scrubbed_bytes{0};
+  std::atomic<uint64_t> pool_scrub_count{0};  // Completed scrubs.
+  std::atomic<uint64_t> pool_repaired_block_count{0};
+  std::atomic<uint64_t> pool_unrepairable_block_count{0};
+  std::atomic<uint64_t> pool_disk_error_count{0};
+
   // Both roles: cache or log space.
   std::atomic<uint64_t> capacity_bytes{0};
   std::atomic<uint64_t> used_bytes{0};

@@ -79,7 +79,10 @@ enum class ReplicaState : uint8_t {
 struct PoolReplica {
   ShardId shard;
   ReplicaState state = ReplicaState::kSyncing;
+  // The map version that added the replica. A shard discards what it held of the range before.
   MapVersion since_epoch = 0;
+  MapVersion retained_epoch = 0;  // If retained: the map version at which it stopped taking writes.
+  bool was_last_in_sync = false;  // Retained, and no write has been acknowledged without it.
 
   friend bool operator==(const PoolReplica&, const PoolReplica&) = default;
 };
@@ -88,6 +91,10 @@ struct BaseSlice {
   MapVersion pool_epoch = 0;  // The map version at which pool_replicas last changed.
   std::vector<PoolReplica> pool_replicas;
   std::vector<Slice> slices;  // Ordered by key, and covering the base slice's range.
+  // Pool replicas whose disks were destroyed since the base slice last had two in sync.
+  uint32_t destroyed_replica_count = 0;
+  // The map version at which every pool replica of some data was last found destroyed.
+  MapVersion pool_loss_version = 0;
 };
 
 enum class WritePolicy : uint8_t { kWriteBack, kWriteThrough };

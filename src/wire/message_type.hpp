@@ -42,7 +42,9 @@ enum class MessageType : uint16_t {
   kPoolRecover = 67,
   kPoolReply = 68,
 
-  // Between pool shards: 80 to 95.
+  // Between pool shards: pool/replica_messages.hpp.
+  kReplicaCompare = 80,
+  kReplicaFetch = 81,
 
   // To control loops, 96 to 127: control/admin_messages.hpp and control/node_messages.hpp.
   kAdminRequest = 96,

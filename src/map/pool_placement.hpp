@@ -1,0 +1,52 @@
+// The map changes that place pool replicas. docs/pool.md describes the replica states.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "map/map_editor.hpp"
+
+namespace symblock {
+
+// Call after marking `node` down. Its replicas become retained, and replacements are named.
+void evict_pool_replicas(MapEditor& editor, NodeId node);
+
+// Call after marking `node` up; a new incarnation is evicted first. Its retained replicas catch up,
+// unless `is_storage_new`, in which case they are dropped as destroyed.
+void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new);
+
+// Call before erasing `node`, which must be down or have no replicas. Drops its replicas as
+// destroyed. Fails, without edits, if that loses data and `accept_data_loss` is false.
+Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss);
+
+// Names missing replicas, and starts a bounded number of moves away from draining nodes and
+// overloaded shards. Edits nothing if there is nothing to do.
+void plan_pool_replicas(MapEditor& editor);
+
+// Fails if the replicas of a base slice violate an invariant.
+Result<void> check_pool_replicas(const ClusterMap& map);
+
+// A shard's statement that its replica has caught up with the replicas listed at `pool_epoch`.
+struct CaughtUpReplica {
+  uint32_t base_index = 0;
+  MapVersion pool_epoch = 0;
+};
+
+// Advances each replica whose pool epoch is unchanged: from retained to syncing, or to in sync if
+// it is syncing or no replica is in sync. Fails with ESTALE if there is none.
+Transition make_caught_up_transition(ShardId shard, std::vector<CaughtUpReplica> replicas);
+
+// Each returns null if there is no such replica.
+const PoolReplica* find_pool_replica(const BaseSlice& base, ShardId shard);
+// While no replica is in sync, this one merges the others and then becomes in sync.
+const PoolReplica* find_merging_replica(const BaseSlice& base);
+
+// A base slice is readable with one in-sync replica, and fully redundant with two.
+size_t count_pool_replicas(const BaseSlice& base, ReplicaState state);
+
+// Whether reads of `volume` in `base` fail, whatever its policy, until an operator accepts the loss.
+constexpr bool is_pool_data_lost(const BaseSlice& base, const Volume& volume) {
+  return base.pool_loss_version > volume.accepted_loss_version;
+}
+
+}  // namespace symblock

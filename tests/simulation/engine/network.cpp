@@ -101,6 +101,10 @@ bool Network::is_reachable(const Machine& source, const Machine& destination) {
                                      !source.block_counts.contains(destination.host));
 }
 
+bool Network::is_reachable(const std::string& source_host, const std::string& destination_host) {
+  return is_reachable(get_machine(source_host), get_machine(destination_host));
+}
+
 void Network::block(const std::string& source_host, const std::string& destination_host) {
   ++get_machine(source_host).block_counts[destination_host];
 }

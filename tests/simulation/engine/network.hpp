@@ -56,6 +56,7 @@ class Network {
   void set_link_speed(const std::string& host, Duration extra_delay, uint64_t bytes_per_second);
   // Ends all blocks, isolations, holds and speed limits.
   void heal();
+  bool is_reachable(const std::string& source_host, const std::string& destination_host);
 
   // Returns both directions of every established connection that has an open end.
   [[nodiscard]] std::vector<StreamInfo> list_streams() const;

@@ -104,8 +104,10 @@ void SimulatedReactor::run_step() {
   if (!is_paused_ && !is_stopped_) {
     if (!is_in_batch_) batch_time_ = world_.get_time();
     is_in_batch_ = true;
+    world_.set_reactor_name(name_);
     run_events();
     if (!world_.get_random().draw_chance(1.0 / 16)) finish_batch();
+    world_.set_reactor_name({});
   }
   is_step_scheduled_ = false;
   if (is_in_batch_ || !ready_events_.empty() || !output_tasks_.empty()) schedule_step();

@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string_view>
 #include <vector>
 
 #include "base/types.hpp"
@@ -44,6 +45,10 @@ class World {
   [[nodiscard]] uint64_t get_event_hash() const { return hash_; }
   [[nodiscard]] uint64_t get_event_count() const { return event_count_; }
 
+  // For traces: the name of the reactor that is running, or empty.
+  [[nodiscard]] std::string_view get_reactor_name() const { return reactor_name_; }
+  void set_reactor_name(std::string_view name) { reactor_name_ = name; }
+
  private:
   struct Event {
     Timestamp time;
@@ -56,6 +61,7 @@ class World {
 
   Random random_;
   Timestamp time_{0};
+  std::string_view reactor_name_;
   uint64_t hash_ = 0;
   uint64_t event_count_ = 0;
   uint64_t next_sequence_ = 0;

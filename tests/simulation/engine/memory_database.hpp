@@ -1,0 +1,59 @@
+// The map database in memory: linearizable, with delays, timeouts, outages and rollback.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "control/map_database.hpp"
+#include "simulation/engine/process.hpp"
+
+namespace symblock::simulation {
+
+struct DatabaseOptions {
+  Duration min_delay = std::chrono::microseconds(100);  // Each way.
+  Duration max_delay = std::chrono::milliseconds(2);
+  Duration request_timeout = std::chrono::milliseconds(300);
+  // A request that times out is lost, executed at once, or executed up to max_late_delay later.
+  double timeout_probability = 0;
+  Duration max_late_delay = std::chrono::seconds(1);
+  bool is_available = true;
+};
+
+class MemoryDatabase {
+ public:
+  // Isolate or block this host in the network to cut clients off from the database.
+  static constexpr const char* kHost = "database";
+
+  struct Contents {
+    MapHead head;
+    ByteVector snapshot;
+    MapVersion snapshot_version = 0;
+    std::map<MapVersion, ByteVector> deltas;
+  };
+  using CommitObserver = std::function<void(MapHead head, ByteSpan delta)>;
+
+  explicit MemoryDatabase(World& world) : world_(world) {}
+
+  DatabaseOptions& get_options() { return options_; }
+  // Assign an earlier copy to roll the database back.
+  Contents& get_contents() { return contents_; }
+  void set_commit_observer(CommitObserver observer) { commit_observer_ = std::move(observer); }
+
+  // This object outlives the client.
+  std::unique_ptr<MapDatabase> connect(SimulatedReactor& reactor);
+
+ private:
+  class Client;
+
+  AppendOutcome append(MapHead expected, MapHead next, const ByteVector& delta);
+  [[nodiscard]] MapHistory read(MapVersion known_version) const;
+
+  World& world_;
+  DatabaseOptions options_;
+  Contents contents_;
+  CommitObserver commit_observer_;
+};
+
+}  // namespace symblock::simulation

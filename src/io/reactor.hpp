@@ -2,7 +2,8 @@
 // product and the simulator implements it in tests.
 //
 // A reactor and the objects that it returns belong to one thread. No callback runs inside the call
-// that registered it. Destroying a returned object cancels its callbacks, and is allowed inside one.
+// that registered it. Destroying a returned object cancels its callbacks, and is allowed inside
+// one.
 #pragma once
 
 #include <cstdint>

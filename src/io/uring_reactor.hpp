@@ -64,7 +64,9 @@ class UringReactor : public Reactor {
       const Endpoint& endpoint, std::vector<AcceptTarget> targets) = 0;
 
   // Opens `path` for direct I/O. A missing file is created with mode 0600, and one that is shorter
-  // than `size` is extended, sparsely and durably. A longer file keeps its size.
+  // than `size` is extended, sparsely and durably. A longer file keeps its size. The file is
+  // locked until its last operation has ended, even if the process dies; fails with EWOULDBLOCK if
+  // it is locked already.
   virtual Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path,
                                                   uint64_t size) = 0;
 };

@@ -1,0 +1,211 @@
+#include "io/ring.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <cerrno>
+#include <system_error>
+
+namespace symblock {
+namespace {
+
+constexpr uint32_t kMaxBufferCount = 16384;
+constexpr uint32_t kMinCompletionQueueSize = 256;
+constexpr uint64_t kTagMask = 7;
+// One system call runs only a few dozen deferred receives. More are collected up to this count, so
+// that a batch's output for one peer shares a send.
+constexpr size_t kTargetBatchSize = 256;
+
+CompletionTarget* decode_target(uint64_t user_data) {
+  return reinterpret_cast<CompletionTarget*>(user_data & ~kTagMask);
+}
+
+tl::unexpected<Error> make_setup_error(int code) {
+  const char* advice =
+      "symblock needs Linux 6.1 or newer, with io_uring allowed by the sysctl "
+      "kernel.io_uring_disabled and by any seccomp profile";
+  if (code == ENOMEM) advice = "raise the limit on locked memory (ulimit -l)";
+  if (code == EMFILE) advice = "raise the limit on open files (ulimit -n)";
+  return make_error(code, "cannot set up io_uring: {}; {}", std::generic_category().message(code),
+                    advice);
+}
+
+void check_enter_result(int result) {
+  // EEXIST means that a second thread has used a reactor that is bound to the first.
+  SYMBLOCK_CHECK(result != -EEXIST);
+  SYMBLOCK_CHECK(result >= 0 || result == -ETIME || result == -EINTR || result == -EAGAIN ||
+                 result == -EBUSY);
+}
+
+}  // namespace
+
+Ring::Ring(const UringOptions& options)
+    : buffer_count_(options.receive_buffer_count), buffer_size_(options.receive_buffer_size) {}
+
+Result<std::unique_ptr<Ring>> Ring::create(const UringOptions& options) {
+  if (!std::has_single_bit(options.receive_buffer_count) ||
+      options.receive_buffer_count > kMaxBufferCount || options.receive_buffer_size == 0) {
+    return make_error(EINVAL,
+                      "invalid receive buffers: receive_buffer_count {} must be a power of two up "
+                      "to {}, and receive_buffer_size {} must be positive",
+                      options.receive_buffer_count, kMaxBufferCount, options.receive_buffer_size);
+  }
+  std::unique_ptr<Ring> ring(new Ring(options));
+  io_uring_params parameters{};
+  // The thread that enables a single-issuer ring becomes its issuer.
+  parameters.flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_R_DISABLED;
+  if (options.is_thread_bound) {
+    parameters.flags |=
+        IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG;
+  }
+  // The queues count as locked memory. The kernel keeps completions that overflow.
+  parameters.cq_entries = std::max(2 * options.receive_buffer_count, kMinCompletionQueueSize);
+  const int result =
+      io_uring_queue_init_params(parameters.cq_entries / 8, &ring->ring_, &parameters);
+  if (result < 0) return make_setup_error(-result);
+  ring->is_initialized_ = true;
+  return ring->set_up_buffers().map([&] { return std::move(ring); });
+}
+
+Result<void> Ring::set_up_buffers() {
+  const size_t entries_size =
+      std::max<size_t>(buffer_count_ * sizeof(io_uring_buf), sysconf(_SC_PAGESIZE));
+  const size_t size = entries_size + size_t{buffer_count_} * buffer_size_;
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) {
+    return make_error(ENOMEM, "cannot allocate {} bytes of receive buffers", size);
+  }
+  mapping_ = {static_cast<std::byte*>(address), size};
+  buffer_entries_ = static_cast<io_uring_buf*>(address);
+  buffers_ = mapping_.data() + entries_size;
+  for (uint32_t buffer_id = 0; buffer_id < buffer_count_; ++buffer_id) provide_buffer(buffer_id);
+
+  io_uring_buf_reg registration{};
+  registration.ring_addr = reinterpret_cast<uint64_t>(address);
+  registration.ring_entries = buffer_count_;
+  const int result = io_uring_register_buf_ring(&ring_, &registration, 0);
+  if (result < 0) return make_setup_error(-result);
+  return {};
+}
+
+Ring::~Ring() {
+  if (is_initialized_) {
+    // Closing a ring is asynchronous, so the buffers are withdrawn first. On another thread than
+    // the bound one this fails, but then nothing runs the deferred receives either.
+    io_uring_unregister_buf_ring(&ring_, 0);
+    io_uring_queue_exit(&ring_);
+  }
+  if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
+}
+
+// liburing 2.3's io_uring_buf_ring has the wrong layout in C++, so this fills the entry directly.
+void Ring::provide_buffer(uint32_t buffer_id) {
+  io_uring_buf& entry = buffer_entries_[buffer_tail_ & (buffer_count_ - 1)];
+  entry.addr = reinterpret_cast<uint64_t>(buffers_ + size_t{buffer_id} * buffer_size_);
+  entry.len = buffer_size_;
+  entry.bid = static_cast<uint16_t>(buffer_id);
+  std::atomic_ref(buffer_entries_[0].resv).store(++buffer_tail_, std::memory_order_release);
+}
+
+ByteSpan Ring::get_received_bytes(uint32_t flags, size_t size) const {
+  return {buffers_ + size_t{flags >> IORING_CQE_BUFFER_SHIFT} * buffer_size_, size};
+}
+
+uint64_t Ring::encode_user_data(const CompletionTarget* target, unsigned tag) {
+  return reinterpret_cast<uint64_t>(target) | tag;
+}
+
+io_uring_sqe* Ring::add_operation(CompletionTarget* target, unsigned tag) {
+  while (io_uring_sq_space_left(&ring_) == 0) {
+    submit_operations();
+    copy_completions();
+  }
+  io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+  entry->user_data = encode_user_data(target, tag);
+  return entry;
+}
+
+void Ring::add_receive(CompletionTarget& target, unsigned tag, int descriptor) {
+  io_uring_sqe* entry = add_operation(&target, tag);
+  io_uring_prep_recv_multishot(entry, descriptor, nullptr, 0, 0);
+  entry->flags |= IOSQE_BUFFER_SELECT;
+  entry->buf_group = 0;
+}
+
+void Ring::cancel_operation(CompletionTarget& target, unsigned tag) {
+  io_uring_prep_cancel64(add_operation(nullptr), encode_user_data(&target, tag), 0);
+}
+
+void Ring::enable_ring() {
+  if (std::exchange(is_enabled_, true)) return;
+  // liburing 2.3 does not export io_uring_enable_rings.
+  SYMBLOCK_CHECK(io_uring_register(ring_.ring_fd, IORING_REGISTER_ENABLE_RINGS, nullptr, 0) == 0);
+}
+
+void Ring::submit_operations() {
+  enable_ring();
+  if (io_uring_sq_ready(&ring_) != 0) check_enter_result(io_uring_submit(&ring_));
+}
+
+bool Ring::has_kernel_events() const {
+  const unsigned flags = std::atomic_ref(*ring_.sq.kflags).load(std::memory_order_relaxed);
+  return (flags & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0 ||
+         io_uring_cq_ready(&ring_) != 0;
+}
+
+void Ring::collect_completions(Duration timeout) {
+  enable_ring();
+  if (timeout > Duration::zero()) {
+    __kernel_timespec time{timeout / std::chrono::seconds(1),
+                           (timeout % std::chrono::seconds(1)).count()};
+    io_uring_cqe* first_entry = nullptr;
+    check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &first_entry, 1, &time, nullptr));
+  } else if (io_uring_sq_ready(&ring_) != 0) {
+    check_enter_result(io_uring_submit_and_get_events(&ring_));
+  }
+  copy_completions();
+  while (completions_.size() < kTargetBatchSize && has_kernel_events()) {
+    const size_t previous_count = completions_.size();
+    check_enter_result(io_uring_get_events(&ring_));
+    copy_completions();
+    if (completions_.size() == previous_count) break;
+  }
+}
+
+void Ring::copy_completions() {
+  unsigned head = 0;
+  unsigned count = 0;
+  const io_uring_cqe* entry = nullptr;
+  io_uring_for_each_cqe(&ring_, head, entry) {
+    __builtin_prefetch(decode_target(entry->user_data));
+    completions_.push_back({entry->user_data, entry->res, entry->flags});
+    ++count;
+  }
+  io_uring_cq_advance(&ring_, count);
+}
+
+void Ring::dispatch_completions() {
+  while (has_completions()) {
+    const Completion completion = completions_[next_index_++];
+    if (CompletionTarget* target = decode_target(completion.user_data)) {
+      target->handle_completion(completion.user_data & kTagMask, completion.result,
+                                completion.flags);
+    }
+  }
+  completions_.clear();
+  next_index_ = 0;
+}
+
+void Ring::discard_completion(const CompletionTarget& target) {
+  for (size_t index = next_index_;; ++index) {
+    while (index == completions_.size()) collect_completions(std::chrono::seconds(1));
+    if (decode_target(completions_[index].user_data) == &target) {
+      completions_[index].user_data = 0;
+      return;
+    }
+  }
+}
+
+}  // namespace symblock

@@ -1,0 +1,82 @@
+// An io_uring with its receive buffers.
+#pragma once
+
+#include <liburing.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "io/uring_reactor.hpp"
+
+namespace symblock {
+
+// Stays alive until all of its operations have completed or the ring has been destroyed.
+class CompletionTarget {
+ public:
+  virtual ~CompletionTarget() = default;
+  // `tag` is the value given to Ring::add_operation. `result` and `flags` are the CQE's.
+  virtual void handle_completion(unsigned tag, int result, uint32_t flags) = 0;
+};
+
+class Ring {
+ public:
+  static Result<std::unique_ptr<Ring>> create(const UringOptions& options);
+  Ring(const Ring&) = delete;
+  Ring& operator=(const Ring&) = delete;
+  ~Ring();
+
+  // Returns an entry for an io_uring_prep_* call. `tag` is less than 8. With a null `target`, the
+  // completion is dropped.
+  io_uring_sqe* add_operation(CompletionTarget* target, unsigned tag = 0);
+  void add_receive(CompletionTarget& target, unsigned tag, int descriptor);
+  void cancel_operation(CompletionTarget& target, unsigned tag);
+  static uint64_t encode_user_data(const CompletionTarget* target, unsigned tag);
+
+  // Submits the added operations.
+  void submit_operations();
+  // Submits, and collects completions, waiting up to `timeout` if there are none.
+  void collect_completions(Duration timeout);
+  [[nodiscard]] bool has_completions() const { return next_index_ < completions_.size(); }
+  // Whether collect_completions would find something. Makes no system call.
+  [[nodiscard]] bool has_kernel_events() const;
+  void dispatch_completions();
+  // Waits for the only operation of `target` and drops its completion. Others stay collected.
+  void discard_completion(const CompletionTarget& target);
+
+  // `flags` are those of a successful receive.
+  [[nodiscard]] ByteSpan get_received_bytes(uint32_t flags, size_t size) const;
+  void release_receive_buffer(uint32_t flags) { provide_buffer(flags >> IORING_CQE_BUFFER_SHIFT); }
+
+  [[nodiscard]] int get_descriptor() const { return ring_.ring_fd; }
+
+ private:
+  struct Completion {
+    uint64_t user_data = 0;
+    int result = 0;
+    uint32_t flags = 0;
+  };
+
+  explicit Ring(const UringOptions& options);
+  Result<void> set_up_buffers();
+  void provide_buffer(uint32_t buffer_id);
+  void enable_ring();
+  void copy_completions();
+
+  io_uring ring_{};
+  bool is_initialized_ = false;
+  bool is_enabled_ = false;
+  // Copied out of the ring, so that a callback can wait for further completions.
+  std::vector<Completion> completions_;
+  size_t next_index_ = 0;
+
+  uint32_t buffer_count_;
+  uint32_t buffer_size_;
+  MutableByteSpan mapping_;  // The buffer ring, and then the buffers.
+  io_uring_buf* buffer_entries_ = nullptr;
+  std::byte* buffers_ = nullptr;
+  uint16_t buffer_tail_ = 0;
+};
+
+}  // namespace symblock

@@ -1,0 +1,128 @@
+#include "io/sockets.hpp"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <array>
+#include <cerrno>
+#include <filesystem>
+#include <system_error>
+
+#include "base/files.hpp"
+
+namespace symblock {
+namespace {
+
+// An idle connection to a machine that has vanished closes after 30 s.
+constexpr int kKeepaliveIdleSeconds = 15;
+constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr int kKeepaliveProbeCount = 3;
+
+void set_option(const FileDescriptor& socket, int level, int name, int value) {
+  SYMBLOCK_CHECK(setsockopt(socket.get(), level, name, &value, sizeof value) == 0);
+}
+
+Result<std::vector<SocketAddress>> make_unix_address(const std::string& path) {
+  sockaddr_un unix_address{};
+  if (path.empty() || path.size() >= sizeof unix_address.sun_path) {
+    return make_error(ENAMETOOLONG, "the socket path {:?} must have 1 to {} bytes", path,
+                      sizeof unix_address.sun_path - 1);
+  }
+  unix_address.sun_family = AF_UNIX;
+  path.copy(unix_address.sun_path, path.size());
+  SocketAddress address{.size = sizeof unix_address};
+  std::memcpy(&address.storage, &unix_address, sizeof unix_address);
+  return std::vector{address};
+}
+
+// A socket file outlives a process that crashed.
+void remove_stale_socket(const std::string& path, const SocketAddress& address) {
+  std::error_code error;
+  if (!std::filesystem::is_socket(std::filesystem::symlink_status(path, error))) return;
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (connect(probe.get(), address.get(), address.size) != 0 && errno == ECONNREFUSED) {
+    unlink(path.c_str());
+  }
+}
+
+}  // namespace
+
+Result<std::vector<SocketAddress>> resolve_endpoint(const Endpoint& endpoint, NameLookup lookup) {
+  if (endpoint.port == 0) return make_unix_address(endpoint.host);
+  addrinfo hints{};
+  hints.ai_socktype = SOCK_STREAM;
+  hints.ai_flags = AI_NUMERICSERV | (lookup == NameLookup::kForbidden ? AI_NUMERICHOST : 0);
+  addrinfo* entries = nullptr;
+  const int result =
+      getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &entries);
+  if (result != 0) {
+    return make_error(EHOSTUNREACH, "cannot resolve the host {:?}: {}", endpoint.host,
+                      gai_strerror(result));
+  }
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    SocketAddress& address = addresses.emplace_back(SocketAddress{.size = entry->ai_addrlen});
+    std::memcpy(&address.storage, entry->ai_addr, entry->ai_addrlen);
+  }
+  freeaddrinfo(entries);
+  return addresses;
+}
+
+Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_size) {
+  FileDescriptor result(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!result.is_open()) return make_file_error("create", "a socket");
+  if (buffer_size != 0) {
+    set_option(result, SOL_SOCKET, SO_SNDBUF, buffer_size);
+    set_option(result, SOL_SOCKET, SO_RCVBUF, buffer_size);
+  }
+  if (address.storage.ss_family != AF_UNIX) {
+    // Also set for outgoing sockets, so that an ephemeral port never blocks a restarting listener.
+    set_option(result, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+    set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+    set_option(result, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  }
+  return result;
+}
+
+Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buffer_size) {
+  const auto addresses = resolve_endpoint(endpoint, NameLookup::kBlocking);
+  if (!addresses) return tl::unexpected(addresses.error());
+  const SocketAddress& address = addresses->front();
+  Result<FileDescriptor> listener = create_socket(address, buffer_size);
+  if (!listener) return listener;
+  std::string name = endpoint.host;
+  if (endpoint.port == 0) {
+    remove_stale_socket(endpoint.host, address);
+    // bind gives the file the socket's mode.
+    if (fchmod(listener->get(), 0600) != 0) return make_file_error("set the mode of", name);
+  } else {
+    name += fmt::format(":{}", endpoint.port);
+  }
+  if (bind(listener->get(), address.get(), address.size) != 0 ||
+      listen(listener->get(), SOMAXCONN) != 0) {
+    return make_file_error("listen on", name);
+  }
+  return listener;
+}
+
+Endpoint get_peer_endpoint(const FileDescriptor& socket) {
+  SocketAddress address;
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size) !=
+          0 ||
+      address.storage.ss_family == AF_UNIX ||
+      getnameinfo(address.get(), address.size, host.data(), host.size(), port.data(), port.size(),
+                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return {};
+  }
+  return {host.data(), static_cast<uint16_t>(std::stoi(port.data()))};
+}
+
+}  // namespace symblock

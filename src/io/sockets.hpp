@@ -1,0 +1,34 @@
+// Addresses, and the blocking system calls that set up stream sockets.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <vector>
+
+#include "base/file_descriptor.hpp"
+#include "io/reactor.hpp"
+
+namespace symblock {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+
+  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+};
+
+enum class NameLookup : uint8_t { kForbidden, kBlocking };
+
+// Returns at least one address. Fails with EHOSTUNREACH if the host is a name that is unknown or
+// may not be looked up.
+Result<std::vector<SocketAddress>> resolve_endpoint(const Endpoint& endpoint, NameLookup lookup);
+
+// A `buffer_size` of 0 keeps the kernel's automatic sizing.
+Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_size);
+// Accepted sockets inherit the options of create_socket.
+Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buffer_size);
+
+// Returns an empty endpoint for a Unix socket or after a reset.
+Endpoint get_peer_endpoint(const FileDescriptor& socket);
+
+}  // namespace symblock

@@ -1,0 +1,254 @@
+// Stream sockets: one multishot receive, and at most one send in flight, because concurrent sends
+// on a socket may interleave.
+#include <algorithm>
+#include <cerrno>
+#include <thread>
+
+#include "io/sockets.hpp"
+#include "io/uring_loop.hpp"
+
+namespace symblock {
+namespace {
+
+// A send's result is an int.
+constexpr size_t kMaxSendSize = size_t{1} << 30;
+
+class StreamSocket final : public UringSocket {
+ public:
+  StreamSocket(UringLoop& loop, FileDescriptor socket)
+      : loop_(loop), socket_(std::move(socket)), is_connected_(socket_.is_open()) {}
+
+  void start_connecting(const Endpoint& endpoint);
+  void shut_down();
+
+  std::byte* append_output(size_t size) {
+    if (queued_output_.capacity() == 0) {
+      queued_output_ = loop_.acquire_output_buffer();
+      loop_.schedule_socket(*this);
+    }
+    if (output_error_ != 0) queued_output_.clear();
+    return queued_output_.append(size);
+  }
+  [[nodiscard]] size_t get_unsent_size() const {
+    return queued_output_.size() + sending_output_.size() - sent_size_;
+  }
+  void set_input_paused(bool is_paused) {
+    if (std::exchange(is_input_paused_, is_paused) != is_paused) loop_.schedule_socket(*this);
+  }
+  void set_handler(StreamHandler& handler) {
+    handler_ = &handler;
+    loop_.schedule_socket(*this);
+  }
+  [[nodiscard]] Endpoint get_remote_endpoint() const {
+    return connection_attempt_ ? connection_attempt_->endpoint : get_peer_endpoint(socket_);
+  }
+  [[nodiscard]] UringLoop& get_loop() const { return loop_; }
+
+  void add_operations() override;
+  [[nodiscard]] bool has_operations() const override {
+    return is_resolving_ || is_connecting_ || is_receiving_ || is_sending_;
+  }
+  void handle_completion(unsigned tag, int result, uint32_t flags) override;
+
+ private:
+  enum OperationTag : unsigned { kConnectTag, kReceiveTag, kSendTag };
+
+  struct ConnectionAttempt {
+    Endpoint endpoint;
+    std::vector<SocketAddress> addresses;
+    size_t address_index = 0;
+  };
+
+  void finish_resolving(Result<std::vector<SocketAddress>> addresses);
+  void open_next_socket(int last_error);
+  void complete_connect(int result);
+  void complete_receive(int result, uint32_t flags);
+  void complete_send(int result);
+  void report_close(int error);
+
+  UringLoop& loop_;
+  StreamHandler* handler_ = nullptr;  // Null after the last callback.
+  FileDescriptor socket_;
+  int output_error_ = 0;
+  bool is_connected_;
+  bool is_input_paused_ = false;
+  bool is_retired_ = false;
+  bool is_resolving_ = false;
+  bool is_connecting_ = false;
+  bool is_receiving_ = false;
+  bool is_sending_ = false;
+  ByteBuffer queued_output_;
+  ByteBuffer sending_output_;
+  size_t sent_size_ = 0;
+  std::unique_ptr<ConnectionAttempt> connection_attempt_;
+};
+
+void StreamSocket::start_connecting(const Endpoint& endpoint) {
+  connection_attempt_ = std::make_unique<ConnectionAttempt>(ConnectionAttempt{endpoint});
+  is_resolving_ = true;
+  auto addresses = resolve_endpoint(endpoint, NameLookup::kForbidden);
+  if (addresses || endpoint.port == 0) {
+    loop_.post([this, addresses = std::move(addresses)] { finish_resolving(addresses); });
+    return;
+  }
+  // A name lookup can block for seconds.
+  std::thread([this, endpoint, weak_tasks = loop_.get_posted_tasks()] {
+    auto result = resolve_endpoint(endpoint, NameLookup::kBlocking);
+    if (const auto tasks = weak_tasks.lock()) {
+      tasks->add_task([this, result = std::move(result)] { finish_resolving(result); }, true);
+    }
+  }).detach();
+}
+
+void StreamSocket::finish_resolving(Result<std::vector<SocketAddress>> addresses) {
+  is_resolving_ = false;
+  if (!addresses) return report_close(addresses.error().code);
+  connection_attempt_->addresses = std::move(*addresses);
+  open_next_socket(0);
+}
+
+void StreamSocket::open_next_socket(int last_error) {
+  socket_ = FileDescriptor();
+  ConnectionAttempt& attempt = *connection_attempt_;
+  for (; !is_retired_ && attempt.address_index < attempt.addresses.size();
+       ++attempt.address_index) {
+    auto socket = create_socket(attempt.addresses[attempt.address_index],
+                                loop_.get_options().socket_buffer_size);
+    if (socket) {
+      socket_ = std::move(*socket);
+      return loop_.schedule_socket(*this);
+    }
+    if (last_error == 0) last_error = socket.error().code;
+  }
+  report_close(last_error);
+}
+
+void StreamSocket::shut_down() {
+  handler_ = nullptr;
+  is_retired_ = true;
+  // The descriptor closes once the operations have ended, but the peer is told now.
+  if (socket_.is_open()) shutdown(socket_.get(), SHUT_RDWR);
+}
+
+void StreamSocket::add_operations() {
+  Ring& ring = loop_.get_ring();
+  // After a failed send, the receive runs to the end of the stream, which reports the close.
+  const bool needs_input = handler_ != nullptr && (!is_input_paused_ || output_error_ != 0);
+  if (is_receiving_ && !needs_input) ring.cancel_operation(*this, kReceiveTag);
+  if (is_retired_) {
+    if (is_connecting_) ring.cancel_operation(*this, kConnectTag);
+    if (is_sending_) ring.cancel_operation(*this, kSendTag);
+    return;
+  }
+  if (!is_connected_) {
+    if (!socket_.is_open() || std::exchange(is_connecting_, true)) return;
+    const SocketAddress& address =
+        connection_attempt_->addresses[connection_attempt_->address_index];
+    io_uring_prep_connect(ring.add_operation(this, kConnectTag), socket_.get(), address.get(),
+                          address.size);
+    return;
+  }
+  if (needs_input && !std::exchange(is_receiving_, true)) {
+    ring.add_receive(*this, kReceiveTag, socket_.get());
+  }
+  if (is_sending_ || output_error_ != 0) return;
+  if (sending_output_.empty()) sending_output_ = std::move(queued_output_);
+  if (sending_output_.empty()) return;
+  is_sending_ = true;
+  const ByteSpan bytes = sending_output_.get_bytes().subspan(sent_size_);
+  io_uring_prep_send(ring.add_operation(this, kSendTag), socket_.get(), bytes.data(),
+                     std::min(bytes.size(), kMaxSendSize), MSG_NOSIGNAL);
+}
+
+void StreamSocket::handle_completion(unsigned tag, int result, uint32_t flags) {
+  if (tag == kReceiveTag) return complete_receive(result, flags);
+  if (tag == kSendTag) return complete_send(result);
+  complete_connect(result);
+}
+
+void StreamSocket::complete_connect(int result) {
+  is_connecting_ = false;
+  if (result < 0) {
+    ++connection_attempt_->address_index;
+    return open_next_socket(-result);
+  }
+  is_connected_ = true;
+  loop_.schedule_socket(*this);
+}
+
+void StreamSocket::complete_receive(int result, uint32_t flags) {
+  if ((flags & IORING_CQE_F_MORE) == 0) {
+    is_receiving_ = false;
+    loop_.schedule_socket(*this);
+  }
+  Ring& ring = loop_.get_ring();
+  if (result > 0) {
+    loop_.record_input();
+    if (handler_ != nullptr) handler_->handle_input(ring.get_received_bytes(flags, result));
+  } else if (result != -ENOBUFS && result != -ECANCELED) {
+    report_close(result < 0 ? -result : output_error_);
+  }
+  if ((flags & IORING_CQE_F_BUFFER) != 0) ring.release_receive_buffer(flags);
+}
+
+void StreamSocket::complete_send(int result) {
+  is_sending_ = false;
+  if (result >= 0) {
+    sent_size_ += result;
+  } else if (result != -ECANCELED) {
+    output_error_ = -result;
+    sent_size_ = sending_output_.size();
+    queued_output_.clear();
+    shutdown(socket_.get(), SHUT_RDWR);
+  }
+  if (sent_size_ == sending_output_.size()) {
+    sent_size_ = 0;
+    loop_.release_output_buffer(std::move(sending_output_));
+  }
+  if (get_unsent_size() != 0 || output_error_ != 0) {
+    loop_.schedule_socket(*this);
+  } else if (handler_ != nullptr) {
+    handler_->handle_drain();
+  }
+}
+
+void StreamSocket::report_close(int error) {
+  if (StreamHandler* handler = std::exchange(handler_, nullptr)) handler->handle_close(error);
+}
+
+class UringConnection final : public Connection {
+ public:
+  explicit UringConnection(std::unique_ptr<StreamSocket> socket) : socket_(std::move(socket)) {}
+  ~UringConnection() override {
+    socket_->shut_down();
+    UringLoop& loop = socket_->get_loop();
+    loop.retire_socket(std::move(socket_));
+  }
+
+  std::byte* append_output(size_t size) override { return socket_->append_output(size); }
+  [[nodiscard]] size_t get_unsent_size() const override { return socket_->get_unsent_size(); }
+  void set_input_paused(bool is_paused) override { socket_->set_input_paused(is_paused); }
+  void set_handler(StreamHandler& handler) override { socket_->set_handler(handler); }
+  [[nodiscard]] Endpoint get_remote_endpoint() const override {
+    return socket_->get_remote_endpoint();
+  }
+
+ private:
+  std::unique_ptr<StreamSocket> socket_;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> UringLoop::connect(const Endpoint& endpoint, StreamHandler& handler) {
+  auto socket = std::make_unique<StreamSocket>(*this, FileDescriptor());
+  socket->set_handler(handler);
+  socket->start_connecting(endpoint);
+  return std::make_unique<UringConnection>(std::move(socket));
+}
+
+std::unique_ptr<Connection> UringLoop::adopt_socket(FileDescriptor socket) {
+  return std::make_unique<UringConnection>(
+      std::make_unique<StreamSocket>(*this, std::move(socket)));
+}
+
+}  // namespace symblock

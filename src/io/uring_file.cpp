@@ -1,0 +1,105 @@
+// Direct file I/O through the reactor's ring.
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <cerrno>
+#include <climits>
+#include <deque>
+
+#include "base/files.hpp"
+#include "io/uring_loop.hpp"
+
+namespace symblock {
+namespace {
+
+class UringFile final : public File {
+ public:
+  UringFile(UringLoop& loop, FileDescriptor file, uint64_t size)
+      : loop_(loop), file_(std::move(file)), size_(size) {}
+  ~UringFile() override {
+    for (const Operation& operation : operations_) {
+      if (operation.is_in_flight) loop_.get_ring().discard_completion(operation);
+    }
+  }
+
+  [[nodiscard]] uint64_t get_size() const override { return size_; }
+  void read(uint64_t offset, MutableByteSpan buffer, Callback callback) override {
+    io_uring_prep_read(add_operation(buffer.size(), std::move(callback)), file_.get(),
+                       buffer.data(), buffer.size(), offset);
+  }
+  void write(uint64_t offset, ByteSpan buffer, Callback callback) override {
+    io_uring_prep_write(add_operation(buffer.size(), std::move(callback)), file_.get(),
+                        buffer.data(), buffer.size(), offset);
+  }
+  void sync(Callback callback) override {
+    io_uring_prep_fsync(add_operation(0, std::move(callback)), file_.get(), IORING_FSYNC_DATASYNC);
+  }
+  void deallocate(uint64_t offset, uint64_t size, Callback callback) override {
+    io_uring_sqe* entry = add_operation(0, std::move(callback));
+    io_uring_prep_fallocate(entry, file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                            static_cast<off_t>(offset), static_cast<off_t>(size));
+  }
+
+ private:
+  struct Operation final : CompletionTarget {
+    void handle_completion(unsigned /*tag*/, int result, uint32_t /*flags*/) override {
+      // The callback may destroy the file, and this operation with it.
+      const Callback finished_callback = std::exchange(callback, nullptr);
+      is_in_flight = false;
+      file->free_operations_.push_back(this);
+      file->loop_.record_input();
+      const int short_transfer_error = result == expected_result ? 0 : EIO;
+      finished_callback(result < 0 ? -result : short_transfer_error);
+    }
+
+    UringFile* file = nullptr;
+    Callback callback;
+    int expected_result = 0;
+    bool is_in_flight = false;
+  };
+
+  io_uring_sqe* add_operation(size_t transfer_size, Callback callback) {
+    SYMBLOCK_CHECK(transfer_size <= INT_MAX);
+    if (free_operations_.empty()) free_operations_.push_back(&operations_.emplace_back());
+    Operation& operation = *free_operations_.back();
+    free_operations_.pop_back();
+    operation.file = this;
+    operation.callback = std::move(callback);
+    operation.expected_result = static_cast<int>(transfer_size);
+    operation.is_in_flight = true;
+    return loop_.get_ring().add_operation(&operation);
+  }
+
+  UringLoop& loop_;
+  FileDescriptor file_;
+  uint64_t size_;
+  std::deque<Operation> operations_;
+  std::vector<Operation*> free_operations_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<File>> UringLoop::open_file(const std::filesystem::path& path,
+                                                   uint64_t size) {
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open()) return make_file_error("open", path);
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return make_file_error("lock", path);
+  // tmpfs has no direct I/O before Linux 6.6, and does not need it.
+  if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
+    return make_file_error("enable direct I/O on", path);
+  }
+  const off_t existing_size = lseek(file.get(), 0, SEEK_END);
+  if (existing_size < 0) return make_file_error("get the size of", path);
+  if (size > static_cast<uint64_t>(existing_size) &&
+      ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
+    return make_file_error(fmt::format("set a size of {} bytes for", size), path);
+  }
+  // Unconditional, because an earlier process may have died before it synced.
+  if (fsync(file.get()) != 0) return make_file_error("sync", path);
+  return sync_directory(std::filesystem::absolute(path).parent_path()).map([&] {
+    return std::unique_ptr<File>(std::make_unique<UringFile>(
+        *this, std::move(file), std::max(size, static_cast<uint64_t>(existing_size))));
+  });
+}
+
+}  // namespace symblock

@@ -1,0 +1,229 @@
+#include "io/uring_loop.hpp"
+
+#include <poll.h>
+#include <sched.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <ctime>
+
+#include "base/files.hpp"
+
+namespace symblock {
+namespace {
+
+enum OperationTag : unsigned { kWakeupTag, kTimeoutTag };
+
+constexpr Duration kMaxWaitTime = std::chrono::hours(1);
+constexpr Duration kPublicationInterval = std::chrono::milliseconds(10);
+// A sched_yield that takes longer than this has run another thread.
+constexpr Duration kMaxYieldTime = std::chrono::microseconds(50);
+constexpr size_t kMinOutputBufferSize = size_t{16} * 1024;
+constexpr size_t kMaxFreeBufferBytes = size_t{32} * 1024 * 1024;
+
+thread_local const UringLoop* running_loop = nullptr;
+
+Timestamp read_clock() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
+}  // namespace
+
+class UringLoop::RunningScope {
+ public:
+  explicit RunningScope(UringLoop& loop)
+      : loop_(loop), outer_loop_(std::exchange(running_loop, &loop)) {
+    SYMBLOCK_CHECK(!std::exchange(loop.is_running_, true));
+    loop.batch_time_ = read_clock();
+  }
+  RunningScope(const RunningScope&) = delete;
+  RunningScope& operator=(const RunningScope&) = delete;
+  ~RunningScope() {
+    loop_.is_running_ = false;
+    running_loop = outer_loop_;
+  }
+
+ private:
+  UringLoop& loop_;
+  const UringLoop* outer_loop_;
+};
+
+Result<std::unique_ptr<UringReactor>> UringReactor::create(const UringOptions& options) {
+  Result<std::unique_ptr<Ring>> ring = Ring::create(options);
+  if (!ring) return tl::unexpected(ring.error());
+  FileDescriptor event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!event.is_open()) return make_file_error("create", "an eventfd");
+  return std::make_unique<UringLoop>(options, std::move(*ring), std::move(event));
+}
+
+UringLoop::UringLoop(const UringOptions& options, std::unique_ptr<Ring> ring, FileDescriptor event)
+    : options_(options),
+      posted_tasks_(std::make_shared<PostedTasks>(std::move(event))),
+      ring_(std::move(ring)),
+      polling_policy_(options.max_poll_time) {
+  // Callers draw identifiers from this, so 32 bits of seed would collide across many processes.
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  random_.seed(seed);
+}
+
+// Tasks that never ran may own connections, which need the other members.
+UringLoop::~UringLoop() { posted_tasks_->take_tasks(); }
+
+Timestamp UringLoop::get_time() const { return is_running_ ? batch_time_ : read_clock(); }
+
+std::unique_ptr<Registration> UringLoop::add_timer(Duration interval, Task task) {
+  return timers_.add_timer(get_time(), interval, std::move(task));
+}
+
+std::unique_ptr<Registration> UringLoop::add_batch_hook(Task task) {
+  return hooks_.add_hook(std::move(task));
+}
+
+void UringLoop::post(Task task) { posted_tasks_->add_task(std::move(task), running_loop != this); }
+
+void UringLoop::stop() {
+  post([this] { is_stopped_ = true; });
+}
+
+void UringLoop::run() {
+  const RunningScope scope(*this);
+  finish_batch();
+  while (!std::exchange(is_stopped_, false)) {
+    wait_for_events(kMaxWaitTime);
+    handle_batch();
+  }
+  ring_->submit_operations();
+}
+
+void UringLoop::run_once(Duration timeout) {
+  const RunningScope scope(*this);
+  finish_batch();
+  wait_for_events(std::min(timeout, kMaxWaitTime));
+  handle_batch();
+  if (has_poll_descriptor_) arm_poll_descriptor();
+  ring_->submit_operations();
+}
+
+void UringLoop::wait_for_events(Duration timeout) {
+  Timestamp time = read_clock();
+  const Timestamp deadline = std::min(time + timeout, timers_.get_next_deadline());
+  const auto is_ready = [&] {
+    return ring_->has_completions() || posted_tasks_->has_tasks() || time >= deadline;
+  };
+  const Timestamp poll_deadline = std::min(deadline, polling_policy_.get_poll_deadline(time));
+  if (is_ready() || poll_deadline > time) {
+    ring_->collect_completions(Duration::zero());
+    if (is_ready()) return;
+    time = poll_for_events(time, poll_deadline);
+  }
+  ring_->collect_completions(is_ready() ? Duration::zero() : deadline - time);
+}
+
+Timestamp UringLoop::poll_for_events(Timestamp time, Timestamp deadline) {
+  while (time < deadline && !ring_->has_kernel_events() && !posted_tasks_->has_tasks()) {
+    sched_yield();
+    const Timestamp previous_time = std::exchange(time, read_clock());
+    if (time - previous_time > kMaxYieldTime) {
+      polling_policy_.record_contention(time, time - previous_time);
+      break;
+    }
+    idle_poll_time_ += time - previous_time;
+  }
+  return time;
+}
+
+void UringLoop::handle_batch() {
+  batch_time_ = read_clock();
+  // Input comes before timers, so that a timeout never fires for a reply that has arrived.
+  ring_->dispatch_completions();
+  if (posted_tasks_->has_tasks()) {
+    has_input_ = true;
+    for (Task& task : posted_tasks_->take_tasks()) std::exchange(task, nullptr)();
+  }
+  timers_.run_due_timers(batch_time_);
+  finish_batch();
+  if (std::exchange(has_input_, false)) polling_policy_.record_activity(batch_time_, read_clock());
+  if (batch_time_ >= next_publication_time_) publish_busy_time();
+}
+
+void UringLoop::finish_batch() {
+  hooks_.run_hooks();
+  if (!std::exchange(is_event_polled_, true)) {
+    io_uring_prep_poll_multishot(ring_->add_operation(this, kWakeupTag),
+                                 posted_tasks_->get_event_descriptor(), POLLIN);
+  }
+  for (UringSocket* socket : scheduled_sockets_) {
+    socket->is_scheduled_ = false;
+    socket->add_operations();
+  }
+  scheduled_sockets_.clear();
+  if (retired_sockets_.empty()) return;
+  // Destroying a listener's callback may retire further sockets.
+  for (auto& socket : std::exchange(retired_sockets_, {})) {
+    if (socket->has_operations()) retired_sockets_.push_back(std::move(socket));
+  }
+}
+
+void UringLoop::handle_completion(unsigned tag, int /*result*/, uint32_t flags) {
+  if (tag == kTimeoutTag) {
+    armed_deadline_ = Timestamp::max();
+  } else if ((flags & IORING_CQE_F_MORE) == 0) {
+    is_event_polled_ = false;
+  }
+}
+
+int UringLoop::get_poll_descriptor() {
+  has_poll_descriptor_ = true;
+  return ring_->get_descriptor();
+}
+
+// Makes the ring's descriptor readable for the work that the kernel does not know about.
+void UringLoop::arm_poll_descriptor() {
+  if (const Timestamp deadline = timers_.get_next_deadline(); deadline < armed_deadline_) {
+    armed_timeout_ = {deadline / std::chrono::seconds(1),
+                      (deadline % std::chrono::seconds(1)).count()};
+    if (std::exchange(armed_deadline_, deadline) == Timestamp::max()) {
+      io_uring_prep_timeout(ring_->add_operation(this, kTimeoutTag), &armed_timeout_, 0,
+                            IORING_TIMEOUT_ABS);
+    } else {
+      io_uring_prep_timeout_update(ring_->add_operation(nullptr), &armed_timeout_,
+                                   Ring::encode_user_data(this, kTimeoutTag), IORING_TIMEOUT_ABS);
+    }
+  }
+  if (posted_tasks_->has_tasks() || ring_->has_completions()) posted_tasks_->signal_event();
+}
+
+void UringLoop::publish_busy_time() {
+  next_publication_time_ = batch_time_ + kPublicationInterval;
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  const Duration cpu_time = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  // Polling is measured in wall time, which may exceed its CPU time.
+  idle_poll_time_ = std::min(idle_poll_time_, cpu_time - busy_time_.load());
+  busy_time_ = cpu_time - idle_poll_time_;
+}
+
+void UringLoop::retire_socket(std::unique_ptr<UringSocket> socket) {
+  schedule_socket(*socket);
+  retired_sockets_.push_back(std::move(socket));
+}
+
+ByteBuffer UringLoop::acquire_output_buffer() {
+  ByteBuffer buffer;
+  if (!free_buffers_.empty()) {
+    buffer = std::move(free_buffers_.back());
+    free_buffers_.pop_back();
+    free_buffer_bytes_ -= buffer.capacity();
+  }
+  buffer.reserve(kMinOutputBufferSize);
+  return buffer;
+}
+
+void UringLoop::release_output_buffer(ByteBuffer buffer) {
+  if (free_buffer_bytes_ + buffer.capacity() > kMaxFreeBufferBytes) return;
+  free_buffer_bytes_ += buffer.capacity();
+  buffer.clear();
+  free_buffers_.push_back(std::move(buffer));
+}
+
+}  // namespace symblock

@@ -1,0 +1,119 @@
+// The implementation of UringReactor, and its services to connections, listeners and files.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "base/file_descriptor.hpp"
+#include "io/byte_buffer.hpp"
+#include "io/polling_policy.hpp"
+#include "io/ring.hpp"
+#include "io/task_queues.hpp"
+#include "io/uring_reactor.hpp"
+
+namespace symblock {
+
+// The part of a connection or listener that the kernel refers to. Its owner's handle passes it to
+// UringLoop::retire_socket, so it outlives both its operations and a callback that destroys the
+// handle.
+class UringSocket : public CompletionTarget {
+ public:
+  // Adds the operations that the socket's state calls for. Runs no callback.
+  virtual void add_operations() = 0;
+  [[nodiscard]] virtual bool has_operations() const = 0;
+
+ private:
+  friend class UringLoop;
+
+  bool is_scheduled_ = false;
+};
+
+class UringLoop final : public UringReactor, private CompletionTarget {
+ public:
+  UringLoop(const UringOptions& options, std::unique_ptr<Ring> ring, FileDescriptor event);
+  ~UringLoop() override;
+
+  [[nodiscard]] Timestamp get_time() const override;
+  uint64_t generate_random() override { return random_(); }
+  [[nodiscard]] std::unique_ptr<Registration> add_timer(Duration interval, Task task) override;
+  [[nodiscard]] std::unique_ptr<Registration> add_batch_hook(Task task) override;
+  void post(Task task) override;
+  void run() override;
+  void stop() override;
+  void run_once(Duration timeout) override;
+  [[nodiscard]] int get_poll_descriptor() override;
+  [[nodiscard]] Duration get_busy_time() const override { return busy_time_; }
+
+  // uring_connection.cpp
+  std::unique_ptr<Connection> connect(const Endpoint& endpoint, StreamHandler& handler) override;
+  std::unique_ptr<Connection> adopt_socket(FileDescriptor socket);
+
+  // uring_listener.cpp
+  Result<std::unique_ptr<Registration>> listen(const Endpoint& endpoint,
+                                               AcceptCallback callback) override;
+  Result<std::unique_ptr<Registration>> listen_round_robin(
+      const Endpoint& endpoint, std::vector<AcceptTarget> targets) override;
+
+  // uring_file.cpp
+  Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path,
+                                          uint64_t size) override;
+
+  [[nodiscard]] Ring& get_ring() const { return *ring_; }
+  [[nodiscard]] const UringOptions& get_options() const { return options_; }
+  // For a thread that may outlive the reactor.
+  [[nodiscard]] std::weak_ptr<PostedTasks> get_posted_tasks() const { return posted_tasks_; }
+  // Marks the batch as one with input, which polling would have received sooner.
+  void record_input() { has_input_ = true; }
+
+  // Calls add_operations at the end of the batch.
+  void schedule_socket(UringSocket& socket) {
+    if (!std::exchange(socket.is_scheduled_, true)) scheduled_sockets_.push_back(&socket);
+  }
+  void retire_socket(std::unique_ptr<UringSocket> socket);
+
+  // Connections share output buffers, so an idle one holds none and a busy one gets a cached one.
+  ByteBuffer acquire_output_buffer();
+  void release_output_buffer(ByteBuffer buffer);
+
+ private:
+  class RunningScope;
+
+  void handle_completion(unsigned tag, int result, uint32_t flags) override;
+  void wait_for_events(Duration timeout);
+  // Returns the time at which it found events or gave up.
+  Timestamp poll_for_events(Timestamp time, Timestamp deadline);
+  void handle_batch();
+  void finish_batch();
+  void arm_poll_descriptor();
+  void publish_busy_time();
+
+  UringOptions options_;
+  std::shared_ptr<PostedTasks> posted_tasks_;
+  TimerQueue timers_;
+  std::vector<ByteBuffer> free_buffers_;
+  size_t free_buffer_bytes_ = 0;
+  std::vector<UringSocket*> scheduled_sockets_;
+  std::vector<std::unique_ptr<UringSocket>> retired_sockets_;
+  std::unique_ptr<Ring> ring_;  // Destroyed before the sockets' buffers.
+  HookList hooks_;
+  std::mt19937_64 random_;
+
+  Timestamp batch_time_{};
+  bool is_running_ = false;
+  bool is_stopped_ = false;
+  bool has_input_ = false;
+  bool is_event_polled_ = false;
+  PollingPolicy polling_policy_;
+
+  bool has_poll_descriptor_ = false;
+  Timestamp armed_deadline_ = Timestamp::max();
+  __kernel_timespec armed_timeout_{};
+
+  Duration idle_poll_time_{};
+  Timestamp next_publication_time_{};
+  std::atomic<Duration> busy_time_{};
+};
+
+}  // namespace symblock

@@ -3,9 +3,10 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <string_view>
 
+#include "base/result.hpp"
 #include "base/types.hpp"
+#include "map/map_store.hpp"
 
 namespace symblock {
 
@@ -55,14 +56,17 @@ struct BlockRequest {
 
   // Private to Client.
   struct Progress {
-    BlockRequest* next = nullptr;
     uint64_t issued_length = 0;
     uint32_t operation_count = 0;
     int error = 0;
   } progress;
 };
 
-// Returns the cause of an error that was passed to handle_completion.
-std::string_view describe_completion_error(int error);
+// Fails with EINVAL for a bad alignment or length, ERANGE past the end of the volume, or ENODEV.
+// Thread-safe.
+Result<void> validate_request(const BlockRequest& request, const MapStore& store);
+
+// Returns a static, null-terminated description of an error of handle_completion.
+const char* describe_completion_error(int error);
 
 }  // namespace symblock

@@ -1,0 +1,180 @@
+#include "client/client.hpp"
+
+#include <cerrno>
+#include <deque>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+#include "client/operation.hpp"
+#include "client/request_id_window.hpp"
+#include "client/router.hpp"
+
+namespace symblock {
+namespace {
+
+// Bounds the memory and the controller load of one long trim or query.
+constexpr uint32_t kMaxOperationsPerRequest = 64;
+constexpr uint8_t kMaxChecksumFailures = 3;
+
+}  // namespace
+
+// Cuts requests into operations, numbers the writes, and interprets the replies.
+class Client::Implementation final : private RouterHandler {
+ public:
+  Implementation(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
+                 const ClientOptions& options)
+      : store_(store),
+        window_(options.request_id_window),
+        router_(reactor, store, std::move(identity), session_id, options, window_, *this) {}
+
+  Result<void> submit(BlockRequest& request) {
+    if (auto validation = validate_request(request, store_); !validation) return validation;
+    if (router_.is_session_closed()) {
+      return make_error(ESHUTDOWN, "session {:#x} is closed", router_.get_session_id());
+    }
+    request.progress = {};
+    issue_operations(request);
+    return {};
+  }
+
+  Router& get_router() { return router_; }
+
+ private:
+  Operation& allocate_operation(BlockRequest& request) {
+    ++request.progress.operation_count;
+    if (unused_.empty()) return operations_.emplace_back();
+    Operation& operation = unused_.front();
+    unused_.pop_front();
+    operation = {};
+    return operation;
+  }
+
+  void issue_operations(BlockRequest& request) {
+    BlockRequest::Progress& progress = request.progress;
+    while (progress.issued_length < request.length &&
+           progress.operation_count < kMaxOperationsPerRequest) {
+      Operation& operation = allocate_operation(request);
+      plan_operation(request, progress.issued_length, operation);
+      progress.issued_length += operation.length;
+      if (!operation.is_mutation()) {
+        router_.dispatch(operation);
+      } else if (window_.is_full()) {
+        record_probe("client.request_id_window_full");
+        unnumbered_.push_back(operation);
+      } else {
+        dispatch_mutation(operation);
+      }
+    }
+  }
+
+  void dispatch_mutation(Operation& operation) {
+    operation.request_id = window_.allocate_id();
+    router_.dispatch(operation);
+  }
+
+  Operation& split_operation(Operation& operation, uint32_t length) override {
+    Operation& remainder = allocate_operation(*operation.request);
+    remainder.request = operation.request;
+    remainder.type = operation.type;
+    remainder.offset = operation.offset + length;
+    remainder.length = operation.length - length;
+    operation.length = length;
+    return remainder;
+  }
+
+  void handle_reply(Operation& operation, IoStatus status, const std::byte* payload) override {
+    switch (status) {
+      case IoStatus::kOk:
+        if (!decode_reply_payload(operation, payload)) return handle_checksum_failure(operation);
+        return finish_operation(operation, 0);
+      case IoStatus::kRetry:
+        return router_.retry(operation);
+      case IoStatus::kChecksumMismatch:
+        return handle_checksum_failure(operation);
+      case IoStatus::kNoVolume:
+      case IoStatus::kOutOfRange:
+        return handle_volume_error(operation);
+      case IoStatus::kSessionClosed:
+        return finish_operation(operation, ESHUTDOWN);
+      case IoStatus::kNoSpace:
+        return finish_operation(operation, ENOSPC);
+      case IoStatus::kDataLost:
+        return finish_operation(operation, EIO);
+      case IoStatus::kInvalid:
+        break;
+    }
+    finish_operation(operation, EINVAL);
+  }
+
+  void handle_checksum_failure(Operation& operation) {
+    record_probe("client.checksum_failure");
+    ++router_.get_metrics().checksum_failure_count;
+    if (++operation.checksum_failure_count == kMaxChecksumFailures) {
+      return finish_operation(operation, EIO);
+    }
+    router_.retry(operation);
+  }
+
+  // The store's map is at least as new as the replier's. If the range is valid there, the caller
+  // learned of the volume or of its growth from a map that the router had not adopted yet.
+  void handle_volume_error(Operation& operation) {
+    BlockRequest request = *operation.request;
+    request.volume.size = 0;
+    const Result<void> validation = validate_request(request, store_);
+    if (validation) return router_.retry(operation);
+    finish_operation(operation, validation.error().code == ENODEV ? ENODEV : EINVAL);
+  }
+
+  void handle_session_close() override {
+    unnumbered_.clear();
+    // Handlers cannot add operations any more, so the iteration stays valid.
+    for (Operation& operation : operations_) {
+      if (operation.request != nullptr) finish_operation(operation, ESHUTDOWN);
+    }
+  }
+
+  void finish_operation(Operation& operation, int error) {
+    BlockRequest& request = *std::exchange(operation.request, nullptr);
+    unused_.push_front(operation);
+    if (operation.request_id != 0) {
+      window_.mark_answered(operation.request_id);
+      while (!unnumbered_.empty() && !window_.is_full()) {
+        Operation& next = unnumbered_.front();
+        unnumbered_.pop_front();
+        dispatch_mutation(next);
+      }
+    }
+
+    BlockRequest::Progress& progress = request.progress;
+    --progress.operation_count;
+    if (progress.error == 0) progress.error = error;
+    if (progress.error == 0) issue_operations(request);
+    if (progress.operation_count == 0) request.handler->handle_completion(request, progress.error);
+  }
+
+  MapStore& store_;
+  std::deque<Operation> operations_;  // Grows to the highest concurrency seen.
+  OperationList unused_;
+  OperationList unnumbered_;  // Waiting for a request ID. Empty unless the window is full.
+  RequestIdWindow window_;
+  Router router_;
+};
+
+Client::Client(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
+               const ClientOptions& options)
+    : implementation_(std::make_unique<Implementation>(reactor, store, std::move(identity),
+                                                       session_id, options)) {}
+
+Client::~Client() = default;
+
+Result<void> Client::submit(BlockRequest& request) { return implementation_->submit(request); }
+
+void Client::connect_all() { implementation_->get_router().connect_all(); }
+
+SessionId Client::get_session_id() const { return implementation_->get_router().get_session_id(); }
+
+const ClientMetrics& Client::get_metrics() const {
+  return implementation_->get_router().get_metrics();
+}
+
+}  // namespace symblock

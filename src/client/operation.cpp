@@ -1,0 +1,117 @@
+#include "client/operation.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/checksum.hpp"
+
+namespace symblock {
+namespace {
+
+uint64_t limit_to_boundary(uint64_t offset, uint64_t length, uint32_t alignment) {
+  return std::min(length, alignment - offset % alignment);
+}
+
+// Only whole blocks can be deleted, so any other part of a trim is a write of zeros.
+void plan_trim(uint64_t request_length, uint64_t remaining_length, Operation& operation) {
+  uint64_t length = remaining_length;
+  if (request_length > kMaxRequestSize) {
+    const bool is_edge = operation.offset % kBlockSize != 0 || length < kBlockSize;
+    length = is_edge
+                 ? limit_to_boundary(operation.offset, length, kBlockSize)
+                 : limit_to_boundary(operation.offset, length - length % kBlockSize, kExtentSize);
+  }
+  const bool is_aligned = (operation.offset | length) % kBlockSize == 0;
+  operation.type = is_aligned ? IoOperation::kTrim : IoOperation::kWrite;
+  operation.length = static_cast<uint32_t>(length);
+}
+
+bool decode_blocks(const Operation& operation, const std::byte* payload) {
+  const uint32_t block_count = count_touched_blocks(operation.offset, operation.length);
+  const std::byte* blocks = payload + block_count * sizeof(uint32_t);
+  for (size_t index = 0; index < block_count; ++index) {
+    if (compute_checksum({blocks + index * kBlockSize, kBlockSize}) !=
+        load_value<uint32_t>(payload + index * sizeof(uint32_t))) {
+      return false;
+    }
+  }
+  const BlockRequest& request = *operation.request;
+  std::memcpy(request.buffer + (operation.offset - request.offset),
+              blocks + operation.offset % kBlockSize, operation.length);
+  return true;
+}
+
+void decode_bitmap(const Operation& operation, const std::byte* payload) {
+  const auto bitmap = load_value<BlockBitmap>(payload);
+  const BlockRequest& request = *operation.request;
+  const uint64_t first_bit = operation.offset / kBlockSize - request.offset / kBlockSize;
+  const uint32_t block_count = count_touched_blocks(operation.offset, operation.length);
+  for (uint32_t index = 0; index < block_count; ++index) {
+    std::byte& target = request.buffer[(first_bit + index) / 8];
+    const std::byte mask = std::byte{1} << ((first_bit + index) % 8);
+    target = bitmap.test(index) ? target | mask : target & ~mask;
+  }
+}
+
+}  // namespace
+
+void plan_operation(BlockRequest& request, uint64_t position, Operation& operation) {
+  operation.request = &request;
+  operation.offset = request.offset + position;
+  const uint64_t remaining_length = request.length - position;
+  switch (request.type) {
+    case RequestType::kWrite:
+      operation.type = IoOperation::kWrite;
+      operation.length = static_cast<uint32_t>(remaining_length);
+      break;
+    case RequestType::kTrim:
+      plan_trim(request.length, remaining_length, operation);
+      break;
+    case RequestType::kRead:
+    case RequestType::kQueryAllocation:
+      operation.type =
+          request.type == RequestType::kRead ? IoOperation::kRead : IoOperation::kQueryAllocation;
+      operation.length =
+          static_cast<uint32_t>(limit_to_boundary(operation.offset, remaining_length, kExtentSize));
+      break;
+  }
+}
+
+size_t get_request_payload_size(const Operation& operation) {
+  if (operation.type != IoOperation::kWrite) return 0;
+  return count_touched_blocks(operation.offset, operation.length) * sizeof(uint32_t) +
+         operation.length;
+}
+
+void encode_request_payload(const Operation& operation, std::byte* payload) {
+  if (operation.type != IoOperation::kWrite) return;
+  const BlockRequest& request = *operation.request;
+  std::byte* data =
+      payload + count_touched_blocks(operation.offset, operation.length) * sizeof(uint32_t);
+  // Block by block, so that each checksum reads its copy from the first-level cache.
+  for (uint64_t position = 0; position < operation.length;) {
+    const uint64_t size =
+        limit_to_boundary(operation.offset + position, operation.length - position, kBlockSize);
+    if (request.type == RequestType::kWrite) {
+      std::memcpy(data + position, request.buffer + position, size);
+    } else {
+      std::memset(data + position, 0, size);
+    }
+    payload = store_value(payload, compute_checksum({data + position, size}));
+    position += size;
+  }
+}
+
+size_t get_reply_payload_size(const Operation& operation) {
+  if (operation.is_mutation()) return 0;
+  if (operation.type == IoOperation::kQueryAllocation) return sizeof(BlockBitmap);
+  return count_touched_blocks(operation.offset, operation.length) * (sizeof(uint32_t) + kBlockSize);
+}
+
+bool decode_reply_payload(const Operation& operation, const std::byte* payload) {
+  if (operation.type == IoOperation::kRead) return decode_blocks(operation, payload);
+  if (operation.type == IoOperation::kQueryAllocation) decode_bitmap(operation, payload);
+  return true;
+}
+
+}  // namespace symblock

@@ -1,0 +1,51 @@
+// The operation: the part of a block request that one wire request carries.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <cstdint>
+
+#include "base/bytes.hpp"
+#include "client/block_request.hpp"
+#include "wire/io_messages.hpp"
+
+namespace symblock {
+
+using OperationHook =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
+
+struct Operation : OperationHook {
+  BlockRequest* request = nullptr;  // Null while the operation is unused.
+  uint64_t offset = 0;
+  uint64_t request_id = 0;  // Writes and trims only.
+  uint32_t length = 0;
+  IoOperation type{};
+  uint8_t checksum_failure_count = 0;
+
+  // Private to Router.
+  uint32_t attempt_count = 0;
+  MapVersion sent_map_version = 0;
+  ShardId home;  // As of the last routing.
+  uint64_t retry_tick = 0;
+
+  [[nodiscard]] bool is_mutation() const {
+    return type == IoOperation::kWrite || type == IoOperation::kTrim;
+  }
+};
+
+using OperationList = boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>>;
+
+// Sets the type and range of `operation` to the part of `request` that begins `position` bytes into
+// it. A read or a query is cut at extents only: slices may change until it is sent.
+void plan_operation(BlockRequest& request, uint64_t position, Operation& operation);
+
+// The payload that follows the IoRequest.
+size_t get_request_payload_size(const Operation& operation);
+void encode_request_payload(const Operation& operation, std::byte* payload);
+
+// The payload that follows a successful IoReply.
+size_t get_reply_payload_size(const Operation& operation);
+// Stores the result in the request's buffer. Returns false if a block fails its checksum.
+[[nodiscard]] bool decode_reply_payload(const Operation& operation, const std::byte* payload);
+
+}  // namespace symblock

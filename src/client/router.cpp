@@ -1,0 +1,180 @@
+#include "client/router.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+#include "map/routing.hpp"
+
+namespace symblock {
+
+Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
+               const ClientOptions& options, const RequestIdWindow& window, RouterHandler& handler)
+    : session_id_(session_id),
+      window_(window),
+      handler_(handler),
+      max_outstanding_requests_(options.max_outstanding_requests),
+      max_outstanding_bytes_(options.max_outstanding_bytes),
+      reactor_(reactor),
+      retry_interval_(options.retry_interval),
+      silence_ticks_(std::max<uint64_t>(2, options.silence_timeout / options.retry_interval)),
+      map_channel_count_(static_cast<uint32_t>(reactor.generate_random())),
+      messenger_(reactor, store, std::move(identity), *this) {}
+
+void Router::dispatch(Operation& operation) {
+  active_tick_ = tick_;
+  if (timer_ == nullptr) timer_ = reactor_.add_timer(retry_interval_, [this] { handle_tick(); });
+  route(operation);
+}
+
+void Router::connect_all() {
+  is_connect_all_pending_ = map_ == nullptr;
+  if (is_connect_all_pending_) return;
+  for (const auto& [id, node] : *map_->nodes) {
+    if (node.role != NodeRole::kController || !node.is_up) continue;
+    for (uint32_t index = 0; index < node.shard_count; ++index) send_ping(get_link({id, index}));
+  }
+}
+
+void Router::route(Operation& operation) {
+  if (map_ == nullptr) return defer(operation, silence_ticks_);
+  const RoutingKey key =
+      get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
+  const Slice& slice = map_->get_slice(key);
+  if (!operation.is_mutation()) {
+    const auto slice_length = static_cast<uint32_t>(count_blocks_in_slice(slice, key) * kBlockSize -
+                                                    operation.offset % kBlockSize);
+    if (operation.length > slice_length) {
+      record_probe("client.split_at_slice");
+      route(handler_.split_operation(operation, slice_length));
+    }
+  }
+  if (!slice.home) {
+    record_probe("client.slice_without_home");
+    return defer(operation, silence_ticks_);
+  }
+
+  operation.home = slice.home->shard;
+  Link* link = &get_link(operation.home);
+  if (link->failure_count != 0) link = choose_forwarder(operation);
+  if (link == nullptr) return defer(operation, silence_ticks_);
+  if (link->waiting.empty() && has_credits(*link, operation)) {
+    send_operation(*link, operation);
+  } else {
+    link->waiting.push_back(operation);
+  }
+}
+
+Router::Link& Router::get_link(ShardId shard) {
+  Link*& link = links_by_shard_[uint64_t{shard.node} << 32 | shard.index];
+  if (link == nullptr) {
+    link = &links_.emplace_back();
+    link->shard = shard;
+  }
+  return *link;
+}
+
+Channel& Router::get_channel(Link& link) {
+  if (link.channel == nullptr) {
+    link.channel = &messenger_.connect(link.shard);
+    link.channel->context = &link;
+  }
+  return *link.channel;
+}
+
+bool Router::has_credits(const Link& link, const Operation& operation) const {
+  return link.outstanding_count == 0 ||
+         (link.outstanding_count < max_outstanding_requests_ &&
+          link.outstanding_bytes + get_request_cost(operation.type, operation.length) <=
+              max_outstanding_bytes_);
+}
+
+void Router::send_operation(Link& link, Operation& operation) {
+  Attempt& attempt = allocate_attempt();
+  attempt.link = &link;
+  attempt.operation = &operation;
+  attempt.sent_tick = tick_;
+  attempt.cost = get_request_cost(operation.type, operation.length);
+  if (link.outstanding_count++ == 0 && !link.is_ping_outstanding) link.progress_tick = tick_;
+  link.outstanding_bytes += attempt.cost;
+  operation.sent_map_version = map_->version;
+  if (operation.attempt_count++ != 0) ++metrics_.retry_count;
+  if (link.shard != operation.home) ++metrics_.indirect_count;
+
+  const IoRequest header{.tag = attempt.tag,
+                         .session_id = session_id_,
+                         .request_id = operation.request_id,
+                         .watermark = window_.get_watermark(),
+                         .volume_id = operation.request->volume.id,
+                         .offset = operation.offset,
+                         .length = operation.length,
+                         .operation = operation.type};
+  std::byte* body = get_channel(link).append_frame(
+      MessageType::kIoRequest, sizeof header + get_request_payload_size(operation));
+  encode_request_payload(operation, store_value(body, header));
+}
+
+Router::Attempt& Router::allocate_attempt() {
+  uint32_t index = free_attempt_index_;
+  if (index == kNoIndex) {
+    index = static_cast<uint32_t>(attempts_.size());
+    attempts_.emplace_back();
+  } else {
+    free_attempt_index_ = attempts_[index].next_free_index;
+  }
+  ++used_attempt_count_;
+  // An odd sequence number is never 0, so no tag equals kPing.tag.
+  tag_sequence_ += 2;
+  attempts_[index].tag = uint64_t{tag_sequence_ + 1} << 32 | index;
+  return attempts_[index];
+}
+
+void Router::release_attempt(Attempt& attempt) {
+  --attempt.link->outstanding_count;
+  attempt.link->outstanding_bytes -= attempt.cost;
+  attempt.link = nullptr;
+  attempt.operation = nullptr;
+  attempt.next_free_index = std::exchange(free_attempt_index_, static_cast<uint32_t>(attempt.tag));
+  --used_attempt_count_;
+}
+
+bool Router::handle_message(Channel& channel, const Message& message) {
+  ByteSpan payload = message.body;
+  const auto reply = consume_value<IoReply>(payload);
+  if (message.type != MessageType::kIoReply || !reply) return false;
+  if (&channel == map_channel_) return true;
+
+  Link& link = *static_cast<Link*>(channel.context);
+  link.progress_tick = tick_;
+  if (reply->tag == kPing.tag) {
+    link.has_replied = true;
+    link.is_ping_outstanding = false;
+    if (std::exchange(link.failure_count, 0) != 0) {
+      record_probe("client.link_recovered");
+      --failed_link_count_;
+      reroute_all();
+    }
+    return true;
+  }
+
+  const auto index = static_cast<uint32_t>(reply->tag);
+  if (index >= attempts_.size()) return false;
+  Attempt& attempt = attempts_[index];
+  if (attempt.link != &link || attempt.tag != reply->tag) return false;
+  Operation* operation = attempt.operation;
+  if (operation != nullptr && reply->status == IoStatus::kOk &&
+      payload.size() != get_reply_payload_size(*operation)) {
+    return false;
+  }
+  link.has_replied = true;
+  release_attempt(attempt);
+  while (!link.waiting.empty() && has_credits(link, link.waiting.front())) {
+    Operation& next = link.waiting.front();
+    link.waiting.pop_front();
+    send_operation(link, next);
+  }
+  if (operation != nullptr) handler_.handle_reply(*operation, reply->status, payload.data());
+  return true;
+}
+
+}  // namespace symblock

@@ -1,0 +1,137 @@
+// Delivers a session's operations to their homes, and sends them again until one is answered.
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/hash.hpp"
+#include "client/client.hpp"
+#include "client/operation.hpp"
+#include "client/request_id_window.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+class RouterHandler {
+ public:
+  virtual ~RouterHandler() = default;
+  // The router no longer holds `operation`. With kOk, `payload` has get_reply_payload_size bytes.
+  virtual void handle_reply(Operation& operation, IoStatus status, const std::byte* payload) = 0;
+  // Shortens a read or a query to `length`, and returns a new operation for the remainder.
+  virtual Operation& split_operation(Operation& operation, uint32_t length) = 0;
+  // The router has dropped every operation, and takes no more.
+  virtual void handle_session_close() = 0;
+};
+
+// Time is counted in ticks of ClientOptions::retry_interval. Missed ticks are skipped, so a host
+// that was itself paused does not conclude that its peers are silent.
+class Router final : private MessageHandler {
+ public:
+  Router(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
+         const ClientOptions& options, const RequestIdWindow& window, RouterHandler& handler);
+
+  // Neither calls handle_reply or handle_session_close.
+  void dispatch(Operation& operation);
+  // Dispatches at once if the map has changed since the last attempt, otherwise after a back-off.
+  void retry(Operation& operation);
+  void connect_all();
+
+  [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  [[nodiscard]] bool is_session_closed() const { return is_session_closed_; }
+  ClientMetrics& get_metrics() { return metrics_; }
+
+ private:
+  // The state of the connection to one controller shard.
+  struct Link {
+    Channel* channel = nullptr;
+    uint32_t outstanding_count = 0;
+    uint32_t outstanding_bytes = 0;
+    // Consecutive connections that ended without a reply. If not 0, the link carries only pings.
+    uint32_t failure_count = 0;
+    bool has_replied = false;  // On the current connection.
+    bool is_ping_outstanding = false;
+    uint64_t progress_tick = 0;  // Of the last input or connection event, or the end of idleness.
+    OperationList waiting;       // For credits.
+    ShardId shard;
+    size_t unsent_size = 0;  // At the last tick.
+  };
+
+  // A wire request. It holds its credits until the reply arrives or the connection closes.
+  struct Attempt {
+    Link* link = nullptr;            // Null while the attempt is unused.
+    Operation* operation = nullptr;  // Null if a later attempt has superseded this one.
+    uint64_t tag = 0;                // A sequence number << 32 | the attempt's index.
+    uint64_t sent_tick = 0;
+    uint32_t cost = 0;
+    uint32_t next_free_index = 0;
+  };
+
+  // The data path: router.cpp.
+  bool handle_message(Channel& channel, const Message& message) override;
+  void route(Operation& operation);
+  Link& get_link(ShardId shard);
+  Channel& get_channel(Link& link);
+  [[nodiscard]] bool has_credits(const Link& link, const Operation& operation) const;
+  void send_operation(Link& link, Operation& operation);
+  Attempt& allocate_attempt();
+  void release_attempt(Attempt& attempt);
+
+  // Failover: router_failover.cpp.
+  void handle_close(Channel& channel, int error) override;
+  void handle_map(const ClusterMap* previous) override;
+  void handle_tick();
+  void defer(Operation& operation, uint64_t delay_ticks);
+  void disconnect(Link& link);
+  void fail_link(Link& link);
+  void reroute_all();
+  void route_deferred(uint64_t due_tick);
+  [[nodiscard]] bool is_route_current(const Attempt& attempt);
+  void supersede(Attempt& attempt);
+  Link* choose_forwarder(const Operation& operation);
+  void check_link(Link& link);
+  // Returns whether any operation has waited for longer than the silence timeout.
+  bool check_attempts();
+  void send_ping(Link& link);
+  void poll_map();
+  void close_map_channel();
+  void close_session();
+
+  static constexpr uint32_t kNoIndex = UINT32_MAX;
+  static constexpr IoRequest kPing{.tag = 0, .operation = IoOperation::kPing};
+
+  const ClusterMap* map_ = nullptr;  // The adopted map, once it is new enough to have the session.
+  const SessionId session_id_;
+  const RequestIdWindow& window_;
+  RouterHandler& handler_;
+  const uint32_t max_outstanding_requests_;
+  const uint32_t max_outstanding_bytes_;
+  uint64_t tick_ = 0;
+  uint64_t active_tick_ = 0;  // Of the last dispatch or unfinished operation.
+  uint32_t tag_sequence_ = 0;
+  uint32_t free_attempt_index_ = kNoIndex;
+  uint32_t used_attempt_count_ = 0;
+  uint32_t failed_link_count_ = 0;
+  bool is_session_closed_ = false;
+  std::vector<Attempt> attempts_;
+  tsl::robin_map<uint64_t, Link*, IntegerHash> links_by_shard_;
+  std::unique_ptr<Registration> timer_;
+
+  Reactor& reactor_;
+  const Duration retry_interval_;
+  const uint64_t silence_ticks_;
+  std::deque<Link> links_;
+  OperationList deferred_;  // Waiting for a map change, a link's recovery or a back-off.
+  bool is_connect_all_pending_ = false;
+  uint64_t stalled_tick_count_ = 0;
+  uint64_t poll_count_ = 0;
+  uint64_t map_channel_count_;  // Starts at random, so that hosts ask different controllers.
+  Channel* map_channel_ = nullptr;  // To any incarnation of some controller, only for its map.
+  ClientMetrics metrics_;
+  Messenger messenger_;
+};
+
+}  // namespace symblock

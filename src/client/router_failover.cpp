@@ -1,0 +1,254 @@
+// The router's reactions to map changes, closed connections and silence.
+#include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+#include "client/router.hpp"
+#include "map/routing.hpp"
+
+namespace symblock {
+namespace {
+
+// The timer stops after this many ticks without an operation.
+constexpr uint64_t kIdleTickCount = 50;
+// A forwarder that answers pings gets this many silence timeouts before another one is tried.
+constexpr uint64_t kForwardingTimeoutFactor = 4;
+
+// Returns 1, 2, 4, 8 and then 16 for a `count` of 1, 2, 3, 4 and more.
+uint64_t get_backoff_factor(uint32_t count) { return uint64_t{1} << (std::clamp(count, 1U, 5U) - 1); }
+
+// Returns the controllers of `map` in a cyclic order whose start depends on `rotation`.
+std::vector<const Node*> list_controllers(const ClusterMap& map, uint64_t rotation) {
+  std::vector<const Node*> controllers;
+  controllers.reserve(map.nodes->size());
+  for (const auto& [id, node] : *map.nodes) {
+    if (node.role == NodeRole::kController && node.shard_count != 0) controllers.push_back(&node);
+  }
+  if (!controllers.empty()) {
+    std::ranges::rotate(controllers, controllers.begin() + rotation % controllers.size());
+  }
+  return controllers;
+}
+
+bool is_node_up(const ClusterMap& map, NodeId id) {
+  const Node* node = map.find_node(id);
+  return node != nullptr && node->is_up;
+}
+
+}  // namespace
+
+void Router::retry(Operation& operation) {
+  if (map_->version > operation.sent_map_version) return route(operation);
+  record_probe("client.retry_after_backoff");
+  defer(operation, get_backoff_factor(operation.attempt_count));
+}
+
+void Router::defer(Operation& operation, uint64_t delay_ticks) {
+  operation.retry_tick = tick_ + delay_ticks;
+  deferred_.push_back(operation);
+}
+
+void Router::route_deferred(uint64_t due_tick) {
+  OperationList operations;
+  operations.swap(deferred_);
+  operations.clear_and_dispose([&](Operation* operation) {
+    if (operation->retry_tick <= due_tick) return route(*operation);
+    deferred_.push_back(*operation);
+  });
+}
+
+void Router::supersede(Attempt& attempt) { defer(*std::exchange(attempt.operation, nullptr), 0); }
+
+// Closes the link's connection, and makes all of its operations due for routing.
+void Router::disconnect(Link& link) {
+  if (Channel* channel = std::exchange(link.channel, nullptr)) {
+    channel->context = nullptr;
+    messenger_.close(*channel);
+  }
+  for (Attempt& attempt : attempts_) {
+    if (attempt.link != &link) continue;
+    if (attempt.operation != nullptr) supersede(attempt);
+    release_attempt(attempt);
+  }
+  link.waiting.clear_and_dispose([this](Operation* operation) { defer(*operation, 0); });
+  link.has_replied = false;
+  link.is_ping_outstanding = false;
+  link.progress_tick = tick_;
+  link.unsent_size = 0;
+}
+
+void Router::fail_link(Link& link) {
+  if (link.failure_count++ == 0) ++failed_link_count_;
+  disconnect(link);
+}
+
+void Router::handle_close(Channel& channel, int /*error*/) {
+  if (&channel == map_channel_) map_channel_ = nullptr;
+  auto* link = static_cast<Link*>(channel.context);
+  if (link == nullptr) return;
+  record_probe("client.connection_closed");
+  link->channel = nullptr;
+  // A connection that has worked is replaced at once. If that fails too, the shard is unreachable.
+  if (link->has_replied) {
+    disconnect(*link);
+  } else {
+    fail_link(*link);
+  }
+  route_deferred(tick_);
+}
+
+void Router::handle_map(const ClusterMap* previous) {
+  const ClusterMap& map = *messenger_.get_map();
+  if (is_session_closed_ || map.version < session_id_ >> 32) return;
+  if (map.find_session(session_id_) == nullptr) return close_session();
+  map_ = &map;
+  if (previous != nullptr && previous->nodes != map.nodes) {
+    for (Link& link : links_) {
+      if (is_node_up(map, link.shard.node)) continue;
+      disconnect(link);
+      if (std::exchange(link.failure_count, 0) != 0) --failed_link_count_;
+    }
+  }
+  if (is_connect_all_pending_) connect_all();
+  reroute_all();
+}
+
+void Router::close_session() {
+  record_probe("client.session_closed");
+  is_session_closed_ = true;
+  map_ = nullptr;
+  timer_.reset();
+  for (Link& link : links_) disconnect(link);
+  close_map_channel();
+  deferred_.clear();
+  handler_.handle_session_close();
+}
+
+// Routes every operation again, except those that were sent where they would be sent now.
+void Router::reroute_all() {
+  for (Attempt& attempt : attempts_) {
+    if (attempt.operation == nullptr || is_route_current(attempt)) continue;
+    record_probe("client.route_changed");
+    supersede(attempt);
+  }
+  for (Link& link : links_) deferred_.splice(deferred_.end(), link.waiting);
+  route_deferred(UINT64_MAX);
+}
+
+bool Router::is_route_current(const Attempt& attempt) {
+  const Operation& operation = *attempt.operation;
+  const Slice& slice =
+      map_->get_slice(get_routing_key(operation.request->volume.id, operation.offset / kBlockSize));
+  if (!slice.home || slice.home->shard != operation.home) return false;
+  return attempt.link->shard == operation.home || get_link(operation.home).failure_count != 0;
+}
+
+// Each attempt of an operation prefers another controller. Returns null if none is reachable.
+Router::Link* Router::choose_forwarder(const Operation& operation) {
+  const uint64_t rotation = IntegerHash{}(session_id_) / 2 + operation.attempt_count;
+  for (const Node* node : list_controllers(*map_, rotation)) {
+    if (!node->is_up || node->id == operation.home.node) continue;
+    Link& link = get_link({node->id, operation.home.index % node->shard_count});
+    if (link.failure_count != 0) continue;
+    record_probe("client.sent_through_forwarder");
+    return &link;
+  }
+  return nullptr;
+}
+
+void Router::handle_tick() {
+  ++tick_;
+  const bool is_idle = used_attempt_count_ == 0 && deferred_.empty();
+  if (is_idle) {
+    stalled_tick_count_ = 0;
+    close_map_channel();
+    if (tick_ - active_tick_ > kIdleTickCount) return timer_.reset();
+    if (failed_link_count_ == 0) return;
+  } else {
+    active_tick_ = tick_;
+  }
+  if (map_ == nullptr) return;
+
+  for (Link& link : links_) check_link(link);
+  const bool is_stalled = check_attempts() || !deferred_.empty();
+  route_deferred(tick_);
+  if (is_stalled) return poll_map();
+  stalled_tick_count_ = 0;
+  close_map_channel();
+}
+
+void Router::check_link(Link& link) {
+  if (link.channel == nullptr) {
+    const bool is_reconnect_due =
+        link.failure_count != 0 &&
+        tick_ - link.progress_tick >= get_backoff_factor(link.failure_count);
+    if (is_reconnect_due) send_ping(link);
+    return;
+  }
+  if (link.outstanding_count == 0 && !link.is_ping_outstanding) return;
+
+  // A ping waits behind a long write on a slow network, so draining output counts as progress.
+  const size_t unsent_size = link.channel->get_unsent_size();
+  if (unsent_size < std::exchange(link.unsent_size, unsent_size)) link.progress_tick = tick_;
+
+  const uint64_t silent_ticks = tick_ - link.progress_tick;
+  if (silent_ticks >= 2 * silence_ticks_ * get_backoff_factor(link.failure_count)) {
+    record_probe("client.shard_silent");
+    fail_link(link);
+  } else if (silent_ticks >= silence_ticks_) {
+    send_ping(link);
+  }
+}
+
+bool Router::check_attempts() {
+  bool is_any_late = false;
+  for (Attempt& attempt : attempts_) {
+    if (attempt.link == nullptr || tick_ - attempt.sent_tick < silence_ticks_) continue;
+    is_any_late = true;
+    const Operation* operation = attempt.operation;
+    // A home that answers pings is applying back-pressure, but a forwarder that does may be unable
+    // to reach the home.
+    if (operation == nullptr || attempt.link->shard == operation->home) continue;
+    if (tick_ - attempt.sent_tick >=
+        kForwardingTimeoutFactor * silence_ticks_ * get_backoff_factor(operation->attempt_count)) {
+      record_probe("client.forwarder_timeout");
+      supersede(attempt);
+    }
+  }
+  return is_any_late;
+}
+
+void Router::send_ping(Link& link) {
+  if (link.is_ping_outstanding) return;
+  if (link.outstanding_count == 0) link.progress_tick = tick_;
+  link.is_ping_outstanding = true;
+  get_channel(link).send(MessageType::kIoRequest, kPing);
+}
+
+// An announcement may be missing: the host's only peers may be cut off, or may all have restarted
+// with incarnations that its map does not name. Any reply brings the replier's map.
+void Router::poll_map() {
+  for (size_t count = 0; count < links_.size(); ++count) {
+    Link& link = links_[++poll_count_ % links_.size()];
+    if (!link.has_replied || link.is_ping_outstanding) continue;
+    send_ping(link);
+    break;
+  }
+  if (++stalled_tick_count_ % silence_ticks_ != 0) return;
+
+  // A handshake that is still in progress gets more time, for networks with a long round trip.
+  const bool is_connecting = map_channel_ != nullptr && !map_channel_->is_established();
+  if (is_connecting && stalled_tick_count_ % (kForwardingTimeoutFactor * silence_ticks_) != 0) return;
+  close_map_channel();
+  const auto controllers = list_controllers(*map_, ++map_channel_count_);
+  if (controllers.empty()) return;
+  record_probe("client.map_requested");
+  map_channel_ = &messenger_.connect(controllers.front()->get_endpoint(0));
+  map_channel_->send(MessageType::kIoRequest, kPing);
+}
+
+void Router::close_map_channel() {
+  if (map_channel_ != nullptr) messenger_.close(*std::exchange(map_channel_, nullptr));
+}
+
+}  // namespace symblock

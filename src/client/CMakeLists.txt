@@ -1,1 +1,1 @@
-add_symblock_library(client symblock_wire)
+add_symblock_library(client symblock_base symblock_wire)

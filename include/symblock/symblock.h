@@ -71,7 +71,7 @@ SYMBLOCK_API int symblock_close_queue(symblock_queue* queue, symblock_error* err
 
 /* Each starts a request. `buffer` stays valid, and unmodified by the caller, until the completion.
  * A request that is refused has no effect and no completion: -EAGAIN if the queue is full, -EINVAL
- * for a bad alignment or length, -ERANGE past the end of the volume, -ENODEV or -ESHUTDOWN.
+ * for a bad alignment or length, -ERANGE past the end of the volume, or -ENODEV.
  *
  * A completed write is saved; there is no flush. A trimmed range reads as zeros. Requests wait
  * through failovers without a timeout. */

@@ -21,8 +21,17 @@ struct NbdOptions {
   std::string owner_name;
   // In a controller, its node name: the sessions then close when that node is evicted.
   std::string owner_node_name;
+  // If not 0, no session is opened until the map has admitted this incarnation of that node.
+  uint64_t owner_incarnation = 0;
 
   Duration handshake_timeout = std::chrono::seconds(30);
+  // Negotiation continues with the last known map after this time.
+  Duration map_fetch_timeout = std::chrono::seconds(3);
+  // While a request waits for max_thread_bytes, a connection is closed if its client has neither
+  // continued a write nor read its replies for this long.
+  Duration stall_timeout = std::chrono::seconds(30);
+  // The period of timeout checks, and of attempts to open a session.
+  Duration check_interval = std::chrono::milliseconds(100);
   uint32_t max_connections = 1024;  // Per thread.
   // Memory for request data. A request that does not fit waits until memory is free.
   uint64_t max_connection_bytes = uint64_t{8} << 20;

@@ -1,0 +1,110 @@
+#include "nbd/cluster_access.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock::nbd {
+
+ClusterAccess::ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions& options,
+                             Startup& startup, std::function<void()> handle_session_close)
+    : reactor_(reactor),
+      store_(store),
+      options_(options),
+      startup_(startup),
+      is_startup_owner_(!startup.is_claimed.exchange(true)),
+      handle_session_close_(std::move(handle_session_close)),
+      admin_client_(reactor, store, get_identity(), {.endpoints = options.control_endpoints}),
+      map_subscription_(store.subscribe(reactor, [this] { maintain_session(); })) {}
+
+Identity ClusterAccess::get_identity() const {
+  return {.cluster_id = options_.cluster_id, .name = options_.owner_name};
+}
+
+void ClusterAccess::maintain_session() {
+  const MapPointer map = store_.get_map();
+  if (client_ != nullptr) {
+    if (map->find_session(client_->get_session_id()) != nullptr) return;
+    record_probe("nbd.session_closed");
+    closed_session_id_ = client_->get_session_id();
+    spdlog::warn("NBD session {:#x} was closed; dropping its connections", closed_session_id_);
+    has_session_ = false;
+    client_.reset();
+    handle_session_close_();
+  }
+  if (is_request_pending_) return;
+
+  const Node* owner = nullptr;
+  if (!options_.owner_node_name.empty()) {
+    owner = map != nullptr ? map->find_node(options_.owner_node_name) : nullptr;
+    if (owner == nullptr || !owner->is_up) return;
+    if (options_.owner_incarnation != 0 && owner->incarnation != options_.owner_incarnation) return;
+  }
+  if (closed_session_id_ != 0 || (is_startup_owner_ && !startup_.is_complete)) {
+    close_stale_sessions();
+  } else if (startup_.is_complete) {
+    open_session(owner != nullptr ? owner->id : 0);
+  }
+}
+
+// The close returns once no write of those sessions can overwrite one of the next session.
+void ClusterAccess::close_stale_sessions() {
+  AdminRequest request{.operation = AdminOperation::kCloseSessions};
+  if (closed_session_id_ != 0) {
+    request.ids.push_back(closed_session_id_);
+  } else if (is_rule_enabled("nbd.close_previous_sessions")) {
+    request.name = options_.owner_name;
+  }
+  submit(std::move(request), [this](const AdminReply& /*reply*/) {
+    closed_session_id_ = 0;
+    startup_.is_complete = true;
+  });
+}
+
+void ClusterAccess::open_session(NodeId owner_node) {
+  submit({.operation = AdminOperation::kOpenSessions,
+          .name = options_.owner_name,
+          .count = 1,
+          .owner_node = owner_node},
+         [this](const AdminReply& reply) {
+           client_ = std::make_unique<Client>(reactor_, store_, get_identity(), reply.first_id,
+                                              options_.client);
+           has_session_ = true;
+         });
+}
+
+void ClusterAccess::submit(AdminRequest request,
+                           std::function<void(const AdminReply&)> handle_success) {
+  is_request_pending_ = true;
+  // Without a timeout, because a repeated close by name could close another thread's new session.
+  admin_client_.submit(
+      std::move(request), AdminClient::kNoTimeout,
+      [this, handle_success = std::move(handle_success)](const Result<AdminReply>& reply) {
+        is_request_pending_ = false;
+        if (reply) {
+          handle_success(*reply);
+          maintain_session();
+        } else if (std::exchange(last_failure_, reply.error().message) != reply.error().message) {
+          spdlog::warn("cannot open an NBD session: {}", last_failure_);
+        }
+      });
+}
+
+uint64_t ClusterAccess::request_fetch() {
+  const bool is_fetching = requested_fetch_count_ != finished_fetch_count_;
+  requested_fetch_count_ = finished_fetch_count_ + (is_fetching ? 2 : 1);
+  if (!is_fetching) start_fetch();
+  return requested_fetch_count_;
+}
+
+void ClusterAccess::start_fetch() {
+  admin_client_.submit({.operation = AdminOperation::kFetchMap}, options_.map_fetch_timeout,
+                       [this](const Result<AdminReply>& /*reply*/) {
+                         if (++finished_fetch_count_ != requested_fetch_count_) start_fetch();
+                       });
+}
+
+}  // namespace symblock::nbd

@@ -1,0 +1,65 @@
+// What one NBD thread needs from the cluster: an open session, and a current map on demand.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "client/client.hpp"
+#include "control/admin_client.hpp"
+#include "nbd/nbd_server.hpp"
+
+namespace symblock::nbd {
+
+class ClusterAccess {
+ public:
+  // Shared by all threads of a server. One of them closes the sessions of earlier runs.
+  struct Startup {
+    std::atomic<bool> is_claimed{false};
+    std::atomic<bool> is_complete{false};
+  };
+
+  // `handle_session_close` runs after the client has been destroyed.
+  ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions& options, Startup& startup,
+                std::function<void()> handle_session_close);
+
+  // Opens a session if there is none. Call it periodically.
+  void maintain_session();
+  // Returns null while there is no session.
+  [[nodiscard]] Client* get_client() const { return client_.get(); }
+  // Thread-safe.
+  [[nodiscard]] bool has_session() const { return has_session_; }
+
+  // Returns the number of a map fetch that starts after this call.
+  uint64_t request_fetch();
+  // A fetch that times out is finished too, so that known volumes can be opened without etcd.
+  [[nodiscard]] bool is_fetch_finished(uint64_t number) const {
+    return finished_fetch_count_ >= number;
+  }
+
+ private:
+  void start_fetch();
+  void close_stale_sessions();
+  void open_session(NodeId owner_node);
+  void submit(AdminRequest request, std::function<void(const AdminReply&)> handle_success);
+  [[nodiscard]] Identity get_identity() const;
+
+  Reactor& reactor_;
+  MapStore& store_;
+  const NbdOptions& options_;
+  Startup& startup_;
+  const bool is_startup_owner_;
+  const std::function<void()> handle_session_close_;
+  AdminClient admin_client_;
+  bool is_request_pending_ = false;
+  SessionId closed_session_id_ = 0;  // Its writes may still take effect.
+  std::unique_ptr<Client> client_;
+  std::atomic<bool> has_session_{false};
+  uint64_t requested_fetch_count_ = 0;
+  uint64_t finished_fetch_count_ = 0;
+  std::string last_failure_;
+  std::unique_ptr<Registration> map_subscription_;
+};
+
+}  // namespace symblock::nbd

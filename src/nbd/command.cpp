@@ -1,0 +1,172 @@
+#include "nbd/command.hpp"
+
+#include <algorithm>
+#include <cerrno>
+#include <vector>
+
+#include "wire/io_messages.hpp"
+
+namespace symblock::nbd {
+namespace {
+
+// A block status reply may cover less than was asked for. A client that takes only the first
+// descriptor discards the rest of the work, so it gets a shorter query.
+constexpr uint32_t kMaxQueryLength = 256 * kExtentSize;
+constexpr uint32_t kMaxSingleDescriptorQueryLength = 32 * kExtentSize;
+
+std::optional<uint16_t> find_allowed_flags(uint16_t command, const Export& target) {
+  switch (command) {
+    case kCommandRead:
+      return kFlagFua | (target.has_structured_replies ? kFlagDontFragment : 0);
+    case kCommandWrite:
+    case kCommandFlush:
+    case kCommandTrim:
+      return kFlagFua;
+    case kCommandWriteZeroes:
+      return kFlagFua | kFlagNoHole | kFlagFastZero;
+    case kCommandBlockStatus:
+      return kFlagFua | kFlagRequestOne;
+    default:
+      return std::nullopt;
+  }
+}
+
+uint32_t get_query_length(const RequestHeader& header) {
+  const bool is_single = (header.flags & kFlagRequestOne) != 0;
+  return std::min<uint32_t>(header.length,
+                            is_single ? kMaxSingleDescriptorQueryLength : kMaxQueryLength);
+}
+
+uint32_t translate_error(uint16_t command, int error) {
+  switch (error) {
+    case EINVAL:
+      return kErrorInvalid;
+    case ERANGE:
+      return command == kCommandWrite || command == kCommandWriteZeroes ? kErrorNoSpace
+                                                                        : kErrorInvalid;
+    case ENOSPC:
+      return kErrorNoSpace;
+    default:
+      return kErrorIo;
+  }
+}
+
+std::byte* append_simple_reply(Connection& output, const RequestHeader& header, uint32_t error,
+                               size_t length) {
+  return store_value(output.append_output(sizeof(SimpleReply) + length),
+                     SimpleReply{kSimpleReplyMagic, error, header.cookie});
+}
+
+// Every structured reply is a single chunk.
+std::byte* append_chunk(Connection& output, const RequestHeader& header, uint16_t type,
+                        size_t length) {
+  return store_value(
+      output.append_output(sizeof(ChunkHeader) + length),
+      ChunkHeader{kChunkMagic, kChunkDone, type, header.cookie, static_cast<uint32_t>(length)});
+}
+
+void send_block_status(Connection& output, const RequestHeader& header,
+                       const BlockRequest& request) {
+  std::vector<BlockDescriptor> descriptors;
+  uint64_t position = 0;
+  for (size_t index = 0; position < request.length; ++index) {
+    const bool is_allocated = (std::to_integer<int>(request.buffer[index / 8]) >> (index % 8)) & 1;
+    const uint32_t state = is_allocated ? 0 : kStateHoleAndZero;
+    if (descriptors.empty() || descriptors.back().state != state) {
+      if (!descriptors.empty() && (header.flags & kFlagRequestOne) != 0) break;
+      descriptors.push_back({0, state});
+    }
+    const uint64_t length =
+        std::min(request.length - position, kBlockSize - (request.offset + position) % kBlockSize);
+    descriptors.back().length += static_cast<uint32_t>(length);
+    position += length;
+  }
+  const ByteSpan bytes = std::as_bytes(std::span(descriptors));
+  std::byte* payload = append_chunk(output, header, kChunkBlockStatus, sizeof(Uint32) + bytes.size());
+  store_bytes(store_value(payload, Uint32(kAllocationContextId)), bytes);
+}
+
+}  // namespace
+
+Result<void> check_command(const RequestHeader& header, const Export& target) {
+  const uint16_t command = header.command;
+  const uint32_t length = header.length;
+  const std::optional<uint16_t> allowed_flags = find_allowed_flags(command, target);
+  if (!allowed_flags) return make_error(EINVAL, "command {} is not supported", command);
+  if ((header.flags & ~*allowed_flags) != 0) {
+    return make_error(EINVAL, "flags {:#x} are not valid for command {}", header.flags.value(),
+                      command);
+  }
+  if ((command == kCommandRead || command == kCommandWrite) && length > kMaxRequestSize) {
+    return make_error(EINVAL, "length {} exceeds the maximum of {} bytes", length, kMaxRequestSize);
+  }
+  if (command == kCommandFlush && (header.offset != 0 || length != 0)) {
+    return make_error(EINVAL, "a flush has offset {} and length {}, but both must be 0",
+                      header.offset.value(), length);
+  }
+  if (command == kCommandBlockStatus && !target.has_allocation_context) {
+    return make_error(EINVAL, "block status requires the metadata context base:allocation");
+  }
+  return {};
+}
+
+uint32_t get_buffer_size(const RequestHeader& header) {
+  if (header.command == kCommandRead || header.command == kCommandWrite) return header.length;
+  if (header.command != kCommandBlockStatus) return 0;
+  // The bitmap is far smaller. This is the size of the longest reply, which must be accounted for.
+  return count_touched_blocks(header.offset, get_query_length(header)) * sizeof(BlockDescriptor);
+}
+
+void translate_command(const RequestHeader& header, const Export& target, BlockRequest& request) {
+  request.volume = target.volume;
+  request.offset = header.offset;
+  request.length = header.length;
+  switch (header.command) {
+    case kCommandRead:
+      request.type = RequestType::kRead;
+      break;
+    case kCommandWrite:
+      request.type = RequestType::kWrite;
+      break;
+    case kCommandBlockStatus:
+      request.type = RequestType::kQueryAllocation;
+      break;
+    default:
+      request.type = RequestType::kTrim;
+      break;
+  }
+}
+
+void shorten_query(const RequestHeader& header, BlockRequest& request) {
+  request.length = get_query_length(header);
+}
+
+void send_result(Connection& output, const RequestHeader& header, const Export& target,
+                 const BlockRequest& request) {
+  if (header.command == kCommandBlockStatus) return send_block_status(output, header, request);
+  if (header.command != kCommandRead) return send_success(output, header);
+  std::byte* data =
+      target.has_structured_replies
+          ? store_value(append_chunk(output, header, kChunkData, sizeof(Uint64) + request.length),
+                        header.offset)
+          : append_simple_reply(output, header, 0, request.length);
+  store_bytes(data, {request.buffer, request.length});
+}
+
+void send_success(Connection& output, const RequestHeader& header) {
+  append_simple_reply(output, header, 0, 0);
+}
+
+void send_failure(Connection& output, const RequestHeader& header, const Export& target,
+                  const Error& error) {
+  const uint32_t code = translate_error(header.command, error.code);
+  if (!target.has_structured_replies) {
+    append_simple_reply(output, header, code, 0);
+    return;
+  }
+  const ByteSpan message = std::as_bytes(std::span(error.message));
+  std::byte* payload = append_chunk(output, header, kChunkError, sizeof(ErrorChunk) + message.size());
+  store_bytes(store_value(payload, ErrorChunk{code, static_cast<uint16_t>(message.size())}), message);
+}
+
+}  // namespace symblock::nbd

@@ -1,0 +1,38 @@
+// Translates NBD commands to block requests, and their results to replies.
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.hpp"
+#include "client/block_request.hpp"
+#include "io/reactor.hpp"
+#include "nbd/negotiation.hpp"
+#include "nbd/protocol.hpp"
+
+namespace symblock::nbd {
+
+// Fails with EINVAL for an unknown command or flag, or a length that no buffer is allocated for.
+// The client core checks alignment and range.
+Result<void> check_command(const RequestHeader& header, const Export& target);
+
+constexpr bool is_mutation(uint16_t command) {
+  return command == kCommandWrite || command == kCommandTrim || command == kCommandWriteZeroes;
+}
+
+// The rest take a command that passed check_command, other than a flush or a disconnect.
+
+// Returns the size of the request's buffer.
+uint32_t get_buffer_size(const RequestHeader& header);
+// Sets everything in `request` except its buffer and its handler.
+void translate_command(const RequestHeader& header, const Export& target, BlockRequest& request);
+// Limits a valid block status request to the range that one reply covers.
+void shorten_query(const RequestHeader& header, BlockRequest& request);
+void send_result(Connection& output, const RequestHeader& header, const Export& target,
+                 const BlockRequest& request);
+
+// These take any command.
+void send_success(Connection& output, const RequestHeader& header);
+void send_failure(Connection& output, const RequestHeader& header, const Export& target,
+                  const Error& error);
+
+}  // namespace symblock::nbd

@@ -1,0 +1,76 @@
+// One NBD client's socket, from the greeting until its last request has finished.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <memory>
+#include <optional>
+
+#include "io/byte_buffer.hpp"
+#include "nbd/cluster_access.hpp"
+#include "nbd/negotiation.hpp"
+#include "nbd/transmission.hpp"
+
+namespace symblock::nbd {
+
+class NbdConnection;
+
+using WaitingHook =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+using WaitingList = boost::intrusive::list<NbdConnection, boost::intrusive::constant_time_size<false>>;
+
+// What the connections of one thread share.
+struct ThreadContext {
+  Reactor& reactor;
+  MapStore& store;
+  const NbdOptions& options;
+  WriteOrder::Registry& write_orders;
+  ClusterAccess& cluster;
+  RequestPool& pool;
+  WaitingList& waiting_connections;  // Their owner calls resume after each batch.
+};
+
+class NbdConnection final : public WaitingHook, private StreamHandler {
+ public:
+  NbdConnection(const ThreadContext& context, std::unique_ptr<Connection> socket);
+
+  // Continues if the connection was waiting for something other than input.
+  void resume();
+  // Closes the connection if its handshake has timed out, or if it has stalled while it holds
+  // memory that others wait for.
+  void check_timeouts();
+
+  [[nodiscard]] bool is_transmitting() const { return transmission_.has_value(); }
+  // Whether the connection can be destroyed.
+  [[nodiscard]] bool is_finished() const {
+    return socket_ == nullptr && !(transmission_ && transmission_->has_unfinished_requests());
+  }
+
+ private:
+  void handle_input(ByteSpan bytes) override;
+  void handle_close(int error) override;
+  void handle_drain() override;
+
+  // Each returns true if only more input lets the connection continue.
+  bool consume_input(ByteSpan& input);
+  bool negotiate(ByteSpan& input);
+  bool transmit(ByteSpan& input);
+
+  void consume_backlog();
+  void set_waiting(bool is_waiting);
+  void close();
+
+  const ThreadContext& context_;
+  std::unique_ptr<Connection> socket_;  // Null once closed.
+  Negotiation negotiation_;
+  std::optional<Transmission> transmission_;
+  ByteBuffer backlog_;  // Input that could not be handled on arrival.
+  size_t backlog_position_ = 0;
+  uint64_t fetch_number_ = 0;  // Of the map fetch that the negotiation waits for, or 0.
+  bool is_input_paused_ = false;
+  bool is_closing_ = false;  // Ignores input, and closes once everything is answered.
+  Timestamp accept_time_;
+  Timestamp progress_time_;  // Of the last input or drained output.
+};
+
+}  // namespace symblock::nbd

@@ -1,0 +1,215 @@
+#include "nbd/negotiation.hpp"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace symblock::nbd {
+namespace {
+
+constexpr uint32_t kMaxOptionLength = 64 * 1024;
+constexpr size_t kMaxQuotedNameLength = 256;
+constexpr size_t kExportNamePadding = 124;
+constexpr std::string_view kAllocationContext = "base:allocation";
+
+ByteSpan view_bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
+
+std::string_view view_text(ByteSpan bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// Removes a string with a 32-bit length prefix from the front of `input`.
+std::optional<std::string_view> consume_string(ByteSpan& input) {
+  const auto length = consume_value<Uint32>(input);
+  if (!length || *length > input.size()) return std::nullopt;
+  const std::string_view text = view_text(input.first(*length));
+  input = input.subspan(*length);
+  return text;
+}
+
+bool needs_map(uint32_t option) {
+  return option == kOptionExportName || option == kOptionList || option == kOptionInfo ||
+         option == kOptionGo;
+}
+
+}  // namespace
+
+Negotiation::Negotiation(Connection& output) : output_(output) {
+  store_value(output_.append_output(sizeof(Greeting)),
+              Greeting{kGreetingMagic, kOptionMagic, kHandshakeFixedNewstyle | kHandshakeNoZeroes});
+}
+
+Negotiation::Step Negotiation::consume_input(ByteSpan& input, const ClusterMap* map) {
+  if (!client_flags_) return consume_client_flags(input);
+  if (discard_length_ != 0) return discard_option(input);
+
+  ByteSpan data = input;
+  const auto header = consume_value<OptionHeader>(data);
+  if (!header) return Step::kNeedsInput;
+  if (header->magic != kOptionMagic) return Step::kClose;
+  option_ = header->option;
+  if (header->length > kMaxOptionLength) {
+    // NBD_OPT_EXPORT_NAME has no error reply.
+    if (option_ == kOptionExportName) return Step::kClose;
+    input = data;
+    discard_length_ = header->length;
+    return Step::kContinue;
+  }
+  if (data.size() < header->length) return Step::kNeedsInput;
+  if (needs_map(option_) && map == nullptr) return Step::kNeedsMap;
+  input = data.subspan(header->length);
+  return handle_option(data.first(header->length), map);
+}
+
+Negotiation::Step Negotiation::consume_client_flags(ByteSpan& input) {
+  const auto flags = consume_value<Uint32>(input);
+  if (!flags) return Step::kNeedsInput;
+  client_flags_ = *flags;
+  const bool has_unknown_flags = (*flags & ~(kHandshakeFixedNewstyle | kHandshakeNoZeroes)) != 0;
+  return has_unknown_flags ? Step::kClose : Step::kContinue;
+}
+
+Negotiation::Step Negotiation::discard_option(ByteSpan& input) {
+  const size_t length = std::min<size_t>(discard_length_, input.size());
+  input = input.subspan(length);
+  discard_length_ -= length;
+  if (discard_length_ != 0) return Step::kNeedsInput;
+  if (option_ == kOptionSetMetaContext) context_export_name_.reset();
+  return send_error(kReplyTooBig, fmt::format("option {} exceeds the maximum length of {} bytes",
+                                              option_, kMaxOptionLength));
+}
+
+Negotiation::Step Negotiation::handle_option(ByteSpan data, const ClusterMap* map) {
+  if ((option_ == kOptionList || option_ == kOptionStructuredReply) && !data.empty()) {
+    return send_error(kReplyInvalid, fmt::format("option {} takes no data, but has {} bytes",
+                                                 option_, data.size()));
+  }
+  switch (option_) {
+    case kOptionExportName:
+      return handle_export_name(view_text(data), *map);
+    case kOptionAbort:
+      send_ack();
+      return Step::kClose;
+    case kOptionList:
+      return handle_list(*map);
+    case kOptionInfo:
+    case kOptionGo:
+      return handle_info(data, *map);
+    case kOptionStructuredReply:
+      export_.has_structured_replies = true;
+      return send_ack();
+    case kOptionListMetaContext:
+    case kOptionSetMetaContext:
+      return handle_meta_context(data);
+    default:
+      return send_error(kReplyUnsupported, fmt::format("option {} is not supported", option_));
+  }
+}
+
+Negotiation::Step Negotiation::handle_export_name(std::string_view name, const ClusterMap& map) {
+  const Volume* volume = map.find_volume(name);
+  if (volume == nullptr) return Step::kClose;
+  const size_t padding = (*client_flags_ & kHandshakeNoZeroes) != 0 ? 0 : kExportNamePadding;
+  std::byte* reply = output_.append_output(sizeof(ExportDescription) + padding);
+  std::memset(store_value(reply, describe_export(*volume)), 0, padding);
+  return select_export(*volume);
+}
+
+Negotiation::Step Negotiation::handle_list(const ClusterMap& map) {
+  for (const auto& [id, volume] : *map.volumes) {
+    send_reply(kReplyServer, Uint32(volume.name.size()), view_bytes(volume.name));
+  }
+  return send_ack();
+}
+
+Negotiation::Step Negotiation::handle_info(ByteSpan data, const ClusterMap& map) {
+  const auto name = consume_string(data);
+  const auto request_count = consume_value<Uint16>(data);
+  if (!name || !request_count || data.size() != *request_count * sizeof(Uint16)) {
+    return send_error(kReplyInvalid,
+                      "the name length and the request count do not match the option length");
+  }
+  const Volume* volume = map.find_volume(*name);
+  if (volume == nullptr) {
+    const std::string quoted_name(name->substr(0, kMaxQuotedNameLength));
+    return send_error(kReplyUnknown,
+                      fmt::format("volume '{}' does not exist", absl::CHexEscape(quoted_name)));
+  }
+
+  while (const auto request = consume_value<Uint16>(data)) {
+    if (*request != kInfoName) continue;
+    send_reply(kReplyInfo, Uint16(kInfoName), view_bytes(volume->name));
+    break;
+  }
+  const BlockSizes sizes{kSectorSize, kBlockSize, kExtentSize};
+  send_reply(kReplyInfo, Uint16(kInfoBlockSize), std::as_bytes(std::span(&sizes, 1)));
+  const ExportDescription description = describe_export(*volume);
+  send_reply(kReplyInfo, Uint16(kInfoExport), std::as_bytes(std::span(&description, 1)));
+  send_ack();
+  return option_ == kOptionGo ? select_export(*volume) : Step::kContinue;
+}
+
+Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
+  const bool is_listing = option_ == kOptionListMetaContext;
+  if (!is_listing) context_export_name_.reset();
+  if (!is_listing && !export_.has_structured_replies) {
+    return send_error(kReplyInvalid, "metadata contexts require NBD_OPT_STRUCTURED_REPLY");
+  }
+
+  const auto name = consume_string(data);
+  const auto query_count = consume_value<Uint32>(data);
+  bool is_valid = name && query_count;
+  bool is_selected = is_valid && is_listing && *query_count == 0;
+  for (uint32_t index = 0; is_valid && index < *query_count; ++index) {
+    const auto query = consume_string(data);
+    is_valid = query.has_value();
+    is_selected = is_selected || query == kAllocationContext || (is_listing && query == "base:");
+  }
+  if (!is_valid || !data.empty()) {
+    return send_error(kReplyInvalid, "the name and the queries do not match the option length");
+  }
+
+  if (is_selected) {
+    send_reply(kReplyMetaContext, Uint32(is_listing ? 0 : kAllocationContextId),
+               view_bytes(kAllocationContext));
+    if (!is_listing) context_export_name_ = *name;
+  }
+  return send_ack();
+}
+
+Negotiation::Step Negotiation::select_export(const Volume& volume) {
+  export_.volume = {volume.id, volume.size};
+  export_.has_allocation_context = context_export_name_ == volume.name;
+  return Step::kTransmit;
+}
+
+ExportDescription Negotiation::describe_export(const Volume& volume) const {
+  constexpr uint16_t kFlags = kExportHasFlags | kExportFlush | kExportFua | kExportTrim |
+                              kExportWriteZeroes | kExportMultiConnection | kExportFastZero;
+  return {volume.size,
+          static_cast<uint16_t>(kFlags | (export_.has_structured_replies ? kExportDontFragment : 0))};
+}
+
+std::byte* Negotiation::append_reply(uint32_t type, size_t length) {
+  return store_value(
+      output_.append_output(sizeof(OptionReplyHeader) + length),
+      OptionReplyHeader{kOptionReplyMagic, option_, type, static_cast<uint32_t>(length)});
+}
+
+template <PackedValue Prefix>
+void Negotiation::send_reply(uint32_t type, const Prefix& prefix, ByteSpan suffix) {
+  store_bytes(store_value(append_reply(type, sizeof prefix + suffix.size()), prefix), suffix);
+}
+
+Negotiation::Step Negotiation::send_ack() {
+  append_reply(kReplyAck, 0);
+  return Step::kContinue;
+}
+
+Negotiation::Step Negotiation::send_error(uint32_t type, std::string_view message) {
+  store_bytes(append_reply(type, message.size()), view_bytes(message));
+  return Step::kContinue;
+}
+
+}  // namespace symblock::nbd

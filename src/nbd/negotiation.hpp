@@ -1,0 +1,69 @@
+// The fixed newstyle handshake.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.hpp"
+#include "client/block_request.hpp"
+#include "io/reactor.hpp"
+#include "map/cluster_map.hpp"
+#include "nbd/protocol.hpp"
+
+namespace symblock::nbd {
+
+// The outcome of a negotiation.
+struct Export {
+  VolumeHandle volume;
+  bool has_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+class Negotiation {
+ public:
+  enum class Step : uint8_t {
+    kContinue,    // Call again.
+    kNeedsInput,  // Call again with more input.
+    kNeedsMap,    // Call again with a map that was fetched after this call.
+    kTransmit,    // The client has chosen an export.
+    kClose,       // Close the connection once its output is sent.
+  };
+
+  // Sends the greeting.
+  explicit Negotiation(Connection& output);
+
+  // Handles at most one message, and removes what it has handled from `input`. `map` is null unless
+  // the previous step was kNeedsMap.
+  Step consume_input(ByteSpan& input, const ClusterMap* map);
+
+  [[nodiscard]] const Export& get_export() const { return export_; }
+
+ private:
+  Step consume_client_flags(ByteSpan& input);
+  Step discard_option(ByteSpan& input);
+  Step handle_option(ByteSpan data, const ClusterMap* map);
+  Step handle_export_name(std::string_view name, const ClusterMap& map);
+  Step handle_list(const ClusterMap& map);
+  Step handle_info(ByteSpan data, const ClusterMap& map);
+  Step handle_meta_context(ByteSpan data);
+  Step select_export(const Volume& volume);
+  [[nodiscard]] ExportDescription describe_export(const Volume& volume) const;
+
+  std::byte* append_reply(uint32_t type, size_t length);
+  template <PackedValue Prefix>
+  void send_reply(uint32_t type, const Prefix& prefix, ByteSpan suffix);
+  Step send_ack();
+  Step send_error(uint32_t type, std::string_view message);
+
+  Connection& output_;
+  std::optional<uint32_t> client_flags_;
+  uint32_t option_ = 0;          // The one being handled.
+  uint32_t discard_length_ = 0;  // What remains of an oversized option.
+  // The export for which the client selected base:allocation.
+  std::optional<std::string> context_export_name_;
+  Export export_;
+};
+
+}  // namespace symblock::nbd

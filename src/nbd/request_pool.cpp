@@ -1,0 +1,80 @@
+#include "nbd/request_pool.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace symblock::nbd {
+namespace {
+
+// Every connection may use this much, whatever the others hold.
+constexpr uint64_t kReservedBytes = uint64_t{128} << 10;
+// Unused buffers are kept up to this fraction of the total limit.
+constexpr uint64_t kUnusedDivisor = 4;
+
+}  // namespace
+
+RequestPool::~RequestPool() {
+  for (RequestList& requests : unused_) requests.clear_and_dispose(std::default_delete<Request>());
+}
+
+bool RequestPool::admit_request(const Account& account, uint32_t capacity) {
+  const uint64_t account_bytes = account.request_bytes + account.output_bytes;
+  if (account_bytes != 0 && account_bytes + capacity > max_account_bytes_) return false;
+  if (account_bytes + capacity > kReservedBytes) {
+    if (first_waiter_ != nullptr) return false;
+    if (total_bytes_ != 0 && total_bytes_ + capacity > max_total_bytes_) {
+      first_waiter_ = &account;
+      return false;
+    }
+  }
+  return true;
+}
+
+Request* RequestPool::acquire_request(Account& account, uint32_t size) {
+  const uint32_t capacity = std::bit_ceil(std::max(size, kBlockSize));
+  if (first_waiter_ == &account) first_waiter_ = nullptr;
+  if (!admit_request(account, capacity)) return nullptr;
+  account.request_bytes += capacity;
+  total_bytes_ += capacity;
+
+  RequestList& unused = unused_[std::countr_zero(capacity)];
+  if (!unused.empty()) {
+    Request& request = unused.front();
+    unused.pop_front();
+    unused_bytes_ -= capacity;
+    return &request;
+  }
+  auto request = std::make_unique<Request>();
+  request->capacity = capacity;
+  request->storage = std::make_unique_for_overwrite<std::byte[]>(capacity);
+  request->buffer = request->storage.get();
+  return request.release();
+}
+
+void RequestPool::release_request(Account& account, Request& request) {
+  account.request_bytes -= request.capacity;
+  total_bytes_ -= request.capacity;
+  // The longest buffers give way, so that they never displace the frequent short ones.
+  unused_[std::countr_zero(request.capacity)].push_front(request);
+  unused_bytes_ += request.capacity;
+  for (size_t index = unused_.size() - 1; unused_bytes_ > max_total_bytes_ / kUnusedDivisor;) {
+    if (unused_[index].empty()) {
+      --index;
+      continue;
+    }
+    unused_bytes_ -= unused_[index].back().capacity;
+    unused_[index].pop_back_and_dispose(std::default_delete<Request>());
+  }
+}
+
+void RequestPool::set_output_size(Account& account, uint64_t size) {
+  total_bytes_ += size - account.output_bytes;
+  account.output_bytes = size;
+}
+
+void RequestPool::close_account(Account& account) {
+  set_output_size(account, 0);
+  if (first_waiter_ == &account) first_waiter_ = nullptr;
+}
+
+}  // namespace symblock::nbd

@@ -1,0 +1,59 @@
+// The memory of one thread's NBD requests: its limits, and its reuse.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <array>
+#include <cstdint>
+#include <memory>
+
+#include "client/block_request.hpp"
+#include "nbd/protocol.hpp"
+
+namespace symblock::nbd {
+
+struct Request : BlockRequest, boost::intrusive::list_base_hook<> {
+  RequestHeader header{};
+  uint32_t capacity = 0;
+  uint64_t write_epoch = 0;  // From WriteOrder.
+  std::unique_ptr<std::byte[]> storage;
+};
+
+using RequestList = boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>>;
+
+class RequestPool {
+ public:
+  // One connection's share: the buffers of its requests, and its unsent replies.
+  struct Account {
+    uint64_t request_bytes = 0;
+    uint64_t output_bytes = 0;
+  };
+
+  RequestPool(uint64_t max_account_bytes, uint64_t max_total_bytes)
+      : max_account_bytes_(max_account_bytes), max_total_bytes_(max_total_bytes) {}
+  RequestPool(const RequestPool&) = delete;
+  RequestPool& operator=(const RequestPool&) = delete;
+  ~RequestPool();
+
+  // Returns a request with a buffer of at least `size` bytes. If it returns null, the account asks
+  // again with the same size, or closes. Either limit admits one request of any size.
+  Request* acquire_request(Account& account, uint32_t size);
+  void release_request(Account& account, Request& request);
+  void set_output_size(Account& account, uint64_t size);
+  void close_account(Account& account);
+
+  // Whether some account is waiting for memory that others hold.
+  [[nodiscard]] bool is_exhausted() const { return first_waiter_ != nullptr; }
+
+ private:
+  bool admit_request(const Account& account, uint32_t capacity);
+
+  const uint64_t max_account_bytes_;
+  const uint64_t max_total_bytes_;
+  uint64_t total_bytes_ = 0;
+  uint64_t unused_bytes_ = 0;
+  const Account* first_waiter_ = nullptr;  // Goes first, so that long requests do not starve.
+  std::array<RequestList, 32> unused_;     // By the logarithm of the capacity.
+};
+
+}  // namespace symblock::nbd

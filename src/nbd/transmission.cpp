@@ -1,0 +1,146 @@
+#include "nbd/transmission.hpp"
+
+#include <algorithm>
+#include <cerrno>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+#include "nbd/command.hpp"
+
+namespace symblock::nbd {
+
+Transmission::Transmission(Connection& output, const Export& target, Client& client,
+                           RequestPool& pool, MapStore& store, std::shared_ptr<WriteOrder> order,
+                           std::function<void()> handle_session_close)
+    : output_(&output),
+      export_(target),
+      client_(client),
+      pool_(pool),
+      store_(store),
+      order_(std::move(order)),
+      handle_session_close_(std::move(handle_session_close)) {}
+
+Transmission::~Transmission() {
+  close_output();
+  started_requests_.clear_and_dispose(
+      [this](Request* request) { pool_.release_request(account_, *request); });
+}
+
+void Transmission::measure_output() {
+  if (output_ != nullptr) pool_.set_output_size(account_, output_->get_unsent_size());
+}
+
+void Transmission::close_output() {
+  if (std::exchange(output_, nullptr) == nullptr) return;
+  if (request_ != nullptr) pool_.release_request(account_, *std::exchange(request_, nullptr));
+  payload_length_ = 0;
+  pool_.close_account(account_);
+  order_->handle_close();
+}
+
+Transmission::Step Transmission::consume_input(ByteSpan& input) {
+  Step step = Step::kContinue;
+  while (step == Step::kContinue) {
+    if (header_size_ != sizeof header_) {
+      step = consume_header(input);
+    } else if (request_ == nullptr) {
+      step = admit_request();
+    } else if (payload_length_ != 0) {
+      step = consume_payload(input);
+    } else {
+      step = start_request();
+    }
+  }
+  return step;
+}
+
+Transmission::Step Transmission::consume_header(ByteSpan& input) {
+  const size_t size = std::min(input.size(), sizeof header_ - header_size_);
+  store_bytes(reinterpret_cast<std::byte*>(&header_) + header_size_, input.first(size));
+  input = input.subspan(size);
+  header_size_ += size;
+  if (header_size_ != sizeof header_) return Step::kNeedsInput;
+  if (header_.magic != kRequestMagic) return Step::kAbort;
+  if (header_.command == kCommandDisconnect) return Step::kClose;
+  check_result_ = check_command(header_, export_);
+  return Step::kContinue;
+}
+
+// Refused commands and flushes are admitted too, which bounds the memory of their replies.
+Transmission::Step Transmission::admit_request() {
+  const uint32_t size = check_result_ ? get_buffer_size(header_) : 0;
+  request_ = pool_.acquire_request(account_, size);
+  if (request_ == nullptr) {
+    record_probe("nbd.memory_limit_reached");
+    measure_output();
+    request_ = pool_.acquire_request(account_, size);
+    if (request_ == nullptr) return Step::kBlocked;
+  }
+  payload_length_ = header_.command == kCommandWrite ? header_.length.value() : 0;
+  return Step::kContinue;
+}
+
+Transmission::Step Transmission::consume_payload(ByteSpan& input) {
+  const size_t size = std::min<size_t>(input.size(), payload_length_);
+  if (check_result_) {
+    store_bytes(request_->buffer + (header_.length - payload_length_), input.first(size));
+  }
+  input = input.subspan(size);
+  payload_length_ -= size;
+  return payload_length_ == 0 ? Step::kContinue : Step::kNeedsInput;
+}
+
+Transmission::Step Transmission::start_request() {
+  if (order_->is_blocked() && is_mutation(header_.command)) return Step::kBlocked;
+  Request& request = *std::exchange(request_, nullptr);
+  header_size_ = 0;
+  // An acknowledged write is already saved, so a flush has nothing to wait for.
+  if (check_result_ && header_.command != kCommandFlush) {
+    check_result_ = submit_request(request);
+    if (check_result_) return Step::kContinue;
+  }
+
+  pool_.release_request(account_, request);
+  if (check_result_) {
+    send_success(*output_, header_);
+  } else if (check_result_.error().code == ESHUTDOWN) {
+    return Step::kAbort;
+  } else {
+    send_failure(*output_, header_, export_, check_result_.error());
+  }
+  measure_output();
+  return Step::kContinue;
+}
+
+Result<void> Transmission::submit_request(Request& request) {
+  request.header = header_;
+  request.handler = this;
+  translate_command(header_, export_, request);
+  if (header_.command == kCommandBlockStatus) {
+    if (auto validation = validate_request(request, store_); !validation) return validation;
+    shorten_query(header_, request);
+  }
+  if (auto submission = client_.submit(request); !submission) return submission;
+  started_requests_.push_back(request);
+  if (is_mutation(header_.command)) request.write_epoch = order_->start_write();
+  return {};
+}
+
+void Transmission::handle_completion(BlockRequest& block_request, int error) {
+  auto& request = static_cast<Request&>(block_request);
+  // The write may still take effect, so the client must not take it as failed and go on.
+  if (error == ESHUTDOWN) handle_session_close_();
+  if (is_mutation(request.header.command)) order_->finish_write(request.write_epoch);
+  if (output_ != nullptr) {
+    if (error == 0) {
+      send_result(*output_, request.header, export_, request);
+    } else {
+      send_failure(*output_, request.header, export_, {error, describe_completion_error(error)});
+    }
+    measure_output();
+  }
+  started_requests_.erase(RequestList::s_iterator_to(request));
+  pool_.release_request(account_, request);
+}
+
+}  // namespace symblock::nbd

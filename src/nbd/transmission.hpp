@@ -1,0 +1,72 @@
+// The transmission phase of one NBD connection.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "client/client.hpp"
+#include "nbd/negotiation.hpp"
+#include "nbd/request_pool.hpp"
+#include "nbd/write_order.hpp"
+
+namespace symblock::nbd {
+
+class Transmission final : private CompletionHandler {
+ public:
+  enum class Step : uint8_t {
+    kContinue,    // Internal.
+    kNeedsInput,  // All input was consumed.
+    kBlocked,     // Call again after each batch, even without input.
+    kClose,       // Close the connection once the requests are finished and the output is sent.
+    kAbort,       // Close the connection now.
+  };
+
+  // `handle_session_close` runs when a request fails because the client's session was closed.
+  Transmission(Connection& output, const Export& target, Client& client, RequestPool& pool,
+               MapStore& store, std::shared_ptr<WriteOrder> order, std::function<void()> handle_session_close);
+  // Requires that no request is unfinished, or that the client has been destroyed.
+  ~Transmission() override;
+
+  // Removes what it has handled from `input`.
+  Step consume_input(ByteSpan& input);
+  // Updates the memory that is accounted for unsent replies.
+  void measure_output();
+  // Sends nothing more. Started requests still run to completion.
+  void close_output();
+
+  [[nodiscard]] bool has_unfinished_requests() const { return !started_requests_.empty(); }
+  // Whether memory is held until the client sends the rest of a write or reads its replies.
+  [[nodiscard]] bool is_waiting_for_client() const {
+    return payload_length_ != 0 || account_.output_bytes != 0;
+  }
+
+ private:
+  Step consume_header(ByteSpan& input);
+  Step admit_request();
+  Step consume_payload(ByteSpan& input);
+  Step start_request();
+  Result<void> submit_request(Request& request);
+  void handle_completion(BlockRequest& block_request, int error) override;
+
+  Connection* output_;  // Null once closed.
+  const Export export_;
+  Client& client_;
+  RequestPool& pool_;
+  MapStore& store_;
+  RequestPool::Account account_;
+  const std::shared_ptr<WriteOrder> order_;
+  RequestList started_requests_;
+
+  // The command that is being received.
+  RequestHeader header_{};
+  size_t header_size_ = 0;
+  Request* request_ = nullptr;   // Set once the command is admitted.
+  Result<void> check_result_;    // The payload of a refused write is discarded.
+  uint32_t payload_length_ = 0;  // Still to be received.
+
+  const std::function<void()> handle_session_close_;
+};
+
+}  // namespace symblock::nbd

@@ -26,7 +26,8 @@ struct MapHistory {
   // The newest snapshot if it is newer than known_version and the delta of known_version + 1 has
   // been discarded. Otherwise empty.
   ByteVector snapshot;
-  // In order, every delta after the snapshot, or after known_version if there is no snapshot.
+  // In order, the deltas after the snapshot, or after known_version if there is no snapshot. To
+  // bound the reply they may stop before the head, and the caller then reads again.
   std::vector<ByteVector> deltas;
 };
 

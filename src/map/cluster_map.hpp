@@ -1,6 +1,7 @@
 // One immutable version of the cluster map. Versions share their unchanged parts.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <map>
@@ -190,6 +191,23 @@ struct ClusterMap {
 };
 
 using MapPointer = std::shared_ptr<const ClusterMap>;
+
+// Returns the first key of a base slice, and 0 if `base_index` is `base_slice_count`.
+constexpr RoutingKey get_first_base_key(size_t base_index, size_t base_slice_count) {
+  return RoutingKey{base_index} << (64 - std::countr_zero(base_slice_count));
+}
+
+// Whether `predicate` holds for the home, the mirror, the syncing copy or a retained copy.
+template <typename Predicate>
+bool has_copy_if(const Slice& slice, Predicate predicate) {
+  return (slice.home && predicate(*slice.home)) || (slice.mirror && predicate(*slice.mirror)) ||
+         (slice.syncing && predicate(*slice.syncing)) ||
+         std::any_of(slice.retained.begin(), slice.retained.end(), predicate);
+}
+
+inline bool has_copy_on_node(const Slice& slice, NodeId node) {
+  return has_copy_if(slice, [node](const CacheCopy& copy) { return copy.shard.node == node; });
+}
 
 // Returns the number of consecutive blocks, starting with the one at `key`, that lie in both
 // `slice` and that block's extent.

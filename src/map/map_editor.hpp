@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <set>
+#include <vector>
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
@@ -12,24 +14,62 @@ namespace symblock {
 class MapEditor {
  public:
   explicit MapEditor(MapPointer predecessor);
+  MapEditor(const MapEditor&) = delete;
+  MapEditor& operator=(const MapEditor&) = delete;
 
-  // The successor, with the edits so far. Its version is the predecessor's plus 1.
-  [[nodiscard]] const ClusterMap& get_map() const;
+  // The successor, with the edits so far. Its version is the predecessor's plus 1. An edit
+  // invalidates references to the base slice or the table that it changes.
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+
+  // Returns the first keys of the slices for which `predicate` holds.
+  template <typename Predicate>
+  [[nodiscard]] std::vector<RoutingKey> select_slices(Predicate predicate) const {
+    std::vector<RoutingKey> first_keys;
+    for (const Slice& slice : map_.get_slices()) {
+      if (predicate(slice)) first_keys.push_back(slice.first_key);
+    }
+    return first_keys;
+  }
 
   // Returns the slice that contains `key`, and raises its epoch.
   Slice& edit_slice(RoutingKey key);
+  // Makes `first_key`, which is not its slice's first key, the start of a new slice with the same
+  // copies. Raises both epochs.
+  void split_slice(RoutingKey first_key);
   // Raises the pool epoch.
   std::vector<PoolReplica>& edit_pool_replicas(size_t base_index);
   ClusterSettings& edit_settings();
   void put_node(const Node& node);
   void put_volume(const Volume& volume);
   void put_session(const Session& session);
+  void put_receipt(const Receipt& receipt);
   void erase_node(NodeId id);
   void erase_volume(VolumeId id);
   void erase_session(SessionId id);
+  void erase_receipt(uint64_t token);
+  // Returns the first of `count` consecutive IDs that no session has ever had.
+  SessionId allocate_session_ids(uint32_t count);
 
-  [[nodiscard]] bool has_edits() const;
+  [[nodiscard]] bool has_edits() const { return edit_count_ != 0; }
+  // The number of calls that have edited the map.
+  [[nodiscard]] uint64_t get_edit_count() const { return edit_count_; }
+  // The delta is also an update for MapStore::apply_update.
   [[nodiscard]] ByteVector encode_delta() const;
+
+ private:
+  template <typename Id, typename Entry>
+  std::map<Id, Entry>& edit_table(EntryTable<Id, Entry> ClusterMap::*table);
+  BaseSlice& edit_base_slice(size_t base_index);
+
+  MapPointer predecessor_;
+  // The parts that it does not share with the predecessor belong to the editor.
+  ClusterMap map_;
+  std::set<NodeId> edited_nodes_;
+  std::set<VolumeId> edited_volumes_;
+  std::set<SessionId> edited_sessions_;
+  std::set<uint64_t> edited_receipts_;
+  uint32_t allocated_session_count_ = 0;
+  uint64_t edit_count_ = 0;
 };
 
 // A conditional map change. It may run several times, against successive versions, so it checks its

@@ -1,7 +1,11 @@
 // The newest map version of a process, with recent deltas for peers that are behind. Thread-safe.
 #pragma once
 
+#include <deque>
 #include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
@@ -10,8 +14,15 @@
 
 namespace symblock {
 
+struct EncodedMapChange;
+
 class MapStore {
  public:
+  static constexpr size_t kDefaultHistoryLength = 1024;
+
+  // Keeps at most `history_length` deltas.
+  explicit MapStore(size_t history_length = kDefaultHistoryLength);
+
   // Returns null until the first update.
   [[nodiscard]] MapPointer get_map() const;
 
@@ -20,9 +31,42 @@ class MapStore {
   // Skips versions that the store has. Fails if `update` is malformed or from a forked history.
   Result<void> apply_update(ByteSpan update);
 
+  // Returns nothing if `version` is newer than the store's or no longer in its history.
+  [[nodiscard]] std::optional<uint64_t> find_hash(MapVersion version) const;
+  // Fails with EPROTO if the store has another hash for head.version.
+  [[nodiscard]] Result<void> check_history(MapHead head) const;
+  // Returns true for the first caller at each version, so that one of many users fetches a delta.
+  bool claim_fetch();
+
   // Posts `task` to `reactor` after each new version, until the registration is destroyed, which
-  // must happen on the reactor's thread.
+  // must happen on the reactor's thread and before the store is. Versions that arrive before the
+  // task has run share one call.
   [[nodiscard]] std::unique_ptr<Registration> subscribe(Reactor& reactor, Reactor::Task task);
+
+ private:
+  struct Subscriber;
+  class Subscription;
+
+  struct HistoryEntry {
+    uint64_t base_hash = 0;
+    ByteVector delta;
+  };
+
+  Result<void> apply_change(const EncodedMapChange& change);
+  void publish_map(MapPointer map, const EncodedMapChange& change);
+  void notify_subscribers();
+
+  const size_t history_length_;
+  // Serializes decoding and snapshot encoding, which readers of the map do not wait for.
+  mutable std::mutex update_mutex_;
+  mutable ByteVector snapshot_;  // Of map_, or empty.
+
+  mutable std::mutex mutex_;
+  MapPointer map_;
+  std::deque<HistoryEntry> history_;  // Consecutive versions, ending with map_.
+  size_t history_size_ = 0;           // In bytes.
+  bool is_fetch_claimed_ = false;
+  std::vector<std::shared_ptr<Subscriber>> subscribers_;
 };
 
 }  // namespace symblock

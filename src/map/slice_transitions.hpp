@@ -20,4 +20,8 @@ Transition make_clean_transition(RoutingKey first_key, MapVersion epoch);
 Transition make_retained_report_transition(RoutingKey first_key, ShardId shard,
                                            uint64_t incarnation, WriteVersion shared_version);
 
+// Drops the retained copy on `node`, if there is one. A dirty slice that has no copy left gets a
+// loss_version and counts as clean.
+void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node);
+
 }  // namespace symblock

@@ -1,0 +1,134 @@
+#include "map/catalog_transitions.hpp"
+
+#include <algorithm>
+#include <cerrno>
+#include <set>
+#include <vector>
+
+#include "map/map_check.hpp"
+
+namespace symblock {
+namespace {
+
+Result<Volume> get_volume(const ClusterMap& map, std::string_view name) {
+  if (const Volume* volume = map.find_volume(name)) return *volume;
+  return make_error(ENOENT, "volume {:?} does not exist", name.substr(0, kMaxNameSize));
+}
+
+Result<std::vector<Volume>> get_volumes(const ClusterMap& map, std::span<const std::string> names) {
+  std::vector<Volume> volumes;
+  for (const std::string& name : names) {
+    Result<Volume> volume = get_volume(map, name);
+    if (!volume) return tl::unexpected(volume.error());
+    volumes.push_back(std::move(*volume));
+  }
+  return volumes;
+}
+
+Result<void> check_new_volume(const ClusterMap& map, const Volume& volume) {
+  if (map.find_volume(volume.name) != nullptr) {
+    return make_error(EEXIST, "volume {:?} already exists", volume.name);
+  }
+  return check_volume(volume);
+}
+
+Result<void> check_owner_name(std::string_view name) {
+  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
+  if (name.empty() || name.size() > kMaxOwnerNameSize || !std::ranges::all_of(name, is_printable)) {
+    return make_error(EINVAL, "session owner {:?} is not 1 to {} printable ASCII characters",
+                      name.substr(0, kMaxOwnerNameSize + 1), kMaxOwnerNameSize);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> names,
+                                uint64_t size, WritePolicy policy) {
+  const ClusterMap& map = editor.get_map();
+  if (map.volumes->size() + names.size() > kMaxVolumeCount) {
+    return make_error(ENOSPC, "cannot create {} volumes: {} exist, and the limit is {}",
+                      names.size(), map.volumes->size(), kMaxVolumeCount);
+  }
+  Volume volume{.size = size, .policy = policy, .accepted_loss_version = map.version};
+  std::set<std::string_view> new_names;
+  for (const std::string& name : names) {
+    volume.name = name;
+    if (auto result = check_new_volume(map, volume); !result) return tl::unexpected(result.error());
+    if (!new_names.insert(name).second) {
+      return make_error(EINVAL, "volume name {:?} is given twice", name);
+    }
+  }
+  const VolumeId first_id = map.settings.next_volume_id;
+  for (const std::string& name : names) {
+    volume.id = editor.edit_settings().next_volume_id++;
+    volume.name = name;
+    editor.put_volume(volume);
+  }
+  return first_id;
+}
+
+Result<void> resize_volume(MapEditor& editor, std::string_view name, uint64_t size) {
+  return get_volume(editor.get_map(), name).and_then([&](Volume volume) -> Result<void> {
+    if (size < volume.size) {
+      return make_error(EINVAL, "volume {:?} cannot shrink from {} to {} bytes", name, volume.size,
+                        size);
+    }
+    volume.size = size;
+    return check_volume(volume).map([&] { editor.put_volume(volume); });
+  });
+}
+
+Result<void> rename_volume(MapEditor& editor, std::string_view name, const std::string& new_name) {
+  return get_volume(editor.get_map(), name).and_then([&](Volume volume) {
+    volume.name = new_name;
+    return check_new_volume(editor.get_map(), volume).map([&] { editor.put_volume(volume); });
+  });
+}
+
+Result<void> delete_volumes(MapEditor& editor, std::span<const std::string> names) {
+  return get_volumes(editor.get_map(), names).map([&](const std::vector<Volume>& volumes) {
+    for (const Volume& volume : volumes) editor.erase_volume(volume.id);
+  });
+}
+
+Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
+                         MapVersion known_version) {
+  // A loss that is recorded later in this version is not one that the operator saw.
+  known_version = std::min(known_version, editor.get_map().version - 1);
+  return get_volumes(editor.get_map(), names).map([&](std::vector<Volume> volumes) {
+    for (Volume& volume : volumes) {
+      volume.accepted_loss_version = std::max(volume.accepted_loss_version, known_version);
+      editor.put_volume(volume);
+    }
+  });
+}
+
+Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name,
+                                NodeId owner_node, uint32_t count) {
+  const ClusterMap& map = editor.get_map();
+  if (auto result = check_owner_name(owner_name); !result) return tl::unexpected(result.error());
+  if (count == 0 || map.sessions->size() + count > kMaxSessionCount) {
+    return make_error(count == 0 ? EINVAL : ENOSPC,
+                      "cannot open {} sessions: {} are open, and the limit is {}", count,
+                      map.sessions->size(), kMaxSessionCount);
+  }
+  if (owner_node != 0 && !map.is_node_up(owner_node)) {
+    return make_error(EAGAIN, "cannot open sessions for node {}, which is not up", owner_node);
+  }
+  const SessionId first_id = editor.allocate_session_ids(count);
+  for (uint32_t index = 0; index < count; ++index) {
+    editor.put_session({.id = first_id + index, .owner_name = owner_name, .owner_node = owner_node});
+  }
+  return first_id;
+}
+
+void close_sessions(MapEditor& editor, const std::function<bool(const Session&)>& predicate) {
+  std::vector<SessionId> ids;
+  for (const auto& [id, session] : *editor.get_map().sessions) {
+    if (predicate(session)) ids.push_back(id);
+  }
+  for (const SessionId id : ids) editor.erase_session(id);
+}
+
+}  // namespace symblock

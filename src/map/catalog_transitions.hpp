@@ -1,0 +1,28 @@
+// Changes to the volumes and the sessions. Each edits nothing if it returns an error.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "map/map_editor.hpp"
+
+namespace symblock {
+
+// Returns the first of the consecutive IDs of the new volumes.
+Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> names,
+                                uint64_t size, WritePolicy policy);
+Result<void> resize_volume(MapEditor& editor, std::string_view name, uint64_t size);
+Result<void> rename_volume(MapEditor& editor, std::string_view name, const std::string& new_name);
+Result<void> delete_volumes(MapEditor& editor, std::span<const std::string> names);
+// Brings the volumes online in the slices that had been lost by `known_version`, the map version
+// that the operator saw.
+Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
+                         MapVersion known_version);
+
+// Returns the first of the consecutive IDs of the new sessions.
+Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name,
+                                NodeId owner_node, uint32_t count);
+void close_sessions(MapEditor& editor, const std::function<bool(const Session&)>& predicate);
+
+}  // namespace symblock

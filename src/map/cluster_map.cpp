@@ -1,0 +1,49 @@
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+namespace {
+
+template <typename Id, typename Entry>
+const Entry* find_entry(const EntryTable<Id, Entry>& table, const Id& id) {
+  const auto position = table->find(id);
+  return position == table->end() ? nullptr : &position->second;
+}
+
+}  // namespace
+
+const Node* ClusterMap::find_node(NodeId id) const { return find_entry(nodes, id); }
+
+const Node* ClusterMap::find_node(std::string_view name) const {
+  for (const auto& [id, node] : *nodes) {
+    if (node.name == name) return &node;
+  }
+  return nullptr;
+}
+
+const Volume* ClusterMap::find_volume(VolumeId id) const { return find_entry(volumes, id); }
+
+const Volume* ClusterMap::find_volume(std::string_view name) const {
+  const VolumeId* id = find_entry(volume_ids, std::string(name));
+  return id == nullptr ? nullptr : find_volume(*id);
+}
+
+const Session* ClusterMap::find_session(SessionId id) const { return find_entry(sessions, id); }
+
+const Receipt* ClusterMap::find_receipt(uint64_t token) const {
+  return find_entry(receipts, token);
+}
+
+bool ClusterMap::is_node_up(NodeId id) const {
+  const Node* node = find_node(id);
+  return node != nullptr && node->is_up;
+}
+
+std::vector<const Node*> ClusterMap::list_up_nodes(NodeRole role) const {
+  std::vector<const Node*> up_nodes;
+  for (const auto& [id, node] : *nodes) {
+    if (node.is_up && node.role == role) up_nodes.push_back(&node);
+  }
+  return up_nodes;
+}
+
+}  // namespace symblock

@@ -1,0 +1,189 @@
+#include "map/map_check.hpp"
+
+#include <algorithm>
+#include <cerrno>
+#include <set>
+
+namespace symblock {
+namespace {
+
+bool is_alphanumeric(char character) {
+  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
+         (character >= '0' && character <= '9');
+}
+
+bool has_shard(const ClusterMap& map, ShardId shard, NodeRole role) {
+  const Node* node = map.find_node(shard.node);
+  return node != nullptr && node->role == role && shard.index < node->shard_count;
+}
+
+// Each find_*_defect function returns the rule that is violated, or null.
+const char* find_structure_defect(const ClusterMap& map, size_t base_index) {
+  const BaseSlice* base = map.base_slices[base_index].get();
+  if (base == nullptr || base->slices.empty()) return "it has no slices";
+  for (const PoolReplica& replica : base->pool_replicas) {
+    if (!has_shard(map, replica.shard, NodeRole::kPool)) return "a replica is on no pool shard";
+    if (replica.state > ReplicaState::kRetained) return "a replica has an unknown state";
+  }
+  const RoutingKey last_key = get_first_base_key(base_index + 1, map.base_slices.size()) - 1;
+  RoutingKey next_key = get_first_base_key(base_index, map.base_slices.size());
+  for (const Slice& slice : base->slices) {
+    const bool is_last = &slice == &base->slices.back();
+    if (slice.first_key != next_key || slice.last_key < slice.first_key ||
+        slice.last_key > last_key || (slice.last_key == last_key) != is_last) {
+      return "its slices do not cover its keys";
+    }
+    next_key = slice.last_key + 1;
+    if (slice.epoch > map.version) return "an epoch is newer than the map";
+    if (has_copy_if(slice, [&](const CacheCopy& copy) {
+          return !has_shard(map, copy.shard, NodeRole::kController);
+        })) {
+      return "a cached copy is on no controller shard";
+    }
+  }
+  return nullptr;
+}
+
+const char* find_placement_defect(const ClusterMap& map, const Slice& slice) {
+  std::set<NodeId> nodes;
+  if (has_copy_if(slice, [&](const auto& copy) { return !nodes.insert(copy.shard.node).second; })) {
+    return "a node has two copies";
+  }
+  if (has_copy_if(slice, [&](const CacheCopy& copy) { return copy.since_epoch > slice.epoch; })) {
+    return "a copy is newer than the epoch";
+  }
+  if (slice.home && !map.is_node_up(slice.home->shard.node)) return "the home is down";
+  for (const auto& copy : {slice.mirror, slice.syncing}) {
+    if (!copy) continue;
+    if (!slice.home || slice.is_recovering) return "it has a mirror but no serving home";
+    if (map.settings.is_stopping) return "it has a mirror in a stopping cluster";
+    const Node& node = *map.find_node(copy->shard.node);
+    if (!node.is_up) return "a mirror is down";
+    if (node.failure_domain == map.find_node(slice.home->shard.node)->failure_domain) {
+      return "a mirror is in the home's failure domain";
+    }
+  }
+  if (slice.mirror && !slice.retained.empty()) return "it has a mirror and retained copies";
+  if (!slice.may_be_dirty && (slice.mirror || slice.is_recovering || !slice.retained.empty())) {
+    return "it is clean but has a mirror, a recovering home or retained copies";
+  }
+  if (!slice.home && (slice.is_recovering || (slice.may_be_dirty && slice.retained.empty()))) {
+    return "it is dirty and has no copy";
+  }
+  if (slice.home && has_copy_if(slice, [](const auto& copy) { return copy.shared_version != 0; })) {
+    return "it has a home and a reported shared_version";
+  }
+  return nullptr;
+}
+
+template <typename Id, typename Entry>
+Result<void> check_entries(const EntryTable<Id, Entry>& table, Id next_id,
+                           Result<void> (*check_entry)(const Entry&)) {
+  for (const auto& [id, entry] : *table) {
+    if (id == 0 || id >= next_id) {
+      return make_error(EBADMSG, "the map has the unallocated ID {}", id);
+    }
+    if (auto result = check_entry(entry); !result) return result;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_base_slice_count(size_t count) {
+  if (count < 2 || count > kMaxBaseSliceCount || !std::has_single_bit(count)) {
+    return make_error(EINVAL, "slice count {} is not a power of two from 2 to {}", count,
+                      kMaxBaseSliceCount);
+  }
+  return {};
+}
+
+Result<void> check_name(std::string_view name, std::string_view description) {
+  if (name.size() > kMaxNameSize) {
+    return make_error(ENAMETOOLONG, "{} name {:?}... has {} bytes, and the limit is {}",
+                      description, name.substr(0, 32), name.size(), kMaxNameSize);
+  }
+  const auto is_allowed = [](char character) {
+    return is_alphanumeric(character) || character == '.' || character == '_' || character == '-';
+  };
+  if (name.empty() || !is_alphanumeric(name.front()) || !std::ranges::all_of(name, is_allowed)) {
+    return make_error(EINVAL,
+                      "{} name {:?} is invalid: it must start with a letter or a digit and contain "
+                      "only letters, digits, '.', '_' and '-'",
+                      description, name);
+  }
+  return {};
+}
+
+Result<void> check_node(const Node& node) {
+  if (node.role > NodeRole::kPool) {
+    return make_error(EINVAL, "node {:?} has the unknown role {}", node.name,
+                      static_cast<int>(node.role));
+  }
+  if (node.shard_count == 0 || node.shard_count > kMaxShardCount) {
+    return make_error(EINVAL, "node {:?} has {} shards, and the range is 1 to {}", node.name,
+                      node.shard_count, kMaxShardCount);
+  }
+  if (node.control_endpoint.port + node.shard_count > UINT16_MAX) {
+    return make_error(EINVAL, "node {:?} has the port {}, which leaves no ports for {} shards",
+                      node.name, node.control_endpoint.port, node.shard_count);
+  }
+  return check_name(node.name, "node");
+}
+
+Result<void> check_volume(const Volume& volume) {
+  if (auto result = check_name(volume.name, "volume"); !result) return result;
+  if (volume.size == 0 || volume.size > kMaxVolumeSize || volume.size % kSectorSize != 0) {
+    return make_error(EINVAL, "size {} of volume {:?} is not a multiple of {} from {} to {}",
+                      volume.size, volume.name, kSectorSize, kSectorSize, kMaxVolumeSize);
+  }
+  if (volume.policy > WritePolicy::kWriteThrough) {
+    return make_error(EINVAL, "volume {:?} has the unknown policy {}", volume.name,
+                      static_cast<int>(volume.policy));
+  }
+  return {};
+}
+
+Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checked_map) {
+  if (auto result = check_base_slice_count(map.base_slices.size()); !result) return result;
+  const bool has_same_nodes = checked_map != nullptr && checked_map->nodes == map.nodes;
+  if (!has_same_nodes) {
+    if (auto result = check_entries(map.nodes, map.settings.next_node_id, check_node); !result) {
+      return result;
+    }
+  }
+  if (checked_map == nullptr || checked_map->volumes != map.volumes) {
+    auto result = check_entries(map.volumes, map.settings.next_volume_id, check_volume);
+    if (!result) return result;
+    if (map.volume_ids->size() != map.volumes->size()) {
+      return make_error(EBADMSG, "map version {} has two volumes of one name", map.version);
+    }
+  }
+  for (size_t index = 0; index < map.base_slices.size(); ++index) {
+    if (has_same_nodes && checked_map->base_slices[index] == map.base_slices[index]) continue;
+    if (const char* defect = find_structure_defect(map, index)) {
+      return make_error(EBADMSG, "base slice {} of map version {} is invalid: {}", index,
+                        map.version, defect);
+    }
+  }
+  return {};
+}
+
+Result<void> check_map(const ClusterMap& map) {
+  if (auto result = check_map_structure(map, nullptr); !result) return result;
+  for (const Slice& slice : map.get_slices()) {
+    if (const char* defect = find_placement_defect(map, slice)) {
+      return make_error(EBADMSG, "slice {:016x} of map version {} is invalid: {}", slice.first_key,
+                        map.version, defect);
+    }
+  }
+  for (const auto& [id, session] : *map.sessions) {
+    if (session.owner_node != 0 && !map.is_node_up(session.owner_node)) {
+      return make_error(EBADMSG, "session {:x} belongs to node {}, which is down", id,
+                        session.owner_node);
+    }
+  }
+  return {};
+}
+
+}  // namespace symblock

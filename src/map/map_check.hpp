@@ -1,0 +1,34 @@
+// The limits of the map, and the validation of its entries and of whole versions.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include "base/result.hpp"
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+// Together, these keep a snapshot within the database's value size.
+inline constexpr uint32_t kMaxBaseSliceCount = 32768;
+inline constexpr uint32_t kMaxShardCount = 256;
+inline constexpr size_t kMaxVolumeCount = 25000;
+inline constexpr size_t kMaxSessionCount = 16384;
+inline constexpr size_t kMaxNameSize = 128;
+inline constexpr size_t kMaxOwnerNameSize = 160;
+
+Result<void> check_base_slice_count(size_t count);
+// A name is letters, digits, '.', '_' and '-', and starts with a letter or a digit. `description`
+// says in the error what is named.
+Result<void> check_name(std::string_view name, std::string_view description);
+Result<void> check_node(const Node& node);
+Result<void> check_volume(const Volume& volume);
+
+// Checks what readers of a map take for granted: slices cover the key space, and copies name
+// existing shards. Skips the parts that `map` shares with `checked_map`, which may be null.
+Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checked_map);
+
+// Also checks the placement rules of docs/protocol.md, which every transition preserves.
+Result<void> check_map(const ClusterMap& map);
+
+}  // namespace symblock

@@ -1,0 +1,145 @@
+#include "map/map_editor.hpp"
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "map/map_format.hpp"
+
+namespace symblock {
+namespace {
+
+template <typename Id, typename Entry>
+TableChange<Entry> collect_table_change(const EntryTable<Id, Entry>& table,
+                                        const std::set<Id>& edited_ids) {
+  TableChange<Entry> change;
+  for (const Id id : edited_ids) {
+    if (const auto position = table->find(id); position != table->end()) {
+      change.entries.push_back(position->second);
+    } else {
+      change.erased_ids.push_back(id);
+    }
+  }
+  return change;
+}
+
+// Copies `part` unless an earlier call has, and returns the copy.
+template <typename Part>
+Part& unshare_part(std::shared_ptr<const Part>& part, const std::shared_ptr<const Part>& original) {
+  if (part == original) part = std::make_shared<Part>(*original);
+  return const_cast<Part&>(*part);
+}
+
+}  // namespace
+
+MapEditor::MapEditor(MapPointer predecessor)
+    : predecessor_(std::move(predecessor)), map_(*predecessor_) {
+  ++map_.version;
+  map_.hash = 0;
+}
+
+template <typename Id, typename Entry>
+std::map<Id, Entry>& MapEditor::edit_table(EntryTable<Id, Entry> ClusterMap::*table) {
+  ++edit_count_;
+  return unshare_part(map_.*table, (*predecessor_).*table);
+}
+
+BaseSlice& MapEditor::edit_base_slice(size_t base_index) {
+  ++edit_count_;
+  return unshare_part(map_.base_slices[base_index], predecessor_->base_slices[base_index]);
+}
+
+Slice& MapEditor::edit_slice(RoutingKey key) {
+  auto& slices = edit_base_slice(map_.get_base_index(key)).slices;
+  Slice& slice = *std::ranges::lower_bound(slices, key, {}, &Slice::last_key);
+  slice.epoch = map_.version;
+  return slice;
+}
+
+void MapEditor::split_slice(RoutingKey first_key) {
+  Slice& lower = edit_slice(first_key);
+  SYMBLOCK_CHECK(lower.first_key < first_key);
+  Slice upper = lower;
+  upper.first_key = first_key;
+  lower.last_key = first_key - 1;
+  auto& slices = edit_base_slice(map_.get_base_index(first_key)).slices;
+  slices.insert(slices.begin() + (&lower - slices.data()) + 1, std::move(upper));
+}
+
+std::vector<PoolReplica>& MapEditor::edit_pool_replicas(size_t base_index) {
+  BaseSlice& base = edit_base_slice(base_index);
+  base.pool_epoch = map_.version;
+  return base.pool_replicas;
+}
+
+ClusterSettings& MapEditor::edit_settings() {
+  ++edit_count_;
+  return map_.settings;
+}
+
+void MapEditor::put_node(const Node& node) {
+  edited_nodes_.insert(node.id);
+  edit_table(&ClusterMap::nodes)[node.id] = node;
+}
+
+void MapEditor::put_volume(const Volume& volume) {
+  edited_volumes_.insert(volume.id);
+  auto& volume_ids = edit_table(&ClusterMap::volume_ids);
+  if (const Volume* previous = map_.find_volume(volume.id)) volume_ids.erase(previous->name);
+  volume_ids[volume.name] = volume.id;
+  edit_table(&ClusterMap::volumes)[volume.id] = volume;
+}
+
+void MapEditor::put_session(const Session& session) {
+  edited_sessions_.insert(session.id);
+  edit_table(&ClusterMap::sessions)[session.id] = session;
+}
+
+void MapEditor::put_receipt(const Receipt& receipt) {
+  edited_receipts_.insert(receipt.id);
+  edit_table(&ClusterMap::receipts)[receipt.id] = receipt;
+}
+
+void MapEditor::erase_node(NodeId id) {
+  edited_nodes_.insert(id);
+  edit_table(&ClusterMap::nodes).erase(id);
+}
+
+void MapEditor::erase_volume(VolumeId id) {
+  const Volume* volume = map_.find_volume(id);
+  if (volume == nullptr) return;
+  edited_volumes_.insert(id);
+  edit_table(&ClusterMap::volume_ids).erase(volume->name);
+  edit_table(&ClusterMap::volumes).erase(id);
+}
+
+void MapEditor::erase_session(SessionId id) {
+  edited_sessions_.insert(id);
+  edit_table(&ClusterMap::sessions).erase(id);
+}
+
+void MapEditor::erase_receipt(uint64_t token) {
+  edited_receipts_.insert(token);
+  edit_table(&ClusterMap::receipts).erase(token);
+}
+
+SessionId MapEditor::allocate_session_ids(uint32_t count) {
+  const SessionId first_id = SessionId{map_.version} << 32 | allocated_session_count_;
+  if (is_rule_enabled("map.unique_session_ids")) allocated_session_count_ += count;
+  return first_id;
+}
+
+ByteVector MapEditor::encode_delta() const {
+  MapChange change{.settings = map_.settings,
+                   .nodes = collect_table_change(map_.nodes, edited_nodes_),
+                   .volumes = collect_table_change(map_.volumes, edited_volumes_),
+                   .sessions = collect_table_change(map_.sessions, edited_sessions_),
+                   .receipts = collect_table_change(map_.receipts, edited_receipts_)};
+  for (uint32_t index = 0; index < map_.base_slices.size(); ++index) {
+    if (map_.base_slices[index] != predecessor_->base_slices[index]) {
+      change.base_slices.push_back({index, *map_.base_slices[index]});
+    }
+  }
+  return encode_map_delta(predecessor_->get_head(), change);
+}
+
+}  // namespace symblock

@@ -1,0 +1,133 @@
+#include "map/map_format.hpp"
+
+#include <cstddef>
+
+#include "base/checksum.hpp"
+#include "base/serialization.hpp"
+#include "map/map_check.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kChecksumCoverageOffset = offsetof(MapChangeHeader, body_size);
+
+ByteVector encode_change(MapHead base, MapHead head, ByteSpan body) {
+  const MapChangeHeader header{.body_size = static_cast<uint32_t>(body.size()),
+                               .version = head.version,
+                               .base_version = base.version,
+                               .hash = head.hash,
+                               .base_hash = base.hash};
+  ByteVector bytes(sizeof header + body.size());
+  store_bytes(store_value(bytes.data(), header), body);
+  store_value(bytes.data() + offsetof(MapChangeHeader, checksum),
+              compute_checksum(ByteSpan(bytes).subspan(kChecksumCoverageOffset)));
+  return bytes;
+}
+
+template <typename Id, typename Entry>
+TableChange<Entry> list_entries(const EntryTable<Id, Entry>& table) {
+  const auto entries = std::views::values(*table);
+  return {.entries = {entries.begin(), entries.end()}};
+}
+
+template <typename Id, typename Entry>
+void apply_table_change(EntryTable<Id, Entry>& table, TableChange<Entry>& change) {
+  if (table != nullptr && change.entries.empty() && change.erased_ids.empty()) return;
+  auto copy = table == nullptr ? std::map<Id, Entry>() : *table;
+  for (const Id id : change.erased_ids) copy.erase(id);
+  for (Entry& entry : change.entries) {
+    const Id id = entry.id;
+    copy.insert_or_assign(copy.end(), id, std::move(entry));
+  }
+  table = std::make_shared<const std::map<Id, Entry>>(std::move(copy));
+}
+
+EntryTable<std::string, VolumeId> index_volume_names(const ClusterMap& map) {
+  auto volume_ids = std::make_shared<std::map<std::string, VolumeId>>();
+  for (const auto& [id, volume] : *map.volumes) volume_ids->emplace(volume.name, id);
+  return volume_ids;
+}
+
+}  // namespace
+
+ByteVector encode_map_delta(MapHead base, const MapChange& change) {
+  const ByteVector body = encode_value(change);
+  const uint64_t hash = XXH3_64bits_withSeed(body.data(), body.size(), base.hash);
+  return encode_change(base, {base.version + 1, hash}, body);
+}
+
+ByteVector encode_map_snapshot(const ClusterMap& map) {
+  MapChange change{.settings = map.settings,
+                   .nodes = list_entries(map.nodes),
+                   .volumes = list_entries(map.volumes),
+                   .sessions = list_entries(map.sessions),
+                   .receipts = list_entries(map.receipts)};
+  for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
+    change.base_slices.push_back({index, *map.base_slices[index]});
+  }
+  return encode_change({}, map.get_head(), encode_value(change));
+}
+
+Result<EncodedMapChange> consume_map_change(ByteSpan& update) {
+  ByteSpan body = update;
+  const auto header = consume_value<MapChangeHeader>(body);
+  if (header && header->format_version != kMapFormatVersion) {
+    return make_error(EPROTO, "the map has format version {}, and this program supports only {}",
+                      header->format_version, kMapFormatVersion);
+  }
+  if (!header || header->body_size > body.size()) {
+    return make_error(EBADMSG, "map update is truncated to {} bytes", update.size());
+  }
+  const ByteSpan bytes = update.first(sizeof(MapChangeHeader) + header->body_size);
+  if (compute_checksum(bytes.subspan(kChecksumCoverageOffset)) != header->checksum) {
+    return make_error(EBADMSG, "map version {} has a wrong checksum", header->version);
+  }
+  if (header->version == 0 ||
+      (header->base_version != 0 && header->base_version != header->version - 1)) {
+    return make_error(EBADMSG, "map version {} has the base version {}", header->version,
+                      header->base_version);
+  }
+  update = update.subspan(bytes.size());
+  return EncodedMapChange{*header, bytes};
+}
+
+Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChange& change) {
+  auto body = decode_value<MapChange>(change.bytes.subspan(sizeof(MapChangeHeader)), "map change");
+  if (!body) return tl::unexpected(body.error());
+
+  if (change.header.base_version == 0) base = nullptr;
+  auto map = std::make_shared<ClusterMap>(base == nullptr ? ClusterMap() : *base);
+  map->version = change.header.version;
+  map->hash = change.header.hash;
+  map->settings = body->settings;
+  apply_table_change(map->nodes, body->nodes);
+  apply_table_change(map->volumes, body->volumes);
+  apply_table_change(map->sessions, body->sessions);
+  apply_table_change(map->receipts, body->receipts);
+  if (base == nullptr || map->volumes != base->volumes) map->volume_ids = index_volume_names(*map);
+
+  if (base == nullptr) map->base_slices.resize(body->base_slices.size());
+  for (auto& [base_index, base_slice] : body->base_slices) {
+    if (base_index >= map->base_slices.size()) {
+      return make_error(EBADMSG, "map version {} changes base slice {} of {}", map->version,
+                        base_index, map->base_slices.size());
+    }
+    map->base_slices[base_index] = std::make_shared<const BaseSlice>(std::move(base_slice));
+  }
+  return check_map_structure(*map, base).map([&] { return MapPointer(std::move(map)); });
+}
+
+Result<ByteVector> encode_genesis_map(uint64_t cluster_id, uint32_t base_slice_count) {
+  return check_base_slice_count(base_slice_count).map([&] {
+    MapChange change{.settings = {.cluster_id = cluster_id}};
+    for (uint32_t index = 0; index < base_slice_count; ++index) {
+      const Slice slice{.first_key = get_first_base_key(index, base_slice_count),
+                        .last_key = get_first_base_key(index + 1, base_slice_count) - 1,
+                        .epoch = 1};
+      change.base_slices.push_back({index, {.pool_epoch = 1, .slices = {slice}}});
+    }
+    return encode_map_delta({}, change);
+  });
+}
+
+}  // namespace symblock

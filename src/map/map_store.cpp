@@ -1,0 +1,157 @@
+#include "map/map_store.hpp"
+
+#include <atomic>
+#include <cerrno>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+#include "map/map_format.hpp"
+
+namespace symblock {
+namespace {
+
+// A peer that is further behind gets a snapshot, which is then the smaller update.
+constexpr size_t kMaxHistorySize = size_t{2} << 20;
+
+}  // namespace
+
+struct MapStore::Subscriber {
+  Subscriber(Reactor& reactor, Reactor::Task task) : reactor(reactor), task(std::move(task)) {}
+
+  Reactor& reactor;
+  Reactor::Task task;
+  std::atomic<bool> is_posted = false;
+  bool is_cancelled = false;  // Belongs to the reactor's thread.
+};
+
+class MapStore::Subscription final : public Registration {
+ public:
+  Subscription(MapStore& store, std::shared_ptr<Subscriber> subscriber)
+      : store_(store), subscriber_(std::move(subscriber)) {}
+
+  ~Subscription() override {
+    subscriber_->is_cancelled = true;
+    const std::scoped_lock lock(store_.mutex_);
+    std::erase(store_.subscribers_, subscriber_);
+  }
+
+ private:
+  MapStore& store_;
+  std::shared_ptr<Subscriber> subscriber_;
+};
+
+MapStore::MapStore(size_t history_length) : history_length_(history_length) {}
+
+MapPointer MapStore::get_map() const {
+  const std::scoped_lock lock(mutex_);
+  return map_;
+}
+
+ByteVector MapStore::encode_update(MapVersion known_version) const {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (map_ == nullptr || known_version >= map_->version) return {};
+    const size_t missing_count = map_->version - known_version;
+    if (missing_count <= history_.size()) {
+      ByteVector update;
+      for (auto entry = history_.end() - missing_count; entry != history_.end(); ++entry) {
+        update.insert(update.end(), entry->delta.begin(), entry->delta.end());
+      }
+      return update;
+    }
+  }
+  if (known_version != 0) record_probe("map.snapshot_fallback");
+  const std::scoped_lock lock(update_mutex_);
+  if (snapshot_.empty()) snapshot_ = encode_map_snapshot(*get_map());
+  return snapshot_;
+}
+
+Result<void> MapStore::apply_update(ByteSpan update) {
+  const std::scoped_lock lock(update_mutex_);
+  const MapPointer initial_map = get_map();
+  Result<void> result;
+  while (result && !update.empty()) {
+    result = consume_map_change(update).and_then(
+        [this](const EncodedMapChange& change) { return apply_change(change); });
+  }
+  if (get_map() != initial_map) {
+    snapshot_ = {};
+    notify_subscribers();
+  }
+  return result;
+}
+
+Result<void> MapStore::apply_change(const EncodedMapChange& change) {
+  const MapChangeHeader& header = change.header;
+  const MapPointer map = get_map();
+  const MapVersion version = map == nullptr ? 0 : map->version;
+  if (header.version <= version) return check_history(header.get_head());
+  if (header.base_version > version) {
+    return make_error(EBADMSG, "map version {} does not follow version {}", header.version,
+                      version);
+  }
+  return check_history(header.get_base_head())
+      .and_then([&] { return apply_map_change(map.get(), change); })
+      .map([&](MapPointer successor) { publish_map(std::move(successor), change); });
+}
+
+void MapStore::publish_map(MapPointer map, const EncodedMapChange& change) {
+  const std::scoped_lock lock(mutex_);
+  map_ = std::move(map);
+  is_fetch_claimed_ = false;
+  if (change.header.base_version == 0) {
+    history_.clear();
+    history_size_ = 0;
+    return;
+  }
+  history_.push_back({change.header.base_hash, {change.bytes.begin(), change.bytes.end()}});
+  history_size_ += change.bytes.size();
+  while (history_.size() > history_length_ ||
+         (history_size_ > kMaxHistorySize && history_.size() > 1)) {
+    history_size_ -= history_.front().delta.size();
+    history_.pop_front();
+  }
+}
+
+void MapStore::notify_subscribers() {
+  // The lock keeps each subscription, and so its reactor, alive during the post.
+  const std::scoped_lock lock(mutex_);
+  for (const auto& subscriber : subscribers_) {
+    if (subscriber->is_posted.exchange(true)) continue;
+    subscriber->reactor.post([subscriber] {
+      subscriber->is_posted = false;
+      if (!subscriber->is_cancelled) subscriber->task();
+    });
+  }
+}
+
+std::optional<uint64_t> MapStore::find_hash(MapVersion version) const {
+  const std::scoped_lock lock(mutex_);
+  if (map_ == nullptr || version > map_->version) return std::nullopt;
+  const size_t age = map_->version - version;
+  if (age > history_.size()) return std::nullopt;
+  return age == 0 ? map_->hash : history_[history_.size() - age].base_hash;
+}
+
+Result<void> MapStore::check_history(MapHead head) const {
+  const std::optional<uint64_t> hash = find_hash(head.version);
+  if (hash && *hash != head.hash && is_rule_enabled("map.history_check")) {
+    record_probe("map.fork_detected");
+    return make_error(EPROTO, "the map history has forked: version {} has hash {:016x}, not {:016x}",
+                      head.version, head.hash, *hash);
+  }
+  return {};
+}
+
+bool MapStore::claim_fetch() {
+  const std::scoped_lock lock(mutex_);
+  return !std::exchange(is_fetch_claimed_, true);
+}
+
+std::unique_ptr<Registration> MapStore::subscribe(Reactor& reactor, Reactor::Task task) {
+  const std::scoped_lock lock(mutex_);
+  subscribers_.push_back(std::make_shared<Subscriber>(reactor, std::move(task)));
+  return std::make_unique<Subscription>(*this, subscribers_.back());
+}
+
+}  // namespace symblock

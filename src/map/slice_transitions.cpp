@@ -1,0 +1,81 @@
+#include "map/slice_transitions.hpp"
+
+#include <cerrno>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock {
+namespace {
+
+tl::unexpected<Error> make_stale_error(RoutingKey first_key) {
+  return make_error(ESTALE, "slice {:016x} has changed since the transition was proposed",
+                    first_key);
+}
+
+bool is_current(const Slice& slice, RoutingKey first_key, MapVersion epoch) {
+  return slice.first_key == first_key &&
+         (slice.epoch == epoch || !is_rule_enabled("map.conditional_on_epoch"));
+}
+
+}  // namespace
+
+Transition make_in_sync_transition(RoutingKey first_key, MapVersion epoch) {
+  return [=](MapEditor& editor) -> Result<void> {
+    const Slice& current = editor.get_map().get_slice(first_key);
+    if (!is_current(current, first_key, epoch) || !current.syncing) {
+      return make_stale_error(first_key);
+    }
+    Slice& slice = editor.edit_slice(first_key);
+    slice.mirror = std::exchange(slice.syncing, std::nullopt);
+    slice.retained.clear();
+    slice.may_be_dirty = true;
+    return {};
+  };
+}
+
+Transition make_clean_transition(RoutingKey first_key, MapVersion epoch) {
+  return [=](MapEditor& editor) -> Result<void> {
+    const Slice& current = editor.get_map().get_slice(first_key);
+    if (!is_current(current, first_key, epoch) || !current.home || current.mirror) {
+      return make_stale_error(first_key);
+    }
+    Slice& slice = editor.edit_slice(first_key);
+    slice.may_be_dirty = false;
+    slice.retained.clear();
+    if (std::exchange(slice.is_recovering, false)) slice.home->since_epoch = slice.epoch;
+    return {};
+  };
+}
+
+Transition make_retained_report_transition(RoutingKey first_key, ShardId shard,
+                                           uint64_t incarnation, WriteVersion shared_version) {
+  return [=](MapEditor& editor) -> Result<void> {
+    const Slice& slice = editor.get_map().get_slice(first_key);
+    const Node* node = editor.get_map().find_node(shard.node);
+    const auto copy = std::ranges::find(slice.retained, shard, &CacheCopy::shard);
+    if (slice.first_key != first_key || slice.home || copy == slice.retained.end() ||
+        copy->shared_version != 0 || !node->is_up || node->incarnation != incarnation) {
+      return make_stale_error(first_key);
+    }
+    if (shared_version == 0) {
+      drop_retained_copy(editor, first_key, shard.node);
+    } else {
+      const auto copy_index = copy - slice.retained.begin();
+      editor.edit_slice(first_key).retained[copy_index].shared_version = shared_version;
+    }
+    return {};
+  };
+}
+
+void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node) {
+  Slice& slice = editor.edit_slice(first_key);
+  std::erase_if(slice.retained, [&](const CacheCopy& copy) { return copy.shard.node == node; });
+  if (slice.may_be_dirty && !slice.home && slice.retained.empty()) {
+    record_probe("map.slice_lost");
+    slice.may_be_dirty = false;
+    slice.loss_version = slice.epoch;
+  }
+}
+
+}  // namespace symblock

@@ -24,12 +24,15 @@ struct ControlHooks {
   std::function<void(ByteVector snapshot)> save_map;
   // Returns the shard's CPU time without idle polling.
   std::function<Duration(uint32_t shard_index)> get_busy_time;
+  // Starts a scrub on every shard of a pool node.
+  std::function<void()> start_scrub;
 };
 
 // Needs a reactor that no shard shares, so that heartbeats never queue behind data.
 class ControlLoop final : public ControlPort {
  public:
-  // `node` describes this process; its id, is_up, is_draining and start_version are ignored.
+  // `node` describes this process; only its name, role, failure_domain, control_endpoint,
+  // shard_count and incarnation are used.
   // `metrics` has one entry per shard. All references outlive the loop. `database` belongs to
   // `reactor`, and is destroyed with the loop.
   ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& database, Node node,
@@ -38,7 +41,7 @@ class ControlLoop final : public ControlPort {
   ~ControlLoop() override;
 
   // Listens on the control endpoint and asks for admission. Call it once every shard listens.
-  Result<void> start();
+  Result<void> start(uint64_t storage_id);
 
   void propose(Transition transition) override;
   void report_unresponsive(NodeId node) override;

@@ -104,8 +104,8 @@ Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
   });
 }
 
-Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name,
-                                NodeId owner_node, uint32_t count) {
+Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name, NodeId owner_node,
+                                uint32_t count) {
   const ClusterMap& map = editor.get_map();
   if (auto result = check_owner_name(owner_name); !result) return tl::unexpected(result.error());
   if (count == 0 || map.sessions->size() + count > kMaxSessionCount) {
@@ -118,7 +118,8 @@ Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name
   }
   const SessionId first_id = editor.allocate_session_ids(count);
   for (uint32_t index = 0; index < count; ++index) {
-    editor.put_session({.id = first_id + index, .owner_name = owner_name, .owner_node = owner_node});
+    editor.put_session(
+        {.id = first_id + index, .owner_name = owner_name, .owner_node = owner_node});
   }
   return first_id;
 }

@@ -21,8 +21,8 @@ Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
                          MapVersion known_version);
 
 // Returns the first of the consecutive IDs of the new sessions.
-Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name,
-                                NodeId owner_node, uint32_t count);
+Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name, NodeId owner_node,
+                                uint32_t count);
 void close_sessions(MapEditor& editor, const std::function<bool(const Session&)>& predicate);
 
 }  // namespace symblock

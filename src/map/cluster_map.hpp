@@ -33,6 +33,8 @@ struct Node {
   bool is_up = false;        // Admitted with this incarnation and not evicted since.
   bool is_draining = false;  // Gets no new copies, and its copies move to other nodes.
   MapVersion start_version = 0;  // The map version that first admitted this incarnation.
+  // If not 0, the node was evicted because of its broken link to this one.
+  NodeId unreachable_peer = 0;
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;

@@ -4,6 +4,8 @@
 #include <cerrno>
 #include <set>
 
+#include "map/pool_placement.hpp"
+
 namespace symblock {
 namespace {
 
@@ -183,7 +185,7 @@ Result<void> check_map(const ClusterMap& map) {
                         session.owner_node);
     }
   }
-  return {};
+  return check_pool_replicas(map);
 }
 
 }  // namespace symblock

@@ -38,7 +38,7 @@ MapEditor::MapEditor(MapPointer predecessor)
 }
 
 template <typename Id, typename Entry>
-std::map<Id, Entry>& MapEditor::edit_table(EntryTable<Id, Entry> ClusterMap::*table) {
+std::map<Id, Entry>& MapEditor::edit_table(EntryTable<Id, Entry> ClusterMap::* table) {
   ++edit_count_;
   return unshare_part(map_.*table, (*predecessor_).*table);
 }
@@ -65,10 +65,10 @@ void MapEditor::split_slice(RoutingKey first_key) {
   slices.insert(slices.begin() + (&lower - slices.data()) + 1, std::move(upper));
 }
 
-std::vector<PoolReplica>& MapEditor::edit_pool_replicas(size_t base_index) {
+BaseSlice& MapEditor::edit_pool_placement(size_t base_index) {
   BaseSlice& base = edit_base_slice(base_index);
   base.pool_epoch = map_.version;
-  return base.pool_replicas;
+  return base;
 }
 
 ClusterSettings& MapEditor::edit_settings() {

@@ -37,7 +37,7 @@ class MapEditor {
   // copies. Raises both epochs.
   void split_slice(RoutingKey first_key);
   // Raises the pool epoch.
-  std::vector<PoolReplica>& edit_pool_replicas(size_t base_index);
+  BaseSlice& edit_pool_placement(size_t base_index);
   ClusterSettings& edit_settings();
   void put_node(const Node& node);
   void put_volume(const Volume& volume);
@@ -58,7 +58,7 @@ class MapEditor {
 
  private:
   template <typename Id, typename Entry>
-  std::map<Id, Entry>& edit_table(EntryTable<Id, Entry> ClusterMap::*table);
+  std::map<Id, Entry>& edit_table(EntryTable<Id, Entry> ClusterMap::* table);
   BaseSlice& edit_base_slice(size_t base_index);
 
   MapPointer predecessor_;

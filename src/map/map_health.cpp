@@ -3,15 +3,19 @@
 #include <algorithm>
 #include <set>
 
+#include "map/pool_placement.hpp"
+
 namespace symblock {
 namespace {
 
 constexpr uint64_t kMaxExaminedSize = uint64_t{1} << 40;
 
-size_t count_serving_replicas(const ClusterMap& map, const BaseSlice& base) {
-  return std::ranges::count_if(base.pool_replicas, [&](const PoolReplica& replica) {
-    return replica.state == ReplicaState::kInSync && map.is_node_up(replica.shard.node);
-  });
+size_t count_serving_replicas(const BaseSlice& base) {
+  return count_pool_replicas(base, ReplicaState::kInSync);
+}
+
+bool is_lost(const BaseSlice& base, const Slice& slice, const Volume& volume) {
+  return is_data_lost(slice, volume) || is_pool_data_lost(base, volume);
 }
 
 bool has_serving_home(const Slice& slice) { return slice.home && !slice.is_recovering; }
@@ -19,9 +23,9 @@ bool has_serving_home(const Slice& slice) { return slice.home && !slice.is_recov
 std::vector<NodeId> list_awaited_nodes(const ClusterMap& map) {
   std::set<NodeId> nodes;
   for (const auto& base : map.base_slices) {
-    if (count_serving_replicas(map, *base) == 0) {
+    if (count_serving_replicas(*base) == 0) {
       for (const PoolReplica& replica : base->pool_replicas) {
-        if (replica.state == ReplicaState::kInSync) nodes.insert(replica.shard.node);
+        if (!map.is_node_up(replica.shard.node)) nodes.insert(replica.shard.node);
       }
     }
     for (const Slice& slice : base->slices) {
@@ -43,17 +47,27 @@ std::string_view get_health_name(Health health) {
 
 HealthSummary summarize_health(const ClusterMap& map) {
   HealthSummary summary{.awaited_nodes = list_awaited_nodes(map)};
-  const Slice& newest_loss = *std::ranges::max_element(
-      map.get_slices(), {}, [](const Slice& slice) { return slice.loss_version; });
-  MapVersion accepted_version = newest_loss.loss_version;
+  // A volume is affected by some loss if it is affected by the newest.
+  Slice newest_cache_loss;
+  BaseSlice newest_pool_loss;
+  for (const auto& base : map.base_slices) {
+    newest_pool_loss.pool_loss_version =
+        std::max(newest_pool_loss.pool_loss_version, base->pool_loss_version);
+    for (const Slice& slice : base->slices) {
+      newest_cache_loss.loss_version = std::max(newest_cache_loss.loss_version, slice.loss_version);
+    }
+  }
+  // Likewise, a loss affects some volume if it affects the one of its policy that accepted least.
+  std::map<WritePolicy, const Volume*> least_accepting;
   for (const auto& [id, volume] : *map.volumes) {
-    if (!is_data_lost(newest_loss, volume)) continue;
+    if (!is_lost(newest_pool_loss, newest_cache_loss, volume)) continue;
     summary.lost_volumes.push_back(id);
-    accepted_version = std::min(accepted_version, volume.accepted_loss_version);
+    const Volume*& least = least_accepting.emplace(volume.policy, &volume).first->second;
+    if (volume.accepted_loss_version < least->accepted_loss_version) least = &volume;
   }
 
   for (const auto& base : map.base_slices) {
-    const size_t replica_count = count_serving_replicas(map, *base);
+    const size_t replica_count = count_serving_replicas(*base);
     for (const Slice& slice : base->slices) {
       ++summary.slice_count;
       summary.dirty_count += slice.may_be_dirty;
@@ -62,7 +76,8 @@ HealthSummary summarize_health(const ClusterMap& map) {
       summary.pool_degraded_count += replica_count == 1;
       summary.homeless_count += !has_serving_home(slice);
       summary.pool_offline_count += replica_count == 0;
-      summary.lost_count += slice.loss_version > accepted_version;
+      summary.lost_count += std::ranges::any_of(
+          least_accepting, [&](const auto& entry) { return is_lost(*base, slice, *entry.second); });
     }
   }
   if (summary.homeless_count + summary.pool_offline_count + summary.lost_count != 0) {
@@ -81,16 +96,16 @@ std::vector<AffectedRange> list_affected_ranges(const ClusterMap& map, const Vol
     const RoutingKey key = get_routing_key(volume.id, offset / kBlockSize);
     const Slice& slice = map.get_slice(key);
     length = std::min<uint64_t>(count_blocks_in_slice(slice, key) * kBlockSize, end - offset);
-    const bool is_lost = is_data_lost(slice, volume);
-    if (!is_lost && has_serving_home(slice) &&
-        count_serving_replicas(map, map.get_base_slice(key)) != 0) {
+    const BaseSlice& base = map.get_base_slice(key);
+    const bool is_range_lost = is_lost(base, slice, volume);
+    if (!is_range_lost && has_serving_home(slice) && count_serving_replicas(base) != 0) {
       continue;
     }
-    if (!ranges.empty() && ranges.back().is_lost == is_lost &&
+    if (!ranges.empty() && ranges.back().is_lost == is_range_lost &&
         ranges.back().offset + ranges.back().length == offset) {
       ranges.back().length += length;
     } else if (ranges.size() < max_count) {
-      ranges.push_back({offset, length, is_lost});
+      ranges.push_back({offset, length, is_range_lost});
     } else {
       break;
     }

@@ -137,7 +137,8 @@ Result<void> MapStore::check_history(MapHead head) const {
   const std::optional<uint64_t> hash = find_hash(head.version);
   if (hash && *hash != head.hash && is_rule_enabled("map.history_check")) {
     record_probe("map.fork_detected");
-    return make_error(EPROTO, "the map history has forked: version {} has hash {:016x}, not {:016x}",
+    return make_error(EPROTO,
+                      "the map history has forked: version {} has hash {:016x}, not {:016x}",
                       head.version, head.hash, *hash);
   }
   return {};

@@ -68,6 +68,34 @@ Transition make_retained_report_transition(RoutingKey first_key, ShardId shard,
   };
 }
 
+bool can_add_syncing_copy(const ClusterMap& map, const Slice& slice, const Node& node) {
+  return !map.settings.is_stopping && slice.home && !slice.is_recovering && !slice.syncing &&
+         node.role == NodeRole::kController && node.is_up && !has_copy_on_node(slice, node.id) &&
+         node.failure_domain != map.find_node(slice.home->shard.node)->failure_domain;
+}
+
+Result<void> add_syncing_copy(MapEditor& editor, RoutingKey first_key, ShardId shard) {
+  const ClusterMap& map = editor.get_map();
+  const Node* node = map.find_node(shard.node);
+  if (node == nullptr || shard.index >= node->shard_count ||
+      !can_add_syncing_copy(map, map.get_slice(first_key), *node)) {
+    return make_error(EINVAL, "slice {:016x} cannot get a syncing copy on shard {} of node {}",
+                      first_key, shard.index, shard.node);
+  }
+  editor.edit_slice(first_key).syncing = CacheCopy{.shard = shard, .since_epoch = map.version};
+  return {};
+}
+
+Result<void> swap_home_and_mirror(MapEditor& editor, RoutingKey first_key) {
+  const Slice& current = editor.get_map().get_slice(first_key);
+  if (!current.mirror || current.syncing) {
+    return make_error(EBUSY, "slice {:016x} has no mirror or is being copied", first_key);
+  }
+  Slice& slice = editor.edit_slice(first_key);
+  std::swap(slice.home, slice.mirror);
+  return {};
+}
+
 void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node) {
   Slice& slice = editor.edit_slice(first_key);
   std::erase_if(slice.retained, [&](const CacheCopy& copy) { return copy.shard.node == node; });

@@ -20,6 +20,13 @@ Transition make_clean_transition(RoutingKey first_key, MapVersion epoch);
 Transition make_retained_report_transition(RoutingKey first_key, ShardId shard,
                                            uint64_t incarnation, WriteVersion shared_version);
 
+// Whether `node` may get a syncing copy of `slice`, which must not have one.
+bool can_add_syncing_copy(const ClusterMap& map, const Slice& slice, const Node& node);
+Result<void> add_syncing_copy(MapEditor& editor, RoutingKey first_key, ShardId shard);
+
+// The home and the mirror trade roles. Requires a slice with a mirror and no syncing copy.
+Result<void> swap_home_and_mirror(MapEditor& editor, RoutingKey first_key);
+
 // Drops the retained copy on `node`, if there is one. A dirty slice that has no copy left gets a
 // loss_version and counts as clean.
 void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node);

@@ -1,0 +1,190 @@
+#include "map/node_transitions.hpp"
+
+#include <cerrno>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+#include "map/catalog_transitions.hpp"
+#include "map/map_check.hpp"
+#include "map/pool_placement.hpp"
+#include "map/slice_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+Result<Node> get_node(const ClusterMap& map, std::string_view name) {
+  if (const Node* node = map.find_node(name)) return *node;
+  return make_error(ENOENT, "node {:?} is not in the cluster", name.substr(0, kMaxNameSize));
+}
+
+std::vector<RoutingKey> select_slices_on_node(const MapEditor& editor, NodeId id) {
+  return editor.select_slices([id](const Slice& slice) { return has_copy_on_node(slice, id); });
+}
+
+bool is_on_node(const std::optional<CacheCopy>& copy, NodeId id) {
+  return copy && copy->shard.node == id;
+}
+
+void retain_copy(Slice& slice, std::optional<CacheCopy>& copy) {
+  const bool is_last_copy = !slice.mirror;
+  if (slice.may_be_dirty && (is_last_copy || is_rule_enabled("map.retain_dropped_copies"))) {
+    slice.retained.push_back(*copy);
+  }
+  copy.reset();
+}
+
+void evict_cached_copy(MapEditor& editor, RoutingKey first_key, NodeId id) {
+  const Slice& current = editor.get_map().get_slice(first_key);
+  const auto is_unreported = [id](const CacheCopy& copy) {
+    return copy.shard.node == id && copy.shared_version == 0;
+  };
+  if (std::ranges::any_of(current.retained, is_unreported)) return;
+
+  Slice& slice = editor.edit_slice(first_key);
+  if (is_on_node(slice.home, id)) {
+    retain_copy(slice, slice.home);
+    slice.home = std::exchange(slice.mirror, std::nullopt);
+    slice.is_recovering = false;
+  } else if (is_on_node(slice.mirror, id)) {
+    retain_copy(slice, slice.mirror);
+    // A copy that was going to replace the mirror still can.
+    return;
+  }
+  slice.syncing.reset();
+  // The node may return with an older cache, so it reports again.
+  for (CacheCopy& copy : slice.retained) {
+    if (copy.shard.node == id) copy.shared_version = 0;
+  }
+}
+
+void drop_retained_copies(MapEditor& editor, NodeId id) {
+  for (const RoutingKey key : select_slices_on_node(editor, id))
+    drop_retained_copy(editor, key, id);
+}
+
+Result<void> remove_cached_copies(MapEditor& editor, const Node& node, bool accept_data_loss) {
+  const ClusterMap& map = editor.get_map();
+  size_t serving_count = 0;
+  size_t last_copy_count = 0;
+  for (const Slice& slice : map.get_slices()) {
+    serving_count += is_on_node(slice.home, node.id) || is_on_node(slice.mirror, node.id) ||
+                     is_on_node(slice.syncing, node.id);
+    last_copy_count +=
+        !slice.home && slice.retained.size() == 1 && slice.retained[0].shard.node == node.id;
+  }
+  if (serving_count != 0) {
+    return make_error(EBUSY, "controller {:?} is up and has {} slices: drain or stop it first",
+                      node.name, serving_count);
+  }
+  if (last_copy_count != 0 && !accept_data_loss) {
+    return make_error(EBUSY,
+                      "controller {:?} has the only copy of {} slices that may be dirty: start it, "
+                      "or accept the data loss",
+                      node.name, last_copy_count);
+  }
+  drop_retained_copies(editor, node.id);
+  return {};
+}
+
+void close_node_sessions(MapEditor& editor, NodeId id) {
+  close_sessions(editor, [id](const Session& session) { return session.owner_node == id; });
+}
+
+}  // namespace
+
+Result<void> check_admission(const ClusterMap& map, const Node& node) {
+  const Node* known = map.find_node(node.name);
+  if (known == nullptr) return check_node(node);
+  if (known->role != node.role) {
+    return make_error(EINVAL, "node {:?} is in the cluster with another role", node.name);
+  }
+  if (known->storage_id != node.storage_id) return check_node(node);
+  if (known->shard_count != node.shard_count) {
+    return make_error(EINVAL, "node {:?} has {} shards, but its storage was formatted for {}",
+                      node.name, node.shard_count, known->shard_count);
+  }
+  if (node.role == NodeRole::kPool && known->failure_domain != node.failure_domain) {
+    return make_error(EINVAL,
+                      "pool node {:?} cannot move from failure domain {:?} to {:?} with its data: "
+                      "drain and remove it first",
+                      node.name, known->failure_domain, node.failure_domain);
+  }
+  return check_node(node);
+}
+
+Result<void> admit_node(MapEditor& editor, Node node) {
+  const ClusterMap& map = editor.get_map();
+  if (auto result = check_admission(map, node); !result) return result;
+  const Node* known = map.find_node(node.name);
+  const bool is_same_process = known != nullptr && known->incarnation == node.incarnation;
+  if (is_same_process && known->is_up) {
+    return make_error(EALREADY, "node {:?} has been admitted", node.name);
+  }
+
+  const bool is_storage_new = known == nullptr || known->storage_id != node.storage_id;
+  node.id = known == nullptr ? editor.edit_settings().next_node_id++ : known->id;
+  node.is_up = true;
+  node.is_draining = known != nullptr && known->is_draining;
+  node.start_version = is_same_process ? known->start_version : map.version;
+  node.unreachable_peer = 0;
+  if (known != nullptr && known->is_up && is_rule_enabled("map.evict_on_restart")) {
+    evict_node(editor, node.id);
+  }
+  editor.put_node(node);
+  if (node.role == NodeRole::kPool) {
+    admit_pool_replicas(editor, node.id, is_storage_new);
+  } else if (is_storage_new) {
+    drop_retained_copies(editor, node.id);
+  }
+  return {};
+}
+
+void evict_node(MapEditor& editor, NodeId id, NodeId unreachable_peer) {
+  Node node = *editor.get_map().find_node(id);
+  SYMBLOCK_CHECK(node.is_up);
+  node.is_up = false;
+  node.unreachable_peer = unreachable_peer;
+  editor.put_node(node);
+  close_node_sessions(editor, id);
+  if (node.role == NodeRole::kPool) {
+    evict_pool_replicas(editor, id);
+    return;
+  }
+  for (const RoutingKey key : select_slices_on_node(editor, id)) evict_cached_copy(editor, key, id);
+}
+
+Result<void> set_node_draining(MapEditor& editor, std::string_view name, bool is_draining) {
+  return get_node(editor.get_map(), name).map([&](Node node) {
+    node.is_draining = is_draining;
+    editor.put_node(node);
+  });
+}
+
+Result<void> remove_node(MapEditor& editor, std::string_view name, bool accept_data_loss) {
+  return get_node(editor.get_map(), name).and_then([&](const Node& node) -> Result<void> {
+    if (node.is_up && !node.is_draining) {
+      return make_error(EBUSY, "node {:?} is up: drain or stop it first", node.name);
+    }
+    Result<void> result = node.role == NodeRole::kPool
+                              ? remove_pool_replicas(editor, node.id, accept_data_loss)
+                              : remove_cached_copies(editor, node, accept_data_loss);
+    return result.map([&] {
+      close_node_sessions(editor, node.id);
+      editor.erase_node(node.id);
+    });
+  });
+}
+
+void stop_cluster(MapEditor& editor) {
+  ClusterSettings& settings = editor.edit_settings();
+  settings.is_stopping = true;
+  settings.stop_version = editor.get_map().version;
+  const auto is_mirrored = [](const Slice& slice) { return slice.mirror || slice.syncing; };
+  for (const RoutingKey key : editor.select_slices(is_mirrored)) {
+    Slice& slice = editor.edit_slice(key);
+    if (slice.mirror) retain_copy(slice, slice.mirror);
+    slice.syncing.reset();
+  }
+}
+
+}  // namespace symblock

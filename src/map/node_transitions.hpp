@@ -1,0 +1,29 @@
+// Changes to the cluster's membership. Each edits nothing if it returns an error. None gives slices
+// new homes or mirrors, which is the repair planner's job.
+#pragma once
+
+#include <string_view>
+
+#include "map/map_editor.hpp"
+
+namespace symblock {
+
+// Fails if the map's node of the same name cannot become `node`.
+Result<void> check_admission(const ClusterMap& map, const Node& node);
+
+// Marks the process `node` up, after evicting an earlier incarnation. Only its name, role,
+// failure_domain, control_endpoint, shard_count, incarnation and storage_id are used.
+Result<void> admit_node(MapEditor& editor, Node node);
+
+// The node must be up.
+void evict_node(MapEditor& editor, NodeId id, NodeId unreachable_peer = 0);
+
+Result<void> set_node_draining(MapEditor& editor, std::string_view name, bool is_draining);
+
+// The node must be down, or be drained of its copies.
+Result<void> remove_node(MapEditor& editor, std::string_view name, bool accept_data_loss);
+
+// Removes every mirror, so that the homes destage everything and mark their slices clean.
+void stop_cluster(MapEditor& editor);
+
+}  // namespace symblock

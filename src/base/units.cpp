@@ -89,9 +89,11 @@ std::string format_exact_size(uint64_t size) {
 }
 
 Result<Duration> parse_duration(std::string_view text) {
+  const std::string normalized =
+      absl::StrReplaceAll(normalize_quantity(text), {{" ", ""}, {"min", "m"}, {"sec", "s"}});
   absl::Duration duration;
-  if (!absl::ParseDuration(absl::StrReplaceAll(normalize_quantity(text), {{" ", ""}}), &duration) ||
-      duration < absl::ZeroDuration() || duration >= absl::FromChrono(Duration::max())) {
+  if (!absl::ParseDuration(normalized, &duration) || duration < absl::ZeroDuration() ||
+      duration >= absl::FromChrono(Duration::max())) {
     return make_error(EINVAL,
                       "invalid duration '{}': expected a non-negative number with the unit "
                       "us, ms, s, m or h, such as 500ms or 30s",

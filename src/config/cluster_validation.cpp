@@ -11,6 +11,7 @@
 #include "cache/cache_file.hpp"
 #include "config/cluster_config.hpp"
 #include "config/endpoint_text.hpp"
+#include "pool/pool_options.hpp"
 
 namespace symblock {
 namespace {
@@ -18,8 +19,7 @@ namespace {
 constexpr size_t kMaxNameLength = 63;
 constexpr uint32_t kMaxThreadCount = 256;
 constexpr uint32_t kMaxSliceCount = 65536;
-constexpr uint64_t kMinShardCapacity = uint64_t{64} << 20;
-constexpr uint64_t kMaxStorageSize = uint64_t{1} << 50;
+constexpr uint64_t kMaxShardSize = kMaxPoolShardCapacity;
 constexpr Duration kMinFailureTimeout = std::chrono::milliseconds(100);
 
 bool is_valid_name(std::string_view name) {
@@ -41,7 +41,7 @@ class ClusterValidator {
     std::set<std::string_view> pool_domains;
     for (const PoolConfig& pool : config.pools) {
       check_node("pool", pool);
-      check_storage_size("capacity", pool.capacity, pool.shard_count, kMinShardCapacity);
+      check_storage_size("capacity", pool.capacity, pool.shard_count, kMinPoolShardCapacity);
       pool_domains.insert(pool.failure_domain);
     }
     for (const AgentConfig& agent : config.agents) {
@@ -123,11 +123,11 @@ class ClusterValidator {
 
   void check_storage_size(std::string_view key, uint64_t size, uint32_t shard_count,
                           uint64_t min_shard_size) {
-    check_value(size >= shard_count * min_shard_size && size <= kMaxStorageSize, key,
+    check_value(size >= shard_count * min_shard_size && size <= shard_count * kMaxShardSize, key,
                 format_exact_size(size),
                 fmt::format("expected {} to {} with shards = {}",
                             format_exact_size(shard_count * min_shard_size),
-                            format_exact_size(kMaxStorageSize), shard_count));
+                            format_exact_size(shard_count * kMaxShardSize), shard_count));
   }
 
   void check_etcd(const EtcdConfig& member) {

@@ -1,0 +1,116 @@
+#include "etcd/etcd_gateway.hpp"
+
+#include <absl/strings/escaping.h>
+
+#include <cerrno>
+
+#include "config/endpoint_text.hpp"
+
+namespace symblock {
+namespace {
+
+struct Transfer {
+  const std::stop_token& stop_token;
+  std::string response;
+  bool was_sent = false;
+};
+
+size_t append_response(char* data, size_t size, size_t count, Transfer* transfer) {
+  transfer->response.append(data, size * count);
+  return size * count;
+}
+
+// libcurl resends a request if a kept-alive connection breaks. That would report a committed
+// compare-and-swap as a conflict.
+int permit_single_send(Transfer* transfer, char* /*remote_address*/, char* /*local_address*/,
+                       int /*remote_port*/, int /*local_port*/) {
+  return std::exchange(transfer->was_sent, true) ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
+}
+
+int check_stop_request(Transfer* transfer, curl_off_t /*download_size*/, curl_off_t /*downloaded*/,
+                       curl_off_t /*upload_size*/, curl_off_t /*uploaded*/) {
+  return static_cast<int>(transfer->stop_token.stop_requested());
+}
+
+}  // namespace
+
+std::string get_client_url(const EtcdConfig& member) {
+  return "http://" + format_endpoint_text({member.address, member.client_port});
+}
+
+std::string get_peer_url(const EtcdConfig& member) {
+  return "http://" + format_endpoint_text({member.address, member.peer_port});
+}
+
+EtcdGateway::EtcdGateway(std::stop_token stop_token)
+    : stop_token_(std::move(stop_token)),
+      handle_(curl_easy_init(), curl_easy_cleanup),
+      // The empty Expect header saves a round trip for large requests.
+      headers_(curl_slist_append(curl_slist_append(nullptr, "Content-Type: application/json"),
+                                 "Expect:"),
+               curl_slist_free_all) {
+  CURL* handle = handle_.get();
+  SYMBLOCK_CHECK(handle != nullptr);
+  curl_easy_setopt(handle, CURLOPT_PROXY, "");  // Ignores http_proxy.
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_.get());
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response);
+  curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, permit_single_send);
+  curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_stop_request);
+}
+
+Result<Json> EtcdGateway::post_request(const std::string& member_url, std::string_view method,
+                                       const Json& request, Duration timeout) {
+  const std::string body = request.dump();
+  const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+  Transfer transfer{.stop_token = stop_token_};
+  CURL* handle = handle_.get();
+  curl_easy_setopt(handle, CURLOPT_URL, fmt::format("{}/v3/{}", member_url, method).c_str());
+  curl_easy_setopt(handle, CURLOPT_POSTFIELDS, body.c_str());
+  curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout_ms));
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
+  curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transfer);
+  curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &transfer);
+
+  const CURLcode code = curl_easy_perform(handle);
+  if (code == CURLE_OPERATION_TIMEDOUT) {
+    return make_error(ETIMEDOUT, "etcd at {} did not answer within {} ms", member_url, timeout_ms);
+  }
+  if (code != CURLE_OK) {
+    return make_error(transfer.was_sent ? ECONNRESET : ECONNREFUSED, "etcd at {}: {}", member_url,
+                      curl_easy_strerror(code));
+  }
+  long status = 0;
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+  Json response = Json::parse(transfer.response, nullptr, /*allow_exceptions=*/false);
+  if (status != 200 || !get_field(response, "/header").is_object()) {
+    return make_error(EIO, "etcd at {} answered {} with HTTP status {}: {:.200}", member_url,
+                      method, status, transfer.response);
+  }
+  return response;
+}
+
+std::string encode_base64(std::string_view bytes) {
+  return absl::Base64Escape({bytes.data(), bytes.size()});
+}
+
+const Json& get_field(const Json& object, const std::string& path) {
+  static const Json kNull;
+  const Json::json_pointer pointer(path);
+  return object.contains(pointer) ? object[pointer] : kNull;
+}
+
+std::string get_string_field(const Json& object, const std::string& path) {
+  const Json& field = get_field(object, path);
+  return field.is_string() ? field.get<std::string>() : std::string();
+}
+
+std::string get_bytes_field(const Json& object, const std::string& path) {
+  std::string bytes;
+  absl::Base64Unescape(get_string_field(object, path), &bytes);
+  return bytes;
+}
+
+}  // namespace symblock

@@ -1,0 +1,51 @@
+// Blocking requests to etcd's JSON gateway.
+#pragma once
+
+#include <curl/curl.h>
+#include <nlohmann/json.hpp>
+
+#include <cstdint>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+#include "base/result.hpp"
+#include "base/types.hpp"
+#include "config/cluster_config.hpp"
+
+namespace symblock {
+
+using Json = nlohmann::json;
+
+std::string get_client_url(const EtcdConfig& member);
+std::string get_peer_url(const EtcdConfig& member);
+
+// Keeps one connection per member alive. For one thread at a time.
+class EtcdGateway {
+ public:
+  // A stop request aborts the request in progress within a second.
+  explicit EtcdGateway(std::stop_token stop_token = {});
+
+  // Posts `request` to /v3/`method`, at most once, and returns the response object. The error code
+  // is ECONNREFUSED if nothing was sent. After any other error the request may take effect.
+  Result<Json> post_request(const std::string& member_url, std::string_view method,
+                            const Json& request, Duration timeout);
+
+ private:
+  std::stop_token stop_token_;
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_;
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_;
+};
+
+// The gateway encodes keys and values in base64, and 64-bit integers as strings. It omits fields
+// that have their default value.
+std::string encode_base64(std::string_view bytes);
+// Returns the field at the JSON pointer `path`, or null.
+const Json& get_field(const Json& object, const std::string& path);
+// Returns an empty string if the field is absent or not a string.
+std::string get_string_field(const Json& object, const std::string& path);
+// Returns an empty string if the field is absent or not base64.
+std::string get_bytes_field(const Json& object, const std::string& path);
+
+}  // namespace symblock

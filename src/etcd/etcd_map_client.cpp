@@ -1,0 +1,225 @@
+#include "etcd/etcd_map_client.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+#include <sstream>
+
+#include "base/byte_string.hpp"
+#include "etcd/etcd_gateway.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint32_t kEtcdFormatVersion = 1;
+constexpr std::string_view kHeadKey = "head";
+constexpr std::string_view kSnapshotKey = "snapshot";
+constexpr std::string_view kSnapshotVersionKey = "snapshot_version";
+// Extends the timeout of a large request, for a throughput of at least 4 MB/s.
+constexpr Duration kTimeoutPerByte = std::chrono::nanoseconds(250);
+constexpr uint32_t kMaxTimeoutDoublings = 6;
+
+std::string format_delta_key(uint64_t version) { return fmt::format("delta/{:010}", version); }
+
+std::string format_head(MapHead head) {
+  return fmt::format("{} {} {}", kEtcdFormatVersion, head.version, head.hash);
+}
+
+Result<MapHead> parse_head(const std::string& text) {
+  MapHead head;
+  if (text.empty()) return head;
+  uint32_t format_version = 0;
+  std::istringstream(text) >> format_version >> head.version >> head.hash;
+  if (text != format_head(head)) {
+    return make_error(EPROTO, "the map's head in etcd is '{:.80}'; expected format version {}",
+                      text, kEtcdFormatVersion);
+  }
+  return head;
+}
+
+// Returns the value of the first key of the transaction's range operation `operation_index`.
+std::string get_range_value(const Json& response, size_t operation_index) {
+  return get_bytes_field(response,
+                         fmt::format("/responses/{}/response_range/kvs/0/value", operation_index));
+}
+
+bool has_succeeded(const Json& response) { return get_field(response, "/succeeded") == true; }
+
+// A member that refuses the connection has received nothing, so the next one is tried at once.
+Result<Json> post_to_cluster(EtcdCluster& cluster, EtcdGateway& gateway, std::string_view method,
+                             const Json& request, Duration timeout) {
+  const size_t member_count = cluster.member_urls.size();
+  const size_t first_index = cluster.member_index;
+  for (size_t attempt_index = 0;; ++attempt_index) {
+    size_t index = (first_index + attempt_index) % member_count;
+    auto response = gateway.post_request(cluster.member_urls[index], method, request, timeout);
+    if (response) return response;
+    cluster.member_index.compare_exchange_strong(index, (index + 1) % member_count);
+    if (response.error().code != ECONNREFUSED || attempt_index + 1 == member_count) return response;
+  }
+}
+
+// Builds the body of a kv/txn request. Keys are relative to the cluster's prefix.
+class Transaction {
+ public:
+  explicit Transaction(EtcdCluster& cluster) : cluster_(cluster) {}
+
+  void require_head(MapHead head) {
+    Json comparison{{"key", encode_key(kHeadKey)}, {"result", "EQUAL"}};
+    if (head == MapHead{}) {
+      comparison.update({{"target", "VERSION"}, {"version", "0"}});  // The key does not exist.
+    } else {
+      comparison.update({{"target", "VALUE"}, {"value", encode_base64(format_head(head))}});
+    }
+    request_["compare"].push_back(std::move(comparison));
+  }
+
+  // `range` holds further fields of etcd's RangeRequest.
+  void get_value(std::string_view key, Json range = Json::object()) {
+    range["key"] = encode_key(key);
+    add_operation("request_range", std::move(range));
+  }
+
+  void get_deltas(uint64_t first_version, uint64_t end_version, Json range) {
+    range["range_end"] = encode_key(format_delta_key(end_version));
+    get_value(format_delta_key(first_version), std::move(range));
+  }
+
+  void put_value(std::string_view key, std::string_view value) {
+    upload_size_ += value.size();
+    add_operation("request_put", {{"key", encode_key(key)}, {"value", encode_base64(value)}});
+  }
+
+  void replace_snapshot(MapVersion version, ByteSpan snapshot, uint64_t first_kept_version) {
+    put_value(kSnapshotKey, as_string_view(snapshot));
+    put_value(kSnapshotVersionKey, std::to_string(version));
+    add_operation("request_delete_range",
+                  {{"key", encode_key(format_delta_key(0))},
+                   {"range_end", encode_key(format_delta_key(first_kept_version))}});
+  }
+
+  Result<Json> commit(EtcdGateway& gateway, uint32_t timeout_factor = 1) const {
+    const Duration timeout = (cluster_.request_timeout * timeout_factor) +
+                             (kTimeoutPerByte * static_cast<int64_t>(upload_size_));
+    return post_to_cluster(cluster_, gateway, "kv/txn", request_, timeout);
+  }
+
+ private:
+  [[nodiscard]] std::string encode_key(std::string_view key) const {
+    return encode_base64(cluster_.key_prefix + std::string(key));
+  }
+
+  void add_operation(const char* type, Json operation) {
+    request_["success"].push_back({{type, std::move(operation)}});
+  }
+
+  EtcdCluster& cluster_;
+  Json request_;
+  size_t upload_size_ = 0;
+};
+
+}  // namespace
+
+EtcdCluster::EtcdCluster(const ClusterConfig& config)
+    : key_prefix(fmt::format("/symblock/{:016x}/", config.cluster_id)) {
+  for (const EtcdConfig& member : config.etcd_members) {
+    member_urls.push_back(get_client_url(member));
+  }
+}
+
+EtcdMapClient::EtcdMapClient(EtcdCluster& cluster, std::stop_token stop_token)
+    : cluster_(cluster), gateway_(std::make_unique<EtcdGateway>(std::move(stop_token))) {}
+
+EtcdMapClient::~EtcdMapClient() = default;
+
+AppendOutcome EtcdMapClient::append_delta(MapHead expected, MapHead next, ByteSpan delta) {
+  Transaction transaction(cluster_);
+  transaction.require_head(expected);
+  transaction.put_value(format_delta_key(next.version), as_string_view(delta));
+  transaction.put_value(kHeadKey, format_head(next));
+  const auto response = transaction.commit(*gateway_);
+  if (!response) {
+    spdlog::debug("map version {} has an unknown outcome: {}", next.version,
+                  response.error().message);
+    return AppendOutcome::kUnknown;
+  }
+  return has_succeeded(*response) ? AppendOutcome::kCommitted : AppendOutcome::kConflict;
+}
+
+// The first transaction is small and linearizable, so the short timeout suits it.
+Result<MapHistory> EtcdMapClient::read_history(MapVersion known_version) {
+  Transaction transaction(cluster_);
+  transaction.get_value(kHeadKey);
+  transaction.get_value(kSnapshotVersionKey);
+  transaction.get_value(format_delta_key(known_version + uint64_t{1}), {{"count_only", true}});
+  const auto response = transaction.commit(*gateway_);
+  if (!response) return tl::unexpected(response.error());
+  const auto head = parse_head(get_range_value(*response, 0));
+  if (!head) return tl::unexpected(head.error());
+  MapHistory history{.head = *head};
+  if (head->version <= known_version) return history;
+
+  MapVersion snapshot_version = 0;
+  std::istringstream(get_range_value(*response, 1)) >> snapshot_version;
+  const bool needs_snapshot = snapshot_version > known_version &&
+                              get_field(*response, "/responses/2/response_range/count") != "1";
+  return download_history(get_string_field(*response, "/header/revision"),
+                          needs_snapshot ? snapshot_version : known_version, needs_snapshot,
+                          history)
+      .map([&history] { return std::move(history); });
+}
+
+// Reads the deltas after `base_version` as of etcd's `revision`.
+Result<void> EtcdMapClient::download_history(const std::string& revision, MapVersion base_version,
+                                             bool needs_snapshot, MapHistory& history) {
+  const Json range{{"revision", revision}, {"serializable", true}};
+  Transaction transaction(cluster_);
+  transaction.get_deltas(base_version + uint64_t{1}, history.head.version + uint64_t{1}, range);
+  if (needs_snapshot) transaction.get_value(kSnapshotKey, range);
+  const uint32_t doublings = std::min(cluster_.download_timeout_count.load(), kMaxTimeoutDoublings);
+  const auto response = transaction.commit(*gateway_, 1U << doublings);
+  if (!response) {
+    if (response.error().code == ETIMEDOUT) ++cluster_.download_timeout_count;
+    return tl::unexpected(response.error());
+  }
+  cluster_.download_timeout_count = 0;
+
+  for (const Json& entry : get_field(*response, "/responses/0/response_range/kvs")) {
+    history.deltas.push_back(copy_bytes(get_bytes_field(entry, "/value")));
+  }
+  history.snapshot = copy_bytes(get_range_value(*response, 1));
+  if (base_version + history.deltas.size() != history.head.version) {
+    return make_error(EPROTO, "etcd has {} deltas between map versions {} and {}",
+                      history.deltas.size(), base_version, history.head.version);
+  }
+  return {};
+}
+
+Result<void> EtcdMapClient::store_snapshot(MapHead head, ByteSpan snapshot,
+                                           MapVersion first_kept_version) {
+  Transaction transaction(cluster_);
+  transaction.require_head(head);
+  transaction.get_value(kSnapshotVersionKey);
+  transaction.replace_snapshot(head.version, snapshot, first_kept_version);
+  const auto response = transaction.commit(*gateway_);
+  if (!response) return tl::unexpected(response.error());
+  if (!has_succeeded(*response)) {
+    return make_error(ESTALE, "map version {} is no longer the newest", head.version);
+  }
+  // Reads in progress use later revisions. After a failure, the next snapshot compacts this range.
+  const Json& revision = get_field(*response, "/responses/0/response_range/kvs/0/mod_revision");
+  if (revision.is_null()) return {};
+  const auto compacted = post_to_cluster(cluster_, *gateway_, "kv/compaction",
+                                         {{"revision", revision}}, cluster_.request_timeout);
+  if (!compacted) spdlog::debug("compaction failed: {}", compacted.error().message);
+  return {};
+}
+
+Result<void> EtcdMapClient::reseed_history(MapHead head, ByteSpan snapshot) {
+  Transaction transaction(cluster_);
+  transaction.replace_snapshot(head.version, snapshot, uint64_t{UINT32_MAX} + 1);
+  transaction.put_value(kHeadKey, format_head(head));
+  return transaction.commit(*gateway_).map([](const Json& /*response*/) {});
+}
+
+}  // namespace symblock

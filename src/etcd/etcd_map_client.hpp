@@ -1,0 +1,56 @@
+// The operations of MapDatabase as blocking etcd transactions.
+//
+// Keys, under /symblock/CLUSTER_ID/:
+//   head              "FORMAT VERSION HASH" in decimal. Every change compares it.
+//   delta/VERSION     The version has 10 digits, so that keys sort by it.
+//   snapshot          The newest snapshot.
+//   snapshot_version  Its version.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.hpp"
+#include "control/map_database.hpp"
+
+namespace symblock {
+
+class EtcdGateway;
+
+// What the clients of one process share. Thread-safe.
+struct EtcdCluster {
+  explicit EtcdCluster(const ClusterConfig& config);
+
+  const std::string key_prefix;
+  std::vector<std::string> member_urls;
+  Duration request_timeout = std::chrono::milliseconds(300);
+  // The member that gets the next request. It advances when a request to that member fails.
+  std::atomic<size_t> member_index{0};
+  // Consecutive timeouts of reads of deltas and snapshots, whose size is not known beforehand.
+  std::atomic<uint32_t> download_timeout_count{0};
+};
+
+// For one thread at a time. MapDatabase describes the operations.
+class EtcdMapClient {
+ public:
+  explicit EtcdMapClient(EtcdCluster& cluster, std::stop_token stop_token = {});
+  ~EtcdMapClient();
+
+  AppendOutcome append_delta(MapHead expected, MapHead next, ByteSpan delta);
+  Result<MapHistory> read_history(MapVersion known_version);
+  // Also compacts etcd's own history up to the previous snapshot, which bounds its size.
+  Result<void> store_snapshot(MapHead head, ByteSpan snapshot, MapVersion first_kept_version);
+  Result<void> reseed_history(MapHead head, ByteSpan snapshot);
+
+ private:
+  Result<void> download_history(const std::string& revision, MapVersion base_version,
+                                bool needs_snapshot, MapHistory& history);
+
+  EtcdCluster& cluster_;
+  std::unique_ptr<EtcdGateway> gateway_;
+};
+
+}  // namespace symblock

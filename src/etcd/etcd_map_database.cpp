@@ -1,0 +1,83 @@
+#include "etcd/etcd_map_database.hpp"
+
+#include <pthread.h>
+
+namespace symblock {
+namespace {
+
+// Enough for an append, a poll, a read after a conflict and a snapshot at the same time.
+constexpr size_t kWorkerCount = 4;
+
+}  // namespace
+
+EtcdMapDatabase::EtcdMapDatabase(Reactor& reactor, const ClusterConfig& config)
+    : reactor_(reactor), cluster_(config) {
+  for (size_t index = 0; index < kWorkerCount; ++index) {
+    workers_.emplace_back([this](const std::stop_token& stop_token) { run_worker(stop_token); });
+  }
+}
+
+EtcdMapDatabase::~EtcdMapDatabase() {
+  *is_alive_ = false;
+  for (std::jthread& worker : workers_) worker.request_stop();
+}
+
+void EtcdMapDatabase::run_worker(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "etcd-client");
+  EtcdMapClient client(cluster_, stop_token);
+  while (true) {
+    std::unique_lock lock(mutex_);
+    job_condition_.wait(lock, stop_token, [this] { return !jobs_.empty(); });
+    if (stop_token.stop_requested()) return;
+    const Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job(client);
+  }
+}
+
+template <typename Operation, typename Completion>
+void EtcdMapDatabase::submit_request(Operation operation, Completion completion) {
+  // The job hands its only reference to the reactor, so the completion is destroyed there.
+  auto job = [this, operation = std::move(operation),
+              completion = std::make_shared<Completion>(std::move(completion))](
+                 EtcdMapClient& client) mutable {
+    reactor_.post([is_alive = is_alive_, completion = std::move(completion),
+                   result = operation(client)]() mutable {
+      if (*is_alive) (*completion)(std::move(result));
+    });
+  };
+  const std::scoped_lock lock(mutex_);
+  jobs_.emplace_back(std::move(job));
+  job_condition_.notify_one();
+}
+
+void EtcdMapDatabase::append(MapHead expected, MapHead next, ByteVector delta,
+                             AppendCallback callback) {
+  submit_request([expected, next, delta = std::move(delta)](
+                     EtcdMapClient& client) { return client.append_delta(expected, next, delta); },
+                 std::move(callback));
+}
+
+void EtcdMapDatabase::read(MapVersion known_version, ReadCallback callback) {
+  submit_request(
+      [known_version](EtcdMapClient& client) { return client.read_history(known_version); },
+      std::move(callback));
+}
+
+void EtcdMapDatabase::store_snapshot(MapHead head, ByteVector snapshot,
+                                     MapVersion first_kept_version, Callback callback) {
+  submit_request(
+      [head, snapshot = std::move(snapshot), first_kept_version](EtcdMapClient& client) {
+        return client.store_snapshot(head, snapshot, first_kept_version);
+      },
+      std::move(callback));
+}
+
+void EtcdMapDatabase::reseed(MapHead head, ByteVector snapshot, Callback callback) {
+  submit_request([head, snapshot = std::move(snapshot)](
+                     EtcdMapClient& client) { return client.reseed_history(head, snapshot); },
+                 std::move(callback));
+}
+
+}  // namespace symblock

@@ -1,0 +1,158 @@
+#include "node/cache_mapping.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <linux/mman.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <fstream>
+#include <thread>
+#include <vector>
+
+#include "base/files.hpp"
+#include "base/units.hpp"
+#include "node/process.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint64_t kHugePageSize = uint64_t{2} << 20;
+constexpr uint64_t kMinBytesPerThread = uint64_t{128} << 20;
+constexpr uint64_t kMaxThreadCount = 16;
+
+uint64_t round_up_to_huge_page(uint64_t value) {
+  return (value + kHugePageSize - 1) / kHugePageSize * kHugePageSize;
+}
+
+uint64_t get_available_memory() {
+  std::ifstream memory_information("/proc/meminfo");
+  uint64_t kibibyte_count = 0;
+  for (std::string word; memory_information >> word;) {
+    if (word == "MemAvailable:" && memory_information >> kibibyte_count) {
+      return kibibyte_count << 10;
+    }
+  }
+  return UINT64_MAX;
+}
+
+// A cache on a disk would survive a power loss with only some of its pages written.
+Result<void> check_file_system(const FileDescriptor& file, const std::filesystem::path& path,
+                               uint64_t new_size) {
+  struct statfs file_system{};
+  if (fstatfs(file.get(), &file_system) != 0) return make_file_error("inspect", path);
+  if (file_system.f_type == HUGETLBFS_MAGIC) return {};  // mmap reserves the pages or fails.
+  if (file_system.f_type != TMPFS_MAGIC) {
+    return make_error(EINVAL, "cache_path {} is not on tmpfs or hugetlbfs", path.string());
+  }
+  // A tmpfs may be unlimited, or larger than the free memory.
+  uint64_t available_size = get_available_memory();
+  if (file_system.f_blocks != 0) {
+    available_size = std::min<uint64_t>(available_size, file_system.f_bavail * file_system.f_bsize);
+  }
+  if (new_size <= available_size) return {};
+  return make_error(ENOSPC,
+                    "not enough shared memory for {}: cache_size is {}, and {} is available",
+                    path.string(), format_size(new_size), format_size(available_size));
+}
+
+// Allocates and maps every page. Returns the number of huge pages that the kernel provided on
+// tmpfs, or nothing if memory ran out.
+std::optional<uint64_t> populate_memory(MutableByteSpan memory) {
+  std::atomic<uint64_t> next_offset{0};
+  std::atomic<uint64_t> huge_page_count{0};
+  std::atomic<bool> has_failed{false};
+  const auto populate_pages = [&] {
+    for (uint64_t offset = 0;
+         !has_failed && (offset = next_offset.fetch_add(kHugePageSize)) < memory.size();) {
+      std::byte* page = memory.data() + offset;
+      // MADV_COLLAPSE works where transparent huge pages are off for tmpfs. It needs one small page
+      // to be present, and copies those that are, so it comes before the others are allocated.
+      madvise(page, 1, MADV_POPULATE_WRITE);
+      if (madvise(page, kHugePageSize, MADV_COLLAPSE) == 0) ++huge_page_count;
+      if (madvise(page, kHugePageSize, MADV_POPULATE_WRITE) != 0) has_failed = true;
+    }
+  };
+  const uint64_t thread_count =
+      std::min({1 + (memory.size() / kMinBytesPerThread), kMaxThreadCount,
+                std::max<uint64_t>(std::thread::hardware_concurrency(), 1)});
+  std::vector<std::jthread> threads(thread_count);
+  for (std::jthread& thread : threads) thread = std::jthread(populate_pages);
+  threads.clear();
+  return has_failed ? std::nullopt : std::optional(huge_page_count.load());
+}
+
+}  // namespace
+
+Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::path& path,
+                                                         uint64_t size) {
+  size = round_up_to_huge_page(size);
+  std::unique_ptr<CacheMapping> mapping(new CacheMapping);
+  mapping->lock_ =
+      FileDescriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!mapping->lock_.is_open()) return make_file_error("open the cache file", path);
+  if (auto locked = lock_file(mapping->lock_, path); !locked) return tl::unexpected(locked.error());
+
+  struct stat status{};
+  if (fstat(mapping->lock_.get(), &status) != 0) return make_file_error("inspect", path);
+  // /dev/shm is writable by all, so another user could have created the file.
+  if (!S_ISREG(status.st_mode) || status.st_uid != geteuid()) {
+    return make_error(EACCES, "cache_path {} is not a regular file that user {} owns",
+                      path.string(), geteuid());
+  }
+  const bool is_new = status.st_size == 0;
+  if (!is_new && static_cast<uint64_t>(status.st_size) != size) {
+    return make_error(EINVAL,
+                      "cache_size is {}, but {} has {}; to resize a cache, drain the controller or "
+                      "stop the cluster, and then delete the file",
+                      format_exact_size(size), path.string(), format_exact_size(status.st_size));
+  }
+  if (auto mapped = mapping->map_file(path, size, is_new); !mapped) {
+    if (is_new) unlink(path.c_str());
+    return tl::unexpected(mapped.error());
+  }
+  return mapping;
+}
+
+Result<void> CacheMapping::map_file(const std::filesystem::path& path, uint64_t size, bool is_new) {
+  if (auto checked = check_file_system(lock_, path, is_new ? size : 0); !checked) return checked;
+  const std::string lock_path = fmt::format("/proc/self/fd/{}", lock_.get());
+  const FileDescriptor file(::open(lock_path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file.is_open() || ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
+    return make_file_error("set the size of", path);
+  }
+
+  const uint64_t reserved_size = size + kHugePageSize;
+  void* reserved = mmap(nullptr, reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (reserved == MAP_FAILED) return make_file_error("reserve address space for", path);
+  reservation_ = {static_cast<std::byte*>(reserved), reserved_size};
+  const auto address = reinterpret_cast<uintptr_t>(reserved);
+  memory_ = reservation_.subspan(round_up_to_huge_page(address) - address, size);
+  if (mmap(memory_.data(), size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file.get(), 0) ==
+      MAP_FAILED) {
+    return make_file_error(fmt::format("map {} of", format_size(size)), path);
+  }
+  // A core dump would delay the takeover, and would disclose the volumes' data.
+  madvise(memory_.data(), size, MADV_DONTDUMP);
+
+  const auto huge_page_count = populate_memory(memory_);
+  if (!huge_page_count) {
+    return make_error(ENOSPC, "not enough shared memory for {}: cache_size is {}", path.string(),
+                      format_size(size));
+  }
+  spdlog::info("{} the cache {}: {}, with {} in transparent huge pages",
+               is_new ? "created" : "reopened", path.string(), format_size(size),
+               format_size(*huge_page_count * kHugePageSize));
+  return {};
+}
+
+CacheMapping::~CacheMapping() {
+  if (!reservation_.empty()) munmap(reservation_.data(), reservation_.size());
+}
+
+}  // namespace symblock

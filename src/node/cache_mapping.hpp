@@ -1,0 +1,37 @@
+// A controller's cache file, locked and mapped.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "base/bytes.hpp"
+#include "base/file_descriptor.hpp"
+#include "base/result.hpp"
+
+namespace symblock {
+
+class CacheMapping {
+ public:
+  // Opens the file, or creates it with zeros. `size` is rounded up to a multiple of 2 MiB. Every
+  // page is allocated and mapped before this returns, so no access can fault or raise SIGBUS. A
+  // failure leaves an existing cache unchanged, and no new file.
+  static Result<std::unique_ptr<CacheMapping>> open(const std::filesystem::path& path,
+                                                    uint64_t size);
+  CacheMapping(const CacheMapping&) = delete;
+  CacheMapping& operator=(const CacheMapping&) = delete;
+  ~CacheMapping();
+
+  [[nodiscard]] MutableByteSpan get_memory() const { return memory_; }
+
+ private:
+  CacheMapping() = default;
+  Result<void> map_file(const std::filesystem::path& path, uint64_t size, bool is_new);
+
+  // Opened separately from the mapping, which would hold the lock until it is unmapped.
+  FileDescriptor lock_;
+  MutableByteSpan reservation_;  // Contains memory_, which is aligned for huge pages.
+  MutableByteSpan memory_;
+};
+
+}  // namespace symblock

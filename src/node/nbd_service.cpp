@@ -1,0 +1,63 @@
+#include "node/nbd_service.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "config/endpoint_text.hpp"
+
+namespace symblock {
+
+Result<std::unique_ptr<NbdService>> NbdService::start(const ClusterConfig& config,
+                                                      const NbdConfig& nbd, const std::string& name,
+                                                      uint64_t incarnation, MapStore& store) {
+  auto threads = start_thread_group("nbd", nbd.thread_count);
+  if (!threads) return tl::unexpected(threads.error());
+  NbdOptions options{.cluster_id = config.cluster_id,
+                     .control_endpoints = make_client_config(config).controller_endpoints,
+                     .owner_name = name,
+                     .owner_node_name = incarnation != 0 ? name : "",
+                     .owner_incarnation = incarnation};
+  std::unique_ptr<NbdService> service(
+      new NbdService(std::move(*threads), store, std::move(options)));
+  if (auto listening = service->listen(nbd.endpoint); !listening) {
+    return tl::unexpected(listening.error());
+  }
+  spdlog::info("serving NBD at {}", format_endpoint_text(nbd.endpoint));
+  return service;
+}
+
+NbdService::NbdService(ThreadGroup threads, MapStore& store, NbdOptions options)
+    : server_(store, std::move(options)),
+      threads_(std::move(threads)),
+      workers_(threads_),
+      listeners_(threads_) {}
+
+// The endpoint is bound before any worker exists. A worker closes the open sessions of its name,
+// which a second process with the same configuration must not do.
+Result<void> NbdService::listen(const Endpoint& endpoint) {
+  const auto get_worker = [this](size_t index) -> NbdServer::Worker& {
+    if (!workers_[index]) workers_[index] = server_.add_worker(threads_[index]->get_reactor());
+    return *workers_[index];
+  };
+  std::vector<UringReactor::AcceptTarget> targets;
+  targets.reserve(threads_.size());
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    targets.push_back({&threads_[index]->get_reactor(),
+                       [get_worker, index](std::unique_ptr<Connection> connection) {
+                         get_worker(index).accept(std::move(connection));
+                       }});
+  }
+  Result<void> result;
+  threads_.front()->run_and_wait([&] {
+    result = threads_.front()
+                 ->get_reactor()
+                 .listen_round_robin(endpoint, std::move(targets))
+                 .map([this](auto listener) { listeners_[0] = std::move(listener); });
+  });
+  if (!result) return result;
+  return run_on_threads(threads_, [&](UringReactor& /*reactor*/, uint32_t index) {
+    get_worker(index);
+    return Result<void>();
+  });
+}
+
+}  // namespace symblock

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "config/cluster_config.hpp"
+#include "nbd/nbd_server.hpp"
+#include "node/thread_group.hpp"
+
+namespace symblock {
+
+// An NBD server with its threads and its listener.
+class NbdService {
+ public:
+  // `name` is the agent's or the controller's, and `incarnation` is 0 for an agent. `store`
+  // outlives the service.
+  static Result<std::unique_ptr<NbdService>> start(const ClusterConfig& config,
+                                                   const NbdConfig& nbd, const std::string& name,
+                                                   uint64_t incarnation, MapStore& store);
+
+ private:
+  NbdService(ThreadGroup threads, MapStore& store, NbdOptions options);
+  Result<void> listen(const Endpoint& endpoint);
+
+  NbdServer server_;
+  ThreadGroup threads_;
+  PerThread<NbdServer::Worker> workers_;
+  PerThread<Registration> listeners_;  // Only the first thread has one.
+};
+
+}  // namespace symblock

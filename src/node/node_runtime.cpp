@@ -1,0 +1,101 @@
+#include "node/node_runtime.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "config/endpoint_text.hpp"
+#include "etcd/etcd_map_database.hpp"
+#include "node/process.hpp"
+
+namespace symblock {
+
+NodeRuntime::NodeRuntime(const ClusterConfig& config, const NodeConfig& node, NodeRole role)
+    : config_(config),
+      node_{.name = node.name,
+            .role = role,
+            .failure_domain = node.failure_domain,
+            .control_endpoint = node.control_endpoint,
+            .shard_count = node.shard_count,
+            .incarnation = generate_identifier()},
+      map_writer_(node.data_directory),
+      metrics_(node.shard_count) {}
+
+NodeRuntime::~NodeRuntime() {
+  if (!control_thread_) return;
+  control_thread_->run_and_wait([this] {
+    control_loop_.reset();
+    database_.reset();
+  });
+}
+
+Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& config,
+                                                         const NodeConfig& node, NodeRole role) {
+  if (auto initialized = initialize_process(node.name, node.control_endpoint.port); !initialized) {
+    return tl::unexpected(initialized.error());
+  }
+  std::unique_ptr<NodeRuntime> runtime(new NodeRuntime(config, node, role));
+  // The threads come first, so that a start without io_uring creates no file.
+  return runtime->start_threads()
+      .and_then([&] { return lock_data_directory(node.data_directory); })
+      .and_then([&](FileDescriptor lock) {
+        runtime->directory_lock_ = std::move(lock);
+        return load_stored_map(node.data_directory, config.cluster_id, runtime->store_);
+      })
+      .map([&] {
+        runtime->create_control_loop();
+        return std::move(runtime);
+      });
+}
+
+Result<void> NodeRuntime::start_threads() {
+  const UringOptions control_options{.receive_buffer_count = 64, .max_poll_time = Duration::zero()};
+  return ReactorThread::start("control", control_options)
+      .and_then([this](std::unique_ptr<ReactorThread> thread) {
+        control_thread_ = std::move(thread);
+        return start_thread_group("shard", node_.shard_count);
+      })
+      .map([this](ThreadGroup threads) { shard_threads_ = std::move(threads); });
+}
+
+void NodeRuntime::create_control_loop() {
+  ControlOptions options{.cluster_id = config_.cluster_id,
+                         .base_slice_count = config_.slice_count,
+                         .expected_node_count = static_cast<uint32_t>(config_.controllers.size() +
+                                                                      config_.pools.size()),
+                         .failure_timeout = config_.failure_timeout};
+  options.heartbeat_interval = std::min(options.heartbeat_interval, config_.failure_timeout / 10);
+  ControlHooks hooks{
+      .handle_fatal_error = terminate_with_error,
+      .save_map = [this](ByteVector snapshot) { map_writer_.submit_snapshot(std::move(snapshot)); },
+      .get_busy_time =
+          [this](uint32_t index) { return shard_threads_[index]->get_reactor().get_busy_time(); }};
+  control_thread_->run_and_wait([&] {
+    Reactor& reactor = control_thread_->get_reactor();
+    database_ = std::make_unique<EtcdMapDatabase>(reactor, config_);
+    control_loop_ = std::make_unique<ControlLoop>(reactor, store_, *database_, node_, metrics_,
+                                                  options, std::move(hooks));
+  });
+}
+
+Result<void> NodeRuntime::request_admission(uint64_t storage_id) {
+  Result<void> result;
+  control_thread_->run_and_wait([&] { result = control_loop_->start(storage_id); });
+  if (result) {
+    spdlog::info("symblock {} listens at {} with {} shards, storage ID {:016x}", SYMBLOCK_VERSION,
+                 format_endpoint_text(node_.control_endpoint), node_.shard_count, storage_id);
+  }
+  return result;
+}
+
+Identity NodeRuntime::get_identity(uint32_t shard_index) const {
+  return {.cluster_id = config_.cluster_id,
+          .kind = PeerKind::kNode,
+          .name = node_.name,
+          .shard = {.index = shard_index},
+          .incarnation = node_.incarnation};
+}
+
+Endpoint NodeRuntime::get_endpoint(uint32_t shard_index) const {
+  return node_.get_endpoint(shard_index);
+}
+
+}  // namespace symblock

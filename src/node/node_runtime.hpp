@@ -1,0 +1,53 @@
+// What the processes of controllers and pool nodes have in common.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/file_descriptor.hpp"
+#include "config/cluster_config.hpp"
+#include "control/control_loop.hpp"
+#include "node/stored_map.hpp"
+#include "node/thread_group.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+// Use it in this order: create, construct the shards on get_shard_threads, request_admission.
+// Destroy the shards first.
+class NodeRuntime {
+ public:
+  // Sets up the process, starts the threads, locks the data directory and loads its map. The
+  // arguments outlive the runtime.
+  static Result<std::unique_ptr<NodeRuntime>> create(const ClusterConfig& config,
+                                                     const NodeConfig& node, NodeRole role);
+  ~NodeRuntime();
+
+  // Call it once every shard has recovered and listens. `storage_id` names the cache or the disk.
+  Result<void> request_admission(uint64_t storage_id);
+
+  [[nodiscard]] ControlPort& get_control_port() { return *control_loop_; }
+  [[nodiscard]] const ThreadGroup& get_shard_threads() const { return shard_threads_; }
+  [[nodiscard]] MapStore& get_map_store() { return store_; }
+  [[nodiscard]] ShardMetrics& get_metrics(uint32_t shard_index) { return metrics_[shard_index]; }
+  [[nodiscard]] Identity get_identity(uint32_t shard_index) const;
+  [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const;
+
+ private:
+  NodeRuntime(const ClusterConfig& config, const NodeConfig& node, NodeRole role);
+  Result<void> start_threads();
+  void create_control_loop();
+
+  const ClusterConfig& config_;
+  Node node_;
+  FileDescriptor directory_lock_;
+  MapStore store_;
+  MapWriter map_writer_;
+  std::vector<ShardMetrics> metrics_;
+  ThreadGroup shard_threads_;
+  std::unique_ptr<ReactorThread> control_thread_;
+  std::unique_ptr<MapDatabase> database_;
+  std::unique_ptr<ControlLoop> control_loop_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,56 @@
+#include "node/pool_layout.hpp"
+
+#include <cerrno>
+
+#include "base/units.hpp"
+#include "node/process.hpp"
+#include "node/stored_file.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr StoredFileType kLayoutFile{
+    .file_name = "layout", .magic = "SYMBLPOL", .format_version = 1};
+
+struct PoolLayout {
+  uint64_t cluster_id = 0;
+  uint64_t capacity = 0;
+  uint64_t shard_count = 0;
+
+  friend bool operator==(const PoolLayout&, const PoolLayout&) = default;
+};
+
+std::string describe_layout(const PoolLayout& layout) {
+  return fmt::format("cluster_id = {:016x}, capacity = {}, shards = {}", layout.cluster_id,
+                     format_exact_size(layout.capacity), layout.shard_count);
+}
+
+}  // namespace
+
+Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool) {
+  const PoolLayout configured{cluster_id, pool.capacity, pool.shard_count};
+  const auto body = load_stored_file(pool.data_directory, kLayoutFile);
+  if (!body) return tl::unexpected(body.error());
+  if (!*body) {
+    return save_stored_file(pool.data_directory, kLayoutFile,
+                            std::as_bytes(std::span(&configured, 1)));
+  }
+  ByteSpan input = **body;
+  const PoolLayout stored = consume_value<PoolLayout>(input).value_or(PoolLayout{});
+  if (stored == configured) return {};
+  return make_error(EINVAL,
+                    "data_dir {} was created with {}, but the cluster file has {}; to change "
+                    "them, drain the node and erase the directory",
+                    pool.data_directory.string(), describe_layout(stored),
+                    describe_layout(configured));
+}
+
+Result<std::unique_ptr<File>> open_shard_file(UringReactor& reactor, const PoolConfig& pool,
+                                              uint32_t shard_index) {
+  const std::filesystem::path path =
+      pool.data_directory / fmt::format("shard-{}.pool", shard_index);
+  const uint64_t size = pool.capacity / pool.shard_count / kExtentSize * kExtentSize;
+  return retry_while_locked([&] { return reactor.open_file(path, size); });
+}
+
+}  // namespace symblock

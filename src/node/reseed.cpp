@@ -1,0 +1,119 @@
+#include "node/reseed.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <list>
+
+#include "etcd/etcd_map_client.hpp"
+#include "io/uring_reactor.hpp"
+#include "node/stored_map.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr Duration kFetchTimeout = std::chrono::seconds(3);
+constexpr Duration kEtcdTimeout = std::chrono::seconds(5);
+
+// Fetches one node's map. A node sends it even if it refuses the connection for lack of admission.
+class MapFetcher final : private MessageHandler {
+ public:
+  MapFetcher(Reactor& reactor, uint64_t cluster_id, const NodeConfig& node)
+      : node_(node),
+        messenger_(reactor, store_, {.cluster_id = cluster_id, .name = "reseed"}, *this) {
+    messenger_.connect(node.control_endpoint);
+  }
+
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] const NodeConfig& get_node() const { return node_; }
+  [[nodiscard]] MapStore& get_store() { return store_; }
+
+ private:
+  bool handle_message(Channel& /*channel*/, const Message& /*message*/) override { return true; }
+  void handle_close(Channel& /*channel*/, int /*error*/) override { is_finished_ = true; }
+  void handle_map(const ClusterMap* /*previous*/) override { is_finished_ = true; }
+
+  const NodeConfig& node_;
+  MapStore store_;
+  Messenger messenger_;
+  bool is_finished_ = false;
+};
+
+// Leaves the newest of the nodes' maps in `newest`, and returns the nodes that provided none.
+Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapStore& newest) {
+  const auto reactor = UringReactor::create({.receive_buffer_count = 64});
+  if (!reactor) return tl::unexpected(reactor.error());
+  std::list<MapFetcher> fetchers;
+  for (const auto& node : config.controllers) {
+    fetchers.emplace_back(**reactor, config.cluster_id, node);
+  }
+  for (const auto& node : config.pools) fetchers.emplace_back(**reactor, config.cluster_id, node);
+  const Timestamp deadline = (*reactor)->get_time() + kFetchTimeout;
+  while (!std::ranges::all_of(fetchers, &MapFetcher::is_finished) &&
+         (*reactor)->get_time() < deadline) {
+    (*reactor)->run_once(std::chrono::milliseconds(10));
+  }
+
+  std::vector<std::string> unreachable_nodes;
+  for (MapFetcher& fetcher : fetchers) {
+    const NodeConfig& node = fetcher.get_node();
+    MapStore& store = fetcher.get_store();
+    Result<void> result;
+    if (store.get_map() == nullptr) {
+      result = load_stored_map(node.data_directory, config.cluster_id, store);
+    }
+    if (result && store.get_map() == nullptr) {
+      unreachable_nodes.push_back(node.name);
+    } else if (result) {
+      result = newest.apply_update(store.encode_update(0));
+    }
+    if (!result) {
+      return make_error(result.error().code, "node {}: {}", node.name, result.error().message);
+    }
+  }
+  return unreachable_nodes;
+}
+
+// Whether etcd's head is the store's map or one of its successors, which the store then adopts.
+bool extends_history(const MapHistory& history, MapStore& store) {
+  ByteVector update = history.snapshot;
+  for (const ByteVector& delta : history.deltas) {
+    update.insert(update.end(), delta.begin(), delta.end());
+  }
+  return (update.empty() || store.apply_update(update)) &&
+         store.get_map()->get_head() == history.head;
+}
+
+}  // namespace
+
+Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignores_unreachable) {
+  MapStore store;
+  auto unreachable_nodes = collect_maps(config, store);
+  if (!unreachable_nodes) return tl::unexpected(unreachable_nodes.error());
+  const MapPointer map = store.get_map();
+  if (map == nullptr) return make_error(ENOENT, "no controller or pool node provided a map");
+  const ByteVector snapshot = store.encode_update(0);
+
+  EtcdCluster cluster(config);
+  cluster.request_timeout = kEtcdTimeout;
+  EtcdMapClient client(cluster);
+  const auto history = client.read_history(map->version);
+  if (!history) return tl::unexpected(history.error());
+  ReseedReport report{.previous_version = history->head.version,
+                      .version = history->head.version,
+                      .unreachable_nodes = std::move(*unreachable_nodes)};
+  if (extends_history(*history, store)) return report;
+  if (!report.unreachable_nodes.empty() && !ignores_unreachable) {
+    return make_error(EHOSTUNREACH,
+                      "{} provided no map, and may have a newer one than version {}; start them, "
+                      "or pass --ignore-unreachable",
+                      fmt::join(report.unreachable_nodes, ", "), map->version);
+  }
+  report.version = map->version;
+  report.has_changed = true;
+  return client.reseed_history(map->get_head(), snapshot).map([&] { return report; });
+}
+
+}  // namespace symblock

@@ -1,0 +1,24 @@
+// Recovery of an etcd that has rolled back or lost its data.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+#include "config/cluster_config.hpp"
+
+namespace symblock {
+
+struct ReseedReport {
+  MapVersion previous_version = 0;  // etcd's; 0 if it was empty.
+  MapVersion version = 0;
+  bool has_changed = false;  // False if etcd already had the nodes' newest map.
+  std::vector<std::string> unreachable_nodes;
+};
+
+// Writes the newest map of the controllers and pool nodes to etcd, unless etcd has that map or a
+// successor. A node's map comes from its process, or from its data directory on this machine. Fails
+// if some node has neither, since it may have a newer map, unless `ignores_unreachable` is set.
+Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignores_unreachable);
+
+}  // namespace symblock

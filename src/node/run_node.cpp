@@ -1,0 +1,184 @@
+#include "node/run_node.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <future>
+
+#include "base/files.hpp"
+#include "cache/cache_file.hpp"
+#include "controller/controller_shard.hpp"
+#include "etcd/etcd_member.hpp"
+#include "node/cache_mapping.hpp"
+#include "node/nbd_service.hpp"
+#include "node/node_runtime.hpp"
+#include "node/pool_layout.hpp"
+#include "node/process.hpp"
+#include "pool/pool_shard.hpp"
+
+namespace symblock {
+namespace {
+
+template <typename Entry>
+Result<const Entry*> get_config(const std::vector<Entry>& entries, std::string_view role,
+                                std::string_view name) {
+  if (const Entry* entry = find_config(entries, name)) return entry;
+  std::vector<std::string_view> names;
+  names.reserve(entries.size());
+  for (const Entry& entry : entries) names.push_back(entry.name);
+  return make_error(ENOENT, "the cluster file has no {} named '{}'; its {} names are [{}]", role,
+                    name, role, fmt::join(names, ", "));
+}
+
+Result<void> serve_until_terminated(const ReadyCallback& on_ready) {
+  if (on_ready) on_ready();
+  return wait_for_termination();
+}
+
+Result<void> serve_controller(const ClusterConfig& config, const ControllerConfig& controller,
+                              const ReadyCallback& on_ready) {
+  // Declared first, so that the sockets close before the cache is unmapped.
+  Result<std::unique_ptr<CacheMapping>> cache;
+  const auto created_runtime = NodeRuntime::create(config, controller, NodeRole::kController);
+  if (!created_runtime) return tl::unexpected(created_runtime.error());
+  NodeRuntime& runtime = **created_runtime;
+
+  cache = CacheMapping::open(controller.cache_path, controller.cache_size);
+  if (!cache) return tl::unexpected(cache.error());
+  const MutableByteSpan memory = (*cache)->get_memory();
+  const auto identity = open_cache_memory(memory, {.cluster_id = config.cluster_id,
+                                                   .cache_id = generate_identifier(),
+                                                   .shard_count = controller.shard_count});
+  if (!identity) {
+    return make_error(identity.error().code, "cannot use cache_path {}: {}",
+                      controller.cache_path.string(), identity.error().message);
+  }
+
+  const ControllerOptions options{.max_dirty_age = config.max_dirty_age,
+                                  .destage_threshold = config.destage_threshold,
+                                  .failure_timeout = config.failure_timeout};
+  PerThread<ControllerShard> shards(runtime.get_shard_threads());
+  const auto start_shard = [&](UringReactor& reactor, uint32_t index) {
+    shards[index] = std::make_unique<ControllerShard>(
+        reactor, runtime.get_map_store(), runtime.get_control_port(), runtime.get_metrics(index),
+        runtime.get_identity(index), get_shard_region(memory, controller.shard_count, index),
+        options);
+    return shards[index]->listen(runtime.get_endpoint(index));
+  };
+  if (auto started = run_on_threads(runtime.get_shard_threads(), start_shard); !started) {
+    return started;
+  }
+
+  Result<std::unique_ptr<NbdService>> nbd;
+  if (controller.nbd) {
+    nbd = NbdService::start(config, *controller.nbd, controller.name,
+                            runtime.get_identity(0).incarnation, runtime.get_map_store());
+    if (!nbd) return tl::unexpected(nbd.error());
+  }
+  return runtime.request_admission(identity->cache_id).and_then([&] {
+    return serve_until_terminated(on_ready);
+  });
+}
+
+Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
+                        const ReadyCallback& on_ready) {
+  const auto created_runtime = NodeRuntime::create(config, pool, NodeRole::kPool);
+  if (!created_runtime) return tl::unexpected(created_runtime.error());
+  NodeRuntime& runtime = **created_runtime;
+  if (auto checked = check_pool_layout(config.cluster_id, pool); !checked) return checked;
+
+  std::vector<std::promise<Result<uint64_t>>> disk_ids(pool.shard_count);
+  PerThread<PoolShard> shards(runtime.get_shard_threads());
+  const auto open_shard = [&](UringReactor& reactor, uint32_t index) {
+    return open_shard_file(reactor, pool, index).map([&](std::unique_ptr<File> file) {
+      shards[index] = std::make_unique<PoolShard>(
+          reactor, runtime.get_map_store(), runtime.get_control_port(), runtime.get_metrics(index),
+          runtime.get_identity(index), std::move(file),
+          PoolOptions{.failure_timeout = config.failure_timeout});
+      shards[index]->open([&disk_ids, index](Result<uint64_t> disk_id) {
+        disk_ids[index].set_value(std::move(disk_id));
+      });
+    });
+  };
+  if (auto opened = run_on_threads(runtime.get_shard_threads(), open_shard); !opened) return opened;
+
+  // The loss of any shard's file changes the node's storage ID.
+  uint64_t storage_id = 0;
+  for (uint32_t index = 0; index < pool.shard_count; ++index) {
+    const Result<uint64_t> disk_id = disk_ids[index].get_future().get();
+    if (!disk_id) {
+      return make_error(disk_id.error().code, "cannot open shard {} in data_dir {}: {}", index,
+                        pool.data_directory.string(), disk_id.error().message);
+    }
+    storage_id ^= *disk_id;
+  }
+  const auto listen = [&](UringReactor& /*reactor*/, uint32_t index) {
+    return shards[index]->listen(runtime.get_endpoint(index));
+  };
+  return run_on_threads(runtime.get_shard_threads(), listen)
+      .and_then([&] { return runtime.request_admission(storage_id); })
+      .and_then([&] { return serve_until_terminated(on_ready); });
+}
+
+Result<void> serve_agent(const ClusterConfig& config, const AgentConfig& agent,
+                         const ReadyCallback& on_ready) {
+  if (auto initialized = initialize_process(agent.name, agent.nbd.endpoint.port); !initialized) {
+    return initialized;
+  }
+  MapStore store;
+  const auto nbd = NbdService::start(config, agent.nbd, agent.name, /*incarnation=*/0, store);
+  if (!nbd) return tl::unexpected(nbd.error());
+  return serve_until_terminated(on_ready);
+}
+
+Result<void> execute_etcd(const ClusterConfig& config, const EtcdConfig& member,
+                          bool is_bootstrap) {
+  configure_logging(member.name);
+  // etcd inherits the lock, which keeps a second start from replacing a running member.
+  const auto lock = lock_data_directory(member.data_directory);
+  if (!lock) return tl::unexpected(lock.error());
+  SYMBLOCK_CHECK(fcntl(lock->get(), F_SETFD, 0) == 0);
+  auto command = prepare_etcd_member(config, member, is_bootstrap);
+  if (!command) return tl::unexpected(command.error());
+
+  std::vector<char*> arguments;
+  for (std::string& argument : *command) arguments.push_back(argument.data());
+  arguments.push_back(nullptr);
+  // etcd would take flags from ETCD_* variables, and send its peer traffic through HTTP_PROXY.
+  std::array<char*, 1> empty_environment{};
+  execvpe(arguments.front(), arguments.data(), empty_environment.data());
+  return make_file_error("execute", "etcd (Debian's package is etcd-server)");
+}
+
+}  // namespace
+
+Result<void> run_controller(const ClusterConfig& config, std::string_view name,
+                            const ReadyCallback& on_ready) {
+  return get_config(config.controllers, "controller", name).and_then([&](const auto* controller) {
+    return serve_controller(config, *controller, on_ready);
+  });
+}
+
+Result<void> run_pool(const ClusterConfig& config, std::string_view name,
+                      const ReadyCallback& on_ready) {
+  return get_config(config.pools, "pool", name).and_then([&](const auto* pool) {
+    return serve_pool(config, *pool, on_ready);
+  });
+}
+
+Result<void> run_agent(const ClusterConfig& config, std::string_view name,
+                       const ReadyCallback& on_ready) {
+  return get_config(config.agents, "agent", name).and_then([&](const auto* agent) {
+    return serve_agent(config, *agent, on_ready);
+  });
+}
+
+Result<void> run_etcd(const ClusterConfig& config, std::string_view name, bool is_bootstrap) {
+  return get_config(config.etcd_members, "etcd", name).and_then([&](const auto* member) {
+    return execute_etcd(config, *member, is_bootstrap);
+  });
+}
+
+}  // namespace symblock

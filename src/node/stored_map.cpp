@@ -1,0 +1,58 @@
+#include "node/stored_map.hpp"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+
+#include "node/stored_file.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr StoredFileType kMapFile{.file_name = "map", .magic = "SYMBLMAP", .format_version = 1};
+
+}  // namespace
+
+Result<void> load_stored_map(const std::filesystem::path& data_directory, uint64_t cluster_id,
+                             MapStore& store) {
+  const auto snapshot = load_stored_file(data_directory, kMapFile);
+  if (!snapshot) return tl::unexpected(snapshot.error());
+  if (!*snapshot) return {};
+  if (const auto applied = store.apply_update(**snapshot); !applied) {
+    return make_error(applied.error().code, "cannot use the map in data_dir {}: {}",
+                      data_directory.string(), applied.error().message);
+  }
+  const MapPointer map = store.get_map();
+  if (map != nullptr && map->settings.cluster_id != cluster_id) {
+    return make_error(EINVAL, "data_dir {} belongs to cluster {:016x}, but cluster_id is {:016x}",
+                      data_directory.string(), map->settings.cluster_id, cluster_id);
+  }
+  return {};
+}
+
+MapWriter::MapWriter(std::filesystem::path data_directory)
+    : data_directory_(std::move(data_directory)),
+      thread_([this](const std::stop_token& stop_token) { write_snapshots(stop_token); }) {}
+
+void MapWriter::submit_snapshot(ByteVector snapshot) {
+  const std::scoped_lock lock(mutex_);
+  pending_snapshot_ = std::move(snapshot);
+  snapshot_condition_.notify_one();
+}
+
+// A failure does not stop the node, because every other node stores the map too.
+void MapWriter::write_snapshots(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "map-writer");
+  std::unique_lock lock(mutex_);
+  const auto has_snapshot = [this] { return pending_snapshot_.has_value(); };
+  while (snapshot_condition_.wait(lock, stop_token, has_snapshot)) {
+    const ByteVector snapshot = *std::exchange(pending_snapshot_, std::nullopt);
+    lock.unlock();
+    const auto saved = save_stored_file(data_directory_, kMapFile, snapshot);
+    if (!saved) spdlog::error("cannot store the map: {}", saved.error().message);
+    lock.lock();
+  }
+}
+
+}  // namespace symblock

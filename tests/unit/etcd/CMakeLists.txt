@@ -1,0 +1,2 @@
+add_symblock_test(etcd symblock_etcd)
+target_include_directories(etcd_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/unit)

@@ -67,7 +67,11 @@ void NodeRuntime::create_control_loop() {
       .handle_fatal_error = terminate_with_error,
       .save_map = [this](ByteVector snapshot) { map_writer_.submit_snapshot(std::move(snapshot)); },
       .get_busy_time =
-          [this](uint32_t index) { return shard_threads_[index]->get_reactor().get_busy_time(); }};
+          [this](uint32_t index) { return shard_threads_[index]->get_reactor().get_busy_time(); },
+      .start_scrub =
+          [this] {
+            if (start_scrub_) start_scrub_();
+          }};
   control_thread_->run_and_wait([&] {
     Reactor& reactor = control_thread_->get_reactor();
     database_ = std::make_unique<EtcdMapDatabase>(reactor, config_);
@@ -76,13 +80,20 @@ void NodeRuntime::create_control_loop() {
   });
 }
 
-Result<void> NodeRuntime::request_admission(uint64_t storage_id) {
+Result<void> NodeRuntime::serve_until_terminated(uint64_t storage_id, const ReadyCallback& on_ready,
+                                                 std::function<void()> start_scrub) {
   Result<void> result;
-  control_thread_->run_and_wait([&] { result = control_loop_->start(storage_id); });
+  control_thread_->run_and_wait([&] {
+    start_scrub_ = std::move(start_scrub);
+    result = control_loop_->start(storage_id);
+  });
   if (result) {
-    spdlog::info("symblock {} listens at {} with {} shards, storage ID {:016x}", SYMBLOCK_VERSION,
+    spdlog::info("symblock {} listens at {}, shards = {}, storage ID {:016x}", SYMBLOCK_VERSION,
                  format_endpoint_text(node_.control_endpoint), node_.shard_count, storage_id);
+    if (on_ready) on_ready();
+    result = wait_for_termination();
   }
+  control_thread_->run_and_wait([this] { start_scrub_ = nullptr; });
   return result;
 }
 

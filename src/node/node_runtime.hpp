@@ -7,13 +7,14 @@
 #include "base/file_descriptor.hpp"
 #include "config/cluster_config.hpp"
 #include "control/control_loop.hpp"
+#include "node/run_node.hpp"
 #include "node/stored_map.hpp"
 #include "node/thread_group.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
 
-// Use it in this order: create, construct the shards on get_shard_threads, request_admission.
+// Use it in this order: create, construct the shards on get_shard_threads, serve_until_terminated.
 // Destroy the shards first.
 class NodeRuntime {
  public:
@@ -23,8 +24,11 @@ class NodeRuntime {
                                                      const NodeConfig& node, NodeRole role);
   ~NodeRuntime();
 
-  // Call it once every shard has recovered and listens. `storage_id` names the cache or the disk.
-  Result<void> request_admission(uint64_t storage_id);
+  // Asks for admission, and returns when the process is to stop. Call it once every shard has
+  // recovered and listens. `storage_id` names the cache or the disk. `start_scrub` runs on the
+  // control thread, and only during this call.
+  Result<void> serve_until_terminated(uint64_t storage_id, const ReadyCallback& on_ready,
+                                      std::function<void()> start_scrub = {});
 
   [[nodiscard]] ControlPort& get_control_port() { return *control_loop_; }
   [[nodiscard]] const ThreadGroup& get_shard_threads() const { return shard_threads_; }
@@ -46,6 +50,7 @@ class NodeRuntime {
   std::vector<ShardMetrics> metrics_;
   ThreadGroup shard_threads_;
   std::unique_ptr<ReactorThread> control_thread_;
+  std::function<void()> start_scrub_;
   std::unique_ptr<MapDatabase> database_;
   std::unique_ptr<ControlLoop> control_loop_;
 };

@@ -32,11 +32,6 @@ Result<const Entry*> get_config(const std::vector<Entry>& entries, std::string_v
                     name, role, fmt::join(names, ", "));
 }
 
-Result<void> serve_until_terminated(const ReadyCallback& on_ready) {
-  if (on_ready) on_ready();
-  return wait_for_termination();
-}
-
 Result<void> serve_controller(const ClusterConfig& config, const ControllerConfig& controller,
                               const ReadyCallback& on_ready) {
   // Declared first, so that the sockets close before the cache is unmapped.
@@ -77,9 +72,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
                             runtime.get_identity(0).incarnation, runtime.get_map_store());
     if (!nbd) return tl::unexpected(nbd.error());
   }
-  return runtime.request_admission(identity->cache_id).and_then([&] {
-    return serve_until_terminated(on_ready);
-  });
+  return runtime.serve_until_terminated(identity->cache_id, on_ready);
 }
 
 Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
@@ -117,9 +110,15 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
   const auto listen = [&](UringReactor& /*reactor*/, uint32_t index) {
     return shards[index]->listen(runtime.get_endpoint(index));
   };
-  return run_on_threads(runtime.get_shard_threads(), listen)
-      .and_then([&] { return runtime.request_admission(storage_id); })
-      .and_then([&] { return serve_until_terminated(on_ready); });
+  const auto start_scrub = [&] {
+    for (uint32_t index = 0; index < pool.shard_count; ++index) {
+      runtime.get_shard_threads()[index]->get_reactor().post(
+          [shard = shards[index].get()] { shard->start_scrub(); });
+    }
+  };
+  return run_on_threads(runtime.get_shard_threads(), listen).and_then([&] {
+    return runtime.serve_until_terminated(storage_id, on_ready, start_scrub);
+  });
 }
 
 Result<void> serve_agent(const ClusterConfig& config, const AgentConfig& agent,
@@ -130,7 +129,8 @@ Result<void> serve_agent(const ClusterConfig& config, const AgentConfig& agent,
   MapStore store;
   const auto nbd = NbdService::start(config, agent.nbd, agent.name, /*incarnation=*/0, store);
   if (!nbd) return tl::unexpected(nbd.error());
-  return serve_until_terminated(on_ready);
+  if (on_ready) on_ready();
+  return wait_for_termination();
 }
 
 Result<void> execute_etcd(const ClusterConfig& config, const EtcdConfig& member,

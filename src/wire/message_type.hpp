@@ -17,6 +17,7 @@ enum class MessageType : uint16_t {
   kMapRequest = 3,
   kMapUpdate = 4,
   kMapNotice = 5,
+  kRefusal = 6,
 
   // Hosts and forwarding shards to controller shards: wire/io_messages.hpp.
   kIoRequest = 16,
@@ -59,7 +60,7 @@ enum class MessageType : uint16_t {
 struct FrameHeader {
   uint32_t body_size = 0;
   MessageType type{};
-  uint16_t reserved = 0;
+  uint16_t map_tag = 0;        // The low bits of map_version's hash, to detect a fork.
   MapVersion map_version = 0;  // The version that the sender had adopted when it built the frame.
 };
 

@@ -7,14 +7,18 @@
 //   node reaches the incarnation that the map named, and closes when the map names another.
 // - Of the connections that one shard opened to another, only the newest delivers frames.
 // - Peers of another cluster, protocol version or map history are refused.
+//
+// A shard has one Messenger with its node's identity. Any other one in the process is a host.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <string>
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "io/byte_buffer.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
 #include "wire/message_type.hpp"
@@ -35,19 +39,44 @@ struct Identity {
 // Never reused by a Messenger. 0 is "no channel".
 using ChannelId = uint64_t;
 
+// The fields of a frame header that name a map version.
+struct MapStamp {
+  MapVersion version = 0;
+  uint16_t tag = 0;
+
+  [[nodiscard]] FrameHeader make_header(MessageType type, size_t body_size) const {
+    return {static_cast<uint32_t>(body_size), type, tag, version};
+  }
+  friend bool operator==(const MapStamp&, const MapStamp&) = default;
+};
+
+// Valid until its handle_close returns.
 class Channel {
  public:
-  [[nodiscard]] ChannelId get_id() const;
-  [[nodiscard]] bool is_outgoing() const;
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  [[nodiscard]] ChannelId get_id() const { return id_; }
+  [[nodiscard]] bool is_outgoing() const { return is_outgoing_; }
   // Whether the handshake has completed. An outgoing channel takes frames before that.
-  [[nodiscard]] bool is_established() const;
+  [[nodiscard]] bool is_established() const { return is_established_; }
   // Valid once established.
-  [[nodiscard]] const Identity& get_peer() const;
-  [[nodiscard]] size_t get_unsent_size() const;
+  [[nodiscard]] const Identity& get_peer() const { return peer_; }
+  [[nodiscard]] size_t get_unsent_size() const {
+    return output_ != nullptr ? output_->get_unsent_size() : held_output_.size();
+  }
+  // Describes the error that handle_close reports, with the peer's reason if it refused.
+  [[nodiscard]] const std::string& get_close_reason() const { return close_reason_; }
 
   // Appends a frame with the adopted map version and returns its uninitialized body, which the
   // caller fills before the next call on this channel.
-  std::byte* append_frame(MessageType type, size_t body_size);
+  std::byte* append_frame(MessageType type, size_t body_size) {
+    SYMBLOCK_CHECK(body_size <= kMaxFrameBodySize);
+    const size_t frame_size = sizeof(FrameHeader) + body_size;
+    std::byte* frame =
+        output_ != nullptr ? output_->append_output(frame_size) : append_held_output(frame_size);
+    return store_value(frame, adopted_stamp_->make_header(type, body_size));
+  }
 
   template <PackedValue Header>
   void send(MessageType type, const Header& header, ByteSpan payload = {}) {
@@ -56,6 +85,25 @@ class Channel {
 
   // Free for the handler's per-channel state.
   void* context = nullptr;
+
+ protected:
+  Channel() = default;
+  ~Channel() = default;
+
+ private:
+  friend class MessengerCore;
+
+  std::byte* append_held_output(size_t size);
+
+  Connection* output_ = nullptr;  // Null before the handshake and after the close.
+  const MapStamp* adopted_stamp_ = nullptr;
+  ChannelId id_ = 0;
+  bool is_outgoing_ = false;
+  bool is_established_ = false;
+  bool is_closed_ = false;
+  Identity peer_;
+  ByteBuffer held_output_;
+  std::string close_reason_;
 };
 
 struct Message {
@@ -71,21 +119,44 @@ class MessageHandler {
   virtual bool handle_message(Channel& channel, const Message& message) = 0;
   // Runs once per channel, and never inside another callback or a Messenger call. `error` is an
   // errno value, or 0. Frames appended to the channel from here on are discarded.
+  //   ECONNREFUSED  Nothing listens on the port, or another incarnation or shard does.
+  //   EAGAIN        The map has not admitted the node yet.
+  //   ESTALE        The map names another incarnation of either end.
+  //   EPROTO        Another cluster, protocol version or map history, or a malformed frame.
+  // An incoming channel that was never established is not reported.
   virtual void handle_close(Channel& channel, int error) = 0;
   // Messenger::get_map has changed, possibly by several versions. `previous` is null at first.
   // Never runs inside another callback or a Messenger call.
   virtual void handle_map(const ClusterMap* previous) = 0;
 };
 
+struct MessengerOptions {
+  Duration handshake_timeout = std::chrono::seconds(5);
+  // A channel closes if its next frame waits this long for its map version.
+  Duration catch_up_timeout = std::chrono::seconds(5);
+  // One channel per MapStore fetches a missing version at once. Each other one that needs it asks
+  // its own peer after 1 to 3 times this delay.
+  Duration fetch_delay = std::chrono::milliseconds(15);
+  // A channel closes if a frame arrives while this many bytes wait for a map version.
+  size_t max_deferred_size = size_t{2} * kMaxFrameBodySize;
+};
+
+class MessengerCore;
+
+// May be destroyed inside a callback. No callback runs during or after its destruction.
 class Messenger {
  public:
   // If `store` has a map already, it is adopted from the event loop.
-  Messenger(Reactor& reactor, MapStore& store, Identity identity, MessageHandler& handler);
+  Messenger(Reactor& reactor, MapStore& store, Identity identity, MessageHandler& handler,
+            const MessengerOptions& options = {});
+  Messenger(const Messenger&) = delete;
+  Messenger& operator=(const Messenger&) = delete;
+  ~Messenger();
 
   Result<void> listen(const Endpoint& endpoint);
   // `shard.node` must be in the adopted map.
   Channel& connect(ShardId shard);
-  // Connects to any node of the cluster, for a process that has no map yet.
+  // Connects to any node of the cluster, for a process that has no map yet, and fetches its map.
   Channel& connect(const Endpoint& endpoint);
   // No more of the channel's frames are delivered, and handle_close follows from the event loop.
   void close(Channel& channel);
@@ -99,6 +170,9 @@ class Messenger {
   [[nodiscard]] const MapPointer& get_map() const;
   // shard.node is set from the first map that has a node of this name.
   [[nodiscard]] const Identity& get_identity() const;
+
+ private:
+  std::shared_ptr<MessengerCore> core_;
 };
 
 }  // namespace symblock

@@ -1,0 +1,1 @@
+add_symblock_library(wire symblock_io symblock_map)

@@ -1,0 +1,137 @@
+// The implementation of Messenger, shared by the messenger*.cpp files.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "io/message_assembler.hpp"
+#include "wire/handshake_messages.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+enum class ChannelPhase : uint8_t {
+  kGreeting,     // Nothing is known about the peer.
+  kVerifying,    // Incoming: the hello waits for its map version.
+  kEstablished,  // Frames are delivered.
+  kRefused,      // Open only for the connecting side to read the refusal and fetch the map.
+  kRejected,     // As kRefused, but the peer is incompatible and gets no map.
+};
+
+struct ChannelState final : Channel, StreamHandler {
+  void handle_input(ByteSpan bytes) override;
+  void handle_close(int error) override;
+
+  MessengerCore* core = nullptr;
+  ChannelPhase phase = ChannelPhase::kGreeting;
+  // The stamp of the last delivered frame: adopted, and of this process's history.
+  MapStamp verified_stamp;
+  MessageAssembler assembler;
+  std::unique_ptr<Connection> connection;
+  int close_error = 0;
+
+  HelloRequest hello;
+  // The map version from which on the map must name the peer's incarnation; 0 if it need not.
+  MapVersion identity_version = 0;
+  std::unique_ptr<Registration> handshake_timer;
+
+  ByteBuffer deferred_frames;  // The first one's map version has not been adopted.
+  bool is_input_paused = false;
+  MapVersion requested_version = 0;  // Not 0 while a kMapRequest is unanswered.
+  MapVersion served_version = 0;     // The peer has been sent this version.
+  std::unique_ptr<Registration> fetch_timer;
+  std::unique_ptr<Registration> catch_up_timer;
+};
+
+// Each event holds a reference to the core, so that a handler may destroy the Messenger.
+class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
+ public:
+  MessengerCore(Reactor& reactor, MapStore& store, Identity identity, MessageHandler& handler,
+                const MessengerOptions& options);
+
+  // messenger.cpp: the lifetime of channels.
+  void start();
+  void shut_down();
+  Result<void> listen(const Endpoint& endpoint);
+  Channel& connect(const Endpoint& endpoint, ShardId target, uint64_t target_incarnation);
+  // Only the first error of a channel is reported.
+  void close_channel(ChannelState& channel, int error, std::string reason);
+  [[nodiscard]] ChannelState* find_channel(ChannelId id) const;
+  [[nodiscard]] const MapPointer& get_map() const { return map_; }
+  [[nodiscard]] const Identity& get_identity() const { return identity_; }
+
+  // messenger_framing.cpp
+  void handle_input(ChannelState& channel, ByteSpan bytes);
+
+ private:
+  // The newest connection that a shard has opened to this one.
+  struct NewestConnection {
+    uint64_t incarnation = 0;
+    uint64_t sequence = 0;
+    ChannelId channel_id = 0;
+  };
+
+  // messenger.cpp
+  ChannelState& add_channel();
+  [[nodiscard]] std::unique_ptr<Registration> add_timeout(ChannelState& channel, Duration timeout,
+                                                          const char* operation);
+  void close_for_violation(ChannelState& channel, std::string reason);
+  void schedule_event();
+  void run_event();
+  void finish_event();
+
+  // messenger_framing.cpp
+  size_t get_frame_size(ChannelState& channel, ByteSpan prefix);
+  void route_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  void deliver_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  void deliver_message(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  // Sends ahead of the frames that are held until the handshake completes.
+  std::byte* append_internal_frame(ChannelState& channel, MessageType type, size_t body_size);
+
+  // messenger_catch_up.cpp
+  void adopt_newest_map();
+  void deliver_or_defer(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  void resume_channel(ChannelState& channel);
+  void start_catch_up(ChannelState& channel);
+  void request_map(ChannelState& channel, bool needs_claim);
+  bool handle_map_request(ChannelState& channel, ByteSpan body);
+  bool handle_map_update(ChannelState& channel, ByteSpan body);
+  // Returns nothing for a version that the store no longer remembers.
+  [[nodiscard]] std::optional<uint64_t> find_map_hash(MapVersion version) const;
+
+  // messenger_handshake.cpp
+  void send_greeting(ChannelState& channel, MessageType type, ByteSpan request);
+  bool handle_hello(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  void verify_hello(ChannelState& channel, MapVersion peer_version);
+  bool replace_older_connection(ChannelState& channel);
+  bool handle_hello_reply(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  bool handle_refusal(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  void refuse_channel(ChannelState& channel, RefusalCode code, const std::string& reason);
+  static void establish_channel(ChannelState& channel);
+  [[nodiscard]] bool is_incarnation_current(const Identity& identity) const;
+
+  Reactor& reactor_;
+  MapStore& store_;
+  MessageHandler* handler_;  // Null after shut_down.
+  MapStamp adopted_stamp_;
+  MapPointer map_;
+  // Indexed by the low bits of a ChannelId.
+  std::vector<std::unique_ptr<ChannelState>> channels_;
+  std::vector<size_t> free_indexes_;
+  std::vector<ChannelState*> closed_channels_;  // Waiting for handle_close.
+  bool has_resumable_channels_ = false;
+  bool is_event_scheduled_ = false;
+
+  Identity identity_;
+  MessengerOptions options_;
+  uint64_t channel_count_ = 0;
+  uint64_t last_sequence_ = 0;
+  Timestamp next_warning_time_{};
+  std::map<ShardId, NewestConnection> newest_connections_;
+  std::vector<std::unique_ptr<Registration>> registrations_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,115 @@
+// Cuts a channel's input into frames, and passes each to the handshake, the catch-up or the
+// handler.
+#include "base/test_hooks.hpp"
+#include "wire/messenger_core.hpp"
+
+namespace symblock {
+namespace {
+
+MapStamp get_stamp(const FrameHeader& header) { return {header.map_version, header.map_tag}; }
+
+bool is_handler_message(MessageType type) { return type >= MessageType::kIoRequest; }
+
+}  // namespace
+
+void MessengerCore::handle_input(ChannelState& channel, ByteSpan bytes) {
+  if (channel.is_closed_) return;
+  const auto reference = shared_from_this();
+  channel.assembler.consume_input(
+      bytes, [&](ByteSpan prefix) { return get_frame_size(channel, prefix); },
+      [&](ByteSpan frame) {
+        const auto header = load_value<FrameHeader>(frame.data());
+        const ByteSpan body = frame.subspan(sizeof header);
+        if (channel.phase == ChannelPhase::kEstablished && is_handler_message(header.type) &&
+            get_stamp(header) == channel.verified_stamp && channel.deferred_frames.empty())
+            [[likely]] {
+          deliver_message(channel, header, body);
+        } else {
+          route_frame(channel, header, body);
+        }
+        return !channel.is_closed_;
+      });
+  finish_event();
+}
+
+inline size_t MessengerCore::get_frame_size(ChannelState& channel, ByteSpan prefix) {
+  if (prefix.size() < sizeof(FrameHeader)) return sizeof(FrameHeader);
+  const auto header = load_value<FrameHeader>(prefix.data());
+  const bool may_be_large =
+      channel.phase == ChannelPhase::kEstablished ||
+      (header.type == MessageType::kMapUpdate && channel.requested_version != 0);
+  const uint32_t limit = may_be_large ? kMaxFrameBodySize : kMaxHandshakeBodySize;
+  if (header.body_size <= limit) [[likely]] {
+    return sizeof header + header.body_size;
+  }
+  close_for_violation(
+      channel, fmt::format("a frame of {} bytes exceeds the limit of {}{}", header.body_size, limit,
+                           may_be_large ? "" : "; is the peer a symblock process?"));
+  return 0;
+}
+
+void MessengerCore::route_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
+  const bool expects_greeting = channel.phase == ChannelPhase::kGreeting;
+  bool is_valid = false;
+  switch (header.type) {
+    case MessageType::kHello:
+      is_valid = expects_greeting && !channel.is_outgoing_ && handle_hello(channel, header, body);
+      break;
+    case MessageType::kHelloReply:
+      is_valid =
+          expects_greeting && channel.is_outgoing_ && handle_hello_reply(channel, header, body);
+      break;
+    case MessageType::kRefusal:
+      is_valid = expects_greeting && channel.is_outgoing_ && handle_refusal(channel, header, body);
+      break;
+    case MessageType::kMapRequest:
+      is_valid = handle_map_request(channel, body);
+      break;
+    case MessageType::kMapUpdate:
+      is_valid = handle_map_update(channel, body);
+      break;
+    default:
+      is_valid = channel.phase == ChannelPhase::kEstablished;
+      if (is_valid) deliver_or_defer(channel, header, body);
+  }
+  if (!is_valid) {
+    close_for_violation(channel, fmt::format("unexpected or malformed frame of type {}",
+                                             static_cast<int>(header.type)));
+  }
+}
+
+// The frame is next in order, and its map version has been adopted.
+void MessengerCore::deliver_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
+  if (header.type == MessageType::kHello) return verify_hello(channel, header.map_version);
+  if (header.type == MessageType::kRefusal) return close_channel(channel, 0, {});
+  if (get_stamp(header) != channel.verified_stamp) {
+    const std::optional<uint64_t> hash = find_map_hash(header.map_version);
+    if (hash && static_cast<uint16_t>(*hash) != header.map_tag) {
+      record_probe("messenger.fork_after_handshake");
+      return close_for_violation(
+          channel, fmt::format("the peer's map version {} differs from this process's: the map "
+                               "history has forked",
+                               header.map_version));
+    }
+    channel.verified_stamp = get_stamp(header);
+  }
+  if (header.type != MessageType::kHelloReply && header.type != MessageType::kMapNotice) {
+    deliver_message(channel, header, body);
+  }
+}
+
+inline void MessengerCore::deliver_message(ChannelState& channel, const FrameHeader& header,
+                                           ByteSpan body) {
+  if (!handler_->handle_message(channel, {header.type, header.map_version, body})) [[unlikely]] {
+    close_for_violation(channel, fmt::format("unexpected or malformed message of type {}",
+                                             static_cast<int>(header.type)));
+  }
+}
+
+std::byte* MessengerCore::append_internal_frame(ChannelState& channel, MessageType type,
+                                                size_t body_size) {
+  std::byte* frame = channel.connection->append_output(sizeof(FrameHeader) + body_size);
+  return store_value(frame, adopted_stamp_.make_header(type, body_size));
+}
+
+}  // namespace symblock

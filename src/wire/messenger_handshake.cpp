@@ -1,0 +1,211 @@
+// The handshake has two steps. The first needs no map: it checks the protocol version, the cluster
+// and the target. The second runs once the hello's map version is adopted, and checks both
+// incarnations and the map history.
+#include <algorithm>
+#include <cerrno>
+
+#include "base/test_hooks.hpp"
+#include "wire/messenger_core.hpp"
+
+namespace symblock {
+namespace {
+
+ByteSpan get_text_bytes(std::string_view text, size_t max_size) {
+  return std::as_bytes(std::span(text.substr(0, max_size)));
+}
+
+// Replaces control characters, so that a peer's text cannot forge log lines or drive a terminal.
+std::string decode_text(ByteSpan bytes) {
+  std::string text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  std::ranges::replace_if(text, [](unsigned char code) { return code < ' ' || code == 0x7f; }, '?');
+  return text;
+}
+
+Identity decode_identity(const Greeting& greeting, ByteSpan name) {
+  return {greeting.cluster_id, greeting.is_node != 0 ? PeerKind::kNode : PeerKind::kHost,
+          decode_text(name), greeting.shard, greeting.incarnation};
+}
+
+int get_refusal_error(RefusalCode code) {
+  switch (code) {
+    case RefusalCode::kWrongTarget:
+      return ECONNREFUSED;
+    case RefusalCode::kNotAdmitted:
+      return EAGAIN;
+    case RefusalCode::kStaleSender:
+      return ESTALE;
+    default:
+      return EPROTO;
+  }
+}
+
+}  // namespace
+
+void MessengerCore::send_greeting(ChannelState& channel, MessageType type, ByteSpan request) {
+  const Greeting greeting{kProtocolVersion, identity_.kind == PeerKind::kNode, identity_.cluster_id,
+                          identity_.shard, identity_.incarnation};
+  const ByteSpan name = get_text_bytes(identity_.name, kMaxPeerNameSize);
+  std::byte* body =
+      append_internal_frame(channel, type, sizeof greeting + request.size() + name.size());
+  store_bytes(store_bytes(store_value(body, greeting), request), name);
+}
+
+bool MessengerCore::handle_hello(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
+  if (body.size() < sizeof kProtocolVersion) return false;
+  if (const auto version = load_value<uint32_t>(body.data()); version != kProtocolVersion) {
+    refuse_channel(channel, RefusalCode::kIncompatible,
+                   fmt::format("protocol version {} is not supported, expected version {}", version,
+                               kProtocolVersion));
+    return true;
+  }
+  const auto greeting = consume_value<Greeting>(body);
+  const auto hello = consume_value<HelloRequest>(body);
+  if (!greeting || !hello || body.size() > kMaxPeerNameSize) return false;
+  channel.peer_ = decode_identity(*greeting, body);
+  channel.hello = *hello;
+
+  adopt_newest_map();
+  if (channel.is_closed_) return true;
+  if (greeting->cluster_id != identity_.cluster_id) {
+    refuse_channel(channel, RefusalCode::kIncompatible,
+                   fmt::format("the node belongs to cluster {:016x}, not to cluster {:016x}",
+                               identity_.cluster_id, greeting->cluster_id));
+  } else if (hello->target.node != 0 && (hello->target_incarnation != identity_.incarnation ||
+                                         hello->target.index != identity_.shard.index)) {
+    record_probe("messenger.wrong_target");
+    refuse_channel(channel, RefusalCode::kWrongTarget,
+                   fmt::format("the port belongs to shard {} of incarnation {:016x}, not to shard "
+                               "{} of incarnation {:016x}",
+                               identity_.shard.index, identity_.incarnation, hello->target.index,
+                               hello->target_incarnation));
+  } else {
+    channel.phase = ChannelPhase::kVerifying;
+    deliver_or_defer(channel, header, {});
+  }
+  return true;
+}
+
+void MessengerCore::verify_hello(ChannelState& channel, MapVersion peer_version) {
+  const HelloRequest& hello = channel.hello;
+  if (find_map_hash(peer_version).value_or(hello.map_hash) != hello.map_hash) {
+    return refuse_channel(
+        channel, RefusalCode::kIncompatible,
+        fmt::format("the map history has forked: version {} differs on the node", peer_version));
+  }
+  if (!is_incarnation_current(identity_)) {
+    record_probe("messenger.not_admitted");
+    return refuse_channel(channel, RefusalCode::kNotAdmitted,
+                          "the map has not admitted this incarnation of the node");
+  }
+  if (hello.target.node != 0 && hello.target.node != identity_.shard.node) {
+    return refuse_channel(channel, RefusalCode::kWrongTarget,
+                          fmt::format("the port belongs to node ID {}, not to node ID {}",
+                                      identity_.shard.node, hello.target.node));
+  }
+  if (channel.peer_.kind == PeerKind::kNode) {
+    if (!is_incarnation_current(channel.peer_)) {
+      record_probe("messenger.stale_sender");
+      return refuse_channel(channel, RefusalCode::kStaleSender,
+                            fmt::format("map version {} does not name the connecting node's "
+                                        "incarnation {:016x}",
+                                        map_->version, channel.peer_.incarnation));
+    }
+    if (!replace_older_connection(channel)) {
+      record_probe("messenger.late_connection");
+      return refuse_channel(channel, RefusalCode::kStaleSender,
+                            "the connecting shard has opened a newer connection");
+    }
+    channel.identity_version = map_->version;
+  }
+  send_greeting(channel, MessageType::kHelloReply, {});
+  establish_channel(channel);
+}
+
+// Returns false if `channel` is not the newest one that its peer has opened.
+bool MessengerCore::replace_older_connection(ChannelState& channel) {
+  NewestConnection& newest = newest_connections_[channel.peer_.shard];
+  if (newest.incarnation == channel.peer_.incarnation &&
+      newest.sequence >= channel.hello.sequence) {
+    return false;
+  }
+  if (ChannelState* older_channel = find_channel(newest.channel_id)) {
+    record_probe("messenger.connection_replaced");
+    close_channel(*older_channel, ECONNRESET, "the peer has opened a newer connection");
+  }
+  newest = {channel.peer_.incarnation, channel.hello.sequence, channel.id_};
+  return true;
+}
+
+bool MessengerCore::handle_hello_reply(ChannelState& channel, const FrameHeader& header,
+                                       ByteSpan body) {
+  const auto greeting = consume_value<Greeting>(body);
+  if (!greeting || greeting->protocol_version != kProtocolVersion || greeting->is_node == 0 ||
+      greeting->cluster_id != identity_.cluster_id || header.map_version == 0) {
+    return false;
+  }
+  const HelloRequest& hello = channel.hello;
+  if (hello.target.node == 0) {
+    channel.identity_version = header.map_version;
+  } else if (greeting->shard != hello.target || greeting->incarnation != hello.target_incarnation) {
+    return false;
+  }
+  channel.peer_ = decode_identity(*greeting, body);
+  if (channel.identity_version <= adopted_stamp_.version &&
+      !is_incarnation_current(channel.peer_)) {
+    close_channel(channel, ESTALE,
+                  fmt::format("node {:?} has restarted or was removed", channel.peer_.name));
+    return true;
+  }
+  establish_channel(channel);
+  deliver_or_defer(channel, header, {});
+  return true;
+}
+
+bool MessengerCore::handle_refusal(ChannelState& channel, const FrameHeader& header,
+                                   ByteSpan body) {
+  const auto code = consume_value<RefusalCode>(body);
+  if (!code) return false;
+  const int error = get_refusal_error(*code);
+  std::string reason = decode_text(body);
+  if (reason.empty()) return false;
+  if (error == EPROTO) {
+    close_for_violation(channel, std::move(reason));
+    return true;
+  }
+  // The usual cause is a stale map, so the channel closes only after it has fetched the peer's.
+  channel.phase = ChannelPhase::kRefused;
+  channel.close_error = error;
+  channel.close_reason_ = std::move(reason);
+  deliver_or_defer(channel, header, {});
+  return true;
+}
+
+// The connecting side closes the channel; the handshake timer does if it fails to.
+void MessengerCore::refuse_channel(ChannelState& channel, RefusalCode code,
+                                   const std::string& reason) {
+  channel.phase =
+      code == RefusalCode::kIncompatible ? ChannelPhase::kRejected : ChannelPhase::kRefused;
+  const std::string text = fmt::format("refused by {:?}: {}", identity_.name, reason);
+  const ByteSpan text_bytes = get_text_bytes(text, kMaxHandshakeBodySize - sizeof code);
+  std::byte* body =
+      append_internal_frame(channel, MessageType::kRefusal, sizeof code + text_bytes.size());
+  store_bytes(store_value(body, code), text_bytes);
+}
+
+void MessengerCore::establish_channel(ChannelState& channel) {
+  channel.phase = ChannelPhase::kEstablished;
+  channel.is_established_ = true;
+  channel.handshake_timer.reset();
+  channel.output_ = channel.connection.get();
+  const ByteBuffer held_output = std::move(channel.held_output_);
+  if (!held_output.empty()) {
+    store_bytes(channel.output_->append_output(held_output.size()), held_output.get_bytes());
+  }
+}
+
+bool MessengerCore::is_incarnation_current(const Identity& identity) const {
+  const Node* node = map_ ? map_->find_node(identity.shard.node) : nullptr;
+  return node != nullptr && node->incarnation == identity.incarnation;
+}
+
+}  // namespace symblock

@@ -1,0 +1,55 @@
+# Every target first installs its missing Debian packages, which packages.txt lists.
+
+PYTHON := /usr/bin/python3
+CORE_COUNT := $(shell nproc)
+MEMORY_GIB := $(shell awk '/^MemTotal:/ { print int($$2 / 1048576) }' /proc/meminfo)
+# $(call count_jobs,CORES,GIB): how many jobs of that size fit on this machine, at least 1.
+count_jobs = $(shell printf '%s\n' $$(($(CORE_COUNT) / $(1))) $$(($(MEMORY_GIB) / $(2))) | \
+	sort -n | sed 's/^0$$/1/;q')
+JOBS ?= $(call count_jobs,1,2)
+# Each system test runs a whole cluster.
+SYSTEM_TEST_JOBS ?= $(call count_jobs,4,6)
+
+CONFIGURE := cmake -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+SOURCE_DIRECTORIES := $(wildcard examples include src tests tools)
+find_sources = $(sort $(foreach extension,$(1),$(shell find $(2) -name '*.$(extension)')))
+
+.PHONY: build demo test unit-test system-test lint format configure-tests clean
+
+build: packages-build
+	$(CONFIGURE) -B build
+	cmake --build build -j $(JOBS)
+
+demo: build packages-demo
+	PYTHONPATH=tools $(PYTHON) -m demo
+
+test: unit-test system-test
+
+configure-tests: packages-build packages-test
+	$(CONFIGURE) -B build/test -DSYMBLOCK_TESTS=ON -DSYMBLOCK_SANITIZERS=address,undefined
+
+unit-test: configure-tests
+	cmake --build build/test -j $(JOBS)
+	ctest --test-dir build/test -j $(JOBS) --timeout 900 --output-on-failure --no-tests=error
+
+system-test: build packages-test
+	$(PYTHON) -m pytest -n $(SYSTEM_TEST_JOBS) tests/system
+
+lint: configure-tests packages-lint
+	@echo clang-format-19 --dry-run --Werror
+	@clang-format-19 --dry-run --Werror $(call find_sources,c h cpp hpp,$(SOURCE_DIRECTORIES))
+	$(PYTHON) -m flake8 $(SOURCE_DIRECTORIES)
+	MYPYPATH=tools $(PYTHON) -m mypy --explicit-package-bases $(call find_sources,py,tools)
+	run-clang-tidy-19 -p build/test -j $(JOBS) -quiet
+
+format: packages-lint
+	@clang-format-19 -i $(call find_sources,c h cpp hpp,$(SOURCE_DIRECTORIES))
+
+clean:
+	rm -rf build
+
+packages-%:
+	@tools/install-packages $*
+
+# apt-get cannot run twice at once, and the builds and tests already use every core.
+.NOTPARALLEL:

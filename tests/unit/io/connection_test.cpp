@@ -1,0 +1,248 @@
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <deque>
+#include <filesystem>
+#include <fstream>
+#include <optional>
+
+#include "io/reactor_thread.hpp"
+#include "io/sockets.hpp"
+#include "unit/io/reactor_fixture.hpp"
+
+namespace symblock {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Stream final : StreamHandler {
+  void handle_input(ByteSpan bytes) override {
+    input.insert(input.end(), bytes.begin(), bytes.end());
+    if (input_callback) input_callback();
+  }
+  void handle_close(int error) override {
+    EXPECT_FALSE(close_error);
+    close_error = error;
+  }
+  void handle_drain() override { ++drain_count; }
+  void send_bytes(ByteSpan bytes) const {
+    store_bytes(connection->append_output(bytes.size()), bytes);
+  }
+
+  std::unique_ptr<Connection> connection;
+  ByteVector input;
+  std::function<void()> input_callback;
+  std::optional<int> close_error;
+  int drain_count = 0;
+};
+
+class ConnectionTest : public ReactorFixture {
+ protected:
+  // Four small receive buffers run out constantly, and the socket buffers force short sends.
+  ConnectionTest()
+      : ReactorFixture(
+            {.receive_buffer_count = 4, .receive_buffer_size = 1000, .socket_buffer_size = 8192}) {}
+  ~ConnectionTest() override { std::filesystem::remove(socket_path.host); }
+
+  Result<void> start_listener(const Endpoint& local_endpoint) {
+    return reactor
+        ->listen(local_endpoint,
+                 [this](std::unique_ptr<Connection> connection) {
+                   Stream& server = servers.emplace_back();
+                   server.connection = std::move(connection);
+                   server.connection->set_handler(server);
+                 })
+        .map([this](std::unique_ptr<Registration> result) { listener = std::move(result); });
+  }
+
+  Stream& open_client(const Endpoint& remote_endpoint) {
+    Stream& client = clients.emplace_back();
+    client.connection = reactor->connect(remote_endpoint, client);
+    return client;
+  }
+
+  void connect_pair() {
+    ASSERT_TRUE(start_listener(endpoint));
+    open_client(endpoint);
+    ASSERT_TRUE(run_until([&] { return servers.size() == 1; }));
+  }
+
+  void expect_transfer(const Endpoint& remote_endpoint) {
+    const size_t index = servers.size();
+    open_client(remote_endpoint).send_bytes(data);
+    ASSERT_TRUE(run_until(
+        [&] { return servers.size() > index && servers[index].input.size() >= data.size(); }));
+    EXPECT_EQ(servers[index].input, data);
+  }
+
+  int get_connect_error(const Endpoint& remote_endpoint) {
+    Stream& client = open_client(remote_endpoint);
+    client.send_bytes(data);
+    EXPECT_FALSE(client.close_error);
+    EXPECT_TRUE(run_until([&] { return client.close_error.has_value(); }));
+    return client.close_error.value_or(0);
+  }
+
+  const Endpoint endpoint = reserve_endpoint();
+  const Endpoint socket_path{fmt::format("{}symblock-{}.sock", testing::TempDir(), getpid()), 0};
+  const ByteVector data = make_random_bytes(200'000, 1);
+  std::unique_ptr<Registration> listener;
+  std::deque<Stream> servers;
+  std::deque<Stream> clients;
+};
+
+TEST_F(ConnectionTest, KeepsConcurrentStreamsIntactWhenReceiveBuffersRunOut) {
+  ASSERT_TRUE(start_listener(endpoint));
+  for (int index = 0; index < 50; ++index) open_client(endpoint).send_bytes(data);
+  ASSERT_TRUE(run_until([&] {
+    return servers.size() == clients.size() && std::ranges::all_of(servers, [&](auto& server) {
+             return server.input.size() >= data.size();
+           });
+  }));
+  for (const Stream& server : servers) EXPECT_EQ(server.input, data);
+  for (const Stream& client : clients) EXPECT_EQ(client.drain_count, 1);
+}
+
+TEST_F(ConnectionTest, PausedInputHoldsBackTheSender) {
+  connect_pair();
+  servers[0].connection->set_input_paused(true);
+  run_for(5ms);
+  clients[0].send_bytes(data);
+  run_for(20ms);
+  EXPECT_TRUE(servers[0].input.empty());
+  EXPECT_GT(clients[0].connection->get_unsent_size(), 0);
+  servers[0].connection->set_input_paused(false);
+  ASSERT_TRUE(run_until([&] { return servers[0].input.size() >= data.size(); }));
+  EXPECT_EQ(servers[0].input, data);
+  EXPECT_EQ(clients[0].connection->get_unsent_size(), 0);
+}
+
+TEST_F(ConnectionTest, ReportsTheEndOfTheStreamAndTheRemoteEndpoint) {
+  connect_pair();
+  EXPECT_EQ(clients[0].connection->get_remote_endpoint(), endpoint);
+  EXPECT_EQ(servers[0].connection->get_remote_endpoint().host, "127.0.0.1");
+  clients[0].connection.reset();
+  ASSERT_TRUE(run_until([&] { return servers[0].close_error.has_value(); }));
+  EXPECT_EQ(servers[0].close_error, 0);
+  EXPECT_FALSE(clients[0].close_error);
+}
+
+TEST_F(ConnectionTest, FailedSendClosesAPausedConnection) {
+  connect_pair();
+  clients[0].connection->set_input_paused(true);
+  run_for(5ms);
+  servers[0].connection.reset();
+  clients[0].send_bytes(data);
+  ASSERT_TRUE(run_until([&] { return clients[0].close_error.has_value(); }));
+  EXPECT_NE(clients[0].close_error, 0);
+}
+
+TEST_F(ConnectionTest, MayBeDestroyedInItsCallbackWithASendInFlight) {
+  connect_pair();
+  int callback_count = 0;
+  clients[0].connection->set_input_paused(true);
+  servers[0].send_bytes(data);
+  servers[0].input_callback = [&] {
+    ++callback_count;
+    servers[0].connection.reset();
+  };
+  clients[0].send_bytes(data);
+  ASSERT_TRUE(run_until([&] { return clients[0].close_error.has_value(); }));
+  EXPECT_EQ(callback_count, 1);
+  EXPECT_FALSE(servers[0].close_error);
+}
+
+TEST_F(ConnectionTest, ReleasesDescriptorsOfConnectionsDestroyedAtAnyStage) {
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto initial_count = count_descriptors();
+  ASSERT_TRUE(start_listener(endpoint));
+  for (int stage = 0; stage < 8; ++stage) {
+    open_client(endpoint).send_bytes(data);
+    for (int step = 0; step < stage; ++step) reactor->run_once(0ms);
+    clients.clear();
+  }
+  listener.reset();
+  servers.clear();
+  EXPECT_TRUE(run_until([&] { return count_descriptors() == initial_count; }));
+}
+
+TEST_F(ConnectionTest, ReportsConnectErrorsThroughTheHandler) {
+  EXPECT_EQ(get_connect_error(endpoint), ECONNREFUSED);
+  EXPECT_EQ(get_connect_error(socket_path), ENOENT);
+  EXPECT_EQ(get_connect_error({std::string(200, 'x'), 0}), ENAMETOOLONG);
+}
+
+TEST_F(ConnectionTest, ResolvesHostNames) {
+  ASSERT_TRUE(start_listener(endpoint));
+  expect_transfer({"localhost", endpoint.port});
+}
+
+TEST_F(ConnectionTest, PortIsFreeAsSoonAsItsListenerIsDestroyed) {
+  connect_pair();
+  const Result<void> conflict = start_listener(endpoint);
+  ASSERT_FALSE(conflict);
+  EXPECT_EQ(conflict.error().message,
+            fmt::format("cannot listen on 127.0.0.1:{}: Address already in use", endpoint.port));
+  listener.reset();
+  ASSERT_TRUE(start_listener(endpoint));
+  expect_transfer(endpoint);
+}
+
+TEST_F(ConnectionTest, UnixSocketIsPrivateAndReplacesOnlyAStaleSocket) {
+  std::ofstream(socket_path.host) << "data";
+  EXPECT_FALSE(start_listener(socket_path));
+  EXPECT_EQ(std::filesystem::file_size(socket_path.host), 4);
+  std::filesystem::remove(socket_path.host);
+
+  ASSERT_TRUE(create_listening_socket(socket_path, 0));
+  ASSERT_TRUE(start_listener(socket_path));
+  EXPECT_EQ(std::filesystem::status(socket_path.host).permissions(), std::filesystem::perms(0600));
+  expect_transfer(socket_path);
+  EXPECT_FALSE(start_listener(socket_path));
+  listener.reset();
+  EXPECT_FALSE(std::filesystem::exists(socket_path.host));
+}
+
+TEST_F(ConnectionTest, AcceptResumesAfterDescriptorsRanOut) {
+  ASSERT_TRUE(start_listener(endpoint));
+  const SocketAddress address = resolve_endpoint(endpoint, NameLookup::kForbidden)->front();
+  const FileDescriptor client = create_socket(address, 0).value();
+  ASSERT_EQ(connect(client.get(), address.get(), address.size), 0);
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  // The kernel reads the limit when the accept is submitted, which the first batch hook precedes.
+  const rlimit exhausted_limit{0, limit.rlim_max};
+  auto hook = reactor->add_batch_hook([&, call_count = 0]() mutable {
+    setrlimit(RLIMIT_NOFILE, call_count++ == 0 ? &exhausted_limit : &limit);
+  });
+  reactor->run_once(1s);
+  hook.reset();
+  EXPECT_TRUE(servers.empty());
+  EXPECT_TRUE(run_until([&] { return servers.size() == 1; }));
+}
+
+TEST_F(ConnectionTest, RoundRobinListenerSpreadsConnectionsEvenly) {
+  const auto thread = ReactorThread::start("target", {.receive_buffer_count = 4}).value();
+  std::atomic<int> local_count = 0;
+  std::atomic<int> remote_count = 0;
+  const auto make_callback = [test_thread = std::this_thread::get_id()](std::atomic<int>& count,
+                                                                        bool is_local) {
+    return [=, &count](std::unique_ptr<Connection> /*connection*/) {
+      EXPECT_EQ(std::this_thread::get_id() == test_thread, is_local);
+      ++count;
+    };
+  };
+  listener = reactor
+                 ->listen_round_robin(
+                     endpoint, {{reactor.get(), make_callback(local_count, true)},
+                                {&thread->get_reactor(), make_callback(remote_count, false)}})
+                 .value();
+  for (int index = 0; index < 6; ++index) open_client(endpoint);
+  ASSERT_TRUE(run_until([&] { return local_count + remote_count == 6; }));
+  EXPECT_EQ(local_count, 3);
+}
+
+}  // namespace
+}  // namespace symblock

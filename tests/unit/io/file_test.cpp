@@ -1,0 +1,105 @@
+#include <sys/stat.h>
+
+#include <array>
+#include <optional>
+
+#include "unit/io/reactor_fixture.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint64_t kFileSize = uint64_t{8} << 30;
+
+struct alignas(kBlockSize) Block {
+  std::array<std::byte, kBlockSize> bytes{};
+};
+
+// The parameter is the directory: a disk file system, and tmpfs.
+class FileTest : public ReactorFixture, public testing::WithParamInterface<const char*> {
+ protected:
+  FileTest() { written_block.bytes.fill(std::byte{0x5a}); }
+  ~FileTest() override { std::filesystem::remove(path); }
+
+  File::Callback record_result() {
+    return [this](int error) { last_error = error; };
+  }
+  int wait_for_result() {
+    EXPECT_TRUE(run_until([&] { return last_error.has_value(); }));
+    return std::exchange(last_error, std::nullopt).value_or(-1);
+  }
+  Block read_block(uint64_t offset) {
+    Block block;
+    block.bytes.fill(std::byte{1});
+    file->read(offset, block.bytes, record_result());
+    EXPECT_EQ(wait_for_result(), 0);
+    return block;
+  }
+  [[nodiscard]] uint64_t get_allocated_size() const {
+    struct stat status{};
+    EXPECT_EQ(stat(path.c_str(), &status), 0);
+    return status.st_blocks * 512;
+  }
+
+  Block written_block;
+  const std::filesystem::path path = fmt::format("{}/symblock-file-{}", GetParam(), getpid());
+  std::unique_ptr<File> file = reactor->open_file(path, kFileSize).value();
+  std::optional<int> last_error;
+};
+
+TEST_P(FileTest, IsSparseAndKeepsItsDataAndSize) {
+  file->write(kFileSize - kBlockSize, written_block.bytes, record_result());
+  ASSERT_EQ(wait_for_result(), 0);
+  file->sync(record_result());
+  ASSERT_EQ(wait_for_result(), 0);
+  EXPECT_LT(get_allocated_size(), kExtentSize);
+
+  file.reset();
+  file = reactor->open_file(path, kBlockSize).value();
+  EXPECT_EQ(file->get_size(), kFileSize);
+  EXPECT_EQ(read_block(kFileSize - kBlockSize).bytes, written_block.bytes);
+  EXPECT_EQ(read_block(0).bytes, Block().bytes);
+}
+
+TEST_P(FileTest, DeallocatesOnlyTheGivenRange) {
+  constexpr uint64_t kOffset = uint64_t{5} << 30;
+  constexpr int kBlockCount = 200;  // More than the submission queue holds.
+  int completed_count = 0;
+  for (int index = 0; index < kBlockCount; ++index) {
+    file->write(kOffset + index * kBlockSize, written_block.bytes,
+                [&](int error) { completed_count += error == 0 ? 1 : 0; });
+  }
+  ASSERT_TRUE(run_until([&] { return completed_count == kBlockCount; }));
+  file->deallocate(kOffset + kBlockSize, kExtentSize, record_result());
+  ASSERT_EQ(wait_for_result(), 0);
+  EXPECT_LT(get_allocated_size(), kBlockCount * kBlockSize / 2);
+  EXPECT_EQ(read_block(kOffset).bytes, written_block.bytes);
+}
+
+TEST_P(FileTest, ReportsShortReadsAndASecondOpen) {
+  Block block;
+  file->read(kFileSize, block.bytes, record_result());
+  EXPECT_EQ(wait_for_result(), EIO);
+  EXPECT_EQ(reactor->open_file(path, kFileSize).error().code, EWOULDBLOCK);
+  EXPECT_EQ(reactor->open_file(path / "child", kFileSize).error().code, ENOTDIR);
+}
+
+TEST_P(FileTest, DestructionInACallbackFinishesTheOtherWritesSilently) {
+  int callback_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    file->write(index * kBlockSize, written_block.bytes, [&](int /*error*/) {
+      file.reset();
+      ++callback_count;
+    });
+  }
+  ASSERT_TRUE(run_until([&] { return !file; }));
+  file = reactor->open_file(path, kFileSize).value();
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(read_block(index * kBlockSize).bytes, written_block.bytes);
+  }
+  EXPECT_EQ(callback_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Directories, FileTest, testing::Values("/var/tmp", "/dev/shm"));
+
+}  // namespace
+}  // namespace symblock

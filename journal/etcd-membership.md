@@ -1,0 +1,36 @@
+# Restarting an etcd member
+
+## Problem
+
+Raft assumes that a member remembers its log. A member that returns with an empty or an old disk
+under its old ID can form a quorum with a lagging member, and a committed map version disappears.
+The nodes then refuse etcd, so nothing is answered wrongly, but no takeover is possible until an
+operator reseeds it.
+
+## Options
+
+1. **Replace the member only if its directory is empty.** An old directory looks like a current
+   one, so this misses half of the problem.
+2. **Replace the member at every start, if the others have a quorum.** Chosen. The member is down
+   anyway, so removing it costs no availability, and the data is a few megabytes. It needs
+   `--strict-reconfig-check=false`, because etcd otherwise refuses member changes for 5 s after any
+   member has connected.
+
+Without a quorum of the others, a member with data starts from it; otherwise a site could not
+restart after a power failure. An old disk can still cause a rollback in that case, and the nodes'
+stored maps catch it.
+
+An empty member cannot tell a new cluster from one whose other members are down. etcd's own check
+asks the peers and passes if none answers. So creating a cluster takes the explicit `--bootstrap`.
+
+## The client
+
+- libcurl resends a request when a kept-alive connection breaks. For a compare-and-swap that had
+  committed, the second attempt reports a conflict. `CURLOPT_PREREQFUNCTION` aborts the second send,
+  and also tells whether anything was sent: if not, the next member is tried in the same call, so a
+  crashed member costs a takeover no timeout.
+- A read is two transactions. The first is small and has the 300 ms timeout. The second downloads
+  deltas at the same revision, and its timeout doubles after each expiry, because the gateway needs
+  seconds to encode values of 10 MiB.
+- Each snapshot compacts etcd up to the previous one. etcd's periodic compaction would bound the
+  age of the history, but not its size.

@@ -1,0 +1,43 @@
+#include "cli/cluster_destage.hpp"
+
+#include <fmt/format.h>
+
+#include "base/units.hpp"
+#include "cli/cluster_status.hpp"
+#include "cli/command_error.hpp"
+#include "cli/output.hpp"
+
+namespace symblock {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+constexpr Duration kProgressTimeout = std::chrono::seconds(30);
+
+}  // namespace
+
+void destage_cluster(ClusterConnection& connection) {
+  const auto reply = connection.submit_request({.operation = AdminOperation::kStopCluster},
+                                               AdminClient::kNoTimeout);
+  ProgressPrinter progress;
+  std::pair<uint64_t, uint32_t> last_counts;
+  auto progress_time = Clock::now();
+  while (!connection.wait_for_reply(reply, kPollInterval)) {
+    const ClusterStatus status = require_success(fetch_status(connection, kProgressTimeout));
+    const uint64_t dirty_bytes =
+        status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes);
+    const std::string state = fmt::format("{} in {} slices left to destage",
+                                          format_size(dirty_bytes), status.summary.dirty_count);
+    progress.report_progress(state);
+    const std::pair counts(dirty_bytes, status.summary.dirty_count);
+    if (std::exchange(last_counts, counts) != counts) progress_time = Clock::now();
+    if (Clock::now() - progress_time > kProgressTimeout) {
+      throw CommandError("no progress for {}, with {}\n  {}", format_duration(kProgressTimeout),
+                         state, fmt::join(status.list_risks(), "\n  "));
+    }
+  }
+  require_success(**reply);
+}
+
+}  // namespace symblock

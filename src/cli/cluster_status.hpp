@@ -1,0 +1,34 @@
+// The map together with the nodes' metrics, and what they mean to an operator.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cli/cluster_connection.hpp"
+#include "map/map_health.hpp"
+
+namespace symblock {
+
+struct ClusterStatus {
+  MapPointer map;
+  HealthSummary summary;
+  std::vector<NodeMetrics> metrics;  // Of the nodes that answered.
+
+  // Returns null if the node did not answer.
+  [[nodiscard]] const NodeMetrics* find_metrics(NodeId id) const;
+  // Returns "up", "draining", "unresponsive" (up in the map, but silent) or "down".
+  [[nodiscard]] std::string_view get_node_state(const Node& node) const;
+  [[nodiscard]] std::vector<std::string> list_nodes_in_state(std::string_view state) const;
+  // The map's health, but at best degraded while a node is unresponsive.
+  [[nodiscard]] Health get_health() const;
+  // Returns the sum of `field` over the nodes with `role`.
+  [[nodiscard]] uint64_t sum_metric(NodeRole role, uint64_t ShardSample::* field) const;
+  // Returns one sentence per risk, most severe first, each with the operator's action if any.
+  [[nodiscard]] std::vector<std::string> list_risks() const;
+};
+
+// Needs one controller, and no etcd.
+Result<ClusterStatus> fetch_status(ClusterConnection& connection, Duration timeout = kAdminTimeout);
+
+}  // namespace symblock

@@ -1,0 +1,54 @@
+#include "cli/command.hpp"
+
+#include "base/units.hpp"
+#include "cli/command_error.hpp"
+
+namespace symblock {
+namespace {
+
+// Replaces an option's text by the decimal form of the number that `parse` returns.
+CLI::Validator make_number_transform(std::function<Result<uint64_t>(std::string_view)> parse,
+                                     const std::string& type_name) {
+  const auto transform = [parse = std::move(parse)](std::string& text) {
+    const Result<uint64_t> number = parse(text);
+    if (!number) return number.error().message;
+    text = std::to_string(*number);
+    return std::string();
+  };
+  return {transform, type_name};
+}
+
+}  // namespace
+
+CLI::App& add_noun(CLI::App& root, const std::string& name, const std::string& description) {
+  return *root.add_subcommand(name, description)->require_subcommand(1);
+}
+
+void add_config_option(CLI::App& command, ClientOptions& client) {
+  command.add_option("--config", client.config_path, "Client file (default: $SYMBLOCK_CONFIG)")
+      ->type_name("FILE");
+}
+
+CLI::App& add_client_command(CLI::App& parent, const std::string& name,
+                             const std::string& description, ClientOptions& client,
+                             std::function<void(ClusterConnection&)> action) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  add_config_option(command, client);
+  command.add_flag("--json", client.is_json, "Print JSON");
+  command.callback([&client, action = std::move(action)] {
+    ClusterConnection connection(require_success(load_client_config(client.config_path)));
+    action(connection);
+  });
+  return command;
+}
+
+CLI::Validator make_size_transform() { return make_number_transform(parse_size, "SIZE"); }
+
+CLI::Validator make_duration_transform() {
+  const auto parse_nanoseconds = [](std::string_view text) {
+    return parse_duration(text).map([](Duration value) -> uint64_t { return value.count(); });
+  };
+  return make_number_transform(parse_nanoseconds, "DURATION");
+}
+
+}  // namespace symblock

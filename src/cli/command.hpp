@@ -1,0 +1,46 @@
+// Building blocks of the command tree. Each noun has a file that defines its add_* function.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "cli/cluster_connection.hpp"
+
+namespace symblock {
+
+// The options that all client commands share. Outlives the command tree.
+struct ClientOptions {
+  std::filesystem::path config_path;
+  bool is_json = false;
+};
+
+void add_local_commands(CLI::App& root);
+void add_run_commands(CLI::App& root);
+void add_etcd_commands(CLI::App& root);
+void add_status_command(CLI::App& root, ClientOptions& client);
+void add_volume_commands(CLI::App& root, ClientOptions& client);
+void add_controller_commands(CLI::App& root, ClientOptions& client);
+void add_pool_commands(CLI::App& root, ClientOptions& client);
+void add_slice_commands(CLI::App& root, ClientOptions& client);
+void add_cluster_commands(CLI::App& root, ClientOptions& client);
+void add_recover_command(CLI::App& root, ClientOptions& client);
+void add_bench_command(CLI::App& root, ClientOptions& client);
+
+// Adds a command that requires a verb.
+CLI::App& add_noun(CLI::App& root, const std::string& name, const std::string& description);
+
+void add_config_option(CLI::App& command, ClientOptions& client);
+
+// Adds a command with --config and --json. `action` runs after parsing.
+CLI::App& add_client_command(CLI::App& parent, const std::string& name,
+                             const std::string& description, ClientOptions& client,
+                             std::function<void(ClusterConnection&)> action);
+
+// Option transforms from "10G" to bytes, and from "500ms" to nanoseconds.
+CLI::Validator make_size_transform();
+CLI::Validator make_duration_transform();
+
+}  // namespace symblock

@@ -1,0 +1,62 @@
+#include <csignal>
+
+#include "cli/cluster_destage.hpp"
+#include "cli/command_error.hpp"
+#include "cli/launcher.hpp"
+#include "cli/local_cluster.hpp"
+#include "cli/output.hpp"
+
+namespace symblock {
+namespace {
+
+// Any stopped node may be needed: a controller for its dirty data, a pool node as a replica, an
+// etcd member for the quorum. One that cannot start matters only if destage then stalls.
+void restart_for_destage(LocalCluster& cluster, const LocalNodes& stopped_nodes) {
+  for (LocalNode* node : stopped_nodes) {
+    if (node->is_agent()) continue;
+    print_message(fmt::format("Starting {} for the destage", node->name));
+    try {
+      cluster.spawn_nodes({node}, false);
+    } catch (const CommandError& error) {
+      print_message(error.what());
+    }
+  }
+}
+
+void destage_local_cluster(LocalCluster& cluster) {
+  try {
+    ClusterConnection connection(make_client_config(cluster.get_config()));
+    restart_for_destage(cluster, cluster.collect_stopped_nodes());
+    destage_cluster(connection);
+  } catch (const CommandError& error) {
+    std::string message = fmt::format("cannot destage: {}", error.what());
+    for (const LocalNode* node : cluster.collect_stopped_nodes()) {
+      if (node->is_agent()) continue;
+      message += fmt::format("\n{} is not running:{}", node->name, node->process.read_log_tail());
+    }
+    throw CommandError(
+        "{}\nThe caches and processes are kept. Remove the cause and run 'down' again, or discard "
+        "the dirty data with --accept-data-loss.",
+        message);
+  }
+}
+
+}  // namespace
+
+void stop_local_cluster(const std::filesystem::path& directory, bool accept_data_loss) {
+  LocalCluster cluster(directory);
+  const FileDescriptor lock = lock_directory(directory);
+  if (!accept_data_loss) {
+    if (!cluster.select_nodes(&LocalNode::has_cache_file).empty()) destage_local_cluster(cluster);
+    stop_nodes(cluster.select_nodes(&LocalNode::is_agent), SIGTERM);
+    // Without etcd the map is final, so no node evicts another one that exits before it. SIGKILL
+    // is safe for etcd, and skips the transfer of leadership to members that are exiting too.
+    stop_nodes(cluster.select_nodes(&LocalNode::is_etcd), SIGKILL);
+  }
+  stop_nodes(cluster.get_nodes(), accept_data_loss ? SIGKILL : SIGTERM);
+  for (const LocalNode* node : cluster.select_nodes(&LocalNode::has_cache_file)) {
+    std::filesystem::remove(node->cache_path);
+  }
+}
+
+}  // namespace symblock

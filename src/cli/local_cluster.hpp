@@ -1,0 +1,72 @@
+// The directory of a local cluster, and the processes that belong to it.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.hpp"
+#include "cli/node_process.hpp"
+#include "config/cluster_config.hpp"
+
+namespace symblock {
+
+// Fields that the role lacks are empty.
+struct LocalNode {
+  std::string name;
+  std::string role;  // As in `symblock run`.
+  NodeProcess process;
+  std::vector<uint16_t> ports;
+  std::filesystem::path data_directory;
+  std::filesystem::path cache_path;
+  uint64_t cache_size = 0;
+  std::string nbd_uri;
+
+  [[nodiscard]] bool is_etcd() const { return role == "etcd"; }
+  [[nodiscard]] bool is_agent() const { return role == "agent"; }
+  [[nodiscard]] bool has_cache_file() const { return std::filesystem::exists(cache_path); }
+  // Whether the node listens on all its ports. Throws CommandError, with the end of the node's
+  // log, if its process has exited.
+  [[nodiscard]] bool is_listening() const;
+  void require_running() const;
+};
+
+using LocalNodes = std::vector<LocalNode*>;
+
+std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory);
+// Serializes the commands that start and stop the processes of `directory`.
+FileDescriptor lock_directory(const std::filesystem::path& directory);
+
+// Methods throw CommandError. Those that start or stop nodes need the directory's lock.
+class LocalCluster {
+ public:
+  // Reads the cluster file in `directory`, which is absolute.
+  explicit LocalCluster(std::filesystem::path directory);
+
+  [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  [[nodiscard]] LocalNodes select_nodes(const std::function<bool(const LocalNode&)>& predicate);
+  [[nodiscard]] LocalNodes get_nodes();
+
+  // Resumes paused nodes, waits for killed ones to exit, and returns those that are not running.
+  LocalNodes collect_stopped_nodes();
+  // Starts the nodes, which must be stopped, and updates nodes.json. Starts none if a port is taken
+  // or the new caches do not fit in memory.
+  void spawn_nodes(const LocalNodes& nodes, bool is_etcd_bootstrap);
+
+ private:
+  void write_node_list() const;
+
+  std::filesystem::path directory_;
+  ClusterConfig config_;
+  std::vector<LocalNode> nodes_;
+};
+
+// Sends the signal, and SIGKILL after a timeout. Returns once the processes have exited.
+void stop_nodes(const LocalNodes& nodes, int signal_number);
+
+// Polls `condition`, and returns whether it became true within `timeout`.
+bool wait_until(const std::function<bool()>& condition, Duration timeout);
+
+}  // namespace symblock

@@ -1,0 +1,99 @@
+#include "cli/command.hpp"
+#include "cli/launcher.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint32_t kMaxLocalNodeCount = 256;
+constexpr uint32_t kMaxShardCount = 256;
+
+struct LocalOptions {
+  std::filesystem::path directory;
+  LocalSettings settings;
+  std::string node_name;
+  bool is_detached = false;
+  bool is_etcd_bootstrap = false;
+  bool accept_data_loss = false;
+};
+
+CLI::App& add_local_command(CLI::App& root, const std::string& name, const std::string& description,
+                            const std::shared_ptr<LocalOptions>& options,
+                            void (*action)(const LocalOptions&)) {
+  CLI::App& command = *root.add_subcommand(name, description);
+  command.add_option("--dir", options->directory, "The local cluster's directory")
+      ->type_name("DIR")
+      ->required();
+  command.callback([options, action] {
+    options->directory = std::filesystem::weakly_canonical(absolute(options->directory));
+    action(*options);
+  });
+  return command;
+}
+
+void add_duration_option(CLI::App& command, const std::string& name, std::optional<Duration>& value,
+                         const std::string& description) {
+  command
+      .add_option_function<int64_t>(
+          name, [&value](int64_t nanoseconds) { value = Duration(nanoseconds); }, description)
+      ->transform(make_duration_transform());
+}
+
+void add_settings_options(CLI::App& command, LocalSettings& settings) {
+  command.add_option("--controllers", settings.controller_count, "Controllers (default: 8)")
+      ->check(CLI::Range(1U, kMaxLocalNodeCount));
+  command.add_option("--shards", settings.shard_count, "Shards per controller (default: by cores)")
+      ->check(CLI::Range(1U, kMaxShardCount));
+  command
+      .add_option("--cache-size", settings.cache_size,
+                  "Cache per controller (default: by free memory, at most 512M)")
+      ->transform(make_size_transform());
+  command.add_option("--pool-nodes", settings.pool_node_count, "Pool nodes (default: 3)")
+      ->check(CLI::Range(2U, kMaxLocalNodeCount));
+  command
+      .add_option("--pool-shards", settings.pool_shard_count,
+                  "Shards per pool node (default: by cores)")
+      ->check(CLI::Range(1U, kMaxShardCount));
+  command
+      .add_option("--pool-capacity", settings.pool_capacity,
+                  "Capacity per pool node (default: by free disk space, at most 64G)")
+      ->transform(make_size_transform());
+  command.add_option("--etcd-members", settings.etcd_member_count, "etcd members (default: 3)")
+      ->check(CLI::IsMember({1, 3, 5}));
+  command.add_option("--slices", settings.slice_count, "Base slices (default: 4096)");
+  add_duration_option(command, "--destage-age", settings.destage_age,
+                      "Age at which a dirty block is destaged (default: 30s)");
+  add_duration_option(command, "--failure-timeout", settings.failure_timeout,
+                      "Silence after which a node is evicted (default: 500ms)");
+}
+
+}  // namespace
+
+void add_local_commands(CLI::App& root) {
+  const auto options = std::make_shared<LocalOptions>();
+
+  CLI::App& up = add_local_command(
+      root, "up", "Create or restart a local cluster", options, [](const LocalOptions& parsed) {
+        start_local_cluster(parsed.directory, parsed.settings, parsed.is_detached);
+      });
+  up.add_flag("--detach", options->is_detached, "Return once the cluster serves I/O");
+  add_settings_options(up, options->settings);
+
+  CLI::App& start = add_local_command(root, "start", "Start one stopped node of a local cluster",
+                                      options, [](const LocalOptions& parsed) {
+                                        start_local_node(parsed.directory, parsed.node_name,
+                                                         parsed.is_etcd_bootstrap);
+                                      });
+  start.add_option("NODE", options->node_name, "A name from DIR/nodes.json")->required();
+  start.add_flag("--bootstrap", options->is_etcd_bootstrap,
+                 "For an etcd member without data: form a new etcd cluster");
+
+  CLI::App& down =
+      add_local_command(root, "down", "Destage, stop a local cluster and free its caches", options,
+                        [](const LocalOptions& parsed) {
+                          stop_local_cluster(parsed.directory, parsed.accept_data_loss);
+                        });
+  down.add_flag("--accept-data-loss", options->accept_data_loss,
+                "Skip the destage, and lose the writes that are only in the caches");
+}
+
+}  // namespace symblock

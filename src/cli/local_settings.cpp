@@ -1,0 +1,144 @@
+#include "cli/local_settings.hpp"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <bit>
+#include <fstream>
+#include <random>
+
+#include "base/units.hpp"
+#include "cache/cache_file.hpp"
+#include "cli/command_error.hpp"
+#include "cli/loopback_ports.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+constexpr const char* kCacheDirectory = "/dev/shm";
+constexpr uint32_t kDefaultControllerCount = 8;
+constexpr uint32_t kDefaultPoolNodeCount = 3;
+constexpr uint32_t kDefaultEtcdMemberCount = 3;
+constexpr uint64_t kMaxDefaultCacheSize = 512 * kMebibyte;
+constexpr uint64_t kMaxDefaultPoolCapacity = uint64_t{64} << 30;
+constexpr uint32_t kMinSlicesPerShard = 16;
+
+// Returns 1 to `max_count` threads: one for every `cores_per_thread` cores.
+uint32_t choose_thread_count(uint32_t cores_per_thread, uint32_t max_count) {
+  cpu_set_t cores;
+  SYMBLOCK_CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
+  return std::clamp<uint32_t>(CPU_COUNT(&cores) / cores_per_thread, 1, max_count);
+}
+
+// All caches together take a quarter of the memory, which leaves room for other clusters.
+uint64_t choose_cache_size(uint32_t controller_count, uint32_t shard_count) {
+  const uint64_t size =
+      std::min(get_available_cache_memory() / 4 / controller_count, kMaxDefaultCacheSize);
+  return std::max<uint64_t>(std::bit_floor(size), 2 * kMinShardCacheSize * shard_count);
+}
+
+uint64_t choose_pool_capacity(uint32_t node_count, const std::filesystem::path& directory) {
+  const uint64_t capacity = std::filesystem::space(directory).available / 3 * 2 / node_count;
+  return std::min(capacity - capacity % kMebibyte, kMaxDefaultPoolCapacity);
+}
+
+NodeConfig make_node_config(std::string_view role, uint32_t number, uint32_t shard_count) {
+  const std::string name = fmt::format("{}-{}", role, number);
+  return {.name = name,
+          .control_endpoint = {kLoopbackAddress, allocate_ports(shard_count + 1)},
+          .failure_domain = name,
+          .shard_count = shard_count,
+          .data_directory = name};
+}
+
+NbdConfig make_nbd_config(uint32_t thread_count) {
+  return {{kLoopbackAddress, allocate_ports(1)}, thread_count};
+}
+
+void add_controllers(const LocalSettings& settings, ClusterConfig& config) {
+  const uint32_t count = settings.controller_count.value_or(kDefaultControllerCount);
+  // Three quarters of the cores are left to hosts, pool nodes and the kernel's network stack.
+  const uint32_t shard_count = settings.shard_count.value_or(choose_thread_count(4 * count, 8));
+  const uint64_t cache_size = settings.cache_size.value_or(choose_cache_size(count, shard_count));
+  for (uint32_t number = 1; number <= count; ++number) {
+    const NodeConfig node = make_node_config("controller", number, shard_count);
+    config.controllers.push_back(
+        {node, cache_size,
+         fmt::format("{}/symblock-{:016x}-{}", kCacheDirectory, config.cluster_id, node.name),
+         make_nbd_config(shard_count)});
+  }
+  config.slice_count = settings.slice_count.value_or(
+      std::max(config.slice_count, std::bit_ceil(kMinSlicesPerShard * count * shard_count)));
+}
+
+void add_pools(const LocalSettings& settings, const std::filesystem::path& directory,
+               ClusterConfig& config) {
+  const uint32_t count = settings.pool_node_count.value_or(kDefaultPoolNodeCount);
+  const uint32_t shard_count =
+      settings.pool_shard_count.value_or(choose_thread_count(5 * count, 2));
+  const uint64_t capacity = settings.pool_capacity.value_or(choose_pool_capacity(count, directory));
+  for (uint32_t number = 1; number <= count; ++number) {
+    config.pools.push_back({make_node_config("pool", number, shard_count), capacity});
+  }
+}
+
+template <typename Value, typename Formatter>
+void check_setting(std::string_view option, const std::optional<Value>& given,
+                   std::type_identity_t<Value> stored, Formatter format_value) {
+  if (!given || *given == stored) return;
+  throw CommandError("{} {} conflicts with the existing cluster, which has {}; omit the option",
+                     option, format_value(*given), format_value(stored));
+}
+
+}  // namespace
+
+ClusterConfig make_local_config(const LocalSettings& settings,
+                                const std::filesystem::path& directory) {
+  std::random_device random;
+  ClusterConfig config{.cluster_id = std::uniform_int_distribution<uint64_t>(1)(random)};
+  config.max_dirty_age = settings.destage_age.value_or(config.max_dirty_age);
+  config.failure_timeout = settings.failure_timeout.value_or(config.failure_timeout);
+  add_controllers(settings, config);
+  add_pools(settings, directory, config);
+  const uint32_t member_count = settings.etcd_member_count.value_or(kDefaultEtcdMemberCount);
+  for (uint32_t number = 1; number <= member_count; ++number) {
+    const std::string name = fmt::format("etcd-{}", number);
+    config.etcd_members.push_back(
+        {name, kLoopbackAddress, allocate_ports(1), allocate_ports(1), name});
+  }
+  config.agents.push_back({"agent", make_nbd_config(choose_thread_count(8, 4))});
+  require_success<UsageError>(validate_cluster_config(config));
+  return config;
+}
+
+void check_settings_match(const LocalSettings& settings, const ClusterConfig& config) {
+  const auto format_count = [](uint32_t count) { return count; };
+  const ControllerConfig& controller = config.controllers.front();
+  const PoolConfig& pool = config.pools.front();
+  check_setting("--controllers", settings.controller_count, config.controllers.size(),
+                format_count);
+  check_setting("--shards", settings.shard_count, controller.shard_count, format_count);
+  check_setting("--cache-size", settings.cache_size, controller.cache_size, format_exact_size);
+  check_setting("--pool-nodes", settings.pool_node_count, config.pools.size(), format_count);
+  check_setting("--pool-shards", settings.pool_shard_count, pool.shard_count, format_count);
+  check_setting("--pool-capacity", settings.pool_capacity, pool.capacity, format_exact_size);
+  check_setting("--etcd-members", settings.etcd_member_count, config.etcd_members.size(),
+                format_count);
+  check_setting("--slices", settings.slice_count, config.slice_count, format_count);
+  check_setting("--destage-age", settings.destage_age, config.max_dirty_age, format_duration);
+  check_setting("--failure-timeout", settings.failure_timeout, config.failure_timeout,
+                format_duration);
+}
+
+uint64_t get_available_cache_memory() {
+  std::ifstream memory_info("/proc/meminfo");
+  std::string word;
+  while (memory_info >> word && word != "MemAvailable:") {
+  }
+  uint64_t kibibytes = 0;
+  memory_info >> kibibytes;
+  return std::min<uint64_t>(kibibytes * 1024, std::filesystem::space(kCacheDirectory).available);
+}
+
+}  // namespace symblock

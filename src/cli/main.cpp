@@ -1,0 +1,76 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdio>
+#include <exception>
+
+#include "cli/command.hpp"
+#include "cli/command_error.hpp"
+#include "cli/output.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr int kFailureStatus = 1;
+constexpr int kUsageStatus = 2;
+
+int report_error(std::string_view message, int exit_status) {
+  print_message(fmt::format("symblock: {}", message));
+  return exit_status;
+}
+
+// CLI11 reports a missing subcommand before the unknown word that was meant to be one.
+int report_parse_error(const CLI::App& root, const CLI::ParseError& error) {
+  const std::vector<std::string> unknown_arguments = root.remaining(true);
+  std::string command_name = root.get_name();
+  for (const CLI::App* command = &root; !command->get_subcommands().empty();) {
+    command = command->get_subcommands().front();
+    command_name += " " + command->get_name();
+  }
+  const std::string cause = unknown_arguments.empty()
+                                ? error.what()
+                                : fmt::format("unknown argument '{}'", unknown_arguments.front());
+  return report_error(fmt::format("{}\nRun '{} --help' for usage.", cause, command_name),
+                      kUsageStatus);
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  ClientOptions client;
+  CLI::App root("Symmetric active-active block storage", "symblock");
+  root.require_subcommand(1);
+  root.set_version_flag("--version", "symblock " SYMBLOCK_VERSION);
+  add_config_option(root, client);
+  add_local_commands(root);
+  add_run_commands(root);
+  add_status_command(root, client);
+  add_volume_commands(root, client);
+  add_controller_commands(root, client);
+  add_pool_commands(root, client);
+  add_slice_commands(root, client);
+  add_cluster_commands(root, client);
+  add_etcd_commands(root);
+  add_recover_command(root, client);
+  add_bench_command(root, client);
+  try {
+    root.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    return root.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return report_parse_error(root, error);
+  } catch (const UsageError& error) {
+    return report_error(error.what(), kUsageStatus);
+  } catch (const std::exception& error) {
+    return report_error(error.what(), kFailureStatus);
+  }
+  return std::fflush(stdout) == 0 ? 0 : report_error("cannot write to stdout", kFailureStatus);
+}
+
+}  // namespace
+}  // namespace symblock
+
+int main(int argument_count, char** arguments) {
+  // stdout is for results. `run` installs the logger of its role.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("command"));
+  spdlog::set_level(spdlog::level::err);
+  return symblock::run_command_line(argument_count, arguments);
+}

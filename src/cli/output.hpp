@@ -1,0 +1,43 @@
+// Results go to stdout, as a table or as JSON. Messages and progress go to stderr.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <chrono>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace symblock {
+
+using Json = nlohmann::ordered_json;
+
+struct Column {
+  std::string_view title;
+  std::string_view key;  // In each row. A key that ends in "_bytes" is shown as a size.
+};
+
+// Prints one line.
+void print_json(const Json& value);
+// `rows` is an array of objects.
+void print_table(const Json& rows, const std::vector<Column>& columns);
+void print_rows(const Json& rows, const std::vector<Column>& columns, bool is_json);
+// Prints `object` as JSON, or as one line per key.
+void print_object(const Json& object, bool is_json);
+
+// Ignores write errors, so that a closed stderr cannot interrupt an operation.
+void print_message(std::string_view text);
+
+// Joins the first few names, and counts the others.
+std::string format_name_list(const std::vector<std::string>& names);
+
+// Prints at most one message per second, and none in the first second.
+class ProgressPrinter {
+ public:
+  void report_progress(std::string_view text);
+
+ private:
+  std::chrono::steady_clock::time_point print_time_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace symblock

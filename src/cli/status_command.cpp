@@ -1,0 +1,77 @@
+#include <algorithm>
+
+#include "base/units.hpp"
+#include "cli/command.hpp"
+#include "cli/command_error.hpp"
+#include "cli/node_commands.hpp"
+
+namespace symblock {
+namespace {
+
+// Keeps the output on one screen.
+constexpr size_t kMaxNodeRowCount = 12;
+
+Json describe_status(const ClusterStatus& status) {
+  const HealthSummary& summary = status.summary;
+  const auto sum_controllers = [&status](uint64_t ShardSample::* field) {
+    return status.sum_metric(NodeRole::kController, field);
+  };
+  return {{"health", get_health_name(status.get_health())},
+          {"map_version", status.map->version},
+          {"is_stopping", status.map->settings.is_stopping},
+          {"volume_count", status.map->volumes->size()},
+          {"session_count", status.map->sessions->size()},
+          {"dirty_bytes", sum_controllers(&ShardSample::dirty_bytes)},
+          {"single_copy_bytes", sum_controllers(&ShardSample::single_copy_bytes)},
+          {"slices",
+           {{"total", summary.slice_count},
+            {"may_be_dirty", summary.dirty_count},
+            {"syncing", summary.syncing_count},
+            {"unmirrored", summary.unmirrored_count},
+            {"pool_degraded", summary.pool_degraded_count},
+            {"without_home", summary.homeless_count},
+            {"pool_offline", summary.pool_offline_count},
+            {"lost", summary.lost_count}}},
+          {"risks", status.list_risks()},
+          {"controllers", describe_nodes(status, NodeRole::kController)},
+          {"pool_nodes", describe_nodes(status, NodeRole::kPool)}};
+}
+
+// A truncated table starts with the nodes that are not up.
+void print_node_table(Json::array_t rows, NodeRole role, std::string_view noun) {
+  const size_t row_count = rows.size();
+  if (row_count > kMaxNodeRowCount) {
+    std::ranges::stable_partition(rows, [](const Json& row) { return row["state"] != "up"; });
+    rows.resize(kMaxNodeRowCount);
+  }
+  fmt::print("\n");
+  print_table(rows, get_node_columns(role));
+  if (rows.size() < row_count) {
+    fmt::print("{} more: run 'symblock {} list'\n", row_count - rows.size(), noun);
+  }
+}
+
+void print_status(const Json& status) {
+  fmt::print("Health: {}\n", status["health"].get<std::string>());
+  for (const Json& risk : status["risks"]) fmt::print("  {}\n", risk.get<std::string>());
+  fmt::print("Data:   {} volumes, {} dirty, {} with a single copy\n",
+             status["volume_count"].get<size_t>(), format_size(status["dirty_bytes"]),
+             format_size(status["single_copy_bytes"]));
+  fmt::print("Map:    version {}, {} slices, {} sessions\n", status["map_version"].get<size_t>(),
+             status["slices"]["total"].get<size_t>(), status["session_count"].get<size_t>());
+  print_node_table(status["controllers"], NodeRole::kController, "controller");
+  print_node_table(status["pool_nodes"], NodeRole::kPool, "pool");
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& root, ClientOptions& client) {
+  add_client_command(root, "status", "Show the cluster's health and what is at risk", client,
+                     [&client](ClusterConnection& connection) {
+                       const Json status =
+                           describe_status(require_success(fetch_status(connection)));
+                       client.is_json ? print_json(status) : print_status(status);
+                     });
+}
+
+}  // namespace symblock

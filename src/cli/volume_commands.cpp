@@ -1,0 +1,150 @@
+#include <algorithm>
+
+#include "cli/command.hpp"
+#include "cli/command_error.hpp"
+#include "cli/slice_description.hpp"
+#include "map/map_health.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr const char* kWriteBackName = "write-back";
+constexpr const char* kWriteThroughName = "write-through";
+
+Json describe_volume(const Volume& volume, const HealthSummary& summary) {
+  const bool is_lost = std::ranges::count(summary.lost_volumes, volume.id) > 0;
+  return {{"name", volume.name},
+          {"id", volume.id},
+          {"size_bytes", volume.size},
+          {"policy", volume.policy == WritePolicy::kWriteBack ? kWriteBackName : kWriteThroughName},
+          {"has_lost_data", is_lost}};
+}
+
+void print_volumes(const ClusterMap& map, bool is_json) {
+  const HealthSummary summary = summarize_health(map);
+  Json::array_t rows;
+  for (const auto& [id, volume] : *map.volumes) rows.push_back(describe_volume(volume, summary));
+  std::ranges::sort(
+      rows, [](const Json& left, const Json& right) { return left["name"] < right["name"]; });
+  print_rows(rows,
+             {{"NAME", "name"},
+              {"ID", "id"},
+              {"SIZE", "size_bytes"},
+              {"POLICY", "policy"},
+              {"LOST DATA", "has_lost_data"}},
+             is_json);
+}
+
+// Adds a command that sends the returned request, once its options have filled it in.
+std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std::string& name,
+                                                       const std::string& description,
+                                                       ClientOptions& client,
+                                                       AdminOperation operation) {
+  const auto request = std::make_shared<AdminRequest>();
+  request->operation = operation;
+  const auto apply_change = [request, &client](ClusterConnection& connection) {
+    const MapPointer map = connection.apply_change(*request);
+    if (client.is_json) print_json({{"map_version", map->version}});
+  };
+  return {add_client_command(noun, name, description, client, apply_change), *request};
+}
+
+void add_size_option(CLI::App& command, AdminRequest& request) {
+  command.add_option("--size", request.size, "A multiple of 512 bytes, such as 10G")
+      ->required()
+      ->transform(make_size_transform());
+}
+
+void add_create_command(CLI::App& noun, ClientOptions& client) {
+  const auto [command, request] = add_change_command(
+      noun, "create", "Create thin volumes, all or none", client, AdminOperation::kCreateVolumes);
+  command.add_option("NAME", request.names, "The new volumes")->required();
+  add_size_option(command, request);
+  const auto set_policy = [&policy = request.policy](const std::string& name) {
+    policy = name == kWriteBackName ? WritePolicy::kWriteBack : WritePolicy::kWriteThrough;
+  };
+  command
+      .add_option_function<std::string>(
+          "--policy", set_policy,
+          "Writes are acknowledged from two caches (default), or once they are in the pool too")
+      ->check(CLI::IsMember({kWriteBackName, kWriteThroughName}));
+}
+
+void add_resize_command(CLI::App& noun, ClientOptions& client) {
+  const auto [command, request] =
+      add_change_command(noun, "resize", "Grow a volume", client, AdminOperation::kResizeVolume);
+  command.add_option("NAME", request.name, "The volume")->required();
+  add_size_option(command, request);
+}
+
+void add_rename_command(CLI::App& noun, ClientOptions& client) {
+  const auto [command, request] =
+      add_change_command(noun, "rename", "Rename a volume", client, AdminOperation::kRenameVolume);
+  command.add_option("NAME", request.name, "The volume")->required();
+  command.add_option("NEW_NAME", request.new_name, "Its new name")->required();
+}
+
+void add_delete_command(CLI::App& noun, ClientOptions& client) {
+  const auto [command, request] =
+      add_change_command(noun, "delete", "Delete volumes and their data, all or none", client,
+                         AdminOperation::kDeleteVolumes);
+  command.add_option("NAME", request.names, "The volumes")->required();
+}
+
+void add_show_command(CLI::App& noun, ClientOptions& client) {
+  const auto name = std::make_shared<std::string>();
+  const auto show_volume = [name, &client](ClusterConnection& connection) {
+    const MapPointer map = connection.fetch_map();
+    print_object(describe_volume(require_volume(*map, *name), summarize_health(*map)),
+                 client.is_json);
+  };
+  add_client_command(noun, "show", "Show one volume", client, show_volume)
+      .add_option("NAME", *name, "The volume")
+      ->required();
+}
+
+void add_locate_command(CLI::App& noun, ClientOptions& client) {
+  struct Arguments {
+    std::string name;
+    uint64_t offset = 0;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const auto locate_offset = [arguments, &client](ClusterConnection& connection) {
+    const MapPointer map = connection.fetch_map();
+    const Volume& volume = require_volume(*map, arguments->name);
+    if (arguments->offset >= volume.size) {
+      throw CommandError("offset {} is outside volume '{}', which has {} bytes", arguments->offset,
+                         volume.name, volume.size);
+    }
+    const RoutingKey key = get_routing_key(volume.id, arguments->offset / kBlockSize);
+    Json location = {{"volume", volume.name},
+                     {"offset", arguments->offset},
+                     {"routing_key", fmt::format("{:016x}", key)}};
+    location.update(describe_slice(*map, map->get_slice(key)));
+    print_object(location, client.is_json);
+  };
+  CLI::App& command = add_client_command(noun, "locate", "Show the nodes that hold an offset",
+                                         client, locate_offset);
+  command.add_option("NAME", arguments->name, "The volume")->required();
+  command.add_option("OFFSET", arguments->offset, "A byte offset, such as 4096 or 1G")
+      ->required()
+      ->transform(make_size_transform());
+}
+
+}  // namespace
+
+void add_volume_commands(CLI::App& root, ClientOptions& client) {
+  CLI::App& noun = add_noun(root, "volume", "Manage volumes");
+  add_create_command(noun, client);
+  add_client_command(noun, "list", "List the volumes", client,
+                     [&client](ClusterConnection& connection) {
+                       print_volumes(*connection.fetch_map(), client.is_json);
+                     });
+  add_show_command(noun, client);
+  add_resize_command(noun, client);
+  add_rename_command(noun, client);
+  add_delete_command(noun, client);
+  add_locate_command(noun, client);
+}
+
+}  // namespace symblock

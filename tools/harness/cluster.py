@@ -189,15 +189,13 @@ class Cluster:
 
     def wait_for_health(self, health: str = "ok",
                         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
-        wait_until(lambda: self.get_status()["health"] == health, f"health {health}",
+        wait_until(lambda: health == str(self.get_status()["health"]), f"health {health}",
                    timeout_seconds)
 
     def wait_for_state(self, name: str, state: str) -> None:
         """Waits until the map lists a controller or a pool node as "up" or "down"."""
-        wait_until(lambda: self.get_node_status(name)["state"] == state, f"{name} to be {state}")
-
-    def wait_for_destage(self) -> None:
-        wait_until(lambda: self.get_status()["dirty_bytes"] == 0, "dirty_bytes to reach 0")
+        wait_until(lambda: state == str(self.get_node_status(name)["state"]),
+                   f"{name} to be {state}")
 
     def create_volume(self, name: str, size: int | str, policy: str = "write-back") -> None:
         self.run_command("volume", "create", name, "--size", size, "--policy", policy)
@@ -209,6 +207,6 @@ class Cluster:
 def has_exited(process: psutil.Process) -> bool:
     """The main thread is a zombie before the other threads have released the process's files."""
     try:
-        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
+        return bool(process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1)
     except psutil.NoSuchProcess:
         return True

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -21,7 +22,7 @@ struct BenchOptions {
   std::optional<uint64_t> seed;
   double rate = 0;  // 0 measures saturation.
   double duration_seconds = 60;
-  std::optional<double> warmup_seconds;
+  std::optional<uint32_t> warmup_seconds;
   double timeout_seconds = 60;
   uint32_t queue_depth = 4096;
   std::vector<std::string> nbd_uris;
@@ -33,5 +34,9 @@ struct BenchOptions {
   bool allows_errors = false;
   bool prints_json = false;
 };
+
+inline std::chrono::nanoseconds convert_seconds(double seconds) {
+  return std::chrono::ceil<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
+}
 
 }  // namespace symblock::bench

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <cstdint>
+
+#include "base/types.hpp"
+
+namespace symblock::bench {
+
+// Log-linear buckets. A quantile is at most 1/64 above its exact value, and never below it.
+class LatencyHistogram {
+ public:
+  void add_sample(Duration latency) {
+    const auto value = static_cast<uint64_t>(std::max(latency, Duration{}).count());
+    const auto shift = static_cast<unsigned>(std::bit_width(value >> (kPrecisionBits + 1)));
+    ++buckets_[(size_t{shift} << kPrecisionBits) + (value >> shift)];
+    ++count_;
+    maximum_ = std::max(maximum_, latency);
+  }
+
+  void add_histogram(const LatencyHistogram& other) {
+    for (size_t index = 0; index < buckets_.size(); ++index) {
+      buckets_[index] += other.buckets_[index];
+    }
+    count_ += other.count_;
+    maximum_ = std::max(maximum_, other.maximum_);
+  }
+
+  [[nodiscard]] uint64_t get_count() const { return count_; }
+  [[nodiscard]] Duration get_maximum() const { return maximum_; }
+
+  // Returns 0 without samples.
+  [[nodiscard]] Duration get_quantile(double quantile) const {
+    const auto rank = static_cast<uint64_t>(std::ceil(quantile * static_cast<double>(count_)));
+    size_t index = 0;
+    for (uint64_t total = buckets_[0]; total < rank; total += buckets_[index]) ++index;
+    const size_t shift = std::max<size_t>(index >> kPrecisionBits, 1) - 1;
+    const uint64_t bucket_end = (index - (shift << kPrecisionBits) + 1) << shift;
+    return std::min(Duration(bucket_end - 1), maximum_);
+  }
+
+ private:
+  static constexpr unsigned kPrecisionBits = 6;
+
+  std::array<uint64_t, (64 - kPrecisionBits) << kPrecisionBits> buckets_{};
+  uint64_t count_ = 0;
+  Duration maximum_{};
+};
+
+}  // namespace symblock::bench

@@ -1,0 +1,128 @@
+#include "bench/request_source.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/hash.hpp"
+
+namespace symblock::bench {
+namespace {
+
+double convert_to_fraction(uint64_t bits) { return static_cast<double>(bits >> 11) * 0x1p-53; }
+
+std::vector<double> compute_zipf_weights(uint32_t count, double exponent) {
+  std::vector<double> weights(count);
+  for (uint32_t rank = 0; rank < count; ++rank) weights[rank] = std::pow(rank + 1, -exponent);
+  return weights;
+}
+
+// Leaves room for the largest request in both the hot and the cold part of a volume.
+uint64_t compute_hot_data_size(const Workload& workload, uint64_t volume_size) {
+  const uint64_t min_size = std::max<uint64_t>(workload.max_request_size, kBlockSize);
+  const auto size =
+      static_cast<uint64_t>(workload.hot_data_fraction * static_cast<double>(volume_size));
+  return std::clamp(size - (size % kBlockSize), min_size, volume_size - min_size);
+}
+
+}  // namespace
+
+VolumeScan::VolumeScan(const DataLayout& layout, RequestClass request_class)
+    : layout_(layout), request_class_(request_class), first_extents_{0} {
+  for (const uint64_t size : layout.volume_sizes) {
+    first_extents_.push_back(first_extents_.back() + ((size + kExtentSize - 1) / kExtentSize));
+  }
+}
+
+std::optional<RequestPlan> VolumeScan::generate_request(Duration /*elapsed*/) {
+  const uint64_t extent = next_extent_++;
+  if (extent >= first_extents_.back()) return std::nullopt;
+  const auto volume_index = static_cast<uint32_t>(std::ranges::upper_bound(first_extents_, extent) -
+                                                  first_extents_.begin() - 1);
+  const uint64_t offset = (extent - first_extents_[volume_index]) * kExtentSize;
+  const auto length = std::min<uint64_t>(kExtentSize, layout_.volume_sizes[volume_index] - offset);
+  return RequestPlan{request_class_, volume_index, offset, static_cast<uint32_t>(length)};
+}
+
+TrafficGenerator::TrafficGenerator(const Workload& workload, const DataLayout& layout,
+                                   std::atomic<uint64_t>& log_position, std::seed_seq& seed)
+    : workload_(workload),
+      layout_(layout),
+      log_position_(log_position),
+      random_(seed),
+      volume_distribution_(
+          compute_zipf_weights(layout.data_volume_count, workload.volume_zipf_exponent)),
+      hot_data_size_(compute_hot_data_size(workload, layout.volume_sizes.front())) {}
+
+std::optional<RequestPlan> TrafficGenerator::generate_request(Duration elapsed) {
+  const double target = generate_fraction();
+  if (target < workload_.log_fraction) {
+    const uint64_t position = log_position_.fetch_add(workload_.log_write_size);
+    return RequestPlan{RequestClass::kLogWrite, layout_.data_volume_count,
+                       position % workload_.log_size,
+                       static_cast<uint32_t>(workload_.log_write_size)};
+  }
+  RequestPlan plan;
+  if (generate_fraction() * (1 - workload_.log_fraction) <
+      workload_.write_fraction - workload_.log_fraction) {
+    plan.request_class = RequestClass::kWrite;
+  }
+  if (target < workload_.log_fraction + workload_.hot_spot_fraction) {
+    const Duration interval = workload_.hot_spot_jump_interval;
+    const auto jump_count = static_cast<uint64_t>(interval == Duration{} ? 0 : elapsed / interval);
+    plan.volume_index = static_cast<uint32_t>(layout_.volume_sizes.size() - 1);
+    choose_range(jump_count % kHotSpotPositionCount * kExtentSize, workload_.hot_spot_size, plan);
+    return plan;
+  }
+  plan.volume_index = choose_volume(elapsed);
+  const uint64_t volume_size = layout_.volume_sizes.front();
+  if (workload_.hot_access_fraction == 0) {
+    choose_range(0, volume_size, plan);
+  } else if (generate_fraction() < workload_.hot_access_fraction) {
+    choose_range(0, hot_data_size_, plan);
+  } else {
+    choose_range(hot_data_size_, volume_size - hot_data_size_, plan);
+  }
+  return plan;
+}
+
+double TrafficGenerator::generate_fraction() { return convert_to_fraction(random_()); }
+
+uint64_t TrafficGenerator::generate_below(uint64_t limit) {
+  return std::uniform_int_distribution<uint64_t>(0, limit - 1)(random_);
+}
+
+// Rejection sampling. All threads derive the same bursting volumes from the time.
+uint32_t TrafficGenerator::choose_volume(Duration elapsed) {
+  while (true) {
+    const uint32_t volume_index = volume_distribution_(random_);
+    if (workload_.burst_volume_fraction == 0) return volume_index;
+    const auto period = static_cast<uint64_t>(elapsed / workload_.burst_interval);
+    const IntegerHash hash;
+    if (convert_to_fraction(hash(hash(period + 1) + volume_index)) <
+            workload_.burst_volume_fraction ||
+        generate_fraction() * workload_.burst_factor < 1) {
+      return volume_index;
+    }
+  }
+}
+
+void TrafficGenerator::choose_range(uint64_t region_offset, uint64_t region_size,
+                                    RequestPlan& plan) {
+  uint64_t length = workload_.min_request_size;
+  if (length < workload_.max_request_size) {
+    length <<= generate_below(std::bit_width(workload_.max_request_size / length));
+  }
+  uint64_t alignment = std::min<uint64_t>(length, kBlockSize);
+  if (workload_.unaligned_fraction > 0 && generate_fraction() < workload_.unaligned_fraction) {
+    alignment = kSectorSize;
+    if (length > workload_.min_request_size) {
+      length -= generate_below(length / 2 / kSectorSize) * kSectorSize;
+    }
+  }
+  plan.length = static_cast<uint32_t>(length);
+  plan.offset =
+      region_offset + (generate_below(((region_size - length) / alignment) + 1) * alignment);
+}
+
+}  // namespace symblock::bench

@@ -1,0 +1,68 @@
+// Sequences of requests: a workload's traffic, or one pass over all data.
+#pragma once
+
+#include <boost/random/discrete_distribution.hpp>
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "bench/workload.hpp"
+
+namespace symblock::bench {
+
+enum class RequestClass : uint8_t { kRead, kWrite, kLogWrite };
+inline constexpr size_t kRequestClassCount = 3;
+
+struct RequestPlan {
+  RequestClass request_class = RequestClass::kRead;
+  uint32_t volume_index = 0;  // In DataLayout::volume_sizes.
+  uint64_t offset = 0;
+  uint32_t length = 0;
+};
+
+class RequestSource {
+ public:
+  virtual ~RequestSource() = default;
+  // `elapsed` is the time since the start of the phase. Returns nothing at the end.
+  virtual std::optional<RequestPlan> generate_request(Duration elapsed) = 0;
+};
+
+// Reads or writes every extent of every volume once. Threads share one scan.
+class VolumeScan final : public RequestSource {
+ public:
+  VolumeScan(const DataLayout& layout, RequestClass request_class);
+  std::optional<RequestPlan> generate_request(Duration elapsed) override;
+
+ private:
+  const DataLayout& layout_;
+  RequestClass request_class_;
+  std::vector<uint64_t> first_extents_;  // Of each volume, and then the total.
+  std::atomic<uint64_t> next_extent_{0};
+};
+
+// One thread's endless traffic. Threads share `log_position`, which keeps the log sequential.
+class TrafficGenerator final : public RequestSource {
+ public:
+  TrafficGenerator(const Workload& workload, const DataLayout& layout,
+                   std::atomic<uint64_t>& log_position, std::seed_seq& seed);
+  std::optional<RequestPlan> generate_request(Duration elapsed) override;
+
+ private:
+  double generate_fraction();
+  uint64_t generate_below(uint64_t limit);
+  uint32_t choose_volume(Duration elapsed);
+  // Sets the length, and an offset within the `region_size` bytes at `region_offset`.
+  void choose_range(uint64_t region_offset, uint64_t region_size, RequestPlan& plan);
+
+  const Workload& workload_;
+  const DataLayout& layout_;
+  std::atomic<uint64_t>& log_position_;
+  std::mt19937_64 random_;
+  boost::random::discrete_distribution<uint32_t> volume_distribution_;  // An alias table.
+  uint64_t hot_data_size_;
+};
+
+}  // namespace symblock::bench

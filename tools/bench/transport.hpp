@@ -1,0 +1,39 @@
+// How one thread's hosts reach the volumes.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+#include "client/block_request.hpp"
+#include "map/map_store.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock::bench {
+
+// Used by one thread, which need not be the one that created it.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  // Sends a read or a write from the next host, and returns that host's session, or 0 if the server
+  // owns it. On failure the request has no effect and does not complete.
+  virtual Result<SessionId> submit(BlockRequest& request, uint32_t volume_index) = 0;
+  // Sends what was submitted, waits up to `timeout` for responses and runs their handlers.
+  virtual void poll(Duration timeout) = 0;
+};
+
+// Each session is a host with its own connection to every shard.
+Result<std::unique_ptr<Transport>> create_library_transport(MapStore& store,
+                                                            const Identity& identity,
+                                                            std::span<const SessionId> session_ids);
+
+// Has one connection per volume. Connections are spread over `server_uris`, starting at
+// `first_server_index`, and one that breaks fails its requests and moves to the next server.
+Result<std::unique_ptr<Transport>> create_nbd_transport(std::vector<std::string> server_uris,
+                                                        std::span<const std::string> volume_names,
+                                                        size_t first_server_index);
+
+}  // namespace symblock::bench

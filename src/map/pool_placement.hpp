@@ -44,7 +44,8 @@ const PoolReplica* find_merging_replica(const BaseSlice& base);
 // A base slice is readable with one in-sync replica, and fully redundant with two.
 size_t count_pool_replicas(const BaseSlice& base, ReplicaState state);
 
-// Whether reads of `volume` in `base` fail, whatever its policy, until an operator accepts the loss.
+// Whether reads of `volume` in `base` fail, whatever its policy, until an operator accepts the
+// loss.
 constexpr bool is_pool_data_lost(const BaseSlice& base, const Volume& volume) {
   return base.pool_loss_version > volume.accepted_loss_version;
 }

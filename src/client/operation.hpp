@@ -33,7 +33,8 @@ struct Operation : OperationHook {
   }
 };
 
-using OperationList = boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>>;
+using OperationList =
+    boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>>;
 
 // Sets the type and range of `operation` to the part of `request` that begins `position` bytes into
 // it. A read or a query is cut at extents only: slices may change until it is sent.

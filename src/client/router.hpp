@@ -127,8 +127,8 @@ class Router final : private MessageHandler {
   OperationList deferred_;  // Waiting for a map change, a link's recovery or a back-off.
   bool is_connect_all_pending_ = false;
   uint64_t stalled_tick_count_ = 0;
-  uint64_t poll_count_ = 0;
-  uint64_t map_channel_count_;  // Starts at random, so that hosts ask different controllers.
+  uint64_t polled_index_ = 0;
+  uint64_t map_channel_count_;      // Starts at random, so that hosts ask different controllers.
   Channel* map_channel_ = nullptr;  // To any incarnation of some controller, only for its map.
   ClientMetrics metrics_;
   Messenger messenger_;

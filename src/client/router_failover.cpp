@@ -13,9 +13,13 @@ namespace {
 constexpr uint64_t kIdleTickCount = 50;
 // A forwarder that answers pings gets this many silence timeouts before another one is tried.
 constexpr uint64_t kForwardingTimeoutFactor = 4;
+// A new connection for the map is opened once per silence timeout, or this many times less often.
+constexpr uint64_t kSlowMapPollFactor = 16;
 
 // Returns 1, 2, 4, 8 and then 16 for a `count` of 1, 2, 3, 4 and more.
-uint64_t get_backoff_factor(uint32_t count) { return uint64_t{1} << (std::clamp(count, 1U, 5U) - 1); }
+uint64_t get_backoff_factor(uint32_t count) {
+  return uint64_t{1} << (std::clamp(count, 1U, 5U) - 1);
+}
 
 // Returns the controllers of `map` in a cyclic order whose start depends on `rotation`.
 std::vector<const Node*> list_controllers(const ClusterMap& map, uint64_t rotation) {
@@ -30,9 +34,9 @@ std::vector<const Node*> list_controllers(const ClusterMap& map, uint64_t rotati
   return controllers;
 }
 
-bool is_node_up(const ClusterMap& map, NodeId id) {
-  const Node* node = map.find_node(id);
-  return node != nullptr && node->is_up;
+bool is_shard_up(const ClusterMap& map, ShardId shard) {
+  const Node* node = map.find_node(shard.node);
+  return node != nullptr && node->is_up && shard.index < node->shard_count;
 }
 
 }  // namespace
@@ -104,7 +108,7 @@ void Router::handle_map(const ClusterMap* previous) {
   map_ = &map;
   if (previous != nullptr && previous->nodes != map.nodes) {
     for (Link& link : links_) {
-      if (is_node_up(map, link.shard.node)) continue;
+      if (is_shard_up(map, link.shard)) continue;
       disconnect(link);
       if (std::exchange(link.failure_count, 0) != 0) --failed_link_count_;
     }
@@ -228,17 +232,23 @@ void Router::send_ping(Link& link) {
 // An announcement may be missing: the host's only peers may be cut off, or may all have restarted
 // with incarnations that its map does not name. Any reply brings the replier's map.
 void Router::poll_map() {
-  for (size_t count = 0; count < links_.size(); ++count) {
-    Link& link = links_[++poll_count_ % links_.size()];
+  Link* polled_link = nullptr;
+  bool has_several_sources = false;
+  for (size_t count = 1; count <= links_.size() && !has_several_sources; ++count) {
+    Link& link = links_[(polled_index_ + count) % links_.size()];
     if (!link.has_replied || link.is_ping_outstanding) continue;
-    send_ping(link);
-    break;
+    if (polled_link == nullptr) polled_link = &link;
+    has_several_sources = link.shard.node != polled_link->shard.node;
   }
-  if (++stalled_tick_count_ % silence_ticks_ != 0) return;
+  ++polled_index_;
+  if (polled_link != nullptr) send_ping(*polled_link);
 
-  // A handshake that is still in progress gets more time, for networks with a long round trip.
+  // Under back-pressure every host is stalled, and must not flood the cluster with connections. A
+  // handshake that is in progress gets more time too, for networks with a long round trip.
   const bool is_connecting = map_channel_ != nullptr && !map_channel_->is_established();
-  if (is_connecting && stalled_tick_count_ % (kForwardingTimeoutFactor * silence_ticks_) != 0) return;
+  uint64_t factor = is_connecting ? kForwardingTimeoutFactor : 1;
+  if (has_several_sources) factor = kSlowMapPollFactor;
+  if (++stalled_tick_count_ % (factor * silence_ticks_) != 0) return;
   close_map_channel();
   const auto controllers = list_controllers(*map_, ++map_channel_count_);
   if (controllers.empty()) return;

@@ -82,7 +82,8 @@ void send_block_status(Connection& output, const RequestHeader& header,
     position += length;
   }
   const ByteSpan bytes = std::as_bytes(std::span(descriptors));
-  std::byte* payload = append_chunk(output, header, kChunkBlockStatus, sizeof(Uint32) + bytes.size());
+  std::byte* payload =
+      append_chunk(output, header, kChunkBlockStatus, sizeof(Uint32) + bytes.size());
   store_bytes(store_value(payload, Uint32(kAllocationContextId)), bytes);
 }
 
@@ -165,8 +166,10 @@ void send_failure(Connection& output, const RequestHeader& header, const Export&
     return;
   }
   const ByteSpan message = std::as_bytes(std::span(error.message));
-  std::byte* payload = append_chunk(output, header, kChunkError, sizeof(ErrorChunk) + message.size());
-  store_bytes(store_value(payload, ErrorChunk{code, static_cast<uint16_t>(message.size())}), message);
+  std::byte* payload =
+      append_chunk(output, header, kChunkError, sizeof(ErrorChunk) + message.size());
+  store_bytes(store_value(payload, ErrorChunk{code, static_cast<uint16_t>(message.size())}),
+              message);
 }
 
 }  // namespace symblock::nbd

@@ -125,7 +125,8 @@ void NbdConnection::check_timeouts() {
     close();
   } else if (!transmission_->is_waiting_for_client()) {
     progress_time_ = now;
-  } else if (context_.pool.is_exhausted() && now - progress_time_ >= context_.options.stall_timeout) {
+  } else if (context_.pool.is_exhausted() &&
+             now - progress_time_ >= context_.options.stall_timeout) {
     record_probe("nbd.stall_timeout");
     close();
   }

@@ -17,7 +17,8 @@ class NbdConnection;
 
 using WaitingHook =
     boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-using WaitingList = boost::intrusive::list<NbdConnection, boost::intrusive::constant_time_size<false>>;
+using WaitingList =
+    boost::intrusive::list<NbdConnection, boost::intrusive::constant_time_size<false>>;
 
 // What the connections of one thread share.
 struct ThreadContext {

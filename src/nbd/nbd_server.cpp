@@ -23,8 +23,9 @@ class ThreadWorker final : public NbdServer::Worker {
  public:
   ThreadWorker(Reactor& reactor, NbdServer::SharedState& state)
       : pool_(state.options.max_connection_bytes, state.options.max_thread_bytes),
-        cluster_(reactor, state.store, state.options, state.startup,
-                 [this] { connections_.remove_if(std::mem_fn(&nbd::NbdConnection::is_transmitting)); }),
+        cluster_(
+            reactor, state.store, state.options, state.startup,
+            [this] { connections_.remove_if(std::mem_fn(&nbd::NbdConnection::is_transmitting)); }),
         context_{reactor,  state.store, state.options,       state.write_orders,
                  cluster_, pool_,       waiting_connections_},
         batch_hook_(reactor.add_batch_hook([this] { resume_connections(); })),
@@ -45,7 +46,8 @@ class ThreadWorker final : public NbdServer::Worker {
 
   Result<void> listen(const Endpoint& endpoint) override {
     auto listener = context_.reactor.listen(
-        endpoint, [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); });
+        endpoint,
+        [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); });
     if (!listener) return tl::unexpected(listener.error());
     listeners_.push_back(std::move(*listener));
     return {};

@@ -187,8 +187,8 @@ Negotiation::Step Negotiation::select_export(const Volume& volume) {
 ExportDescription Negotiation::describe_export(const Volume& volume) const {
   constexpr uint16_t kFlags = kExportHasFlags | kExportFlush | kExportFua | kExportTrim |
                               kExportWriteZeroes | kExportMultiConnection | kExportFastZero;
-  return {volume.size,
-          static_cast<uint16_t>(kFlags | (export_.has_structured_replies ? kExportDontFragment : 0))};
+  return {volume.size, static_cast<uint16_t>(
+                           kFlags | (export_.has_structured_replies ? kExportDontFragment : 0))};
 }
 
 std::byte* Negotiation::append_reply(uint32_t type, size_t length) {

@@ -51,6 +51,10 @@ Transmission::Step Transmission::consume_input(ByteSpan& input) {
       step = start_request();
     }
   }
+  // A client that only leaves its replies unread must not block other connections. If it closes,
+  // the pending send fails.
+  const bool is_blocked_by_client = started_requests_.empty() && account_.output_bytes != 0;
+  order_->set_input_pending(step == Step::kBlocked && !is_blocked_by_client);
   return step;
 }
 
@@ -94,6 +98,7 @@ Transmission::Step Transmission::start_request() {
   if (order_->is_blocked() && is_mutation(header_.command)) return Step::kBlocked;
   Request& request = *std::exchange(request_, nullptr);
   header_size_ = 0;
+  order_->set_input_pending(false);
   // An acknowledged write is already saved, so a flush has nothing to wait for.
   if (check_result_ && header_.command != kCommandFlush) {
     check_result_ = submit_request(request);

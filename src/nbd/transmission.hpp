@@ -25,7 +25,8 @@ class Transmission final : private CompletionHandler {
 
   // `handle_session_close` runs when a request fails because the client's session was closed.
   Transmission(Connection& output, const Export& target, Client& client, RequestPool& pool,
-               MapStore& store, std::shared_ptr<WriteOrder> order, std::function<void()> handle_session_close);
+               MapStore& store, std::shared_ptr<WriteOrder> order,
+               std::function<void()> handle_session_close);
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~Transmission() override;
 

@@ -8,15 +8,14 @@ namespace symblock::nbd {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(1);
-// The writes of the current epoch have finished two epochs later. One more covers a connection that
-// has stopped reading for lack of memory: it starts its queued writes as the first ones finish, and
-// learns only from sending their replies that its client is gone.
-constexpr uint64_t kHeldEpochCount = 3;
+// The writes of the current epoch have finished two epochs later. Two more cover a connection that
+// has stopped reading: it starts its queued writes as soon as it can, and only then learns that its
+// client is gone.
+constexpr uint64_t kHeldEpochCount = 4;
 
 }  // namespace
 
 void WriteOrder::post_to_peers(const auto& task) {
-  const std::scoped_lock lock(registry_.mutex_);
   const auto [first, last] = registry_.peers_.equal_range(registration_->first);
   for (auto peer = first; peer != last; ++peer) {
     if (peer == registration_) continue;
@@ -29,10 +28,9 @@ void WriteOrder::post_to_peers(const auto& task) {
 std::shared_ptr<WriteOrder> WriteOrder::create(Registry& registry, Reactor& reactor,
                                                VolumeId volume_id) {
   auto order = std::make_shared<WriteOrder>(registry, reactor);
-  {
-    const std::scoped_lock lock(registry.mutex_);
-    order->registration_ = registry.peers_.emplace(volume_id, Peer{&reactor, order});
-  }
+  // Under one lock, so that a connection waits only for older ones and no wait is circular.
+  const std::scoped_lock lock(registry.mutex_);
+  order->registration_ = registry.peers_.emplace(volume_id, Peer{&reactor, order});
   std::weak_ptr<void> awaited;
   if (is_rule_enabled("nbd.order_new_connection")) {
     const Barrier barrier = std::make_shared<char>();
@@ -48,12 +46,23 @@ WriteOrder::~WriteOrder() {
   registry_.peers_.erase(registration_);
 }
 
+void WriteOrder::set_input_pending(bool is_pending) {
+  if (is_pending == pending_input_epoch_.has_value()) return;
+  if (is_pending) {
+    pending_input_epoch_ = start_write();
+  } else {
+    finish_write(*std::exchange(pending_input_epoch_, std::nullopt));
+  }
+}
+
 void WriteOrder::handle_close() {
+  set_input_pending(false);
   if (current_write_count_ + previous_write_count_ == 0) return;
   if (!is_rule_enabled("nbd.order_closed_connection")) return;
   record_probe("nbd.closed_with_unfinished_writes");
   const Barrier barrier = std::make_shared<char>();
   hold_barrier(barrier);
+  const std::scoped_lock lock(registry_.mutex_);
   post_to_peers(
       [awaited = std::weak_ptr<void>(barrier)](WriteOrder& peer) { peer.await_barrier(awaited); });
 }

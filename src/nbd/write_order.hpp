@@ -13,6 +13,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/types.hpp"
@@ -36,7 +37,8 @@ class WriteOrder {
     PeerTable peers_;
   };
 
-  static std::shared_ptr<WriteOrder> create(Registry& registry, Reactor& reactor, VolumeId volume_id);
+  static std::shared_ptr<WriteOrder> create(Registry& registry, Reactor& reactor,
+                                            VolumeId volume_id);
   WriteOrder(Registry& registry, Reactor& reactor) : registry_(registry), reactor_(reactor) {}
   // Releases the connections that wait for this one, so all of its writes must have finished.
   ~WriteOrder();
@@ -51,6 +53,9 @@ class WriteOrder {
   void finish_write(uint64_t epoch) {
     --(epoch == epoch_ ? current_write_count_ : previous_write_count_);
   }
+  // A connection that has stopped reading may have writes in its socket, and does not see a close.
+  // That state counts as an unfinished write.
+  void set_input_pending(bool is_pending);
   void handle_close();
 
  private:
@@ -62,6 +67,7 @@ class WriteOrder {
   };
 
   // Runs `task(WriteOrder&)` for each other connection to the volume, on that connection's thread.
+  // Requires the registry's mutex.
   void post_to_peers(const auto& task);
   void hold_barrier(Barrier barrier);
   void await_barrier(std::weak_ptr<void> barrier);
@@ -75,6 +81,7 @@ class WriteOrder {
   uint64_t epoch_ = 0;
   uint32_t current_write_count_ = 0;
   uint32_t previous_write_count_ = 0;
+  std::optional<uint64_t> pending_input_epoch_;
   std::vector<std::weak_ptr<void>> awaited_barriers_;
   std::vector<HeldBarrier> held_barriers_;
   std::unique_ptr<Registration> timer_;

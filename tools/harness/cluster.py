@@ -197,6 +197,9 @@ class Cluster:
         wait_until(lambda: state == str(self.get_node_status(name)["state"]),
                    f"{name} to be {state}")
 
+    def wait_for_destage(self) -> None:
+        wait_until(lambda: not self.get_status()["dirty_bytes"], "dirty_bytes to reach 0")
+
     def create_volume(self, name: str, size: int | str, policy: str = "write-back") -> None:
         self.run_command("volume", "create", name, "--size", size, "--policy", policy)
 

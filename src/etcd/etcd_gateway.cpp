@@ -9,6 +9,8 @@
 namespace symblock {
 namespace {
 
+const Json kNull;
+
 struct Transfer {
   const std::stop_token& stop_token;
   std::string response;
@@ -97,7 +99,6 @@ std::string encode_base64(std::string_view bytes) {
 }
 
 const Json& get_field(const Json& object, const std::string& path) {
-  static const Json kNull;
   const Json::json_pointer pointer(path);
   return object.contains(pointer) ? object[pointer] : kNull;
 }

@@ -12,6 +12,8 @@ constexpr size_t kWorkerCount = 4;
 
 EtcdMapDatabase::EtcdMapDatabase(Reactor& reactor, const ClusterConfig& config)
     : reactor_(reactor), cluster_(config) {
+  // Nodes start on different members, so that one unresponsive member does not delay them all.
+  cluster_.member_index = reactor.generate_random() % cluster_.member_urls.size();
   for (size_t index = 0; index < kWorkerCount; ++index) {
     workers_.emplace_back([this](const std::stop_token& stop_token) { run_worker(stop_token); });
   }

@@ -4,7 +4,9 @@
 
 #include "base/byte_string.hpp"
 #include "etcd/etcd_map_client.hpp"
+#include "etcd/etcd_map_database.hpp"
 #include "etcd/local_etcd.hpp"
+#include "io/uring_reactor.hpp"
 
 namespace symblock {
 namespace {
@@ -124,6 +126,30 @@ TEST_F(EtcdTest, KeepsItsDataAcrossARestart) {
   etcd.start_member(0);
   etcd.wait_for_member(0);
   EXPECT_EQ(append_version(3), AppendOutcome::kCommitted);
+}
+
+TEST_F(EtcdTest, DatabaseCompletesRequestsOnTheReactorUntilItIsDestroyed) {
+  append_versions(1, 1);
+  const auto reactor = UringReactor::create({.receive_buffer_count = 64}).value();
+  auto database = std::make_unique<EtcdMapDatabase>(*reactor, etcd.get_config());
+  Result<MapHistory> history = make_error(EAGAIN, "not read yet");
+  while (!history) {  // A read may time out on a loaded machine.
+    bool is_complete = false;
+    database->read(0, [&, thread_id = std::this_thread::get_id()](Result<MapHistory> result) {
+      EXPECT_EQ(std::this_thread::get_id(), thread_id);
+      history = std::move(result);
+      is_complete = true;
+    });
+    while (!is_complete) reactor->run_once(std::chrono::milliseconds(10));
+    ASSERT_TRUE(history || history.error().code == ETIMEDOUT) << history.error().message;
+  }
+  EXPECT_THAT(history->deltas, ElementsAre(make_delta(1)));
+
+  database->append(make_head(1), make_head(2), make_delta(2),
+                   [](AppendOutcome /*outcome*/) { ADD_FAILURE() << "ran after destruction"; });
+  EXPECT_TRUE(client.read_history(0));
+  database.reset();
+  reactor->run_once(Duration::zero());
 }
 
 class ReplicatedEtcdTest : public EtcdTest {

@@ -1,0 +1,2 @@
+add_symblock_test(wire symblock_wire)
+target_include_directories(wire_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -2,9 +2,8 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <list>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "control/admin_messages.hpp"
@@ -19,6 +18,8 @@ struct AdminClientOptions {
   std::vector<Endpoint> endpoints;
   // Without a reply for this long, requests are sent again to the next controller.
   Duration attempt_timeout = std::chrono::seconds(1);
+  // For the first connection attempt. It doubles at each failure, up to attempt_timeout.
+  Duration connect_timeout = std::chrono::milliseconds(200);
   // The delay before the next attempt once every controller has been tried.
   Duration retry_interval = std::chrono::milliseconds(50);
   // Must be well below ControlOptions::session_timeout.
@@ -44,8 +45,10 @@ class AdminClient final : private MessageHandler {
     AdminEnvelope envelope;
     Timestamp start_time{};
     Duration timeout{};
+    size_t encoded_size = 0;
     Timestamp send_time{};
     uint32_t send_count = 0;
+    ChannelId channel_id = 0;  // Of the newest attempt.
     Callback callback;
   };
 
@@ -56,18 +59,20 @@ class AdminClient final : private MessageHandler {
   void connect_next_controller();
   void send_requests();
   void check_timeouts();
-  void complete_request(uint64_t token, Result<AdminReply> result);
+  void complete_request(std::list<PendingRequest>::iterator request, Result<AdminReply> result);
+  void handle_reply(AdminReply reply);
   void renew_sessions();
   [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
 
   Reactor& reactor_;
   AdminClientOptions options_;
   Messenger messenger_;
-  std::map<uint64_t, PendingRequest> requests_;  // By token.
-  std::set<SessionId> opened_sessions_;
+  std::list<PendingRequest> requests_;
+  std::vector<SessionId> opened_sessions_;
   ChannelId channel_id_ = 0;
+  bool is_channel_ready_ = false;
   Timestamp connect_time_{};
-  size_t endpoint_index_ = 0;
+  Endpoint endpoint_;         // Of the newest attempt.
   size_t failure_count_ = 0;  // Consecutive attempts without a reply.
   std::string last_failure_;
   std::unique_ptr<Registration> timeout_timer_;

@@ -17,7 +17,8 @@ inline constexpr size_t kMaxAdminRequestSize = size_t{6} << 20;
 enum class AdminOperation : uint8_t {
   // Changes nothing. Afterward the caller's map includes every change that completed before.
   kFetchMap = 1,
-  // The reply has the metrics of every node that is up and answers within the failure timeout.
+  // The reply has the metrics of every node that is up and answers within half of the failure
+  // timeout. It needs no map database.
   kGetMetrics = 2,
   // name (the owner), count, owner_node. The IDs are consecutive, from AdminReply::first_id.
   kOpenSessions = 3,
@@ -39,6 +40,8 @@ enum class AdminOperation : uint8_t {
   kRemoveNode = 15,
   // Overwrites a database that is behind or has forked with the newest map of the running nodes.
   kReseedDatabase = 16,
+  // name of a pool node, or empty for all. Starts a scrub, and replies with those nodes' metrics.
+  kScrubPool = 17,
 };
 
 struct AdminRequest {
@@ -77,11 +80,21 @@ struct ShardSample {
   uint64_t inactive_slice_count = 0;
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
+  uint64_t pool_written_bytes = 0;
+  uint64_t pool_read_bytes = 0;
+  uint64_t pool_copied_bytes = 0;
+  uint64_t pool_relocated_bytes = 0;
+  uint64_t pool_scrubbed_bytes = 0;
+  uint64_t pool_scrub_count = 0;
+  uint64_t pool_repaired_block_count = 0;
+  uint64_t pool_unrepairable_block_count = 0;
+  uint64_t pool_disk_error_count = 0;
 };
 
 struct NodeMetrics {
   NodeId node = 0;
   MapVersion settled_map_version = 0;  // The lowest of the shards'.
+  bool is_ahead_of_reply = false;      // A shard has settled a map version newer than the frame's.
   // Why the node cannot use the map database. Empty if it can.
   std::string database_error;
   ShardSample total;  // The sum over the shards.

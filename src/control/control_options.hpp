@@ -9,7 +9,7 @@ namespace symblock {
 struct PlannerOptions {
   uint32_t partner_count = 8;  // The shards with which one shard shares slices, approximately.
   // Rebalancing adds no syncing copy to a shard that has this many, and makes at most this many
-  // swaps per shard and map change. Repair is not limited.
+  // swaps per shard and map change. 0 turns it off. Repair is not limited.
   uint32_t max_moves_per_shard = 32;
 };
 
@@ -25,7 +25,7 @@ struct ControlOptions {
   Duration startup_timeout = std::chrono::seconds(2);
 
   Duration tick_interval = std::chrono::milliseconds(10);
-  Duration heartbeat_interval = std::chrono::milliseconds(50);
+  Duration heartbeat_interval = std::chrono::milliseconds(100);
   Duration failure_timeout = std::chrono::milliseconds(500);
   uint32_t monitored_node_count = 8;
   // The delay before an evicted process asks for admission again. It doubles at each eviction, and
@@ -36,6 +36,8 @@ struct ControlOptions {
   Duration planning_interval = std::chrono::milliseconds(50);
   PlannerOptions planner;
 
+  // The shards' transitions are batched for this long after each commit of their node.
+  Duration batch_interval = std::chrono::milliseconds(25);
   Duration database_poll_interval = std::chrono::seconds(1);
   Duration map_save_interval = std::chrono::milliseconds(250);
   uint32_t snapshot_interval = 64;  // In map versions.

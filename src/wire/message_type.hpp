@@ -55,6 +55,7 @@ enum class MessageType : uint16_t {
   kMetricsRequest = 100,
   kMetricsReply = 101,
   kSessionRenewal = 102,
+  kScrubRequest = 103,
 };
 
 struct FrameHeader {

@@ -1,0 +1,185 @@
+#include "control/admin_client.hpp"
+
+#include <algorithm>
+#include <cerrno>
+#include <set>
+
+#include "control/node_messages.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kMaxTimeoutExponent = 8;
+
+}  // namespace
+
+AdminClient::AdminClient(Reactor& reactor, MapStore& store, Identity identity,
+                         AdminClientOptions options)
+    : reactor_(reactor),
+      options_(std::move(options)),
+      messenger_(reactor, store, std::move(identity), *this) {}
+
+void AdminClient::submit(AdminRequest request, Duration timeout, Callback callback) {
+  requests_.push_back({.envelope = {.request = std::move(request)},
+                       .start_time = reactor_.get_time(),
+                       .timeout = timeout,
+                       .callback = std::move(callback)});
+  requests_.back().encoded_size = encode_value(requests_.back().envelope.request).size();
+  if (timeout_timer_ == nullptr) {
+    timeout_timer_ = reactor_.add_timer(options_.retry_interval, [this] { check_timeouts(); });
+  }
+  if (channel_id_ == 0) connect_next_controller();
+  send_requests();
+}
+
+std::vector<Endpoint> AdminClient::list_endpoints() const {
+  std::set<Endpoint> endpoints(options_.endpoints.begin(), options_.endpoints.end());
+  if (const MapPointer& map = messenger_.get_map()) {
+    for (const Node* node : map->list_up_nodes(NodeRole::kController)) {
+      endpoints.insert(node->control_endpoint);
+    }
+  }
+  return {endpoints.begin(), endpoints.end()};
+}
+
+void AdminClient::connect_next_controller() {
+  const std::vector<Endpoint> endpoints = list_endpoints();
+  if (endpoints.empty()) return;
+  // The first choice is random, which spreads the hosts over the controllers.
+  const size_t index = endpoint_.host.empty()
+                           ? reactor_.generate_random()
+                           : std::ranges::upper_bound(endpoints, endpoint_) - endpoints.begin();
+  endpoint_ = endpoints[index % endpoints.size()];
+  channel_id_ = messenger_.connect(endpoint_).get_id();
+  connect_time_ = reactor_.get_time();
+  // An empty request is answered at once, which shows that the handshake and the map are done.
+  is_channel_ready_ = false;
+  send_encoded(*messenger_.find_channel(channel_id_), MessageType::kAdminRequest,
+               AdminEnvelope{.request = {.operation = AdminOperation::kRenewSessions}});
+}
+
+// Requests wait for a ready channel, so that a send_count of 1 means a single delivery at most.
+void AdminClient::send_requests() {
+  Channel* channel = messenger_.find_channel(channel_id_);
+  if (channel == nullptr || !is_channel_ready_) return;
+  for (PendingRequest& request : requests_) {
+    if (request.channel_id == channel_id_ || request.encoded_size > kMaxAdminRequestSize) continue;
+    if (request.send_count++ == 0) {
+      request.envelope.token = reactor_.generate_random() | 1;
+      request.envelope.base_version = messenger_.get_map()->version;
+    }
+    request.channel_id = channel_id_;
+    request.send_time = reactor_.get_time();
+    send_encoded(*channel, MessageType::kAdminRequest, request.envelope);
+  }
+}
+
+void AdminClient::check_timeouts() {
+  const Timestamp now = reactor_.get_time();
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto request = next++;
+    if (request->encoded_size > kMaxAdminRequestSize) {
+      complete_request(request, make_error(E2BIG, "the request has {} bytes, and the limit is {}",
+                                           request->encoded_size, kMaxAdminRequestSize));
+    } else if (now - request->start_time >= request->timeout) {
+      complete_request(request,
+                       make_error(ETIMEDOUT, "no controller {} the request within {} ms{}",
+                                  request->send_count == 0 ? "accepted" : "completed",
+                                  request->timeout / std::chrono::milliseconds(1), last_failure_));
+    }
+  }
+  if (requests_.empty()) {
+    timeout_timer_.reset();
+    return;
+  }
+  Channel* channel = messenger_.find_channel(channel_id_);
+  if (channel == nullptr) {
+    connect_next_controller();
+    return;
+  }
+  const Duration connect_timeout =
+      channel->is_established()
+          ? options_.attempt_timeout
+          : std::min(
+                options_.attempt_timeout,
+                options_.connect_timeout * (1 << std::min(failure_count_, kMaxTimeoutExponent)));
+  const auto is_overdue = [&](const PendingRequest& request) {
+    return request.channel_id == channel_id_ && now - request.send_time >= options_.attempt_timeout;
+  };
+  if (is_channel_ready_ ? std::ranges::any_of(requests_, is_overdue)
+                        : now - connect_time_ >= connect_timeout) {
+    messenger_.close(*channel);
+  }
+}
+
+bool AdminClient::handle_message(Channel& /*channel*/, const Message& message) {
+  if (message.type != MessageType::kAdminReply) return false;
+  Result<AdminReply> reply = decode_value<AdminReply>(message.body, "admin reply");
+  if (!reply || messenger_.get_map() == nullptr) return false;
+  is_channel_ready_ = true;
+  failure_count_ = 0;
+  last_failure_.clear();
+  if (reply->token != 0) handle_reply(std::move(*reply));
+  send_requests();
+  return true;
+}
+
+void AdminClient::handle_reply(AdminReply reply) {
+  const auto request = std::ranges::find(
+      requests_, reply.token, [](const PendingRequest& pending) { return pending.envelope.token; });
+  if (request == requests_.end()) return;
+  const AdminRequest& body = request->envelope.request;
+  // The base version was too old. A new token is safe if the old one was never executed. Sessions
+  // that it may have opened are unused, and expire.
+  if (reply.error.code == ESTALE &&
+      (request->send_count == 1 || body.operation == AdminOperation::kOpenSessions)) {
+    request->send_count = 0;
+    request->channel_id = 0;
+    return;
+  }
+  if (reply.error.code != 0) {
+    complete_request(request, tl::unexpected(std::move(reply.error)));
+    return;
+  }
+  if (body.operation == AdminOperation::kOpenSessions && body.owner_node == 0) {
+    for (uint32_t index = 0; index < body.count; ++index) {
+      opened_sessions_.push_back(reply.first_id + index);
+    }
+    if (renewal_timer_ == nullptr) {
+      renewal_timer_ =
+          reactor_.add_timer(options_.session_renewal_interval, [this] { renew_sessions(); });
+    }
+  }
+  complete_request(request, std::move(reply));
+}
+
+void AdminClient::complete_request(std::list<PendingRequest>::iterator request,
+                                   Result<AdminReply> result) {
+  const Callback callback = std::move(request->callback);
+  requests_.erase(request);
+  callback(std::move(result));
+}
+
+void AdminClient::handle_close(Channel& channel, int /*error*/) {
+  channel_id_ = 0;
+  if (!is_channel_ready_) {
+    last_failure_ =
+        fmt::format(" ({}:{}: {})", endpoint_.host, endpoint_.port, channel.get_close_reason());
+  }
+  // After a whole round of failures, the timer starts the next attempt.
+  if (!requests_.empty() && ++failure_count_ % std::max<size_t>(list_endpoints().size(), 1) != 0) {
+    connect_next_controller();
+  }
+}
+
+void AdminClient::handle_map(const ClusterMap* /*previous*/) {}
+
+void AdminClient::renew_sessions() {
+  std::erase_if(opened_sessions_,
+                [&](SessionId id) { return messenger_.get_map()->find_session(id) == nullptr; });
+  if (opened_sessions_.empty()) return;
+  submit({.operation = AdminOperation::kRenewSessions, .ids = opened_sessions_},
+         options_.session_renewal_interval, [](const Result<AdminReply>&) {});
+}
+
+}  // namespace symblock

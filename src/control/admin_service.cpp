@@ -1,0 +1,201 @@
+#include "control/admin_service.hpp"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/test_hooks.hpp"
+#include "control/admin_transition.hpp"
+
+namespace symblock {
+namespace {
+
+template <typename Predicate>
+std::vector<NodeId> select_up_nodes(const ClusterMap& map, Predicate predicate) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, node] : *map.nodes) {
+    if (node.is_up && predicate(node)) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<NodeId> list_up_node_ids(const ClusterMap& map) {
+  return select_up_nodes(map, [](const Node&) { return true; });
+}
+
+}  // namespace
+
+AdminService::AdminService(ControlContext& context, MapMaintainer& maintainer,
+                           MetricsCollector& collector)
+    : context_(context), maintainer_(maintainer), collector_(collector) {}
+
+void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
+  const ChannelId channel_id = channel.get_id();
+  switch (envelope.request.operation) {
+    case AdminOperation::kGetMetrics:
+      reply_with_metrics(channel_id, envelope.token, list_up_node_ids(*context_.get_map()));
+      break;
+    case AdminOperation::kScrubPool:
+      start_scrub(channel_id, envelope);
+      break;
+    case AdminOperation::kReseedDatabase:
+      reseed_database(channel_id, envelope.token);
+      break;
+    case AdminOperation::kRenewSessions:
+      maintainer_.renew_sessions(std::move(envelope.request.ids));
+      send_reply(channel_id, {.token = envelope.token});
+      break;
+    case AdminOperation::kFetchMap:
+      requests_.push_back({channel_id, std::move(envelope), context_.proposer.request_read()});
+      break;
+    default:
+      requests_.push_back({channel_id, std::move(envelope)});
+      needs_proposal_ = true;
+      propose_requests();
+  }
+}
+
+void AdminService::handle_close(const Channel& channel) {
+  std::erase_if(requests_, [&](const PendingRequest& request) {
+    return request.channel_id == channel.get_id();
+  });
+}
+
+void AdminService::send_reply(ChannelId channel_id, const AdminReply& reply) {
+  if (Channel* channel = context_.messenger.find_channel(channel_id)) {
+    send_encoded(*channel, MessageType::kAdminReply, reply);
+  }
+}
+
+void AdminService::reply_with_metrics(ChannelId channel_id, uint64_t token,
+                                      const std::vector<NodeId>& nodes) {
+  collector_.collect_metrics(nodes, [=, this](std::vector<NodeMetrics> metrics) {
+    send_reply(channel_id, {.token = token, .metrics = std::move(metrics)});
+  });
+}
+
+void AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelope) {
+  const std::string& name = envelope.request.name;
+  const std::vector<NodeId> nodes = select_up_nodes(*context_.get_map(), [&](const Node& node) {
+    return node.role == NodeRole::kPool && (name.empty() || node.name == name);
+  });
+  if (nodes.empty() && !name.empty()) {
+    const auto error = make_error(ENOENT, "{:?} is not a pool node that is up", name);
+    send_reply(channel_id, {.token = envelope.token, .error = error.value()});
+    return;
+  }
+  // The metrics come first, so that the caller sees the counters as they were before the scrub.
+  reply_with_metrics(channel_id, envelope.token, nodes);
+  for (const NodeId node : nodes) {
+    context_.get_channel(node).append_frame(MessageType::kScrubRequest, 0);
+  }
+}
+
+void AdminService::reseed_database(ChannelId channel_id, uint64_t token) {
+  const auto reply = [=, this](const Result<void>& result) {
+    send_reply(channel_id, {.token = token, .error = result ? Error() : result.error()});
+  };
+  // Their replies bring this node up to the newest map that any of them has.
+  collector_.collect_metrics(
+      list_up_node_ids(*context_.get_map()),
+      [=, this](const std::vector<NodeMetrics>&) { context_.proposer.reseed_database(reply); });
+}
+
+// One transition executes all requests, so none is queued for a client that has disconnected.
+void AdminService::propose_requests() {
+  if (is_proposing_ || !needs_proposal_) return;
+  is_proposing_ = true;
+  const auto transition = [this](MapEditor& editor) -> Result<void> {
+    needs_proposal_ = false;
+    bool has_executed = false;
+    for (const PendingRequest& request : requests_) {
+      if (request.read_ticket == 0) has_executed |= execute_admin_request(editor, request.envelope);
+    }
+    if (!has_executed) return make_error(EALREADY, "no admin request is waiting");
+    return {};
+  };
+  context_.proposer.propose(transition, Urgency::kImmediate, [this](const Result<void>&) {
+    is_proposing_ = false;
+    propose_requests();
+  });
+}
+
+void AdminService::answer_requests() {
+  awaited_settled_version_ = 0;
+  std::erase_if(requests_, [&](const PendingRequest& request) {
+    std::optional<AdminReply> reply = find_outcome(request);
+    if (!reply) return false;
+    reply->token = request.envelope.token;
+    send_reply(request.channel_id, *reply);
+    return true;
+  });
+}
+
+std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& request) {
+  const ClusterMap& map = *context_.get_map();
+  if (request.read_ticket != 0) {
+    if (!context_.proposer.is_read_complete(request.read_ticket)) return std::nullopt;
+    // The reply carries the adopted version, which must include what the read returned.
+    if (map.version < context_.store.get_map()->version) return std::nullopt;
+    return AdminReply{};
+  }
+  const Receipt* receipt = map.find_receipt(request.envelope.token);
+  if (receipt == nullptr) {
+    if (!is_receipt_expired(map, request.envelope)) return std::nullopt;
+    record_probe("control.receipt_expired");
+    return AdminReply{.error = {ESTALE, "the outcome of the request is no longer known"}};
+  }
+  const AdminOperation operation = request.envelope.request.operation;
+  if (operation == AdminOperation::kCloseSessions && receipt->version > settled_version_ &&
+      is_rule_enabled("control.close_barrier")) {
+    awaited_settled_version_ = std::max(awaited_settled_version_, receipt->version);
+    return std::nullopt;
+  }
+  if (operation == AdminOperation::kStopCluster) {
+    if (!map.settings.is_stopping) {
+      return AdminReply{.error = {ECANCELED, "the cluster was resumed before it had stopped"}};
+    }
+    if (std::ranges::any_of(map.get_slices(), &Slice::may_be_dirty)) return std::nullopt;
+  }
+  return AdminReply{.error = receipt->error, .first_id = receipt->first_id};
+}
+
+void AdminService::handle_tick() {
+  if (is_collecting_ || awaited_settled_version_ <= settled_version_) return;
+  is_collecting_ = true;
+  const auto is_controller = [](const Node& node) { return node.role == NodeRole::kController; };
+  collector_.collect_metrics(select_up_nodes(*context_.get_map(), is_controller),
+                             [this](const std::vector<NodeMetrics>& metrics) {
+                               is_collecting_ = false;
+                               update_settled_version(metrics);
+                             });
+}
+
+// A report counts for a slice only if it is at least as new as the slice's epoch, because a swap or
+// a takeover can hand an unfinished write to a shard that has already reported.
+void AdminService::update_settled_version(const std::vector<NodeMetrics>& metrics) {
+  const ClusterMap& map = *context_.get_map();
+  std::map<NodeId, MapVersion> node_versions;
+  std::map<NodeId, MapVersion> home_versions;
+  for (const NodeMetrics& report : metrics) {
+    node_versions[report.node] = report.settled_map_version;
+    if (!report.is_ahead_of_reply) home_versions[report.node] = report.settled_map_version;
+  }
+  MapVersion settled_version = map.version;
+  for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
+    settled_version = std::min(settled_version, node_versions[node->id]);
+  }
+  base_settled_versions_.resize(map.base_slices.size());
+  for (size_t index = 0; index < map.base_slices.size(); ++index) {
+    MapVersion base_version = map.version;
+    for (const Slice& slice : map.base_slices[index]->slices) {
+      const bool is_served = slice.home && !slice.is_recovering;
+      const MapVersion version = is_served ? home_versions[slice.home->shard.node] : 0;
+      base_version = std::min(base_version, version >= slice.epoch ? version : 0);
+    }
+    base_settled_versions_[index] = std::max(base_settled_versions_[index], base_version);
+    settled_version = std::min(settled_version, base_settled_versions_[index]);
+  }
+  settled_version_ = std::max(settled_version_, settled_version);
+}
+
+}  // namespace symblock

@@ -1,0 +1,54 @@
+// Serves the admin requests that reach a controller.
+#pragma once
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "control/control_context.hpp"
+#include "control/map_maintainer.hpp"
+#include "control/metrics_collector.hpp"
+
+namespace symblock {
+
+class AdminService {
+ public:
+  AdminService(ControlContext& context, MapMaintainer& maintainer, MetricsCollector& collector);
+
+  void handle_request(Channel& channel, AdminEnvelope envelope);
+  // Forgets the channel's requests, which their client sends again.
+  void handle_close(const Channel& channel);
+  void handle_tick();
+  // Answers the requests that have completed.
+  void answer_requests();
+
+ private:
+  struct PendingRequest {
+    ChannelId channel_id = 0;
+    AdminEnvelope envelope;
+    uint64_t read_ticket = 0;  // For kFetchMap.
+  };
+
+  void send_reply(ChannelId channel_id, const AdminReply& reply);
+  void reply_with_metrics(ChannelId channel_id, uint64_t token, const std::vector<NodeId>& nodes);
+  void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
+  void reseed_database(ChannelId channel_id, uint64_t token);
+  void propose_requests();
+  std::optional<AdminReply> find_outcome(const PendingRequest& request);
+  void update_settled_version(const std::vector<NodeMetrics>& metrics);
+
+  ControlContext& context_;
+  MapMaintainer& maintainer_;
+  MetricsCollector& collector_;
+  std::list<PendingRequest> requests_;
+  bool is_proposing_ = false;
+  bool needs_proposal_ = false;
+
+  // No write of a session that was closed up to this version can take effect.
+  MapVersion settled_version_ = 0;
+  std::vector<MapVersion> base_settled_versions_;  // The same for each base slice.
+  MapVersion awaited_settled_version_ = 0;
+  bool is_collecting_ = false;
+};
+
+}  // namespace symblock

@@ -1,0 +1,87 @@
+#include "control/admin_transition.hpp"
+
+#include <algorithm>
+#include <cerrno>
+#include <set>
+
+#include "map/catalog_transitions.hpp"
+#include "map/node_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kMaxReceiptMessageSize = 400;
+
+Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
+                               uint64_t& first_id) {
+  const AdminRequest& request = envelope.request;
+  const auto set_first_id = [&](uint64_t id) { first_id = id; };
+  switch (request.operation) {
+    case AdminOperation::kOpenSessions:
+      return open_sessions(editor, request.name, request.owner_node, request.count)
+          .map(set_first_id);
+    case AdminOperation::kCloseSessions: {
+      const std::set<SessionId> ids(request.ids.begin(), request.ids.end());
+      close_sessions(editor, [&](const Session& session) {
+        return ids.contains(session.id) || session.owner_name == request.name;
+      });
+      return {};
+    }
+    case AdminOperation::kCreateVolumes:
+      return create_volumes(editor, request.names, request.size, request.policy).map(set_first_id);
+    case AdminOperation::kResizeVolume:
+      return resize_volume(editor, request.name, request.size);
+    case AdminOperation::kRenameVolume:
+      return rename_volume(editor, request.name, request.new_name);
+    case AdminOperation::kDeleteVolumes:
+      return delete_volumes(editor, request.names);
+    case AdminOperation::kAcceptLoss:
+      return accept_loss(editor, request.names, envelope.base_version);
+    case AdminOperation::kStopCluster:
+      stop_cluster(editor);
+      return {};
+    case AdminOperation::kResumeCluster:
+      editor.edit_settings().is_stopping = false;
+      return {};
+    case AdminOperation::kDrainNode:
+    case AdminOperation::kResumeNode:
+      return set_node_draining(editor, request.name,
+                               request.operation == AdminOperation::kDrainNode);
+    case AdminOperation::kRemoveNode:
+      return remove_node(editor, request.name, request.accept_data_loss);
+    default:
+      return make_error(ENOTSUP, "admin operation {} is unknown",
+                        static_cast<int>(request.operation));
+  }
+}
+
+// Keeps the receipts of this version, whose requests have not been answered yet.
+void drop_oldest_receipt(MapEditor& editor) {
+  const auto receipts = std::views::values(*editor.get_map().receipts);
+  const Receipt oldest = std::ranges::min(receipts, {}, &Receipt::version);
+  if (oldest.version == editor.get_map().version) return;
+  editor.edit_settings().dropped_receipt_version = oldest.version;
+  editor.erase_receipt(oldest.id);
+}
+
+}  // namespace
+
+bool is_receipt_expired(const ClusterMap& map, const AdminEnvelope& envelope) {
+  // The request can only have been executed by a version after its base_version.
+  return envelope.base_version < map.settings.dropped_receipt_version;
+}
+
+bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope) {
+  const ClusterMap& map = editor.get_map();
+  if (map.find_receipt(envelope.token) != nullptr || is_receipt_expired(map, envelope))
+    return false;
+  Receipt receipt{.id = envelope.token, .version = map.version};
+  if (const auto result = execute_operation(editor, envelope, receipt.first_id); !result) {
+    receipt.error = {result.error().code, result.error().message.substr(0, kMaxReceiptMessageSize)};
+  }
+  editor.put_receipt(receipt);
+  if (map.receipts->size() > kMaxReceiptCount) drop_oldest_receipt(editor);
+  return true;
+}
+
+}  // namespace symblock

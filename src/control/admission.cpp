@@ -1,0 +1,143 @@
+#include "control/admission.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/test_hooks.hpp"
+#include "map/node_transitions.hpp"
+
+namespace symblock {
+
+PeerProbe::PeerProbe(ControlContext& context)
+    : context_(context),
+      messenger_(context.reactor, context.store,
+                 {.cluster_id = context.options.cluster_id, .name = context.node.name}, *this) {}
+
+PeerProbe::Outcome PeerProbe::poll_nodes(std::span<const NodeId> nodes) {
+  if (messenger_.get_map() != context_.get_map()) return Outcome::kPending;
+  if (channel_ids_.empty()) {
+    start_time_ = context_.get_running_time();
+    is_refused_ = false;
+    for (const NodeId node : nodes) {
+      channel_ids_.push_back(messenger_.connect(ShardId{node, kControlShardIndex}).get_id());
+    }
+  }
+  Outcome outcome = is_refused_ ? Outcome::kRefused : Outcome::kUnreachable;
+  for (const ChannelId id : channel_ids_) {
+    const Channel* channel = messenger_.find_channel(id);
+    if (channel != nullptr && channel->is_established()) outcome = Outcome::kAccepted;
+  }
+  if (outcome == Outcome::kUnreachable &&
+      context_.get_running_time() - start_time_ < context_.options.failure_timeout) {
+    return Outcome::kPending;
+  }
+  for (const ChannelId id : std::exchange(channel_ids_, {})) {
+    if (Channel* channel = messenger_.find_channel(id)) messenger_.close(*channel);
+  }
+  return outcome;
+}
+
+void PeerProbe::handle_close(Channel& channel, int error) {
+  if (error == ECONNREFUSED && std::ranges::count(channel_ids_, channel.get_id()) != 0) {
+    is_refused_ = true;
+  }
+}
+
+Admission::Admission(ControlContext& context) : context_(context), probe_(context) {}
+
+Result<void> Admission::update_state() {
+  // The store may be ahead of the adopted map, for example by this node's own admission.
+  const MapPointer& map = context_.get_map();
+  if (map != context_.store.get_map()) return {};
+  if (map->settings.cluster_id != context_.options.cluster_id) {
+    return make_error(EINVAL, "the map belongs to cluster {:016x}, not to cluster {:016x}",
+                      map->settings.cluster_id, context_.options.cluster_id);
+  }
+  const Node* entry = map->find_node(context_.node.name);
+  if (entry != nullptr && entry->incarnation == context_.node.incarnation) {
+    if (!entry->is_up) {
+      request_readmission(*map, *entry);
+    } else if (!was_admitted_ || eviction_time_) {
+      spdlog::info("{} is admitted as node {} at map version {}", entry->name, entry->id,
+                   map->version);
+      admission_time_ = context_.get_running_time();
+      eviction_time_.reset();
+    }
+    was_admitted_ = true;
+    return {};
+  }
+  if (!was_admitted_) return request_first_admission(*map);
+  if (entry == nullptr) {
+    return make_error(ENOENT, "node {} has been removed from the cluster", context_.node.name);
+  }
+  return make_error(EEXIST, "another process at {}:{} has been admitted as node {}",
+                    entry->control_endpoint.host, entry->control_endpoint.port, entry->name);
+}
+
+Result<void> Admission::request_first_admission(const ClusterMap& map) {
+  if (is_proposing_ || !context_.proposer.has_read_database()) return {};
+  if (auto result = check_admission(map, context_.node); !result) return result;
+  // A predecessor at the same endpoint is dead, since this process listens there.
+  const Node* entry = map.find_node(context_.node.name);
+  if (entry != nullptr && entry->is_up &&
+      entry->control_endpoint != context_.node.control_endpoint) {
+    const PeerProbe::Outcome outcome = probe_.poll_nodes({&entry->id, 1});
+    if (outcome == PeerProbe::Outcome::kPending) return {};
+    if (outcome == PeerProbe::Outcome::kAccepted) {
+      return make_error(EEXIST, "node {} is already running at {}:{}", entry->name,
+                        entry->control_endpoint.host, entry->control_endpoint.port);
+    }
+  }
+  propose_admission();
+  return {};
+}
+
+void Admission::request_readmission(const ClusterMap& map, const Node& entry) {
+  const ControlOptions& options = context_.options;
+  const Timestamp now = context_.get_running_time();
+  if (!eviction_time_) {
+    if (now - admission_time_ > 2 * options.max_readmission_delay) readmission_delay_ = {};
+    readmission_delay_ = std::clamp(2 * readmission_delay_, options.min_readmission_delay,
+                                    options.max_readmission_delay);
+    eviction_time_ = now;
+    spdlog::warn("{} has been evicted, and asks for admission again in {} ms or more", entry.name,
+                 readmission_delay_ / std::chrono::milliseconds(1));
+  }
+  const Duration overdue_time = now - *eviction_time_ - readmission_delay_;
+  if (is_proposing_ || overdue_time < Duration() ||
+      context_.get_shard_stall() > options.failure_timeout / 2) {
+    return;
+  }
+  // The unreachable peers may be dead nodes that nobody can evict until this one is back.
+  if (overdue_time >= options.max_readmission_delay || can_reach_peers(map, entry)) {
+    record_probe("control.readmission");
+    propose_admission();
+  }
+}
+
+bool Admission::can_reach_peers(const ClusterMap& map, const Node& entry) {
+  std::vector<NodeId> peers;
+  for (const auto& [id, node] : *map.nodes) {
+    if (node.is_up && peers.size() < context_.options.monitored_node_count) peers.push_back(id);
+  }
+  if (map.is_node_up(entry.unreachable_peer)) peers = {entry.unreachable_peer};
+  if (peers.empty()) return true;
+  const PeerProbe::Outcome outcome = probe_.poll_nodes(peers);
+  return outcome == PeerProbe::Outcome::kAccepted || outcome == PeerProbe::Outcome::kRefused;
+}
+
+void Admission::propose_admission() {
+  is_proposing_ = true;
+  const auto transition = [this](MapEditor& editor) -> Result<void> {
+    const Node* entry = editor.get_map().find_node(context_.node.name);
+    const bool is_listed = entry != nullptr && entry->incarnation == context_.node.incarnation;
+    if (was_admitted_ && !is_listed) return make_error(ESTALE, "the process has been replaced");
+    return admit_node(editor, context_.node);
+  };
+  context_.proposer.propose(transition, Urgency::kBatched,
+                            [this](const Result<void>&) { is_proposing_ = false; });
+}
+
+}  // namespace symblock

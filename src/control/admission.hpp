@@ -1,0 +1,55 @@
+// Gets this process into the map, and back in after an eviction.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "control/control_context.hpp"
+
+namespace symblock {
+
+// Tests connections to other nodes as a host, which needs no admission.
+class PeerProbe final : private MessageHandler {
+ public:
+  enum class Outcome : uint8_t { kPending, kAccepted, kRefused, kUnreachable };
+
+  explicit PeerProbe(ControlContext& context);
+
+  // Starts a probe unless one is in progress, and returns the best outcome among `nodes`.
+  Outcome poll_nodes(std::span<const NodeId> nodes);
+
+ private:
+  bool handle_message(Channel& /*channel*/, const Message& /*message*/) override { return false; }
+  void handle_close(Channel& channel, int error) override;
+  void handle_map(const ClusterMap* /*previous*/) override {}
+
+  ControlContext& context_;
+  Messenger messenger_;
+  std::vector<ChannelId> channel_ids_;
+  Timestamp start_time_{};
+  bool is_refused_ = false;
+};
+
+class Admission {
+ public:
+  explicit Admission(ControlContext& context);
+
+  // Returns an error if the process must stop.
+  Result<void> update_state();
+
+ private:
+  Result<void> request_first_admission(const ClusterMap& map);
+  void request_readmission(const ClusterMap& map, const Node& entry);
+  bool can_reach_peers(const ClusterMap& map, const Node& entry);
+  void propose_admission();
+
+  ControlContext& context_;
+  PeerProbe probe_;
+  bool is_proposing_ = false;
+  bool was_admitted_ = false;
+  Timestamp admission_time_{};
+  std::optional<Timestamp> eviction_time_;
+  Duration readmission_delay_{};
+};
+
+}  // namespace symblock

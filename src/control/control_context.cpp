@@ -1,0 +1,83 @@
+#include "control/control_context.hpp"
+
+#include <algorithm>
+
+namespace symblock {
+namespace {
+
+// A longer gap between two ticks counts as a pause of this process.
+constexpr int kMaxCountedTicks = 3;
+
+Identity make_identity(const Node& node, const ControlOptions& options) {
+  return {.cluster_id = options.cluster_id,
+          .kind = PeerKind::kNode,
+          .name = node.name,
+          .shard = {.index = kControlShardIndex},
+          .incarnation = node.incarnation};
+}
+
+}  // namespace
+
+ControlContext::ControlContext(Reactor& reactor, MapStore& store, MapDatabase& database, Node node,
+                               std::span<const ShardMetrics> metrics, const ControlOptions& options,
+                               ControlHooks hooks, MessageHandler& handler)
+    : reactor(reactor),
+      store(store),
+      node(std::move(node)),
+      metrics(metrics),
+      options(options),
+      hooks(std::move(hooks)),
+      messenger(reactor, store, make_identity(this->node, options), handler),
+      proposer(reactor, store, database, this->options),
+      tick_time_(reactor.get_time()),
+      shard_progress_(metrics.size()) {}
+
+void ControlContext::handle_tick() {
+  const Duration elapsed = reactor.get_time() - std::exchange(tick_time_, reactor.get_time());
+  running_time_ += std::min(elapsed, kMaxCountedTicks * options.tick_interval);
+  for (size_t index = 0; index < metrics.size(); ++index) {
+    const uint64_t count = metrics[index].progress_count.load(std::memory_order_relaxed);
+    if (count != shard_progress_[index].count) shard_progress_[index] = {count, running_time_};
+  }
+}
+
+Duration ControlContext::get_shard_stall() const {
+  Duration stall{};
+  for (const ShardProgress& progress : shard_progress_) {
+    stall = std::max(stall, running_time_ - progress.change_time);
+  }
+  return stall;
+}
+
+NodeId ControlContext::get_admitted_id(const ClusterMap& map) const {
+  const Node* entry = map.find_node(node.name);
+  return entry != nullptr && entry->is_up && entry->incarnation == node.incarnation ? entry->id : 0;
+}
+
+NodeId ControlContext::get_planner_id() const {
+  const std::vector<const Node*> controllers = get_map()->list_up_nodes(NodeRole::kController);
+  return controllers.empty() ? 0 : controllers.front()->id;
+}
+
+Channel& ControlContext::get_channel(NodeId id) {
+  if (Channel* channel = find_channel(id)) return *channel;
+  Channel& channel = messenger.connect(ShardId{id, kControlShardIndex});
+  channel_ids_[id] = channel.get_id();
+  return channel;
+}
+
+Channel* ControlContext::find_channel(NodeId id) {
+  const auto position = channel_ids_.find(id);
+  return position == channel_ids_.end() ? nullptr : messenger.find_channel(position->second);
+}
+
+NodeId ControlContext::forget_channel(const Channel& channel) {
+  const auto position = std::ranges::find_if(
+      channel_ids_, [&](const auto& entry) { return entry.second == channel.get_id(); });
+  if (position == channel_ids_.end()) return 0;
+  const NodeId id = position->first;
+  channel_ids_.erase(position);
+  return id;
+}
+
+}  // namespace symblock

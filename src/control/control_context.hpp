@@ -1,0 +1,61 @@
+// The state that the parts of a control loop share.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "control/control_loop.hpp"
+#include "control/map_proposer.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+class ControlContext {
+ public:
+  ControlContext(Reactor& reactor, MapStore& store, MapDatabase& database, Node node,
+                 std::span<const ShardMetrics> metrics, const ControlOptions& options,
+                 ControlHooks hooks, MessageHandler& handler);
+
+  // Advances the running time and samples the shards' progress.
+  void handle_tick();
+  // Counts only the time in which the loop ran, so that a pause of this process expires nothing.
+  [[nodiscard]] Timestamp get_running_time() const { return running_time_; }
+  // Returns how long the slowest shard has made no progress.
+  [[nodiscard]] Duration get_shard_stall() const;
+
+  // The adopted map. Null at first.
+  [[nodiscard]] const MapPointer& get_map() const { return messenger.get_map(); }
+  // Returns this process's node ID if `map` lists it as up, and otherwise 0.
+  [[nodiscard]] NodeId get_admitted_id(const ClusterMap& map) const;
+  // Returns the controller with the lowest ID that is up, or 0.
+  [[nodiscard]] NodeId get_planner_id() const;
+
+  // Returns the outgoing channel to a node of the adopted map, and connects if there is none.
+  Channel& get_channel(NodeId id);
+  Channel* find_channel(NodeId id);
+  // Returns the node that `channel` was the outgoing channel to, or 0.
+  NodeId forget_channel(const Channel& channel);
+
+  Reactor& reactor;
+  MapStore& store;
+  Node node;
+  const std::span<const ShardMetrics> metrics;
+  const ControlOptions options;
+  const ControlHooks hooks;
+  Messenger messenger;
+  MapProposer proposer;
+
+ private:
+  struct ShardProgress {
+    uint64_t count = 0;
+    Timestamp change_time{};
+  };
+
+  Timestamp tick_time_;
+  Timestamp running_time_{};
+  std::vector<ShardProgress> shard_progress_;
+  std::map<NodeId, ChannelId> channel_ids_;
+};
+
+}  // namespace symblock

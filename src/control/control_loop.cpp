@@ -1,0 +1,185 @@
+#include "control/control_loop.hpp"
+
+#include "control/admin_service.hpp"
+#include "control/admission.hpp"
+#include "control/control_context.hpp"
+#include "control/map_maintainer.hpp"
+#include "control/metrics_collector.hpp"
+#include "control/peer_monitor.hpp"
+#include "map/map_check.hpp"
+
+namespace symblock {
+
+// Routes events to the parts of the loop.
+class ControlLoop::Implementation final : private MessageHandler {
+ public:
+  Implementation(Reactor& reactor, MapStore& store, MapDatabase& database, Node node,
+                 std::span<const ShardMetrics> metrics, const ControlOptions& options,
+                 ControlHooks hooks)
+      : context_(reactor, store, database, std::move(node), metrics, options, std::move(hooks),
+                 *this) {}
+
+  Result<void> start(uint64_t storage_id) {
+    context_.node.storage_id = storage_id;
+    return check_node(context_.node)
+        .and_then([&] { return check_base_slice_count(context_.options.base_slice_count); })
+        .and_then([&] { return context_.messenger.listen(context_.node.control_endpoint); })
+        .map([&] {
+          Reactor& reactor = context_.reactor;
+          timer_ = reactor.add_timer(context_.options.tick_interval, [this] { handle_tick(); });
+          batch_hook_ = reactor.add_batch_hook([this] { finish_batch(); });
+        });
+  }
+
+  void propose(Transition transition) {
+    context_.proposer.propose(std::move(transition), Urgency::kBatched);
+  }
+
+  void report_unresponsive(NodeId node) { monitor_.report_unresponsive(node); }
+
+ private:
+  [[nodiscard]] bool is_running() const { return timer_ != nullptr; }
+
+  void handle_tick() {
+    context_.handle_tick();
+    if (context_.get_map() == nullptr || !update_admission()) return;
+    monitor_.handle_tick();
+    maintainer_.handle_tick();
+    admin_service_.handle_tick();
+    save_map();
+  }
+
+  void finish_batch() {
+    collector_.complete_due_rounds();
+    if (context_.get_map() != nullptr) {
+      admin_service_.answer_requests();
+      announce_committed_map();
+    }
+    context_.proposer.run_due_requests();
+  }
+
+  // Returns false after a fatal error.
+  bool update_admission() {
+    const Result<void> result = admission_.update_state();
+    if (result) return true;
+    timer_.reset();
+    batch_hook_.reset();
+    context_.hooks.handle_fatal_error(result.error());
+    return false;
+  }
+
+  void save_map() {
+    const MapVersion version = context_.get_map()->version;
+    if (!context_.hooks.save_map || version == saved_version_ ||
+        context_.get_running_time() < next_save_time_) {
+      return;
+    }
+    saved_version_ = version;
+    next_save_time_ = context_.get_running_time() + context_.options.map_save_interval;
+    context_.hooks.save_map(context_.store.encode_update(0));
+  }
+
+  void announce_committed_map() {
+    const ClusterMap& map = *context_.get_map();
+    const MapVersion version = context_.proposer.get_committed_version();
+    if (version == announced_version_ || version > map.version) return;
+    announced_version_ = version;
+    const NodeId self = context_.get_admitted_id(map);
+    for (const auto& [id, node] : *map.nodes) {
+      if (id == self) continue;
+      // An evicted node is told too if it is connected, and an evicted proposer cannot connect.
+      Channel* channel =
+          node.is_up && self != 0 ? &context_.get_channel(id) : context_.find_channel(id);
+      if (channel != nullptr) context_.messenger.announce_map(*channel);
+    }
+  }
+
+  bool handle_message(Channel& channel, const Message& message) override {
+    if (!is_running()) return false;
+    if (message.type == MessageType::kAdminRequest) {
+      return context_.node.role == NodeRole::kController &&
+             handle_encoded<AdminEnvelope>(message, [&](AdminEnvelope envelope) {
+               admin_service_.handle_request(channel, std::move(envelope));
+             });
+    }
+    return channel.get_peer().kind == PeerKind::kNode && handle_node_message(channel, message);
+  }
+
+  bool handle_node_message(Channel& channel, const Message& message) {
+    const NodeId peer = channel.get_peer().shard.node;
+    switch (message.type) {
+      case MessageType::kHeartbeat:
+        return handle_encoded<Heartbeat>(
+            message, [&](const Heartbeat& body) { monitor_.handle_heartbeat(channel, body); });
+      case MessageType::kHeartbeatReply:
+        return handle_encoded<HeartbeatReply>(message, [&](HeartbeatReply body) {
+          monitor_.handle_heartbeat_reply(peer, std::move(body));
+        });
+      case MessageType::kMetricsRequest:
+        return handle_encoded<MetricsRequest>(
+            message, [&](const MetricsRequest& body) { collector_.handle_request(channel, body); });
+      case MessageType::kMetricsReply:
+        return handle_encoded<MetricsReply>(
+            message, [&](MetricsReply body) { collector_.handle_reply(peer, std::move(body)); });
+      case MessageType::kSessionRenewal:
+        return handle_encoded<SessionRenewal>(
+            message, [&](SessionRenewal body) { maintainer_.renew_sessions(std::move(body.ids)); });
+      case MessageType::kScrubRequest:
+        if (context_.hooks.start_scrub) context_.hooks.start_scrub();
+        return true;
+      default:
+        return false;
+    }
+  }
+
+  void handle_close(Channel& channel, int error) override {
+    admin_service_.handle_close(channel);
+    const NodeId node = context_.forget_channel(channel);
+    if (node == 0 || !is_running()) return;
+    collector_.handle_close(node);
+    monitor_.handle_close(node, channel.is_established(), error);
+  }
+
+  void handle_map(const ClusterMap* previous) override {
+    monitor_.handle_map();
+    maintainer_.handle_map(previous);
+    if (is_running()) update_admission();
+  }
+
+  ControlContext context_;
+  Admission admission_{context_};
+  MapMaintainer maintainer_{context_};
+  PeerMonitor monitor_{context_, maintainer_};
+  MetricsCollector collector_{context_};
+  AdminService admin_service_{context_, maintainer_, collector_};
+  MapVersion announced_version_ = 0;
+  MapVersion saved_version_ = 0;
+  Timestamp next_save_time_{};
+  std::unique_ptr<Registration> timer_;
+  std::unique_ptr<Registration> batch_hook_;
+};
+
+ControlLoop::ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& database, Node node,
+                         std::span<const ShardMetrics> metrics, const ControlOptions& options,
+                         ControlHooks hooks)
+    : reactor_(reactor),
+      implementation_(std::make_shared<Implementation>(reactor, store, database, std::move(node),
+                                                       metrics, options, std::move(hooks))) {}
+
+ControlLoop::~ControlLoop() = default;
+
+Result<void> ControlLoop::start(uint64_t storage_id) { return implementation_->start(storage_id); }
+
+void ControlLoop::propose(Transition transition) {
+  reactor_.post([target = std::weak_ptr(implementation_), transition = std::move(transition)] {
+    if (const auto implementation = target.lock()) implementation->propose(transition);
+  });
+}
+
+void ControlLoop::report_unresponsive(NodeId node) {
+  reactor_.post([target = std::weak_ptr(implementation_), node] {
+    if (const auto implementation = target.lock()) implementation->report_unresponsive(node);
+  });
+}
+
+}  // namespace symblock

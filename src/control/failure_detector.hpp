@@ -1,0 +1,81 @@
+// Decides from heartbeats which nodes to evict. It does no I/O. docs/control-plane.md has the
+// rules.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "control/control_options.hpp"
+#include "control/node_messages.hpp"
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+struct Verdict {
+  NodeId node = 0;
+  uint64_t incarnation = 0;
+  NodeId unreachable_peer = 0;  // The other end of a broken link.
+  std::string_view reason;
+};
+
+class FailureDetector {
+ public:
+  explicit FailureDetector(const ControlOptions& options) : options_(options) {}
+
+  // `running_time` excludes the periods in which this process did not run.
+  void set_time(Timestamp running_time);
+  // `self` is 0 while this process is not admitted, and nothing is then monitored.
+  void set_map(MapPointer map, NodeId self);
+
+  void record_reply(NodeId node, HeartbeatReply reply);
+  void record_refusal(NodeId node);
+  // A shard of this node has waited too long for `node`.
+  void record_shard_report(NodeId node);
+  // Monitors `suspects` for a while, and returns what is known of them.
+  HeartbeatReply observe_suspects(std::span<const NodeId> suspects);
+
+  [[nodiscard]] std::vector<NodeId> list_monitored_nodes() const;
+  // Returns the nodes that this one has lost, whatever other observers say.
+  [[nodiscard]] std::vector<NodeId> list_suspects() const;
+  // May include the last controller, which the caller must not evict.
+  [[nodiscard]] std::vector<Verdict> list_verdicts() const;
+
+ private:
+  struct Peer {
+    uint64_t incarnation = 0;
+    bool is_neighbor = false;
+    Timestamp monitoring_end{};  // For a peer that is not a neighbor.
+    Timestamp progress_time{};   // In the future while the peer may still be starting.
+    bool is_refused = false;
+    bool has_replied = false;
+    Timestamp reply_time{};
+    HeartbeatReply reply;
+    // The current series of shard reports.
+    std::optional<Timestamp> first_report_time;
+    Timestamp last_report_time{};
+  };
+
+  Peer* monitor_node(NodeId id);
+  [[nodiscard]] std::vector<NodeId> list_neighbors() const;
+  [[nodiscard]] Duration get_silence(const Peer& peer) const { return now_ - peer.progress_time; }
+  [[nodiscard]] bool has_failed(const Peer& peer, Duration timeout) const;
+  [[nodiscard]] bool is_responsive(const Peer& peer) const;
+  [[nodiscard]] bool is_observed_as(std::vector<NodeId> HeartbeatReply::* list, NodeId node) const;
+  [[nodiscard]] bool is_domain_failing(NodeId node, std::span<const Verdict> verdicts) const;
+  [[nodiscard]] Verdict make_verdict(NodeId node, NodeId peer, std::string_view reason) const;
+  [[nodiscard]] Verdict judge_broken_links(std::span<const NodeId> peers) const;
+  [[nodiscard]] bool is_stalled(NodeId node, const Peer& peer) const;
+
+  const ControlOptions& options_;
+  MapPointer map_;
+  NodeId self_ = 0;
+  Timestamp now_{};
+  std::optional<Timestamp> startup_end_;
+  bool is_cluster_stopped_ = false;
+  Duration timeout_{};
+  std::map<NodeId, Peer> peers_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,111 @@
+#include "control/map_maintainer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "control/node_messages.hpp"
+#include "control/repair_planner.hpp"
+#include "map/catalog_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+// Sessions and the map's age are checked this many times per timeout.
+constexpr int kChecksPerTimeout = 16;
+
+}  // namespace
+
+bool MapMaintainer::has_recent_admission() const {
+  return context_.get_running_time() - admission_time_ < context_.options.startup_timeout;
+}
+
+bool MapMaintainer::is_planner() const {
+  const NodeId self = context_.get_admitted_id(*context_.get_map());
+  return self != 0 && self == context_.get_planner_id();
+}
+
+void MapMaintainer::handle_map(const ClusterMap* previous) {
+  const ClusterMap& map = *context_.get_map();
+  map_time_ = context_.get_running_time();
+  if (previous != nullptr && previous->nodes == map.nodes) return;
+  for (const auto& [id, node] : *map.nodes) {
+    const bool was_up = previous != nullptr && previous->is_node_up(id) &&
+                        previous->find_node(id)->incarnation == node.incarnation;
+    if (node.is_up && !was_up) admission_time_ = map_time_;
+  }
+  if (!is_planner()) renewal_times_.clear();
+}
+
+void MapMaintainer::handle_tick() {
+  const ClusterMap& map = *context_.get_map();
+  const ControlOptions& options = context_.options;
+  if (is_proposing_ || context_.node.role != NodeRole::kController ||
+      context_.get_admitted_id(map) == 0) {
+    return;
+  }
+  // The other controllers plan too, rarely, in case the planner cannot reach the database.
+  Duration interval = is_planner() ? options.planning_interval : options.startup_timeout;
+  if (map.version == planned_version_ && has_recent_admission() == had_recent_admission_) {
+    interval = std::min(options.session_timeout, options.max_map_age) / kChecksPerTimeout;
+  }
+  if (context_.get_running_time() - planning_time_ < interval) return;
+  is_proposing_ = true;
+  context_.proposer.propose([this](MapEditor& editor) { return maintain_map(editor); },
+                            Urgency::kBatched,
+                            [this](const Result<void>&) {
+                              is_proposing_ = false;
+                              planning_time_ = context_.get_running_time();
+                            });
+}
+
+Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
+  const ClusterMap& map = editor.get_map();
+  // An admission that this loop has not adopted yet is as recent as any.
+  const bool is_adopted = map.nodes == context_.get_map()->nodes;
+  planned_version_ = map.version - 1;
+  had_recent_admission_ = has_recent_admission() || !is_adopted;
+  const uint64_t edit_count = editor.get_edit_count();
+  plan_placement(editor, context_.options,
+                 {.has_recent_admission = had_recent_admission_, .should_balance = true});
+  if (is_planner()) close_expired_sessions(editor);
+  const bool is_map_old =
+      context_.get_running_time() - map_time_ >= context_.options.max_map_age / 2;
+  if (editor.get_edit_count() == edit_count && !is_map_old) {
+    return make_error(EALREADY, "the map needs no maintenance");
+  }
+  return {};
+}
+
+void MapMaintainer::repair_placement(MapEditor& editor) const {
+  // Recovering homes are left to the planner, which knows whether to wait for more reports.
+  plan_placement(editor, context_.options, {.has_recent_admission = true});
+}
+
+void MapMaintainer::renew_sessions(std::vector<SessionId> ids) {
+  if (is_planner()) {
+    for (const SessionId id : ids) renewal_times_.erase(id);
+  } else if (const NodeId planner = context_.get_planner_id(); planner != 0) {
+    send_encoded(context_.get_channel(planner), MessageType::kSessionRenewal,
+                 SessionRenewal{std::move(ids)});
+  }
+}
+
+// A session's timeout starts when this planner first sees it unrenewed, so it never ends early.
+void MapMaintainer::close_expired_sessions(MapEditor& editor) {
+  const Timestamp now = context_.get_running_time();
+  std::erase_if(renewal_times_, [&](const auto& entry) {
+    return editor.get_map().find_session(entry.first) == nullptr;
+  });
+  close_sessions(editor, [&](const Session& session) {
+    if (session.owner_node != 0) return false;
+    const Timestamp renewal_time = renewal_times_.try_emplace(session.id, now).first->second;
+    if (now - renewal_time < context_.options.session_timeout) return false;
+    spdlog::info("closing session {:x} of {}, which was not renewed", session.id,
+                 session.owner_name);
+    return true;
+  });
+}
+
+}  // namespace symblock

@@ -1,0 +1,93 @@
+// Commits transitions to the map database in batches, and keeps the map store in step with it.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+
+#include "control/control_options.hpp"
+#include "control/map_database.hpp"
+#include "io/reactor.hpp"
+#include "map/map_editor.hpp"
+#include "map/map_store.hpp"
+
+namespace symblock {
+
+enum class Urgency : uint8_t {
+  kBatched,  // Waits for batch_interval after a commit, and backs off after conflicts.
+  kImmediate,
+};
+
+class MapProposer {
+ public:
+  using Callback = std::function<void(const Result<void>&)>;
+
+  // All references outlive the proposer.
+  MapProposer(Reactor& reactor, MapStore& store, MapDatabase& database,
+              const ControlOptions& options);
+
+  // Retries until `transition` is committed or returns an error, and then runs `callback`, if set.
+  // After an unknown outcome the transition may run on a map that already includes it.
+  void propose(Transition transition, Urgency urgency, Callback callback = {});
+  // Starts the database requests that are due. Call it after each batch of events.
+  void run_due_requests();
+
+  // Returns a ticket for a linearizable read that starts after this call.
+  uint64_t request_read();
+  // Whether the store has every version that was committed before the ticket was issued.
+  [[nodiscard]] bool is_read_complete(uint64_t ticket) const { return completed_ticket_ >= ticket; }
+  // Whether a read has ever succeeded.
+  [[nodiscard]] bool has_read_database() const { return completed_ticket_ != 0; }
+  // The newest version that this proposer created.
+  [[nodiscard]] MapVersion get_committed_version() const { return committed_version_; }
+  // Why the database cannot be used. Empty if it can.
+  [[nodiscard]] const std::string& get_database_error() const { return database_error_; }
+
+  // Overwrites the database with the store's map. Fails unless the database has been refused.
+  void reseed_database(const Callback& callback);
+
+ private:
+  struct Proposal {
+    Transition transition;
+    Urgency urgency{};
+    Callback callback;
+    Result<void> result;  // Of the newest run.
+  };
+
+  void read_database();
+  void handle_history(MapVersion known_version, uint64_t ticket, const MapHistory& history);
+  Result<void> apply_history(MapVersion known_version, const MapHistory& history);
+  void set_database_error(std::string message);
+  void append_batch();
+  void append_delta(MapHead base, ByteVector delta);
+  void handle_append(AppendOutcome outcome, const ByteVector& delta);
+  void resolve_append();
+  void complete_proposals(size_t count);
+  void store_snapshot();
+
+  Reactor& reactor_;
+  MapStore& store_;
+  MapDatabase& database_;
+  const ControlOptions& options_;
+
+  std::deque<Proposal> proposals_;
+  size_t batch_size_ = 0;  // The leading proposals that the newest append includes.
+  MapHead batch_head_;     // What that append would create; all zeros once it is resolved.
+  bool is_appending_ = false;
+  bool is_reading_ = false;
+  bool is_synchronized_ = false;  // The store is not known to be behind the database.
+  bool is_refused_ = false;       // The database is behind the store, or has forked.
+  bool is_snapshot_due_ = false;
+  uint32_t conflict_count_ = 0;  // Consecutive.
+  uint32_t read_failure_count_ = 0;
+  uint64_t requested_ticket_ = 1;
+  uint64_t completed_ticket_ = 0;
+  MapVersion committed_version_ = 0;
+  Timestamp next_batch_time_{};
+  Timestamp next_retry_time_{};
+  Timestamp next_poll_time_{};
+  Timestamp next_snapshot_time_{};
+  std::string database_error_;
+};
+
+}  // namespace symblock

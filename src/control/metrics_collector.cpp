@@ -1,0 +1,107 @@
+#include "control/metrics_collector.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace symblock {
+namespace {
+
+struct SampledField {
+  std::atomic<uint64_t> ShardMetrics::* source;
+  uint64_t ShardSample::* destination;
+};
+
+constexpr std::array kSampledFields{
+    SampledField{&ShardMetrics::host_operation_count, &ShardSample::host_operation_count},
+    SampledField{&ShardMetrics::mirrored_record_count, &ShardSample::mirrored_record_count},
+    SampledField{&ShardMetrics::forwarded_request_count, &ShardSample::forwarded_request_count},
+    SampledField{&ShardMetrics::read_miss_count, &ShardSample::read_miss_count},
+    SampledField{&ShardMetrics::write_through_count, &ShardSample::write_through_count},
+    SampledField{&ShardMetrics::destaged_bytes, &ShardSample::destaged_bytes},
+    SampledField{&ShardMetrics::synced_bytes, &ShardSample::synced_bytes},
+    SampledField{&ShardMetrics::dirty_bytes, &ShardSample::dirty_bytes},
+    SampledField{&ShardMetrics::single_copy_bytes, &ShardSample::single_copy_bytes},
+    SampledField{&ShardMetrics::inactive_slice_count, &ShardSample::inactive_slice_count},
+    SampledField{&ShardMetrics::pool_written_bytes, &ShardSample::pool_written_bytes},
+    SampledField{&ShardMetrics::pool_read_bytes, &ShardSample::pool_read_bytes},
+    SampledField{&ShardMetrics::pool_copied_bytes, &ShardSample::pool_copied_bytes},
+    SampledField{&ShardMetrics::pool_relocated_bytes, &ShardSample::pool_relocated_bytes},
+    SampledField{&ShardMetrics::pool_scrubbed_bytes, &ShardSample::pool_scrubbed_bytes},
+    SampledField{&ShardMetrics::pool_scrub_count, &ShardSample::pool_scrub_count},
+    SampledField{&ShardMetrics::pool_repaired_block_count, &ShardSample::pool_repaired_block_count},
+    SampledField{&ShardMetrics::pool_unrepairable_block_count,
+                 &ShardSample::pool_unrepairable_block_count},
+    SampledField{&ShardMetrics::pool_disk_error_count, &ShardSample::pool_disk_error_count},
+    SampledField{&ShardMetrics::capacity_bytes, &ShardSample::capacity_bytes},
+    SampledField{&ShardMetrics::used_bytes, &ShardSample::used_bytes},
+};
+
+}  // namespace
+
+NodeMetrics MetricsCollector::read_metrics() const {
+  NodeMetrics metrics{.node = context_.messenger.get_identity().shard.node,
+                      .settled_map_version = context_.get_map()->version,
+                      .database_error = context_.proposer.get_database_error()};
+  for (uint32_t index = 0; index < context_.metrics.size(); ++index) {
+    const ShardMetrics& source = context_.metrics[index];
+    ShardSample& sample = metrics.shards.emplace_back();
+    if (context_.hooks.get_busy_time) {
+      sample.busy_nanoseconds = context_.hooks.get_busy_time(index).count();
+    }
+    metrics.total.busy_nanoseconds += sample.busy_nanoseconds;
+    for (const SampledField& field : kSampledFields) {
+      sample.*field.destination = (source.*field.source).load(std::memory_order_relaxed);
+      metrics.total.*field.destination += sample.*field.destination;
+    }
+    // A shard that is ahead of the reply's map version may have given a slice to another home.
+    const MapVersion settled_version = source.settled_map_version.load();
+    metrics.is_ahead_of_reply |= settled_version > context_.get_map()->version;
+    metrics.settled_map_version = std::min(metrics.settled_map_version, settled_version);
+  }
+  return metrics;
+}
+
+void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callback callback) {
+  const MetricsRequest request{next_round_id_++};
+  Round& round = rounds_[request.round_id];
+  round.deadline = context_.get_running_time() + context_.options.failure_timeout / 2;
+  round.callback = std::move(callback);
+  for (const NodeId node : nodes) {
+    if (node == context_.messenger.get_identity().shard.node) {
+      round.metrics.push_back(read_metrics());
+    } else {
+      round.awaited_nodes.insert(node);
+      send_encoded(context_.get_channel(node), MessageType::kMetricsRequest, request);
+    }
+  }
+}
+
+void MetricsCollector::handle_request(Channel& channel, const MetricsRequest& request) const {
+  send_encoded(channel, MessageType::kMetricsReply, MetricsReply{request.round_id, read_metrics()});
+}
+
+void MetricsCollector::handle_reply(NodeId node, MetricsReply reply) {
+  const auto round = rounds_.find(reply.round_id);
+  if (round == rounds_.end() || round->second.awaited_nodes.erase(node) == 0) return;
+  reply.metrics.node = node;
+  round->second.metrics.push_back(std::move(reply.metrics));
+}
+
+void MetricsCollector::handle_close(NodeId node) {
+  for (auto& [id, round] : rounds_) round.awaited_nodes.erase(node);
+}
+
+void MetricsCollector::complete_due_rounds() {
+  for (auto position = rounds_.begin(); position != rounds_.end();) {
+    Round& round = position->second;
+    if (!round.awaited_nodes.empty() && context_.get_running_time() < round.deadline) {
+      ++position;
+      continue;
+    }
+    std::ranges::sort(round.metrics, {}, &NodeMetrics::node);
+    round.callback(std::move(round.metrics));
+    position = rounds_.erase(position);
+  }
+}
+
+}  // namespace symblock

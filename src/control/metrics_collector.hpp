@@ -1,0 +1,45 @@
+// Reads this node's metrics, and collects those of other nodes.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "control/control_context.hpp"
+#include "control/node_messages.hpp"
+
+namespace symblock {
+
+class MetricsCollector {
+ public:
+  using Callback = std::function<void(std::vector<NodeMetrics>)>;
+
+  explicit MetricsCollector(ControlContext& context) : context_(context) {}
+
+  // Asks all of `nodes` at once. `callback` runs from the event loop, with the answers so far once
+  // half of the failure timeout has passed.
+  void collect_metrics(const std::vector<NodeId>& nodes, Callback callback);
+
+  void handle_request(Channel& channel, const MetricsRequest& request) const;
+  void handle_reply(NodeId node, MetricsReply reply);
+  // The outgoing channel to `node` has closed.
+  void handle_close(NodeId node);
+  void complete_due_rounds();
+
+ private:
+  struct Round {
+    Timestamp deadline{};
+    std::set<NodeId> awaited_nodes;
+    std::vector<NodeMetrics> metrics;
+    Callback callback;
+  };
+
+  [[nodiscard]] NodeMetrics read_metrics() const;
+
+  ControlContext& context_;
+  std::map<uint64_t, Round> rounds_;
+  uint64_t next_round_id_ = 1;
+};
+
+}  // namespace symblock

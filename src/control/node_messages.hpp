@@ -1,0 +1,55 @@
+// Messages between control loops, encoded with base/serialization.hpp.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/serialization.hpp"
+#include "control/admin_messages.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+struct Heartbeat {
+  std::vector<NodeId> suspects;  // The receiver monitors them too, and replies with what it sees.
+};
+
+struct HeartbeatReply {
+  // How long the sender's slowest shard has made no progress.
+  uint32_t stall_microseconds = 0;
+  // Of the suspects. One that the sender has not monitored for long enough is in neither list.
+  std::vector<NodeId> failed_nodes;
+  std::vector<NodeId> responsive_nodes;
+};
+
+struct MetricsRequest {
+  uint64_t round_id = 0;
+};
+
+struct MetricsReply {
+  uint64_t round_id = 0;
+  NodeMetrics metrics;
+};
+
+// Forwarded to the controller that expires sessions.
+struct SessionRenewal {
+  std::vector<SessionId> ids;
+};
+
+template <typename Body>
+void send_encoded(Channel& channel, MessageType type, const Body& body) {
+  const ByteVector bytes = encode_value(body);
+  store_bytes(channel.append_frame(type, bytes.size()), bytes);
+}
+
+// Calls `handler` with the decoded body. Returns false if the message is malformed.
+template <typename Body, typename Handler>
+bool handle_encoded(const Message& message, Handler handler) {
+  constexpr size_t kMaxEnvelopeOverhead = 32;
+  if (message.body.size() > kMaxAdminRequestSize + kMaxEnvelopeOverhead) return false;
+  Result<Body> body = decode_value<Body>(message.body, "control message");
+  if (body) handler(std::move(*body));
+  return body.has_value();
+}
+
+}  // namespace symblock

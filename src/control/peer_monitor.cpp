@@ -1,0 +1,133 @@
+#include "control/peer_monitor.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/test_hooks.hpp"
+#include "map/node_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+bool can_evict(const ClusterMap& map, const Verdict& verdict) {
+  const Node* node = map.find_node(verdict.node);
+  if (node == nullptr || !node->is_up || node->incarnation != verdict.incarnation) return false;
+  // The two ends of a broken link accuse each other, and only the first verdict counts.
+  if (verdict.unreachable_peer != 0 && !map.is_node_up(verdict.unreachable_peer)) return false;
+  return node->role == NodeRole::kPool || map.list_up_nodes(NodeRole::kController).size() > 1;
+}
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(ControlContext& context, MapMaintainer& maintainer)
+    : context_(context), maintainer_(maintainer), detector_(context.options) {}
+
+void PeerMonitor::handle_tick() {
+  detector_.set_time(context_.get_running_time());
+  if (context_.get_running_time() >= next_heartbeat_time_) {
+    next_heartbeat_time_ = context_.get_running_time() + context_.options.heartbeat_interval;
+    send_heartbeats();
+  } else if (const Heartbeat heartbeat{detector_.list_suspects()};
+             !heartbeat.suspects.empty() && !is_proposing_) {
+    // Keep asking the observers until one of them has seen the failure too.
+    for (const NodeId node : detector_.list_monitored_nodes()) {
+      if (!unanswered_times_.contains(node) && context_.find_channel(node) != nullptr) {
+        send_heartbeat(node, heartbeat);
+      }
+    }
+  }
+  propose_evictions();
+}
+
+void PeerMonitor::handle_map() {
+  const MapPointer& map = context_.get_map();
+  detector_.set_map(map, context_.get_admitted_id(*map));
+  // Connecting to a new neighbor at once makes its crash visible at once.
+  for (const NodeId node : detector_.list_monitored_nodes()) {
+    if (context_.find_channel(node) == nullptr) next_heartbeat_time_ = {};
+  }
+}
+
+void PeerMonitor::send_heartbeats() {
+  const Heartbeat heartbeat{detector_.list_suspects()};
+  for (const NodeId node : detector_.list_monitored_nodes()) send_heartbeat(node, heartbeat);
+}
+
+void PeerMonitor::send_heartbeat(NodeId node, const Heartbeat& heartbeat) {
+  const Timestamp now = context_.get_running_time();
+  Channel& channel = context_.get_channel(node);
+  const Timestamp unanswered_time = unanswered_times_.try_emplace(node, now).first->second;
+  if (now - unanswered_time > context_.options.failure_timeout) {
+    // After a partition, a new connection works long before the old one's next retransmission.
+    context_.messenger.close(channel);
+  } else {
+    send_encoded(channel, MessageType::kHeartbeat, heartbeat);
+  }
+}
+
+void PeerMonitor::handle_heartbeat(Channel& channel, const Heartbeat& heartbeat) {
+  HeartbeatReply reply = detector_.observe_suspects(heartbeat.suspects);
+  const auto stall = duration_cast<std::chrono::microseconds>(context_.get_shard_stall());
+  reply.stall_microseconds = static_cast<uint32_t>(std::min<int64_t>(stall.count(), UINT32_MAX));
+  send_encoded(channel, MessageType::kHeartbeatReply, reply);
+}
+
+void PeerMonitor::handle_heartbeat_reply(NodeId node, HeartbeatReply reply) {
+  unanswered_times_.erase(node);
+  const bool has_observations = !reply.failed_nodes.empty();
+  detector_.record_reply(node, std::move(reply));
+  if (has_observations) propose_evictions();
+}
+
+void PeerMonitor::handle_close(NodeId node, bool was_established, int error) {
+  unanswered_times_.erase(node);
+  if (std::ranges::count(detector_.list_monitored_nodes(), node) == 0) return;
+  const std::vector<NodeId> previous_suspects = detector_.list_suspects();
+  if (error == ECONNREFUSED) {
+    detector_.record_refusal(node);
+    if (detector_.list_suspects() != previous_suspects) send_heartbeats();
+    propose_evictions();
+  } else if (was_established) {
+    send_heartbeat(node, {previous_suspects});
+  } else if (error == ECONNRESET || error == 0) {
+    // An exiting process may close its listener after its connections.
+    next_heartbeat_time_ = {};
+  }
+}
+
+void PeerMonitor::propose_evictions() {
+  const auto is_applicable = [&](const Verdict& verdict) {
+    return can_evict(*context_.get_map(), verdict);
+  };
+  if (is_proposing_ || std::ranges::none_of(detector_.list_verdicts(), is_applicable)) return;
+  is_proposing_ = true;
+  const auto log_verdicts = [this](const Result<void>& result) {
+    is_proposing_ = false;
+    if (!result) return;
+    for (const Verdict& verdict : proposed_verdicts_) {
+      record_probe(verdict.unreachable_peer == 0 ? "control.eviction" : "control.link_eviction");
+      const Node* node = context_.get_map()->find_node(verdict.node);
+      spdlog::warn("evicted {}, which {}", node == nullptr ? "a node" : node->name, verdict.reason);
+    }
+  };
+  context_.proposer.propose([this](MapEditor& editor) { return evict_failed_nodes(editor); },
+                            Urgency::kImmediate, log_verdicts);
+}
+
+// Asks the detector again at each attempt, since a peer may recover while the database is down.
+Result<void> PeerMonitor::evict_failed_nodes(MapEditor& editor) {
+  proposed_verdicts_.clear();
+  for (const Verdict& verdict : detector_.list_verdicts()) {
+    if (context_.get_admitted_id(editor.get_map()) != 0 && can_evict(editor.get_map(), verdict)) {
+      evict_node(editor, verdict.node, verdict.unreachable_peer);
+      proposed_verdicts_.push_back(verdict);
+    }
+  }
+  if (proposed_verdicts_.empty()) return make_error(ESTALE, "no node is to be evicted");
+  maintainer_.repair_placement(editor);
+  return {};
+}
+
+}  // namespace symblock

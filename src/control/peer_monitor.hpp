@@ -1,0 +1,40 @@
+// Exchanges heartbeats, and proposes the evictions that the failure detector decides.
+#pragma once
+
+#include <map>
+
+#include "control/control_context.hpp"
+#include "control/failure_detector.hpp"
+#include "control/map_maintainer.hpp"
+
+namespace symblock {
+
+class PeerMonitor {
+ public:
+  PeerMonitor(ControlContext& context, MapMaintainer& maintainer);
+
+  void handle_tick();
+  void handle_map();
+  void handle_heartbeat(Channel& channel, const Heartbeat& heartbeat);
+  void handle_heartbeat_reply(NodeId node, HeartbeatReply reply);
+  // The outgoing channel to `node` has closed.
+  void handle_close(NodeId node, bool was_established, int error);
+  void report_unresponsive(NodeId node) { detector_.record_shard_report(node); }
+
+ private:
+  void send_heartbeats();
+  void send_heartbeat(NodeId node, const Heartbeat& heartbeat);
+  void propose_evictions();
+  Result<void> evict_failed_nodes(MapEditor& editor);
+
+  ControlContext& context_;
+  MapMaintainer& maintainer_;
+  FailureDetector detector_;
+  // When the oldest heartbeat that a node's channel has not answered was sent.
+  std::map<NodeId, Timestamp> unanswered_times_;
+  Timestamp next_heartbeat_time_{};
+  bool is_proposing_ = false;
+  std::vector<Verdict> proposed_verdicts_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,102 @@
+#include "control/repair_planner.hpp"
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "control/count_balancer.hpp"
+#include "control/slice_layout.hpp"
+#include "map/pool_placement.hpp"
+
+namespace symblock {
+namespace {
+
+bool is_waiting_for_first_nodes(const ClusterMap& map, const ControlOptions& options,
+                                const PlanningConditions& conditions) {
+  const bool has_been_placed = map.base_slices.front()->pool_epoch > 1;
+  return !has_been_placed && conditions.has_recent_admission &&
+         map.nodes->size() < options.expected_node_count;
+}
+
+// One restarted controller must not end the stop, because the machines may be about to lose power.
+void resume_if_restarted(MapEditor& editor) {
+  const ClusterMap& map = editor.get_map();
+  const auto has_restarted = [&](const Node* node) {
+    return node->start_version > map.settings.stop_version;
+  };
+  if (map.settings.is_stopping &&
+      std::ranges::all_of(map.list_up_nodes(NodeRole::kController), has_restarted)) {
+    editor.edit_settings().is_stopping = false;
+  }
+}
+
+// Returns the retained copy with the highest shared_version, or null while one may still report.
+const CacheCopy* choose_recovering_home(const SliceLayout& layout, const Slice& slice,
+                                        const PlanningConditions& conditions) {
+  const auto get_rank = [&](const CacheCopy& copy) {
+    const int64_t home_count = layout.get_usage(copy.shard).home_count;
+    return std::pair(is_rule_enabled("control.newest_retained_copy") ? copy.shared_version : 0,
+                     -home_count);
+  };
+  const CacheCopy* best = nullptr;
+  for (const CacheCopy& copy : slice.retained) {
+    if (!layout.get_editor().get_map().is_node_up(copy.shard.node)) {
+      if (conditions.has_recent_admission) return nullptr;
+    } else if (copy.shared_version == 0) {
+      return nullptr;
+    } else if (best == nullptr || get_rank(copy) > get_rank(*best)) {
+      best = &copy;
+    }
+  }
+  return best;
+}
+
+void assign_homes(SliceLayout& layout, const PlanningConditions& conditions) {
+  MapEditor& editor = layout.get_editor();
+  const ClusterMap& map = editor.get_map();
+  for (const RoutingKey key :
+       editor.select_slices([](const Slice& slice) { return !slice.home; })) {
+    const Slice& slice = map.get_slice(key);
+    if (!slice.may_be_dirty) {
+      // The first home waits for the first pool replicas, which are its witnesses.
+      if (map.get_base_slice(key).pool_epoch > 1) layout.set_home(key, layout.choose_home()->id);
+    } else if (const CacheCopy* copy = choose_recovering_home(layout, slice, conditions)) {
+      record_probe("control.recovering_home");
+      layout.set_recovering_home(key, copy->shard);
+    }
+  }
+}
+
+void assign_mirrors(SliceLayout& layout) {
+  MapEditor& editor = layout.get_editor();
+  const auto needs_mirror = [](const Slice& slice) {
+    return slice.home && !slice.is_recovering && !slice.mirror && !slice.syncing;
+  };
+  for (const RoutingKey key : editor.select_slices(needs_mirror)) {
+    const ShardUsage* target = layout.choose_mirror(editor.get_map().get_slice(key), UINT32_MAX);
+    if (target != nullptr) layout.add_syncing(key, target->id);
+  }
+}
+
+}  // namespace
+
+void plan_placement(MapEditor& editor, const ControlOptions& options,
+                    const PlanningConditions& conditions) {
+  const ClusterMap& map = editor.get_map();
+  if (is_waiting_for_first_nodes(map, options, conditions)) return;
+  plan_pool_replicas(editor);
+
+  SliceLayout layout(editor, options.planner.partner_count);
+  if (layout.get_shards().empty()) return;
+  assign_homes(layout, conditions);
+  if (conditions.should_balance) resume_if_restarted(editor);
+  if (map.settings.is_stopping) return;
+
+  const bool should_balance = conditions.should_balance && options.planner.max_moves_per_shard != 0;
+  if (should_balance) move_clean_homes(layout);
+  assign_mirrors(layout);
+  if (should_balance && !conditions.has_recent_admission) {
+    move_mirrored_slices(layout, options.planner.max_moves_per_shard);
+  }
+}
+
+}  // namespace symblock

@@ -1,0 +1,72 @@
+// How the slices of a map under edit are spread over the shards of the controllers that are up.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "map/map_editor.hpp"
+
+namespace symblock {
+
+struct ShardUsage {
+  struct Partner {
+    ShardUsage* usage = nullptr;
+    uint32_t mirror_count = 0;  // Of the slices whose home is the shard that lists this partner.
+  };
+
+  ShardId id;
+  const Node* node = nullptr;
+  uint32_t home_count = 0;
+  uint32_t copy_count = 0;  // Homes and mirrors, once the syncing copies have replaced mirrors.
+  uint32_t syncing_count = 0;
+  std::vector<Partner> partners;  // In other failure domains. The relation is symmetric.
+};
+
+// Edits slices and keeps the counts current. The map's nodes must not change while it exists.
+class SliceLayout {
+ public:
+  SliceLayout(MapEditor& editor, uint32_t partner_count);
+  SliceLayout(const SliceLayout&) = delete;
+  SliceLayout& operator=(const SliceLayout&) = delete;
+
+  [[nodiscard]] MapEditor& get_editor() const { return editor_; }
+  [[nodiscard]] const std::vector<ShardUsage>& get_shards() const { return shards_; }
+  // The shard's node must be up.
+  [[nodiscard]] const ShardUsage& get_usage(ShardId shard) const;
+
+  // Returns the shard with the fewest homes, a draining one only if all are, or null if none is up.
+  [[nodiscard]] const ShardUsage* choose_home() const;
+  // Returns the best shard for a syncing copy of `slice` that has fewer than `max_syncing_count`,
+  // or null. It is a partner of the home unless the slice needs a mirror and no partner qualifies.
+  [[nodiscard]] const ShardUsage* choose_mirror(const Slice& slice,
+                                                uint32_t max_syncing_count) const;
+
+  // The slice must be clean, and have neither a mirror nor a syncing copy.
+  void set_home(RoutingKey first_key, ShardId shard);
+  // Makes the retained copy on `shard` the home of a slice that has none.
+  void set_recovering_home(RoutingKey first_key, ShardId shard);
+  void add_syncing(RoutingKey first_key, ShardId shard);
+  void swap_roles(RoutingKey first_key);
+
+ private:
+  // Orders candidates for a home: is_draining, home_count, index.
+  using HomeRank = std::tuple<bool, uint32_t, size_t>;
+
+  [[nodiscard]] size_t get_index(ShardId shard) const;
+  [[nodiscard]] HomeRank get_home_rank(size_t index) const;
+  void link_all_controllers();
+  void link_ring_neighbors(uint32_t ring_index);
+  void count_slice(const Slice& slice, int increment);
+  template <typename Edit>
+  void edit_counted_slice(RoutingKey first_key, Edit edit);
+
+  MapEditor& editor_;
+  std::vector<ShardUsage> shards_;
+  std::map<NodeId, size_t> first_shard_indexes_;
+  std::set<HomeRank> home_ranks_;
+};
+
+}  // namespace symblock

@@ -1,2 +1,3 @@
 find_package(CURL REQUIRED)
-add_symblock_library(etcd symblock_config CURL::libcurl)
+find_package(ZLIB REQUIRED)
+add_symblock_library(etcd symblock_config CURL::libcurl ZLIB::ZLIB)

@@ -5,7 +5,7 @@
 #include <cerrno>
 #include <sstream>
 
-#include "base/byte_string.hpp"
+#include "etcd/compression.hpp"
 #include "etcd/etcd_gateway.hpp"
 
 namespace symblock {
@@ -91,7 +91,7 @@ class Transaction {
   }
 
   void replace_snapshot(MapVersion version, ByteSpan snapshot, uint64_t first_kept_version) {
-    put_value(kSnapshotKey, as_string_view(snapshot));
+    put_value(kSnapshotKey, compress_value(snapshot));
     put_value(kSnapshotVersionKey, std::to_string(version));
     add_operation("request_delete_range",
                   {{"key", encode_key(format_delta_key(0))},
@@ -135,7 +135,7 @@ EtcdMapClient::~EtcdMapClient() = default;
 AppendOutcome EtcdMapClient::append_delta(MapHead expected, MapHead next, ByteSpan delta) {
   Transaction transaction(cluster_);
   transaction.require_head(expected);
-  transaction.put_value(format_delta_key(next.version), as_string_view(delta));
+  transaction.put_value(format_delta_key(next.version), compress_value(delta));
   transaction.put_value(kHeadKey, format_head(next));
   const auto response = transaction.commit(*gateway_);
   if (!response) {
@@ -185,9 +185,15 @@ Result<void> EtcdMapClient::download_history(const std::string& revision, MapVer
   cluster_.download_timeout_count = 0;
 
   for (const Json& entry : get_field(*response, "/responses/0/response_range/kvs")) {
-    history.deltas.push_back(copy_bytes(get_bytes_field(entry, "/value")));
+    auto delta = decompress_value(get_bytes_field(entry, "/value"));
+    if (!delta) return tl::unexpected(delta.error());
+    history.deltas.push_back(std::move(*delta));
   }
-  history.snapshot = copy_bytes(get_range_value(*response, 1));
+  if (needs_snapshot) {
+    auto snapshot = decompress_value(get_range_value(*response, 1));
+    if (!snapshot) return tl::unexpected(snapshot.error());
+    history.snapshot = std::move(*snapshot);
+  }
   if (base_version + history.deltas.size() != history.head.version) {
     return make_error(EPROTO, "etcd has {} deltas between map versions {} and {}",
                       history.deltas.size(), base_version, history.head.version);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <random>
 
 #include "base/byte_string.hpp"
 #include "etcd/etcd_map_client.hpp"
@@ -83,7 +84,10 @@ TEST_F(EtcdTest, SnapshotsCompactOldRevisions) {
 }
 
 TEST_F(EtcdTest, StoresValuesOfTheMaximumSize) {
-  const ByteVector value(kMaxMapValueSize, std::byte{0xA5});
+  ByteVector value(kMaxMapValueSize);
+  std::ranges::generate(value, [generator = std::mt19937()]() mutable {
+    return static_cast<std::byte>(generator());  // Incompressible.
+  });
   append_versions(1, 1);
   ASSERT_TRUE(client.store_snapshot(make_head(1), value, 2));
   ASSERT_EQ(client.append_delta(make_head(1), make_head(2), value), AppendOutcome::kCommitted);
@@ -109,6 +113,14 @@ TEST_F(EtcdTest, RefusesAnUnknownFormatVersion) {
       {{"key", encode_base64(cluster.key_prefix + "head")}, {"value", encode_base64("2 1 1")}}));
   EXPECT_THAT(client.read_history(0).error().message, HasSubstr("expected format version 1"));
   EXPECT_EQ(append_version(1), AppendOutcome::kConflict);
+}
+
+TEST_F(EtcdTest, RefusesAMalformedDelta) {
+  append_versions(1, 1);
+  ASSERT_TRUE(etcd.post_request(0, "kv/put",
+                                {{"key", encode_base64(cluster.key_prefix + "delta/0000000001")},
+                                 {"value", encode_base64(std::string("\4\0\0\0text", 8))}}));
+  EXPECT_EQ(client.read_history(0).error().code, EBADMSG);
 }
 
 TEST_F(EtcdTest, IgnoresProxyVariables) {

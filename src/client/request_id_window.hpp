@@ -29,8 +29,9 @@ class RequestIdWindow {
       answered_[id % kMaxRequestIdWindow] = true;
       return;
     }
-    while (++watermark_ != next_id_ && answered_[watermark_ % kMaxRequestIdWindow]) {
-      answered_[watermark_ % kMaxRequestIdWindow] = false;
+    ++watermark_;
+    while (watermark_ != next_id_ && answered_[watermark_ % kMaxRequestIdWindow]) {
+      answered_[watermark_++ % kMaxRequestIdWindow] = false;
     }
   }
 

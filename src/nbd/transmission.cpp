@@ -58,6 +58,10 @@ Transmission::Step Transmission::consume_input(ByteSpan& input) {
   return step;
 }
 
+bool Transmission::is_write_held() const {
+  return order_->is_blocked() && is_mutation(header_.command);
+}
+
 Transmission::Step Transmission::consume_header(ByteSpan& input) {
   const size_t size = std::min(input.size(), sizeof header_ - header_size_);
   store_bytes(reinterpret_cast<std::byte*>(&header_) + header_size_, input.first(size));
@@ -72,6 +76,8 @@ Transmission::Step Transmission::consume_header(ByteSpan& input) {
 
 // Refused commands and flushes are admitted too, which bounds the memory of their replies.
 Transmission::Step Transmission::admit_request() {
+  // A held write takes no memory, because the connections that it waits for may need it.
+  if (is_write_held()) return Step::kBlocked;
   const uint32_t size = check_result_ ? get_buffer_size(header_) : 0;
   request_ = pool_.acquire_request(account_, size);
   if (request_ == nullptr) {
@@ -95,7 +101,7 @@ Transmission::Step Transmission::consume_payload(ByteSpan& input) {
 }
 
 Transmission::Step Transmission::start_request() {
-  if (order_->is_blocked() && is_mutation(header_.command)) return Step::kBlocked;
+  if (is_write_held()) return Step::kBlocked;
   Request& request = *std::exchange(request_, nullptr);
   header_size_ = 0;
   order_->set_input_pending(false);

@@ -44,6 +44,7 @@ class Transmission final : private CompletionHandler {
   }
 
  private:
+  [[nodiscard]] bool is_write_held() const;
   Step consume_header(ByteSpan& input);
   Step admit_request();
   Step consume_payload(ByteSpan& input);

@@ -1,0 +1,71 @@
+#include "c_api/cluster_handle.hpp"
+
+#include <unistd.h>
+
+#include <future>
+#include <utility>
+
+namespace symblock {
+namespace {
+
+constexpr Duration kAdminTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+Result<std::unique_ptr<ClusterHandle>> ClusterHandle::open(
+    const std::filesystem::path& config_path) {
+  const auto config = load_client_config(config_path);
+  if (!config) return tl::unexpected(config.error());
+  auto thread =
+      ReactorThread::start("symblock-admin", {.receive_buffer_count = 64, .max_poll_time = {}});
+  if (!thread) return tl::unexpected(thread.error());
+  auto cluster = std::make_unique<ClusterHandle>(*config, std::move(*thread));
+  if (const auto map = cluster->fetch_map(); !map) return tl::unexpected(map.error());
+  return cluster;
+}
+
+ClusterHandle::ClusterHandle(const ClientConfig& config, std::unique_ptr<ReactorThread> thread)
+    : identity_{.cluster_id = config.cluster_id, .name = config.host_name},
+      thread_(std::move(thread)) {
+  thread_->run_and_wait([&] {
+    admin_client_ =
+        std::make_unique<AdminClient>(thread_->get_reactor(), store_, identity_,
+                                      AdminClientOptions{.endpoints = config.controller_endpoints});
+  });
+}
+
+ClusterHandle::~ClusterHandle() {
+  thread_->run_and_wait([this] { admin_client_.reset(); });
+}
+
+Result<MapPointer> ClusterHandle::fetch_map() {
+  return call({.operation = AdminOperation::kFetchMap}).map([this](const AdminReply& /*reply*/) {
+    return store_.get_map();
+  });
+}
+
+Result<SessionId> ClusterHandle::open_session() {
+  // The process ID keeps the name apart from the host agent's, which closes sessions by name.
+  return call({.operation = AdminOperation::kOpenSessions,
+               .name = fmt::format("{}/{}", identity_.name, getpid()),
+               .count = 1})
+      .map([](const AdminReply& reply) { return reply.first_id; });
+}
+
+Result<void> ClusterHandle::close_session(SessionId id) {
+  return call({.operation = AdminOperation::kCloseSessions, .ids = {id}})
+      .map([](const AdminReply& /*reply*/) {});
+}
+
+Result<AdminReply> ClusterHandle::call(AdminRequest request) {
+  const auto promise = std::make_shared<std::promise<Result<AdminReply>>>();
+  auto future = promise->get_future();
+  thread_->get_reactor().post([this, promise, request = std::move(request)] {
+    admin_client_->submit(request, kAdminTimeout, [promise](Result<AdminReply> reply) {
+      promise->set_value(std::move(reply));
+    });
+  });
+  return future.get();
+}
+
+}  // namespace symblock

@@ -1,0 +1,39 @@
+// A library user's connection to the control plane, with a thread of its own. Thread-safe.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "config/client_config.hpp"
+#include "control/admin_client.hpp"
+#include "io/reactor_thread.hpp"
+#include "map/map_store.hpp"
+
+namespace symblock {
+
+class ClusterHandle {
+ public:
+  // Returns once it has the map.
+  static Result<std::unique_ptr<ClusterHandle>> open(const std::filesystem::path& config_path);
+  ClusterHandle(const ClientConfig& config, std::unique_ptr<ReactorThread> thread);
+  ~ClusterHandle();
+
+  // Returns a map that includes every change that completed before the call.
+  Result<MapPointer> fetch_map();
+  Result<SessionId> open_session();
+  // After a success, no write of the session can take effect any more.
+  Result<void> close_session(SessionId id);
+
+  MapStore& get_store() { return store_; }
+  [[nodiscard]] const Identity& get_identity() const { return identity_; }
+
+ private:
+  Result<AdminReply> call(AdminRequest request);
+
+  const Identity identity_;
+  MapStore store_;
+  std::unique_ptr<ReactorThread> thread_;
+  std::unique_ptr<AdminClient> admin_client_;  // Belongs to the thread.
+};
+
+}  // namespace symblock

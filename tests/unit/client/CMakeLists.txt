@@ -1,0 +1,3 @@
+add_library(symblock_fake_cluster STATIC fake_cluster.cpp)
+target_link_libraries(symblock_fake_cluster PUBLIC symblock_client symblock_simulation)
+add_symblock_test(client symblock_fake_cluster)

@@ -1,0 +1,189 @@
+// Validation, splitting, checksums, credits and request IDs.
+#include <tuple>
+
+#include "unit/client/client_fixture.hpp"
+
+namespace symblock {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+using enum RequestType;
+
+class RequestTest : public ClientFixture {
+ protected:
+  using Range = std::tuple<IoOperation, uint64_t, uint32_t>;
+
+  std::vector<Range> list_received_ranges() const {
+    std::vector<Range> ranges;
+    ranges.reserve(cluster.requests.size());
+    for (const fake::ReceivedRequest& request : cluster.requests) {
+      ranges.emplace_back(request.header.operation, request.header.offset, request.header.length);
+    }
+    return ranges;
+  }
+
+  void expect_refusal(TestRequest& request, int code, const std::string& text) {
+    const Result<void> result = client->submit(request);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, code);
+    EXPECT_THAT(result.error().message, HasSubstr(text));
+    EXPECT_EQ(wait_for_completion(request, 1s), -1);
+    EXPECT_TRUE(cluster.requests.empty());
+  }
+};
+
+TEST_F(RequestTest, InvalidRequestsAreRefusedWithTheRejectedValue) {
+  start_client();
+  expect_refusal(make_request(kWrite, 100, 512), EINVAL, "offset 100");
+  expect_refusal(make_request(kRead, 0, 513), EINVAL, "length 513");
+  expect_refusal(make_request(kTrim, 0, 0), EINVAL, "length 0");
+  expect_refusal(make_request(kWrite, 0, kMaxRequestSize + 512), EINVAL, "33554944");
+  expect_refusal(make_request(kRead, kVolumeSize - 512, 1024), ERANGE, "volume 'volume'");
+  expect_refusal(make_request(kRead, UINT64_MAX - 511, 1024), ERANGE, "18446744073709551104");
+  volume = {99, 0};
+  expect_refusal(make_request(kRead, 0, 512), ENODEV, "volume 99");
+}
+
+TEST_F(RequestTest, RangeBeyondTheHandleIsCheckedAgainstTheMap) {
+  volume.size = kBlockSize;
+  EXPECT_EQ(wait_for_completion(submit(kWrite, kVolumeSize - 512, 512)), 0);
+}
+
+TEST_F(RequestTest, WriteIsSentWholeAndReadIsSplitAtExtents) {
+  constexpr uint64_t kOffset = kExtentSize - 1536;
+  constexpr uint32_t kLength = kExtentSize + 2048;
+  const TestRequest& write = submit(kWrite, kOffset, kLength);
+  ASSERT_EQ(wait_for_completion(write), 0);
+  const TestRequest& read = submit(kRead, kOffset, kLength);
+  ASSERT_EQ(wait_for_completion(read), 0);
+  EXPECT_EQ(read.data, write.data);
+  EXPECT_THAT(list_received_ranges(),
+              ElementsAre(Range{IoOperation::kWrite, kOffset, kLength},
+                          Range{IoOperation::kRead, kOffset, 1536},
+                          Range{IoOperation::kRead, kExtentSize, kExtentSize},
+                          Range{IoOperation::kRead, 2 * kExtentSize, 512}));
+}
+
+TEST_F(RequestTest, ReadIsSplitAgainWhenItsSliceSplitsBeforeARetry) {
+  const TestRequest& write = submit(kWrite, 0, 4 * kBlockSize);
+  ASSERT_EQ(wait_for_completion(write), 0);
+  cluster.choose_status = fake::hold_request;
+  const TestRequest& read = submit(kRead, 512, 3 * kBlockSize);
+  ASSERT_TRUE(wait_for_request_count(2));
+  cluster.edit_map([&](MapEditor& editor) { editor.split_slice(get_routing_key(volume.id, 2)); });
+  cluster.answer(cluster.requests[1], IoStatus::kRetry);
+  cluster.answer_all();
+
+  ASSERT_EQ(wait_for_completion(read), 0);
+  EXPECT_EQ(read.data, cluster.read_bytes(volume.id, 512, 3 * kBlockSize));
+  cluster.requests.erase(cluster.requests.begin(), cluster.requests.begin() + 2);
+  EXPECT_THAT(list_received_ranges(),
+              UnorderedElementsAre(Range{IoOperation::kRead, 512, 2 * kBlockSize - 512},
+                                   Range{IoOperation::kRead, 2 * kBlockSize, kBlockSize + 512}));
+}
+
+TEST_F(RequestTest, ShortTrimIsOneAtomicOperation) {
+  ASSERT_EQ(wait_for_completion(submit(kTrim, kBlockSize, kMaxRequestSize)), 0);
+  ASSERT_EQ(wait_for_completion(submit(kTrim, 512, 2 * kExtentSize)), 0);
+  EXPECT_THAT(list_received_ranges(),
+              ElementsAre(Range{IoOperation::kTrim, kBlockSize, kMaxRequestSize},
+                          Range{IoOperation::kWrite, 512, 2 * kExtentSize}));
+  EXPECT_EQ(cluster.read_bytes(volume.id, 0, 3 * kExtentSize), ByteVector(3 * kExtentSize));
+}
+
+TEST_F(RequestTest, LongTrimIsSplitWithBoundedConcurrencyAndZeroedEdges) {
+  constexpr uint64_t kEnd = 100 * kExtentSize + kBlockSize + 1024;
+  cluster.choose_status = fake::hold_request;
+  const TestRequest& trim = submit(kTrim, 512, kEnd - 512);
+  world.run_for(100ms);
+  EXPECT_EQ(cluster.requests.size(), 64U);
+  cluster.answer_all();
+  ASSERT_EQ(wait_for_completion(trim), 0);
+
+  const std::vector<Range> ranges = list_received_ranges();
+  ASSERT_EQ(ranges.size(), 103U);
+  EXPECT_EQ(ranges[0], Range(IoOperation::kWrite, 512, kBlockSize - 512));
+  EXPECT_EQ(ranges[1], Range(IoOperation::kTrim, kBlockSize, kExtentSize - kBlockSize));
+  EXPECT_EQ(ranges[100], Range(IoOperation::kTrim, 99 * kExtentSize, kExtentSize));
+  EXPECT_EQ(ranges[101], Range(IoOperation::kTrim, 100 * kExtentSize, kBlockSize));
+  EXPECT_EQ(ranges[102], Range(IoOperation::kWrite, kEnd - 1024, 1024));
+}
+
+TEST_F(RequestTest, QueryMergesTheBitmapsOfSeveralExtents) {
+  ASSERT_EQ(wait_for_completion(submit(kWrite, kExtentSize - kBlockSize, 2 * kBlockSize)), 0);
+  const TestRequest& query = submit(kQueryAllocation, kExtentSize - 3 * kBlockSize, 8 * kBlockSize);
+  ASSERT_EQ(wait_for_completion(query), 0);
+  EXPECT_EQ(query.data[0], std::byte{0b1100});
+}
+
+TEST_F(RequestTest, CorruptReadIsRetriedAndThenFails) {
+  cluster.corrupt_read_count = 2;
+  const TestRequest& read = submit(kRead, 0, kBlockSize);
+  EXPECT_EQ(wait_for_completion(read), 0);
+  EXPECT_EQ(read.data, ByteVector(kBlockSize));
+  cluster.corrupt_read_count = 3;
+  EXPECT_EQ(wait_for_completion(submit(kRead, 0, kBlockSize)), EIO);
+  EXPECT_EQ(client->get_metrics().checksum_failure_count, 5U);
+}
+
+TEST_F(RequestTest, ErrorsAreReportedAndAdvanceTheWatermark) {
+  for (const auto& [status, error] : {std::pair{IoStatus::kNoSpace, ENOSPC},
+                                      {IoStatus::kDataLost, EIO},
+                                      {IoStatus::kInvalid, EINVAL},
+                                      {IoStatus::kChecksumMismatch, EIO},
+                                      {IoStatus::kOk, 0}}) {
+    cluster.choose_status = [status](const auto& /*request*/) { return status; };
+    EXPECT_EQ(wait_for_completion(submit(kWrite, 0, 512)), error);
+    EXPECT_EQ(cluster.requests.back().header.watermark, requests.size());
+  }
+}
+
+TEST_F(RequestTest, MissingVolumeIsAnErrorOnlyIfTheMapAgrees) {
+  cluster.choose_status = [](const auto& /*request*/) { return IoStatus::kNoVolume; };
+  const TestRequest& read = submit(kRead, 0, 512);
+  EXPECT_EQ(wait_for_completion(read, 1s), -1);
+  cluster.edit_map([&](MapEditor& editor) { editor.erase_volume(volume.id); });
+  EXPECT_EQ(wait_for_completion(read), ENODEV);
+}
+
+TEST_F(RequestTest, CreditsLimitRequestsAndBytesButAdmitOneOfAnySize) {
+  start_client({.max_outstanding_requests = 3, .max_outstanding_bytes = 4 * kBlockSize});
+  cluster.choose_status = fake::hold_request;
+  submit(kWrite, 0, 8 * kBlockSize);
+  for (int index = 0; index < 4; ++index) submit(kRead, 0, 512);
+  world.run_for(100ms);
+  ASSERT_EQ(cluster.requests.size(), 1U);
+  cluster.answer(cluster.requests[0]);
+  world.run_for(100ms);
+  EXPECT_EQ(cluster.requests.size(), 4U);
+  cluster.answer_all();
+  EXPECT_EQ(wait_for_completion(requests.back()), 0);
+}
+
+TEST_F(RequestTest, UnansweredWriteHoldsTheWatermarkAndTheWindow) {
+  start_client({.request_id_window = 3});
+  cluster.choose_status = [](const fake::ReceivedRequest& request) {
+    return request.header.request_id == 1 ? std::nullopt : std::optional(IoStatus::kOk);
+  };
+  for (int index = 0; index < 5; ++index) submit(kWrite, 0, 512);
+  EXPECT_EQ(wait_for_completion(submit(kRead, 0, 512)), 0);
+  ASSERT_EQ(cluster.requests.size(), 4U);
+  cluster.answer_all();
+  ASSERT_EQ(wait_for_completion(requests[4]), 0);
+  EXPECT_EQ(cluster.requests.back().header.request_id, 5U);
+  EXPECT_EQ(cluster.requests.back().header.watermark, 4U);
+}
+
+TEST_F(RequestTest, IdleClientHasNoTimer) {
+  ASSERT_EQ(wait_for_completion(submit(kWrite, 0, 512)), 0);
+  world.run_for(60s);
+  const uint64_t event_count = world.get_event_count();
+  world.run_for(60s);
+  EXPECT_EQ(world.get_event_count(), event_count);
+}
+
+}  // namespace
+}  // namespace symblock

@@ -1,0 +1,1 @@
+add_symblock_test(nbd symblock_nbd symblock_fake_cluster)

@@ -1,0 +1,223 @@
+#include "base/test_hooks.hpp"
+#include "unit/nbd/nbd_fixture.hpp"
+
+namespace symblock::nbd {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::Pair;
+
+class TransmissionTest : public NbdFixture {
+ protected:
+  void TearDown() override { test_hooks.disabled_rule = {}; }
+
+  std::string read_volume(uint64_t offset, size_t length) const {
+    return convert_to_text(cluster.read_bytes(volume_id, offset, length));
+  }
+
+  // Leaves a write of 'a' unanswered at its home.
+  void start_held_write(RawClient& client) {
+    cluster.choose_status = fake::hold_request;
+    client.send_command(kCommandWrite, 0, 512, std::string(512, 'a'));
+    ASSERT_TRUE(world.run_until([&] { return !cluster.requests.empty(); }));
+    cluster.choose_status = nullptr;
+  }
+
+  // Writes 'b' over the held write, releases that one later, and returns the block's first byte.
+  char overwrite_held_write(RawClient& client) {
+    client.send_command(kCommandWrite, 0, 512, std::string(512, 'b'));
+    world.run_for(1s);
+    cluster.answer_all();
+    EXPECT_EQ(client.receive_simple_error(), 0U);
+    return read_volume(0, 512)[0];
+  }
+
+  char overwrite_after_close() {
+    RawClient& first = open_export(1);
+    RawClient& second = open_export(2);
+    world.run_for(100ms);
+    start_held_write(first);
+    first.close();
+    world.run_for(1ms);
+    return overwrite_held_write(second);
+  }
+
+  char overwrite_on_new_connection() {
+    start_held_write(open_export(1));
+    return overwrite_held_write(open_export(2));
+  }
+};
+
+TEST_F(TransmissionTest, WritesTrimsAndReadsWithInputCutAnywhere) {
+  world.get_network().get_options().cut_probability = 0.9;
+  RawClient& client = open_export();
+  std::string expected = convert_to_text(fake::make_pattern(3 * kExtentSize, 1));
+  client.send_command(kCommandWrite, 512, expected.size(), expected, kFlagFua);
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  client.send_command(kCommandTrim, kBlockSize, kBlockSize);
+  client.send_command(kCommandWriteZeroes, 1024, 512, {}, kFlagNoHole | kFlagFastZero);
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  expected.replace(kBlockSize - 512, kBlockSize, kBlockSize, 0).replace(512, 512, 512, 0);
+  client.send_command(kCommandRead, 512, expected.size());
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  EXPECT_TRUE(client.receive(expected.size()) == expected);
+}
+
+TEST_F(TransmissionTest, InvalidCommandsGetErrorsAndReachNoController) {
+  RawClient& client = open_export();
+  const auto expect_error = [&](uint16_t command, uint64_t offset, uint32_t length, uint16_t flags,
+                                uint32_t error) {
+    client.send_command(command, offset, length,
+                        std::string(command == kCommandWrite ? length : 0, 'x'), flags);
+    EXPECT_EQ(client.receive_simple_error(), error) << command << " " << offset << " " << length;
+  };
+  expect_error(kCommandWrite, 1, 512, 0, kErrorInvalid);
+  expect_error(kCommandWrite, 0, 100, 0, kErrorInvalid);
+  expect_error(kCommandWrite, 0, 0, 0, kErrorInvalid);
+  expect_error(kCommandWrite, 0, 512, kFlagNoHole, kErrorInvalid);
+  expect_error(kCommandWrite, 0, kMaxRequestSize + 512, 0, kErrorInvalid);
+  expect_error(kCommandWrite, kVolumeSize - 512, 1024, 0, kErrorNoSpace);
+  expect_error(kCommandWriteZeroes, kVolumeSize, 512, 0, kErrorNoSpace);
+  expect_error(kCommandRead, kVolumeSize, 512, 0, kErrorInvalid);
+  expect_error(kCommandRead, 0, UINT32_MAX, 0, kErrorInvalid);
+  expect_error(kCommandRead, 0, 512, kFlagDontFragment, kErrorInvalid);
+  expect_error(kCommandTrim, UINT64_MAX - 511, 1024, 0, kErrorInvalid);
+  expect_error(kCommandFlush, 0, 512, 0, kErrorInvalid);
+  expect_error(kCommandBlockStatus, 0, 512, 0, kErrorInvalid);
+  expect_error(99, 0, 512, 0, kErrorInvalid);
+  EXPECT_TRUE(cluster.requests.empty());
+  client.send(std::string(sizeof(RequestHeader), 'x'));
+  EXPECT_TRUE(client.wait_for_close());
+}
+
+TEST_F(TransmissionTest, StructuredRepliesCarryDataAndErrorMessages) {
+  RawClient& client = open_structured_export("another export");
+  client.send_command(kCommandRead, 1024, 512, {}, kFlagDontFragment);
+  EXPECT_THAT(client.receive_chunk(),
+              Pair(kChunkData, encode_text(Uint64(1024)) + std::string(512, 0)));
+  client.send_command(kCommandRead, 7, 512);
+  EXPECT_THAT(client.receive_chunk(), Pair(kChunkError, HasSubstr("offset 7")));
+  client.send_command(kCommandBlockStatus, 0, 512);
+  EXPECT_THAT(client.receive_chunk(), Pair(kChunkError, HasSubstr("base:allocation")));
+  cluster.choose_status = [](const auto& /*request*/) { return IoStatus::kNoSpace; };
+  client.send_command(kCommandTrim, 0, 512);
+  EXPECT_THAT(client.receive_chunk(),
+              Pair(kChunkError, encode_text(ErrorChunk{kErrorNoSpace, 16}) + "the pool is full"));
+}
+
+TEST_F(TransmissionTest, BlockStatusMergesRunsAndStaysWithinTheRequest) {
+  RawClient& client = open_structured_export();
+  client.send_command(kCommandWrite, kExtentSize - 512, 1024, std::string(1024, 'x'));
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  const std::string first = encode_text(Uint32(kAllocationContextId)) +
+                            encode_text(BlockDescriptor{kExtentSize - kBlockSize - 512, 3});
+  client.send_command(kCommandBlockStatus, 512, 2 * kExtentSize);
+  EXPECT_THAT(client.receive_chunk(),
+              Pair(kChunkBlockStatus, first + encode_text(BlockDescriptor{2 * kBlockSize, 0}) +
+                                          encode_text(BlockDescriptor{kExtentSize - 3584, 3})));
+  client.send_command(kCommandBlockStatus, 512, kVolumeSize - 512, {}, kFlagRequestOne);
+  EXPECT_THAT(client.receive_chunk(), Pair(kChunkBlockStatus, first));
+  client.send_command(kCommandBlockStatus, 512, kVolumeSize);
+  EXPECT_THAT(client.receive_chunk(), Pair(kChunkError, HasSubstr("exceeds the size")));
+}
+
+TEST_F(TransmissionTest, DisconnectWaitsForOutstandingRequests) {
+  RawClient& client = open_export();
+  start_held_write(client);
+  client.send_command(kCommandDisconnect, 0, 0);
+  world.run_for(1s);
+  cluster.answer_all();
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  EXPECT_TRUE(client.wait_for_close());
+}
+
+TEST_F(TransmissionTest, TruncatedWriteChangesNothing) {
+  RawClient& client = open_export();
+  client.send_command(kCommandWrite, 0, 1024, std::string(1023, 'x'));
+  world.run_for(1s);
+  client.close();
+  world.run_for(1s);
+  EXPECT_TRUE(cluster.requests.empty());
+}
+
+TEST_F(TransmissionTest, ClientThatReadsNoRepliesIsThrottled) {
+  options.max_connection_bytes = 2 * kExtentSize;
+  RawClient& client = open_export();
+  client.set_input_paused(true);
+  for (int index = 0; index < 20; ++index) client.send_command(kCommandRead, 0, kExtentSize);
+  world.run_for(60s);
+  EXPECT_LE(cluster.requests.size(), 3U);
+  client.set_input_paused(false);
+  EXPECT_TRUE(world.run_until(
+      [&] { return client.get_received_size() == 20 * (sizeof(SimpleReply) + kExtentSize); }));
+}
+
+TEST_F(TransmissionTest, StalledClientCannotStarveOthers) {
+  options.max_thread_bytes = kExtentSize;
+  RawClient& stalled = open_export();
+  RawClient& active = open_export();
+  stalled.send_command(kCommandWrite, 0, kExtentSize, "x");
+  world.run_for(1s);
+  active.send_command(kCommandTrim, 0, kBlockSize);
+  EXPECT_EQ(active.receive_simple_error(), 0U);
+  EXPECT_LT(world.get_time(), options.stall_timeout);
+  active.send_command(kCommandRead, 0, kExtentSize);
+  EXPECT_EQ(active.receive_simple_error(), 0U);
+  EXPECT_GT(world.get_time(), options.stall_timeout);
+  EXPECT_TRUE(stalled.wait_for_close());
+}
+
+TEST_F(TransmissionTest, WriteOfAClosedConnectionPrecedesLaterWrites) {
+  EXPECT_EQ(overwrite_after_close(), 'b');
+}
+
+TEST_F(TransmissionTest, WriteOfAClosedConnectionWinsWithoutTheRule) {
+  test_hooks.disabled_rule = "nbd.order_closed_connection";
+  EXPECT_EQ(overwrite_after_close(), 'a');
+}
+
+TEST_F(TransmissionTest, WriteOfAnOlderConnectionPrecedesANewConnectionsWrites) {
+  EXPECT_EQ(overwrite_on_new_connection(), 'b');
+}
+
+TEST_F(TransmissionTest, WriteOfAnOlderConnectionWinsWithoutTheRule) {
+  test_hooks.disabled_rule = "nbd.order_new_connection";
+  EXPECT_EQ(overwrite_on_new_connection(), 'a');
+}
+
+TEST_F(TransmissionTest, WriteQueuedBehindAStalledReadPrecedesANewConnectionsWrites) {
+  options.max_connection_bytes = kBlockSize;
+  RawClient& first = open_export(1);
+  cluster.choose_status = fake::hold_request;
+  first.send_command(kCommandRead, 0, kBlockSize);
+  first.send_command(kCommandWrite, 0, 512, std::string(512, 'a'));
+  world.run_for(100ms);
+  cluster.choose_status = nullptr;
+  overwrite_held_write(open_export(2));
+  world.run_for(1s);
+  EXPECT_EQ(read_volume(0, 512)[0], 'b');
+}
+
+TEST_F(TransmissionTest, EvictionDropsConnectionsAndReadmissionOpensNewSessions) {
+  options.owner_node_name = "controller-3";
+  cluster.copy_map(store);
+  RawClient& client = open_export();
+  start_held_write(client);
+  cluster.set_node_up(3, false);
+  EXPECT_TRUE(client.wait_for_close());
+  EXPECT_EQ(client.get_received_size(), 0U);
+  world.run_for(1s);
+  EXPECT_TRUE(cluster.get_map()->sessions->empty());
+
+  cluster.set_node_up(3, true);
+  cluster.copy_map(store);
+  RawClient& next_client = open_export();
+  next_client.send_command(kCommandTrim, 0, kBlockSize);
+  EXPECT_EQ(next_client.receive_simple_error(), 0U);
+  EXPECT_NE(cluster.requests.back().header.session_id, cluster.requests[0].header.session_id);
+}
+
+}  // namespace
+}  // namespace symblock::nbd

@@ -23,14 +23,7 @@ stored maps catch it.
 An empty member cannot tell a new cluster from one whose other members are down. etcd's own check
 asks the peers and passes if none answers. So creating a cluster takes the explicit `--bootstrap`.
 
-## The client
+## Cost
 
-- libcurl resends a request when a kept-alive connection breaks. For a compare-and-swap that had
-  committed, the second attempt reports a conflict. `CURLOPT_PREREQFUNCTION` aborts the second send,
-  and also tells whether anything was sent: if not, the next member is tried in the same call, so a
-  crashed member costs a takeover no timeout.
-- A read is two transactions. The first is small and has the 300 ms timeout. The second downloads
-  deltas at the same revision, and its timeout doubles after each expiry, because the gateway needs
-  seconds to encode values of 10 MiB.
-- Each snapshot compacts etcd up to the previous one. etcd's periodic compaction would bound the
-  age of the history, but not its size.
+From the start of a member until it served linearizable reads under its new ID: 290 to 390 ms in 20
+restarts of one of three members on loopback.

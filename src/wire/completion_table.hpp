@@ -51,6 +51,11 @@ class CompletionTable {
     return position != session.completions.end() && position->request_id == request_id;
   }
 
+  [[nodiscard]] uint64_t get_watermark(SessionId session_id) const {
+    const auto entry = sessions_.find(session_id);
+    return entry == sessions_.end() ? 0 : entry->second.watermark;
+  }
+
   // Adds the watermark and the completion record of `header`, if it has them.
   void add(const RecordHeader& header) {
     if (header.session_id == 0) return;

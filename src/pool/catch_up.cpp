@@ -1,0 +1,161 @@
+#include "pool/catch_up.hpp"
+
+#include "base/test_hooks.hpp"
+
+namespace symblock::pool {
+namespace {
+
+// Fewer than the pulls that may copy at once, so that a kPoolRecover never waits for a rebuild.
+constexpr uint32_t kMaxWorkerCount = 12;
+constexpr size_t kPreparedReplicasPerCommit = 1024;
+constexpr int kTicksPerProposal = 5;
+
+}  // namespace
+
+void CatchUp::handle_map(const ClusterMap* previous) {
+  const auto& bases = context_.get_map().base_slices;
+  for (uint32_t index = 0; index < bases.size(); ++index) {
+    if (previous != nullptr &&
+        (previous->base_slices[index] == bases[index] ||
+         previous->base_slices[index]->pool_epoch == bases[index]->pool_epoch)) {
+      continue;
+    }
+    unprepared_indexes_.insert(index);
+    update_job(index);
+  }
+  if (!is_preparing_) context_.scheduler.add_task(prepare_replicas());
+  while (worker_count_ < std::min<size_t>(kMaxWorkerCount, queue_.size())) {
+    context_.scheduler.add_task(run_worker());
+  }
+}
+
+void CatchUp::handle_tick() {
+  const Timestamp now = context_.scheduler.get_time();
+  if (caught_up_replicas_.empty() || (worker_count_ != 0 && now < next_proposal_time_)) return;
+  next_proposal_time_ = now + kTicksPerProposal * context_.scheduler.get_tick_interval();
+  context_.control.propose(
+      make_caught_up_transition(context_.get_shard_id(), std::exchange(caught_up_replicas_, {})));
+}
+
+bool CatchUp::repeat_comparison(uint32_t base_index) {
+  const auto job = jobs_.find(base_index);
+  if (job == jobs_.end()) return false;
+  ++job->second.repeat_count;
+  return true;
+}
+
+void CatchUp::update_job(uint32_t base_index) {
+  const PoolReplica* replica = context_.find_own_replica(base_index);
+  if (replica == nullptr || replica->state == ReplicaState::kInSync) {
+    jobs_.erase(base_index);
+    return;
+  }
+  jobs_[base_index].pool_epoch = context_.get_base(base_index).pool_epoch;
+  // A replica that has been a member before needs little, and restores redundancy soonest.
+  const bool is_new = replica->state == ReplicaState::kSyncing &&
+                      replica->since_epoch == context_.get_base(base_index).pool_epoch;
+  if (is_new) {
+    enqueue_job(base_index);
+  } else {
+    jobs_[base_index].is_queued = true;
+    queue_.push_front(base_index);
+  }
+}
+
+void CatchUp::enqueue_job(uint32_t base_index) {
+  if (!std::exchange(jobs_[base_index].is_queued, true)) queue_.push_back(base_index);
+}
+
+Task<> CatchUp::prepare_replicas() {
+  is_preparing_ = true;
+  while (!unprepared_indexes_.empty()) {
+    co_await context_.store.wait_for_space(
+        estimate_slot_count(0, kPreparedReplicasPerCommit * kStateOperationCount));
+    std::vector<uint32_t> indexes;
+    while (!unprepared_indexes_.empty() && indexes.size() < kPreparedReplicasPerCommit) {
+      indexes.push_back(unprepared_indexes_.extract(unprepared_indexes_.begin()).value());
+      context_.prepare_replica(indexes.back());
+    }
+    const int error = co_await context_.store.get_log().commit();
+    if (error == 0) continue;
+    unprepared_indexes_.insert(indexes.begin(), indexes.end());
+    co_await context_.scheduler.wait_for_tick();
+  }
+  is_preparing_ = false;
+}
+
+Task<> CatchUp::run_worker() {
+  ++worker_count_;
+  while (!queue_.empty()) {
+    const uint32_t base_index = queue_.front();
+    queue_.pop_front();
+    auto job = jobs_.find(base_index);
+    if (job == jobs_.end() || !std::exchange(job->second.is_queued, false)) continue;
+    const Job started = job->second;
+    const PoolStatus status = co_await catch_up_replica(base_index, started.pool_epoch);
+    if (status != PoolStatus::kOk && status != PoolStatus::kStale) {
+      co_await context_.scheduler.wait_for_tick();
+    }
+    job = jobs_.find(base_index);
+    if (status == PoolStatus::kStale || job == jobs_.end() ||
+        job->second.pool_epoch != started.pool_epoch) {
+      continue;
+    }
+    if (status == PoolStatus::kOk && job->second.repeat_count == started.repeat_count) {
+      caught_up_replicas_.push_back({base_index, started.pool_epoch});
+      jobs_.erase(job);
+    } else {
+      enqueue_job(base_index);
+    }
+  }
+  --worker_count_;
+}
+
+// Returns kStale if nothing can be done before the next pool epoch.
+Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_epoch) {
+  PoolStatus status = co_await context_.synchronize_replica(base_index, pool_epoch);
+  if (status != PoolStatus::kOk) co_return status;
+  const std::optional<std::vector<ShardId>> sources = list_sources(base_index);
+  if (!sources) co_return PoolStatus::kStale;
+  const bool has_in_sync =
+      count_pool_replicas(context_.get_base(base_index), ReplicaState::kInSync) != 0;
+  const bool is_retained = context_.find_own_replica(base_index)->state == ReplicaState::kRetained;
+  if (!has_in_sync) record_probe("pool.merge");
+  const PullOptions options{
+      .base_index = base_index,
+      .pool_epoch = pool_epoch,
+      .is_reverting = has_in_sync && is_retained && is_rule_enabled("pool.revert"),
+      .is_throttled = has_in_sync};
+  if (!is_rule_enabled("pool.catch_up")) co_return status;
+  for (const ShardId source : *sources) {
+    status = co_await pull_replica(resources_, options, source);
+    if (status != PoolStatus::kOk) break;
+  }
+  co_return status;
+}
+
+std::optional<std::vector<ShardId>> CatchUp::list_sources(uint32_t base_index) const {
+  const BaseSlice& base = context_.get_base(base_index);
+  const PoolReplica* own = context_.find_own_replica(base_index);
+  std::vector<ShardId> sources = list_active_peers(base, own->shard);
+  const PoolReplica* merging = find_merging_replica(base);
+  if (merging == nullptr) {
+    if (own->state == ReplicaState::kRetained) sources.resize(1);
+    return sources;
+  }
+  if (merging != own) return std::nullopt;
+  // This disk may be an old one, but it has all that a replica retained before its own epoch has.
+  const MapVersion in_sync_epoch =
+      context_.store.get_index().get_replica(base_index).state.in_sync_epoch;
+  for (const PoolReplica& replica : base.pool_replicas) {
+    if (&replica == own || replica.state != ReplicaState::kRetained ||
+        replica.retained_epoch <= in_sync_epoch) {
+      continue;
+    }
+    if (!context_.get_map().is_node_up(replica.shard.node)) return std::nullopt;
+    sources.push_back(replica.shard);
+  }
+  return sources;
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,49 @@
+// Follows the map: discards dropped replicas, and brings retained and syncing ones up to date.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "pool/replica_pull.hpp"
+
+namespace symblock::pool {
+
+class CatchUp {
+ public:
+  explicit CatchUp(PullResources& resources) : resources_(resources), context_(resources.context) {}
+
+  // `previous` is null if the shard was not serving.
+  void handle_map(const ClusterMap* previous);
+  void handle_tick();
+  // Makes the replica compare itself with the others again before it asks to be in sync. Returns
+  // false if it has asked already.
+  bool repeat_comparison(uint32_t base_index);
+
+ private:
+  struct Job {
+    MapVersion pool_epoch = 0;
+    uint64_t repeat_count = 0;
+    bool is_queued = false;
+  };
+
+  void update_job(uint32_t base_index);
+  void enqueue_job(uint32_t base_index);
+  Task<> prepare_replicas();
+  Task<> run_worker();
+  Task<PoolStatus> catch_up_replica(uint32_t base_index, MapVersion pool_epoch);
+  // Returns nothing if the replica must wait for another pool epoch.
+  [[nodiscard]] std::optional<std::vector<ShardId>> list_sources(uint32_t base_index) const;
+
+  PullResources& resources_;
+  ShardContext& context_;
+  std::set<uint32_t> unprepared_indexes_;
+  bool is_preparing_ = false;
+  std::map<uint32_t, Job> jobs_;  // Until the replica has caught up.
+  std::deque<uint32_t> queue_;
+  uint32_t worker_count_ = 0;
+  std::vector<CaughtUpReplica> caught_up_replicas_;
+  Timestamp next_proposal_time_{0};
+};
+
+}  // namespace symblock::pool

@@ -1,0 +1,100 @@
+#include "pool/disk_access.hpp"
+
+#include <array>
+
+#include "base/checksum.hpp"
+#include "base/result.hpp"
+
+namespace symblock::pool {
+namespace {
+
+// Calls `visit(first_index, end_index, SlotRange)` for each run of consecutive slots.
+void for_each_slot_run(std::span<const StoredBlock> blocks, auto&& visit) {
+  for (size_t first = 0, end = 1; first < blocks.size(); first = end++) {
+    while (end < blocks.size() && blocks[end].slot == blocks[end - 1].slot + 1) ++end;
+    visit(first, end, SlotRange(blocks[first].slot, blocks[end - 1].slot + 1));
+  }
+}
+
+}  // namespace
+
+AlignedBuffer::AlignedBuffer(size_t size)
+    : data_(static_cast<std::byte*>(std::aligned_alloc(kBlockSize, size))), size_(size) {
+  SYMBLOCK_CHECK(data_ != nullptr);
+}
+
+Task<int> read_bytes(File& file, uint64_t offset, MutableByteSpan buffer) {
+  Future<int> error;
+  file.read(offset, buffer, error.get_callback());
+  co_return co_await error;
+}
+
+Task<int> write_bytes(File& file, uint64_t offset, ByteSpan buffer) {
+  Future<int> error;
+  file.write(offset, buffer, error.get_callback());
+  co_return co_await error;
+}
+
+Task<int> sync_file(File& file) {
+  Future<int> error;
+  file.sync(error.get_callback());
+  co_return co_await error;
+}
+
+Task<int> wait_for_all(std::vector<Task<int>>& tasks) {
+  int result = 0;
+  for (Task<int>& task : tasks) {
+    const int error = co_await task;
+    if (error != 0) result = error;
+  }
+  tasks.clear();
+  co_return result;
+}
+
+bool BlockData::is_intact() const { return compute_checksum(get_bytes()) == checksum; }
+
+BlockData get_corrupt_block() {
+  static constexpr std::array<std::byte, kBlockSize> kZeros{};
+  return {.checksum = 0, .bytes = kZeros.data()};  // The CRC32C of a block of zeros is not 0.
+}
+
+BlockData get_slot_contents(const std::byte* slot_bytes, const StoredBlock& expected) {
+  const auto header = load_value<SlotHeader>(slot_bytes);
+  if (header.address != expected.address || header.version != expected.version) {
+    return get_corrupt_block();
+  }
+  return {header.checksum, slot_bytes + sizeof header};
+}
+
+Task<int> BlockReader::read_blocks(File& file, std::span<const StoredBlock> blocks) {
+  blocks_ = blocks;
+  slots_.assign(blocks.size(), nullptr);
+  if (blocks.empty()) co_return 0;
+  size_t size = 0;
+  for_each_slot_run(blocks, [&](size_t, size_t, SlotRange range) { size += range.size; });
+  if (size > buffer_.get_bytes().size()) buffer_ = AlignedBuffer(size);
+  std::byte* buffer = buffer_.get_bytes().data();
+  std::vector<Task<int>> reads;
+  for_each_slot_run(blocks, [&](size_t first_index, size_t end_index, SlotRange range) {
+    reads.push_back(read_run(file, first_index, end_index, buffer));
+    buffer += range.size;
+  });
+  co_return co_await wait_for_all(reads);
+}
+
+Task<int> BlockReader::read_run(File& file, size_t first_index, size_t end_index,
+                                std::byte* buffer) {
+  const SlotRange range(blocks_[first_index].slot, blocks_[end_index - 1].slot + 1);
+  const int error = co_await read_bytes(file, range.offset, MutableByteSpan(buffer, range.size));
+  for (size_t index = first_index; error == 0 && index < end_index; ++index) {
+    slots_[index] = buffer + (get_slot_offset(blocks_[index].slot) - range.offset);
+  }
+  co_return error;
+}
+
+BlockData BlockReader::get_block(size_t index) const {
+  return slots_[index] == nullptr ? get_corrupt_block()
+                                  : get_slot_contents(slots_[index], blocks_[index]);
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,77 @@
+// Aligned buffers, awaitable file operations and verified reads of stored blocks.
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+#include <vector>
+
+#include "io/file.hpp"
+#include "pool/log_format.hpp"
+#include "pool/task.hpp"
+
+namespace symblock::pool {
+
+// Uninitialized memory for direct I/O. `size` is a multiple of kBlockSize.
+class AlignedBuffer {
+ public:
+  AlignedBuffer() = default;
+  explicit AlignedBuffer(size_t size);
+
+  [[nodiscard]] MutableByteSpan get_bytes() const { return {data_.get(), size_}; }
+
+ private:
+  struct Deleter {
+    void operator()(std::byte* data) const { std::free(data); }
+  };
+
+  std::unique_ptr<std::byte, Deleter> data_;
+  size_t size_ = 0;
+};
+
+// Each returns 0 or an errno value.
+Task<int> read_bytes(File& file, uint64_t offset, MutableByteSpan buffer);
+Task<int> write_bytes(File& file, uint64_t offset, ByteSpan buffer);
+Task<int> sync_file(File& file);
+// Waits for all `tasks`, and returns the error of one that failed.
+Task<int> wait_for_all(std::vector<Task<int>>& tasks);
+
+// A block's contents, in a buffer that outlives it.
+struct BlockData {
+  uint32_t checksum = 0;
+  const std::byte* bytes = nullptr;
+
+  [[nodiscard]] ByteSpan get_bytes() const { return {bytes, kBlockSize}; }
+  [[nodiscard]] bool is_intact() const;
+};
+
+// Stands in for a block whose contents are lost, so that reading it fails.
+BlockData get_corrupt_block();
+
+// The block that a slot is expected to hold.
+struct StoredBlock {
+  BlockAddress address;
+  WriteVersion version = 0;
+  uint32_t slot = kNoSlot;
+  uint32_t base_index = 0;
+};
+
+// Returns the contents of the slot at `slot_bytes`, or a corrupt block if it holds another one.
+BlockData get_slot_contents(const std::byte* slot_bytes, const StoredBlock& expected);
+
+// Reads blocks with one operation per run of consecutive slots.
+class BlockReader {
+ public:
+  // `blocks` outlives the reader. Returns the error of a read that failed.
+  Task<int> read_blocks(File& file, std::span<const StoredBlock> blocks);
+  // Returns a corrupt block if the read failed or the slot has been reused.
+  [[nodiscard]] BlockData get_block(size_t index) const;
+
+ private:
+  Task<int> read_run(File& file, size_t first_index, size_t end_index, std::byte* buffer);
+
+  std::span<const StoredBlock> blocks_;
+  AlignedBuffer buffer_;
+  std::vector<const std::byte*> slots_;  // Null where the read failed.
+};
+
+}  // namespace symblock::pool

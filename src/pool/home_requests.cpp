@@ -1,0 +1,305 @@
+#include "pool/home_requests.hpp"
+
+#include "base/test_hooks.hpp"
+#include "pool/verified_read.hpp"
+
+namespace symblock::pool {
+namespace {
+
+constexpr size_t kMaxWaitingSize = size_t{128} << 20;
+
+}  // namespace
+
+uint32_t HomeRequests::get_base_index(RoutingKey key) const {
+  return static_cast<uint32_t>(context_.get_map().get_base_index(key));
+}
+
+bool HomeRequests::is_in_sync(uint32_t base_index) const {
+  return context_.find_own_replica(base_index)->state == ReplicaState::kInSync;
+}
+
+const Replica* HomeRequests::find_stored_replica(uint32_t base_index) const {
+  const Replica& replica = context_.store.get_index().get_replica(base_index);
+  const MapVersion since_epoch = context_.find_own_replica(base_index)->since_epoch;
+  return replica.state.since_epoch == since_epoch ? &replica : nullptr;
+}
+
+PoolStatus HomeRequests::check_home(const RequestOrigin& origin, RoutingKey key) const {
+  const uint32_t base_index = get_base_index(key);
+  const PoolReplica* replica = context_.find_own_replica(
+      base_index, is_rule_enabled("pool.pool_epoch_fence") ? origin.map_version : UINT32_MAX);
+  const Slice& slice = context_.get_map().get_slice(key);
+  const bool is_home =
+      slice.home && slice.home->shard == origin.sender && slice.epoch <= origin.map_version;
+  if (replica == nullptr || replica->state == ReplicaState::kRetained ||
+      (!is_home && is_rule_enabled("pool.home_fence"))) {
+    record_probe("pool.stale_request");
+    return PoolStatus::kStale;
+  }
+  return count_pool_replicas(context_.get_base(base_index), ReplicaState::kInSync) == 0
+             ? PoolStatus::kUnavailable
+             : PoolStatus::kOk;
+}
+
+bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
+  const auto request = consume_value<PoolWriteRequest>(body);
+  if (!request || body.size() > kMaxPoolWriteSize) return false;
+  Write write{origin, *request, get_base_index(request->slice_key)};
+  uint64_t block_count = 0;
+  uint64_t operation_count = kStateOperationCount;
+  for (ByteSpan rest = body; !rest.empty();) {
+    const auto record = consume_record(rest);
+    if (!record) return false;
+    const RecordHeader& header = record->header;
+    if (header.block_count != 0 &&
+        (header.version == 0 || header.volume_id == 0 ||
+         get_base_index(get_routing_key(header.volume_id, header.first_block)) !=
+             write.base_index)) {
+      return false;
+    }
+    block_count += header.get_data_block_count();
+    operation_count += (header.is_deletion() ? 1 : 0) + (header.session_id != 0 ? 1 : 0);
+  }
+  write.slot_count = estimate_slot_count(block_count, operation_count);
+
+  auto& queue = write.is_urgent() ? waiting_urgent_writes_ : waiting_destage_writes_;
+  if (queue.empty() && waiting_urgent_writes_.empty() &&
+      context_.store.has_space(write.slot_count, write.is_urgent())) {
+    start_write(write, body);
+  } else if (waiting_size_ > (write.is_urgent() ? 2 : 1) * kMaxWaitingSize) {
+    context_.send_reply(origin, PoolStatus::kUnavailable);
+  } else {
+    record_probe("pool.write_waits");
+    queue.push_back({write, {body.begin(), body.end()}});
+    waiting_size_ += sizeof(WaitingWrite) + body.size();
+  }
+  return true;
+}
+
+void HomeRequests::start_waiting_writes() {
+  for (auto* queue : {&waiting_urgent_writes_, &waiting_destage_writes_}) {
+    for (; !queue->empty(); queue->pop_front()) {
+      const auto& [write, records] = queue->front();
+      if (context_.messenger.find_channel(write.origin.channel_id) != nullptr) {
+        if (!context_.store.has_space(write.slot_count, write.is_urgent())) return;
+        start_write(write, records);
+      }
+      waiting_size_ -= sizeof(WaitingWrite) + records.size();
+    }
+  }
+}
+
+void HomeRequests::start_write(const Write& write, ByteSpan records) {
+  PoolStore& store = context_.store;
+  const PoolStatus status = check_home(write.origin, write.request.slice_key);
+  if (status != PoolStatus::kOk) {
+    context_.send_reply(write.origin, status);
+    return;
+  }
+  context_.prepare_replica(write.base_index);
+  const WriteVersion floor = write.request.version_floor;
+  store.raise_state(write.base_index, {.write_floor = floor,
+                                       .complete_floor = is_in_sync(write.base_index) ? floor : 0});
+  const uint64_t new_count = count_new_blocks(write.base_index, records);
+  if (new_count != 0 && !store.can_grow(pending_new_block_count_ + new_count, write.is_urgent())) {
+    record_probe("pool.no_space");
+    context_.send_reply(write.origin, PoolStatus::kNoSpace);
+    return;
+  }
+  append_records(write.base_index, records);
+  pending_new_block_count_ += new_count;
+  store.get_log().commit([this, origin = write.origin, new_count](int error) {
+    pending_new_block_count_ -= new_count;
+    context_.send_reply(origin, get_commit_status(error));
+  });
+}
+
+uint64_t HomeRequests::count_new_blocks(uint32_t base_index, ByteSpan records) const {
+  const Replica& replica = context_.store.get_index().get_replica(base_index);
+  uint64_t count = 0;
+  while (const auto record = consume_record(records)) {
+    const RecordHeader& header = record->header;
+    if (header.get_data_block_count() == 0 ||
+        context_.get_map().find_volume(header.volume_id) == nullptr) {
+      continue;
+    }
+    const Extent* extent =
+        replica.find_extent(get_extent_key({header.volume_id, header.first_block}));
+    for (uint32_t offset = 0; offset < header.block_count; ++offset) {
+      const uint32_t index = header.first_block % kBlocksPerExtent + offset;
+      if (extent == nullptr || !extent->get_bitmap().test(index)) ++count;
+    }
+  }
+  return count;
+}
+
+void HomeRequests::append_records(uint32_t base_index, ByteSpan records) {
+  LogWriter& log = context_.store.get_log();
+  const WriteVersion floor =
+      context_.store.get_index().get_replica(base_index).pending_state.write_floor;
+  uint64_t block_count = 0;
+  while (const auto record = consume_record(records)) {
+    const RecordHeader& header = record->header;
+    if (header.session_id != 0) log.append_completion(header);
+    if (header.block_count == 0) continue;
+    if (header.version <= floor && is_rule_enabled("pool.write_floor")) {
+      record_probe("pool.write_below_floor");
+    } else if (header.is_deletion()) {
+      log.append_operation({OperationType::kDelete,
+                            base_index,
+                            {header.volume_id, header.first_block},
+                            header.version,
+                            0,
+                            static_cast<uint16_t>(header.block_count)});
+    } else {
+      for (uint32_t offset = 0; offset < header.block_count; ++offset) {
+        log.append_block(base_index, {header.volume_id, header.first_block + offset},
+                         header.version,
+                         {record->get_checksum(offset), record->get_block(offset).data()});
+      }
+      block_count += header.block_count;
+    }
+  }
+  context_.metrics.pool_written_bytes += block_count * kBlockSize;
+}
+
+bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {
+  const auto request = consume_value<PoolReadRequest>(body);
+  if (!request ||
+      request->first_block % kBlocksPerExtent + request->block_count > kBlocksPerExtent) {
+    return false;
+  }
+  context_.scheduler.add_task(read_blocks(origin, *request));
+  return true;
+}
+
+PoolStatus HomeRequests::list_read_blocks(const RequestOrigin& origin,
+                                          const PoolReadRequest& request,
+                                          std::vector<StoredBlock>& blocks) const {
+  const RoutingKey key = get_routing_key(request.volume_id, request.first_block);
+  const uint32_t base_index = get_base_index(key);
+  const PoolStatus status = check_home(origin, key);
+  if (status != PoolStatus::kOk) return status;
+  if (!is_in_sync(base_index)) return PoolStatus::kUnavailable;
+  const Volume* volume = context_.get_map().find_volume(request.volume_id);
+  if (volume == nullptr) return PoolStatus::kOk;
+  if (is_pool_data_lost(context_.get_base(base_index), *volume)) return PoolStatus::kCorrupt;
+  const ExtentKey extent_key = get_extent_key({request.volume_id, request.first_block});
+  const Replica* replica = find_stored_replica(base_index);
+  if (const Extent* extent = replica != nullptr ? replica->find_extent(extent_key) : nullptr) {
+    const uint32_t first_index = request.first_block % kBlocksPerExtent;
+    list_stored_blocks(base_index, extent_key, *extent, blocks, first_index,
+                       first_index + request.block_count);
+  }
+  return PoolStatus::kOk;
+}
+
+Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) {
+  const bool has_data = (request.flags & kPoolReadBitmapOnly) == 0;
+  std::vector<StoredBlock> blocks;
+  VerifiedRead read(context_, resources_.peers);
+  PoolStatus status = PoolStatus::kStale;
+  while (status == PoolStatus::kStale) {
+    blocks.clear();
+    status = list_read_blocks(origin, request, blocks);
+    if (status != PoolStatus::kOk || !has_data || blocks.empty()) break;
+    status = co_await read.read_blocks(blocks);
+  }
+  const size_t data_count = has_data ? blocks.size() : 0;
+  const size_t size = sizeof(BlockBitmap) + data_count * (sizeof(uint32_t) + kBlockSize);
+  if (status != PoolStatus::kOk) {
+    context_.send_reply(origin, status);
+  } else if (std::byte* output = context_.append_reply(origin, status, size)) {
+    BlockBitmap bitmap;
+    for (const StoredBlock& block : blocks) {
+      bitmap.set(static_cast<uint32_t>(block.address.block_index - request.first_block));
+    }
+    output = store_value(output, bitmap);
+    for (size_t index = 0; index < data_count; ++index) {
+      output = store_value(output, read.get_block(index).checksum);
+    }
+    for (size_t index = 0; index < data_count; ++index) {
+      output = store_bytes(output, read.get_block(index).get_bytes());
+    }
+    context_.metrics.pool_read_bytes += data_count * kBlockSize;
+  }
+  co_await read.store_repairs();
+}
+
+bool HomeRequests::handle_recover(const RequestOrigin& origin, ByteSpan body) {
+  const auto request = consume_value<PoolRecoverRequest>(body);
+  if (request) context_.scheduler.add_task(recover_slice(origin, request->slice_key));
+  return request.has_value();
+}
+
+Task<> HomeRequests::recover_slice(RequestOrigin origin, RoutingKey slice_key) {
+  const uint32_t base_index = get_base_index(slice_key);
+  PoolStatus status = check_home(origin, slice_key);
+  // Two in-sync replicas hold the result, and this one copies it before it is in sync.
+  const bool is_skipped =
+      status == PoolStatus::kOk && !is_in_sync(base_index) &&
+      count_pool_replicas(context_.get_base(base_index), ReplicaState::kInSync) >= 2 &&
+      catch_up_.repeat_comparison(base_index);
+  ByteVector output;
+  if (status == PoolStatus::kOk && !is_skipped) {
+    status = co_await reconcile_replica(base_index);
+    if (status == PoolStatus::kOk) {
+      status = co_await encode_recovered_state(origin, slice_key, output);
+    }
+  }
+  if (status != PoolStatus::kOk) output.clear();
+  context_.send_reply(origin, status, output);
+}
+
+Task<PoolStatus> HomeRequests::reconcile_replica(uint32_t base_index) {
+  const BaseSlice& base = context_.get_base(base_index);
+  const PullOptions options{.base_index = base_index, .pool_epoch = base.pool_epoch};
+  const std::vector<ShardId> sources = list_active_peers(base, context_.get_shard_id());
+  PoolStatus status = co_await context_.synchronize_replica(base_index, options.pool_epoch);
+  for (const ShardId source : sources) {
+    if (status != PoolStatus::kOk || !is_rule_enabled("pool.reconcile")) break;
+    status = co_await pull_replica(resources_, options, source);
+  }
+  co_return status;
+}
+
+Task<PoolStatus> HomeRequests::encode_recovered_state(RequestOrigin origin, RoutingKey slice_key,
+                                                      ByteVector& output) {
+  PoolStatus status = check_home(origin, slice_key);
+  if (status != PoolStatus::kOk) co_return status;
+  const uint32_t base_index = get_base_index(slice_key);
+  const Slice& slice = context_.get_map().get_slice(slice_key);
+  const KeyRange range{slice.first_key, slice.last_key};
+  PoolIndex& index = context_.store.get_index();
+  Replica& replica = index.get_replica(base_index);
+  index.sweep_replica(replica, false);
+  std::vector<StoredBlock> blocks;
+  for (auto extent = replica.extents.lower_bound({kAuxiliaryFlag, 0});
+       extent != replica.extents.end(); ++extent) {
+    const ExtentKey& key = extent->first;
+    const RoutingKey routing_key = get_routing_key(key.volume_id, key.first_block);
+    if (is_control_block(key.first_block) && routing_key >= range.first_key &&
+        routing_key <= range.last_key) {
+      list_stored_blocks(base_index, key, extent->second, blocks);
+    }
+  }
+  VerifiedRead read(context_, resources_.peers);
+  status = co_await read.read_blocks(blocks);
+  if (status == PoolStatus::kStale) co_return PoolStatus::kUnavailable;
+  if (status == PoolStatus::kOk) status = check_home(origin, slice_key);
+  if (status != PoolStatus::kOk) co_return status;
+  for (size_t position = 0; position < blocks.size(); ++position) {
+    const StoredBlock& block = blocks[position];
+    append_value(output, RecordHeader{.version = block.version,
+                                      .volume_id = block.address.volume_id,
+                                      .first_block = block.address.block_index,
+                                      .block_count = 1});
+    append_value(output, read.get_block(position).checksum);
+    append_values(output, read.get_block(position).get_bytes());
+  }
+  context_.encode_completions(range, output);
+  co_await read.store_repairs();
+  co_return status;
+}
+
+}  // namespace symblock::pool

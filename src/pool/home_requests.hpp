@@ -1,0 +1,65 @@
+// Serves the requests of slices' homes. Each handler returns false for a malformed request.
+#pragma once
+
+#include <deque>
+
+#include "pool/catch_up.hpp"
+
+namespace symblock::pool {
+
+class HomeRequests {
+ public:
+  HomeRequests(PullResources& resources, CatchUp& catch_up)
+      : resources_(resources), context_(resources.context), catch_up_(catch_up) {}
+
+  bool handle_write(const RequestOrigin& origin, ByteSpan body);
+  bool handle_read(const RequestOrigin& origin, ByteSpan body);
+  bool handle_recover(const RequestOrigin& origin, ByteSpan body);
+  // Starts the writes for which there is now space.
+  void start_waiting_writes();
+
+ private:
+  struct Write {
+    RequestOrigin origin;
+    PoolWriteRequest request;
+    uint32_t base_index = 0;
+    uint64_t slot_count = 0;
+
+    [[nodiscard]] bool is_urgent() const { return (request.flags & kPoolWriteIsUrgent) != 0; }
+  };
+  struct WaitingWrite {
+    Write write;
+    ByteVector records;
+  };
+
+  // The fence: kOk if the sender is the home of `key`, and this replica takes its requests.
+  [[nodiscard]] PoolStatus check_home(const RequestOrigin& origin, RoutingKey key) const;
+  [[nodiscard]] uint32_t get_base_index(RoutingKey key) const;
+  [[nodiscard]] bool is_in_sync(uint32_t base_index) const;
+  // Returns null if the stored replica is a leftover from before the map added this one.
+  [[nodiscard]] const Replica* find_stored_replica(uint32_t base_index) const;
+
+  void start_write(const Write& write, ByteSpan records);
+  [[nodiscard]] uint64_t count_new_blocks(uint32_t base_index, ByteSpan records) const;
+  void append_records(uint32_t base_index, ByteSpan records);
+
+  Task<> read_blocks(RequestOrigin origin, PoolReadRequest request);
+  [[nodiscard]] PoolStatus list_read_blocks(const RequestOrigin& origin,
+                                            const PoolReadRequest& request,
+                                            std::vector<StoredBlock>& blocks) const;
+
+  Task<> recover_slice(RequestOrigin origin, RoutingKey slice_key);
+  Task<PoolStatus> reconcile_replica(uint32_t base_index);
+  Task<PoolStatus> encode_recovered_state(RequestOrigin origin, RoutingKey slice_key,
+                                          ByteVector& output);
+
+  PullResources& resources_;
+  ShardContext& context_;
+  CatchUp& catch_up_;
+  std::deque<WaitingWrite> waiting_urgent_writes_;
+  std::deque<WaitingWrite> waiting_destage_writes_;
+  size_t waiting_size_ = 0;
+  uint64_t pending_new_block_count_ = 0;
+};
+
+}  // namespace symblock::pool

@@ -1,0 +1,173 @@
+// The stored format of a pool shard's file. docs/pool.md describes it.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/bytes.hpp"
+#include "base/types.hpp"
+#include "map/routing.hpp"
+
+namespace symblock::pool {
+
+inline constexpr uint64_t kPoolMagic = 0x4c4f4f504b4c4253;  // "SBLKPOOL"
+inline constexpr uint32_t kPoolFormatVersion = 1;
+inline constexpr uint32_t kSuperblockCount = 2;
+inline constexpr uint64_t kLogOffset = kSuperblockCount * kBlockSize;
+
+// The end of a commit group.
+struct LogPosition {
+  uint64_t sequence = 0;
+  uint64_t group_id = 0;
+  uint32_t next_slot = 0;  // The first metadata slot of the next group.
+  uint32_t reserved = 0;
+};
+
+struct Superblock {
+  uint32_t checksum = 0;  // Of the rest of the 4 KiB block.
+  uint32_t format_version = kPoolFormatVersion;
+  uint64_t magic = kPoolMagic;
+  uint64_t generation = 0;  // Modulo kSuperblockCount, the index of the block that stores it.
+  uint64_t cluster_id = 0;
+  uint64_t disk_id = 0;
+  uint64_t file_size = 0;
+  uint32_t shard_index = 0;
+  uint32_t slots_per_segment = 0;
+  uint64_t durable_sequence = 0;  // A log that ends before this group is corrupt.
+  LogPosition checkpoint;         // Replaying from here rebuilds the whole index.
+};
+
+// A slot is this header and one block. In a metadata slot only the checksum is not 0.
+struct SlotHeader {
+  BlockAddress address;
+  WriteVersion version = 0;
+  uint32_t base_index = 0;
+  uint32_t checksum = 0;  // Of the block.
+};
+
+inline constexpr uint32_t kNoSlot = UINT32_MAX;
+inline constexpr uint32_t kSlotSize = sizeof(SlotHeader) + kBlockSize;
+// A stripe is the shortest run of slots that is aligned to kBlockSize.
+inline constexpr uint32_t kSlotsPerStripe = kBlockSize / sizeof(SlotHeader);
+inline constexpr uint32_t kStripeSize = kSlotsPerStripe * kSlotSize;
+
+constexpr uint64_t get_slot_offset(uint32_t slot) {
+  return kLogOffset + uint64_t{slot} * kSlotSize;
+}
+
+// The aligned byte range that contains the slots [first_slot, end_slot).
+struct SlotRange {
+  constexpr SlotRange(uint32_t first_slot, uint32_t end_slot)
+      : offset(get_slot_offset(first_slot) / kBlockSize * kBlockSize),
+        size((get_slot_offset(end_slot) - offset + kBlockSize - 1) / kBlockSize * kBlockSize) {}
+
+  uint64_t offset;
+  size_t size;
+};
+
+// Starts the block of a metadata slot, and is followed by operations.
+struct MetadataHeader {
+  uint64_t sequence = 0;
+  uint64_t group_id = 0;  // Random, so that a leftover of an abandoned group never matches.
+  uint64_t previous_group_id = 0;
+  uint32_t next_slot = 0;  // The next metadata slot, of this group or of its successor.
+  uint16_t operations_size = 0;
+  uint16_t is_last = 0;  // In its group.
+};
+
+inline constexpr size_t kMaxOperationsSize = kBlockSize - sizeof(MetadataHeader);
+
+enum class OperationType : uint32_t {
+  // The first three apply to `block_count` blocks at `address`, except those with a higher version.
+  kPut = 1,     // The blocks are in consecutive slots from `slot`.
+  kDelete = 2,  // Leaves tombstones.
+  kErase = 3,   // Removes blocks and tombstones, and leaves nothing.
+  // Part of a checkpoint. The payload has a BlockBitmap, then a BlockEntry per set bit. It does not
+  // replace an equal version, which a relocation earlier in the log may have moved.
+  kRestoreExtent = 4,
+  kRaiseState = 5,        // The payload is a StoredReplicaState.
+  kResetReplica = 6,      // Likewise. Removes all blocks and tombstones, and replaces the state.
+  kAddCompletion = 7,     // The payload is a StoredCompletion, which belongs to `address`.
+  kEraseCompletions = 8,  // The payload is a KeyRange.
+};
+
+struct Operation {
+  OperationType type{};
+  uint32_t base_index = 0;
+  BlockAddress address;
+  WriteVersion version = 0;
+  uint32_t slot = 0;
+  uint16_t block_count = 0;
+  uint16_t payload_size = 0;
+};
+
+#pragma pack(push, 4)
+// A block; or a tombstone, if `slot` is kNoSlot; or nothing, if `version` is 0 too.
+struct BlockEntry {
+  WriteVersion version = 0;
+  uint32_t slot = kNoSlot;
+
+  [[nodiscard]] bool has_data() const { return slot != kNoSlot; }
+  friend bool operator==(BlockEntry left, BlockEntry right) {
+    return left.version == right.version && left.slot == right.slot;
+  }
+};
+#pragma pack(pop)
+
+struct StoredReplicaState {
+  MapVersion since_epoch = 0;  // 0 if the shard has no replica of the base slice.
+  // The replica has every write that was acknowledged before this pool epoch.
+  MapVersion in_sync_epoch = 0;
+  // Homes' records up to this version are dropped.
+  WriteVersion write_floor = 0;
+  // The replica has every block whose newest version is at most this, so one that it lacks was
+  // deleted. Tombstones up to this version are collected. At most write_floor.
+  WriteVersion complete_floor = 0;
+
+  void raise_to(const StoredReplicaState& minimum) {
+    since_epoch = std::max(since_epoch, minimum.since_epoch);
+    in_sync_epoch = std::max(in_sync_epoch, minimum.in_sync_epoch);
+    write_floor = std::max(write_floor, minimum.write_floor);
+    complete_floor = std::max(complete_floor, minimum.complete_floor);
+  }
+  friend bool operator==(const StoredReplicaState&, const StoredReplicaState&) = default;
+};
+
+struct StoredCompletion {
+  SessionId session_id = 0;
+  uint64_t request_id = 0;  // 0 for a watermark alone.
+  uint64_t watermark = 0;
+};
+
+struct KeyRange {
+  RoutingKey first_key = 0;
+  RoutingKey last_key = 0;
+};
+
+template <PackedValue Value>
+ByteSpan get_value_bytes(const Value& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
+// Calls `visit(const Operation&, ByteSpan payload)` for each operation. Returns false if one is
+// truncated or `visit` returns false.
+bool for_each_operation(ByteSpan operations, auto&& visit) {
+  while (!operations.empty()) {
+    const auto operation = consume_value<Operation>(operations);
+    if (!operation || operation->payload_size > operations.size() ||
+        !visit(*operation, operations.first(operation->payload_size))) {
+      return false;
+    }
+    operations = operations.subspan(operation->payload_size);
+  }
+  return true;
+}
+
+// Returns an upper bound of the slots that a commit of so many blocks and other operations takes.
+constexpr uint64_t estimate_slot_count(uint64_t block_count, uint64_t operation_count) {
+  constexpr size_t kOperationsPerSlot =
+      kMaxOperationsSize / (sizeof(Operation) + sizeof(StoredCompletion));
+  return block_count + (block_count + operation_count) / kOperationsPerSlot + 4;
+}
+
+}  // namespace symblock::pool

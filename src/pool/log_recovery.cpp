@@ -1,0 +1,239 @@
+#include "pool/log_recovery.hpp"
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/checksum.hpp"
+#include "base/test_hooks.hpp"
+#include "pool/log_writer.hpp"
+
+namespace symblock::pool {
+namespace {
+
+// Groups that start this close to their predecessor are read a stripe at a time.
+constexpr uint32_t kMaxReadAheadDistance = 32;
+constexpr size_t kVerifiedBlockCount = 512;
+
+tl::unexpected<Error> make_io_error(int error) {
+  return make_error(error, "cannot open the pool log: {}", std::strerror(error));
+}
+
+tl::unexpected<Error> make_corruption_error(std::string_view detail) {
+  return make_error(EBADMSG,
+                    "the pool log is corrupt: {}; move this node's data directory away to rebuild "
+                    "it from the other replicas",
+                    detail);
+}
+
+Result<Superblock> choose_superblock(ByteSpan bytes, const Superblock& initial) {
+  if (std::ranges::all_of(bytes, [](std::byte value) { return value == std::byte{0}; })) {
+    return initial;
+  }
+  std::optional<Superblock> newest;
+  for (; !bytes.empty(); bytes = bytes.subspan(kBlockSize)) {
+    const auto stored = load_value<Superblock>(bytes.data());
+    const ByteSpan checked_bytes = bytes.first(kBlockSize).subspan(sizeof stored.checksum);
+    if (stored.magic != kPoolMagic || stored.checksum != compute_checksum(checked_bytes)) continue;
+    if (stored.format_version != kPoolFormatVersion) {
+      return make_error(EPROTONOSUPPORT, "the pool file has format version {}, expected {}",
+                        stored.format_version, kPoolFormatVersion);
+    }
+    if (!newest || stored.generation > newest->generation) newest = stored;
+  }
+  if (!newest) return make_corruption_error("neither superblock is valid");
+  if (newest->cluster_id != initial.cluster_id) {
+    return make_error(EINVAL, "the pool file belongs to cluster {:016x}, expected {:016x}",
+                      newest->cluster_id, initial.cluster_id);
+  }
+  if (newest->shard_index != initial.shard_index) {
+    return make_error(EINVAL, "the pool file belongs to shard {}, expected {}", newest->shard_index,
+                      initial.shard_index);
+  }
+  if (newest->file_size != initial.file_size) {
+    return make_error(EINVAL, "the pool file was formatted with {} bytes, but has {}",
+                      newest->file_size, initial.file_size);
+  }
+  if (newest->slots_per_segment != initial.slots_per_segment) {
+    return make_corruption_error(fmt::format("slots_per_segment is {}, expected {}",
+                                             newest->slots_per_segment, initial.slots_per_segment));
+  }
+  return *newest;
+}
+
+struct StoredGroup {
+  LogPosition end;
+  std::vector<uint32_t> metadata_slots;
+  ByteVector operations;
+};
+
+class LogReplay {
+ public:
+  LogReplay(File& file, SegmentTable& segments, PoolIndex& index, OpenedLog& log)
+      : file_(file), segments_(segments), index_(index), log_(log) {}
+
+  // A group is written only after its predecessor is durable, so only the last one can be torn.
+  Task<Result<void>> replay_groups() {
+    std::optional<StoredGroup> group = co_await read_group(log_.end);
+    while (group) {
+      std::optional<StoredGroup> successor = co_await read_group(group->end);
+      if (!successor && group->end.sequence > log_.superblock.durable_sequence) {
+        const bool is_complete = co_await confirm_group(*group);
+        if (!is_complete) break;
+      }
+      if (!apply_group(*group)) {
+        co_return make_corruption_error(fmt::format("group {} is malformed", group->end.sequence));
+      }
+      group = std::move(successor);
+    }
+    if (error_ != 0) co_return make_io_error(error_);
+    if (log_.end.next_slot >= segments_.get_slot_count() ||
+        (log_.end.sequence < log_.superblock.durable_sequence &&
+         is_rule_enabled("pool.detect_truncation"))) {
+      co_return make_corruption_error(fmt::format(
+          "it ends with group {} at offset {}, but group {} was durable", log_.end.sequence,
+          get_slot_offset(log_.end.next_slot), log_.superblock.durable_sequence));
+    }
+    co_return Result<void>();
+  }
+
+ private:
+  // Returns null after a read error.
+  Task<const std::byte*> read_slot(uint32_t slot) {
+    if (slot < first_buffered_slot_ || slot >= end_buffered_slot_) {
+      const bool is_near = slot - previous_slot_ <= kMaxReadAheadDistance;
+      first_buffered_slot_ = slot;
+      end_buffered_slot_ = is_near ? (slot / kSlotsPerStripe + 1) * kSlotsPerStripe : slot + 1;
+      const SlotRange range(first_buffered_slot_, end_buffered_slot_);
+      error_ = co_await read_bytes(file_, range.offset, buffer_.get_bytes().first(range.size));
+      if (error_ != 0) co_return nullptr;
+    }
+    previous_slot_ = slot;
+    const uint64_t buffer_offset = SlotRange(first_buffered_slot_, end_buffered_slot_).offset;
+    co_return buffer_.get_bytes().data() + (get_slot_offset(slot) - buffer_offset);
+  }
+
+  // Returns the successor of `previous`, if all its metadata slots are valid.
+  Task<std::optional<StoredGroup>> read_group(LogPosition previous) {
+    StoredGroup group;
+    group.end = previous;
+    while (group.end.next_slot < segments_.get_slot_count() &&
+           group.metadata_slots.size() < segments_.get_slot_count()) {
+      const std::byte* slot_bytes = co_await read_slot(group.end.next_slot);
+      if (slot_bytes == nullptr) break;
+      const BlockData block = get_slot_contents(slot_bytes, {});
+      const auto header = load_value<MetadataHeader>(block.bytes);
+      if (!block.is_intact() || header.sequence != previous.sequence + 1 ||
+          header.previous_group_id != previous.group_id ||
+          header.operations_size > kMaxOperationsSize ||
+          (!group.metadata_slots.empty() && header.group_id != group.end.group_id)) {
+        break;
+      }
+      group.metadata_slots.push_back(group.end.next_slot);
+      const std::byte* operations = block.bytes + sizeof header;
+      group.operations.insert(group.operations.end(), operations,
+                              operations + header.operations_size);
+      group.end = {header.sequence, header.group_id, header.next_slot};
+      if (header.is_last != 0) co_return group;
+    }
+    co_return std::nullopt;
+  }
+
+  std::vector<StoredBlock> list_blocks(const StoredGroup& group) {
+    std::vector<StoredBlock> blocks;
+    for_each_operation(group.operations, [&](const Operation& operation, ByteSpan /*payload*/) {
+      if (operation.type != OperationType::kPut) return true;
+      for (uint32_t offset = 0; offset < operation.block_count; ++offset) {
+        if (uint64_t{operation.slot} + offset >= segments_.get_slot_count()) return false;
+        blocks.push_back({{operation.address.volume_id, operation.address.block_index + offset},
+                          operation.version,
+                          operation.slot + offset});
+      }
+      return true;
+    });
+    return blocks;
+  }
+
+  // Verifies the blocks of the last group and writes it again, because a sync that failed before
+  // the restart may have left it readable without making it durable.
+  Task<bool> confirm_group(const StoredGroup& group) {
+    if (error_ != 0) co_return false;
+    const std::vector<StoredBlock> blocks = list_blocks(group);
+    std::vector<uint32_t> slots = group.metadata_slots;
+    BlockReader reader;
+    for (std::span rest(blocks); !rest.empty();) {
+      const auto part = rest.first(std::min(rest.size(), kVerifiedBlockCount));
+      rest = rest.subspan(part.size());
+      error_ = co_await reader.read_blocks(file_, part);
+      for (size_t index = 0; index < part.size(); ++index) {
+        if (!reader.get_block(index).is_intact()) {
+          record_probe("pool.torn_group");
+          co_return false;
+        }
+        slots.push_back(part[index].slot);
+      }
+    }
+    std::ranges::sort(slots);
+    for (size_t first = 0, end = 1; first < slots.size() && error_ == 0; first = end++) {
+      while (end < slots.size() && slots[end] == slots[end - 1] + 1 &&
+             slots[end] % kSlotsPerStripe != 0) {
+        ++end;
+      }
+      const SlotRange range(slots[first], slots[end - 1] + 1);
+      const MutableByteSpan bytes = buffer_.get_bytes().first(range.size);
+      error_ = co_await read_bytes(file_, range.offset, bytes);
+      if (error_ == 0) error_ = co_await write_bytes(file_, range.offset, bytes);
+    }
+    if (error_ == 0) error_ = co_await sync_file(file_);
+    co_return error_ == 0;
+  }
+
+  bool apply_group(const StoredGroup& group) {
+    log_.end = group.end;
+    log_.replayed_slot_count += group.metadata_slots.size() + 1;
+    for (const uint32_t slot : group.metadata_slots) segments_.pin_slot(slot, group.end.sequence);
+    return for_each_operation(group.operations, [&](const Operation& operation, ByteSpan payload) {
+      if (operation.type == OperationType::kPut) log_.replayed_slot_count += operation.block_count;
+      return index_.apply_operation(operation, payload);
+    });
+  }
+
+  File& file_;
+  SegmentTable& segments_;
+  PoolIndex& index_;
+  OpenedLog& log_;
+  AlignedBuffer buffer_{kStripeSize};
+  uint32_t first_buffered_slot_ = 0;
+  uint32_t end_buffered_slot_ = 0;
+  uint32_t previous_slot_ = 0;
+  int error_ = 0;
+};
+
+}  // namespace
+
+Task<Result<OpenedLog>> open_log(File& file, Superblock initial, SegmentTable& segments,
+                                 PoolIndex& index) {
+  const AlignedBuffer buffer(kLogOffset);
+  int error = co_await read_bytes(file, 0, buffer.get_bytes());
+  if (error != 0) co_return make_io_error(error);
+  const Result<Superblock> superblock = choose_superblock(buffer.get_bytes(), initial);
+  if (!superblock) co_return tl::unexpected(superblock.error());
+  segments.set_geometry(superblock->file_size, superblock->slots_per_segment);
+
+  OpenedLog log{.superblock = *superblock, .end = superblock->checkpoint};
+  LogReplay replay(file, segments, index, log);
+  const Result<void> result = co_await replay.replay_groups();
+  if (!result) co_return tl::unexpected(result.error());
+
+  log.superblock.durable_sequence = log.end.sequence;
+  for (uint32_t count = 0; count < kSuperblockCount; ++count, ++log.superblock.generation) {
+    error = co_await write_superblock(file, log.superblock);
+    if (error == 0) error = co_await sync_file(file);
+    if (error != 0) co_return make_io_error(error);
+  }
+  segments.pin_slot(log.end.next_slot, log.end.sequence + 1);
+  segments.release_log(log.superblock.checkpoint.sequence);
+  index.discard_pending_states();
+  co_return log;
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,267 @@
+#include "pool/log_writer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "base/checksum.hpp"
+#include "base/result.hpp"
+#include "base/test_hooks.hpp"
+
+namespace symblock::pool {
+namespace {
+
+constexpr size_t kMaxFreeBufferCount = 48;
+constexpr int kTicksPerSuperblock = 10;
+
+}  // namespace
+
+Task<int> write_superblock(File& file, Superblock superblock) {
+  const AlignedBuffer buffer(kBlockSize);
+  const MutableByteSpan bytes = buffer.get_bytes();
+  std::ranges::fill(bytes, std::byte{0});
+  ++superblock.generation;
+  store_value(bytes.data(), superblock);
+  store_value(bytes.data(), compute_checksum(bytes.subspan(sizeof superblock.checksum)));
+  co_return co_await write_bytes(file, superblock.generation % kSuperblockCount * kBlockSize,
+                                 bytes);
+}
+
+void LogWriter::open(const Superblock& superblock, const LogPosition& end) {
+  superblock_ = superblock;
+  durable_position_ = end;
+  open_sequence_ = end.sequence + 1;
+  next_slot_ = end.next_slot;
+}
+
+uint64_t LogWriter::get_free_slot_count() const {
+  const uint32_t segment_size = segments_.get_slots_per_segment();
+  return segments_.get_free_slot_count() + segment_size - 1 - next_slot_ % segment_size;
+}
+
+void LogWriter::advance_slot() {
+  ++open_group_.slot_count;
+  if (++next_slot_ % segments_.get_slots_per_segment() != 0) return;
+  next_slot_ = segments_.allocate_segment();
+  segments_.pin_slot(next_slot_, open_sequence_);
+  open_group_.allocated_segments.push_back(next_slot_);
+}
+
+std::byte* LogWriter::allocate_slot() {
+  std::vector<Stripe>& stripes = open_group_.stripes;
+  if (stripes.empty() || next_slot_ % kSlotsPerStripe == 0) {
+    if (free_buffers_.empty()) free_buffers_.emplace_back(kStripeSize);
+    stripes.push_back({std::move(free_buffers_.back()), next_slot_, next_slot_});
+    free_buffers_.pop_back();
+  }
+  Stripe& stripe = stripes.back();
+  advance_slot();
+  return stripe.buffer.get_bytes().data() + stripe.end_slot++ % kSlotsPerStripe * kSlotSize;
+}
+
+void LogWriter::reserve_metadata(size_t size) {
+  std::vector<MetadataSlot>& slots = open_group_.metadata_slots;
+  if (!slots.empty() && slots.back().operations_size + size <= kMaxOperationsSize) return;
+  const uint32_t slot = next_slot_;
+  slots.push_back({slot, allocate_slot()});
+}
+
+void LogWriter::append_operation(Operation operation, ByteSpan payload) {
+  operation.payload_size = static_cast<uint16_t>(payload.size());
+  reserve_metadata(sizeof operation + payload.size());
+  MetadataSlot& slot = open_group_.metadata_slots.back();
+  std::byte* destination = slot.get_operations() + slot.operations_size;
+  store_bytes(store_value(destination, operation), payload);
+  slot.operations_size += sizeof operation + payload.size();
+  open_group_.last_put = operation.type == OperationType::kPut ? destination : nullptr;
+  open_group_.has_erasure |= operation.type == OperationType::kErase ||
+                             operation.type == OperationType::kResetReplica ||
+                             operation.type == OperationType::kEraseCompletions;
+}
+
+void LogWriter::append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
+                             BlockData data) {
+  Operation put;
+  if (open_group_.last_put != nullptr) put = load_value<Operation>(open_group_.last_put);
+  if (put.version == version && put.slot + put.block_count == next_slot_ &&
+      get_extent_key(put.address) == get_extent_key(address) &&
+      put.address.block_index + put.block_count == address.block_index) {
+    ++put.block_count;
+    store_value(open_group_.last_put, put);
+  } else {
+    reserve_metadata(sizeof put);
+    append_operation({OperationType::kPut, base_index, address, version, next_slot_, 1});
+  }
+  const SlotHeader header{address, version, base_index, data.checksum};
+  store_bytes(store_value(allocate_slot(), header), data.get_bytes());
+}
+
+void LogWriter::append_relocation(const StoredBlock& block, BlockData data) {
+  append_block(block.base_index, block.address, block.version, data);
+  open_group_.has_relocation = true;
+}
+
+void LogWriter::append_state(OperationType type, uint32_t base_index,
+                             const StoredReplicaState& state) {
+  append_operation({.type = type, .base_index = base_index}, get_value_bytes(state));
+}
+
+void LogWriter::append_completion(const RecordHeader& header) {
+  const StoredCompletion completion{header.session_id, header.request_id, header.watermark};
+  append_operation(
+      {.type = OperationType::kAddCompletion, .address = {header.volume_id, header.first_block}},
+      get_value_bytes(completion));
+}
+
+void LogWriter::commit(CommitCallback callback) {
+  Group& group = open_group_.slot_count != 0 ? open_group_ : sealed_group_;
+  if (group.slot_count == 0) {
+    callback(0);
+  } else {
+    group.callbacks.push_back(std::move(callback));
+  }
+}
+
+Task<int> LogWriter::commit() {
+  Future<int> error;
+  commit(error.get_callback());
+  co_return co_await error;
+}
+
+Task<> LogWriter::save_checkpoint(LogPosition position) {
+  while (is_writing_ && superblock_.generation < target_generation_) {
+    co_await scheduler_.wait_for_change();
+  }
+  superblock_.checkpoint = position;
+  superblock_.durable_sequence = durable_position_.sequence;
+  const uint64_t generation = superblock_.generation + kSuperblockCount;
+  target_generation_ = generation;
+  while (superblock_.generation < generation) co_await scheduler_.wait_for_change();
+  segments_.release_log(position.sequence);
+}
+
+void LogWriter::flush() {
+  const bool is_superblock_due = superblock_.generation < target_generation_ && error_ == 0;
+  if (is_writing_ || (open_group_.slot_count == 0 && !is_superblock_due)) return;
+  scheduler_.add_task(write_group());
+}
+
+void LogWriter::handle_tick() {
+  // An empty group finds out whether the disk works again.
+  if (error_ != 0 && !is_writing_ && get_free_slot_count() >= estimate_slot_count(0, 0)) {
+    reserve_metadata(0);
+  }
+  if (superblock_.durable_sequence == durable_position_.sequence ||
+      superblock_.generation < target_generation_ ||
+      scheduler_.get_time() < next_superblock_time_) {
+    return;
+  }
+  superblock_.durable_sequence = durable_position_.sequence;
+  target_generation_ = superblock_.generation + kSuperblockCount;
+  next_superblock_time_ =
+      scheduler_.get_time() + kTicksPerSuperblock * scheduler_.get_tick_interval();
+}
+
+LogPosition LogWriter::seal_group() {
+  // The next group must not rewrite the last disk block of this one, which that slot overlaps.
+  if (next_slot_ % kSlotsPerStripe != 0) advance_slot();
+  const LogPosition end{open_sequence_++, scheduler_.generate_random(), next_slot_};
+  segments_.pin_slot(next_slot_, open_sequence_);
+  const std::vector<MetadataSlot>& slots = open_group_.metadata_slots;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const MetadataSlot& slot = slots[index];
+    const bool is_last = index + 1 == slots.size();
+    const MetadataHeader header{.sequence = end.sequence,
+                                .group_id = end.group_id,
+                                .previous_group_id = durable_position_.group_id,
+                                .next_slot = is_last ? end.next_slot : slots[index + 1].slot,
+                                .operations_size = static_cast<uint16_t>(slot.operations_size),
+                                .is_last = is_last};
+    std::byte* block = slot.bytes + sizeof(SlotHeader);
+    std::fill(store_value(block, header) + slot.operations_size, block + kBlockSize, std::byte{0});
+    store_value(slot.bytes, SlotHeader{.checksum = compute_checksum({block, kBlockSize})});
+  }
+  std::swap(open_group_, sealed_group_);
+  return end;
+}
+
+Task<int> LogWriter::write_stripe(const Stripe& stripe) {
+  const uint64_t stripe_offset =
+      get_slot_offset(stripe.first_slot / kSlotsPerStripe * kSlotsPerStripe);
+  const SlotRange range(stripe.first_slot, stripe.end_slot);
+  const MutableByteSpan bytes =
+      stripe.buffer.get_bytes().subspan(range.offset - stripe_offset, range.size);
+  std::ranges::fill(bytes.first(get_slot_offset(stripe.first_slot) - range.offset), std::byte{0});
+  std::ranges::fill(bytes.subspan(get_slot_offset(stripe.end_slot) - range.offset), std::byte{0});
+  return write_bytes(file_, range.offset, bytes);
+}
+
+Task<> LogWriter::write_group() {
+  is_writing_ = true;
+  const bool has_group = open_group_.slot_count != 0;
+  const bool has_superblock = superblock_.generation < target_generation_;
+  const LogPosition end = has_group ? seal_group() : durable_position_;
+  std::vector<Task<int>> writes;
+  writes.reserve(sealed_group_.stripes.size() + 1);
+  for (const Stripe& stripe : sealed_group_.stripes) writes.push_back(write_stripe(stripe));
+  if (has_superblock) writes.push_back(write_superblock(file_, superblock_));
+  int error = co_await wait_for_all(writes);
+  if (error == 0) {
+    error = co_await sync_file(file_);
+    if (error != 0 && !is_rule_enabled("pool.failed_sync")) error = co_await sync_file(file_);
+  }
+
+  std::vector<CommitCallback> callbacks;
+  if (error == 0) {
+    if (has_superblock) ++superblock_.generation;
+    apply_group(end);
+    recycle_group(sealed_group_, callbacks);
+  } else {
+    abandon_groups(error);
+    recycle_group(sealed_group_, callbacks);
+    recycle_group(open_group_, callbacks);
+  }
+  is_writing_ = false;
+  scheduler_.notify_change();
+  for (const CommitCallback& callback : callbacks) callback(error);
+}
+
+void LogWriter::apply_group(const LogPosition& end) {
+  for (const MetadataSlot& slot : sealed_group_.metadata_slots) {
+    const bool is_valid = for_each_operation({slot.get_operations(), slot.operations_size},
+                                             std::bind_front(&PoolIndex::apply_operation, &index_));
+    SYMBLOCK_CHECK(is_valid);
+  }
+  durable_position_ = end;
+  committed_slot_count_ += sealed_group_.slot_count;
+  if (std::exchange(error_, 0) != 0) spdlog::info("pool log writes succeed again");
+}
+
+// As after a crash, the log ends with the last durable group, and new groups overwrite the rest.
+void LogWriter::abandon_groups(int error) {
+  record_probe("pool.commit_failed");
+  ++failure_count_;
+  if (std::exchange(error_, error) == 0) {
+    error_time_ = scheduler_.get_time();
+    spdlog::error("cannot write the pool log at offset {}: {}",
+                  get_slot_offset(durable_position_.next_slot), std::strerror(error));
+  }
+  for (const Group* group : {&open_group_, &sealed_group_}) {
+    for (const uint32_t slot : group->allocated_segments) segments_.abandon_segment(slot);
+  }
+  next_slot_ = durable_position_.next_slot;
+  open_sequence_ = durable_position_.sequence + 1;
+  index_.discard_pending_states();
+}
+
+void LogWriter::recycle_group(Group& group, std::vector<CommitCallback>& callbacks) {
+  for (Stripe& stripe : group.stripes) {
+    if (free_buffers_.size() < kMaxFreeBufferCount) {
+      free_buffers_.push_back(std::move(stripe.buffer));
+    }
+  }
+  std::ranges::move(group.callbacks, std::back_inserter(callbacks));
+  group = {};
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,131 @@
+// Appends to the log with group commit. One group is written and synced while the next one fills.
+//
+// Everything appended within one callback is in one group, and a group survives a power loss whole
+// or not at all. Operations reach the index only once their group is durable. The caller checks for
+// space before it appends.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "pool/disk_access.hpp"
+#include "pool/pool_index.hpp"
+#include "pool/scheduler.hpp"
+#include "wire/record.hpp"
+
+namespace symblock::pool {
+
+// Writes the next generation of `superblock`, without a sync.
+Task<int> write_superblock(File& file, Superblock superblock);
+
+class LogWriter {
+ public:
+  // `error` is 0 or an errno value. After an error, none of the operations has been applied.
+  using CommitCallback = std::function<void(int error)>;
+
+  LogWriter(File& file, Scheduler& scheduler, SegmentTable& segments, PoolIndex& index)
+      : file_(file), scheduler_(scheduler), segments_(segments), index_(index) {}
+
+  void open(const Superblock& superblock, const LogPosition& end);
+
+  void append_operation(Operation operation, ByteSpan payload = {});
+  void append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
+                    BlockData data);
+  // Stores a block that the index has in a new slot. No erasure may be pending.
+  void append_relocation(const StoredBlock& block, BlockData data);
+  void append_state(OperationType type, uint32_t base_index, const StoredReplicaState& state);
+  void append_completion(const RecordHeader& header);
+
+  // Runs `callback`, possibly at once, when everything appended so far is applied or has failed.
+  void commit(CommitCallback callback);
+  Task<int> commit();
+  // Makes `position` the start of the replay, and frees the log before it.
+  Task<> save_checkpoint(LogPosition position);
+
+  // Starts writing the open group, unless another is being written.
+  void flush();
+  void handle_tick();
+
+  [[nodiscard]] const LogPosition& get_durable_position() const { return durable_position_; }
+  [[nodiscard]] uint64_t get_free_slot_count() const;
+  [[nodiscard]] uint64_t get_open_slot_count() const { return open_group_.slot_count; }
+  [[nodiscard]] uint64_t get_pending_slot_count() const {
+    return open_group_.slot_count + sealed_group_.slot_count;
+  }
+  [[nodiscard]] uint64_t get_committed_slot_count() const { return committed_slot_count_; }
+  // An erasure does not commute with operations that repeat what the index holds.
+  [[nodiscard]] bool has_pending_erasure() const {
+    return open_group_.has_erasure || sealed_group_.has_erasure;
+  }
+  [[nodiscard]] bool has_pending_relocation() const {
+    return open_group_.has_relocation || sealed_group_.has_relocation;
+  }
+  [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
+  // The errno value with which writes are failing, or 0, and the time since they began to.
+  [[nodiscard]] int get_error() const { return error_; }
+  [[nodiscard]] Duration get_error_age() const { return scheduler_.get_time() - error_time_; }
+
+ private:
+  // The slots [first_slot, end_slot) of one stripe.
+  struct Stripe {
+    AlignedBuffer buffer;
+    uint32_t first_slot = 0;
+    uint32_t end_slot = 0;
+  };
+  struct MetadataSlot {
+    uint32_t slot = 0;
+    std::byte* bytes = nullptr;
+    size_t operations_size = 0;
+
+    [[nodiscard]] std::byte* get_operations() const {
+      return bytes + sizeof(SlotHeader) + sizeof(MetadataHeader);
+    }
+  };
+  struct Group {
+    std::vector<Stripe> stripes;
+    std::vector<MetadataSlot> metadata_slots;
+    std::vector<uint32_t> allocated_segments;  // Their first slots.
+    std::vector<CommitCallback> callbacks;
+    std::byte* last_put = nullptr;  // Null unless it is the last operation.
+    uint64_t slot_count = 0;
+    bool has_erasure = false;
+    bool has_relocation = false;
+  };
+
+  // Returns the memory of the slot at next_slot_, and advances it.
+  std::byte* allocate_slot();
+  void advance_slot();
+  // Ensures that the open group's last metadata slot has `size` free bytes.
+  void reserve_metadata(size_t size);
+  LogPosition seal_group();
+  Task<int> write_stripe(const Stripe& stripe);
+  Task<> write_group();
+  void apply_group(const LogPosition& end);
+  void abandon_groups(int error);
+  void recycle_group(Group& group, std::vector<CommitCallback>& callbacks);
+
+  File& file_;
+  Scheduler& scheduler_;
+  SegmentTable& segments_;
+  PoolIndex& index_;
+
+  LogPosition durable_position_;
+  uint64_t open_sequence_ = 0;
+  uint32_t next_slot_ = 0;
+  Group open_group_;
+  Group sealed_group_;
+  bool is_writing_ = false;
+  std::vector<AlignedBuffer> free_buffers_;
+  uint64_t committed_slot_count_ = 0;
+
+  // A failed sync may lose any earlier write, so superblocks are written with the groups.
+  Superblock superblock_;
+  uint64_t target_generation_ = 0;
+  Timestamp next_superblock_time_{0};
+
+  uint64_t failure_count_ = 0;
+  int error_ = 0;
+  Timestamp error_time_{0};
+};
+
+}  // namespace symblock::pool

@@ -1,0 +1,106 @@
+#include "pool/peer_links.hpp"
+
+namespace symblock::pool {
+namespace {
+
+// In failure timeouts. A reply waits for the peer's disk, so these exceed a heartbeat's.
+constexpr int kReportDelay = 4;
+constexpr int kReconnectDelay = 10;
+
+}  // namespace
+
+FetchOutcome PeerReply::get_outcome(size_t index) const {
+  return load_value<FetchedBlock>(&payload[index * kFetchedBlockSize]).outcome;
+}
+
+BlockData PeerReply::get_block(size_t index) const {
+  const std::byte* bytes = &payload[index * kFetchedBlockSize];
+  return {load_value<FetchedBlock>(bytes).checksum, bytes + sizeof(FetchedBlock)};
+}
+
+template <PackedValue Request>
+Task<PeerReply> PeerLinks::send_request(ShardId peer, MessageType type, Request request,
+                                        ByteSpan payload) {
+  if (!context_.is_serving || !context_.get_map().is_node_up(peer.node)) co_return PeerReply();
+  Link& link = links_[peer];
+  Channel* channel = context_.messenger.find_channel(link.channel_id);
+  if (channel == nullptr) {
+    channel = &context_.messenger.connect(peer);
+    channel->context = &link;
+    link.channel_id = channel->get_id();
+  }
+  const Timestamp now = context_.scheduler.get_time();
+  // Connections that fail one after the other count as one wait.
+  if (link.requests.empty() &&
+      (!link.is_awaiting_reply || now - link.failure_time > context_.options.failure_timeout)) {
+    link.progress_time = now;
+  }
+  link.is_awaiting_reply = true;
+  request.tag = next_tag_++;
+  Future<PeerReply> reply;
+  link.requests.emplace(request.tag, &reply);
+  channel->send(type, request, payload);
+  co_return co_await reply;
+}
+
+Task<PeerReply> PeerLinks::compare_replica(ShardId peer, CompareRequest request,
+                                           std::span<const ExtentDigest> digests) {
+  return send_request(peer, MessageType::kReplicaCompare, request, std::as_bytes(digests));
+}
+
+Task<PeerReply> PeerLinks::fetch_blocks(ShardId peer, std::span<const StoredBlock> blocks) {
+  PeerReply reply = co_await send_request(peer, MessageType::kReplicaFetch, FetchRequest(),
+                                          std::as_bytes(blocks));
+  bool is_valid = reply.payload.size() == blocks.size() * kFetchedBlockSize;
+  for (size_t index = 0; is_valid && index < blocks.size(); ++index) {
+    is_valid =
+        reply.get_outcome(index) != FetchOutcome::kIntact || reply.get_block(index).is_intact();
+  }
+  if (!is_valid) reply.status = PoolStatus::kUnavailable;
+  co_return reply;
+}
+
+bool PeerLinks::handle_reply(Channel& channel, ByteSpan body) {
+  auto* link = static_cast<Link*>(channel.context);
+  const auto header = consume_value<PoolReply>(body);
+  if (link == nullptr || !header) return false;
+  const auto request = link->requests.extract(header->tag);
+  if (request.empty()) return false;
+  link->progress_time = context_.scheduler.get_time();
+  link->is_awaiting_reply = !link->requests.empty();
+  request.mapped()->set_value({header->status, {body.begin(), body.end()}});
+  return true;
+}
+
+void PeerLinks::handle_close(Channel& channel) {
+  auto* link = static_cast<Link*>(channel.context);
+  if (link == nullptr) return;
+  link->channel_id = 0;
+  link->failure_time = context_.scheduler.get_time();
+  for (const auto& [tag, reply] : std::exchange(link->requests, {})) reply->set_value({});
+}
+
+void PeerLinks::handle_tick() {
+  const Timestamp now = context_.scheduler.get_time();
+  const Duration timeout = context_.options.failure_timeout;
+  for (auto& [peer, link] : links_) {
+    if (!link.is_awaiting_reply) continue;
+    const bool is_usable = context_.is_serving && context_.get_map().is_node_up(peer.node);
+    if (link.requests.empty() && (!is_usable || now - link.failure_time > timeout)) {
+      link.is_awaiting_reply = false;
+      continue;
+    }
+    if (is_usable && now - link.progress_time > kReportDelay * timeout) {
+      context_.control.report_unresponsive(peer.node);
+    }
+    if (is_usable &&
+        now - std::max(link.progress_time, link.failure_time) <= kReconnectDelay * timeout) {
+      continue;
+    }
+    if (Channel* channel = context_.messenger.find_channel(link.channel_id)) {
+      context_.messenger.close(*channel);
+    }
+  }
+}
+
+}  // namespace symblock::pool

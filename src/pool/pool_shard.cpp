@@ -1,0 +1,133 @@
+#include "pool/pool_shard.hpp"
+
+#include "pool/home_requests.hpp"
+#include "pool/replica_source.hpp"
+#include "pool/scrubber.hpp"
+
+namespace symblock {
+
+class PoolShard::Implementation final : public MessageHandler {
+ public:
+  Implementation(Reactor& reactor, MapStore& map_store, ControlPort& control, ShardMetrics& metrics,
+                 Identity identity, std::unique_ptr<File> file, const PoolOptions& options)
+      : options_(options),
+        file_(std::move(file)),
+        scheduler_(reactor,
+                   std::min<Duration>(options.failure_timeout / 25, std::chrono::milliseconds(20))),
+        store_(*file_, scheduler_, metrics, options_),
+        messenger_(reactor, map_store, std::move(identity), *this,
+                   {.handshake_timeout = 10 * options.failure_timeout,
+                    .catch_up_timeout = 10 * options.failure_timeout}),
+        context_{scheduler_, store_, messenger_, control, metrics, options_},
+        timer_(reactor.add_timer(scheduler_.get_tick_interval(), [this] { handle_tick(); })),
+        batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {}
+
+  // The file waits for its operations, whose buffers belong to the tasks, which use the members.
+  ~Implementation() override {
+    file_.reset();
+    scheduler_.destroy_tasks();
+  }
+
+  void open(OpenCallback callback) { scheduler_.add_task(open_store(std::move(callback))); }
+  Result<void> listen(const Endpoint& endpoint) { return messenger_.listen(endpoint); }
+  void start_scrub() { scrubber_.request_scrub(); }
+
+  bool handle_message(Channel& channel, const Message& message) override {
+    if (message.type == MessageType::kPoolReply) return peers_.handle_reply(channel, message.body);
+    if (channel.get_peer().kind != PeerKind::kNode || message.body.size() < sizeof(uint64_t) ||
+        !is_open_) {
+      return false;
+    }
+    const pool::RequestOrigin origin{channel.get_id(), load_value<uint64_t>(message.body.data()),
+                                     channel.get_peer().shard, message.map_version};
+    switch (message.type) {
+      case MessageType::kPoolWrite:
+        return home_requests_.handle_write(origin, message.body);
+      case MessageType::kPoolRead:
+        return home_requests_.handle_read(origin, message.body);
+      case MessageType::kPoolRecover:
+        return home_requests_.handle_recover(origin, message.body);
+      case MessageType::kPoolPing:
+        context_.send_reply(origin, PoolStatus::kOk);
+        return true;
+      case MessageType::kReplicaCompare:
+        return pool::handle_compare_request(context_, origin, message.body);
+      case MessageType::kReplicaFetch:
+        return pool::handle_fetch_request(context_, origin, message.body);
+      default:
+        return false;
+    }
+  }
+
+  void handle_close(Channel& channel, int /*error*/) override { peers_.handle_close(channel); }
+
+  void handle_map(const ClusterMap* previous) override {
+    const MapPointer& map = messenger_.get_map();
+    if (!is_open_ || map == nullptr) return;
+    const Identity& identity = messenger_.get_identity();
+    const Node* node = map->find_node(identity.shard.node);
+    const bool was_serving = context_.is_serving;
+    context_.is_serving =
+        node != nullptr && node->is_up && node->incarnation == identity.incarnation;
+    store_.set_map(map);
+    if (context_.is_serving) catch_up_.handle_map(was_serving ? previous : nullptr);
+  }
+
+ private:
+  pool::Task<> open_store(OpenCallback callback) {
+    const Identity& identity = messenger_.get_identity();
+    Result<uint64_t> disk_id = co_await store_.open(identity.cluster_id, identity.shard.index);
+    is_open_ = disk_id.has_value();
+    handle_map(nullptr);
+    callback(std::move(disk_id));
+  }
+
+  void handle_tick() {
+    if (!store_.has_failed()) ++context_.metrics.progress_count;
+    scheduler_.notify_change();
+    if (!is_open_) return;
+    store_.handle_tick();
+    peers_.handle_tick();
+    catch_up_.handle_tick();
+    scrubber_.handle_tick();
+  }
+
+  void finish_batch() {
+    scheduler_.resume_waiters();
+    if (!is_open_) return;
+    home_requests_.start_waiting_writes();
+    store_.flush();
+  }
+
+  PoolOptions options_;
+  std::unique_ptr<File> file_;
+  pool::Scheduler scheduler_;
+  pool::PoolStore store_;
+  Messenger messenger_;
+  pool::ShardContext context_;
+  pool::PeerLinks peers_{context_};
+  pool::PullResources pull_resources_{context_, peers_};
+  pool::CatchUp catch_up_{pull_resources_};
+  pool::HomeRequests home_requests_{pull_resources_, catch_up_};
+  pool::Scrubber scrubber_{context_, peers_};
+  bool is_open_ = false;
+  std::unique_ptr<Registration> timer_;
+  std::unique_ptr<Registration> batch_hook_;
+};
+
+PoolShard::PoolShard(Reactor& reactor, MapStore& store, ControlPort& control, ShardMetrics& metrics,
+                     Identity identity, std::unique_ptr<File> file, const PoolOptions& options)
+    : implementation_(std::make_unique<Implementation>(
+          reactor, store, control, metrics, std::move(identity), std::move(file), options)) {}
+
+PoolShard::~PoolShard() = default;
+
+void PoolShard::open(OpenCallback callback) { implementation_->open(std::move(callback)); }
+
+Result<void> PoolShard::listen(const Endpoint& endpoint) {
+  return implementation_->listen(endpoint);
+}
+
+void PoolShard::start_scrub() { implementation_->start_scrub(); }
+
+}  // namespace symblock

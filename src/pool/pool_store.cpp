@@ -1,0 +1,240 @@
+#include "pool/pool_store.hpp"
+
+#include <cerrno>
+
+#include "base/test_hooks.hpp"
+#include "pool/checkpoint.hpp"
+#include "pool/log_recovery.hpp"
+#include "pool/segment_collection.hpp"
+
+namespace symblock::pool {
+namespace {
+
+// Live blocks as a share of the usable slots. The rest keeps garbage collection efficient.
+constexpr uint64_t kFullPercent = 78;
+constexpr uint64_t kDestagePercent = 85;
+constexpr uint64_t kUrgentPercent = 90;
+constexpr uint32_t kMaxVictimPercent = 94;
+
+constexpr uint64_t kMinHeadroomSlotCount = 1280;  // Holds any write of kMaxPoolWriteSize.
+constexpr uint64_t kMaxAppendSlotCount = 8192;
+// Bounds the time for which an urgent write waits behind destage.
+constexpr uint64_t kMaxGroupSlotCount = 2048;
+constexpr uint32_t kMaxCollectionCount = 4;
+constexpr size_t kSweptExtentsPerTick = 4096;
+
+uint32_t choose_slots_per_segment(uint64_t file_size) {
+  return kSlotsPerStripe * std::clamp<uint64_t>(file_size / kStripeSize / 256, 1, 16);
+}
+
+}  // namespace
+
+PoolStore::PoolStore(File& file, Scheduler& scheduler, ShardMetrics& metrics,
+                     const PoolOptions& options)
+    : file_(file),
+      scheduler_(scheduler),
+      metrics_(metrics),
+      options_(options),
+      segments_(scheduler),
+      index_(segments_),
+      log_(file, scheduler, segments_, index_) {}
+
+Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index) {
+  const uint64_t size = file_.get_size();
+  if (size < kMinPoolShardCapacity || size > kMaxPoolShardCapacity) {
+    co_return make_error(EINVAL, "the pool file has {} bytes, expected {} to {}", size,
+                         kMinPoolShardCapacity, kMaxPoolShardCapacity);
+  }
+  const Superblock initial{.cluster_id = cluster_id,
+                           .disk_id = scheduler_.generate_random(),
+                           .file_size = size,
+                           .shard_index = shard_index,
+                           .slots_per_segment = choose_slots_per_segment(size),
+                           .checkpoint = {.group_id = scheduler_.generate_random()}};
+  const Result<OpenedLog> opened = co_await open_log(file_, initial, segments_, index_);
+  if (!opened) co_return tl::unexpected(opened.error());
+  log_.open(opened->superblock, opened->end);
+  checkpointed_slot_count_ = -static_cast<int64_t>(opened->replayed_slot_count);
+  co_return opened->superblock.disk_id;
+}
+
+void PoolStore::set_map(MapPointer map) {
+  index_.set_map(std::move(map));
+  is_started_ = true;
+}
+
+void PoolStore::flush() {
+  if (!is_started_) return;
+  const uint64_t committed_count = log_.get_committed_slot_count();
+  if (committed_count >= maintained_slot_count_ + kSlotsPerStripe) is_maintenance_due_ = true;
+  if (std::exchange(is_maintenance_due_, false)) {
+    maintained_slot_count_ = committed_count;
+    start_maintenance();
+  }
+  log_.flush();
+}
+
+void PoolStore::handle_tick() {
+  log_.handle_tick();
+  is_maintenance_due_ = true;
+  if (is_started_) sweep_replicas();
+  if (!is_deallocating_) scheduler_.add_task(deallocate_idle_segments());
+  metrics_.capacity_bytes = get_usable_slot_count() * kFullPercent / 100 * kBlockSize;
+  metrics_.used_bytes = segments_.get_live_slot_count() * kBlockSize;
+  metrics_.pool_disk_error_count += log_.get_failure_count() - counted_failure_count_;
+  counted_failure_count_ = log_.get_failure_count();
+}
+
+uint64_t PoolStore::get_checkpoint_slot_count() const {
+  return estimate_checkpoint_slot_count(index_.get_checkpoint_size());
+}
+
+uint64_t PoolStore::get_checkpoint_interval() const {
+  const uint64_t interval =
+      std::max(options_.checkpoint_interval_bytes, 16 * index_.get_checkpoint_size()) / kSlotSize;
+  return std::max(std::min(interval, get_slot_count() / 16), get_checkpoint_slot_count());
+}
+
+// Only garbage collection and checkpoints may use these, so both can always run.
+uint64_t PoolStore::get_reserved_slot_count() const {
+  return estimate_slot_count(segments_.get_slots_per_segment(), 0) + get_checkpoint_slot_count();
+}
+
+// Garbage collection keeps this many slots free beyond the reserve.
+uint64_t PoolStore::get_headroom_slot_count() const {
+  return std::max(kMinHeadroomSlotCount, get_slot_count() / 32);
+}
+
+uint64_t PoolStore::get_usable_slot_count() const {
+  const uint64_t overhead = get_reserved_slot_count() + get_headroom_slot_count() +
+                            get_checkpoint_slot_count() + 2 * segments_.get_slots_per_segment();
+  return get_slot_count() - std::min(overhead, get_slot_count());
+}
+
+uint64_t PoolStore::get_max_append_slot_count() const {
+  return std::min(get_headroom_slot_count(), kMaxAppendSlotCount);
+}
+
+bool PoolStore::has_space(uint64_t slot_count, bool is_urgent) const {
+  return log_.get_open_slot_count() < (is_urgent ? kMaxAppendSlotCount : kMaxGroupSlotCount) &&
+         log_.get_free_slot_count() >= slot_count + get_reserved_slot_count();
+}
+
+Task<> PoolStore::wait_for_space(uint64_t slot_count) {
+  while (!has_space(slot_count, false)) co_await scheduler_.wait_for_change();
+}
+
+bool PoolStore::is_usage_above(uint64_t percent, uint64_t added_block_count) const {
+  return (segments_.get_live_slot_count() + added_block_count) * 100 >
+         get_usable_slot_count() * percent;
+}
+
+bool PoolStore::can_grow(uint64_t block_count, bool is_urgent) const {
+  return !is_usage_above(is_urgent ? kUrgentPercent : kDestagePercent, block_count);
+}
+
+bool PoolStore::is_full() const {
+  return is_usage_above(kFullPercent, 0) || log_.get_error() == ENOSPC;
+}
+
+bool PoolStore::has_failed() const {
+  return log_.get_error() != 0 && log_.get_error() != ENOSPC &&
+         log_.get_error_age() > 4 * options_.failure_timeout;
+}
+
+void PoolStore::raise_state(uint32_t base_index, const StoredReplicaState& minimum) {
+  StoredReplicaState& state = index_.get_replica(base_index).pending_state;
+  const StoredReplicaState previous = state;
+  state.raise_to(minimum);
+  if (state != previous) log_.append_state(OperationType::kRaiseState, base_index, state);
+}
+
+void PoolStore::start_maintenance() {
+  if (log_.get_error() != 0) return;
+  const uint32_t segment_size = segments_.get_slots_per_segment();
+  const uint64_t free_count = log_.get_free_slot_count();
+  const bool is_space_short = free_count < get_reserved_slot_count() + get_headroom_slot_count();
+  // Collecting mostly dead segments early keeps a sparse file near the size of its live data.
+  const bool is_mostly_garbage =
+      get_slot_count() - free_count >
+      2 * (segments_.get_live_slot_count() + get_checkpoint_interval() + 4 * segment_size);
+  while ((is_space_short || is_mostly_garbage) && collection_count_ < kMaxCollectionCount) {
+    const auto victim = segments_.choose_victim(
+        is_space_short ? segment_size * kMaxVictimPercent / 100 : segment_size / 3);
+    if (!victim) break;
+    scheduler_.add_task(run_collection(*victim));
+  }
+  // Without a victim, the garbage is in the part of the log that only a checkpoint releases.
+  const uint64_t interval =
+      is_space_short && collection_count_ == 0 ? segment_size : get_checkpoint_interval();
+  if (!is_checkpointing_ && free_count >= get_checkpoint_slot_count() &&
+      log_.get_committed_slot_count() - checkpointed_slot_count_ >= interval) {
+    scheduler_.add_task(run_checkpoint());
+  }
+}
+
+Task<> PoolStore::run_checkpoint() {
+  record_probe("pool.checkpoint");
+  is_checkpointing_ = true;
+  co_await write_checkpoint(scheduler_, index_, log_);
+  is_checkpointing_ = false;
+  checkpointed_slot_count_ = static_cast<int64_t>(log_.get_committed_slot_count());
+  is_maintenance_due_ = true;
+  scheduler_.notify_change();
+  sweep_replicas();
+}
+
+Task<> PoolStore::run_collection(uint32_t segment) {
+  record_probe("pool.collect_segment");
+  ++collection_count_;
+  segments_.begin_collection(segment);
+  SegmentCollection collection(segments_, index_, segment);
+  const int error = co_await collection.read_segment(file_);
+  if (error != 0) {
+    ++metrics_.pool_disk_error_count;
+    co_await scheduler_.wait_for_tick();
+  }
+  while (error == 0 && segments_.get_live_count(segment) != 0) {
+    const uint64_t slot_count = estimate_slot_count(segments_.get_live_count(segment), 0);
+    if (log_.has_pending_erasure() || log_.get_free_slot_count() < slot_count ||
+        log_.get_error() != 0) {
+      co_await scheduler_.wait_for_change();
+      continue;
+    }
+    metrics_.pool_relocated_bytes += collection.relocate_blocks(log_) * kBlockSize;
+    co_await log_.commit();
+  }
+  segments_.end_collection(segment, error != 0);
+  --collection_count_;
+  is_maintenance_due_ = true;
+  scheduler_.notify_change();
+}
+
+Task<> PoolStore::deallocate_idle_segments() {
+  is_deallocating_ = true;
+  const uint32_t segment_size = segments_.get_slots_per_segment();
+  const Timestamp free_time = scheduler_.get_time() - 10 * options_.failure_timeout;
+  while (log_.get_free_slot_count() >= get_reserved_slot_count() + 2 * segment_size) {
+    const std::optional<uint32_t> segment = segments_.take_idle_segment(free_time);
+    if (!segment) break;
+    Future<int> error;  // A failure only leaves the space allocated.
+    file_.deallocate(get_slot_offset(*segment * segment_size), uint64_t{segment_size} * kSlotSize,
+                     error.get_callback());
+    co_await error;
+    segments_.return_deallocated_segment(*segment);
+  }
+  is_deallocating_ = false;
+}
+
+void PoolStore::sweep_replicas() {
+  // A replay applies relocations and checkpoints as puts, which only a tombstone can reject.
+  const bool can_collect_tombstones = !is_checkpointing_ && !log_.has_pending_relocation();
+  auto& replicas = index_.get_replicas();
+  auto entry = replicas.lower_bound(next_swept_base_index_);
+  for (size_t count = 0; entry != replicas.end() && count < kSweptExtentsPerTick; ++entry) {
+    count += index_.sweep_replica(entry->second, can_collect_tombstones);
+  }
+  next_swept_base_index_ = entry == replicas.end() ? 0 : entry->first;
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,77 @@
+// A pool shard's storage: the log, its index, space accounting, checkpoints and garbage collection.
+#pragma once
+
+#include "base/result.hpp"
+#include "control/control_port.hpp"
+#include "pool/log_writer.hpp"
+#include "pool/pool_options.hpp"
+
+namespace symblock::pool {
+
+class PoolStore {
+ public:
+  PoolStore(File& file, Scheduler& scheduler, ShardMetrics& metrics, const PoolOptions& options);
+
+  // Returns the disk ID.
+  Task<Result<uint64_t>> open(uint64_t cluster_id, uint32_t shard_index);
+  // Starts checkpoints and garbage collection, which wait for the first map.
+  void set_map(MapPointer map);
+  // Runs after each batch of events.
+  void flush();
+  void handle_tick();
+
+  File& get_file() { return file_; }
+  PoolIndex& get_index() { return index_; }
+  LogWriter& get_log() { return log_; }
+  [[nodiscard]] uint64_t get_slot_count() const { return segments_.get_slot_count(); }
+
+  // The largest append for which has_space becomes true.
+  [[nodiscard]] uint64_t get_max_append_slot_count() const;
+  // Whether an append can be made now. Otherwise a commit or garbage collection will allow it.
+  [[nodiscard]] bool has_space(uint64_t slot_count, bool is_urgent) const;
+  Task<> wait_for_space(uint64_t slot_count);
+  // Whether the number of live blocks may grow by `block_count`. Urgent writes have a reserve.
+  [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
+  [[nodiscard]] bool is_full() const;
+  // Whether the disk has been failing for so long that the node should be evicted.
+  [[nodiscard]] bool has_failed() const;
+
+  // Raises the fields of a replica's state. Appends one operation if any changes.
+  void raise_state(uint32_t base_index, const StoredReplicaState& minimum);
+
+ private:
+  [[nodiscard]] uint64_t get_checkpoint_slot_count() const;
+  [[nodiscard]] uint64_t get_checkpoint_interval() const;
+  [[nodiscard]] uint64_t get_reserved_slot_count() const;
+  [[nodiscard]] uint64_t get_headroom_slot_count() const;
+  [[nodiscard]] uint64_t get_usable_slot_count() const;
+  [[nodiscard]] bool is_usage_above(uint64_t percent, uint64_t added_block_count) const;
+
+  void start_maintenance();
+  Task<> run_checkpoint();
+  Task<> run_collection(uint32_t segment);
+  Task<> deallocate_idle_segments();
+  void sweep_replicas();
+
+  File& file_;
+  Scheduler& scheduler_;
+  ShardMetrics& metrics_;
+  const PoolOptions& options_;
+  SegmentTable segments_;
+  PoolIndex index_;
+  LogWriter log_;
+
+  bool is_started_ = false;
+  bool is_checkpointing_ = false;
+  bool is_deallocating_ = false;
+  uint32_t collection_count_ = 0;
+  // Victims are chosen only after a commit or a tick, because that scans all segments.
+  bool is_maintenance_due_ = false;
+  uint64_t maintained_slot_count_ = 0;
+  // LogWriter::get_committed_slot_count at the last checkpoint; negative after a replay.
+  int64_t checkpointed_slot_count_ = 0;
+  uint64_t counted_failure_count_ = 0;
+  uint32_t next_swept_base_index_ = 0;
+};
+
+}  // namespace symblock::pool

@@ -1,0 +1,90 @@
+// Requests between the replicas of a base slice. Each gets one kPoolReply, in any order.
+#pragma once
+
+#include <vector>
+
+#include "pool/pool_index.hpp"
+
+namespace symblock::pool {
+
+// Only the digests of the whole replicas are compared.
+inline constexpr uint32_t kCompareDigestOnly = 1U << 0;
+// Extents that the source lacks are listed even if it has no floor.
+inline constexpr uint32_t kCompareListsAbsent = 1U << 1;
+
+inline constexpr ExtentKey kEndExtentKey{UINT64_MAX, UINT64_MAX};
+inline constexpr size_t kMaxExtentDigestCount = 1U << 20;
+inline constexpr size_t kMaxFetchedBlockCount = 512;
+
+// kReplicaCompare: followed by an ExtentDigest for each of the sender's extents in [first_key,
+// end_key), in order. The source answers kStale if its pool epoch is newer than the frame's map
+// version. Otherwise it answers once the writes that it has accepted are durable, from one instant.
+struct CompareRequest {
+  uint64_t tag = 0;
+  uint32_t base_index = 0;
+  uint32_t flags = 0;
+  uint64_t digest = 0;
+  ExtentKey first_key;
+  ExtentKey end_key = kEndExtentKey;
+};
+
+struct ExtentDigest {
+  ExtentKey key;
+  uint64_t digest = 0;
+};
+
+// Followed by the source's version of each differing extent before `next_key`: an ExtentListing and
+// its BlockRuns. If `next_key` is kEndExtentKey, the rest is one RecordHeader for each watermark
+// and for each completion record of the base slice.
+struct CompareReply {
+  WriteVersion complete_floor = 0;
+  ExtentKey next_key;
+  uint64_t extent_count = 0;
+};
+
+struct ExtentListing {
+  ExtentKey key;
+  uint64_t run_count = 0;
+};
+
+// kReplicaFetch: followed by StoredBlocks. A slot, unless it is kNoSlot, is from a listing, and
+// finds a version that has been overwritten since. The reply has a FetchedBlock and 4 KiB for each.
+struct FetchRequest {
+  uint64_t tag = 0;
+};
+
+enum class FetchOutcome : uint32_t {
+  kIntact = 0,
+  kCorrupt = 1,     // The source has that version, but not its contents.
+  kSuperseded = 2,  // The source has a newer version.
+  kAbsent = 3,
+};
+
+struct FetchedBlock {
+  FetchOutcome outcome{};
+  uint32_t checksum = 0;
+};
+
+inline constexpr size_t kFetchedBlockSize = sizeof(FetchedBlock) + kBlockSize;
+
+template <PackedValue Value>
+void append_values(ByteVector& output, std::span<const Value> values) {
+  const ByteSpan bytes = std::as_bytes(values);
+  output.insert(output.end(), bytes.begin(), bytes.end());
+}
+
+template <PackedValue Value>
+void append_value(ByteVector& output, const Value& value) {
+  append_values(output, std::span(&value, 1));
+}
+
+// Returns nothing unless `input` is a whole number of values.
+template <PackedValue Value>
+std::optional<std::vector<Value>> load_values(ByteSpan input) {
+  if (input.size() % sizeof(Value) != 0) return std::nullopt;
+  std::vector<Value> values(input.size() / sizeof(Value));
+  store_bytes(std::as_writable_bytes(std::span(values)).data(), input);
+  return values;
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,343 @@
+#include "pool/replica_pull.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/test_hooks.hpp"
+#include "pool/verified_read.hpp"
+
+namespace symblock::pool {
+namespace {
+
+constexpr uint32_t kMaxCopyingCount = 16;
+// Under heavy writes the differences may never fit in one append.
+constexpr int kMaxPassCountForAtomicity = 4;
+constexpr int kMaxPassCount = 10;
+constexpr size_t kCompletionsPerAppend = 16384;
+
+// Operations that bring some extents up to date, to be committed together.
+struct Changes {
+  std::vector<Operation> removals;
+  std::vector<StoredBlock> blocks;  // With the source's slots.
+  uint64_t new_block_count = 0;
+
+  [[nodiscard]] uint64_t count_slots() const {
+    return estimate_slot_count(blocks.size(), removals.size() + kStateOperationCount);
+  }
+};
+
+struct ListedExtent {
+  ExtentKey key;
+  std::vector<BlockRun> runs;
+};
+
+struct Page {
+  CompareReply header;
+  std::vector<ListedExtent> extents;
+  std::vector<RecordHeader> completions;
+
+  [[nodiscard]] bool is_last() const { return header.next_key == kEndExtentKey; }
+};
+
+bool decode_page(ByteSpan input, Page& page) {
+  const auto header = consume_value<CompareReply>(input);
+  if (!header) return false;
+  page = {.header = *header};
+  while (page.extents.size() < header->extent_count) {
+    const auto listing = consume_value<ExtentListing>(input);
+    if (!listing || listing->key.first_block % kBlocksPerExtent != 0) return false;
+    page.extents.push_back({listing->key});
+    while (page.extents.back().runs.size() < listing->run_count) {
+      const auto run = consume_value<BlockRun>(input);
+      if (!run || uint32_t{run->first_index} + run->block_count > kBlocksPerExtent) return false;
+      page.extents.back().runs.push_back(*run);
+    }
+  }
+  auto completions = load_values<RecordHeader>(input);
+  if (completions) page.completions = std::move(*completions);
+  return completions.has_value();
+}
+
+class ReplicaPull {
+ public:
+  ReplicaPull(PullResources& resources, const PullOptions& options, ShardId source)
+      : resources_(resources),
+        context_(resources.context),
+        store_(context_.store),
+        replica_(store_.get_index().get_replica(options.base_index)),
+        options_(options),
+        source_(source) {
+    ++replica_.pin_count;
+  }
+  ReplicaPull(const ReplicaPull&) = delete;
+  ~ReplicaPull() { --replica_.pin_count; }
+
+  Task<PoolStatus> run_passes() {
+    for (int pass_count = 1; pass_count <= kMaxPassCount; ++pass_count) {
+      is_complete_ = true;
+      is_atomic_ = true;
+      const PoolStatus status = co_await run_pass(pass_count == 1);
+      if (status != PoolStatus::kOk) co_return status;
+      if (is_complete_ && (is_atomic_ || pass_count >= kMaxPassCountForAtomicity)) co_return status;
+    }
+    co_return PoolStatus::kUnavailable;
+  }
+
+ private:
+  Task<PoolStatus> run_pass(bool is_first) {
+    PoolStatus status =
+        co_await context_.synchronize_replica(options_.base_index, options_.pool_epoch);
+    if (status != PoolStatus::kOk) co_return status;
+    store_.get_index().sweep_replica(replica_, false);
+    Page page;
+    status = co_await request_page(std::nullopt, page);
+    if (status != PoolStatus::kOk) co_return status;
+    initial_floor_ = page.header.complete_floor;
+    if (is_first && initial_floor_ > replica_.pending_state.write_floor) {
+      // The comparison must follow the last write that the source would have dropped.
+      is_complete_ = false;
+      co_return co_await commit_changes(Changes(), nullptr);
+    }
+    if (page.is_last()) co_return co_await apply_page(page, true);
+
+    while (resources_.copying_count == kMaxCopyingCount) {
+      co_await context_.scheduler.wait_for_change();
+    }
+    ++resources_.copying_count;
+    const absl::Cleanup release = [this] {
+      --resources_.copying_count;
+      context_.scheduler.notify_change();
+    };
+    for (ExtentKey key; status == PoolStatus::kOk && key != kEndExtentKey;
+         key = page.header.next_key) {
+      status = co_await request_page(key, page);
+      if (status != PoolStatus::kOk) break;
+      status = co_await apply_page(page, key == ExtentKey() && page.is_last());
+    }
+    co_return status;
+  }
+
+  // Compares the extents from `first_key`, or only the digests of the replicas.
+  Task<PoolStatus> request_page(std::optional<ExtentKey> first_key, Page& page) {
+    CompareRequest request{.base_index = options_.base_index,
+                           .flags = options_.is_reverting ? kCompareListsAbsent : 0,
+                           .digest = replica_.digest};
+    std::vector<ExtentDigest> digests;
+    if (first_key) {
+      request.first_key = *first_key;
+      // The first page offers everything, so that a small difference is listed at one instant.
+      const size_t max_count = *first_key == ExtentKey()
+                                   ? kMaxExtentDigestCount
+                                   : size_t{8} * context_.options.max_compared_extent_count;
+      auto extent = replica_.extents.lower_bound(*first_key);
+      for (; extent != replica_.extents.end() && digests.size() < max_count; ++extent) {
+        digests.push_back({extent->first, extent->second.get_digest()});
+      }
+      if (extent != replica_.extents.end()) request.end_key = extent->first;
+    } else {
+      request.flags |= kCompareDigestOnly;
+    }
+    const PeerReply reply = co_await resources_.peers.compare_replica(source_, request, digests);
+    if (!is_current()) co_return PoolStatus::kStale;
+    co_return reply.status == PoolStatus::kOk&& decode_page(reply.payload, page)
+        ? PoolStatus::kOk
+        : PoolStatus::kUnavailable;
+  }
+
+  // `is_whole` states that the page lists all differences.
+  Task<PoolStatus> apply_page(const Page& page, bool is_whole) {
+    const uint64_t max_slot_count = store_.get_max_append_slot_count();
+    Changes changes;
+    for (size_t index = 0; is_whole && index < page.extents.size(); ++index) {
+      plan_extent(page.extents[index], page.header.complete_floor, changes);
+      is_whole =
+          changes.count_slots() + estimate_slot_count(0, kCompletionsPerAppend) <= max_slot_count;
+    }
+    if (!is_whole) {
+      changes = Changes();
+      for (const ListedExtent& extent : page.extents) {
+        plan_extent(extent, page.header.complete_floor, changes);
+        if (!changes.blocks.empty() || !changes.removals.empty()) is_atomic_ = false;
+        if (changes.count_slots() < kBlocksPerExtent) continue;
+        const PoolStatus status = co_await commit_changes(std::move(changes), nullptr);
+        if (status != PoolStatus::kOk) co_return status;
+        changes = Changes();
+      }
+    }
+    const Page* last_page = page.is_last() ? &page : nullptr;
+    co_return co_await commit_changes(std::move(changes), last_page);
+  }
+
+  void plan_extent(const ListedExtent& listed, WriteVersion source_floor, Changes& changes) const {
+    const Extent* extent = replica_.find_extent(listed.key);
+    const ExpandedExtent own_entries =
+        extent != nullptr ? extent->expand_entries() : ExpandedExtent();
+    ExpandedExtent source_entries;
+    for (const BlockRun& run : listed.runs) expand_run(run, source_entries);
+    std::vector<BlockRun> erased_runs;
+    std::vector<BlockRun> deleted_runs;
+    for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
+      BlockEntry own = own_entries[index];
+      const BlockEntry source = source_entries[index];
+      const bool is_deleted_on_source = source.version == 0 && own.version <= source_floor &&
+                                        own.has_data() && is_rule_enabled("pool.infer_deletion");
+      if (is_deleted_on_source || (options_.is_reverting && own.version > source.version)) {
+        record_probe(is_deleted_on_source ? "pool.infer_deletion" : "pool.revert_block");
+        append_to_runs(erased_runs, index, {own.version, kNoSlot});
+        own = {};
+      }
+      const bool is_deleted_here = own.version == 0 &&
+                                   source.version <= replica_.state.complete_floor &&
+                                   !(options_.is_reverting && source.has_data());
+      if (source.version <= own.version || is_deleted_here) continue;
+      if (!source.has_data()) {
+        append_to_runs(deleted_runs, index, source);
+        continue;
+      }
+      changes.blocks.push_back(
+          {listed.key.get_address(index), source.version, source.slot, options_.base_index});
+      if (!own.has_data()) ++changes.new_block_count;
+    }
+    const auto add_removals = [&](OperationType type, const std::vector<BlockRun>& runs) {
+      for (const BlockRun& run : runs) {
+        changes.removals.push_back({type, options_.base_index,
+                                    listed.key.get_address(run.first_index), run.version, 0,
+                                    run.block_count});
+      }
+    };
+    add_removals(OperationType::kErase, erased_runs);
+    add_removals(OperationType::kDelete, deleted_runs);
+  }
+
+  // Fills `data` from `replies` and `copies`, or leaves it short if the source has lost a version.
+  Task<PoolStatus> fetch_blocks(std::span<const StoredBlock> blocks,
+                                std::vector<PeerReply>& replies, IntactCopies& copies,
+                                std::vector<BlockData>& data) {
+    for (std::span rest = blocks; !rest.empty();) {
+      const auto part = rest.first(std::min(rest.size(), kMaxFetchedBlockCount));
+      rest = rest.subspan(part.size());
+      if (options_.is_throttled)
+        co_await resources_.limiter.acquire_bytes(part.size() * kBlockSize);
+      PeerReply reply = co_await resources_.peers.fetch_blocks(source_, part);
+      if (reply.status != PoolStatus::kOk) co_return PoolStatus::kUnavailable;
+      std::vector<StoredBlock> corrupt_blocks;
+      for (size_t index = 0; index < part.size(); ++index) {
+        const FetchOutcome outcome = reply.get_outcome(index);
+        if (outcome == FetchOutcome::kCorrupt) {
+          corrupt_blocks.push_back(part[index]);
+        } else if (outcome != FetchOutcome::kIntact) {
+          record_probe("pool.pull_collected_version");
+          co_return PoolStatus::kOk;
+        }
+      }
+      // A block without any intact copy is stored as corrupt, so that it never reads as old data.
+      const PoolStatus status =
+          co_await copies.fetch_copies(context_, resources_.peers, corrupt_blocks);
+      if (status == PoolStatus::kUnavailable) co_return status;
+      for (size_t index = 0; index < part.size(); ++index) {
+        data.push_back(reply.get_outcome(index) == FetchOutcome::kIntact
+                           ? reply.get_block(index)
+                           : copies.get_block(part[index].address));
+      }
+      replies.push_back(std::move(reply));
+    }
+    co_return PoolStatus::kOk;
+  }
+
+  // With `last_page`, a complete pass also stores the completion records and the floor.
+  Task<PoolStatus> commit_changes(Changes changes, const Page* last_page) {
+    if (!is_current()) co_return PoolStatus::kStale;
+    // An in-sync replica lacks only writes that were in flight, and must not block a recovery.
+    if (context_.find_own_replica(options_.base_index)->state != ReplicaState::kInSync &&
+        changes.new_block_count != 0 &&
+        !store_.can_grow(changes.new_block_count, !options_.is_throttled)) {
+      co_return PoolStatus::kNoSpace;
+    }
+    std::vector<PeerReply> replies;
+    IntactCopies copies;
+    std::vector<BlockData> data;
+    PoolStatus status = co_await fetch_blocks(changes.blocks, replies, copies, data);
+    if (data.size() != changes.blocks.size()) {
+      is_complete_ = false;
+      co_return status;
+    }
+    std::vector<RecordHeader> completions;
+    const bool is_final = last_page != nullptr && is_complete_;
+    if (is_final) completions = list_missing_completions(*last_page);
+    std::span<const RecordHeader> rest(completions);
+    for (bool is_first = true; status == PoolStatus::kOk && (is_first || !rest.empty());
+         is_first = false) {
+      const auto part = rest.first(std::min(rest.size(), kCompletionsPerAppend));
+      rest = rest.subspan(part.size());
+      co_await store_.wait_for_space(changes.count_slots() + estimate_slot_count(0, part.size()));
+      if (!is_current()) co_return PoolStatus::kStale;
+      if (is_first) append_changes(changes, data, is_final);
+      for (const RecordHeader& header : part) store_.get_log().append_completion(header);
+      const int error = co_await store_.get_log().commit();
+      status = get_commit_status(error);
+    }
+    co_return is_current() ? status : PoolStatus::kStale;
+  }
+
+  void append_changes(const Changes& changes, const std::vector<BlockData>& data, bool is_final) {
+    LogWriter& log = store_.get_log();
+    store_.raise_state(options_.base_index, {.write_floor = initial_floor_,
+                                             .complete_floor = is_final ? initial_floor_ : 0});
+    for (const Operation& operation : changes.removals) log.append_operation(operation);
+    for (size_t index = 0; index < data.size(); ++index) {
+      const StoredBlock& block = changes.blocks[index];
+      log.append_block(block.base_index, block.address, block.version, data[index]);
+    }
+    context_.metrics.pool_copied_bytes += data.size() * kBlockSize;
+    if (is_final && options_.is_reverting) {
+      log.append_operation({.type = OperationType::kEraseCompletions},
+                           get_value_bytes(context_.get_key_range(options_.base_index)));
+    }
+  }
+
+  [[nodiscard]] std::vector<RecordHeader> list_missing_completions(const Page& page) const {
+    const CompletionTable& table = store_.get_index().get_completions();
+    std::vector<RecordHeader> missing;
+    for (const RecordHeader& header : page.completions) {
+      if (header.request_id == 0
+              ? header.watermark > table.get_watermark(header.session_id)
+              : options_.is_reverting || !table.contains(header.session_id, header.request_id)) {
+        missing.push_back(header);
+      }
+    }
+    return missing;
+  }
+
+  [[nodiscard]] bool is_current() const {
+    return context_.find_own_replica(options_.base_index, options_.pool_epoch) != nullptr;
+  }
+
+  PullResources& resources_;
+  ShardContext& context_;
+  PoolStore& store_;
+  Replica& replica_;
+  PullOptions options_;
+  ShardId source_;
+  // Of the current pass.
+  WriteVersion initial_floor_ = 0;
+  bool is_complete_ = true;
+  bool is_atomic_ = true;
+};
+
+}  // namespace
+
+Task<PoolStatus> pull_replica(PullResources& resources, PullOptions options, ShardId source) {
+  ReplicaPull pull(resources, options, source);
+  co_return co_await pull.run_passes();
+}
+
+std::vector<ShardId> list_active_peers(const BaseSlice& base, ShardId own_shard) {
+  std::vector<ShardId> peers;
+  for (const ReplicaState state : {ReplicaState::kInSync, ReplicaState::kSyncing}) {
+    for (const PoolReplica& replica : base.pool_replicas) {
+      if (replica.state == state && replica.shard != own_shard) peers.push_back(replica.shard);
+    }
+  }
+  return peers;
+}
+
+}  // namespace symblock::pool

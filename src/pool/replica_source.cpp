@@ -1,0 +1,136 @@
+#include "pool/replica_source.hpp"
+
+#include "base/test_hooks.hpp"
+#include "pool/replica_messages.hpp"
+
+namespace symblock::pool {
+namespace {
+
+void encode_extent(const ExtentKey& key, const Extent* extent, ByteVector& output) {
+  std::vector<BlockRun> runs;
+  if (extent != nullptr) {
+    const ExpandedExtent entries = extent->expand_entries();
+    for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
+      if (entries[index].version != 0) append_to_runs(runs, index, entries[index]);
+    }
+  }
+  append_value(output, ExtentListing{key, runs.size()});
+  append_values<BlockRun>(output, runs);
+}
+
+// Appends up to `max_count` extents, and sets reply.extent_count and reply.next_key.
+void encode_differences(const Replica& replica, const CompareRequest& request,
+                        std::span<const ExtentDigest> digests, size_t max_count,
+                        CompareReply& reply, ByteVector& output) {
+  const bool lists_absent = (request.flags & kCompareListsAbsent) != 0 || reply.complete_floor != 0;
+  auto own = replica.extents.lower_bound(request.first_key);
+  auto other = digests.begin();
+  while (true) {
+    const ExtentKey own_key = own == replica.extents.end() ? kEndExtentKey : own->first;
+    const ExtentKey other_key = other == digests.end() ? kEndExtentKey : other->key;
+    reply.next_key = std::min({own_key, other_key, request.end_key});
+    if (reply.next_key == request.end_key) return;
+    const Extent* extent = own_key == reply.next_key ? &(own++)->second : nullptr;
+    const ExtentDigest* digest = other_key == reply.next_key ? &*other++ : nullptr;
+    if (extent == nullptr ? !lists_absent
+                          : digest != nullptr && digest->digest == extent->get_digest()) {
+      continue;
+    }
+    if (reply.extent_count == max_count) return;
+    encode_extent(reply.next_key, extent, output);
+    ++reply.extent_count;
+  }
+}
+
+Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareRequest request,
+                       std::vector<ExtentDigest> digests) {
+  if (is_rule_enabled("pool.compare_barrier")) {
+    const PoolStatus status =
+        co_await context.synchronize_replica(request.base_index, origin.map_version);
+    if (status != PoolStatus::kOk) {
+      context.send_reply(origin, status);
+      co_return;
+    }
+  }
+  PoolIndex& index = context.store.get_index();
+  Replica& replica = index.get_replica(request.base_index);
+  index.sweep_replica(replica, false);
+  CompareReply reply{.complete_floor = replica.state.complete_floor};
+  ByteVector output(sizeof reply);
+  if ((request.flags & kCompareDigestOnly) == 0) {
+    encode_differences(replica, request, digests, context.options.max_compared_extent_count, reply,
+                       output);
+  } else if (request.digest == replica.digest) {
+    reply.next_key = kEndExtentKey;
+  }
+  if (reply.next_key == kEndExtentKey) {
+    context.encode_completions(context.get_key_range(request.base_index), output);
+  }
+  store_value(output.data(), reply);
+  context.send_reply(origin, PoolStatus::kOk, output);
+}
+
+FetchOutcome get_failed_outcome(PoolIndex& index, const StoredBlock& block) {
+  if (block.slot != kNoSlot && index.is_current(block)) return FetchOutcome::kCorrupt;
+  return index.get_replica(block.base_index).get_entry(block.address).version >= block.version
+             ? FetchOutcome::kSuperseded
+             : FetchOutcome::kAbsent;
+}
+
+Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<StoredBlock> blocks) {
+  PoolIndex& index = context.store.get_index();
+  std::vector<StoredBlock> readable_blocks;
+  for (StoredBlock& block : blocks) {
+    const BlockEntry entry = index.get_replica(block.base_index).get_entry(block.address);
+    if (entry.version == block.version) block.slot = entry.slot;
+    if (block.slot != kNoSlot) readable_blocks.push_back(block);
+  }
+  BlockReader reader;
+  const int error = co_await reader.read_blocks(context.store.get_file(), readable_blocks);
+  if (error != 0) {
+    ++context.metrics.pool_disk_error_count;
+    context.send_reply(origin, PoolStatus::kUnavailable);
+    co_return;
+  }
+  std::byte* output =
+      context.append_reply(origin, PoolStatus::kOk, blocks.size() * kFetchedBlockSize);
+  if (output == nullptr) co_return;
+  size_t read_count = 0;
+  for (const StoredBlock& block : blocks) {
+    BlockData data = block.slot == kNoSlot ? get_corrupt_block() : reader.get_block(read_count++);
+    FetchOutcome outcome = FetchOutcome::kIntact;
+    if (!data.is_intact()) {
+      outcome = get_failed_outcome(index, block);
+      data = get_corrupt_block();
+    }
+    output =
+        store_bytes(store_value(output, FetchedBlock{outcome, data.checksum}), data.get_bytes());
+  }
+}
+
+}  // namespace
+
+bool handle_compare_request(ShardContext& context, const RequestOrigin& origin, ByteSpan body) {
+  const auto request = consume_value<CompareRequest>(body);
+  auto digests = load_values<ExtentDigest>(body);
+  if (!request || !digests || request->base_index >= context.get_map().base_slices.size()) {
+    return false;
+  }
+  context.scheduler.add_task(compare_replica(context, origin, *request, std::move(*digests)));
+  return true;
+}
+
+bool handle_fetch_request(ShardContext& context, const RequestOrigin& origin, ByteSpan body) {
+  auto blocks = load_values<StoredBlock>(body.subspan(sizeof(FetchRequest)));
+  if (!blocks || blocks->size() > kMaxFetchedBlockCount) return false;
+  for (const StoredBlock& block : *blocks) {
+    if (block.base_index >= context.get_map().base_slices.size() ||
+        (block.slot != kNoSlot && block.slot >= context.store.get_slot_count())) {
+      return false;
+    }
+  }
+  context.scheduler.add_task(fetch_blocks(context, origin, std::move(*blocks)));
+  return true;
+}
+
+}  // namespace symblock::pool

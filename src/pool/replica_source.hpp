@@ -1,0 +1,11 @@
+// Answers the requests of other replicas. Each handler returns false for a malformed request.
+#pragma once
+
+#include "pool/shard_context.hpp"
+
+namespace symblock::pool {
+
+bool handle_compare_request(ShardContext& context, const RequestOrigin& origin, ByteSpan body);
+bool handle_fetch_request(ShardContext& context, const RequestOrigin& origin, ByteSpan body);
+
+}  // namespace symblock::pool

@@ -1,0 +1,29 @@
+// Moves the live blocks of one segment to the end of the log.
+#pragma once
+
+#include "pool/log_writer.hpp"
+
+namespace symblock::pool {
+
+class SegmentCollection {
+ public:
+  SegmentCollection(const SegmentTable& segments, PoolIndex& index, uint32_t segment);
+
+  Task<int> read_segment(File& file);
+  // Appends every live block, a corrupt one included, and returns their number.
+  size_t relocate_blocks(LogWriter& log);
+
+ private:
+  [[nodiscard]] const std::byte* get_slot_bytes(uint32_t slot) const;
+  [[nodiscard]] std::vector<StoredBlock> list_blocks_by_header() const;
+  [[nodiscard]] std::vector<StoredBlock> list_blocks_by_index() const;
+
+  const SegmentTable& segments_;
+  PoolIndex& index_;
+  uint32_t segment_;
+  uint32_t first_slot_;
+  uint32_t end_slot_;
+  AlignedBuffer buffer_;
+};
+
+}  // namespace symblock::pool

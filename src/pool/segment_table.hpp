@@ -1,0 +1,74 @@
+// Which segments of the log are free, and how many live blocks the others hold.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "pool/log_format.hpp"
+#include "pool/scheduler.hpp"
+
+namespace symblock::pool {
+
+// A segment becomes free when it has no live block and a replay would not read it.
+class SegmentTable {
+ public:
+  explicit SegmentTable(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // No segment is free until the first release_log.
+  void set_geometry(uint64_t file_size, uint32_t slots_per_segment);
+  [[nodiscard]] uint32_t get_slots_per_segment() const { return slots_per_segment_; }
+  [[nodiscard]] uint64_t get_slot_count() const { return segments_.size() * slots_per_segment_; }
+  [[nodiscard]] uint64_t get_free_slot_count() const;
+  [[nodiscard]] uint64_t get_live_slot_count() const { return live_slot_count_; }
+  [[nodiscard]] uint32_t get_live_count(uint32_t segment) const {
+    return segments_[segment].live_count;
+  }
+
+  void add_live_slot(uint32_t slot);
+  void remove_live_slot(uint32_t slot);
+
+  // Returns the first slot of a free segment, which must exist.
+  uint32_t allocate_segment();
+  // Keeps the segment of `slot` until a checkpoint is at or after the group `sequence`.
+  void pin_slot(uint32_t slot, uint64_t sequence);
+  // Frees a segment that only abandoned groups have used.
+  void abandon_segment(uint32_t first_slot);
+  void release_log(uint64_t checkpoint_sequence);
+
+  // Returns the segment that is cheapest to collect, if it has at most `max_live_count` blocks.
+  [[nodiscard]] std::optional<uint32_t> choose_victim(uint32_t max_live_count) const;
+  // Removes and returns a segment that has been free, and has held disk space, since `time`.
+  std::optional<uint32_t> take_idle_segment(Timestamp time);
+  void return_deallocated_segment(uint32_t segment) { deallocated_segments_.push_back(segment); }
+  // A segment is neither freed nor chosen while it is being collected.
+  void begin_collection(uint32_t segment) { segments_[segment].is_collecting = true; }
+  void end_collection(uint32_t segment, bool has_read_failed);
+
+ private:
+  struct Segment {
+    uint64_t last_sequence = 0;
+    uint32_t live_count = 0;
+    uint16_t read_failure_count = 0;
+    bool is_free = false;
+    bool is_collecting = false;
+  };
+  struct FreedSegment {
+    uint32_t segment;
+    Timestamp time;
+  };
+
+  [[nodiscard]] bool is_collectable(const Segment& segment) const;
+  void free_if_unused(uint32_t segment);
+
+  const Scheduler& scheduler_;
+  uint32_t slots_per_segment_ = 0;
+  std::vector<Segment> segments_;
+  uint64_t live_slot_count_ = 0;
+  std::optional<uint64_t> checkpoint_sequence_;
+  // Reused newest first, because overwriting allocated space needs no file system metadata.
+  std::deque<FreedSegment> freed_segments_;
+  std::vector<uint32_t> deallocated_segments_;
+};
+
+}  // namespace symblock::pool

@@ -1,0 +1,74 @@
+#include "pool/shard_context.hpp"
+
+#include <cerrno>
+
+#include "pool/replica_messages.hpp"
+
+namespace symblock::pool {
+
+KeyRange ShardContext::get_key_range(uint32_t base_index) const {
+  const std::vector<Slice>& slices = get_base(base_index).slices;
+  return {slices.front().first_key, slices.back().last_key};
+}
+
+const PoolReplica* ShardContext::find_own_replica(uint32_t base_index,
+                                                  MapVersion map_version) const {
+  if (!is_serving || get_base(base_index).pool_epoch > map_version) return nullptr;
+  return find_pool_replica(get_base(base_index), get_shard_id());
+}
+
+void ShardContext::prepare_replica(uint32_t base_index) const {
+  if (!is_serving) return;
+  const PoolReplica* listed = find_own_replica(base_index);
+  if (listed == nullptr && !store.get_index().get_replicas().contains(base_index)) return;
+  StoredReplicaState& state = store.get_index().get_replica(base_index).pending_state;
+  if (state.since_epoch != 0 && (listed == nullptr || listed->since_epoch != state.since_epoch)) {
+    state = {};
+    store.get_log().append_state(OperationType::kResetReplica, base_index, state);
+    store.get_log().append_operation({.type = OperationType::kEraseCompletions},
+                                     get_value_bytes(get_key_range(base_index)));
+  }
+  if (listed == nullptr) return;
+  const bool is_in_sync = listed->state == ReplicaState::kInSync;
+  store.raise_state(base_index,
+                    {.since_epoch = listed->since_epoch,
+                     .in_sync_epoch = is_in_sync ? get_base(base_index).pool_epoch : 0});
+}
+
+Task<PoolStatus> ShardContext::synchronize_replica(uint32_t base_index,
+                                                   MapVersion map_version) const {
+  co_await store.wait_for_space(estimate_slot_count(0, kStateOperationCount));
+  prepare_replica(base_index);
+  const int error = co_await store.get_log().commit();
+  if (find_own_replica(base_index, map_version) == nullptr) co_return PoolStatus::kStale;
+  co_return get_commit_status(error);
+}
+
+void ShardContext::encode_completions(const KeyRange& range, ByteVector& output) const {
+  store.get_index().get_completions().for_each_record(
+      range.first_key, range.last_key,
+      [&](const RecordHeader& header) { append_value(output, header); });
+}
+
+std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus status,
+                                      size_t payload_size) const {
+  Channel* channel = messenger.find_channel(origin.channel_id);
+  if (channel == nullptr) return nullptr;
+  const PoolReply reply{origin.tag, status, is_serving && store.is_full() ? kPoolIsFull : 0};
+  return store_value(channel->append_frame(MessageType::kPoolReply, sizeof reply + payload_size),
+                     reply);
+}
+
+void ShardContext::send_reply(const RequestOrigin& origin, PoolStatus status,
+                              ByteSpan payload) const {
+  if (std::byte* output = append_reply(origin, status, payload.size())) {
+    store_bytes(output, payload);
+  }
+}
+
+PoolStatus get_commit_status(int error) {
+  if (error == 0) return PoolStatus::kOk;
+  return error == ENOSPC ? PoolStatus::kNoSpace : PoolStatus::kUnavailable;
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,61 @@
+// What the parts of a pool shard share: its storage, and its view of its replicas in the map.
+#pragma once
+
+#include "map/pool_placement.hpp"
+#include "pool/pool_store.hpp"
+#include "wire/messenger.hpp"
+#include "wire/pool_messages.hpp"
+
+namespace symblock::pool {
+
+// Where a request came from, and the map version that its sender had adopted.
+struct RequestOrigin {
+  ChannelId channel_id = 0;
+  uint64_t tag = 0;
+  ShardId sender;
+  MapVersion map_version = 0;
+};
+
+// The operations that ShardContext::prepare_replica and a raised floor append at most.
+inline constexpr uint64_t kStateOperationCount = 4;
+
+struct ShardContext {
+  Scheduler& scheduler;
+  PoolStore& store;
+  Messenger& messenger;
+  ControlPort& control;
+  ShardMetrics& metrics;
+  const PoolOptions& options;
+  // The log is open, and the map lists this incarnation as up. The rest requires it.
+  bool is_serving = false;
+
+  [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }
+  [[nodiscard]] ShardId get_shard_id() const { return messenger.get_identity().shard; }
+  [[nodiscard]] const BaseSlice& get_base(uint32_t base_index) const {
+    return *get_map().base_slices[base_index];
+  }
+  [[nodiscard]] KeyRange get_key_range(uint32_t base_index) const;
+  // Returns this shard's entry in the map, or null. Also null if the shard is not serving, or the
+  // base slice's pool epoch is newer than `map_version`.
+  [[nodiscard]] const PoolReplica* find_own_replica(uint32_t base_index,
+                                                    MapVersion map_version = UINT32_MAX) const;
+
+  // Appends what makes the stored replica agree with the map, which may discard its contents.
+  void prepare_replica(uint32_t base_index) const;
+  // Prepares the replica, and waits until all accepted writes are durable. Returns kStale unless
+  // find_own_replica then succeeds.
+  [[nodiscard]] Task<PoolStatus> synchronize_replica(uint32_t base_index,
+                                                     MapVersion map_version) const;
+  // Appends a RecordHeader for each watermark, and for each completion record in `range`.
+  void encode_completions(const KeyRange& range, ByteVector& output) const;
+
+  // Returns the uninitialized payload of the reply, or null if the channel has closed.
+  [[nodiscard]] std::byte* append_reply(const RequestOrigin& origin, PoolStatus status,
+                                        size_t payload_size) const;
+  void send_reply(const RequestOrigin& origin, PoolStatus status, ByteSpan payload = {}) const;
+};
+
+// Returns the status for the errno value of a commit.
+PoolStatus get_commit_status(int error);
+
+}  // namespace symblock::pool

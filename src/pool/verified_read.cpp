@@ -1,0 +1,99 @@
+#include "pool/verified_read.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock::pool {
+
+Task<PoolStatus> IntactCopies::fetch_copies(ShardContext& context, PeerLinks& peers,
+                                            std::vector<StoredBlock> blocks) {
+  if (blocks.empty()) co_return PoolStatus::kOk;
+  for (StoredBlock& block : blocks) block.slot = kNoSlot;
+  const std::vector<PoolReplica> replicas = context.get_base(blocks[0].base_index).pool_replicas;
+  PoolStatus failure = PoolStatus::kCorrupt;
+  for (const PoolReplica& replica : replicas) {
+    if (replica.shard == context.get_shard_id()) continue;
+    std::vector<StoredBlock> missing_blocks;
+    for (std::span<const StoredBlock> rest(blocks); !rest.empty();) {
+      const auto part = rest.first(std::min(rest.size(), kMaxFetchedBlockCount));
+      rest = rest.subspan(part.size());
+      PeerReply reply = co_await peers.fetch_blocks(replica.shard, part);
+      for (size_t index = 0; index < part.size(); ++index) {
+        const bool has_answered = reply.status == PoolStatus::kOk;
+        if (has_answered && reply.get_outcome(index) == FetchOutcome::kIntact) {
+          blocks_[part[index].address] = reply.get_block(index);
+          continue;
+        }
+        missing_blocks.push_back(part[index]);
+        if (has_answered ? reply.get_outcome(index) == FetchOutcome::kSuperseded
+                         : context.get_map().is_node_up(replica.shard.node)) {
+          failure = PoolStatus::kUnavailable;
+        }
+      }
+      replies_.push_back(std::move(reply));
+    }
+    blocks = std::move(missing_blocks);
+  }
+  co_return blocks.empty() ? PoolStatus::kOk : failure;
+}
+
+BlockData IntactCopies::get_block(const BlockAddress& address) const {
+  const auto entry = blocks_.find(address);
+  return entry == blocks_.end() ? get_corrupt_block() : entry->second;
+}
+
+Task<PoolStatus> VerifiedRead::read_blocks(std::span<const StoredBlock> blocks) {
+  const int error = co_await reader_.read_blocks(context_.store.get_file(), blocks);
+  if (error != 0) ++context_.metrics.pool_disk_error_count;
+  data_.resize(blocks.size());
+  corrupt_blocks_.clear();
+  std::vector<size_t> corrupt_indexes;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    data_[index] = reader_.get_block(index);
+    if (data_[index].is_intact()) continue;
+    if (!context_.store.get_index().is_current(blocks[index])) {
+      record_probe("pool.read_reused_slot");
+      co_return PoolStatus::kStale;
+    }
+    corrupt_indexes.push_back(index);
+  }
+  if (corrupt_indexes.empty()) co_return PoolStatus::kOk;
+
+  record_probe("pool.read_corrupt_block");
+  for (const size_t index : corrupt_indexes) corrupt_blocks_.push_back(blocks[index]);
+  copies_ = IntactCopies();
+  const PoolStatus status = co_await copies_.fetch_copies(context_, peers_, corrupt_blocks_);
+  // A block that could not be read may be intact.
+  if (status == PoolStatus::kCorrupt && error != 0) co_return PoolStatus::kUnavailable;
+  for (const size_t index : corrupt_indexes) {
+    const BlockAddress& address = blocks[index].address;
+    data_[index] = copies_.get_block(address);
+    if (status != PoolStatus::kCorrupt || data_[index].is_intact()) continue;
+    ++context_.metrics.pool_unrepairable_block_count;
+    spdlog::error("block {} of volume {} is corrupt, and no replica that is up has a copy",
+                  address.block_index, address.volume_id);
+  }
+  co_return status;
+}
+
+Task<> VerifiedRead::store_repairs() {
+  PoolStore& store = context_.store;
+  for (const StoredBlock& block : corrupt_blocks_) {
+    const BlockData data = copies_.get_block(block.address);
+    if (!data.is_intact()) continue;
+    while (!store.has_space(estimate_slot_count(1, 0), false) ||
+           store.get_log().has_pending_erasure()) {
+      co_await context_.scheduler.wait_for_change();
+    }
+    if (!store.get_index().is_current(block)) continue;
+    store.get_log().append_relocation(block, data);
+    const int error = co_await store.get_log().commit();
+    if (error != 0) continue;
+    ++context_.metrics.pool_repaired_block_count;
+    spdlog::warn("repaired block {} of volume {} from another replica", block.address.block_index,
+                 block.address.volume_id);
+  }
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,43 @@
+// Reads that verify checksums and repair corrupt blocks from other replicas.
+#pragma once
+
+#include "pool/peer_links.hpp"
+
+namespace symblock::pool {
+
+// Intact copies of specific block versions, from any other listed replica.
+class IntactCopies {
+ public:
+  // `blocks` belong to one base slice. Returns kOk if all were found, kCorrupt if no replica that
+  // is up has one of them, and otherwise kUnavailable.
+  Task<PoolStatus> fetch_copies(ShardContext& context, PeerLinks& peers,
+                                std::vector<StoredBlock> blocks);
+  // Returns a corrupt block if none was found.
+  [[nodiscard]] BlockData get_block(const BlockAddress& address) const;
+
+ private:
+  std::vector<PeerReply> replies_;
+  std::map<BlockAddress, BlockData> blocks_;
+};
+
+class VerifiedRead {
+ public:
+  VerifiedRead(ShardContext& context, PeerLinks& peers) : context_(context), peers_(peers) {}
+
+  // `blocks` are from the index, belong to one base slice, and outlive this object. Returns kStale
+  // if the index has changed meanwhile, in which case the caller lists them again.
+  Task<PoolStatus> read_blocks(std::span<const StoredBlock> blocks);
+  [[nodiscard]] BlockData get_block(size_t index) const { return data_[index]; }
+  // Replaces the local blocks that were corrupt by the copies that read_blocks found.
+  Task<> store_repairs();
+
+ private:
+  ShardContext& context_;
+  PeerLinks& peers_;
+  BlockReader reader_;
+  IntactCopies copies_;
+  std::vector<BlockData> data_;
+  std::vector<StoredBlock> corrupt_blocks_;
+};
+
+}  // namespace symblock::pool

@@ -141,7 +141,7 @@ class SegmentChecker {
         }
       }
     }
-    std::ranges::stable_sort(spanning_zones_, {}, [](const auto& entry) { return entry.first; });
+    std::ranges::sort(spanning_zones_, {}, [](const auto& entry) { return entry.first; });
     for (auto first = spanning_zones_.begin(); first != spanning_zones_.end(); ++first) {
       for (auto second = first + 1;
            second != spanning_zones_.end() && second->first <= first->second->deadline.time;

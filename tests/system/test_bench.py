@@ -1,0 +1,95 @@
+"""`symblock bench` against a real cluster."""
+
+import json
+import signal
+import subprocess
+
+import pytest
+
+from harness import find_binary
+from harness.disk import Disk
+
+SHORT_RUN = ("--hosts", 8, "--volumes", 6, "--threads", 2, "--warmup", 0, "--duration", 1)
+
+
+def run_bench(cluster, workload, *arguments):
+    return cluster.run_query("bench", "--workload", workload, *SHORT_RUN, *arguments)
+
+
+def list_volume_names(cluster):
+    return [volume["name"] for volume in cluster.run_query("volume", "list")]
+
+
+def test_workloads_repeat_on_one_cluster_and_leave_other_volumes_alone(cluster):
+    cluster.create_volume("bench-0", "1M")
+    Disk(cluster.get_volume_uri("bench-0")).write(b"x" * 4096)
+    for workload in ("uniform", "vireo", "log-hot-spot", "narrow-hot-spot", "mixed"):
+        report = run_bench(cluster, workload, "--rate", 500)
+        assert (report["io_errors"], report["wrong_answers"]) == (0, 0)
+        assert report["reads"]["count"] > 0 and report["writes"]["count"] > 0
+        assert (report["log_writes"]["count"] > 0) == (workload in ("vireo", "log-hot-spot"))
+        assert report["p50_us"] <= report["p99_us"] <= report["p999_us"]
+        assert report["p999_us"] <= report["longest_stall_us"]
+        assert len(report["windows"]) == 1
+    assert list_volume_names(cluster) == ["bench-0"]
+    assert Disk(cluster.get_volume_uri("bench-0")).read(4096) == b"x" * 4096
+
+
+@pytest.mark.parametrize("role", [None, "agent", "controller"])
+def test_saturation_history_passes_the_checker(cluster, scratch_directory, role):
+    history_path = scratch_directory / "history"
+    servers = [f"--nbd={node.nbd_uri}" for node in cluster.get_nodes() if node.role == role]
+    report = run_bench(cluster, "mixed", "--history", history_path, "--read-back", *servers)
+    check = cluster.run_query("bench", "--check-history", history_path)
+    assert check["violations"] == []
+    assert check["operations"] > report["count"] > 0
+
+
+def test_verify_detects_a_kept_block_that_was_rolled_back_or_damaged(cluster, scratch_directory):
+    state_path = scratch_directory / "state"
+    report = run_bench(cluster, "vireo", "--rate", 500, "--keep", state_path)
+    verification = cluster.run_query("bench", "--verify", state_path)
+    assert verification["verified_bytes"] == report["data_bytes"]
+
+    disk = Disk(cluster.get_volume_uri(report["volume_prefix"] + "-0"))
+    block = disk.read(4096)
+    for contents, problem in ((bytes(4096), "zeros"), (block[:-1] + bytes([block[-1] ^ 1]),
+                                                       "corrupt data")):
+        disk.write(contents)
+        result = cluster.run_command("bench", "--verify", state_path, "--remove", "--json",
+                                     expected_status=1)
+        assert json.loads(result.stdout)["wrong_answers"] == 1
+        assert problem in result.stderr
+
+    disk.write(block)
+    cluster.run_command("bench", "--verify", state_path, "--remove")
+    assert list_volume_names(cluster) == []
+
+
+def test_interrupt_reports_and_deletes_the_volumes(cluster):
+    command = [find_binary(), "bench", "--workload=uniform", "--hosts=2", "--rate=100",
+               "--warmup=0", "--duration=3600", "--progress=json", "--json"]
+    with subprocess.Popen(command, env=cluster.get_environment(), stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE, text=True) as process:
+        next(line for line in process.stderr if '"phase":"measure"' in line)
+        process.send_signal(signal.SIGINT)
+        report = json.loads(process.communicate()[0])
+    assert process.returncode == 0
+    assert 1 <= report["duration_seconds"] < 3600
+    assert list_volume_names(cluster) == []
+
+
+def test_bad_input_is_refused_and_leaves_no_volume(cluster, scratch_directory):
+    missing_path = scratch_directory / "missing" / "file"
+    for arguments, status, message in (
+            (["--rate", "nan"], 2, "nan"),
+            (["--threads", "0"], 2, "--threads"),
+            (["--set", "write_fraction=2"], 1, "write_fraction = 2"),
+            (["--set", "data_size=1T"], 1, "exceed the pool"),
+            (["--keep", missing_path], 1, "missing"),
+            (["--history", missing_path], 1, "missing"),
+            (["--nbd", f"nbd+unix:///?socket={missing_path}"], 1, "cannot open")):
+        result = cluster.run_command("bench", "--workload", "uniform", *arguments,
+                                     expected_status=status)
+        assert message in result.stderr
+    assert list_volume_names(cluster) == []

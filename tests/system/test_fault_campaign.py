@@ -1,0 +1,90 @@
+"""Short fault campaigns: recorded load through the library and the agent keeps every promise."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+SMALL_CAMPAIGN_ARGUMENTS = [
+    "--controllers=3", "--cache-size=64M", "--pool-capacity=1G", "--slices=128",
+    "--bench-arguments=--threads 1 --hosts 20", "--hold", "0.05", "1.5", "--loads",
+    "vireo:library:500", "mixed:library:50", "vireo:agent:200", "mixed:agent:20"]
+TIMEOUT_SECONDS = 900
+
+
+def run_python(*arguments):
+    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parents[2] / "tools")}
+    return subprocess.run([sys.executable, *arguments], env=environment, stdout=subprocess.PIPE,
+                          text=True, timeout=TIMEOUT_SECONDS)
+
+
+def can_create_namespace():
+    return os.geteuid() == 0 and subprocess.run(["unshare", "--net", "true"]).returncode == 0
+
+
+needs_root = pytest.mark.skipif(not can_create_namespace(), reason="partitions need root")
+
+
+def run_campaign(directory, kinds, *arguments):
+    result = run_python("-m", "fault_campaign", f"--dir={directory}", "--seed=1",
+                        f"--faults={len(kinds)}", "--kinds", *kinds, *SMALL_CAMPAIGN_ARGUMENTS,
+                        *arguments)
+    report = json.loads(result.stdout)
+    assert report["failures"] == []
+    assert result.returncode == 0
+    assert all(load["operations"] > 0 and load["wrong_answers"] == 0 for load in report["loads"])
+    return report
+
+
+@pytest.mark.parametrize("kinds", [
+    pytest.param(["controller_crash", "controller_crash_cache_kept", "controller_pause",
+                  "pool_empty_disk", "pool_old_disk", "controller_and_etcd_leader_crash"],
+                 id="signals"),
+    pytest.param(["controller_cutoff_from_nodes", "controller_cutoff_inbound", "controller_link",
+                  "pool_cutoff"], id="partitions", marks=needs_root),
+])
+def test_single_faults_cause_no_error_and_no_violation(tmp_path, kinds):
+    report = run_campaign(tmp_path / "cluster", kinds)
+    assert {kind: (entry["count"], entry["io_errors"]) for kind, entry in report["kinds"].items()
+            } == {kind: (1, 0) for kind in kinds}
+
+
+def test_overlapping_faults_cause_no_violation(tmp_path):
+    kinds = ["controller_crash", "controller_pause", "pool_crash", "etcd_member_crash"]
+    report = run_campaign(tmp_path / "cluster", kinds, "--overlap")
+    assert any(len(entry["faults"]) > 1 for entry in report["rounds"])
+
+
+PARTITION_SCRIPT = """
+import socket
+from fault_campaign.network import Network, Peer
+
+network = Network()
+peers, listeners, connections = {}, {}, {}
+for name in "abc":
+    listeners[name] = socket.create_server(("127.0.0.1", 0))
+for name in "abc":
+    with network.use_group(name):
+        for other in set("abc") - {name}:
+            client = socket.create_connection(listeners[other].getsockname())
+            connections[name, other] = client, listeners[other].accept()[0]
+    peers[name] = Peer(network.group_ids[name], frozenset([listeners[name].getsockname()[1]]))
+with network.drop_packets([(peers["a"], peers["b"])]):
+    for (initiator, acceptor), (client, server) in sorted(connections.items()):
+        for link, sender, receiver in ((initiator + acceptor, client, server),
+                                       (acceptor + initiator, server, client)):
+            sender.send(b"x")
+            receiver.settimeout(1)
+            try:
+                receiver.recv(1)
+            except TimeoutError:
+                print(link)
+"""
+
+
+@needs_root
+def test_partition_drops_only_its_direction_whoever_connected():
+    assert run_python("-c", PARTITION_SCRIPT).stdout.split() == ["ab", "ab"]

@@ -1,0 +1,1 @@
+add_symblock_test(bench symblock_bench)

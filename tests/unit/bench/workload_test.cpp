@@ -1,0 +1,129 @@
+#include "bench/workload.hpp"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "bench/request_source.hpp"
+
+namespace symblock::bench {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kCacheCapacity = uint64_t{8} << 30;
+
+struct Traffic {
+  explicit Traffic(const std::string& name, const std::vector<std::string>& overrides = {},
+                   Duration elapsed = {})
+      : workload(load_workload(name, overrides).value()),
+        layout(plan_layout(workload, kCacheCapacity).value()) {
+    std::atomic<uint64_t> log_position{0};
+    std::seed_seq seed{1};
+    TrafficGenerator generator(workload, layout, log_position, seed);
+    for (int count = 0; count < 100'000; ++count) {
+      plans.push_back(generator.generate_request(elapsed).value());
+    }
+  }
+
+  double compute_fraction(const std::function<bool(const RequestPlan&)>& predicate) const {
+    return static_cast<double>(std::ranges::count_if(plans, predicate)) /
+           static_cast<double>(plans.size());
+  }
+
+  Workload workload;
+  DataLayout layout;
+  std::vector<RequestPlan> plans;
+};
+
+bool is_read(const RequestPlan& plan) { return plan.request_class == RequestClass::kRead; }
+
+TEST(WorkloadTest, EveryBuiltInWorkloadStaysAlignedAndInRange) {
+  EXPECT_THAT(list_workload_names(),
+              testing::UnorderedElementsAre("log-hot-spot", "mixed", "narrow-hot-spot", "uniform",
+                                            "vireo", "vireo-sustained"));
+  for (const std::string& name : list_workload_names()) {
+    const Traffic traffic(name);
+    const DataLayout& layout = traffic.layout;
+    const auto is_valid = [&](const RequestPlan& plan) {
+      return plan.length > 0 && (plan.offset | plan.length) % layout.alignment == 0 &&
+             plan.offset + plan.length <= layout.volume_sizes.at(plan.volume_index);
+    };
+    EXPECT_EQ(traffic.compute_fraction(is_valid), 1) << name;
+  }
+}
+
+TEST(WorkloadTest, VireoHasZipfVolumesAndSequentialLog) {
+  const Traffic traffic("vireo");
+  EXPECT_EQ(traffic.layout.data_volume_count, 3000);
+  EXPECT_LE(traffic.layout.volume_sizes[0] * 3000, kCacheCapacity / 4);
+  EXPECT_NEAR(traffic.compute_fraction(is_read), 0.3, 0.01);
+  // 0.925 divided by the sum of 1 / rank^0.9.
+  EXPECT_NEAR(traffic.compute_fraction([](auto& plan) { return plan.volume_index == 0; }), 0.072,
+              0.005);
+  uint64_t log_count = 0;
+  for (const RequestPlan& plan : traffic.plans) {
+    if (plan.request_class != RequestClass::kLogWrite) continue;
+    ASSERT_EQ(plan.offset, log_count++ * kBlockSize % kExtentSize);
+  }
+  EXPECT_NEAR(static_cast<double>(log_count), 7500, 500);
+}
+
+TEST(WorkloadTest, SustainedDataExceedsTheCacheAndIsSkewed) {
+  const Traffic traffic("vireo-sustained", {"log_fraction=0"});
+  EXPECT_GE(traffic.layout.get_total_size(), 4 * kCacheCapacity);
+  const uint64_t hot_size = traffic.layout.volume_sizes[0] / 5;
+  EXPECT_NEAR(traffic.compute_fraction([&](auto& plan) { return plan.offset < hot_size; }), 0.8,
+              0.01);
+}
+
+TEST(WorkloadTest, HotSpotJumpsAtItsInterval) {
+  const Traffic traffic("narrow-hot-spot", {"hot_spot_size=64K", "hot_spot_jump_interval=10s"},
+                        std::chrono::seconds(25));
+  const auto is_in_third_position = [](const RequestPlan& plan) {
+    return plan.volume_index == 3000 && plan.offset / 65536 == 2 * kExtentSize / 65536;
+  };
+  EXPECT_NEAR(traffic.compute_fraction(is_in_third_position), 0.3, 0.01);
+}
+
+TEST(WorkloadTest, MixedHasAllSizesAndBurstingVolumes) {
+  const Traffic traffic("mixed");
+  EXPECT_EQ(traffic.layout.data_volume_count, 512);
+  EXPECT_NEAR(traffic.compute_fraction(is_read), 0.65, 0.01);
+  EXPECT_EQ(std::ranges::min(traffic.plans, {}, &RequestPlan::length).length, kSectorSize);
+  EXPECT_EQ(std::ranges::max(traffic.plans, {}, &RequestPlan::length).length, kExtentSize);
+  std::vector<double> counts(traffic.layout.data_volume_count);
+  for (const RequestPlan& plan : traffic.plans) ++counts[plan.volume_index];
+  std::ranges::sort(counts);
+  EXPECT_NEAR(counts[counts.size() - 10] / counts[counts.size() / 2], 10, 1);
+}
+
+TEST(WorkloadTest, ScanCoversEveryVolumeOnce) {
+  const DataLayout layout{.volume_sizes = {kExtentSize + kBlockSize, kBlockSize}};
+  VolumeScan scan(layout, RequestClass::kRead);
+  std::vector<uint64_t> sizes(2);
+  while (const auto plan = scan.generate_request({})) {
+    EXPECT_EQ(plan->offset, sizes[plan->volume_index]);
+    sizes[plan->volume_index] += plan->length;
+  }
+  EXPECT_EQ(sizes, layout.volume_sizes);
+}
+
+TEST(WorkloadTest, ErrorsNameTheKeyAndTheValue) {
+  const auto get_error = [](const std::string& assignment) {
+    const auto workload = load_workload("vireo", {assignment});
+    return workload ? "" : workload.error().message;
+  };
+  EXPECT_THAT(get_error("write_fraction=1.5"), HasSubstr("write_fraction = 1.5: expected 0 to 1"));
+  EXPECT_THAT(get_error("write_fraction=nan"), HasSubstr("write_fraction = nan"));
+  EXPECT_THAT(get_error("log_write_size=3000"), HasSubstr("3000: expected a power of two"));
+  EXPECT_THAT(get_error("write_fraction=0.01"), HasSubstr("log_fraction (0.075) exceeds"));
+  EXPECT_THAT(get_error("hostz=1"), HasSubstr("hostz = 1: unknown key"));
+  EXPECT_THAT(get_error("hosts"), HasSubstr("expected KEY=VALUE"));
+  EXPECT_THAT(load_workload("missing", {}).error().message, HasSubstr("neither a file nor"));
+  EXPECT_THAT(plan_layout({.data_size = 1}, 0).error().message, HasSubstr("1 B of data"));
+}
+
+}  // namespace
+}  // namespace symblock::bench

@@ -1,0 +1,92 @@
+"""The cluster under test."""
+
+import contextlib
+import json
+import time
+import tomllib
+import urllib.request
+from pathlib import Path
+
+import psutil
+
+from fault_campaign.network import Network, Peer
+from harness import Cluster, ClusterOptions, wait_until
+
+# Longer than the failure timeout, and than one window of the load's report.
+SETTLE_SECONDS = 1.1
+ETCD_TIMEOUT_SECONDS = 2
+
+
+class NodeExitError(Exception):
+    """A node exited although no fault had killed it."""
+
+
+class Target(Cluster):
+    """A cluster whose nodes can be told apart on the network, unless network is None."""
+
+    def __init__(self, directory: Path, options: ClusterOptions, network: Network | None) -> None:
+        super().__init__(directory, options)
+        self.network = network
+        self.peers: dict[str, Peer] = {}
+
+    def start_node(self, name: str) -> None:
+        with self.network.use_group(name) if self.network else contextlib.nullcontext():
+            super().start_node(name)
+
+    def identify_nodes(self) -> None:
+        """Restarts each node with its own group ID, and notes its listening ports."""
+        if self.network is None:
+            return
+        for name in self.get_node_names():
+            self.kill_nodes(name)
+            self.start_node(name)
+            self.wait_for_recovery()
+            sockets = psutil.Process(self.get_node(name).pid).connections("tcp")
+            ports = (entry.laddr.port for entry in sockets if entry.status == psutil.CONN_LISTEN)
+            self.peers[name] = Peer(self.network.group_ids[name], frozenset(ports))
+
+    def wait_for_recovery(self) -> None:
+        """Waits for health twice, because the map reflects a fault only once it is detected."""
+        wait_until(self.is_healthy, "health ok with every node up")
+        time.sleep(SETTLE_SECONDS)
+        wait_until(self.is_healthy, "health ok with every node up")
+
+    def is_healthy(self) -> bool:
+        for name in self.get_node_names():
+            if self.find_process(name) is None:
+                raise NodeExitError(f"{name} exited; see {self.get_node(name).log_path}")
+        result = self.run_command("status", "--json", expected_status=None)
+        if not result.stdout:
+            return False
+        status = json.loads(result.stdout)
+        nodes = status["controllers"] + status["pool_nodes"]
+        return (status["health"] == "ok" and all(node["state"] == "up" for node in nodes)
+                and all(role is not None for role in self.get_etcd_roles().values()))
+
+    def get_etcd_roles(self) -> dict[str, str | None]:
+        """Returns "leader", "follower" or, if it is down or knows no leader, None by member."""
+        members = tomllib.loads((self.directory / "cluster.toml").read_text())["etcd"]
+        return {member["name"]: query_etcd_role(f"{member['address']}:{member['client_port']}")
+                for member in members}
+
+    def find_log_copies(self) -> list[str]:
+        """Returns the home and the mirror of a load's log volume, if there is one."""
+        names = [volume["name"] for volume in self.run_query("volume", "list")]
+        for name in names:
+            if name.endswith("-log"):
+                location = self.locate_offset(name, 0)
+                return [location["home"], *location["mirrors"]]
+        return []
+
+
+def query_etcd_role(endpoint: str) -> str | None:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{endpoint}/v3/maintenance/status", b"{}",
+                         ETCD_TIMEOUT_SECONDS) as response:
+            status = json.load(response)
+    except OSError:
+        return None
+    if "leader" not in status or status.get("isLearner"):
+        return None
+    return "leader" if status["leader"] == status["header"]["member_id"] else "follower"

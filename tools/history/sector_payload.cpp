@@ -38,7 +38,7 @@ alignas(64) constexpr auto kRandomWords = [] {
 }();
 
 uint64_t compute_key(WriteId write_id, VolumeId volume_id, uint64_t offset) {
-  return mix_bits(mix_bits(mix_bits(write_id) + volume_id) + offset);
+  return mix_bits((write_id * 0x9e3779b97f4a7c15) + (volume_id * 0xd1b54a32d192ed03) + offset);
 }
 
 const uint64_t* get_window(uint64_t key) { return &kRandomWords[2 * (key % kWindowCount)]; }

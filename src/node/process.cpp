@@ -34,6 +34,7 @@ sigset_t get_termination_signals() {
 void configure_logging(std::string_view node_name) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(std::string(node_name)));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%f %n %l: %v");
+  spdlog::set_level(spdlog::level::info);
   spdlog::cfg::load_env_levels();
 }
 

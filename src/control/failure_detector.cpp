@@ -20,6 +20,13 @@ void FailureDetector::set_time(Timestamp running_time) {
   std::erase_if(peers_, [&](const auto& entry) {
     return !entry.second.is_neighbor && now_ > entry.second.monitoring_end;
   });
+  // Without a neighbor left, look for observers among all nodes.
+  const auto is_live_neighbor = [&](const Peer& peer) {
+    return peer.is_neighbor && !has_failed(peer, timeout_);
+  };
+  if (self_ != 0 && std::ranges::none_of(std::views::values(peers_), is_live_neighbor)) {
+    for (const auto& [id, node] : *map_->nodes) monitor_node(id);
+  }
 }
 
 void FailureDetector::set_map(MapPointer map, NodeId self) {

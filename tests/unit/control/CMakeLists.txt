@@ -1,0 +1,1 @@
+add_symblock_test(control symblock_control symblock_simulation)

@@ -1,0 +1,245 @@
+#include <gmock/gmock.h>
+
+#include "unit/control/control_cluster.hpp"
+
+namespace symblock {
+namespace {
+
+using testing::AnyOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+// All times are simulated.
+class FailureDetectionTest : public testing::Test, public ControlCluster {
+ protected:
+  bool wait_for_eviction(const std::string& name, Duration timeout) {
+    return wait_until([&] { return !is_up(name); }, timeout);
+  }
+
+  void isolate_from_nodes(const std::string& host) {
+    for (const auto& [other, node] : nodes) {
+      if (other != host) network.block(host, other);
+    }
+  }
+};
+
+TEST_F(FailureDetectionTest, CrashIsDetectedWithoutATimeoutAndAnnounced) {
+  start_cluster();
+  kill_node("c1");
+  ASSERT_TRUE(wait_for_eviction("c1", 20ms));
+  EXPECT_EQ(summarize_health(get_map()).homeless_count, 0);
+  world.run_for(10ms);
+  for (const auto& [host, node] : nodes)
+    EXPECT_FALSE(node->store.get_map()->is_node_up(get_map().find_node("c1")->id));
+  EXPECT_TRUE(wait_until_healthy());
+  start_node("c1");
+  EXPECT_TRUE(wait_until_healthy());
+  EXPECT_THAT(evicted_names, ElementsAre("c1"));
+}
+
+TEST_F(FailureDetectionTest, PausedNodeIsEvictedAndEvictsNobodyAfterward) {
+  start_cluster();
+  nodes["c2"]->process.set_paused(true);
+  EXPECT_FALSE(wait_for_eviction("c2", 350ms));
+  EXPECT_TRUE(wait_for_eviction("c2", 200ms));
+  world.run_for(5s);
+  nodes["c2"]->process.set_paused(false);
+  EXPECT_TRUE(wait_until_healthy());
+  EXPECT_THAT(evicted_names, ElementsAre("c2"));
+}
+
+TEST_F(FailureDetectionTest, PauseOfAllNodesEvictsNone) {
+  start_cluster();
+  for (const bool is_paused : {true, false}) {
+    for (const auto& [host, node] : nodes) node->process.set_paused(is_paused);
+    world.run_for(5s);
+  }
+  EXPECT_THAT(evicted_names, IsEmpty());
+}
+
+TEST_F(FailureDetectionTest, SlowSchedulingEvictsNone) {
+  start_cluster();
+  for (const auto& [host, node] : nodes) node->reactor.set_max_scheduling_delay(100ms);
+  world.run_for(60s);
+  EXPECT_THAT(evicted_names, IsEmpty());
+}
+
+TEST_F(FailureDetectionTest, NodeWithAHungShardStaysOut) {
+  start_cluster();
+  nodes["p1"]->is_shard_hung = true;
+  EXPECT_TRUE(wait_for_eviction("p1", 600ms));
+  world.run_for(10s);
+  nodes["p1"]->is_shard_hung = false;
+  EXPECT_TRUE(wait_until_healthy());
+  EXPECT_THAT(evicted_names, ElementsAre("p1"));
+}
+
+TEST_F(FailureDetectionTest, IsolatedNodeThatReachesTheDatabaseEvictsNobody) {
+  start_cluster();
+  isolate_from_nodes("c1");
+  world.run_for(20s);
+  network.heal();
+  EXPECT_TRUE(wait_until_healthy());
+  EXPECT_THAT(evicted_names, ElementsAre("c1"));
+}
+
+TEST_F(FailureDetectionTest, OneWayLinkFailureCausesFewEvictions) {
+  start_cluster();
+  network.block("c1", "c2");
+  world.run_for(1s);
+  EXPECT_THAT(evicted_names, ElementsAre(AnyOf("c1", "c2")));
+  world.run_for(59s);
+  EXPECT_LE(evicted_names.size(), 2);
+  network.heal();
+  EXPECT_TRUE(wait_until_healthy());
+  EXPECT_THAT(evicted_names, Each(AnyOf("c1", "c2")));
+}
+
+TEST_F(FailureDetectionTest, BrokenLinkToAPoolNodeEvictsTheController) {
+  start_cluster();
+  network.block("p1", "c3");
+  world.run_for(10s);
+  EXPECT_THAT(evicted_names, ElementsAre("c3"));
+}
+
+TEST_F(FailureDetectionTest, OnlyPersistentShardReportsEvictAResponsiveNode) {
+  start_cluster();
+  nodes["c1"]->awaited_node = get_map().find_node("p2")->id;
+  EXPECT_FALSE(wait_for_eviction("p2", 2s));
+  EXPECT_TRUE(wait_for_eviction("p2", 2s));
+}
+
+TEST_F(FailureDetectionTest, OneVersionEvictsAFailureDomain) {
+  failure_domains = {{"c1", "machine"}, {"p1", "machine"}};
+  start_cluster();
+  for (const char* host : {"c1", "p1"}) nodes[host]->process.cut_power();
+  ASSERT_TRUE(world.run_until([&] { return !evicted_names.empty(); }));
+  EXPECT_THAT(evicted_names, UnorderedElementsAre("c1", "p1"));
+}
+
+TEST_F(FailureDetectionTest, LastControllerIsNeverEvicted) {
+  start_cluster(2);
+  kill_node("c1");
+  kill_node("c2");
+  world.run_for(10s);
+  EXPECT_EQ(evicted_names.size(), 1);
+  start_node("c1");
+  start_node("c2");
+  EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(FailureDetectionTest, StaggeredRestartOfAllNodesEvictsNone) {
+  start_cluster();
+  std::vector<std::string> hosts;
+  for (const auto& [host, node] : nodes) hosts.push_back(host);
+  for (const std::string& host : hosts) kill_node(host);
+  for (const std::string& host : hosts) {
+    start_node(host);
+    world.run_for(200ms);
+  }
+  EXPECT_TRUE(wait_until_healthy());
+  EXPECT_THAT(evicted_names, IsEmpty());
+}
+
+TEST_F(FailureDetectionTest, NodeThatRecoversDuringADatabaseOutageIsNotEvicted) {
+  start_cluster();
+  database.get_options().is_available = false;
+  for (const bool is_paused : {true, false}) {
+    nodes["c2"]->process.set_paused(is_paused);
+    world.run_for(3s);
+  }
+  database.get_options().is_available = true;
+  world.run_for(3s);
+  EXPECT_THAT(evicted_names, IsEmpty());
+}
+
+TEST_F(FailureDetectionTest, LargeClusterDetectsFailuresWithFewNeighbors) {
+  start_cluster(30);
+  kill_node("c7");
+  EXPECT_TRUE(wait_for_eviction("c7", 30ms));
+  nodes["c20"]->process.cut_power();
+  EXPECT_TRUE(wait_for_eviction("c20", 600ms));
+  world.run_for(3s);
+  EXPECT_THAT(evicted_names, ElementsAre("c7", "c20"));
+}
+
+TEST_F(FailureDetectionTest, TwoSurvivorsOfALargeClusterEvictTheRest) {
+  options.monitored_node_count = 4;
+  start_cluster(20);
+  for (const auto& [host, node] : nodes) {
+    if (host != "c1" && host != "p1") node->process.cut_power();
+  }
+  EXPECT_TRUE(wait_until([&] { return evicted_names.size() == 21; }, 20s));
+  EXPECT_TRUE(is_up("c1") && is_up("p1"));
+}
+
+TEST_F(FailureDetectionTest, SecondProcessOfARunningNodeIsRefused) {
+  start_cluster();
+  start_node("c1", "other-host");
+  world.run_for(2s);
+  ASSERT_TRUE(nodes["other-host"]->fatal_error);
+  EXPECT_EQ(nodes["other-host"]->fatal_error->message, "node c1 is already running at c1:1000");
+  EXPECT_FALSE(nodes["c1"]->fatal_error);
+}
+
+TEST_F(FailureDetectionTest, ReplacedProcessStops) {
+  start_cluster();
+  nodes["c1"]->process.set_paused(true);
+  start_node("c1", "other-host");
+  world.run_for(2s);
+  nodes["c1"]->process.set_paused(false);
+  world.run_for(2s);
+  EXPECT_TRUE(nodes["c1"]->fatal_error);
+  EXPECT_EQ(get_map().find_node("c1")->control_endpoint.host, "other-host");
+}
+
+void inject_random_fault(ControlCluster& cluster) {
+  simulation::Random& random = cluster.world.get_random();
+  const auto choose_host = [&] { return random.draw_element(cluster.nodes).first; };
+  const std::string host = choose_host();
+  switch (random.draw_below(7)) {
+    case 0:
+      return cluster.start_node(host);
+    case 1:
+      return cluster.nodes[host]->process.kill();
+    case 2:
+      return cluster.nodes[host]->process.set_paused(true);
+    case 3:
+      return cluster.network.set_isolated(host, true);
+    case 4:
+      return cluster.network.block(host, choose_host());
+    case 5:
+      return cluster.network.block(host, simulation::MemoryDatabase::kHost);
+    default:
+      return cluster.network.heal();
+  }
+}
+
+TEST(RandomFaultTest, ClusterRecoversOnceFaultsStop) {
+  for (uint64_t seed = 1; seed <= 22 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    ControlCluster cluster(seed);
+    cluster.options.snapshot_interval = 4;
+    cluster.start_cluster(2 + seed % 11);
+    cluster.database.get_options().timeout_probability = 0.1;
+    for (int step = 0; step < 12; ++step) {
+      inject_random_fault(cluster);
+      cluster.world.run_for(1ms * cluster.world.get_random().draw_below(1500));
+    }
+    cluster.network.heal();
+    std::vector<std::string> dead_hosts;
+    for (const auto& [host, node] : cluster.nodes) {
+      node->process.set_paused(false);
+      if (node->reactor.is_stopped()) dead_hosts.push_back(host);
+    }
+    for (const std::string& host : dead_hosts) cluster.start_node(host);
+    cluster.world.run_for(3s);
+    EXPECT_TRUE(cluster.wait_until_healthy());
+    for (const auto& [host, node] : cluster.nodes) EXPECT_FALSE(node->fatal_error) << host;
+  }
+}
+
+}  // namespace
+}  // namespace symblock

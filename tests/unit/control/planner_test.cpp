@@ -1,0 +1,154 @@
+#include <set>
+
+#include "map/map_health.hpp"
+#include "unit/map/map_builder.hpp"
+
+namespace symblock {
+namespace {
+
+struct ShardCounts {
+  uint32_t home_count = 0;
+  uint32_t copy_count = 0;
+  std::set<ShardId> partners;
+};
+
+std::map<ShardId, ShardCounts> count_slices(const ClusterMap& map) {
+  std::map<ShardId, ShardCounts> counts;
+  for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
+    for (uint32_t index = 0; index < node->shard_count; ++index) counts[{node->id, index}];
+  }
+  for (const Slice& slice : map.get_slices()) {
+    ++counts[slice.home->shard].home_count;
+    ++counts[slice.home->shard].copy_count;
+    if (!slice.mirror) continue;
+    ++counts[slice.mirror->shard].copy_count;
+    counts[slice.home->shard].partners.insert(slice.mirror->shard);
+    counts[slice.mirror->shard].partners.insert(slice.home->shard);
+  }
+  return counts;
+}
+
+// Expects a healthy map in which no shard's count differs from the mean by more than `tolerance`.
+void expect_even_layout(const ClusterMap& map, double tolerance) {
+  const HealthSummary summary = summarize_health(map);
+  ASSERT_EQ(summary.health, Health::kOk);
+  const auto counts = count_slices(map);
+  const double mean = static_cast<double>(summary.slice_count) / counts.size();
+  for (const auto& [shard, count] : counts) {
+    EXPECT_NEAR(count.home_count, mean, tolerance * mean);
+    EXPECT_NEAR(count.copy_count, 2 * mean, 2 * tolerance * mean);
+  }
+}
+
+TEST(PlannerTest, FirstPlacementWaitsForTheExpectedNodes) {
+  MapBuilder builder;
+  builder.options.expected_node_count = 6;
+  builder.admit_cluster(2);
+  EXPECT_FALSE(builder.plan({.has_recent_admission = true}));
+  EXPECT_TRUE(builder.plan({.has_recent_admission = false}));
+}
+
+TEST(PlannerTest, FirstPlacementIsEvenAfterTwoVersions) {
+  MapBuilder builder(4096);
+  builder.admit_cluster(8, 2);
+  EXPECT_EQ(builder.converge(), 2);
+  expect_even_layout(builder.get_map(), 0.02);
+  for (const auto& [shard, count] : count_slices(builder.get_map())) {
+    EXPECT_EQ(count.partners.size(), 7);
+  }
+}
+
+TEST(PlannerTest, TakeoverSpreadsOverAllSurvivorsInOneVersion) {
+  MapBuilder builder(4096);
+  builder.admit_cluster(8, 2);
+  builder.converge();
+  builder.commit([&](MapEditor& editor) {
+    evict_node(editor, 3);
+    plan_placement(editor, builder.options, {.has_recent_admission = true});
+  });
+  const HealthSummary summary = summarize_health(builder.get_map());
+  EXPECT_EQ(summary.homeless_count, 0);
+  EXPECT_EQ(summary.syncing_count, summary.unmirrored_count);
+  builder.finish_shard_work();
+  expect_even_layout(builder.get_map(), 0.02);
+}
+
+TEST(PlannerTest, RejoinedControllerGetsItsShareWithoutASingleCopy) {
+  MapBuilder builder(4096);
+  builder.admit_cluster(8, 2);
+  builder.converge();
+  builder.evict("c3");
+  builder.converge();
+  builder.restart("c3", true);
+  uint32_t copy_count = 0;
+  while (builder.plan()) {
+    const HealthSummary summary = summarize_health(builder.get_map());
+    EXPECT_EQ(summary.health, Health::kOk);
+    EXPECT_LE(summary.syncing_count, 16 * builder.options.planner.max_moves_per_shard);
+    copy_count += summary.syncing_count;
+    builder.finish_shard_work();
+  }
+  expect_even_layout(builder.get_map(), 0.04);
+  // Its share is 1024 copies.
+  EXPECT_LT(copy_count, 1200);
+}
+
+TEST(PlannerTest, DrainingControllerIsEmptied) {
+  MapBuilder builder(256);
+  builder.admit_cluster(4, 2);
+  builder.converge();
+  for (const char* name : {"c1", "c2"}) {
+    builder.run_transition(
+        [&](MapEditor& editor) { return set_node_draining(editor, name, true); });
+  }
+  builder.converge();
+  for (const char* name : {"c1", "c2"}) {
+    EXPECT_EQ(
+        builder.run_transition([&](MapEditor& editor) { return remove_node(editor, name, false); }),
+        0);
+  }
+  expect_even_layout(builder.get_map(), 0.05);
+}
+
+TEST(PlannerTest, RestartAfterAStopIsEvenAfterTwoVersions) {
+  MapBuilder builder(1024);
+  builder.admit_cluster(4, 2);
+  builder.converge();
+  builder.commit(stop_cluster);
+  builder.converge();
+  for (const char* name : {"c1", "c2", "c3", "c4"}) {
+    builder.restart(name, true);
+    builder.plan({.has_recent_admission = true, .should_balance = true});
+  }
+  EXPECT_EQ(builder.converge(), 1);
+  expect_even_layout(builder.get_map(), 0.02);
+}
+
+TEST(PlannerTest, LargeClusterKeepsFewPartners) {
+  MapBuilder builder(4096);
+  builder.admit_cluster(64, 2);
+  builder.converge();
+  expect_even_layout(builder.get_map(), 0.15);
+  builder.evict("c9");
+  builder.converge();
+  builder.restart("c9");
+  builder.converge();
+  expect_even_layout(builder.get_map(), 0.15);
+  for (const auto& [shard, count] : count_slices(builder.get_map())) {
+    EXPECT_GE(count.partners.size(), 5);
+    EXPECT_LE(count.partners.size(), 12);
+  }
+}
+
+TEST(PlannerTest, OneFailureDomainGivesNoMirrors) {
+  MapBuilder builder;
+  builder.admit_cluster(1);
+  Node node = make_test_node("c2", NodeRole::kController, 1);
+  node.failure_domain = "c1";
+  builder.admit(node);
+  builder.converge();
+  EXPECT_EQ(summarize_health(builder.get_map()).unmirrored_count, 64);
+}
+
+}  // namespace
+}  // namespace symblock

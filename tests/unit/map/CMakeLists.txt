@@ -1,0 +1,1 @@
+add_symblock_test(map symblock_control symblock_simulation)

@@ -1,0 +1,148 @@
+#include <gmock/gmock.h>
+
+#include "base/serialization.hpp"
+#include "map/catalog_transitions.hpp"
+#include "simulation/engine/process.hpp"
+#include "unit/map/map_builder.hpp"
+
+namespace symblock {
+namespace {
+
+using testing::HasSubstr;
+
+void add_volume(MapBuilder& builder, const std::string& name) {
+  EXPECT_EQ(builder.run_transition([&](MapEditor& editor) {
+    return create_volumes(editor, {&name, 1}, kBlockSize, WritePolicy::kWriteBack);
+  }),
+            0);
+}
+
+TEST(MapStoreTest, DeltasAndSnapshotGiveTheSameMap) {
+  MapBuilder builder;
+  MapStore follower;
+  ASSERT_TRUE(follower.apply_update(builder.store.encode_update(0)));
+  builder.admit_cluster(3, 2);
+  builder.converge();
+  add_volume(builder, "data");
+  builder.commit([](MapEditor& editor) { editor.split_slice(100); });
+
+  MapStore newcomer;
+  ASSERT_TRUE(newcomer.apply_update(builder.store.encode_update(0)));
+  ASSERT_TRUE(follower.apply_update(builder.store.encode_update(1)));
+  EXPECT_EQ(follower.encode_update(0), builder.store.encode_update(0));
+  EXPECT_EQ(newcomer.get_map()->get_head(), builder.get_map().get_head());
+  EXPECT_EQ(newcomer.get_map()->get_slice(100), builder.get_map().get_slice(100));
+  EXPECT_NE(newcomer.get_map()->find_volume("data"), nullptr);
+}
+
+TEST(MapStoreTest, VersionsShareUnchangedParts) {
+  MapBuilder builder;
+  const MapPointer previous = builder.store.get_map();
+  builder.commit([](MapEditor& editor) { editor.edit_slice(0); });
+  EXPECT_NE(builder.get_map().base_slices[0], previous->base_slices[0]);
+  EXPECT_EQ(builder.get_map().base_slices[1], previous->base_slices[1]);
+  EXPECT_EQ(builder.get_map().volumes, previous->volumes);
+  EXPECT_EQ(previous->get_slice(0).epoch, 1);
+}
+
+TEST(MapStoreTest, PeerBeyondTheHistoryGetsASnapshot) {
+  MapBuilder builder(64, 2);
+  MapStore follower;
+  ASSERT_TRUE(follower.apply_update(builder.store.encode_update(0)));
+  for (const char* name : {"a", "b", "c"}) add_volume(builder, name);
+  EXPECT_FALSE(builder.store.find_hash(1));
+  EXPECT_TRUE(builder.store.find_hash(2));
+  EXPECT_EQ(get_error_code(follower.apply_update(builder.store.encode_update(2))), EBADMSG);
+  ASSERT_TRUE(follower.apply_update(builder.store.encode_update(1)));
+  EXPECT_EQ(follower.get_map()->volumes->size(), 3);
+}
+
+TEST(MapStoreTest, RefusesAForkedHistory) {
+  MapBuilder first;
+  MapBuilder second;
+  add_volume(first, "a");
+  add_volume(second, "b");
+  EXPECT_EQ(get_error_code(first.store.check_history(second.get_map().get_head())), EPROTO);
+  EXPECT_EQ(get_error_code(first.store.apply_update(second.store.encode_update(1))), EPROTO);
+  add_volume(second, "c");
+  EXPECT_EQ(get_error_code(first.store.apply_update(second.store.encode_update(2))), EPROTO);
+  EXPECT_EQ(first.get_map().version, 2);
+}
+
+TEST(MapStoreTest, RefusesEveryDamagedOrTruncatedUpdate) {
+  const ByteVector update = MapBuilder(2).store.encode_update(0);
+  for (size_t index = 0; index < update.size(); ++index) {
+    MapStore store;
+    ByteVector damaged = update;
+    damaged[index] ^= std::byte{1};
+    EXPECT_FALSE(store.apply_update(damaged));
+    EXPECT_EQ(store.apply_update(ByteSpan(update).first(index)).has_value(), index == 0);
+    EXPECT_EQ(store.get_map(), nullptr);
+  }
+}
+
+TEST(MapStoreTest, NamesAnUnknownFormatVersion) {
+  ByteVector update = MapBuilder(2).store.encode_update(0);
+  store_value(update.data(), uint32_t{9});
+  EXPECT_THAT(MapStore().apply_update(update).error().message, HasSubstr("format version 9"));
+}
+
+TEST(MapStoreTest, RefusesInvalidContents) {
+  MapBuilder builder(2);
+  const auto apply = [&](const MapChange& change) {
+    return get_error_code(
+        builder.store.apply_update(encode_map_delta(builder.get_map().get_head(), change)));
+  };
+  BaseSlice base = *builder.get_map().base_slices[0];
+  EXPECT_EQ(apply({.base_slices = {{2, base}}}), EBADMSG);
+  EXPECT_EQ(apply({.base_slices = {{1, base}}}), EBADMSG);
+  EXPECT_EQ(apply({.base_slices = {{0, {}}}}), EBADMSG);
+  base.slices[0].home = CacheCopy{.shard = {5, 0}};
+  EXPECT_EQ(apply({.base_slices = {{0, base}}}), EBADMSG);
+  EXPECT_EQ(apply({.volumes = {.entries = {{.id = 1, .name = "a", .size = 512}}}}), EBADMSG);
+  EXPECT_EQ(builder.get_map().version, 1);
+}
+
+TEST(MapStoreTest, NotifiesSubscribersUntilTheyCancel) {
+  simulation::World world;
+  simulation::Process process(world, "host");
+  MapBuilder builder;
+  int call_count = 0;
+  auto subscription = builder.store.subscribe(process.add_reactor(), [&] { ++call_count; });
+  add_volume(builder, "a");
+  add_volume(builder, "b");
+  world.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(call_count, 1);
+  add_volume(builder, "c");
+  subscription.reset();
+  world.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(call_count, 1);
+}
+
+TEST(MapStoreTest, GrantsOneFetchPerVersion) {
+  MapBuilder builder;
+  EXPECT_TRUE(builder.store.claim_fetch());
+  EXPECT_FALSE(builder.store.claim_fetch());
+  add_volume(builder, "a");
+  EXPECT_TRUE(builder.store.claim_fetch());
+}
+
+TEST(SerializationTest, ToleratesAppendedFieldsOnly) {
+  struct Short {
+    uint32_t count = 0;
+  };
+  struct Long {
+    uint32_t count = 0;
+    std::string name = "default";
+  };
+  EXPECT_EQ(decode_value<Short>(encode_value(Long{5, "x"}), "value")->count, 5);
+  EXPECT_EQ(decode_value<Long>(encode_value(Short{5}), "value")->name, "default");
+  EXPECT_FALSE(decode_value<Short>(encode_value(std::tuple(uint64_t{1} << 40)), "value"));
+  // An array that declares 2^32 - 1 elements.
+  ByteVector oversized(5, std::byte{0xff});
+  oversized[0] = std::byte{0xdd};
+  EXPECT_EQ(get_error_code(decode_value<Short>(oversized, "value")), EBADMSG);
+}
+
+}  // namespace
+}  // namespace symblock

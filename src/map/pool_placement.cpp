@@ -89,7 +89,9 @@ class ReplicaPlanner {
     for (const auto& base : map_.base_slices) {
       if (count_pool_replicas(*base, ReplicaState::kSyncing) == 0) continue;
       ++move_count;
-      if (count_active_replicas(*base) > kReplicaCount) --get_load(choose_source(*base)).count;
+      if (count_pool_replicas(*base, ReplicaState::kInSync) == kReplicaCount) {
+        --get_load(choose_source(*base)).count;
+      }
     }
     if (move_count > kMaxConcurrentMoves / 2) return;
     for (size_t index = 0; index < map_.base_slices.size(); ++index) {
@@ -146,13 +148,12 @@ class ReplicaPlanner {
 
   // Returns the shard of the in-sync replica that a move should drop.
   ShardId choose_source(const BaseSlice& base) {
-    return std::ranges::max(base.pool_replicas, {},
-                            [&](const PoolReplica& replica) {
-                              const ShardLoad& load = get_load(replica.shard);
-                              return std::tuple{is_complete(replica), load.node->is_draining,
-                                                load.count};
-                            })
-        .shard;
+    const auto get_rank = [&](const PoolReplica& replica) {
+      if (replica.state != ReplicaState::kInSync) return std::pair{false, INT64_MIN};
+      const ShardLoad& load = get_load(replica.shard);
+      return std::pair{load.node->is_draining, load.count};
+    };
+    return std::ranges::max(base.pool_replicas, {}, get_rank).shard;
   }
 
   bool start_move(size_t base_index) {

@@ -34,7 +34,6 @@ enum class MessageType : uint16_t {
   kSyncRecords = 39,
   kSyncEnd = 40,
   kPartRequest = 41,
-  kPartReply = 42,
 
   // Controller shards to pool shards: wire/pool_messages.hpp.
   kPoolWrite = 64,

@@ -1,0 +1,1 @@
+add_symblock_library(controller symblock_cache symblock_wire symblock_map)

@@ -1,0 +1,166 @@
+#include "controller/controller_shard.hpp"
+
+#include <algorithm>
+
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+
+class ControllerShard::Implementation final : public MessageHandler {
+ public:
+  Implementation(Reactor& reactor, MapStore& store, ControlPort& control, ShardMetrics& metrics,
+                 Identity identity, MutableByteSpan cache_region, const ControllerOptions& options)
+      : metrics_(metrics),
+        messenger_(reactor, store, std::move(identity), *this),
+        context_(reactor, messenger_, control, cache_region, options),
+        timer_(reactor.add_timer(kTickInterval, [this] { handle_tick(); })),
+        batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {
+    metrics_.capacity_bytes = context_.cache.arena.get_capacity() * kBlockSize;
+  }
+
+  Result<void> listen(const Endpoint& endpoint) { return messenger_.listen(endpoint); }
+
+  bool handle_message(Channel& channel, const Message& message) override {
+    if (channel.is_outgoing()) return static_cast<Link*>(channel.context)->handle_message(message);
+    if (message.type == MessageType::kIoRequest) {
+      return context_.router.handle_message(channel, message);
+    }
+    if (channel.get_peer().kind != PeerKind::kNode) return false;
+    if (message.type == MessageType::kPartRequest) {
+      return context_.router.handle_message(channel, message);
+    }
+    return context_.mirror_server.handle_message(channel, message);
+  }
+
+  void handle_close(Channel& channel, int /*error*/) override {
+    if (channel.is_outgoing()) {
+      static_cast<Link*>(channel.context)->handle_close();
+      return;
+    }
+    context_.router.handle_close(channel);
+    context_.mirror_server.handle_close(channel);
+  }
+
+  void handle_map(const ClusterMap* previous) override {
+    const ClusterMap& map = context_.get_map();
+    // Until its admission, the roles in the map are those of the previous process.
+    const Node* node = map.find_node(context_.get_shard_id().node);
+    if (!is_admitted_) {
+      if (node == nullptr || node->incarnation != messenger_.get_identity().incarnation) return;
+      is_admitted_ = true;
+      previous = nullptr;
+    }
+    context_.last_write_version = get_first_write_version(map.version);
+    context_.router.handle_map(previous);
+    const bool has_other_homes = context_.slices.adopt_map(previous);
+    context_.pool.handle_map();
+    for_each_link([](Link& link) { link.handle_map(); });
+    for (SliceHome* home : context_.slices.get_homes()) home->handle_map();
+    if (has_other_homes || (previous != nullptr && previous->nodes != map.nodes)) {
+      context_.router.announce_map_to_hosts();
+    }
+  }
+
+ private:
+  void for_each_link(auto&& visit) {
+    for (auto& [shard, link] : context_.peer_links) visit(*link);
+    context_.pool.for_each_link(visit);
+  }
+
+  void handle_tick() {
+    metrics_.progress_count.fetch_add(1, std::memory_order_relaxed);
+    if (!is_admitted_) return;
+    const auto timeout_tick_count = static_cast<uint32_t>(
+        std::max<int64_t>(context_.options.failure_timeout / kTickInterval, 1) + 4);
+    for_each_link([&](Link& link) {
+      if (link.handle_tick(timeout_tick_count)) {
+        context_.control.report_unresponsive(link.get_shard().node);
+      }
+    });
+    const bool has_lost_requester = std::exchange(context_.has_lost_requester, false);
+    for (SliceHome* home : context_.slices.get_homes()) {
+      if (has_lost_requester) home->drop_disconnected_requests();
+      home->handle_tick();
+    }
+    context_.destage_scheduler.handle_tick();
+    context_.has_new_space = true;
+    publish_metrics();
+  }
+
+  void finish_batch() {
+    if (!is_admitted_) return;
+    if (std::exchange(context_.has_new_space, false)) wake_blocked_homes();
+    // Running a home may append to the vector.
+    for (size_t index = 0; index < context_.runnable_homes.size(); ++index) {
+      const HomePointer home = std::move(context_.runnable_homes[index]);
+      if (!home->is_closed()) home->run();
+    }
+    context_.runnable_homes.clear();
+    context_.destage_scheduler.run();
+    context_.sync_scheduler.run();
+    context_.mirror_server.announce_space();
+    for (PeerLink* link : context_.barrier_links) link->flush_barrier();
+    context_.barrier_links.clear();
+  }
+
+  // The slice that has gone longest without a write gets the space first.
+  void wake_blocked_homes() {
+    auto& homes = context_.blocked_homes;
+    std::erase_if(homes, [](const HomePointer& home) { return home->is_closed(); });
+    std::ranges::stable_sort(homes, {}, &SliceHome::get_last_version);
+    for (const HomePointer& home : homes) home->handle_new_space();
+    homes.clear();
+  }
+
+  void publish_metrics() {
+    uint64_t dirty_count = 0;
+    uint64_t single_copy_count = 0;
+    uint64_t inactive_count = 0;
+    const MapVersion map_version = context_.get_map().version;
+    bool is_settled = metrics_.settled_map_version < map_version;
+    for (SliceHome* home : context_.slices.get_homes()) {
+      dirty_count += home->get_dirty_count();
+      if (!home->has_mirror()) single_copy_count += home->get_dirty_count();
+      if (!home->is_active()) ++inactive_count;
+      is_settled = is_settled && home->is_settled();
+    }
+    if (is_settled) metrics_.settled_map_version = map_version;
+    const auto store = [](std::atomic<uint64_t>& metric, uint64_t value) {
+      metric.store(value, std::memory_order_relaxed);
+    };
+    store(metrics_.dirty_bytes, dirty_count * kBlockSize);
+    store(metrics_.single_copy_bytes, single_copy_count * kBlockSize);
+    store(metrics_.inactive_slice_count, inactive_count);
+    store(metrics_.used_bytes, context_.cache.arena.get_used_count() * kBlockSize);
+    const ShardCounters& counters = context_.counters;
+    store(metrics_.host_operation_count, counters.host_operation_count);
+    store(metrics_.mirrored_record_count, counters.mirrored_record_count);
+    store(metrics_.forwarded_request_count, counters.forwarded_request_count);
+    store(metrics_.read_miss_count, counters.read_miss_count);
+    store(metrics_.write_through_count, counters.write_through_count);
+    store(metrics_.destaged_bytes, counters.destaged_bytes);
+    store(metrics_.synced_bytes, counters.synced_bytes);
+  }
+
+  ShardMetrics& metrics_;
+  Messenger messenger_;
+  ShardContext context_;
+  bool is_admitted_ = false;
+  std::unique_ptr<Registration> timer_;
+  std::unique_ptr<Registration> batch_hook_;
+};
+
+ControllerShard::ControllerShard(Reactor& reactor, MapStore& store, ControlPort& control,
+                                 ShardMetrics& metrics, Identity identity,
+                                 MutableByteSpan cache_region, const ControllerOptions& options)
+    : implementation_(std::make_unique<Implementation>(
+          reactor, store, control, metrics, std::move(identity), cache_region, options)) {}
+
+ControllerShard::~ControllerShard() = default;
+
+Result<void> ControllerShard::listen(const Endpoint& endpoint) {
+  return implementation_->listen(endpoint);
+}
+
+}  // namespace symblock

@@ -1,0 +1,215 @@
+// The life cycle of a SliceHome: activation, scheduling and closing.
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "controller/intent.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint32_t kProgressIntervalTickCount = 5;
+constexpr uint32_t kActivityHalfLifeTickCount = 100;
+
+}  // namespace
+
+SliceHome::SliceHome(ShardContext& context, CachedSlice& cache, const Carryover& carryover)
+    : context_(context),
+      cache_(cache),
+      activity_(carryover.activity),
+      inherited_version_(cache.get_last_version()),
+      exposed_version_(cache.get_last_version()),
+      activation_tag_(context.next_activation_tag++),
+      tick_count_(static_cast<uint32_t>(activation_tag_)),
+      slice_(context.get_map().get_slice(cache.get_first_key())),
+      is_copy_complete_(carryover.is_copy_complete) {
+  if (slice_.is_recovering) {
+    record_probe("controller.recovering_home");
+    if (is_rule_enabled("drop_unshared_records")) cache.truncate_log(cache.get_shared_version());
+  }
+  if (slice_.mirror) {
+    mirror_.link = &context.get_peer_link(slice_.mirror->shard);
+    mirror_.state = FollowerState::kDisconnected;
+  }
+  if (slice_.syncing && !slice_.is_recovering) {
+    syncing_.link = &context.get_peer_link(slice_.syncing->shard);
+    if (is_copy_complete_) {
+      syncing_.state = FollowerState::kDisconnected;
+    } else {
+      context.sync_scheduler.enqueue(*this);
+      syncing_.link->request_barrier();
+    }
+  }
+  schedule();
+}
+
+SliceHome::~SliceHome() = default;
+
+bool SliceHome::is_using(const PeerLink& link) const {
+  const auto is_connected = [&](const Follower& follower) {
+    return follower.link == &link && follower.state > FollowerState::kDisconnected;
+  };
+  return is_connected(mirror_) || is_connected(syncing_);
+}
+
+SliceHome::Carryover SliceHome::get_carryover() const { return {activity_, is_copy_complete_}; }
+
+bool SliceHome::is_settled() const {
+  const auto is_open = [&](SessionId id) { return id == 0 || context_.router.is_session_open(id); };
+  return are_intents_resumed_ &&
+         std::ranges::all_of(
+             cache_.get_log(),
+             [&](const auto& record) { return is_open(record.header.session_id); }) &&
+         std::ranges::all_of(
+             intents_, [&](const auto& intent) { return is_open(intent->get_id().session_id); });
+}
+
+void SliceHome::close(RequestQueue& requests) {
+  is_closed_ = true;
+  for (const auto& intent : intents_) {
+    if (Request* request = intent->take_request()) requests.push_back(*request);
+  }
+  context_.intent_count -= intents_.size();
+  intents_.clear();
+  fetching_requests_.clear_and_dispose([&](Request* request) {
+    if (!request->queue_hook.is_linked()) requests.push_back(*request);
+  });
+  for (RequestQueue* queue : {&waiting_requests_, &blocked_requests_, &unconfirmed_reads_}) {
+    requests.splice(requests.end(), *queue);
+  }
+}
+
+void SliceHome::schedule() {
+  if (!std::exchange(is_scheduled_, true)) context_.runnable_homes.emplace_back(this);
+}
+
+void SliceHome::block_on_space() {
+  if (!std::exchange(is_blocked_, true)) context_.blocked_homes.emplace_back(this);
+}
+
+void SliceHome::handle_new_space() {
+  is_blocked_ = false;
+  has_slow_work_ = true;
+  schedule();
+}
+
+void SliceHome::handle_map() {
+  is_pool_backing_off_ = false;
+  if (has_slow_work_) schedule();
+}
+
+void SliceHome::handle_tick() {
+  if (++tick_count_ % kActivityHalfLifeTickCount == 0) activity_ /= 2;
+  if (tick_count_ % kProgressIntervalTickCount == 0 &&
+      announced_commit_version_ < cache_.get_commit_version()) {
+    send_progress();
+  }
+  if (syncing_.link != nullptr) check_copy_progress();
+  handle_map();
+}
+
+void SliceHome::run() {
+  is_scheduled_ = false;
+  if (!is_active_) advance_activation();
+  advance_log();
+  if (has_slow_work_) {
+    if (is_active_) advance_intents();
+    queue_destage();
+    advance_cleaning();
+  }
+  run_requests();
+  if (!has_mirror()) confirm_with_pool();
+  has_slow_work_ = !is_active_ || !has_mirror() || !are_intents_resumed_ || !locks_.empty() ||
+                   !intents_.empty() || !waiting_requests_.empty() || is_pool_backing_off_ ||
+                   !destage_blocks_.empty();
+}
+
+void SliceHome::advance_activation() {
+  if (slice_.is_recovering) return;
+  if (cache_.get_shared_version() == 0) {
+    load_from_pool();
+    return;
+  }
+  activate_follower(mirror_);
+  activate_follower(syncing_);
+  const auto is_ready = [](const Follower& follower) {
+    return !follower.is_required() || follower.state == FollowerState::kWitness;
+  };
+  if (!is_ready(mirror_) || !is_ready(syncing_)) return;
+  load_locks();
+  is_active_ = true;
+}
+
+void SliceHome::activate_follower(Follower& follower) {
+  if (follower.state == FollowerState::kDisconnected) {
+    Channel* channel = follower.link->get_channel();
+    if (channel == nullptr) return;
+    channel->send(MessageType::kActivate,
+                  Activation{activation_tag_, slice_.first_key, cache_.get_last_version()});
+    follower.state = FollowerState::kActivating;
+    send_progress();
+    follower.link->request_barrier();
+  } else if (follower.state == FollowerState::kResending) {
+    RecordList& log = cache_.get_log();
+    if (!log.empty() && log.back().header.version > follower.acknowledged_version &&
+        !follower.link->has_window()) {
+      block_on_space();
+      return;
+    }
+    for (const LogRecord& record : log) {
+      if (record.header.version <= follower.acknowledged_version) continue;
+      record_probe("controller.record_resent");
+      if (is_rule_enabled("resend_at_activation")) {
+        send_record(follower, record);
+      } else {
+        follower.acknowledged_version = record.header.version;
+      }
+    }
+    follower.state = FollowerState::kWitness;
+  }
+}
+
+void SliceHome::handle_activation_reply(const PeerLink& link, const Activation& reply) {
+  Follower& follower = mirror_.link == &link ? mirror_ : syncing_;
+  if (reply.tag != activation_tag_ || follower.link != &link ||
+      follower.state != FollowerState::kActivating) {
+    return;
+  }
+  follower.acknowledged_version = reply.last_version;
+  follower.state = FollowerState::kResending;
+  schedule();
+}
+
+void SliceHome::load_from_pool() {
+  // The pool has the whole slice only if it is clean.
+  if (is_loading_ || is_pool_backing_off_ || slice_.may_be_dirty) return;
+  const auto handle_reply = [this](PoolStatus status, ByteSpan records) {
+    is_loading_ = false;
+    if (status != PoolStatus::kOk) return;
+    if (!add_loaded_records(records)) {
+      is_pool_backing_off_ = true;
+      return;
+    }
+    inherited_version_ = exposed_version_ = context_.allocate_write_version();
+    cache_.raise_shared_version(inherited_version_);
+  };
+  is_loading_ = context_.pool.send_recover(slice_.first_key, bind_pool_callback(handle_reply));
+}
+
+bool SliceHome::add_loaded_records(ByteSpan records) {
+  while (!records.empty()) {
+    const auto record = consume_record(records);
+    if (!record || !context_.cache.can_allocate(record->header.get_data_block_count())) {
+      cache_.clear();
+      return false;
+    }
+    if (record->header.block_count != 0) record_probe("controller.control_block_loaded");
+    if (record->header.block_count != 0 || is_rule_enabled("load_completions")) {
+      cache_.add_committed(*record);
+    }
+  }
+  return true;
+}
+
+}  // namespace symblock

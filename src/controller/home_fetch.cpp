@@ -1,0 +1,181 @@
+// Finding a block's contents at its home: in the log, in the cache, or by a read from the pool.
+#include <array>
+#include <bit>
+
+#include "base/checksum.hpp"
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
+
+uint32_t get_zero_checksum() {
+  static const uint32_t checksum = compute_checksum(kZeroBlock);
+  return checksum;
+}
+
+// Returns the number of set bits below `index`.
+uint32_t count_bits_below(const BlockBitmap& bitmap, uint32_t index) {
+  uint32_t count = 0;
+  for (uint32_t word = 0; word * 64 < index; ++word) {
+    const uint32_t bit_count = std::min(index - word * 64, 64U);
+    count += std::popcount(bitmap.words[word] << (64 - bit_count));
+  }
+  return count;
+}
+
+bool is_complete_reply(const Request& request, ByteSpan body) {
+  const auto bitmap = consume_value<BlockBitmap>(body);
+  if (!bitmap || request.header.operation == IoOperation::kQueryAllocation) {
+    return bitmap.has_value();
+  }
+  return body.size() ==
+         count_bits_below(*bitmap, request.fetch.block_count) * (sizeof(uint32_t) + kBlockSize);
+}
+
+}  // namespace
+
+const LogRecord* SliceHome::find_logged_record(VolumeId volume_id, uint64_t first_block,
+                                               uint32_t block_count) const {
+  const RecordList& log = cache_.get_log();
+  for (auto record = log.rbegin(); record != log.rend(); ++record) {
+    if (is_overlapping(record->header, volume_id, first_block, block_count)) return &*record;
+  }
+  return nullptr;
+}
+
+SliceHome::BlockView SliceHome::view_slot(const Slot& slot) const {
+  return {context_.cache.arena.get_data(slot), slot.checksum};
+}
+
+std::optional<SliceHome::BlockView> SliceHome::find_committed_block(const Request& request,
+                                                                    uint64_t block_index) {
+  if (Slot* slot = context_.cache.arena.find({request.header.volume_id, block_index})) {
+    slot->is_referenced = true;
+    return view_slot(*slot);
+  }
+  const Fetch& fetch = request.fetch;
+  if (fetch.state != Fetch::State::kDone || block_index - fetch.first_block >= fetch.block_count) {
+    return std::nullopt;
+  }
+  const auto index = static_cast<uint32_t>(block_index - fetch.first_block);
+  if (!fetch.valid_blocks.test(index)) return std::nullopt;
+  const auto bitmap = load_value<BlockBitmap>(fetch.reply.data());
+  if (!bitmap.test(index)) return BlockView{kZeroBlock, get_zero_checksum()};
+  const RecordView blocks{{.block_count = count_bits_below(bitmap, fetch.block_count)},
+                          fetch.reply.data() + sizeof bitmap};
+  const uint32_t position = count_bits_below(bitmap, index);
+  return BlockView{blocks.get_block(position), blocks.get_checksum(position)};
+}
+
+std::optional<SliceHome::BlockView> SliceHome::find_newest_block(const Request& request,
+                                                                 uint64_t block_index) {
+  const LogRecord* record = find_logged_record(request.header.volume_id, block_index, 1);
+  if (record == nullptr) return find_committed_block(request, block_index);
+  if (record->header.is_deletion()) return BlockView{kZeroBlock, get_zero_checksum()};
+  const auto index = static_cast<ptrdiff_t>(block_index - record->header.first_block);
+  return view_slot(*std::next(record->slots.begin(), index));
+}
+
+// Reads missing blocks while the read is being confirmed.
+void SliceHome::prefetch_blocks(Request& request) {
+  const bool is_query = request.header.operation == IoOperation::kQueryAllocation;
+  uint32_t first_missing = UINT32_MAX;
+  uint32_t last_missing = 0;
+  for (uint32_t index = 0; index < request.block_count; ++index) {
+    if (is_query || context_.cache.arena.find(
+                        {request.header.volume_id, request.first_block + index}) == nullptr) {
+      first_missing = std::min(first_missing, index);
+      last_missing = index;
+    }
+  }
+  if (first_missing == UINT32_MAX) return;
+  start_fetch(request, request.first_block + first_missing, last_missing - first_missing + 1);
+}
+
+SliceHome::Outcome SliceHome::start_fetch(Request& request, uint64_t first_block,
+                                          uint32_t block_count) {
+  Fetch& fetch = request.fetch;
+  // Blocks that were cached at the first attempt may have been evicted since.
+  if (fetch.state == Fetch::State::kDone) {
+    record_probe("controller.fetch_repeated");
+    first_block = request.first_block;
+    block_count = request.block_count;
+  }
+  const VolumeId volume_id = request.header.volume_id;
+  const uint32_t flags =
+      request.header.operation == IoOperation::kQueryAllocation ? kPoolReadBitmapOnly : 0;
+  const auto handle_reply = [this, &request](PoolStatus status, ByteSpan body) {
+    finish_fetch(request, status, body);
+  };
+  if (is_pool_backing_off_ ||
+      !context_.pool.send_read(request.key, {0, volume_id, first_block, block_count, flags},
+                               bind_pool_callback(handle_reply))) {
+    return Outcome::kNeedsEvent;
+  }
+  ++context_.counters.read_miss_count;
+  request.retain_payload();
+  fetch.state = Fetch::State::kInFlight;
+  fetch.first_block = first_block;
+  fetch.block_count = block_count;
+  fetch.valid_blocks = {};
+  for (uint32_t index = 0; index < block_count; ++index) {
+    const Slot* slot = context_.cache.arena.find({volume_id, first_block + index});
+    if (slot == nullptr || slot->state == SlotState::kClean) fetch.valid_blocks.set(index);
+  }
+  if (is_rule_enabled("miss_awaits_pending_write")) {
+    for (const LogRecord& record : cache_.get_log()) invalidate_fetch(request, record.header);
+  }
+  if (!request.fetch_hook.is_linked()) fetching_requests_.push_back(request);
+  return Outcome::kHandled;
+}
+
+void SliceHome::invalidate_fetch(Request& request, const RecordHeader& header) {
+  Fetch& fetch = request.fetch;
+  if (!is_overlapping(header, request.header.volume_id, fetch.first_block, fetch.block_count) ||
+      !is_rule_enabled("invalidate_fetch")) {
+    return;
+  }
+  record_probe("controller.fetch_invalidated");
+  const uint64_t end_block =
+      std::min(header.first_block + header.block_count, fetch.first_block + fetch.block_count);
+  for (uint64_t block = std::max(header.first_block, fetch.first_block); block < end_block;
+       ++block) {
+    const uint64_t index = block - fetch.first_block;
+    fetch.valid_blocks.words[index / 64] &= ~(uint64_t{1} << (index % 64));
+  }
+}
+
+void SliceHome::finish_fetch(Request& request, PoolStatus status, ByteSpan body) {
+  Fetch& fetch = request.fetch;
+  // A part cannot fail, because other parts of its write may have been applied.
+  if (status == PoolStatus::kCorrupt && !request.is_part()) {
+    finish(request, IoStatus::kDataLost);
+    return;
+  }
+  if (status == PoolStatus::kOk && is_complete_reply(request, body)) {
+    fetch.state = Fetch::State::kDone;
+    fetch.reply.assign(body.begin(), body.end());
+    if (request.header.operation == IoOperation::kRead) cache_fetched_blocks(request);
+  } else {
+    fetch.state = Fetch::State::kNone;
+    is_pool_backing_off_ = true;
+  }
+  if (!request.queue_hook.is_linked()) execute(request);
+}
+
+void SliceHome::cache_fetched_blocks(const Request& request) {
+  const Fetch& fetch = request.fetch;
+  for (uint32_t index = 0; index < fetch.block_count && context_.cache.can_allocate(1); ++index) {
+    const BlockAddress address{request.header.volume_id, fetch.first_block + index};
+    if (!fetch.valid_blocks.test(index) || context_.cache.arena.find(address) != nullptr) continue;
+    if (const auto block = find_committed_block(request, address.block_index)) {
+      cache_.add_clean(address, block->data, block->checksum);
+    }
+  }
+}
+
+}  // namespace symblock

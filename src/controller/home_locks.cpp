@@ -1,0 +1,214 @@
+// A home's share in writes that span slices: its locks, and the intents that it coordinates.
+#include <algorithm>
+
+#include "base/checksum.hpp"
+#include "base/test_hooks.hpp"
+#include "controller/intent.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+namespace {
+
+// Control blocks cannot be evicted, so the number of intents is limited to a share of the cache.
+constexpr size_t kSlotsPerIntent = 128;
+
+bool is_covering(const LockValue& lock, VolumeId volume_id, uint64_t first_block,
+                 uint64_t block_count) {
+  return lock.intent.volume_id == volume_id && lock.first_block < first_block + block_count &&
+         first_block < lock.first_block + lock.block_count;
+}
+
+void erase_lock(std::vector<LockValue>& locks, VolumeId volume_id, uint64_t first_block) {
+  std::erase_if(locks, [&](const LockValue& lock) {
+    return lock.intent.volume_id == volume_id && lock.first_block == first_block;
+  });
+}
+
+bool is_lock_block(uint64_t block_index) {
+  return is_auxiliary_block(block_index) && get_auxiliary_index(block_index) == kLockIndex;
+}
+
+}  // namespace
+
+void SliceHome::load_locks() {
+  const auto add_lock = [&](const Slot& slot) {
+    locks_.push_back(load_value<LockValue>(view_slot(slot).data.data()));
+  };
+  for (const Slot& slot : cache_.get_control_slots()) {
+    if (is_lock_block(slot.address.block_index)) add_lock(slot);
+  }
+  for (const LogRecord& record : cache_.get_log()) {
+    const RecordHeader& header = record.header;
+    if (!is_lock_block(header.first_block) || header.block_count == 0) continue;
+    erase_lock(locks_, header.volume_id, get_anchor_block(header.first_block));
+    if (!header.is_deletion()) add_lock(record.slots.front());
+  }
+}
+
+void SliceHome::resume_intents() {
+  are_intents_resumed_ = true;
+  for (const Slot& slot : cache_.get_control_slots()) {
+    if (get_auxiliary_index(slot.address.block_index) != kIntentIndex) continue;
+    record_probe("controller.intent_resumed");
+    intents_.push_back(Intent::resume(*this, load_value<IntentValue>(view_slot(slot).data.data())));
+  }
+  for (const LockValue& lock : locks_) {
+    const auto is_owner = [&](const auto& intent) { return intent->get_id() == lock.intent; };
+    if (lock.first_block == lock.intent.anchor_block && std::ranges::none_of(intents_, is_owner)) {
+      record_probe("controller.intent_undone");
+      intents_.push_back(Intent::undo(*this, lock.intent));
+    }
+  }
+  context_.intent_count += intents_.size();
+}
+
+void SliceHome::advance_intents() {
+  if (!are_intents_resumed_) {
+    if (cache_.get_commit_version() < inherited_version_) return;
+    resume_intents();
+  }
+  release_abandoned_locks();
+  const size_t finished_count =
+      std::erase_if(intents_, [](const auto& intent) { return intent->advance(); });
+  context_.intent_count -= finished_count;
+  if (finished_count > 0) context_.has_new_space = true;
+}
+
+void SliceHome::release_abandoned_locks() {
+  for (size_t index = locks_.size(); index-- > 0;) {
+    const LockValue lock = locks_[index];
+    if (get_intent_fate(context_.get_map(), lock.intent) == IntentFate::kAbandoned &&
+        has_space(0)) {
+      record_probe("controller.lock_abandoned");
+      append_unlock(lock);
+    }
+  }
+}
+
+const LockValue* SliceHome::find_foreign_lock(const Request& request) const {
+  if (!is_rule_enabled("wait_for_locks")) return nullptr;
+  const uint32_t block_count =
+      std::min(request.block_count, count_blocks_in_slice(slice_, request.key));
+  for (const LockValue& lock : locks_) {
+    if (is_covering(lock, request.header.volume_id, request.first_block, block_count) &&
+        !(request.is_part() && lock.intent == request.get_intent_id())) {
+      return &lock;
+    }
+  }
+  return nullptr;
+}
+
+SliceHome::Outcome SliceHome::wait_for_lock(Request& request, const LockValue& lock) {
+  if (!request.is_part() && get_intent_fate(context_.get_map(), lock.intent) == IntentFate::kLost) {
+    return finish(request, IoStatus::kDataLost);
+  }
+  record_probe("controller.request_awaits_lock");
+  return Outcome::kNeedsEvent;
+}
+
+SliceHome::Outcome SliceHome::try_start_intent(Request& request) {
+  const IoRequest& header = request.header;
+  const ClusterMap& map = context_.get_map();
+  const Volume& volume = *map.find_volume(header.volume_id);
+  const uint64_t end_block = request.first_block + request.block_count;
+  for (uint64_t block = request.first_block; block < end_block;) {
+    const RoutingKey key = get_routing_key(header.volume_id, block);
+    const Slice& slice = map.get_slice(key);
+    if (is_data_lost(slice, volume)) return finish(request, IoStatus::kDataLost);
+    block += count_blocks_in_slice(slice, key);
+  }
+  // The previous intent at this anchor still owns the auxiliary blocks.
+  const auto has_same_anchor = [&](const auto& intent) {
+    return intent->get_id().volume_id == header.volume_id &&
+           intent->get_id().anchor_block == request.first_block;
+  };
+  if (!are_intents_resumed_ || std::ranges::any_of(intents_, has_same_anchor)) {
+    return Outcome::kNeedsEvent;
+  }
+  // Not kNeedsSpace, which would hold up the parts that other intents wait for.
+  if (context_.intent_count > context_.cache.arena.get_capacity() / kSlotsPerIntent) {
+    block_on_space();
+    return Outcome::kNeedsEvent;
+  }
+  if (!has_space(1)) return Outcome::kNeedsSpace;
+  record_probe("controller.intent_started");
+  request.retain_payload();
+  request.fetch_hook.unlink();
+  intents_.push_back(Intent::start(*this, request));
+  ++context_.intent_count;
+  ++context_.counters.host_operation_count;
+  has_slow_work_ = true;
+  schedule();
+  return Outcome::kHandled;
+}
+
+SliceHome::Outcome SliceHome::try_unlock(Request& request) {
+  if (!has_space(0)) return Outcome::kNeedsEvent;
+  const VolumeId volume_id = request.header.volume_id;
+  for (size_t index = locks_.size(); index-- > 0;) {
+    const LockValue lock = locks_[index];
+    if (lock.intent == request.get_intent_id() &&
+        is_covering(lock, volume_id, request.first_block, request.block_count)) {
+      append_unlock(lock);
+    }
+  }
+  // The answer also waits for an unlock that an earlier attempt logged.
+  append_without_data({.volume_id = volume_id, .first_block = request.first_block}).reply =
+      request.reply;
+  context_.router.release(request);
+  return Outcome::kHandled;
+}
+
+// A coordinator repeats a part only after it has given up the previous attempt, which must then not
+// run after the unlock.
+void SliceHome::drop_superseded_parts(const Request& request) {
+  if (request.part.operation == PartOperation::kReadPayload) return;
+  const auto supersede = [&](Request& other) {
+    if (other.part.operation == PartOperation::kLockAndApply &&
+        other.get_intent_id() == request.get_intent_id() &&
+        other.map_version <= request.map_version && context_.router.is_connected(request.reply)) {
+      record_probe("controller.part_superseded");
+      context_.router.send_reply(std::exchange(other.reply, {}), IoStatus::kRetry);
+    }
+  };
+  std::ranges::for_each(waiting_requests_, supersede);
+  std::ranges::for_each(blocked_requests_, supersede);
+  std::ranges::for_each(fetching_requests_, supersede);
+}
+
+LogRecord& SliceHome::append_control_block(RecordHeader header, ByteSpan value) {
+  header.block_count = 1;
+  return append_record(header, [&](uint32_t, MutableByteSpan block) {
+    std::ranges::fill(block, std::byte{0});
+    store_bytes(block.data(), value);
+    return compute_checksum(block);
+  });
+}
+
+void SliceHome::append_lock(const LockValue& lock) {
+  const auto is_containing = [&](const LockValue& held) {
+    return held.intent == lock.intent && held.first_block <= lock.first_block &&
+           held.first_block + held.block_count >= lock.first_block + lock.block_count;
+  };
+  if (std::ranges::any_of(locks_, is_containing)) return;
+  erase_lock(locks_, lock.intent.volume_id, lock.first_block);
+  locks_.push_back(lock);
+  has_slow_work_ = true;
+  append_control_block({.volume_id = lock.intent.volume_id,
+                        .first_block = make_auxiliary_block(lock.first_block, kLockIndex)},
+                       std::as_bytes(std::span(&lock, 1)));
+}
+
+// Later requests are ordered after the unlock in the log, and the locked data has committed, so the
+// lock ends here rather than at its commit.
+void SliceHome::append_unlock(const LockValue& lock) {
+  erase_lock(locks_, lock.intent.volume_id, lock.first_block);
+  append_without_data({.volume_id = lock.intent.volume_id,
+                       .first_block = make_auxiliary_block(lock.first_block, kLockIndex),
+                       .block_count = 1,
+                       .flags = kRecordDeletes});
+  schedule();
+}
+
+}  // namespace symblock

@@ -1,0 +1,105 @@
+// Copying a slice to its syncing copy.
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+#include "map/slice_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+// Writes wait for a copy's window, so a copy whose window stays closed is abandoned.
+constexpr uint32_t kAbortTickCount = 20;
+
+}  // namespace
+
+bool SliceHome::can_start_copy() const { return is_active_ && syncing_.link->has_window(); }
+
+// Slices with one copy come before planned moves, and busy slices before idle ones.
+uint64_t SliceHome::get_copy_priority() const {
+  return (has_mirror() ? 0 : uint64_t{1} << 32) + activity_;
+}
+
+void SliceHome::start_copy() {
+  Channel& channel = *syncing_.link->get_channel();
+  const SyncHeader header{slice_.first_key};
+  channel.send(MessageType::kSyncBegin, header);
+  for (const ByteVector& records : encode_metadata()) {
+    channel.send(MessageType::kSyncRecords, header, records);
+    const auto block_count = static_cast<uint32_t>(records.size() / kBlockSize + 1);
+    syncing_.link->add_waiter({.home = this, .block_count = block_count, .is_copy = true});
+  }
+  syncing_.state = FollowerState::kCopying;
+  for (const LogRecord& record : cache_.get_log()) send_record(syncing_, record);
+  copy_start_version_ = cache_.get_log().empty() ? cache_.get_last_version()
+                                                 : cache_.get_log().front().header.version - 1;
+  copy_blocks_.reserve(cache_.get_dirty_count());
+  for (const Slot& slot : cache_.get_dirty_slots()) {
+    copy_start_version_ = std::max(copy_start_version_, slot.version);
+    copy_blocks_.push_back(slot.address);
+  }
+}
+
+bool SliceHome::send_copy_chunk(uint32_t block_count) {
+  if (!is_copying() || !syncing_.link->has_window()) return false;
+  // A block with a newer version has reached the copy as a record.
+  boost::container::small_vector<const Slot*, 32> slots;
+  for (; !copy_blocks_.empty() && slots.size() < block_count; copy_blocks_.pop_back()) {
+    const Slot* slot = context_.cache.arena.find(copy_blocks_.back());
+    if (slot != nullptr && slot->state == SlotState::kDirty &&
+        slot->version <= copy_start_version_) {
+      slots.push_back(slot);
+    }
+  }
+  Channel& channel = *syncing_.link->get_channel();
+  const SyncHeader header{slice_.first_key};
+  if (!slots.empty()) {
+    std::byte* output =
+        store_value(channel.append_frame(MessageType::kSyncRecords,
+                                         sizeof header + slots.size() * kEncodedSlotSize),
+                    header);
+    for (const Slot* slot : slots) output = encode_slot(output, context_.cache.arena, *slot);
+    syncing_.link->add_waiter(
+        {.home = this, .block_count = static_cast<uint32_t>(slots.size()), .is_copy = true});
+    context_.counters.synced_bytes += slots.size() * kBlockSize;
+  }
+  if (!copy_blocks_.empty() || !has_space(0)) return !slots.empty();
+
+  // The empty record gives the copy a shared version of this epoch, which an older copy of the
+  // range in a restored cache file cannot have.
+  copy_blocks_.shrink_to_fit();
+  copy_end_version_ = append_without_data({}).header.version;
+  channel.send(MessageType::kSyncEnd, header);
+  send_progress();
+  syncing_.state = FollowerState::kWitness;
+  syncing_.confirmed_ticket = last_ticket_;
+  return true;
+}
+
+// The end follows its record in the same batch, so one barrier acknowledges both.
+void SliceHome::finish_copy() {
+  if (is_copy_complete_ || syncing_.state != FollowerState::kWitness ||
+      syncing_.acknowledged_version < copy_end_version_) {
+    return;
+  }
+  is_copy_complete_ = true;
+  record_probe("controller.copy_completed");
+  context_.control.propose(make_in_sync_transition(slice_.first_key, slice_.epoch));
+}
+
+void SliceHome::check_copy_progress() {
+  if (syncing_.is_required() || !syncing_.link->is_window_closed()) {
+    if (!should_clean()) copy_stall_tick_count_ = 0;
+    return;
+  }
+  ++copy_stall_tick_count_;
+  syncing_.link->request_barrier();
+  if (is_copying() && copy_stall_tick_count_ >= kAbortTickCount) {
+    record_probe("controller.copy_aborted");
+    syncing_.link->get_channel()->send(MessageType::kSyncBegin, SyncHeader{slice_.first_key});
+    syncing_.state = FollowerState::kIdle;
+    copy_blocks_.clear();
+    context_.sync_scheduler.enqueue(*this);
+  }
+}
+
+}  // namespace symblock

@@ -1,0 +1,247 @@
+#include "controller/intent.hpp"
+
+#include <algorithm>
+
+#include "base/checksum.hpp"
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+
+Intent::Intent(SliceHome& home, const IntentValue& value, Phase phase)
+    : home_(home), value_(value), phase_(phase) {}
+
+std::unique_ptr<Intent> Intent::start(SliceHome& home, Request& request) {
+  const IoRequest& header = request.header;
+  const IntentId id{header.session_id, header.request_id, header.volume_id, request.first_block,
+                    home.context_.get_map().version};
+  std::unique_ptr<Intent> intent(new Intent(
+      home, {id, header.offset, header.length, header.operation == IoOperation::kTrim ? 1U : 0U},
+      Phase::kStoringPayload));
+  intent->request_ = &request;
+  home.append_lock({id, request.first_block, count_blocks_in_slice(home.slice_, request.key)});
+  return intent;
+}
+
+std::unique_ptr<Intent> Intent::resume(SliceHome& home, const IntentValue& value) {
+  std::unique_ptr<Intent> intent(new Intent(home, value, Phase::kLoadingPayload));
+  if (intent->find_anchor_lock() == nullptr && is_rule_enabled("apply_only_under_anchor_lock")) {
+    intent->phase_ = Phase::kUnlockingParts;
+  }
+  return intent;
+}
+
+std::unique_ptr<Intent> Intent::undo(SliceHome& home, const IntentId& id) {
+  // The payload's size is unknown, so the largest is deleted.
+  return std::unique_ptr<Intent>(
+      new Intent(home, {.id = id, .length = kMaxRequestSize}, Phase::kDeleting));
+}
+
+ByteSpan Intent::get_payload() const {
+  return request_ != nullptr ? request_->get_data() : ByteSpan(loaded_payload_);
+}
+
+const LockValue* Intent::find_anchor_lock() const {
+  const auto lock = std::ranges::find_if(home_.locks_, [&](const LockValue& candidate) {
+    return candidate.intent == value_.id && candidate.first_block == value_.id.anchor_block;
+  });
+  return lock == home_.locks_.end() ? nullptr : &*lock;
+}
+
+void Intent::enter_phase(Phase phase) {
+  phase_ = phase;
+  position_ = 0;
+  attempt_ = nullptr;
+}
+
+bool Intent::advance() {
+  const IntentFate fate = get_intent_fate(home_.context_.get_map(), value_.id);
+  if (fate != IntentFate::kCompletes && phase_ < Phase::kDeleting) {
+    record_probe("controller.intent_dropped");
+    if (request_ != nullptr) home_.context_.router.finish(*take_request(), IoStatus::kNoVolume);
+    enter_phase(Phase::kDeleting);
+  }
+  while (phase_ != Phase::kFinished && take_step()) {
+  }
+  return phase_ == Phase::kFinished;
+}
+
+bool Intent::take_step() {
+  if (home_.cache_.get_commit_version() < awaited_version_) return false;
+  switch (phase_) {
+    case Phase::kStoringPayload:
+      return store_payload();
+    case Phase::kAwaitingCommit:
+      enter_phase(Phase::kApplying);
+      return true;
+    case Phase::kLoadingPayload:
+      return run_parts(PartOperation::kReadPayload, get_payload_size(), Phase::kApplying);
+    case Phase::kApplying:
+      return run_parts(PartOperation::kLockAndApply, value_.length, Phase::kUnlockingAnchor);
+    case Phase::kUnlockingAnchor:
+      return unlock_anchor();
+    case Phase::kUnlockingParts:
+      return run_parts(PartOperation::kUnlock, value_.length, Phase::kDeleting);
+    default:
+      return delete_blocks();
+  }
+}
+
+bool Intent::store_payload() {
+  const IntentId& id = value_.id;
+  const uint32_t size = std::min(get_payload_size() - position_, kExtentSize);
+  const uint32_t block_count = size == 0 ? 1 : count_touched_blocks(0, size);
+  if (!home_.has_space(block_count)) {
+    home_.block_on_space();
+    return false;
+  }
+  if (size == 0) {
+    const RecordHeader header{.volume_id = id.volume_id,
+                              .first_block = make_auxiliary_block(id.anchor_block, kIntentIndex),
+                              .session_id = id.session_id,
+                              .request_id = id.request_id,
+                              .watermark = request_->header.watermark};
+    awaited_version_ =
+        home_.append_control_block(header, std::as_bytes(std::span(&value_, 1))).header.version;
+    enter_phase(Phase::kAwaitingCommit);
+    return true;
+  }
+  const ByteSpan chunk = get_payload().subspan(position_, size);
+  const uint32_t first_index = kFirstPayloadIndex + position_ / kBlockSize;
+  home_.append_record({.volume_id = id.volume_id,
+                       .first_block = make_auxiliary_block(id.anchor_block, first_index),
+                       .block_count = block_count},
+                      [&](uint32_t index, MutableByteSpan block) {
+                        std::byte* end =
+                            store_bytes(block.data(), get_block_fragment(chunk, 0, index));
+                        std::fill(end, block.data() + block.size(), std::byte{0});
+                        return compute_checksum(block);
+                      });
+  position_ += size;
+  return true;
+}
+
+// Sends the parts one after another, in address order, which keeps the locks free of deadlock.
+bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phase) {
+  if (attempt_) {
+    const ShardContext& context = home_.context_;
+    if (attempt_->status == IoStatus::kOk &&
+        (operation != PartOperation::kReadPayload || append_loaded_payload(*attempt_))) {
+      position_ += attempt_->length;
+    } else if (context.get_map().get_slice(attempt_->key).epoch <= attempt_->map_version &&
+               (!attempt_->status ||
+                context.reactor.get_time() - attempt_->start_time < kTickInterval)) {
+      return false;
+    }
+    attempt_ = nullptr;
+  }
+  if (position_ == length) {
+    enter_phase(next_phase);
+    return true;
+  }
+  send_part(operation);
+  return false;
+}
+
+void Intent::send_part(PartOperation operation) {
+  ShardContext& context = home_.context_;
+  const IntentId& id = value_.id;
+  IoRequest header{.session_id = id.session_id,
+                   .request_id = id.request_id,
+                   .volume_id = id.volume_id,
+                   .offset = value_.offset + position_,
+                   .operation = value_.is_trim != 0 ? IoOperation::kTrim : IoOperation::kWrite};
+  const bool is_payload_read = operation == PartOperation::kReadPayload;
+  const uint64_t first_block = is_payload_read ? id.anchor_block : header.offset / kBlockSize;
+  const RoutingKey key = get_routing_key(id.volume_id, first_block);
+  const Slice& slice = context.get_map().get_slice(key);
+  if (!slice.home) return;
+  const auto slice_size = static_cast<uint32_t>(count_blocks_in_slice(slice, key) * kBlockSize -
+                                                header.offset % kBlockSize);
+  const uint32_t length =
+      std::min(value_.length - position_, is_payload_read ? kExtentSize : slice_size);
+  header.length = length;
+  uint32_t block_count = count_touched_blocks(header.offset, length);
+  if (is_payload_read) {
+    header.operation = IoOperation::kRead;
+    header.offset = position_;
+  } else if (operation == PartOperation::kUnlock) {
+    header.operation = IoOperation::kTrim;
+    header.offset = first_block * kBlockSize;
+    header.length = block_count * kBlockSize;
+  }
+  ByteSpan data;
+  if (header.operation == IoOperation::kWrite) {
+    data = get_payload().subspan(position_, length);
+  } else {
+    block_count = 0;
+  }
+
+  auto attempt = std::make_shared<Attempt>(
+      Attempt{key, context.get_map().version, context.reactor.get_time(), length});
+  const auto handle_reply = [attempt, home = HomePointer(&home_)](IoStatus status, ByteSpan body) {
+    attempt->status = status;
+    attempt->body.assign(body.begin(), body.end());
+    if (!home->is_closed()) home->schedule();
+  };
+  const PartHeader part{id.anchor_block, static_cast<MapVersion>(id.map_version), operation};
+  std::byte* output =
+      context.get_peer_link(slice.home->shard)
+          .send_request(MessageType::kPartRequest, header,
+                        sizeof part + block_count * sizeof(uint32_t) + data.size(), handle_reply);
+  if (output == nullptr) return;
+  output = store_value(output, part);
+  for (uint32_t index = 0; index < block_count; ++index) {
+    output = store_value(output, compute_checksum(get_block_fragment(data, header.offset, index)));
+  }
+  store_bytes(output, data);
+  attempt_ = std::move(attempt);
+}
+
+bool Intent::append_loaded_payload(const Attempt& attempt) {
+  const RecordView blocks{{.block_count = count_touched_blocks(0, attempt.length)},
+                          attempt.body.data()};
+  if (attempt.body.size() != blocks.header.get_encoded_size() - sizeof(RecordHeader)) return false;
+  for (uint32_t index = 0; index < blocks.header.block_count; ++index) {
+    if (compute_checksum(blocks.get_block(index)) != blocks.get_checksum(index)) return false;
+  }
+  const std::byte* data = blocks.get_block(0).data();
+  loaded_payload_.insert(loaded_payload_.end(), data, data + attempt.length);
+  return true;
+}
+
+// Every part is saved and locked, so the write is acknowledged here.
+bool Intent::unlock_anchor() {
+  if (request_ != nullptr) home_.context_.router.finish(*take_request(), IoStatus::kOk);
+  loaded_payload_ = ByteVector();
+  if (!home_.has_space(0)) return false;
+  if (const LockValue* lock = find_anchor_lock()) home_.append_unlock(LockValue(*lock));
+  awaited_version_ = home_.cache_.get_last_version();
+  enter_phase(Phase::kUnlockingParts);
+  return true;
+}
+
+bool Intent::delete_blocks() {
+  if (!home_.has_space(0)) return false;
+  const IntentId& id = value_.id;
+  const auto delete_range = [&](uint32_t first_index, uint32_t block_count) {
+    home_.append_without_data({.volume_id = id.volume_id,
+                               .first_block = make_auxiliary_block(id.anchor_block, first_index),
+                               .block_count = block_count,
+                               .flags = kRecordDeletes});
+  };
+  if (const uint32_t size = std::min(get_payload_size() - position_, kExtentSize); size != 0) {
+    delete_range(kFirstPayloadIndex + position_ / kBlockSize, count_touched_blocks(0, size));
+    position_ += size;
+    return true;
+  }
+  delete_range(kIntentIndex, 1);
+  // An undone or dropped intent may still have its first lock.
+  const LockValue* lock = find_anchor_lock();
+  if (lock != nullptr) home_.append_unlock(LockValue(*lock));
+  enter_phase(Phase::kFinished);
+  return true;
+}
+
+}  // namespace symblock

@@ -1,0 +1,80 @@
+// The coordinator of one write that spans slices. It lives in the home of the write's first block.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "controller/control_blocks.hpp"
+#include "controller/peer_messages.hpp"
+#include "controller/request.hpp"
+
+namespace symblock {
+
+class SliceHome;
+
+class Intent {
+ public:
+  // Takes over `request`, and locks its first part.
+  static std::unique_ptr<Intent> start(SliceHome& home, Request& request);
+  // Continues a committed intent that an earlier activation left.
+  static std::unique_ptr<Intent> resume(SliceHome& home, const IntentValue& value);
+  // Removes the first lock and the payload of an intent that was never stored.
+  static std::unique_ptr<Intent> undo(SliceHome& home, const IntentId& id);
+
+  [[nodiscard]] const IntentId& get_id() const { return value_.id; }
+  // Returns the host's request if it is still unanswered.
+  Request* take_request() { return std::exchange(request_, nullptr); }
+
+  // Takes every step that is possible now. Returns true once the intent is finished.
+  bool advance();
+
+ private:
+  enum class Phase : uint8_t {
+    kStoringPayload,
+    kAwaitingCommit,
+    kLoadingPayload,
+    kApplying,
+    kUnlockingAnchor,
+    kUnlockingParts,
+    kDeleting,
+    kFinished,
+  };
+
+  // A part request in flight. The reply's callback shares it, and so may outlive the intent.
+  struct Attempt {
+    RoutingKey key = 0;
+    MapVersion map_version = 0;
+    Timestamp start_time;
+    uint32_t length = 0;
+    std::optional<IoStatus> status;
+    ByteVector body;
+  };
+
+  Intent(SliceHome& home, const IntentValue& value, Phase phase);
+
+  [[nodiscard]] uint32_t get_payload_size() const {
+    return value_.is_trim != 0 ? 0 : value_.length;
+  }
+  [[nodiscard]] ByteSpan get_payload() const;
+  [[nodiscard]] const LockValue* find_anchor_lock() const;
+  void enter_phase(Phase phase);
+  // Each returns whether it made progress.
+  bool take_step();
+  bool store_payload();
+  bool run_parts(PartOperation operation, uint32_t length, Phase next_phase);
+  bool unlock_anchor();
+  bool delete_blocks();
+  void send_part(PartOperation operation);
+  [[nodiscard]] bool append_loaded_payload(const Attempt& attempt);
+
+  SliceHome& home_;
+  IntentValue value_;
+  Phase phase_;
+  Request* request_ = nullptr;
+  ByteVector loaded_payload_;
+  uint32_t position_ = 0;  // The bytes of the write that the phase has finished.
+  WriteVersion awaited_version_ = 0;
+  std::shared_ptr<Attempt> attempt_;
+};
+
+}  // namespace symblock

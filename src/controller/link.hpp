@@ -1,0 +1,58 @@
+// A shard's outgoing connection to another shard: reconnection and detection of silence.
+#pragma once
+
+#include <cstdint>
+
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+// Timeouts count ticks rather than time, so a shard that was paused blames nobody for it.
+inline constexpr Duration kTickInterval = std::chrono::milliseconds(10);
+
+class Link {
+ public:
+  Link(Messenger& messenger, ShardId shard) : messenger_(messenger), shard_(shard) {}
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  virtual ~Link() = default;
+
+  [[nodiscard]] ShardId get_shard() const { return shard_; }
+
+  // Connects if necessary. Returns null while the node is down or the link is backing off.
+  Channel* get_channel() { return channel_ != nullptr ? channel_ : open_channel(); }
+
+  bool handle_message(const Message& message) {
+    silent_tick_count_ = 0;
+    failure_count_ = 0;
+    return handle_reply(message);
+  }
+  void handle_close();
+  void handle_map();
+  // Returns whether the peer has been needed and silent for `timeout_tick_count` ticks.
+  bool handle_tick(uint32_t timeout_tick_count);
+
+ protected:
+  virtual bool handle_reply(const Message& message) = 0;
+  // Fails everything in flight.
+  virtual void handle_disconnect() = 0;
+  [[nodiscard]] virtual bool is_waiting() const = 0;
+  // Sends a message that the peer answers at once.
+  virtual void send_probe() = 0;
+
+  void request_probe() { needs_probe_ = true; }
+
+ private:
+  Channel* open_channel();
+
+  Messenger& messenger_;
+  ShardId shard_;
+  Channel* channel_ = nullptr;
+  uint32_t failure_count_ = 0;
+  uint32_t backoff_tick_count_ = 0;
+  uint32_t silent_tick_count_ = 0;
+  bool was_needed_ = false;
+  bool needs_probe_ = false;
+};
+
+}  // namespace symblock

@@ -1,0 +1,146 @@
+#include "controller/mirror_server.hpp"
+
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kMaxWindowBlockCount = 8192;
+
+}  // namespace
+
+bool MirrorServer::handle_message(Channel& channel, const Message& message) {
+  switch (message.type) {
+    case MessageType::kMirrorRecord:
+    case MessageType::kSliceProgress:
+      return handle_progress(channel, message);
+    case MessageType::kMirrorBarrier:
+      return handle_barrier(channel, message.body);
+    case MessageType::kActivate:
+      return handle_activation(channel, message);
+    case MessageType::kSyncBegin:
+    case MessageType::kSyncRecords:
+    case MessageType::kSyncEnd:
+      return handle_sync(channel, message);
+    default:
+      return false;
+  }
+}
+
+LocalCopy* MirrorServer::find_current_copy(const Channel& channel, const Message& message,
+                                           RoutingKey key) {
+  LocalCopy* copy = context_.slices.find_copy(key);
+  if (copy == nullptr || copy->epoch > message.map_version ||
+      (copy->role != CopyRole::kMirror && copy->role != CopyRole::kSyncing) ||
+      copy->home_shard != channel.get_peer().shard) {
+    record_probe("mirror.stale_message");
+    return nullptr;
+  }
+  return copy;
+}
+
+MirrorAck MirrorServer::make_ack(uint64_t barrier_number) const {
+  const size_t room = context_.get_mirror_room();
+  const size_t window = room == 0 ? 0 : room / std::max<size_t>(streams_.size(), 1) + 1;
+  return {barrier_number, static_cast<uint32_t>(std::min(window, kMaxWindowBlockCount)),
+          context_.destage_scheduler.is_cache_under_pressure() ? kMirrorNeedsDestage : 0};
+}
+
+bool MirrorServer::handle_barrier(Channel& channel, ByteSpan body) {
+  const auto barrier = consume_value<MirrorBarrier>(body);
+  if (!barrier) return false;
+  streams_[channel.get_id()] = {&channel, barrier->number};
+  // Keeps the state that every home knows equal to the announced one.
+  announce_space();
+  channel.send(MessageType::kMirrorAck, make_ack(barrier->number));
+  return true;
+}
+
+void MirrorServer::announce_space() {
+  MirrorAck ack = make_ack(0);
+  const bool is_window_closed = ack.window_block_count == 0;
+  if (is_window_closed == was_window_closed_ && ack.flags == announced_flags_) return;
+  was_window_closed_ = is_window_closed;
+  announced_flags_ = ack.flags;
+  for (const auto& [id, stream] : streams_) {
+    ack.barrier_number = stream.barrier_number;
+    stream.channel->send(MessageType::kMirrorAck, ack);
+  }
+}
+
+bool MirrorServer::handle_activation(Channel& channel, const Message& message) {
+  ByteSpan body = message.body;
+  auto activation = consume_value<Activation>(body);
+  if (!activation) return false;
+  const LocalCopy* copy = find_current_copy(channel, message, activation->slice_key);
+  if (copy == nullptr) return true;
+  CachedSlice& cache = *copy->cache;
+  if (cache.get_last_version() > activation->last_version &&
+      is_rule_enabled("truncate_at_activation")) {
+    record_probe("mirror.log_truncated");
+    cache.truncate_log(activation->last_version);
+  }
+  cache.raise_shared_version(cache.get_last_version());
+  activation->last_version = cache.get_last_version();
+  channel.send(MessageType::kActivateReply, *activation);
+  return true;
+}
+
+bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
+  ByteSpan body = message.body;
+  const auto progress = consume_value<SliceProgress>(body);
+  if (!progress) return false;
+  LocalCopy* copy = find_current_copy(channel, message, progress->slice_key);
+  if (copy == nullptr) return true;
+  CachedSlice& cache = *copy->cache;
+  for (RecordList& log = cache.get_log();
+       !log.empty() && log.front().header.version <= progress->commit_version;) {
+    cache.commit_front((log.front().header.flags & kRecordNeedsPool) != 0);
+  }
+  if (progress->clean_version != 0) {
+    cache.mark_clean_through(progress->clean_version);
+    context_.has_new_space = true;
+  }
+  if (message.type == MessageType::kSliceProgress) return true;
+
+  const auto record = consume_record(body);
+  if (!record || record->header.version <= cache.get_last_version()) return false;
+  if (!reserve_space(channel, record->header)) return true;
+  cache.append(*record);
+  if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
+  ++copy->mirrored_record_count;
+  ++context_.counters.mirrored_record_count;
+  return true;
+}
+
+bool MirrorServer::handle_sync(Channel& channel, const Message& message) {
+  ByteSpan body = message.body;
+  const auto header = consume_value<SyncHeader>(body);
+  if (!header) return false;
+  const LocalCopy* copy = find_current_copy(channel, message, header->slice_key);
+  if (copy == nullptr || copy->role != CopyRole::kSyncing) return true;
+  CachedSlice& cache = *copy->cache;
+  if (message.type == MessageType::kSyncBegin) {
+    cache.truncate_log(0);
+    if (is_rule_enabled("clear_at_sync_begin")) cache.clear();
+  } else if (message.type == MessageType::kSyncEnd) {
+    cache.raise_shared_version(cache.get_last_version());
+  }
+  while (!body.empty()) {
+    const auto record = consume_record(body);
+    if (!record) return false;
+    if (!reserve_space(channel, record->header)) return true;
+    cache.add_committed(*record);
+  }
+  return true;
+}
+
+bool MirrorServer::reserve_space(Channel& channel, const RecordHeader& header) {
+  if (context_.cache.can_allocate(header.get_data_block_count())) return true;
+  record_probe("mirror.cache_overflow");
+  context_.messenger.close(channel);
+  return false;
+}
+
+}  // namespace symblock

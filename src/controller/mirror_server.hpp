@@ -1,0 +1,43 @@
+// The receiving side of mirror streams and slice copies.
+#pragma once
+
+#include <map>
+
+#include "controller/peer_messages.hpp"
+#include "controller/slice_table.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+class MirrorServer {
+ public:
+  explicit MirrorServer(ShardContext& context) : context_(context) {}
+
+  bool handle_message(Channel& channel, const Message& message);
+  void handle_close(Channel& channel) { streams_.erase(channel.get_id()); }
+  // Tells every home if the window has opened or closed, or the need for destage has changed.
+  void announce_space();
+
+ private:
+  struct Stream {
+    Channel* channel = nullptr;
+    uint64_t barrier_number = 0;
+  };
+
+  // Returns the copy that a message of the slice's current home is for, or null.
+  LocalCopy* find_current_copy(const Channel& channel, const Message& message, RoutingKey key);
+  [[nodiscard]] MirrorAck make_ack(uint64_t barrier_number) const;
+  bool handle_barrier(Channel& channel, ByteSpan body);
+  bool handle_activation(Channel& channel, const Message& message);
+  bool handle_progress(Channel& channel, const Message& message);
+  bool handle_sync(Channel& channel, const Message& message);
+  // Closes the channel if the cache cannot take the record. The home then sends it again.
+  bool reserve_space(Channel& channel, const RecordHeader& header);
+
+  ShardContext& context_;
+  std::map<ChannelId, Stream> streams_;
+  bool was_window_closed_ = false;
+  uint32_t announced_flags_ = 0;
+};
+
+}  // namespace symblock

@@ -1,0 +1,111 @@
+#include "controller/peer_link.hpp"
+
+#include <utility>
+
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+
+PeerLink::PeerLink(ShardContext& context, ShardId shard)
+    : Link(context.messenger, shard), context_(context) {}
+
+PeerLink::~PeerLink() = default;
+
+void PeerLink::add_waiter(Waiter waiter) {
+  waiter.barrier_number = sent_barrier_number_ + 1;
+  unacknowledged_block_count_ += waiter.block_count;
+  if (waiter.is_copy) context_.sync_scheduler.add_in_flight(waiter.block_count);
+  if (waiters_.full()) waiters_.set_capacity(2 * waiters_.capacity() + 16);
+  waiters_.push_back(std::move(waiter));
+  request_barrier();
+}
+
+PeerLink::Waiter PeerLink::pop_waiter() {
+  Waiter waiter = std::move(waiters_.front());
+  waiters_.pop_front();
+  unacknowledged_block_count_ -= waiter.block_count;
+  if (waiter.is_copy) context_.sync_scheduler.remove_in_flight(waiter.block_count);
+  return waiter;
+}
+
+void PeerLink::request_barrier() {
+  if (!std::exchange(is_barrier_requested_, true)) context_.barrier_links.push_back(this);
+}
+
+void PeerLink::flush_barrier() {
+  is_barrier_requested_ = false;
+  if (Channel* channel = get_channel()) {
+    channel->send(MessageType::kMirrorBarrier, MirrorBarrier{++sent_barrier_number_});
+  }
+}
+
+std::byte* PeerLink::send_request(MessageType type, IoRequest header, size_t extra_size,
+                                  ReplyCallback callback) {
+  Channel* channel = get_channel();
+  if (channel == nullptr) return nullptr;
+  header.tag = next_tag_++;
+  const uint32_t cost = std::max(kBlockSize, get_request_cost(header.operation, header.length));
+  requests_.emplace(header.tag, PendingRequest{std::move(callback), cost});
+  request_bytes_ += cost;
+  return store_value(channel->append_frame(type, sizeof header + extra_size), header);
+}
+
+bool PeerLink::handle_reply(const Message& message) {
+  ByteSpan body = message.body;
+  if (message.type == MessageType::kMirrorAck) {
+    const auto ack = consume_value<MirrorAck>(body);
+    if (!ack || ack->barrier_number > sent_barrier_number_) return false;
+    handle_ack(*ack);
+    return true;
+  }
+  if (message.type == MessageType::kActivateReply) {
+    const auto reply = consume_value<Activation>(body);
+    if (!reply) return false;
+    if (SliceHome* home = context_.slices.find_home(reply->slice_key)) {
+      home->handle_activation_reply(*this, *reply);
+    }
+    return true;
+  }
+  const auto reply = consume_value<IoReply>(body);
+  if (message.type != MessageType::kIoReply || !reply) return false;
+  handle_io_reply(*reply, body);
+  return true;
+}
+
+void PeerLink::handle_ack(const MirrorAck& ack) {
+  const bool had_window = has_window();
+  acknowledged_barrier_number_ = std::max(acknowledged_barrier_number_, ack.barrier_number);
+  window_ = ack.window_block_count;
+  const bool needed_destage = std::exchange(needs_destage_, (ack.flags & kMirrorNeedsDestage) != 0);
+  if (needs_destage_ && !needed_destage) context_.destage_scheduler.check_pressure();
+  while (!waiters_.empty() && waiters_.front().barrier_number <= ack.barrier_number) {
+    const Waiter waiter = pop_waiter();
+    if (!waiter.home->is_closed()) waiter.home->handle_acknowledgement(*this, waiter);
+  }
+  if (!had_window && has_window()) context_.has_new_space = true;
+}
+
+void PeerLink::handle_io_reply(const IoReply& reply, ByteSpan body) {
+  auto entry = requests_.extract(reply.tag);
+  if (!entry) return;
+  request_bytes_ -= entry.mapped().cost;
+  entry.mapped().callback(reply.status, body);
+}
+
+void PeerLink::handle_disconnect() {
+  while (!waiters_.empty()) pop_waiter();
+  acknowledged_barrier_number_ = sent_barrier_number_;
+  window_ = 0;
+  // The peer may have closed the connection because it had no room.
+  if (context_.get_map().is_node_up(get_shard().node)) context_.destage_scheduler.check_pressure();
+  context_.slices.restart_homes_using(*this);
+  request_bytes_ = 0;
+  for (auto& [tag, request] : std::exchange(requests_, {})) request.callback(IoStatus::kRetry, {});
+}
+
+bool PeerLink::is_waiting() const {
+  return acknowledged_barrier_number_ < sent_barrier_number_ || !requests_.empty();
+}
+
+}  // namespace symblock

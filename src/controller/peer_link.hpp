@@ -1,0 +1,81 @@
+// The connection to another controller shard: mirror streams, forwarded requests and parts.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <functional>
+#include <map>
+
+#include "controller/link.hpp"
+#include "controller/peer_messages.hpp"
+
+namespace symblock {
+
+class SliceHome;
+struct ShardContext;
+using HomePointer = boost::intrusive_ptr<SliceHome>;
+
+class PeerLink final : public Link {
+ public:
+  // `body` is what follows the IoReply. A broken connection gives kRetry.
+  using ReplyCallback = std::function<void(IoStatus status, ByteSpan body)>;
+
+  // What a home learns when the peer has handled everything sent so far.
+  struct Waiter {
+    HomePointer home;
+    WriteVersion version = 0;  // The peer has the slice's records up to this one.
+    uint64_t ticket = 0;       // The peer confirms the slice's reads up to this one.
+    uint32_t block_count = 0;  // Charged to the window.
+    bool is_copy = false;      // The blocks belong to a slice copy.
+    uint64_t barrier_number = 0;
+  };
+
+  PeerLink(ShardContext& context, ShardId shard);
+  ~PeerLink() override;
+
+  // Whether the peer has room for another record.
+  [[nodiscard]] bool has_window() const { return unacknowledged_block_count_ < window_; }
+  [[nodiscard]] bool is_window_closed() const { return window_ == 0; }
+  [[nodiscard]] bool needs_destage() const { return needs_destage_; }
+  [[nodiscard]] size_t get_request_bytes() const { return request_bytes_; }
+
+  // Requires an open channel.
+  void add_waiter(Waiter waiter);
+  // Asks for an acknowledgement, and so for the window, at the end of the batch.
+  void request_barrier();
+  void flush_barrier();
+
+  // Sends `header` with a new tag, and returns the `extra_size` bytes that follow it for the caller
+  // to fill. Returns null, without calling `callback`, if there is no channel.
+  std::byte* send_request(MessageType type, IoRequest header, size_t extra_size,
+                          ReplyCallback callback);
+
+ private:
+  struct PendingRequest {
+    ReplyCallback callback;
+    uint32_t cost = 0;
+  };
+
+  bool handle_reply(const Message& message) override;
+  void handle_disconnect() override;
+  [[nodiscard]] bool is_waiting() const override;
+  void send_probe() override { request_barrier(); }
+
+  void handle_ack(const MirrorAck& ack);
+  void handle_io_reply(const IoReply& reply, ByteSpan body);
+  Waiter pop_waiter();
+
+  ShardContext& context_;
+  boost::circular_buffer<Waiter> waiters_;
+  uint64_t sent_barrier_number_ = 0;
+  uint64_t acknowledged_barrier_number_ = 0;
+  uint32_t unacknowledged_block_count_ = 0;
+  uint32_t window_ = 0;
+  bool is_barrier_requested_ = false;
+  bool needs_destage_ = false;
+  std::map<uint64_t, PendingRequest> requests_;
+  uint64_t next_tag_ = 1;
+  size_t request_bytes_ = 0;
+};
+
+}  // namespace symblock

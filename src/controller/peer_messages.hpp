@@ -1,0 +1,59 @@
+// Messages between controller shards. A message about a slice is ignored unless its sender is the
+// slice's home and its frame's map version is at least the slice's epoch.
+#pragma once
+
+#include <cstdint>
+
+#include "base/types.hpp"
+#include "wire/io_messages.hpp"
+
+namespace symblock {
+
+// kActivate and kActivateReply. The reply returns the tag, with the mirror's last version.
+struct Activation {
+  uint64_t tag = 0;
+  RoutingKey slice_key = 0;
+  WriteVersion last_version = 0;
+};
+
+// kSliceProgress. It is also the start of kMirrorRecord, which continues with one record.
+struct SliceProgress {
+  RoutingKey slice_key = 0;
+  WriteVersion commit_version = 0;
+  WriteVersion clean_version = 0;  // 0 if unchanged.
+};
+
+// kSyncBegin, kSyncEnd, and the start of kSyncRecords, which continues with committed records.
+struct SyncHeader {
+  RoutingKey slice_key = 0;
+};
+
+// kMirrorBarrier: asks for a kMirrorAck once all earlier frames of the connection are handled.
+struct MirrorBarrier {
+  uint64_t number = 0;
+};
+
+// The mirror's cache holds too much dirty data.
+inline constexpr uint32_t kMirrorNeedsDestage = 1U << 0;
+
+// Also sent unasked, with the previous number, when the window opens or closes or a flag changes.
+struct MirrorAck {
+  uint64_t barrier_number = 0;
+  uint32_t window_block_count = 0;  // The home sends no record while this many are unacknowledged.
+  uint32_t flags = 0;
+};
+
+enum class PartOperation : uint32_t {
+  kLockAndApply = 1,  // The IoRequest is a write or a trim within one slice.
+  kUnlock = 2,        // Releases the request's locks in the IoRequest's range.
+  kReadPayload = 3,   // The IoRequest is a read of the intent's payload, by its offset in it.
+};
+
+// kPartRequest: an IoRequest, this, and then the IoRequest's payload. The answer is a kIoReply.
+struct PartHeader {
+  uint64_t anchor_block = 0;
+  MapVersion intent_map_version = 0;
+  PartOperation operation{};
+};
+
+}  // namespace symblock

@@ -1,0 +1,178 @@
+#include "controller/pool_client.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock {
+
+bool PoolClient::PoolLink::handle_reply(const Message& message) {
+  ByteSpan body = message.body;
+  const auto reply = consume_value<PoolReply>(body);
+  if (message.type != MessageType::kPoolReply || !reply) return false;
+  set_full((reply->flags & kPoolIsFull) != 0);
+  client_.handle_reply(*this, *reply, body);
+  return true;
+}
+
+void PoolClient::PoolLink::set_full(bool is_now_full) {
+  if (is_full) --client_.full_link_count_;
+  is_full = is_now_full;
+  if (!is_full) return;
+  ++client_.full_link_count_;
+  request_probe();
+}
+
+void PoolClient::PoolLink::handle_disconnect() {
+  set_full(false);
+  client_.fail_operations(PoolStatus::kUnavailable, [&](const Operation& operation) {
+    return std::ranges::count(operation.pending_links, this) > 0;
+  });
+}
+
+void PoolClient::PoolLink::send_probe() {
+  get_channel()->send(MessageType::kPoolPing, PoolPingRequest{});
+}
+
+PoolClient::PoolLink& PoolClient::get_link(ShardId shard) {
+  auto& link = links_[shard];
+  if (!link) link = std::make_unique<PoolLink>(*this, shard);
+  return *link;
+}
+
+bool PoolClient::has_full_replica(RoutingKey key) const {
+  const auto is_replica_full = [&](const PoolReplica& replica) {
+    const auto entry = links_.find(replica.shard);
+    return replica.state != ReplicaState::kRetained && entry != links_.end() &&
+           entry->second->is_full;
+  };
+  return std::ranges::any_of(messenger_.get_map()->get_base_slice(key).pool_replicas,
+                             is_replica_full);
+}
+
+std::optional<PoolClient::Operation> PoolClient::address_all_replicas(RoutingKey key) {
+  Operation operation;
+  for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
+    if (replica.state == ReplicaState::kRetained) continue;
+    if (replica.state == ReplicaState::kSyncing && !is_rule_enabled("write_syncing_replicas")) {
+      continue;
+    }
+    PoolLink& link = get_link(replica.shard);
+    if (link.get_channel() == nullptr) return std::nullopt;
+    operation.pending_links.push_back(&link);
+    if (replica.state == ReplicaState::kInSync) operation.source = &link;
+  }
+  if (operation.source == nullptr) return std::nullopt;
+  return operation;
+}
+
+uint64_t PoolClient::add_operation(Operation operation, RoutingKey key, Callback callback) {
+  for (PoolLink* link : operation.pending_links) ++link->pending_count;
+  operation.callback = std::move(callback);
+  operation.key = key;
+  operation.pool_epoch = messenger_.get_map()->get_base_slice(key).pool_epoch;
+  operations_.emplace(next_tag_, std::move(operation));
+  return next_tag_++;
+}
+
+bool PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
+                            const PayloadWriter& write_payload, Callback callback) {
+  auto operation = address_all_replicas(request.slice_key);
+  if (!operation) return false;
+  if (!is_rule_enabled("two_pool_replicas")) {
+    operation->pending_links = {operation->source};
+  } else if (operation->pending_links.size() < 2) {
+    return false;
+  }
+  request.tag = next_tag_;
+  for (PoolLink* link : operation->pending_links) {
+    write_payload(store_value(
+        link->get_channel()->append_frame(MessageType::kPoolWrite, sizeof request + payload_size),
+        request));
+  }
+  add_operation(std::move(*operation), request.slice_key, std::move(callback));
+  return true;
+}
+
+bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback callback) {
+  Operation operation;
+  for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
+    if (replica.state != ReplicaState::kInSync) continue;
+    PoolLink& link = get_link(replica.shard);
+    if (link.get_channel() != nullptr &&
+        (operation.source == nullptr || link.pending_count < operation.source->pending_count)) {
+      operation.source = &link;
+    }
+  }
+  if (operation.source == nullptr) return false;
+  Channel& channel = *operation.source->get_channel();
+  operation.pending_links = {operation.source};
+  request.tag = add_operation(std::move(operation), key, std::move(callback));
+  channel.send(MessageType::kPoolRead, request);
+  return true;
+}
+
+bool PoolClient::send_ping(RoutingKey key, Callback callback) {
+  auto operation = address_all_replicas(key);
+  if (!operation) return false;
+  for (PoolLink* link : operation->pending_links) {
+    link->get_channel()->send(MessageType::kPoolPing, PoolPingRequest{next_tag_});
+  }
+  add_operation(std::move(*operation), key, std::move(callback));
+  return true;
+}
+
+bool PoolClient::send_recover(RoutingKey key, Callback callback) {
+  auto operation = address_all_replicas(key);
+  if (!operation) return false;
+  for (PoolLink* link : operation->pending_links) {
+    link->get_channel()->send(MessageType::kPoolRecover, PoolRecoverRequest{next_tag_, key});
+  }
+  add_operation(std::move(*operation), key, std::move(callback));
+  return true;
+}
+
+void PoolClient::handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body) {
+  const auto entry = operations_.find(reply.tag);
+  if (entry == operations_.end()) return;
+  Operation& operation = entry.value();
+  const auto position = std::ranges::find(operation.pending_links, &link);
+  if (position == operation.pending_links.end()) return;
+  operation.pending_links.erase(position);
+  --link.pending_count;
+  if (reply.status != PoolStatus::kOk) {
+    finish_operation(reply.tag, reply.status, {});
+  } else if (operation.pending_links.empty()) {
+    const ByteVector earlier_body = std::move(operation.body);
+    finish_operation(reply.tag, PoolStatus::kOk, &link == operation.source ? body : earlier_body);
+  } else if (&link == operation.source) {
+    operation.body.assign(body.begin(), body.end());
+  }
+}
+
+void PoolClient::finish_operation(uint64_t tag, PoolStatus status, ByteSpan body) {
+  const auto entry = operations_.find(tag);
+  const Operation operation = std::move(entry.value());
+  operations_.erase(entry);
+  for (PoolLink* link : operation.pending_links) --link->pending_count;
+  operation.callback(status, body);
+}
+
+void PoolClient::fail_operations(PoolStatus status,
+                                 const std::function<bool(const Operation&)>& is_failed) {
+  std::vector<uint64_t> tags;
+  for (const auto& [tag, operation] : operations_) {
+    if (is_failed(operation)) tags.push_back(tag);
+  }
+  for (const uint64_t tag : tags) finish_operation(tag, status, {});
+}
+
+void PoolClient::handle_map() {
+  const ClusterMap& map = *messenger_.get_map();
+  fail_operations(PoolStatus::kStale, [&](const Operation& operation) {
+    return map.get_base_slice(operation.key).pool_epoch != operation.pool_epoch;
+  });
+}
+
+}  // namespace symblock

@@ -1,0 +1,91 @@
+// Sends a home's requests to the pool replicas of its slice, and combines their replies.
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <boost/container/small_vector.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/hash.hpp"
+#include "controller/link.hpp"
+#include "wire/pool_messages.hpp"
+
+namespace symblock {
+
+class PoolClient {
+ public:
+  // Runs exactly once, and never inside the call that started the operation. kOk means that every
+  // addressed replica answered kOk under the pool epoch that is still current. `body` is what
+  // follows the PoolReply of an in-sync replica.
+  using Callback = std::function<void(PoolStatus status, ByteSpan body)>;
+  // Writes a request's payload, of the announced size.
+  using PayloadWriter = std::function<void(std::byte*)>;
+
+  explicit PoolClient(Messenger& messenger) : messenger_(messenger) {}
+
+  // Each returns false, and drops `callback`, if the replicas that it needs cannot be reached now.
+  [[nodiscard]] bool send_write(PoolWriteRequest request, size_t payload_size,
+                                const PayloadWriter& write_payload, Callback callback);
+  [[nodiscard]] bool send_read(RoutingKey key, PoolReadRequest request, Callback callback);
+  [[nodiscard]] bool send_ping(RoutingKey key, Callback callback);
+  [[nodiscard]] bool send_recover(RoutingKey key, Callback callback);
+
+  // Whether a replica of the key's base slice is nearly full.
+  [[nodiscard]] bool is_full(RoutingKey key) const {
+    return full_link_count_ > 0 && has_full_replica(key);
+  }
+
+  // Fails the operations whose pool epoch has ended.
+  void handle_map();
+  void for_each_link(auto&& visit) {
+    for (auto& [shard, link] : links_) visit(*link);
+  }
+
+ private:
+  class PoolLink final : public Link {
+   public:
+    PoolLink(PoolClient& client, ShardId shard) : Link(client.messenger_, shard), client_(client) {}
+
+    size_t pending_count = 0;  // Operations that wait for this link.
+    bool is_full = false;
+
+   private:
+    bool handle_reply(const Message& message) override;
+    void handle_disconnect() override;
+    [[nodiscard]] bool is_waiting() const override { return pending_count > 0; }
+    void send_probe() override;
+    void set_full(bool is_now_full);
+
+    PoolClient& client_;
+  };
+
+  using LinkList = boost::container::small_vector<PoolLink*, 3>;
+
+  struct Operation {
+    Callback callback;
+    LinkList pending_links;
+    RoutingKey key = 0;
+    MapVersion pool_epoch = 0;
+    PoolLink* source = nullptr;  // The in-sync replica whose reply body counts.
+    ByteVector body;             // The source's reply, while other replicas have not answered.
+  };
+
+  PoolLink& get_link(ShardId shard);
+  [[nodiscard]] bool has_full_replica(RoutingKey key) const;
+  // Returns an operation on every in-sync and syncing replica, if all of them have a channel.
+  std::optional<Operation> address_all_replicas(RoutingKey key);
+  uint64_t add_operation(Operation operation, RoutingKey key, Callback callback);
+  void handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body);
+  void finish_operation(uint64_t tag, PoolStatus status, ByteSpan body);
+  void fail_operations(PoolStatus status, const std::function<bool(const Operation&)>& is_failed);
+
+  Messenger& messenger_;
+  std::map<ShardId, std::unique_ptr<PoolLink>> links_;
+  tsl::robin_map<uint64_t, Operation, IntegerHash> operations_;
+  uint64_t next_tag_ = 1;
+  size_t full_link_count_ = 0;
+};
+
+}  // namespace symblock

@@ -1,0 +1,74 @@
+// A host request, or a part of a write that spans slices, inside a shard.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.hpp"
+#include "base/intrusive_list.hpp"
+#include "cache/shard_cache.hpp"
+#include "controller/control_blocks.hpp"
+#include "controller/peer_messages.hpp"
+#include "wire/io_messages.hpp"
+
+namespace symblock {
+
+// A request's read of uncached blocks from the pool.
+struct Fetch {
+  enum class State : uint8_t { kNone, kInFlight, kDone };
+
+  State state = State::kNone;
+  uint64_t first_block = 0;
+  uint32_t block_count = 0;
+  // The blocks whose newest version was in the pool when the read was sent, and still is.
+  BlockBitmap valid_blocks;
+  ByteVector reply;
+};
+
+struct Request {
+  ListHook queue_hook;
+  ListHook fetch_hook;
+  ReplyTarget reply;
+  IoRequest header;
+  RoutingKey key = 0;
+  uint64_t first_block = 0;
+  uint32_t block_count = 0;
+  MapVersion map_version = 0;  // Of the frame.
+  uint64_t ticket = 0;         // Orders a slice's reads for confirmation. 0 until it has one.
+  ByteSpan payload;            // In the received frame, or in payload_storage.
+  PartHeader part;             // The operation is 0 for a host request.
+  ByteVector payload_storage;
+  Fetch fetch;
+
+  [[nodiscard]] bool is_part() const { return part.operation != PartOperation{}; }
+  [[nodiscard]] bool is_read_only() const {
+    return header.operation == IoOperation::kRead ||
+           header.operation == IoOperation::kQueryAllocation;
+  }
+  [[nodiscard]] IntentId get_intent_id() const {
+    return {header.session_id, header.request_id, header.volume_id, part.anchor_block,
+            part.intent_map_version};
+  }
+  [[nodiscard]] uint32_t get_checksum(uint32_t index) const {
+    return load_value<uint32_t>(payload.data() + index * sizeof(uint32_t));
+  }
+  [[nodiscard]] ByteSpan get_data() const { return payload.last(header.length); }
+
+  // Must be called before the request outlives the frame that carried it.
+  void retain_payload() {
+    if (payload.empty() || payload.data() == payload_storage.data()) return;
+    payload_storage.assign(payload.begin(), payload.end());
+    payload = payload_storage;
+  }
+};
+
+using RequestQueue = IntrusiveList<Request, &Request::queue_hook>;
+
+// Returns the bytes of `data`, which starts at `offset` of a volume, in its index-th touched block.
+inline ByteSpan get_block_fragment(ByteSpan data, uint64_t offset, uint32_t index) {
+  const size_t head_size = offset % kBlockSize;
+  const size_t begin = index == 0 ? 0 : size_t{index} * kBlockSize - head_size;
+  const size_t end = std::min(data.size(), (size_t{index} + 1) * kBlockSize - head_size);
+  return data.subspan(begin, end - begin);
+}
+
+}  // namespace symblock

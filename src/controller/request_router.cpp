@@ -1,0 +1,201 @@
+#include "controller/request_router.hpp"
+
+#include "base/checksum.hpp"
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint8_t kMaxHopCount = 2;
+constexpr size_t kMaxForwardedBytes = 2 * size_t{kMaxRequestSize};
+// Replies to 512-byte reads carry whole blocks, so a host within its credits stays below this.
+constexpr size_t kMaxUnsentReplyBytes = 4 * size_t{kMaxOutstandingBytes};
+constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
+
+bool is_well_formed(const Request& request) {
+  const IoRequest& header = request.header;
+  if (header.length == 0 || header.length > kMaxRequestSize || header.offset > kMaxVolumeSize ||
+      header.offset % kSectorSize != 0 || header.length % kSectorSize != 0) {
+    return false;
+  }
+  if (request.is_read_only()) {
+    return request.payload.empty() && header.offset % kExtentSize + header.length <= kExtentSize;
+  }
+  if (!request.is_part() && (header.watermark == 0 || header.request_id < header.watermark ||
+                             header.request_id - header.watermark >= kMaxRequestIdWindow)) {
+    return false;
+  }
+  if (header.operation == IoOperation::kTrim) {
+    return request.payload.empty() && header.offset % kBlockSize == 0 &&
+           header.length % kBlockSize == 0;
+  }
+  return header.operation == IoOperation::kWrite &&
+         request.payload.size() == request.block_count * sizeof(uint32_t) + header.length;
+}
+
+bool has_valid_checksums(const Request& request) {
+  for (uint32_t index = 0; index < request.block_count; ++index) {
+    const ByteSpan fragment = get_block_fragment(request.get_data(), request.header.offset, index);
+    if (compute_checksum(fragment) != request.get_checksum(index)) return false;
+  }
+  return true;
+}
+
+void recycle_buffer(ByteVector& buffer) {
+  if (buffer.capacity() > kMaxRecycledBufferSize) buffer = ByteVector();
+}
+
+}  // namespace
+
+bool RequestRouter::handle_message(Channel& channel, const Message& message) {
+  ByteSpan body = message.body;
+  const auto header = consume_value<IoRequest>(body);
+  const auto part =
+      message.type == MessageType::kPartRequest ? consume_value<PartHeader>(body) : PartHeader{};
+  if (!header || !part) return false;
+  const uint32_t cost =
+      std::min(get_request_cost(header->operation, header->length), kMaxRequestSize);
+  const ReplyTarget reply{channel.get_id(), header->tag,
+                          header->operation == IoOperation::kPing ? 0 : cost};
+  if (!charge_credits(channel, reply.cost)) return false;
+  if (header->operation == IoOperation::kPing) {
+    send_reply(reply, IoStatus::kOk);
+    return true;
+  }
+
+  Request& request = requests_.acquire();
+  request.reply = reply;
+  request.header = *header;
+  request.part = *part;
+  request.map_version = message.map_version;
+  request.payload = body;
+  request.first_block = header->offset / kBlockSize;
+  if (part->operation == PartOperation::kReadPayload) {
+    request.first_block += make_auxiliary_block(part->anchor_block, kFirstPayloadIndex);
+  }
+  request.block_count = count_touched_blocks(header->offset, header->length);
+  request.key = get_routing_key(header->volume_id, request.first_block);
+  if (const IoStatus status = validate(request); status != IoStatus::kOk) {
+    finish(request, status);
+  } else {
+    route(request);
+  }
+  return true;
+}
+
+bool RequestRouter::charge_credits(Channel& channel, uint32_t cost) {
+  auto entry = requesters_.find(channel.get_id());
+  if (entry == requesters_.end()) {
+    const bool is_host = channel.get_peer().kind == PeerKind::kHost;
+    entry = requesters_.emplace(channel.get_id(), Requester{&channel, 0, 0, is_host}).first;
+  }
+  Requester& requester = entry.value();
+  if (!requester.is_host) return true;
+  if (channel.get_unsent_size() > kMaxUnsentReplyBytes) return false;
+  if (cost == 0) return true;
+  ++requester.request_count;
+  requester.cost += cost;
+  return requester.request_count == 1 || (requester.request_count <= kMaxOutstandingRequests &&
+                                          requester.cost <= kMaxOutstandingBytes);
+}
+
+IoStatus RequestRouter::validate(const Request& request) const {
+  if (!is_well_formed(request)) return IoStatus::kInvalid;
+  if (request.header.operation == IoOperation::kWrite && !has_valid_checksums(request)) {
+    return IoStatus::kChecksumMismatch;
+  }
+  return IoStatus::kOk;
+}
+
+void RequestRouter::route(Request& request) {
+  request.ticket = 0;
+  request.fetch.state = Fetch::State::kNone;
+  if (SliceHome* home = context_.slices.find_home(request.key)) {
+    home->submit(request);
+  } else {
+    forward(request);
+  }
+}
+
+void RequestRouter::forward(Request& request) {
+  const auto& home = context_.get_map().get_slice(request.key).home;
+  if (request.is_part() || !home || request.header.hop_count >= kMaxHopCount) {
+    finish(request, IoStatus::kRetry);
+    return;
+  }
+  PeerLink& link = context_.get_peer_link(home->shard);
+  ++request.header.hop_count;
+  const auto relay_reply = [this, target = request.reply](IoStatus status, ByteSpan body) {
+    if (std::byte* output = send_reply(target, status, body.size())) store_bytes(output, body);
+  };
+  std::byte* output = link.get_request_bytes() > kMaxForwardedBytes
+                          ? nullptr
+                          : link.send_request(MessageType::kIoRequest, request.header,
+                                              request.payload.size(), relay_reply);
+  if (output == nullptr) {
+    finish(request, IoStatus::kRetry);
+    return;
+  }
+  record_probe("controller.request_forwarded");
+  store_bytes(output, request.payload);
+  ++context_.counters.forwarded_request_count;
+  release(request);
+}
+
+std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status, size_t body_size) {
+  const auto entry = requesters_.find(target.channel_id);
+  if (entry == requesters_.end()) return nullptr;
+  Requester& requester = entry.value();
+  if (requester.is_host && target.cost != 0) {
+    --requester.request_count;
+    requester.cost -= target.cost;
+  }
+  return store_value(
+      requester.channel->append_frame(MessageType::kIoReply, sizeof(IoReply) + body_size),
+      IoReply{target.tag, status});
+}
+
+void RequestRouter::finish(Request& request, IoStatus status) {
+  send_reply(request.reply, status);
+  release(request);
+}
+
+void RequestRouter::release(Request& request) {
+  request.queue_hook.unlink();
+  request.fetch_hook.unlink();
+  recycle_buffer(request.payload_storage);
+  recycle_buffer(request.fetch.reply);
+  requests_.release(request);
+}
+
+void RequestRouter::handle_close(Channel& channel) {
+  if (requesters_.erase(channel.get_id()) != 0) context_.has_lost_requester = true;
+}
+
+void RequestRouter::handle_map(const ClusterMap* previous) {
+  const ClusterMap& map = context_.get_map();
+  if (previous == nullptr || previous->volumes != map.volumes) {
+    volumes_.clear();
+    for (const auto& [id, volume] : *map.volumes) {
+      volumes_.emplace(id, VolumeEntry{volume.size, volume.accepted_loss_version,
+                                       volume.policy == WritePolicy::kWriteThrough});
+    }
+  }
+  if (previous == nullptr || previous->sessions != map.sessions) {
+    sessions_.clear();
+    for (const auto& [id, session] : *map.sessions) sessions_.insert(id);
+    // A recovered cache may know sessions that a map before its admission does not list yet.
+    context_.cache.completions.erase_sessions(
+        [&](SessionId id) { return id >> 32 <= map.version && !is_session_open(id); });
+  }
+}
+
+void RequestRouter::announce_map_to_hosts() {
+  for (const auto& [id, requester] : requesters_) {
+    if (requester.is_host) context_.messenger.announce_map(*requester.channel);
+  }
+}
+
+}  // namespace symblock

@@ -1,0 +1,71 @@
+// The life cycle of requests in a shard: validation, credits, routing, forwarding and the reply.
+#pragma once
+
+#include <tsl/robin_map.h>
+#include <tsl/robin_set.h>
+
+#include "base/object_pool.hpp"
+#include "controller/request.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+struct ShardContext;
+
+class RequestRouter {
+ public:
+  // The fields of a volume that requests need.
+  struct VolumeEntry {
+    uint64_t size = 0;
+    MapVersion accepted_loss_version = 0;
+    bool is_write_through = false;
+  };
+
+  explicit RequestRouter(ShardContext& context) : context_(context) {}
+
+  // Handles kIoRequest and kPartRequest.
+  bool handle_message(Channel& channel, const Message& message);
+  void handle_close(Channel& channel);
+  void handle_map(const ClusterMap* previous);
+  void announce_map_to_hosts();
+
+  // Passes `request` to its slice's home, here or elsewhere.
+  void route(Request& request);
+
+  // Returns the `body_size` bytes after the IoReply for the caller to fill, or null if the
+  // requester is gone.
+  std::byte* send_reply(const ReplyTarget& target, IoStatus status, size_t body_size = 0);
+  // Answers and releases `request`.
+  void finish(Request& request, IoStatus status);
+  void release(Request& request);
+
+  [[nodiscard]] const VolumeEntry* find_volume(VolumeId id) const {
+    const auto entry = volumes_.find(id);
+    return entry == volumes_.end() ? nullptr : &entry->second;
+  }
+  [[nodiscard]] bool is_session_open(SessionId id) const { return sessions_.contains(id); }
+  [[nodiscard]] bool is_connected(const ReplyTarget& target) const {
+    return requesters_.contains(target.channel_id);
+  }
+
+ private:
+  struct Requester {
+    Channel* channel = nullptr;
+    uint32_t request_count = 0;
+    uint32_t cost = 0;
+    bool is_host = false;
+  };
+
+  bool charge_credits(Channel& channel, uint32_t cost);
+  [[nodiscard]] IoStatus validate(const Request& request) const;
+  void forward(Request& request);
+
+  ShardContext& context_;
+  ObjectPool<Request> requests_;
+  tsl::robin_map<ChannelId, Requester, IntegerHash> requesters_;
+  // Flat copies of the map's tables.
+  tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;
+  tsl::robin_set<SessionId, IntegerHash> sessions_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,82 @@
+// The components of a controller shard, which all run on its event loop and refer to each other.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cache/shard_cache.hpp"
+#include "controller/controller_shard.hpp"
+#include "controller/destage_scheduler.hpp"
+#include "controller/mirror_server.hpp"
+#include "controller/peer_link.hpp"
+#include "controller/pool_client.hpp"
+#include "controller/request_router.hpp"
+#include "controller/slice_table.hpp"
+#include "controller/sync_scheduler.hpp"
+
+namespace symblock {
+
+// Copied to ShardMetrics at each tick.
+struct ShardCounters {
+  uint64_t host_operation_count = 0;
+  uint64_t mirrored_record_count = 0;
+  uint64_t forwarded_request_count = 0;
+  uint64_t read_miss_count = 0;
+  uint64_t write_through_count = 0;
+  uint64_t destaged_bytes = 0;
+  uint64_t synced_bytes = 0;
+};
+
+struct ShardContext {
+  ShardContext(Reactor& shard_reactor, Messenger& shard_messenger, ControlPort& control_port,
+               MutableByteSpan cache_region, const ControllerOptions& shard_options);
+  ~ShardContext();
+
+  [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }
+  [[nodiscard]] ShardId get_shard_id() const { return messenger.get_identity().shard; }
+  PeerLink& get_peer_link(ShardId shard);
+
+  // Homes stop at 80% of the cache and mirrors' windows close at 88%. The rest absorbs the records
+  // in flight, and keeps room for reads.
+  [[nodiscard]] bool has_home_room(size_t block_count) const {
+    return cache.arena.get_used_count() < cache.arena.get_capacity() * 80 / 100 &&
+           cache.can_allocate(block_count) && has_write_version();
+  }
+  [[nodiscard]] size_t get_mirror_room() const {
+    const size_t limit = cache.arena.get_capacity() * 88 / 100;
+    return limit - std::min(limit, cache.arena.get_used_count());
+  }
+
+  // False if the counter of this map version is nearly exhausted.
+  [[nodiscard]] bool has_write_version() const {
+    return get_map_version(last_write_version + (WriteVersion{1} << 32)) ==
+           get_map_version(last_write_version);
+  }
+  WriteVersion allocate_write_version() { return ++last_write_version; }
+
+  Reactor& reactor;
+  Messenger& messenger;
+  ControlPort& control;
+  ControllerOptions options;
+  ShardCounters counters;
+  WriteVersion last_write_version = 0;
+  uint64_t next_activation_tag = 1;
+  size_t intent_count = 0;
+  bool has_new_space = false;
+  bool has_lost_requester = false;
+
+  ShardCache cache;
+  RequestRouter router{*this};
+  PoolClient pool{messenger};
+  std::map<ShardId, std::unique_ptr<PeerLink>> peer_links;
+  std::vector<PeerLink*> barrier_links;     // Send a barrier at the end of the batch.
+  std::vector<HomePointer> runnable_homes;  // Run at the end of the batch.
+  std::vector<HomePointer> blocked_homes;   // Run when has_new_space is set.
+  DestageScheduler destage_scheduler{*this};
+  SyncScheduler sync_scheduler{*this};
+  MirrorServer mirror_server{*this};
+  SliceTable slices{*this};
+};
+
+}  // namespace symblock

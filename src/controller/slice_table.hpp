@@ -1,0 +1,73 @@
+// The copies that a shard holds, kept equal to what the adopted map lists for it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cache/cached_slice.hpp"
+#include "controller/peer_link.hpp"
+#include "controller/request.hpp"
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+enum class CopyRole : uint8_t { kHome, kMirror, kSyncing, kRetained };
+
+struct LocalCopy {
+  RoutingKey first_key = 0;
+  RoutingKey last_key = 0;
+  HomePointer home;  // Null unless the role is kHome.
+  std::unique_ptr<CachedSlice> cache;
+  MapVersion epoch = 0;  // 0 for a recovered copy that no map has confirmed yet.
+  CopyRole role = CopyRole::kRetained;
+  ShardId home_shard;
+  uint32_t mirrored_record_count = 0;  // Ranks the slice for re-mirroring after a promotion.
+};
+
+class SliceTable {
+ public:
+  explicit SliceTable(ShardContext& context);
+  ~SliceTable();
+
+  LocalCopy* find_copy(RoutingKey key) {
+    if (buckets_.empty()) return nullptr;
+    for (LocalCopy& copy : buckets_[key >> key_shift_]) {
+      if (key <= copy.last_key) return key >= copy.first_key ? &copy : nullptr;
+    }
+    return nullptr;
+  }
+  SliceHome* find_home(RoutingKey key) {
+    const LocalCopy* copy = find_copy(key);
+    return copy == nullptr ? nullptr : copy->home.get();
+  }
+  // In key order. Changes only inside adopt_map and restart_homes_using.
+  [[nodiscard]] const std::vector<SliceHome*>& get_homes() const { return homes_; }
+
+  // Returns whether the shard gained or lost a home.
+  bool adopt_map(const ClusterMap* previous);
+  // Activates again every home that had state on the link's broken connection.
+  void restart_homes_using(const PeerLink& link);
+
+ private:
+  using Bucket = std::vector<LocalCopy>;
+
+  void distribute_recovered_copies();
+  void adopt_base_slice(const BaseSlice& base, Bucket& bucket, MapVersion previous_version);
+  void adopt_slice(const Slice& slice, Bucket& old_copies, Bucket& bucket,
+                   MapVersion previous_version);
+  std::unique_ptr<CachedSlice> take_range(Bucket& copies, const Slice& slice,
+                                          MapVersion since_epoch, MapVersion previous_version);
+  void refuse_logged_requests(CachedSlice& cache);
+  void report_retained_copy(const Slice& slice, const CacheCopy& entry, const CachedSlice& cache);
+  void close_home(LocalCopy& copy);
+  void finish_changes();
+
+  ShardContext& context_;
+  std::vector<std::unique_ptr<CachedSlice>> recovered_copies_;
+  std::vector<Bucket> buckets_;  // One per base slice, ordered by key.
+  unsigned key_shift_ = 0;
+  std::vector<SliceHome*> homes_;
+  RequestQueue displaced_requests_;
+};
+
+}  // namespace symblock

@@ -14,9 +14,6 @@ namespace {
 constexpr uint32_t kMaxBufferCount = 16384;
 constexpr uint32_t kMinCompletionQueueSize = 256;
 constexpr uint64_t kTagMask = 7;
-// One system call runs only a few dozen deferred receives. More are collected up to this count, so
-// that a batch's output for one peer shares a send.
-constexpr size_t kTargetBatchSize = 256;
 
 CompletionTarget* decode_target(uint64_t user_data) {
   return reinterpret_cast<CompletionTarget*>(user_data & ~kTagMask);
@@ -166,7 +163,9 @@ void Ring::collect_completions(Duration timeout) {
     check_enter_result(io_uring_submit_and_get_events(&ring_));
   }
   copy_completions();
-  while (completions_.size() < kTargetBatchSize && has_kernel_events()) {
+  // One system call runs only a few dozen deferred receives. Collecting the whole backlog lets more
+  // messages share each send (journal/event-loop.md).
+  while (completions_.size() < buffer_count_ && has_kernel_events()) {
     const size_t previous_count = completions_.size();
     check_enter_result(io_uring_get_events(&ring_));
     copy_completions();

@@ -1,6 +1,5 @@
 // Stream sockets: one multishot receive, and at most one send in flight, because concurrent sends
 // on a socket may interleave.
-#include <algorithm>
 #include <cerrno>
 #include <thread>
 
@@ -10,28 +9,23 @@
 namespace symblock {
 namespace {
 
-// A send's result is an int.
-constexpr size_t kMaxSendSize = size_t{1} << 30;
-
 class StreamSocket final : public UringSocket {
  public:
   StreamSocket(UringLoop& loop, FileDescriptor socket)
-      : loop_(loop), socket_(std::move(socket)), is_connected_(socket_.is_open()) {}
+      : loop_(loop),
+        socket_(std::move(socket)),
+        is_connected_(socket_.is_open()),
+        output_(loop.get_chunk_pool()) {}
 
   void start_connecting(const Endpoint& endpoint);
   void shut_down();
 
   std::byte* append_output(size_t size) {
-    if (queued_output_.capacity() == 0) {
-      queued_output_ = loop_.acquire_output_buffer();
-      loop_.schedule_socket(*this);
-    }
-    if (output_error_ != 0) queued_output_.clear();
-    return queued_output_.append(size);
+    if (output_error_ != 0) output_.consume(output_.size());
+    loop_.schedule_socket(*this);
+    return output_.append(size);
   }
-  [[nodiscard]] size_t get_unsent_size() const {
-    return queued_output_.size() + sending_output_.size() - sent_size_;
-  }
+  [[nodiscard]] size_t get_unsent_size() const { return output_.size(); }
   void set_input_paused(bool is_paused) {
     if (std::exchange(is_input_paused_, is_paused) != is_paused) loop_.schedule_socket(*this);
   }
@@ -77,9 +71,7 @@ class StreamSocket final : public UringSocket {
   bool is_connecting_ = false;
   bool is_receiving_ = false;
   bool is_sending_ = false;
-  ByteBuffer queued_output_;
-  ByteBuffer sending_output_;
-  size_t sent_size_ = 0;
+  OutputQueue output_;
   std::unique_ptr<ConnectionAttempt> connection_attempt_;
 };
 
@@ -151,13 +143,13 @@ void StreamSocket::add_operations() {
   if (needs_input && !std::exchange(is_receiving_, true)) {
     ring.add_receive(*this, kReceiveTag, socket_.get());
   }
-  if (is_sending_ || output_error_ != 0) return;
-  if (sending_output_.empty()) sending_output_ = std::move(queued_output_);
-  if (sending_output_.empty()) return;
-  is_sending_ = true;
-  const ByteSpan bytes = sending_output_.get_bytes().subspan(sent_size_);
-  io_uring_prep_send(ring.add_operation(this, kSendTag), socket_.get(), bytes.data(),
-                     std::min(bytes.size(), kMaxSendSize), MSG_NOSIGNAL);
+  if (output_.empty() || output_error_ != 0 || std::exchange(is_sending_, true)) return;
+  io_uring_sqe* entry = ring.add_operation(this, kSendTag);
+  if (const ByteSpan bytes = output_.get_first_bytes(); bytes.size() == output_.size()) {
+    io_uring_prep_send(entry, socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  } else {
+    io_uring_prep_sendmsg(entry, socket_.get(), &output_.prepare_message(), MSG_NOSIGNAL);
+  }
 }
 
 void StreamSocket::handle_completion(unsigned tag, int result, uint32_t flags) {
@@ -194,18 +186,13 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
 void StreamSocket::complete_send(int result) {
   is_sending_ = false;
   if (result >= 0) {
-    sent_size_ += result;
+    output_.consume(result);
   } else if (result != -ECANCELED) {
     output_error_ = -result;
-    sent_size_ = sending_output_.size();
-    queued_output_.clear();
+    output_.consume(output_.size());
     shutdown(socket_.get(), SHUT_RDWR);
   }
-  if (sent_size_ == sending_output_.size()) {
-    sent_size_ = 0;
-    loop_.release_output_buffer(std::move(sending_output_));
-  }
-  if (get_unsent_size() != 0 || output_error_ != 0) {
+  if (!output_.empty() || output_error_ != 0) {
     loop_.schedule_socket(*this);
   } else if (handler_ != nullptr) {
     handler_->handle_drain();

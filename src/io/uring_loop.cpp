@@ -19,8 +19,6 @@ constexpr Duration kMaxWaitTime = std::chrono::hours(1);
 constexpr Duration kPublicationInterval = std::chrono::milliseconds(10);
 // A sched_yield that takes longer than this has run another thread.
 constexpr Duration kMaxYieldTime = std::chrono::microseconds(50);
-constexpr size_t kMinOutputBufferSize = size_t{16} * 1024;
-constexpr size_t kMaxFreeBufferBytes = size_t{32} * 1024 * 1024;
 
 thread_local const UringLoop* running_loop = nullptr;
 
@@ -206,24 +204,6 @@ void UringLoop::publish_busy_time() {
 void UringLoop::retire_socket(std::unique_ptr<UringSocket> socket) {
   schedule_socket(*socket);
   retired_sockets_.push_back(std::move(socket));
-}
-
-ByteBuffer UringLoop::acquire_output_buffer() {
-  ByteBuffer buffer;
-  if (!free_buffers_.empty()) {
-    buffer = std::move(free_buffers_.back());
-    free_buffers_.pop_back();
-    free_buffer_bytes_ -= buffer.capacity();
-  }
-  buffer.reserve(kMinOutputBufferSize);
-  return buffer;
-}
-
-void UringLoop::release_output_buffer(ByteBuffer buffer) {
-  if (free_buffer_bytes_ + buffer.capacity() > kMaxFreeBufferBytes) return;
-  free_buffer_bytes_ += buffer.capacity();
-  buffer.clear();
-  free_buffers_.push_back(std::move(buffer));
 }
 
 }  // namespace symblock

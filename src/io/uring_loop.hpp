@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/file_descriptor.hpp"
-#include "io/byte_buffer.hpp"
+#include "io/output_queue.hpp"
 #include "io/polling_policy.hpp"
 #include "io/ring.hpp"
 #include "io/task_queues.hpp"
@@ -62,6 +62,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
 
   [[nodiscard]] Ring& get_ring() const { return *ring_; }
   [[nodiscard]] const UringOptions& get_options() const { return options_; }
+  [[nodiscard]] ChunkPool& get_chunk_pool() { return chunk_pool_; }
   // For a thread that may outlive the reactor.
   [[nodiscard]] std::weak_ptr<PostedTasks> get_posted_tasks() const { return posted_tasks_; }
   // Marks the batch as one with input, which polling would have received sooner.
@@ -72,10 +73,6 @@ class UringLoop final : public UringReactor, private CompletionTarget {
     if (!std::exchange(socket.is_scheduled_, true)) scheduled_sockets_.push_back(&socket);
   }
   void retire_socket(std::unique_ptr<UringSocket> socket);
-
-  // Connections share output buffers, so an idle one holds none and a busy one gets a cached one.
-  ByteBuffer acquire_output_buffer();
-  void release_output_buffer(ByteBuffer buffer);
 
  private:
   class RunningScope;
@@ -92,8 +89,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   UringOptions options_;
   std::shared_ptr<PostedTasks> posted_tasks_;
   TimerQueue timers_;
-  std::vector<ByteBuffer> free_buffers_;
-  size_t free_buffer_bytes_ = 0;
+  ChunkPool chunk_pool_;
   std::vector<UringSocket*> scheduled_sockets_;
   std::vector<std::unique_ptr<UringSocket>> retired_sockets_;
   std::unique_ptr<Ring> ring_;  // Destroyed before the sockets' buffers.

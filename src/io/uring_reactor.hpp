@@ -12,9 +12,11 @@
 
 namespace symblock {
 
-// The defaults suit a shard. They lock about 70 KiB, and use up to 32 MiB for receive buffers.
+// The defaults suit a shard. They take about 70 KiB of rings, which some kernels count as locked
+// memory, and up to 32 MiB for receive buffers.
 struct UringOptions {
-  // A power of two, at most 16384. 64 buffers are enough for a control loop or a command.
+  // A power of two, at most 16384, which also limits a batch. 64 buffers are enough for a control
+  // loop or a command.
   uint32_t receive_buffer_count = 1024;
   uint32_t receive_buffer_size = 32 * 1024;
   // While events keep arriving within this time, the thread polls instead of sleeping. It stops

@@ -164,19 +164,19 @@ bool FailureDetector::is_domain_failing(NodeId node, std::span<const Verdict> ve
 }
 
 // Both ends are healthy for other observers, so evicting either one removes the link from use.
-Verdict FailureDetector::judge_broken_links(std::span<const NodeId> peers) const {
-  NodeId victim = peers.front();
-  NodeId survivor = self_;
+Verdict FailureDetector::choose_link_eviction(std::span<const NodeId> peers) const {
+  NodeId evicted_node = peers.front();
+  NodeId remaining_node = self_;
   // Replacing a controller copies dirty data only, and replacing a pool node copies a whole disk.
   const auto get_eviction_cost = [&](NodeId id) {
     if (map_->find_node(id)->role == NodeRole::kPool) return 1;
     return map_->list_up_nodes(NodeRole::kController).size() > 1 ? 0 : 2;
   };
   const int own_cost = get_eviction_cost(self_);
-  if (own_cost < get_eviction_cost(victim) || (peers.size() > 1 && own_cost != 2)) {
-    std::swap(victim, survivor);
+  if (own_cost < get_eviction_cost(evicted_node) || (peers.size() > 1 && own_cost != 2)) {
+    std::swap(evicted_node, remaining_node);
   }
-  return make_verdict(victim, survivor, "has a broken link to another node");
+  return make_verdict(evicted_node, remaining_node, "has a broken link to another node");
 }
 
 bool FailureDetector::is_stalled(NodeId node, const Peer& peer) const {
@@ -214,7 +214,7 @@ std::vector<Verdict> FailureDetector::list_verdicts() const {
     if (is_domain_failing(id, verdicts)) verdicts.push_back(make_verdict(id, 0, "is silent"));
   }
   if (!verdicts.empty()) return verdicts;
-  if (!unreachable_nodes.empty()) return {judge_broken_links(unreachable_nodes)};
+  if (!unreachable_nodes.empty()) return {choose_link_eviction(unreachable_nodes)};
   for (const auto& [id, peer] : peers_) {
     if (is_stalled(id, peer)) return {make_verdict(id, 0, "does not answer the shards' requests")};
   }

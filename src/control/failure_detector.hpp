@@ -65,7 +65,7 @@ class FailureDetector {
   [[nodiscard]] bool is_observed_as(std::vector<NodeId> HeartbeatReply::* list, NodeId node) const;
   [[nodiscard]] bool is_domain_failing(NodeId node, std::span<const Verdict> verdicts) const;
   [[nodiscard]] Verdict make_verdict(NodeId node, NodeId peer, std::string_view reason) const;
-  [[nodiscard]] Verdict judge_broken_links(std::span<const NodeId> peers) const;
+  [[nodiscard]] Verdict choose_link_eviction(std::span<const NodeId> peers) const;
   [[nodiscard]] bool is_stalled(NodeId node, const Peer& peer) const;
 
   const ControlOptions& options_;

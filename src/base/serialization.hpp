@@ -111,7 +111,7 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
     const msgpack::object& operator()(const msgpack::object& input, Value& value) const {
       auto fields = symblock::tie_fields(value);
       input.convert(fields);
-      return input;
+      return input;  // NOLINT(bugprone-return-const-ref-from-parameter): msgpack's signature.
     }
   };
 
@@ -127,7 +127,7 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   struct convert<Value, std::enable_if_t<std::is_enum_v<Value>>> {
     const msgpack::object& operator()(const msgpack::object& input, Value& value) const {
       value = static_cast<Value>(input.as<std::underlying_type_t<Value>>());
-      return input;
+      return input;  // NOLINT(bugprone-return-const-ref-from-parameter): msgpack's signature.
     }
   };
 

@@ -159,6 +159,9 @@ struct ClusterMap {
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
   // across a snapshot.
   std::vector<std::shared_ptr<const BaseSlice>> base_slices;
+  // Derived, so that routing takes one memory access: the home of each base slice that is not
+  // split, and otherwise node 0. Empty in a map under edit.
+  std::vector<ShardId> base_homes;
 
   [[nodiscard]] MapHead get_head() const { return {version, hash}; }
   [[nodiscard]] size_t get_base_index(RoutingKey key) const {
@@ -171,6 +174,11 @@ struct ClusterMap {
     const Slice* slice = get_base_slice(key).slices.data();
     while (slice->last_key < key) ++slice;
     return *slice;
+  }
+
+  // Returns the home of an unsplit base slice. If the result is node 0, use get_slice.
+  [[nodiscard]] ShardId get_base_home(RoutingKey key) const {
+    return base_homes[get_base_index(key)];
   }
 
   // Returns a range over all slices, in key order.

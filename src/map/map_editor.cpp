@@ -35,6 +35,7 @@ MapEditor::MapEditor(MapPointer predecessor)
     : predecessor_(std::move(predecessor)), map_(*predecessor_) {
   ++map_.version;
   map_.hash = 0;
+  map_.base_homes.clear();
 }
 
 template <typename Id, typename Entry>

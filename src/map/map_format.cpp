@@ -107,11 +107,15 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   if (base == nullptr || map->volumes != base->volumes) map->volume_ids = index_volume_names(*map);
 
   if (base == nullptr) map->base_slices.resize(body->base_slices.size());
+  map->base_homes.resize(map->base_slices.size());
   for (auto& [base_index, base_slice] : body->base_slices) {
     if (base_index >= map->base_slices.size()) {
       return make_error(EBADMSG, "map version {} changes base slice {} of {}", map->version,
                         base_index, map->base_slices.size());
     }
+    const std::vector<Slice>& slices = base_slice.slices;
+    map->base_homes[base_index] =
+        slices.size() == 1 && slices[0].home ? slices[0].home->shard : ShardId();
     map->base_slices[base_index] = std::make_shared<const BaseSlice>(std::move(base_slice));
   }
   return check_map_structure(*map, base).map([&] { return MapPointer(std::move(map)); });

@@ -137,16 +137,17 @@ class ControlCluster {
     });
   }
 
-  void submit(AdminRequest request, Duration timeout, std::optional<Result<AdminReply>>& result) {
+  void submit(const AdminRequest& request, Duration timeout,
+              std::optional<Result<AdminReply>>& result) {
     client_reactor_.post([=, this, &result] {
       client->submit(request, timeout,
                      [&](Result<AdminReply> reply) { result = std::move(reply); });
     });
   }
 
-  Result<AdminReply> run_request(AdminRequest request, Duration timeout = 60s) {
+  Result<AdminReply> run_request(const AdminRequest& request, Duration timeout = 60s) {
     std::optional<Result<AdminReply>> result;
-    submit(std::move(request), timeout, result);
+    submit(request, timeout, result);
     SYMBLOCK_CHECK(wait_until([&] { return result.has_value(); }));
     return *result;
   }

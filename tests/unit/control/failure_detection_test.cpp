@@ -132,8 +132,7 @@ TEST_F(FailureDetectionTest, LastControllerIsNeverEvicted) {
 
 TEST_F(FailureDetectionTest, StaggeredRestartOfAllNodesEvictsNone) {
   start_cluster();
-  std::vector<std::string> hosts;
-  for (const auto& [host, node] : nodes) hosts.push_back(host);
+  const std::vector<std::string> hosts{"c1", "c2", "c3", "c4", "p1", "p2", "p3"};
   for (const std::string& host : hosts) kill_node(host);
   for (const std::string& host : hosts) {
     start_node(host);

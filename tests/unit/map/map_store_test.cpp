@@ -32,6 +32,9 @@ TEST(MapStoreTest, DeltasAndSnapshotGiveTheSameMap) {
   EXPECT_EQ(follower.encode_update(0), builder.store.encode_update(0));
   EXPECT_EQ(newcomer.get_map()->get_head(), builder.get_map().get_head());
   EXPECT_EQ(newcomer.get_map()->get_slice(100), builder.get_map().get_slice(100));
+  EXPECT_EQ(follower.get_map()->get_base_home(100), ShardId());
+  EXPECT_EQ(follower.get_map()->get_base_home(UINT64_MAX),
+            builder.get_map().get_slice(UINT64_MAX).home->shard);
   EXPECT_NE(newcomer.get_map()->find_volume("data"), nullptr);
 }
 

@@ -21,9 +21,7 @@ namespace fs = std::filesystem;
 constexpr Duration kListenTimeout = std::chrono::minutes(10);
 // An etcd member without data listens only once the others have a quorum.
 constexpr Duration kEtcdListenTimeout = std::chrono::seconds(5);
-constexpr Duration kAdmissionTimeout = std::chrono::seconds(30);
 constexpr Duration kRedundancyTimeout = std::chrono::seconds(60);
-constexpr Duration kStatusTimeout = std::chrono::seconds(2);
 
 sigset_t get_termination_signals() {
   sigset_t signals;
@@ -134,12 +132,8 @@ class ClusterStart {
     return cluster_.select_nodes(has_history).empty();
   }
 
-  std::vector<LocalNode*> list_missing_nodes(const ClusterStatus& status) {
-    return cluster_.select_nodes([&status](const LocalNode& local_node) {
-      if (local_node.is_etcd() || local_node.is_agent()) return false;
-      const Node* node = status.map->find_node(local_node.name);
-      return node == nullptr || status.find_metrics(node->id) == nullptr;
-    });
+  LocalNodes list_missing_nodes(const ClusterStatus& status) {
+    return cluster_.select_nodes([&](const LocalNode& node) { return !node.has_joined(status); });
   }
 
   ClusterStatus wait_for_admission() {

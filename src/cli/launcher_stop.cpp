@@ -1,5 +1,7 @@
+#include <algorithm>
 #include <csignal>
 
+#include "base/units.hpp"
 #include "cli/cluster_destage.hpp"
 #include "cli/command_error.hpp"
 #include "cli/launcher.hpp"
@@ -23,10 +25,26 @@ void restart_for_destage(LocalCluster& cluster, const LocalNodes& stopped_nodes)
   }
 }
 
+// A controller that is admitted after the stop counts as restarted, and could resume the cluster.
+void wait_for_restarted_nodes(ClusterConnection& connection, const LocalNodes& nodes) {
+  const auto have_joined = [&] {
+    const Result<ClusterStatus> status = fetch_status(connection, kStatusTimeout);
+    return std::ranges::all_of(nodes, [&status](const LocalNode* node) {
+      return !node->process.is_running() || (status && node->has_joined(*status));
+    });
+  };
+  if (!wait_until(have_joined, kAdmissionTimeout)) {
+    throw CommandError("the restarted nodes have not joined after {}",
+                       format_duration(kAdmissionTimeout));
+  }
+}
+
 void destage_local_cluster(LocalCluster& cluster) {
   try {
     ClusterConnection connection(make_client_config(cluster.get_config()));
-    restart_for_destage(cluster, cluster.collect_stopped_nodes());
+    const LocalNodes stopped_nodes = cluster.collect_stopped_nodes();
+    restart_for_destage(cluster, stopped_nodes);
+    if (!stopped_nodes.empty()) wait_for_restarted_nodes(connection, stopped_nodes);
     destage_cluster(connection);
   } catch (const CommandError& error) {
     std::string message = fmt::format("cannot destage: {}", error.what());

@@ -77,6 +77,13 @@ void LocalNode::require_running() const {
                      process.read_log_tail());
 }
 
+bool LocalNode::has_joined(const ClusterStatus& status) const {
+  if (is_etcd() || is_agent()) return true;
+  // A process answers only once it is admitted.
+  const Node* node = status.map->find_node(name);
+  return node != nullptr && status.find_metrics(node->id) != nullptr;
+}
+
 std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory) {
   return directory / "cluster.toml";
 }

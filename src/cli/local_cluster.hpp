@@ -7,10 +7,15 @@
 #include <vector>
 
 #include "base/file_descriptor.hpp"
+#include "cli/cluster_status.hpp"
 #include "cli/node_process.hpp"
 #include "config/cluster_config.hpp"
 
 namespace symblock {
+
+inline constexpr Duration kAdmissionTimeout = std::chrono::seconds(30);
+// Of one status request in a polling loop.
+inline constexpr Duration kStatusTimeout = std::chrono::seconds(2);
 
 // Fields that the role lacks are empty.
 struct LocalNode {
@@ -30,6 +35,8 @@ struct LocalNode {
   // log, if its process has exited.
   [[nodiscard]] bool is_listening() const;
   void require_running() const;
+  // Whether the map has admitted the node's process. True for etcd and agents, which it omits.
+  [[nodiscard]] bool has_joined(const ClusterStatus& status) const;
 };
 
 using LocalNodes = std::vector<LocalNode*>;

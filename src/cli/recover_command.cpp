@@ -15,6 +15,7 @@ struct RecoverOptions {
 // Returns the named volumes or, without names, all volumes.
 std::vector<const Volume*> select_volumes(const ClusterMap& map, const RecoverOptions& options) {
   std::vector<const Volume*> volumes;
+  volumes.reserve(map.volumes->size());
   for (const std::string& name : options.volume_names) {
     volumes.push_back(&require_volume(map, name));
   }

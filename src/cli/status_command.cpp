@@ -41,7 +41,11 @@ Json describe_status(const ClusterStatus& status) {
 void print_node_table(Json::array_t rows, NodeRole role, std::string_view noun) {
   const size_t row_count = rows.size();
   if (row_count > kMaxNodeRowCount) {
-    std::ranges::stable_partition(rows, [](const Json& row) { return row["state"] != "up"; });
+    const auto is_up = [](const Json& row) { return row["state"] == "up"; };
+    Json::array_t up_rows;
+    std::ranges::copy_if(rows, std::back_inserter(up_rows), is_up);
+    std::erase_if(rows, is_up);
+    rows.insert(rows.end(), up_rows.begin(), up_rows.end());
     rows.resize(kMaxNodeRowCount);
   }
   fmt::print("\n");

@@ -1,0 +1,32 @@
+#include "simulation/cluster/environment.hpp"
+
+#include <algorithm>
+
+namespace symblock::simulation {
+
+ControlOptions make_control_options() {
+  return {.cluster_id = kClusterId,
+          .base_slice_count = 8,
+          .startup_timeout = 3 * kFailureTimeout,
+          .tick_interval = 10ms,
+          .heartbeat_interval = 25ms,
+          .failure_timeout = kFailureTimeout,
+          .min_readmission_delay = 30ms,
+          .max_readmission_delay = 240ms,
+          .planning_interval = 20ms,
+          .database_poll_interval = 200ms,
+          .map_save_interval = 50ms};
+}
+
+uint32_t ClusterOptions::get_max_write_block_count() const {
+  return static_cast<uint32_t>(shard_cache_size / kBlockSize / 10);
+}
+
+Environment::Environment(const ClusterOptions& cluster_options)
+    : options(cluster_options), world(options.seed), database(world) {
+  options.control.expected_node_count = options.controller_count + options.pool_count;
+  database.get_options().request_timeout = 60ms;
+  database.get_options().max_late_delay = 2 * kFailureTimeout;
+}
+
+}  // namespace symblock::simulation

@@ -1,0 +1,78 @@
+// What all parts of one simulated cluster share.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "client/client.hpp"
+#include "control/control_options.hpp"
+#include "controller/controller_shard.hpp"
+#include "pool/pool_options.hpp"
+#include "simulation/engine/memory_database.hpp"
+#include "simulation/engine/network.hpp"
+
+namespace symblock::simulation {
+
+using std::chrono_literals::operator""us;
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+inline constexpr uint64_t kClusterId = 0x51b10c;
+inline constexpr Duration kFailureTimeout = 100ms;
+// A condition that must become true and is still false after this long is a liveness failure.
+inline constexpr Duration kLivenessTimeout = 30s;
+
+ControlOptions make_control_options();
+
+struct ClusterOptions {
+  uint64_t seed = 1;
+  uint32_t controller_count = 3;
+  uint32_t max_controller_shard_count = 1;  // Each node draws its own count.
+  uint32_t pool_count = 3;
+  uint32_t max_pool_shard_count = 1;
+  uint32_t host_count = 3;
+  // Pool node i runs on the machine of controller i, and in its failure domain.
+  bool has_shared_machines = false;
+  size_t shard_cache_size = size_t{512} << 10;
+  uint64_t disk_size = kMinPoolShardCapacity;
+  size_t map_history_length = MapStore::kDefaultHistoryLength;
+  // Otherwise ENOSPC, and a second history of the map, are failures.
+  bool may_fill_pool = false;
+  bool may_fork_map = false;
+
+  ControlOptions control = make_control_options();
+  ControllerOptions controller{.failure_timeout = kFailureTimeout};
+  PoolOptions pool{.failure_timeout = kFailureTimeout};
+  ClientOptions client{.retry_interval = 10ms, .silence_timeout = 40ms};
+
+  // The largest write that a shard's cache always has room for.
+  [[nodiscard]] uint32_t get_max_write_block_count() const;
+};
+
+// Thrown by the code that drives a simulation, never through the product's code.
+class SimulationFailure : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct Environment {
+  explicit Environment(const ClusterOptions& cluster_options);
+
+  // Records a broken promise. The current or next wait throws it.
+  template <typename... Arguments>
+  void report_failure(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (failure.empty()) failure = fmt::format(format, std::forward<Arguments>(arguments)...);
+  }
+
+  ClusterOptions options;
+  World world;
+  MemoryDatabase database;
+  std::vector<Endpoint> controller_endpoints;
+  std::string failure;
+};
+
+}  // namespace symblock::simulation

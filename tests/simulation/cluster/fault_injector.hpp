@@ -1,0 +1,119 @@
+// Random faults and operator actions. Each seed enables a subset of the kinds, with its own
+// weights.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "simulation/cluster/random_workload.hpp"
+
+namespace symblock::simulation {
+
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, RandomWorkload& workload);
+
+  // Injects one fault at a time, and requires that I/O completes while it lasts.
+  void run_single_faults(int fault_count);
+  // Injects faults that overlap each other and the recovery from them.
+  void run_overlapping_faults(int fault_count);
+  // Ends every fault, waits for full redundancy, and restores the volumes that lost data.
+  void recover_cluster();
+  // After a planned stop, cutting the power of every machine loses nothing.
+  void stop_and_power_cycle();
+
+ private:
+  using Undo = std::function<void()>;
+
+  enum class Severity : uint8_t {
+    kTolerated,  // I/O completes while it lasts.
+    kStalling,   // One fault, which may stall I/O while it lasts.
+    kMultiple,   // Several nodes fail at once.
+    kExclusive,  // Starts and ends with a healthy cluster, and waits in between.
+  };
+  struct FaultKind {
+    std::string_view name;
+    Severity severity;
+    int weight;
+    Undo (FaultInjector::*inject)();
+  };
+  struct ActiveFault {
+    Timestamp end_time;
+    std::string_view name;
+    Undo undo;
+  };
+  static const std::vector<FaultKind>& get_fault_kinds();
+
+  // fault_injector.cpp
+  Undo inject_fault(const FaultKind& kind);
+  void end_faults(Timestamp time);
+  void wait_for_trigger();
+  void set_noise(bool is_enabled);
+  void wait_for_quiescence();
+  void restore_lost_volumes();
+  SimulatedNode& draw_node();
+  SimulatedNode& draw_node(NodeRole role);
+  std::string draw_host();
+  Process* draw_process();
+
+  // process_faults.cpp
+  Undo crash_controller();
+  Undo crash_pool_node();
+  Undo erase_cache();
+  Undo erase_disk();
+  Undo cut_machine_power();
+  Undo crash_all_controllers();
+  Undo crash_slice_holders();
+  Undo cut_site_power();
+  Undo pause_process();
+  Undo pause_reactor();
+  Undo slow_down_process();
+  Undo fail_disk_operations();
+  Undo slow_down_disk();
+  Undo crash_host();
+  Undo pause_host();
+  Undo crash_node(SimulatedNode& node, bool erases_storage);
+  Undo change_disk_options(const DiskOptions& options);
+  void restart_nodes_gradually();
+
+  // network_faults.cpp
+  Undo isolate_machine();
+  Undo block_link();
+  Undo split_network();
+  Undo reset_connections();
+  Undo hold_stream();
+  Undo slow_down_link();
+  Undo stop_database();
+  Undo block_links(const std::vector<std::string>& sources,
+                   const std::vector<std::string>& destinations);
+
+  // operator_actions.cpp
+  Undo move_slices();
+  Undo drain_node();
+  Undo replace_volume();
+  Undo fence_host();
+  Undo run_planned_stop();
+  Undo roll_back_node();
+  Undo roll_back_one_of_all_caches();
+  Undo roll_back_database();
+  Undo corrupt_disk();
+  Undo take_snapshots();
+  SimulatedNode::StorageSnapshot obtain_old_snapshot(const SimulatedNode& node);
+  void submit_in_background(AdminRequest request, std::function<void(bool)> callback = {});
+
+  SimulatedCluster& cluster_;
+  RandomWorkload& workload_;
+  Network& network_;
+  Random& random_;
+  std::vector<const FaultKind*> weighted_kinds_;
+  std::vector<ActiveFault> active_faults_;
+  NetworkOptions noisy_network_;
+  DatabaseOptions noisy_database_;
+  size_t pending_admin_request_count_ = 0;
+  std::map<std::string, SimulatedNode::StorageSnapshot> storage_snapshots_;  // By node name.
+  MemoryDatabase::Contents database_snapshot_;
+};
+
+}  // namespace symblock::simulation

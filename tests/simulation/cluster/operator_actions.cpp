@@ -1,0 +1,164 @@
+// Planned changes, and the faults that need an operator or an otherwise healthy cluster.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "simulation/cluster/fault_injector.hpp"
+#include "simulation/cluster/slice_moves.hpp"
+
+namespace symblock::simulation {
+
+FaultInjector::Undo FaultInjector::move_slices() {
+  for (int count = random_.draw_logarithmic(1, 16); count > 0; --count) {
+    cluster_.get_world().schedule(random_.draw_duration(10us, 20ms), [this] {
+      SimulatedNode& proposer = draw_node(NodeRole::kController);
+      const Node* target =
+          cluster_.get_map()->find_node(draw_node(NodeRole::kController).get_name());
+      if (!proposer.is_running() || target == nullptr) return;
+      const Volume& volume = random_.draw_element(workload_.get_volumes());
+      const RoutingKey key =
+          get_routing_key(volume.id, random_.draw_below(volume.size / kBlockSize));
+      const ShardId shard{target->id, random_.draw_between(0U, target->shard_count - 1)};
+      proposer.get_control_port().propose(random_.draw_chance(0.5) ? make_forced_swap(key)
+                                                                   : make_forced_copy(key, shard));
+      if (random_.draw_chance(0.3)) workload_.submit_burst();
+    });
+  }
+  return nullptr;
+}
+
+// The request may be refused, for example because too few nodes would remain.
+void FaultInjector::submit_in_background(AdminRequest request, std::function<void(bool)> callback) {
+  ++pending_admin_request_count_;
+  cluster_.submit_admin_request(
+      std::move(request), [this, callback = std::move(callback)](const Result<AdminReply>& reply) {
+        if (!reply) spdlog::info("admin request failed: {}", reply.error().message);
+        if (callback) callback(reply.has_value());
+        --pending_admin_request_count_;
+      });
+}
+
+FaultInjector::Undo FaultInjector::drain_node() {
+  const std::string name = draw_node().get_name();
+  // The node resumes after both the fault's end and the reply.
+  const auto finish = [this, name, count = std::make_shared<int>(0)] {
+    if (++*count == 2)
+      submit_in_background({.operation = AdminOperation::kResumeNode, .name = name});
+  };
+  submit_in_background({.operation = AdminOperation::kDrainNode, .name = name},
+                       [finish](bool) { finish(); });
+  return finish;
+}
+
+FaultInjector::Undo FaultInjector::replace_volume() {
+  workload_.replace_volume();
+  return nullptr;
+}
+
+FaultInjector::Undo FaultInjector::fence_host() {
+  SimulatedHost& host = random_.draw_element(cluster_.get_hosts());
+  if (!host.is_ready()) return nullptr;
+  const size_t history_index = cluster_.get_checker().begin_session_close(host.get_session_id());
+  submit_in_background(
+      {.operation = AdminOperation::kCloseSessions, .ids = {host.get_session_id()}},
+      [this, history_index](bool is_closed) {
+        if (is_closed) cluster_.get_checker().end_session_close(history_index);
+      });
+  return [&host] {
+    host.kill();
+    host.start();
+  };
+}
+
+void FaultInjector::stop_and_power_cycle() {
+  cluster_.run_admin_request({.operation = AdminOperation::kStopCluster});
+  for (SimulatedNode& node : cluster_.get_nodes()) node.cut_power();
+  if (random_.draw_chance(0.3)) draw_node(NodeRole::kPool).erase_storage();
+  cluster_.run_for(random_.draw_duration(1ms, kFailureTimeout));
+  restart_nodes_gradually();
+  cluster_.wait_for_redundancy();
+}
+
+FaultInjector::Undo FaultInjector::run_planned_stop() {
+  workload_.submit_burst();
+  stop_and_power_cycle();
+  return nullptr;
+}
+
+FaultInjector::Undo FaultInjector::take_snapshots() {
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (random_.draw_chance(0.5))
+      storage_snapshots_[node.get_name()] = node.take_storage_snapshot();
+  }
+  database_snapshot_ = cluster_.get_environment().database.get_contents();
+  return nullptr;
+}
+
+// Returns a snapshot from before earlier faults, or else from a moment ago.
+SimulatedNode::StorageSnapshot FaultInjector::obtain_old_snapshot(const SimulatedNode& node) {
+  const auto entry = storage_snapshots_.find(node.get_name());
+  if (entry != storage_snapshots_.end() && random_.draw_chance(0.7)) return entry->second;
+  workload_.submit_burst();
+  cluster_.run_for(random_.draw_duration(10us, 2ms));
+  SimulatedNode::StorageSnapshot snapshot = node.take_storage_snapshot();
+  workload_.submit_burst();
+  cluster_.run_for(random_.draw_duration(100us, 2 * kFailureTimeout));
+  return snapshot;
+}
+
+FaultInjector::Undo FaultInjector::roll_back_node() {
+  SimulatedNode& node = draw_node();
+  const SimulatedNode::StorageSnapshot snapshot = obtain_old_snapshot(node);
+  node.kill();
+  node.roll_back_storage(snapshot);
+  cluster_.run_for(random_.draw_duration(10us, 2 * kFailureTimeout));
+  node.start();
+  cluster_.wait_for_redundancy();
+  return nullptr;
+}
+
+FaultInjector::Undo FaultInjector::roll_back_one_of_all_caches() {
+  SimulatedNode& node = draw_node(NodeRole::kController);
+  const SimulatedNode::StorageSnapshot snapshot = obtain_old_snapshot(node);
+  crash_all_controllers();
+  node.roll_back_storage(snapshot);
+  cluster_.run_for(random_.draw_duration(10us, 2 * kFailureTimeout));
+  cluster_.start_all();
+  cluster_.wait_for_redundancy();
+  return nullptr;
+}
+
+// Every node has the newest version, so none can fork the history from the older one.
+FaultInjector::Undo FaultInjector::roll_back_database() {
+  MemoryDatabase::Contents& contents = cluster_.get_environment().database.get_contents();
+  const bool is_head_known = std::ranges::all_of(cluster_.get_nodes(), [&](const auto& node) {
+    return node.get_map()->version == contents.head.version;
+  });
+  if (!is_head_known) return nullptr;
+  spdlog::info("roll the database back to version {}", database_snapshot_.head.version);
+  contents = database_snapshot_;
+  move_slices();
+  cluster_.run_for(random_.draw_duration(10ms, 5 * kFailureTimeout));
+  cluster_.wait_for_requests();
+  if (contents.head.version < cluster_.get_map()->version) {
+    cluster_.run_admin_request({.operation = AdminOperation::kReseedDatabase});
+  }
+  return nullptr;
+}
+
+FaultInjector::Undo FaultInjector::corrupt_disk() {
+  SimulatedNode& node = draw_node(NodeRole::kPool);
+  for (int count = random_.draw_logarithmic(1, 30); count > 0; --count) node.corrupt_random_block();
+  workload_.submit_burst();
+  cluster_.run_for(random_.draw_duration(1ms, 2 * kFailureTimeout));
+  if (random_.draw_chance(0.3)) {
+    node.kill();
+    node.start();
+    cluster_.wait_for_redundancy();
+  }
+  cluster_.scrub_node(node);
+  cluster_.wait_for_redundancy();
+  return nullptr;
+}
+
+}  // namespace symblock::simulation

@@ -1,0 +1,261 @@
+#include "simulation/cluster/promise_checker.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <ranges>
+
+#include "base/test_hooks.hpp"
+#include "history/checker.hpp"
+#include "map/map_check.hpp"
+#include "map/pool_placement.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using history::Operation;
+using history::OperationKind;
+using history::Outcome;
+
+auto get_touched_blocks(uint64_t offset, uint64_t length) {
+  return std::views::iota(offset / kBlockSize, (offset + length + kBlockSize - 1) / kBlockSize);
+}
+
+bool is_modification(const Operation& operation) {
+  return operation.kind == OperationKind::kWrite || operation.kind == OperationKind::kTrim;
+}
+
+OperationKind get_operation_kind(RequestType type) {
+  if (type == RequestType::kWrite) return OperationKind::kWrite;
+  return type == RequestType::kTrim ? OperationKind::kTrim : OperationKind::kRead;
+}
+
+std::pair<std::string, uint64_t> get_incarnation(const ClusterMap& map, ShardId shard) {
+  const Node& node = *map.find_node(shard.node);
+  return {node.name, node.incarnation};
+}
+
+}  // namespace
+
+bool is_block_lost(const ClusterMap& map, VolumeId volume_id, uint64_t block_index) {
+  const Volume* volume = map.find_volume(volume_id);
+  const RoutingKey key = get_routing_key(volume_id, block_index);
+  return volume != nullptr && (is_data_lost(map.get_slice(key), *volume) ||
+                               is_pool_data_lost(map.get_base_slice(key), *volume));
+}
+
+void PromiseChecker::add_map(const MapPointer& map) {
+  SYMBLOCK_CHECK(map->version == maps_.size() + 1);
+  maps_.push_back(map);
+  if (const auto result = check_map(*map); !result) {
+    return environment_.report_failure("invalid map: version {}: {}", map->version,
+                                       result.error().message);
+  }
+  check_cache_losses(*map);
+  check_pool_losses(*map);
+}
+
+size_t PromiseChecker::count_destroyed(const Incarnations& incarnations) const {
+  return static_cast<size_t>(std::ranges::count_if(incarnations, [&](const auto& incarnation) {
+    return is_storage_destroyed_(incarnation.first, incarnation.second);
+  }));
+}
+
+void PromiseChecker::check_cache_losses(const ClusterMap& map) {
+  std::map<RoutingKey, Incarnations> next_holders;
+  for (const Slice& slice : map.get_slices()) {
+    const auto previous = cache_holders_.lower_bound(slice.first_key);
+    Incarnations holders = previous == cache_holders_.end() ? Incarnations() : previous->second;
+    if (slice.loss_version == map.version) {
+      record_probe("simulation.cache_loss");
+      if (holders.empty() || count_destroyed(holders) < holders.size()) {
+        environment_.report_failure(
+            "false loss: version {} declares slice {:016x} lost, with {} of {} copies destroyed",
+            map.version, slice.first_key, count_destroyed(holders), holders.size());
+      }
+    }
+    if (slice.mirror) {
+      holders = {get_incarnation(map, slice.home->shard),
+                 get_incarnation(map, slice.mirror->shard)};
+    } else if (!slice.may_be_dirty) {
+      holders.clear();
+    }
+    next_holders[slice.last_key] = std::move(holders);
+  }
+  cache_holders_ = std::move(next_holders);
+}
+
+void PromiseChecker::check_pool_losses(const ClusterMap& map) {
+  pool_holders_.resize(map.base_slices.size());
+  for (size_t index = 0; index < map.base_slices.size(); ++index) {
+    const BaseSlice& base = *map.base_slices[index];
+    Incarnations& holders = pool_holders_[index];
+    if (base.pool_loss_version == map.version) {
+      record_probe("simulation.pool_loss");
+      if (count_destroyed(holders) < 2) {
+        environment_.report_failure(
+            "false loss: version {} declares base slice {} lost, with {} replicas destroyed",
+            map.version, index, count_destroyed(holders));
+      }
+    }
+    if (count_pool_replicas(base, ReplicaState::kInSync) >= 2) holders.clear();
+    for (const PoolReplica& replica : base.pool_replicas) {
+      holders.insert(get_incarnation(map, replica.shard));
+    }
+  }
+}
+
+void PromiseChecker::begin_request(HostRequest& request) {
+  request.invocation_time = ++event_time_;
+  if (request.is_unconstrained || request.type == RequestType::kQueryAllocation) return;
+  Operation operation{.kind = get_operation_kind(request.type),
+                      .length = static_cast<uint32_t>(request.length),
+                      .volume_id = request.volume.id,
+                      .offset = request.offset,
+                      .session_id = request.session_id,
+                      .invocation_time = request.invocation_time};
+  if (request.type == RequestType::kWrite) {
+    operation.write_id = ++last_write_id_;
+    history::generate_payload(operation.write_id, operation.volume_id, operation.offset,
+                              request.data);
+  }
+  request.history_index = history_.add_operation(operation);
+  if (spdlog::should_log(spdlog::level::info)) {
+    spdlog::info("invoke {} (slice {:016x})", history_.describe_operation(request.history_index),
+                 get_map()
+                     ->get_slice(get_routing_key(request.volume.id, request.offset / kBlockSize))
+                     .first_key);
+  }
+}
+
+void PromiseChecker::end_request(const HostRequest& request) {
+  ++event_time_;
+  if (request.error != 0 && !is_error_justified(request)) {
+    environment_.report_failure("unexpected error: errno {} for volume {} offset {} length {}",
+                                request.error, request.volume.id, request.offset, request.length);
+  }
+  if (request.is_unconstrained) return;
+  if (request.type == RequestType::kQueryAllocation) return record_unallocated_blocks(request);
+  const size_t index = request.history_index;
+  history_.complete_operation(index, event_time_,
+                              request.error == 0 ? Outcome::kOk : Outcome::kUnknown, request.error,
+                              request.data);
+  if (spdlog::should_log(spdlog::level::info)) {
+    spdlog::info("complete {}", history_.describe_operation(index));
+  }
+  if (request.type == RequestType::kRead) return;
+  if (request.error == 0 && was_never_mirrored(request)) written_through_indexes_.insert(index);
+  if (request.error == EIO && is_block_lost(*maps_[request.host_map_version - 1], request.volume.id,
+                                            request.offset / kBlockSize)) {
+    refused_indexes_.insert(index);
+  }
+}
+
+// A block that the query reports as unallocated counts as a read of zeros.
+void PromiseChecker::record_unallocated_blocks(const HostRequest& request) {
+  if (request.error != 0) return;
+  size_t bit_index = 0;
+  for (const uint64_t block_index : get_touched_blocks(request.offset, request.length)) {
+    if (((request.data[bit_index / 8] >> (bit_index % 8)) & std::byte{1}) == std::byte{0}) {
+      const history::SectorRun zeros{history::kZeroSector, kBlockSize / kSectorSize};
+      history_.add_operation({.outcome = Outcome::kOk,
+                              .length = kBlockSize,
+                              .volume_id = request.volume.id,
+                              .offset = block_index * kBlockSize,
+                              .session_id = request.session_id,
+                              .invocation_time = request.invocation_time,
+                              .response_time = event_time_},
+                             {&zeros, 1});
+    }
+    ++bit_index;
+  }
+}
+
+bool PromiseChecker::is_error_justified(const HostRequest& request) const {
+  switch (request.error) {
+    case ENODEV:
+      return deleted_volumes_.contains(request.volume.id);
+    case ESHUTDOWN:
+      return closed_sessions_.contains(request.session_id);
+    case ENOSPC:
+      return environment_.options.may_fill_pool;
+    case EIO:
+      return std::ranges::any_of(
+          std::span(maps_).subspan(request.host_map_version - 1), [&](const MapPointer& map) {
+            return std::ranges::any_of(
+                get_touched_blocks(request.offset, request.length),
+                [&](uint64_t block) { return is_block_lost(*map, request.volume.id, block); });
+          });
+    default:
+      return false;
+  }
+}
+
+bool PromiseChecker::was_never_mirrored(const HostRequest& request) const {
+  for (const MapPointer& map : std::span(maps_).subspan(request.host_map_version - 1)) {
+    for (const uint64_t block_index : get_touched_blocks(request.offset, request.length)) {
+      if (map->get_slice(get_routing_key(request.volume.id, block_index)).mirror) return false;
+    }
+  }
+  return true;
+}
+
+size_t PromiseChecker::begin_session_close(SessionId session_id) {
+  closed_sessions_.insert(session_id);
+  return history_.add_operation({.kind = OperationKind::kCloseSession,
+                                 .session_id = session_id,
+                                 .invocation_time = ++event_time_});
+}
+
+void PromiseChecker::end_session_close(size_t history_index) {
+  history_.complete_operation(history_index, ++event_time_, Outcome::kOk, 0);
+  spdlog::info("complete {}", history_.describe_operation(history_index));
+}
+
+void PromiseChecker::check_history() {
+  // end_request has checked the errors.
+  const auto violations = history::check_history(
+      history_,
+      {.is_error_allowed = [](const Operation&) { return true; }, .max_violation_count = 1});
+  for (const history::Violation& violation : violations) {
+    environment_.report_failure("{}: {}", history::get_violation_name(violation.kind),
+                                violation.message);
+  }
+}
+
+std::set<uint64_t> PromiseChecker::list_written_blocks(VolumeId volume_id) const {
+  std::set<uint64_t> blocks;
+  for (const Operation& operation : history_.get_operations()) {
+    if (operation.kind != OperationKind::kWrite || operation.volume_id != volume_id) continue;
+    for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
+      blocks.insert(block);
+    }
+  }
+  return blocks;
+}
+
+bool PromiseChecker::is_block_written_through(VolumeId volume_id, uint64_t block_index) const {
+  const uint64_t start = block_index * kBlockSize;
+  const uint64_t end = start + kBlockSize;
+  history::EventTime last_cached_response = 0;
+  history::EventTime last_durable_invocation = 0;
+  for (size_t index = 0; index < history_.get_operations().size(); ++index) {
+    const Operation& operation = history_.get_operations()[index];
+    const uint64_t operation_end = operation.offset + operation.length;
+    if (!is_modification(operation) || operation.volume_id != volume_id ||
+        operation.offset >= end || operation_end <= start || refused_indexes_.contains(index)) {
+      continue;
+    }
+    if (!written_through_indexes_.contains(index)) {
+      const bool is_acknowledged = operation.outcome == Outcome::kOk;
+      last_cached_response = std::max(last_cached_response,
+                                      is_acknowledged ? operation.response_time : history::kNever);
+    } else if (operation.offset <= start && operation_end >= end) {
+      last_durable_invocation = operation.invocation_time;
+    }
+  }
+  return last_durable_invocation > last_cached_response;
+}
+
+}  // namespace symblock::simulation

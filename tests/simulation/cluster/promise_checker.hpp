@@ -1,0 +1,90 @@
+// Records what hosts send and get back, follows every map version, and checks the promises.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "history/history.hpp"
+#include "simulation/cluster/environment.hpp"
+
+namespace symblock::simulation {
+
+struct HostRequest : BlockRequest {
+  ByteVector data;
+  SessionId session_id = 0;
+  MapVersion host_map_version = 0;  // At the invocation.
+  // For a read of blocks whose loss was accepted: it must succeed, with any contents.
+  bool is_unconstrained = false;
+  std::function<void(const HostRequest&)> callback;
+
+  history::EventTime invocation_time = 0;
+  size_t history_index = 0;
+  bool is_complete = false;
+  int error = 0;
+};
+
+// Whether requests to the block fail until an operator accepts a loss.
+bool is_block_lost(const ClusterMap& map, VolumeId volume_id, uint64_t block_index);
+
+class PromiseChecker {
+ public:
+  // Whether the storage that an incarnation of the named node used has been destroyed since.
+  using DestructionQuery = std::function<bool(const std::string& name, uint64_t incarnation)>;
+
+  PromiseChecker(Environment& environment, DestructionQuery is_storage_destroyed)
+      : environment_(environment), is_storage_destroyed_(std::move(is_storage_destroyed)) {}
+
+  // Takes every version, in order. Checks its invariants, and that each loss it declares is real.
+  void add_map(const MapPointer& map);
+  // Returns null before the first version.
+  [[nodiscard]] MapPointer get_map() const { return maps_.empty() ? nullptr : maps_.back(); }
+
+  // Also generates a write's data.
+  void begin_request(HostRequest& request);
+  // Checks that `request.error` has a cause.
+  void end_request(const HostRequest& request);
+  // Returns the argument for end_session_close.
+  size_t begin_session_close(SessionId session_id);
+  void end_session_close(size_t history_index);
+  void begin_volume_deletion(VolumeId volume_id) { deleted_volumes_.insert(volume_id); }
+
+  // Reports the first violation of linearizability, atomicity or exactly-once.
+  void check_history();
+  [[nodiscard]] const history::History& get_history() const { return history_; }
+  [[nodiscard]] std::set<uint64_t> list_written_blocks(VolumeId volume_id) const;
+  // P4: whether the block's last write was acknowledged while its slice had no mirror, so that it
+  // must survive the loss of every cache.
+  [[nodiscard]] bool is_block_written_through(VolumeId volume_id, uint64_t block_index) const;
+
+ private:
+  using Incarnations = std::set<std::pair<std::string, uint64_t>>;
+
+  void check_cache_losses(const ClusterMap& map);
+  void check_pool_losses(const ClusterMap& map);
+  [[nodiscard]] size_t count_destroyed(const Incarnations& incarnations) const;
+  [[nodiscard]] bool is_error_justified(const HostRequest& request) const;
+  [[nodiscard]] bool was_never_mirrored(const HostRequest& request) const;
+  void record_unallocated_blocks(const HostRequest& request);
+
+  Environment& environment_;
+  DestructionQuery is_storage_destroyed_;
+  std::vector<MapPointer> maps_;  // Version i is at index i - 1.
+  // By a slice's last key: its home and mirror when it last had both, unless it is clean since.
+  std::map<RoutingKey, Incarnations> cache_holders_;
+  // By base slice: the replicas that it has had since it last had two in sync.
+  std::vector<Incarnations> pool_holders_;
+
+  history::History history_;
+  history::EventTime event_time_ = 0;
+  history::WriteId last_write_id_ = 0;
+  std::set<size_t> written_through_indexes_;
+  std::set<size_t> refused_indexes_;  // Writes to blocks that were lost already.
+  std::set<SessionId> closed_sessions_;
+  std::set<VolumeId> deleted_volumes_;
+};
+
+}  // namespace symblock::simulation

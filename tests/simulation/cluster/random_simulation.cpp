@@ -1,0 +1,111 @@
+#include "simulation/cluster/random_simulation.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/test_hooks.hpp"
+#include "simulation/cluster/fault_injector.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+ClusterOptions draw_cluster_options(uint64_t seed) {
+  Random random(~seed);
+  ClusterOptions options{.seed = seed};
+  options.controller_count = random.draw_chance(0.1) ? random.draw_between(6U, 16U)
+                                                     : random.draw_value({2U, 3U, 3U, 3U, 4U, 5U});
+  options.max_controller_shard_count = random.draw_value({1U, 1U, 2U, 3U});
+  options.pool_count = random.draw_value({2U, 3U, 3U, 3U, 4U, 5U});
+  options.max_pool_shard_count = random.draw_value({1U, 1U, 2U});
+  options.host_count = random.draw_between(2U, 5U);
+  options.has_shared_machines = random.draw_chance(0.25);
+  options.shard_cache_size = random.draw_value<size_t>({256, 256, 512, 2048}) << 10;
+  // Large enough for writes that span three extents.
+  if (options.controller_count <= 4 && random.draw_chance(0.04)) {
+    options.shard_cache_size = size_t{20} << 20;
+  }
+  options.disk_size = random.draw_value<uint64_t>({1, 4}) * kMinPoolShardCapacity;
+  if (options.shard_cache_size > options.disk_size) options.disk_size *= 8;
+
+  options.control.base_slice_count = 2U << random.draw_value({0, 1, 1, 2, 2, 3, 4});
+  options.map_history_length = random.draw_value<size_t>({8, 1024});
+  options.control.snapshot_interval = random.draw_value({4U, 64U});
+  options.control.monitored_node_count = random.draw_value({3U, 8U});
+  options.controller.max_dirty_age = random.draw_value<Duration>({20ms, 200ms, 1s});
+  options.controller.destage_threshold = random.draw_value({0.2, 0.6});
+  options.pool.checkpoint_interval_bytes = random.draw_value<uint64_t>({64, 1024}) << 10;
+  options.pool.max_compared_extent_count = random.draw_value({1U, 256U});
+  options.pool.rebuild_bytes_per_second = random.draw_value<uint64_t>({8, 400}) << 20;
+  if (random.draw_chance(0.3)) {
+    options.client.max_outstanding_requests = random.draw_between(1U, 4U);
+    options.client.request_id_window = random.draw_between(2U, 16U);
+  }
+  return options;
+}
+
+void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, FaultInjector& faults) {
+  faults.recover_cluster();
+  workload.set_paused(true);
+  cluster.wait_for_requests();
+  for (const Volume& volume : workload.get_volumes()) cluster.read_back(volume);
+  Random& random = cluster.get_world().get_random();
+  if (random.draw_chance(0.5)) cluster.wait_for_destage();
+  if (random.draw_chance(0.5)) {
+    faults.stop_and_power_cycle();
+    for (const Volume& volume : workload.get_volumes()) cluster.read_back(volume);
+  }
+  cluster.poll_until("the cluster is healthy",
+                     [&] { return summarize_health(*cluster.get_map()).health == Health::kOk; });
+  cluster.check_history();
+}
+
+void run_simulation(SimulatedCluster& cluster, bool has_faults) {
+  const ClusterOptions& options = cluster.get_environment().options;
+  Random& random = cluster.get_world().get_random();
+  NetworkOptions& network = cluster.get_network().get_options();
+  network.max_delay = random.draw_value<Duration>({50us, 300us, 2ms});
+  network.cut_probability = random.draw_value({0.0, 0.05, 0.3});
+  network.socket_buffer_size = random.draw_value<size_t>({32, 256, 4096}) << 10;
+  if (options.shard_cache_size > kExtentSize) network.socket_buffer_size *= 8;
+  spdlog::info("{} controllers with {} KiB per shard, {} pool nodes, {} base slices",
+               options.controller_count, options.shard_cache_size >> 10, options.pool_count,
+               options.control.base_slice_count);
+
+  cluster.start_all();
+  RandomWorkload workload(cluster);
+  FaultInjector faults(cluster, workload);
+  // Single faults presuppose two copies. Overlapping ones may also hit a cluster that is starting.
+  const bool are_faults_single = random.draw_chance(0.2);
+  if (are_faults_single || random.draw_chance(0.9)) cluster.wait_for_redundancy();
+  if (!has_faults) {
+    cluster.run_for(1s);
+  } else if (are_faults_single) {
+    faults.run_single_faults(random.draw_between(3, 10));
+  } else {
+    faults.run_overlapping_faults(random.draw_between(8, 40));
+  }
+  check_final_state(cluster, workload, faults);
+}
+
+}  // namespace
+
+SeedResult run_seed(const SeedOptions& options) {
+  test_hooks = {.disabled_rule = options.disabled_rule};
+  SimulatedCluster cluster(draw_cluster_options(options.seed), options.trace_level);
+  SeedResult result;
+  try {
+    run_simulation(cluster, options.has_faults);
+  } catch (const SimulationFailure& failure) {
+    result.failure = failure.what();
+  }
+  const World& world = cluster.get_world();
+  result.event_hash = world.get_event_hash();
+  result.event_count = world.get_event_count();
+  result.operation_count = cluster.get_checker().get_history().get_operations().size();
+  result.simulated_milliseconds = static_cast<uint64_t>(world.get_time() / 1ms);
+  for (const auto& [name, count] : test_hooks.probe_counts)
+    result.probe_counts.emplace(name, count);
+  test_hooks = {};
+  return result;
+}
+
+}  // namespace symblock::simulation

@@ -1,0 +1,30 @@
+// One seed: a random cluster, workload and fault schedule, then recovery and the checks.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "simulation/cluster/tracing.hpp"
+
+namespace symblock::simulation {
+
+struct SeedOptions {
+  uint64_t seed = 1;
+  TraceLevel trace_level = TraceLevel::kOff;
+  bool has_faults = true;
+  std::string disabled_rule;  // A name that the product passes to is_rule_enabled.
+};
+
+struct SeedResult {
+  std::string failure;  // Empty if every check passed.
+  uint64_t event_hash = 0;
+  uint64_t event_count = 0;
+  uint64_t operation_count = 0;
+  uint64_t simulated_milliseconds = 0;
+  std::map<std::string, uint64_t> probe_counts;
+};
+
+SeedResult run_seed(const SeedOptions& options);
+
+}  // namespace symblock::simulation

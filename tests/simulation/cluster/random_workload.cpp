@@ -1,0 +1,137 @@
+#include "simulation/cluster/random_workload.hpp"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace symblock::simulation {
+namespace {
+
+// After this many bytes, requests are at most a few blocks long. That bounds the time per seed.
+constexpr uint64_t kLargeRequestBudget = 24 * uint64_t{kExtentSize};
+
+}  // namespace
+
+RandomWorkload::RandomWorkload(SimulatedCluster& cluster)
+    : cluster_(cluster),
+      random_(cluster.get_world().get_random()),
+      max_block_count_(cluster.get_environment().options.get_max_write_block_count()) {
+  const int volume_count = random_.draw_between(1, 3);
+  for (int index = 0; index < volume_count; ++index) {
+    const uint64_t size = random_.draw_between<uint64_t>(2, 6) * kExtentSize;
+    volumes_.push_back(cluster.create_volume(fmt::format("volume-{}", index), size, draw_policy()));
+  }
+  schedule_next_request();
+}
+
+WritePolicy RandomWorkload::draw_policy() {
+  return random_.draw_chance(write_through_probability_) ? WritePolicy::kWriteThrough
+                                                         : WritePolicy::kWriteBack;
+}
+
+void RandomWorkload::schedule_next_request() {
+  cluster_.get_world().schedule(random_.draw_duration(500us, 60ms), [this] {
+    if (random_.draw_chance(0.1)) submit_burst();
+    submit_random_request();
+    schedule_next_request();
+  });
+}
+
+void RandomWorkload::submit_burst() {
+  for (int count = random_.draw_logarithmic(2, 24); count > 0; --count) {
+    cluster_.get_world().schedule(random_.draw_duration(10us, 2ms),
+                                  [this] { submit_random_request(); });
+  }
+}
+
+void RandomWorkload::submit_random_request() {
+  const Volume& volume = random_.draw_element(volumes_);
+  const RequestType type = draw_type();
+  submit_request(type, volume, draw_range(type, volume));
+}
+
+void RandomWorkload::submit_request(RequestType type, const Volume& volume, Range range) {
+  SimulatedHost& host = random_.draw_element(cluster_.get_hosts());
+  if (is_paused_ || host.get_pending_requests().size() >= queue_depth_) return;
+  if (!host.open_volume(volume)) return;
+  const RequestPointer request = make_request(type, volume, range.offset, range.length);
+  request->callback = [this, volume](const HostRequest& completed) {
+    submit_follow_up(volume, completed);
+  };
+  submitted_bytes_ += request->data.size();
+  host.submit(request);
+}
+
+// A read right after a response finds stale data, and a write finds a duplicate that is applied
+// late.
+void RandomWorkload::submit_follow_up(const Volume& volume, const HostRequest& request) {
+  if (request.error != 0 || !random_.draw_chance(0.5)) return;
+  Range range{request.offset, request.length};
+  if (range.length > 4 * kBlockSize || random_.draw_chance(0.3)) {
+    range.offset += random_.draw_below(range.length);
+    range = {range.offset - range.offset % kBlockSize, kBlockSize};
+  }
+  submit_request(random_.draw_chance(0.7) ? RequestType::kRead : RequestType::kWrite, volume,
+                 range);
+}
+
+RequestType RandomWorkload::draw_type() {
+  if (random_.draw_chance(trim_probability_)) return RequestType::kTrim;
+  if (random_.draw_chance(query_probability_)) return RequestType::kQueryAllocation;
+  return random_.draw_chance(write_probability_) ? RequestType::kWrite : RequestType::kRead;
+}
+
+RandomWorkload::Range RandomWorkload::draw_range(RequestType type, const Volume& volume) {
+  const uint64_t boundary = random_.draw_between<uint64_t>(1, volume.size / kExtentSize - 1);
+  const uint64_t radius = random_.draw_chance(cold_probability_) ? cold_radius_ : hot_radius_;
+  const uint64_t first_block =
+      boundary * kBlocksPerExtent - radius + random_.draw_below(2 * radius);
+  uint64_t block_count = 1;
+  if (random_.draw_chance(multi_block_probability_)) {
+    const uint32_t limit =
+        submitted_bytes_ < kLargeRequestBudget ? max_block_count_ : std::min(max_block_count_, 6U);
+    block_count = random_.draw_logarithmic(2U, limit);
+    if (limit > kBlocksPerExtent && random_.draw_chance(0.2)) block_count = limit;
+  }
+  if (type == RequestType::kTrim && random_.draw_chance(0.1)) {
+    block_count = random_.draw_between(kBlocksPerExtent, 4 * kBlocksPerExtent);
+  }
+  uint64_t start = first_block * kBlockSize;
+  uint64_t end = std::min(volume.size, start + block_count * kBlockSize);
+  // The blocks of an unaligned trim are written as zeros, so it is as limited as a write.
+  if (block_count <= max_block_count_ && random_.draw_chance(unaligned_probability_)) {
+    start += random_.draw_below(kBlockSize / kSectorSize) * kSectorSize;
+    end -=
+        random_.draw_below(std::min<uint64_t>(kBlockSize, end - start) / kSectorSize) * kSectorSize;
+  }
+  return {start, end - start};
+}
+
+void RandomWorkload::replace_volume() {
+  if (std::exchange(is_replacing_volume_, true)) return;
+  const size_t index = random_.draw_below(volumes_.size());
+  cluster_.get_checker().begin_volume_deletion(volumes_[index].id);
+  cluster_.submit_admin_request(
+      {.operation = AdminOperation::kDeleteVolumes, .names = {volumes_[index].name}},
+      [this, index](const Result<AdminReply>& reply) {
+        if (reply) return create_replacement(index);
+        cluster_.get_environment().report_failure("deletion failed: {}", reply.error().message);
+      });
+}
+
+void RandomWorkload::create_replacement(size_t volume_index) {
+  cluster_.submit_admin_request({.operation = AdminOperation::kCreateVolumes,
+                                 .names = {volumes_[volume_index].name},
+                                 .size = volumes_[volume_index].size,
+                                 .policy = draw_policy()},
+                                [this, volume_index](const Result<AdminReply>& reply) {
+                                  if (!reply) {
+                                    return cluster_.get_environment().report_failure(
+                                        "creation failed: {}", reply.error().message);
+                                  }
+                                  volumes_[volume_index] =
+                                      *cluster_.get_map()->find_volume(reply->first_id);
+                                  is_replacing_volume_ = false;
+                                });
+}
+
+}  // namespace symblock::simulation

@@ -1,0 +1,60 @@
+// Contended random requests from every host. The mix is drawn once per seed.
+#pragma once
+
+#include <map>
+
+#include "simulation/cluster/simulated_cluster.hpp"
+
+namespace symblock::simulation {
+
+class RandomWorkload {
+ public:
+  // Creates the volumes and starts to submit requests. The world must not run after its
+  // destruction.
+  explicit RandomWorkload(SimulatedCluster& cluster);
+
+  // Submits several requests within the next few round trips, so that a fault finds them in flight.
+  void submit_burst();
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  // In the background, deletes a volume that is in use and creates another with its name.
+  void replace_volume();
+  [[nodiscard]] bool is_replacing_volume() const { return is_replacing_volume_; }
+  [[nodiscard]] const std::vector<Volume>& get_volumes() const { return volumes_; }
+
+ private:
+  struct Range {
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+
+  void schedule_next_request();
+  void submit_random_request();
+  void submit_request(RequestType type, const Volume& volume, Range range);
+  void submit_follow_up(const Volume& volume, const HostRequest& request);
+  RequestType draw_type();
+  Range draw_range(RequestType type, const Volume& volume);
+  WritePolicy draw_policy();
+  void create_replacement(size_t volume_index);
+
+  SimulatedCluster& cluster_;
+  Random& random_;
+  std::vector<Volume> volumes_;
+  bool is_paused_ = false;
+  bool is_replacing_volume_ = false;
+  uint64_t submitted_bytes_ = 0;
+
+  uint32_t max_block_count_;
+  // Requests start within this many blocks of a boundary between extents.
+  const uint64_t hot_radius_ = random_.draw_logarithmic(1U, 6U);
+  const uint64_t cold_radius_ = random_.draw_logarithmic(8U, 127U);
+  const double cold_probability_ = random_.draw_value({0.0, 0.1, 0.3, 0.7});
+  const double write_probability_ = random_.draw_value({0.3, 0.5, 0.8});
+  const double trim_probability_ = random_.draw_value({0.0, 0.02, 0.15});
+  const double query_probability_ = random_.draw_value({0.0, 0.05});
+  const double unaligned_probability_ = random_.draw_value({0.0, 0.2, 0.6});
+  const double multi_block_probability_ = random_.draw_value({0.0, 0.2, 0.6});
+  const double write_through_probability_ = random_.draw_value({0.0, 0.0, 0.3, 0.7});
+  const size_t queue_depth_ = random_.draw_logarithmic(2U, 32U);
+};
+
+}  // namespace symblock::simulation

@@ -1,0 +1,275 @@
+#include "simulation/cluster/simulated_cluster.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "map/pool_placement.hpp"
+
+namespace symblock::simulation {
+
+SimulatedCluster::SimulatedCluster(const ClusterOptions& options, TraceLevel trace_level)
+    : environment_(options),
+      log_capture_(environment_.world, trace_level),
+      checker_(environment_,
+               [this](const std::string& name, uint64_t incarnation) {
+                 return get_node(name).is_storage_destroyed(incarnation);
+               }),
+      operator_host_(environment_, checker_, "operator") {
+  environment_.database.set_commit_observer(
+      [this](MapHead head, ByteSpan delta) { handle_commit(head, delta); });
+  if (trace_level == TraceLevel::kFrames) {
+    get_frame_tap().add_observer([](const Frame& frame) { spdlog::info(describe_frame(frame)); });
+  }
+  for (uint32_t index = 0; index < options.controller_count; ++index) {
+    add_node(NodeRole::kController, index);
+  }
+  for (uint32_t index = 0; index < options.pool_count; ++index) add_node(NodeRole::kPool, index);
+  for (uint32_t index = 0; index < options.host_count; ++index) {
+    hosts_.emplace_back(environment_, checker_, fmt::format("host-{}", index + 1));
+  }
+}
+
+void SimulatedCluster::add_node(NodeRole role, uint32_t index) {
+  const ClusterOptions& options = environment_.options;
+  const bool is_controller = role == NodeRole::kController;
+  Node node{.name = fmt::format("{}-{}", is_controller ? "controller" : "pool", index + 1),
+            .role = role};
+  node.failure_domain =
+      options.has_shared_machines ? fmt::format("machine-{}", index + 1) : node.name;
+  node.control_endpoint = {node.failure_domain, static_cast<uint16_t>(is_controller ? 100 : 200)};
+  node.shard_count = get_world().get_random().draw_between(
+      1U, is_controller ? options.max_controller_shard_count : options.max_pool_shard_count);
+  if (is_controller) environment_.controller_endpoints.push_back(node.control_endpoint);
+  nodes_.emplace_back(environment_, std::move(node));
+}
+
+void SimulatedCluster::handle_commit(MapHead head, ByteSpan delta) {
+  const MapPointer previous = get_map();
+  if (previous != nullptr && head.version <= previous->version) {
+    if (environment_.options.may_fork_map) return;
+    return environment_.report_failure("forked map: version {} was committed twice", head.version);
+  }
+  if (const auto result = committed_maps_.apply_update(delta); !result) {
+    if (environment_.options.may_fork_map) return;
+    return environment_.report_failure("invalid delta: {}", result.error().message);
+  }
+  const MapPointer map = committed_maps_.get_map();
+  if (spdlog::should_log(spdlog::level::info)) {
+    spdlog::info(describe_map_change(previous.get(), *map));
+  }
+  checker_.add_map(map);
+}
+
+SimulatedNode& SimulatedCluster::get_node(std::string_view name) {
+  const auto node = std::ranges::find(nodes_, name, &SimulatedNode::get_name);
+  SYMBLOCK_CHECK(node != nodes_.end());
+  return *node;
+}
+
+FrameTap& SimulatedCluster::get_frame_tap() {
+  return frame_tap_ ? *frame_tap_ : frame_tap_.emplace(get_network());
+}
+
+void SimulatedCluster::start_all() {
+  for (SimulatedNode& node : nodes_) node.start();
+  for (SimulatedHost& host : hosts_) host.start();
+  operator_host_.start();
+}
+
+void SimulatedCluster::cut_power(const std::string& host) {
+  for (SimulatedNode& node : nodes_) {
+    if (node.get_host() == host) node.cut_power();
+  }
+}
+
+void SimulatedCluster::throw_if_failed() const {
+  if (!environment_.failure.empty()) throw SimulationFailure(environment_.failure);
+}
+
+void SimulatedCluster::throw_timeout(std::string_view description) {
+  // A wrong answer matters more than the stall that may have followed it.
+  check_history();
+  std::string message = fmt::format("timeout: {}", description);
+  for (const SimulatedHost& host : hosts_) {
+    if (host.get_pending_requests().empty()) continue;
+    const HostRequest& request = *host.get_pending_requests().front();
+    const RoutingKey key = get_routing_key(request.volume.id, request.offset / kBlockSize);
+    message += fmt::format(
+        "\n{} waits for {} requests, the oldest of type {} at volume {} offset {} length {} in "
+        "slice {:016x}",
+        host.get_name(), host.get_pending_requests().size(), static_cast<int>(request.type),
+        request.volume.id, request.offset, request.length, get_map()->get_slice(key).first_key);
+  }
+  if (get_map() != nullptr) spdlog::info("final {}", describe_map_change(nullptr, *get_map()));
+  throw SimulationFailure(message);
+}
+
+bool SimulatedCluster::run_until(const std::function<bool()>& condition, Duration timeout) {
+  const bool is_met =
+      get_world().run_until([&] { return !environment_.failure.empty() || condition(); }, timeout);
+  throw_if_failed();
+  return is_met;
+}
+
+void SimulatedCluster::run_for(Duration duration) {
+  get_world().run_for(duration);
+  throw_if_failed();
+}
+
+void SimulatedCluster::wait_until(std::string_view description,
+                                  const std::function<bool()>& condition) {
+  spdlog::info("wait until {}", description);
+  if (!run_until(condition, kLivenessTimeout)) throw_timeout(description);
+}
+
+void SimulatedCluster::poll_until(std::string_view description,
+                                  const std::function<bool()>& condition) {
+  spdlog::info("wait until {}", description);
+  const Timestamp deadline = get_world().get_time() + kLivenessTimeout;
+  while (!condition()) {
+    if (get_world().get_time() > deadline) throw_timeout(description);
+    run_for(1ms);
+  }
+}
+
+bool SimulatedCluster::is_redundant() const {
+  const MapPointer map = get_map();
+  if (map == nullptr) return false;
+  return std::ranges::all_of(nodes_, [&](const auto& node) { return node.is_admitted(*map); }) &&
+         std::ranges::all_of(map->get_slices(),
+                             [](const Slice& slice) { return slice.mirror.has_value(); }) &&
+         std::ranges::all_of(map->base_slices, [](const auto& base) {
+           return count_pool_replicas(*base, ReplicaState::kInSync) >= 2;
+         });
+}
+
+void SimulatedCluster::wait_for_redundancy() {
+  poll_until("every node is up and every slice has all its copies", [&] { return is_redundant(); });
+}
+
+void SimulatedCluster::wait_for_hosts() {
+  poll_until("every host has a session",
+             [&] { return std::ranges::all_of(hosts_, &SimulatedHost::is_ready); });
+}
+
+void SimulatedCluster::wait_for_requests() {
+  std::vector<std::pair<const SimulatedHost*, RequestPointer>> requests;
+  for (const SimulatedHost& host : hosts_) {
+    for (const RequestPointer& request : host.get_pending_requests()) {
+      requests.emplace_back(&host, request);
+    }
+  }
+  poll_until("the pending requests complete", [&] {
+    return std::ranges::none_of(requests, [](const auto& entry) {
+      return std::ranges::count(entry.first->get_pending_requests(), entry.second) != 0;
+    });
+  });
+}
+
+void SimulatedCluster::wait_for_destage() {
+  poll_until("no cache has dirty data", [&] {
+    return std::ranges::all_of(nodes_, [](const SimulatedNode& node) {
+      return !node.is_running() ||
+             std::ranges::all_of(node.get_metrics(), [](const ShardMetrics& metrics) {
+               return metrics.dirty_bytes == 0;
+             });
+    });
+  });
+}
+
+void SimulatedCluster::scrub_node(SimulatedNode& node) {
+  std::vector<uint64_t> initial_counts;
+  for (const ShardMetrics& metrics : node.get_metrics()) {
+    initial_counts.push_back(metrics.pool_scrub_count);
+  }
+  node.start_scrub();
+  poll_until("the scrub has finished", [&] {
+    return std::ranges::equal(initial_counts, node.get_metrics(), std::less<uint64_t>(), {},
+                              &ShardMetrics::pool_scrub_count);
+  });
+}
+
+void SimulatedCluster::submit_admin_request(AdminRequest request, AdminClient::Callback callback) {
+  spdlog::info("admin operation {} {}{}", static_cast<int>(request.operation), request.name,
+               request.names.empty() ? "" : request.names.front());
+  operator_host_.get_admin_client().submit(std::move(request), AdminClient::kNoTimeout,
+                                           std::move(callback));
+}
+
+AdminReply SimulatedCluster::run_admin_request(const AdminRequest& request) {
+  const auto reply = std::make_shared<std::optional<Result<AdminReply>>>();
+  submit_admin_request(request, [reply](Result<AdminReply> result) { *reply = std::move(result); });
+  const std::string name = fmt::format("admin operation {}", static_cast<int>(request.operation));
+  wait_until(name + " completes", [&] { return reply->has_value(); });
+  if (!**reply) throw SimulationFailure(name + " failed: " + (*reply)->error().message);
+  return ***reply;
+}
+
+Volume SimulatedCluster::create_volume(const std::string& name, uint64_t size, WritePolicy policy) {
+  const AdminReply reply = run_admin_request({.operation = AdminOperation::kCreateVolumes,
+                                              .names = {name},
+                                              .size = size,
+                                              .policy = policy});
+  return *get_map()->find_volume(reply.first_id);
+}
+
+void SimulatedCluster::open_volume(SimulatedHost& host, const Volume& volume) {
+  poll_until("a host has opened the volume", [&] { return host.open_volume(volume); });
+}
+
+void SimulatedCluster::refresh_host_maps() {
+  poll_until("every host has the newest map", [&, version = get_map()->version] {
+    return std::ranges::count_if(hosts_, [&](SimulatedHost& host) {
+             return !host.request_map_version(version);
+           }) == 0;
+  });
+}
+
+void SimulatedCluster::read_back(const Volume& volume) {
+  SimulatedHost& host = get_world().get_random().draw_element(hosts_);
+  open_volume(host, volume);
+  const std::set<uint64_t> blocks = checker_.list_written_blocks(volume.id);
+  const uint32_t max_block_count = environment_.options.get_max_write_block_count();
+  for (auto first = blocks.begin(); first != blocks.end();) {
+    uint64_t block_count = 1;
+    while (block_count < max_block_count && blocks.contains(*first + block_count)) ++block_count;
+    host.submit(
+        make_request(RequestType::kRead, volume, *first * kBlockSize, block_count * kBlockSize));
+    first = blocks.lower_bound(*first + block_count);
+  }
+  wait_for_requests();
+}
+
+void SimulatedCluster::restore_volume(const Volume& volume) {
+  const MapPointer lost_map = get_map();
+  const Volume& lost_volume = *lost_map->find_volume(volume.id);
+  run_admin_request({.operation = AdminOperation::kAcceptLoss, .names = {volume.name}});
+  SimulatedHost& host = hosts_.front();
+  refresh_host_maps();
+
+  std::vector<RequestPointer> rewrites;
+  for (const uint64_t block : checker_.list_written_blocks(volume.id)) {
+    const RequestPointer read =
+        make_request(RequestType::kRead, volume, block * kBlockSize, kBlockSize);
+    if (is_block_lost(*lost_map, volume.id, block)) {
+      const BaseSlice& base = lost_map->get_base_slice(get_routing_key(volume.id, block));
+      read->is_unconstrained = is_pool_data_lost(base, lost_volume) ||
+                               !checker_.is_block_written_through(volume.id, block);
+      if (!read->is_unconstrained) record_probe("simulation.written_through_block_checked");
+      rewrites.push_back(make_request(RequestType::kWrite, volume, block * kBlockSize, kBlockSize));
+    }
+    host.submit(read);
+  }
+  wait_for_requests();
+  for (const RequestPointer& rewrite : rewrites) host.submit(rewrite);
+  wait_for_requests();
+}
+
+void SimulatedCluster::check_history() {
+  checker_.check_history();
+  throw_if_failed();
+}
+
+}  // namespace symblock::simulation

@@ -1,0 +1,92 @@
+// A whole cluster of the product's cores in one world, with the operations of its operator. Every
+// method that waits runs the world, and throws SimulationFailure at a timeout or a broken promise.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "map/map_health.hpp"
+#include "simulation/cluster/simulated_host.hpp"
+#include "simulation/cluster/simulated_node.hpp"
+#include "simulation/cluster/tracing.hpp"
+
+namespace symblock::simulation {
+
+class SimulatedCluster {
+ public:
+  explicit SimulatedCluster(const ClusterOptions& options, TraceLevel trace_level = {});
+
+  Environment& get_environment() { return environment_; }
+  World& get_world() { return environment_.world; }
+  Network& get_network() { return environment_.world.get_network(); }
+  PromiseChecker& get_checker() { return checker_; }
+  // The controllers, then the pool nodes.
+  std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  std::deque<SimulatedHost>& get_hosts() { return hosts_; }
+  SimulatedNode& get_node(std::string_view name);
+  SimulatedNode& get_node(ShardId shard) {
+    return get_node(get_map()->find_node(shard.node)->name);
+  }
+  // Call it before start_all.
+  FrameTap& get_frame_tap();
+  // The newest version that the database has ever committed.
+  [[nodiscard]] MapPointer get_map() const { return checker_.get_map(); }
+
+  // Starts the nodes and hosts that are not running.
+  void start_all();
+  // Cuts the power of every node on the machine `host`.
+  void cut_power(const std::string& host);
+
+  void run_for(Duration duration);
+  // Returns false at the timeout.
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+  void wait_until(std::string_view description, const std::function<bool()>& condition);
+  // As wait_until for an expensive condition, which it tests once per millisecond.
+  void poll_until(std::string_view description, const std::function<bool()>& condition);
+  // Whether every node is admitted and every slice has all its copies. Ignores lost volumes.
+  [[nodiscard]] bool is_redundant() const;
+  void wait_for_redundancy();
+  void wait_for_hosts();
+  // Waits for the requests that are pending now, unless their hosts are killed.
+  void wait_for_requests();
+  void wait_for_destage();
+  // Returns once every shard of the pool node has verified and repaired its blocks.
+  void scrub_node(SimulatedNode& node);
+
+  // The operator's host is never faulty.
+  void submit_admin_request(AdminRequest request, AdminClient::Callback callback);
+  // Throws if the request fails.
+  AdminReply run_admin_request(const AdminRequest& request);
+  Volume create_volume(const std::string& name, uint64_t size, WritePolicy policy);
+  // Waits until `host` can use `volume`.
+  void open_volume(SimulatedHost& host, const Volume& volume);
+  void refresh_host_maps();
+
+  // Reads every block that has been written. No range of the volume may be lost.
+  void read_back(const Volume& volume);
+  // Accepts the volume's loss, checks the blocks that must have survived, and rewrites the others.
+  // The volume has no pending requests.
+  void restore_volume(const Volume& volume);
+  // Throws unless the history keeps the promises.
+  void check_history();
+
+ private:
+  void add_node(NodeRole role, uint32_t index);
+  void handle_commit(MapHead head, ByteSpan delta);
+  void throw_if_failed() const;
+  [[noreturn]] void throw_timeout(std::string_view description);
+
+  Environment environment_;
+  LogCapture log_capture_;
+  std::optional<FrameTap> frame_tap_;
+  MapStore committed_maps_;
+  PromiseChecker checker_;
+  std::deque<SimulatedNode> nodes_;
+  std::deque<SimulatedHost> hosts_;
+  SimulatedHost operator_host_;
+};
+
+}  // namespace symblock::simulation

@@ -1,0 +1,63 @@
+// A host process with one session. Like the agent, it closes its previous sessions before it
+// serves.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/admin_client.hpp"
+#include "simulation/cluster/promise_checker.hpp"
+
+namespace symblock::simulation {
+
+using RequestPointer = std::shared_ptr<HostRequest>;
+
+RequestPointer make_request(RequestType type, const Volume& volume, uint64_t offset,
+                            uint64_t length);
+
+class SimulatedHost {
+ public:
+  SimulatedHost(Environment& environment, PromiseChecker& checker, std::string name);
+  ~SimulatedHost();
+
+  // Each does nothing if the host is already in that state.
+  void start();
+  void kill();
+
+  [[nodiscard]] bool is_running() const { return instance_ != nullptr; }
+  // Whether it has opened its session.
+  [[nodiscard]] bool is_ready() const;
+  // Whether it is ready and its map has listed the volume. Otherwise it fetches the map.
+  bool open_volume(const Volume& volume);
+  // Whether it is ready and has the map `version`. Otherwise it fetches the map.
+  bool request_map_version(MapVersion version);
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+
+  // These require a running host.
+  Process& get_process();
+  AdminClient& get_admin_client();
+  // These require a host that is ready.
+  [[nodiscard]] SessionId get_session_id() const;
+  [[nodiscard]] MapPointer get_map() const;
+  // The request never completes if the host is killed first.
+  void submit(const RequestPointer& request);
+
+  // Submitted and not complete, in submission order.
+  [[nodiscard]] const std::vector<RequestPointer>& get_pending_requests() const {
+    return pending_requests_;
+  }
+
+ private:
+  class Instance;
+
+  Environment& environment_;
+  PromiseChecker& checker_;
+  std::string name_;
+  std::vector<SessionId> unclosed_sessions_;
+  std::vector<RequestPointer> pending_requests_;
+  std::unique_ptr<Instance> instance_;
+};
+
+}  // namespace symblock::simulation

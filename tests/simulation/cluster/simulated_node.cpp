@@ -1,0 +1,258 @@
+#include "simulation/cluster/simulated_node.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "cache/cache_file.hpp"
+#include "control/control_loop.hpp"
+#include "pool/pool_shard.hpp"
+
+namespace symblock::simulation {
+
+// Wires one process as src/node does with threads.
+class SimulatedNode::Instance final : public ControlPort {
+ public:
+  explicit Instance(SimulatedNode& node)
+      : process(node.environment_.world, node.get_host(), node.get_name()),
+        store(node.environment_.options.map_history_length),
+        metrics(node.description_.shard_count),
+        node_(node),
+        environment_(node.environment_) {
+    for (uint32_t index = 0; index <= metrics.size(); ++index) process.add_reactor();
+    database_ = environment_.database.connect(*process.get_reactors().back());
+    if (!node.saved_map_.empty()) check_result(store.apply_update(node.saved_map_));
+    if (node.is_controller()) {
+      open_cache();
+    } else {
+      open_disks();
+    }
+  }
+
+  void propose(Transition transition) override {
+    held_proposals_.push_back(std::move(transition));
+    set_proposals_held(are_proposals_held_);
+  }
+
+  void report_unresponsive(NodeId node) override {
+    if (control_loop_ != nullptr) control_loop_->report_unresponsive(node);
+  }
+
+  void set_proposals_held(bool are_held) {
+    are_proposals_held_ = are_held;
+    if (are_held || control_loop_ == nullptr) return;
+    for (Transition& transition : std::exchange(held_proposals_, {})) {
+      control_loop_->propose(std::move(transition));
+    }
+  }
+
+  void start_scrub() {
+    for (const auto& shard : pool_shards_) shard->start_scrub();
+  }
+
+  Process process;
+  MapStore store;
+  std::vector<ShardMetrics> metrics;
+
+ private:
+  template <typename Value>
+  void check_result(const Result<Value>& result) {
+    if (!result) environment_.report_failure("{}: {}", node_.get_name(), result.error().message);
+  }
+
+  [[nodiscard]] Identity make_identity(uint32_t shard_index) const {
+    return {.cluster_id = kClusterId,
+            .kind = PeerKind::kNode,
+            .name = node_.get_name(),
+            .shard = {0, shard_index},
+            .incarnation = node_.description_.incarnation};
+  }
+
+  void open_cache() {
+    const Node& description = node_.description_;
+    const auto identity = open_cache_memory(
+        node_.get_cache(),
+        {kClusterId, environment_.world.get_random().draw_bits(), description.shard_count});
+    SYMBLOCK_CHECK(identity.has_value());
+    for (uint32_t index = 0; index < description.shard_count; ++index) {
+      controller_shards_.push_back(std::make_unique<ControllerShard>(
+          *process.get_reactors()[index], store, *this, metrics[index], make_identity(index),
+          get_shard_region(node_.get_cache(), description.shard_count, index),
+          environment_.options.controller));
+      check_result(controller_shards_.back()->listen(description.get_endpoint(index)));
+    }
+    start_control_loop(identity->cache_id);
+  }
+
+  void open_disks() {
+    for (uint32_t index = 0; index < metrics.size(); ++index) {
+      SimulatedReactor& reactor = *process.get_reactors()[index];
+      pool_shards_.push_back(std::make_unique<PoolShard>(
+          reactor, store, *this, metrics[index], make_identity(index),
+          node_.disks_[index].open(reactor), environment_.options.pool));
+      pool_shards_.back()->open(
+          [this, index](const Result<uint64_t>& disk_id) { handle_open_disk(index, disk_id); });
+    }
+  }
+
+  void handle_open_disk(uint32_t index, const Result<uint64_t>& disk_id) {
+    if (!disk_id) return handle_open_failure(disk_id.error());
+    check_result(pool_shards_[index]->listen(node_.description_.get_endpoint(index)));
+    storage_id_ ^= *disk_id;
+    if (++open_disk_count_ == pool_shards_.size()) start_control_loop(storage_id_);
+  }
+
+  // The service manager restarts a node after disk errors, and the operator replaces a corrupt
+  // disk.
+  void handle_open_failure(const Error& error) {
+    spdlog::info("cannot open the disk: {}", error.message);
+    const DiskOptions& options = node_.disks_.front().get_options();
+    const bool is_transient = could_disk_fail_ || options.has_errors();
+    if (!is_transient && !node_.has_corrupt_blocks_) {
+      return check_result<void>(tl::unexpected(error));
+    }
+    environment_.world.schedule(
+        kFailureTimeout, [&node = node_, is_transient, reactor = process.get_reactors().front()] {
+          if (reactor->is_stopped()) return;
+          node.kill();
+          if (!is_transient) node.erase_storage();
+          node.start();
+        });
+  }
+
+  void start_control_loop(uint64_t storage_id) {
+    ControlHooks hooks{
+        .handle_fatal_error =
+            [this](const Error& error) { check_result<void>(tl::unexpected(error)); },
+        .save_map = [this](ByteVector snapshot) { node_.saved_map_ = std::move(snapshot); }};
+    control_loop_ = std::make_unique<ControlLoop>(*process.get_reactors().back(), store, *database_,
+                                                  node_.description_, metrics,
+                                                  environment_.options.control, std::move(hooks));
+    check_result(control_loop_->start(storage_id));
+  }
+
+  SimulatedNode& node_;
+  Environment& environment_;
+  const bool could_disk_fail_ =
+      !node_.disks_.empty() && node_.disks_.front().get_options().has_errors();
+  std::unique_ptr<MapDatabase> database_;
+  std::unique_ptr<ControlLoop> control_loop_;
+  std::vector<std::unique_ptr<ControllerShard>> controller_shards_;
+  std::vector<std::unique_ptr<PoolShard>> pool_shards_;
+  std::vector<Transition> held_proposals_;
+  bool are_proposals_held_ = false;
+  uint64_t storage_id_ = 0;
+  size_t open_disk_count_ = 0;
+};
+
+SimulatedNode::SimulatedNode(Environment& environment, Node description)
+    : environment_(environment), description_(std::move(description)) {
+  if (is_controller()) {
+    allocate_cache();
+  } else {
+    disks_.assign(description_.shard_count, Disk(environment.world, environment.options.disk_size));
+  }
+}
+
+SimulatedNode::~SimulatedNode() { kill(); }
+
+void SimulatedNode::CacheDeleter::operator()(std::byte* memory) const { munmap(memory, size); }
+
+void SimulatedNode::allocate_cache() {
+  const size_t size = kBlockSize + description_.shard_count * environment_.options.shard_cache_size;
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  SYMBLOCK_CHECK(memory != MAP_FAILED);
+  cache_ = {static_cast<std::byte*>(memory), CacheDeleter{size}};
+}
+
+MutableByteSpan SimulatedNode::get_cache() const {
+  return is_controller() ? MutableByteSpan(cache_.get(), cache_.get_deleter().size)
+                         : MutableByteSpan();
+}
+
+void SimulatedNode::start() {
+  if (is_running()) return;
+  spdlog::info("start {}", get_name());
+  description_.incarnation = environment_.world.get_random().draw_bits();
+  storage_incarnations_.push_back(description_.incarnation);
+  instance_ = std::make_unique<Instance>(*this);
+}
+
+void SimulatedNode::kill() {
+  if (!is_running()) return;
+  spdlog::info("kill {}", get_name());
+  instance_->process.kill();
+  // A killed process runs no destructors, so what they store in the cache must not survive.
+  const MutableByteSpan cache = get_cache();
+  SYMBLOCK_CHECK(mprotect(cache.data(), cache.size(), PROT_READ) == 0);
+  instance_.reset();
+  SYMBLOCK_CHECK(mprotect(cache.data(), cache.size(), PROT_READ | PROT_WRITE) == 0);
+}
+
+void SimulatedNode::cut_power() {
+  spdlog::info("cut the power of {}", get_name());
+  environment_.world.get_network().set_powered(get_host(), false);
+  kill();
+  if (is_controller()) erase_storage();
+  for (Disk& disk : disks_) disk.cut_power();
+}
+
+void SimulatedNode::erase_storage() {
+  SYMBLOCK_CHECK(!is_running());
+  spdlog::info("erase the storage of {}", get_name());
+  if (is_controller()) {
+    allocate_cache();
+  } else {
+    saved_map_.clear();
+  }
+  for (Disk& disk : disks_) disk.erase();
+  has_corrupt_blocks_ = false;
+  storage_incarnations_.clear();
+}
+
+SimulatedNode::StorageSnapshot SimulatedNode::take_storage_snapshot() const {
+  const ByteSpan cache = get_cache();
+  return {{cache.begin(), cache.end()}, disks_, saved_map_};
+}
+
+void SimulatedNode::roll_back_storage(const StorageSnapshot& snapshot) {
+  SYMBLOCK_CHECK(!is_running());
+  spdlog::info("roll back the storage of {}", get_name());
+  store_bytes(get_cache().data(), snapshot.cache);
+  disks_ = snapshot.disks;
+  for (Disk& disk : disks_) disk.get_options() = {};
+  saved_map_ = snapshot.saved_map;
+  storage_incarnations_.clear();
+}
+
+void SimulatedNode::corrupt_random_block() {
+  Random& random = environment_.world.get_random();
+  Disk& disk = random.draw_element(disks_);
+  const std::vector<uint64_t> offsets = disk.list_allocated_offsets();
+  if (offsets.empty()) return;
+  const uint64_t offset = random.draw_element(offsets);
+  spdlog::info("corrupt offset {} of {}/{}", offset, get_name(), &disk - disks_.data());
+  disk.corrupt_block(offset);
+  has_corrupt_blocks_ = true;
+}
+
+bool SimulatedNode::is_storage_destroyed(uint64_t incarnation) const {
+  return std::ranges::count(storage_incarnations_, incarnation) == 0;
+}
+
+bool SimulatedNode::is_admitted(const ClusterMap& map) const {
+  const Node* node = map.find_node(get_name());
+  return is_running() && node != nullptr && node->is_up &&
+         node->incarnation == description_.incarnation;
+}
+
+Process& SimulatedNode::get_process() { return instance_->process; }
+ControlPort& SimulatedNode::get_control_port() { return *instance_; }
+MapPointer SimulatedNode::get_map() const { return instance_->store.get_map(); }
+std::span<const ShardMetrics> SimulatedNode::get_metrics() const { return instance_->metrics; }
+void SimulatedNode::start_scrub() { instance_->start_scrub(); }
+void SimulatedNode::set_proposals_held(bool are_held) { instance_->set_proposals_held(are_held); }
+
+}  // namespace symblock::simulation

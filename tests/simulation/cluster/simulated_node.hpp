@@ -1,0 +1,81 @@
+// A controller or a pool node: its storage, which outlives crashes, and its current process.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "control/control_port.hpp"
+#include "simulation/cluster/environment.hpp"
+#include "simulation/engine/disk.hpp"
+
+namespace symblock::simulation {
+
+class SimulatedNode {
+ public:
+  struct StorageSnapshot {
+    ByteVector cache;
+    std::vector<Disk> disks;
+    ByteVector saved_map;
+  };
+
+  // `description` has the name, role, failure domain, control endpoint and shard count.
+  SimulatedNode(Environment& environment, Node description);
+  ~SimulatedNode();
+
+  // Each does nothing if the node is already in that state.
+  void start();
+  void kill();
+  // Also erases a controller's cache, and loses a pool node's unsynced writes.
+  void cut_power();
+
+  // These require a node that is not running.
+  void erase_storage();
+  void roll_back_storage(const StorageSnapshot& snapshot);
+
+  [[nodiscard]] StorageSnapshot take_storage_snapshot() const;
+  // Flips a bit in one stored block of a pool node.
+  void corrupt_random_block();
+  // Whether the storage has been erased or rolled back since `incarnation` of this node used it.
+  [[nodiscard]] bool is_storage_destroyed(uint64_t incarnation) const;
+
+  [[nodiscard]] bool is_running() const { return instance_ != nullptr; }
+  [[nodiscard]] bool is_controller() const { return description_.role == NodeRole::kController; }
+  // Whether `map` lists the running process as up.
+  [[nodiscard]] bool is_admitted(const ClusterMap& map) const;
+  [[nodiscard]] const std::string& get_name() const { return description_.name; }
+  [[nodiscard]] const std::string& get_host() const { return description_.control_endpoint.host; }
+  std::vector<Disk>& get_disks() { return disks_; }
+
+  // These require a running node. Reactor i runs shard i, and the last one the control loop.
+  Process& get_process();
+  ControlPort& get_control_port();
+  [[nodiscard]] MapPointer get_map() const;
+  [[nodiscard]] std::span<const ShardMetrics> get_metrics() const;
+  void start_scrub();
+  // Delays the map changes that the shards propose, until it is called with false.
+  void set_proposals_held(bool are_held);
+
+ private:
+  class Instance;
+  struct CacheDeleter {
+    size_t size;
+    void operator()(std::byte* memory) const;
+  };
+
+  void allocate_cache();
+  [[nodiscard]] MutableByteSpan get_cache() const;
+
+  Environment& environment_;
+  Node description_;
+  std::unique_ptr<std::byte, CacheDeleter> cache_;
+  std::vector<Disk> disks_;
+  ByteVector saved_map_;
+  bool has_corrupt_blocks_ = false;
+  std::vector<uint64_t> storage_incarnations_;  // Those that have used the current storage.
+  std::unique_ptr<Instance> instance_;
+};
+
+}  // namespace symblock::simulation

@@ -1,0 +1,2 @@
+add_executable(simulate main.cpp)
+target_link_libraries(simulate PRIVATE symblock_simulated_cluster)

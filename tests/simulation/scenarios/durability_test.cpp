@@ -1,0 +1,156 @@
+// What survives the destruction of caches, and what fails instead of returning old data.
+#include <gtest/gtest.h>
+
+#include <cerrno>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+void lose_last_copy(Scenario& scenario, SimulatedNode& last_holder) {
+  scenario.destroy_node(last_holder);
+  scenario.start_all();
+  scenario.wait_until("the slice is lost", [&] { return scenario.get_slice().loss_version != 0; });
+  scenario.wait_for_redundancy();
+}
+
+TEST(Durability, WriteToASliceWithOneCopyIsInThePool) {
+  run_scenario("write_through_without_mirror", [](Scenario& scenario) {
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    home.set_proposals_held(true);
+    scenario.add_trap(match_frames(MessageType::kSyncBegin, home.get_host()));
+    scenario.destroy_node(mirror);
+    scenario.wait_for_eviction(mirror);
+    scenario.write(0);
+    lose_last_copy(scenario, home);
+    scenario.accept_loss();
+    scenario.finish();
+  });
+}
+
+TEST(Durability, RetryThatOnlyThePromotedMirrorHadIsWrittenThrough) {
+  run_scenario("rewrite_duplicate", [](Scenario& scenario) {
+    scenario.read(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    mirror.set_proposals_held(true);
+    FrameTrap& reply = scenario.add_trap(match_frames(MessageType::kIoReply, {}, "host-1"));
+    const RequestPointer write = scenario.submit(0, kWrite);
+    scenario.wait_for_trap(reply);
+    // This write tells the mirror that the first one has committed.
+    scenario.submit(1, kWrite, kBlock - 1);
+    scenario.run_for(kShortDelay);
+    scenario.destroy_node(home);
+    scenario.wait_for(write);
+    lose_last_copy(scenario, mirror);
+    scenario.accept_loss();
+    scenario.read(1);
+    scenario.write(1, kBlock - 1);
+    scenario.finish();
+  });
+}
+
+TEST(Durability, DestroyedDirtyDataFailsInsteadOfReturningOldData) {
+  run_scenario("fail_lost_ranges", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.empty_caches();
+    scenario.write(0);
+    scenario.destroy_node(scenario.get_mirror());
+    lose_last_copy(scenario, scenario.get_home());
+    scenario.wait_for(scenario.submit(1, kRead), EIO);
+    scenario.wait_for(scenario.submit(1, kWrite), EIO);
+    scenario.restore_volume(scenario.volume);
+    for (const VolumeId id : summarize_health(*scenario.get_map()).lost_volumes) {
+      scenario.restore_volume(Volume(*scenario.get_map()->find_volume(id)));
+    }
+    scenario.finish();
+  });
+}
+
+TEST(Durability, WriteThroughVolumeStaysOnlineAfterASitePowerFailure) {
+  run_scenario("write_through_policy", [](Scenario& scenario) {
+    scenario.write(0);
+    const Volume write_back_volume = scenario.volume;
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    for (uint64_t extent = 0; extent < 16; ++extent) {
+      scenario.write(0, extent * kBlocksPerExtent + kBlock, 2);
+    }
+    for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+    scenario.start_all();
+    scenario.read_back(scenario.volume);
+    scenario.write(1);
+    scenario.volume = write_back_volume;
+    scenario.wait_for(scenario.submit(1, kRead), EIO);
+  });
+}
+
+TEST(Durability, LateReplyToAMissIsNotCached) {
+  run_scenario("invalidate_fetch", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.empty_caches();
+    scenario.read(1, kBlock - 1);
+    const auto set_disk_options = [&](const DiskOptions& options) {
+      for (const size_t index : {0, 1}) {
+        scenario.get_replica(index).get_disks().front().get_options() = options;
+      }
+    };
+    set_disk_options({.min_delay = 2 * kShortDelay, .max_delay = 2 * kShortDelay});
+    const RequestPointer miss = scenario.submit(1, kRead);
+    scenario.run_for(3ms);
+    set_disk_options({});
+    // A trim reaches the pool and leaves the caches at once.
+    scenario.trim(0);
+    scenario.wait_for(miss);
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
+TEST(Durability, DestageOfAPausedHomeDoesNotOverwriteNewerData) {
+  ClusterOptions options = make_scenario_options();
+  options.controller.max_dirty_age = 20ms;
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& home = scenario.get_home();
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPoolWrite, home.get_host()));
+    scenario.write(0);
+    scenario.wait_for_trap(trap);
+    home.get_process().set_paused(true);
+    scenario.trim(1);
+    scenario.release_trap(trap);
+    home.get_process().set_paused(false);
+    scenario.wait_for_redundancy();
+    scenario.empty_caches();
+    scenario.finish();
+  };
+  run_scenario({}, script, options);
+}
+
+TEST(Durability, RecreatedVolumeHasNoneOfItsPredecessorsData) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0, kBlock - 1, 3);
+    SimulatedNode& home = scenario.get_home();
+    home.get_process().set_paused(true);
+    const Volume old_volume = scenario.volume;
+    scenario.get_checker().begin_volume_deletion(old_volume.id);
+    scenario.run_admin_request(
+        {.operation = AdminOperation::kDeleteVolumes, .names = {old_volume.name}});
+    const Volume new_volume =
+        scenario.create_volume(old_volume.name, old_volume.size, old_volume.policy);
+    scenario.refresh_host_maps();
+    scenario.wait_for(scenario.submit(0, kWrite), ENODEV);
+    scenario.volume = new_volume;
+    scenario.write(0);
+    home.get_process().set_paused(false);
+    scenario.wait_for_redundancy();
+    scenario.empty_caches();
+    scenario.wait_for(scenario.submit(1, kRead, kBlock - 1, 3));
+    scenario.finish();
+  });
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -1,0 +1,221 @@
+// Retries, delayed duplicates, closed sessions, and writes that span slices.
+#include <gtest/gtest.h>
+
+#include <cerrno>
+
+#include "controller/peer_messages.hpp"
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+// Leaves a write of host 0 on its way to a forwarding controller, and returns that trap.
+FrameTrap& trap_forwarded_write(Scenario& scenario, RequestPointer& write) {
+  const std::string home = scenario.get_home().get_host();
+  scenario.get_network().block("host-1", home);
+  FrameTrap& trap = scenario.add_trap([home](const Frame& frame) {
+    return match_frames(MessageType::kIoRequest, "host-1")(frame) &&
+           *frame.stream.destination_host != home &&
+           load_value<IoRequest>(frame.body.data()).operation == IoOperation::kWrite;
+  });
+  write = scenario.submit(0, kWrite);
+  scenario.wait_for_trap(trap);
+  return trap;
+}
+
+std::function<bool(const Frame&)> match_parts(PartOperation operation,
+                                              const SimulatedNode& destination) {
+  return [operation, host = destination.get_host()](const Frame& frame) {
+    return match_frames(MessageType::kPartRequest, {}, host)(frame) &&
+           load_value<PartHeader>(frame.body.data() + sizeof(IoRequest)).operation == operation;
+  };
+}
+
+TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
+  run_scenario("refuse_duplicates", [](Scenario& scenario) {
+    RequestPointer write;
+    FrameTrap& trap = trap_forwarded_write(scenario, write);
+    scenario.get_network().unblock("host-1", scenario.get_home().get_host());
+    scenario.wait_for(write);
+    scenario.write(0);
+    scenario.release_trap(trap);
+    scenario.finish();
+  });
+}
+
+TEST(ExactlyOnce, WriteOfARestartedHostsPreviousSessionIsRefused) {
+  run_scenario("refuse_closed_sessions", [](Scenario& scenario) {
+    RequestPointer write;
+    FrameTrap& trap = trap_forwarded_write(scenario, write);
+    scenario.restart_host(0);
+    scenario.open_volume(scenario.get_host(0), scenario.volume);
+    scenario.write(0);
+    scenario.write(0);
+    scenario.release_trap(trap);
+    scenario.finish();
+  });
+}
+
+TEST(ExactlyOnce, ClosedSessionIsRefusedByTheSlicesNextHome) {
+  run_scenario("refuse_closed_sessions", [](Scenario& scenario) {
+    RequestPointer write;
+    FrameTrap& trap = trap_forwarded_write(scenario, write);
+    scenario.restart_host(0);
+    scenario.wait_for_hosts();
+    scenario.write(1);
+    scenario.start_copy(scenario.get_spare_node());
+    scenario.wait_until("the copy is in sync", [&] { return !scenario.get_slice().syncing; });
+    scenario.swap_slice();
+    scenario.release_trap(trap);
+    scenario.finish();
+  });
+}
+
+TEST(ExactlyOnce, PausedHostCannotWriteAfterItsSessionIsClosed) {
+  run_scenario("refuse_closed_sessions", [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedHost& host = scenario.get_host(0);
+    host.get_process().set_paused(true);
+    const RequestPointer write = scenario.submit(0, kWrite);
+    const size_t close_index = scenario.get_checker().begin_session_close(host.get_session_id());
+    scenario.run_admin_request(
+        {.operation = AdminOperation::kCloseSessions, .ids = {host.get_session_id()}});
+    scenario.get_checker().end_session_close(close_index);
+    scenario.write(1);
+    host.get_process().set_paused(false);
+    scenario.run_for(kShortDelay);
+    scenario.read(1);
+    scenario.wait_for(write, ESHUTDOWN);
+    scenario.restart_host(0);
+    scenario.finish();
+  });
+}
+
+TEST(ExactlyOnce, RetryFindsTheCompletionRecordOfACleanSliceInThePool) {
+  run_scenario("load_completions", [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    scenario.read(0);
+    FrameTrap& reply = scenario.add_trap(match_frames(MessageType::kIoReply, {}, "host-1"));
+    const RequestPointer write = scenario.submit(0, kWrite);
+    scenario.wait_for_trap(reply);
+    scenario.get_host(0).get_process().set_paused(true);
+    scenario.read(1);
+    scenario.destroy_node(scenario.get_home());
+    scenario.write(1);
+    scenario.read(1);
+    scenario.get_host(0).get_process().set_paused(false);
+    scenario.wait_for(write);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.finish();
+  });
+}
+
+TEST(ExactlyOnce, SessionsOpenedTogetherHaveDifferentIds) {
+  ClusterOptions options = make_scenario_options();
+  options.host_count = 8;
+  const auto script = [](Scenario& scenario) {
+    for (size_t index = 0; index < 8; ++index) scenario.restart_host(index);
+    scenario.wait_for_hosts();
+    for (size_t index = 0; index < 8; ++index) scenario.write(index, index);
+    scenario.finish();
+  };
+  run_scenario("map.unique_session_ids", script, options);
+}
+
+TEST(SpanningWrite, NoPartIsVisibleUntilAllAreWritten) {
+  run_scenario("wait_for_locks", [](Scenario& scenario) {
+    FrameTrap& trap =
+        scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
+    scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    scenario.submit(1, kRead, kBlock);
+    scenario.run_for(kShortDelay);
+    scenario.submit(1, kRead, kNextBlock);
+    scenario.run_for(kShortDelay);
+    scenario.finish();
+  });
+}
+
+TEST(SpanningWrite, CompletesBeforeTheCloseOfItsSessionReturns) {
+  run_scenario({}, [](Scenario& scenario) {
+    FrameTrap& trap =
+        scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
+    scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    scenario.restart_host(0);
+    scenario.run_for(3 * kShortDelay);
+    Scenario::require(!scenario.get_host(0).is_ready(), "that the close waits for the intent");
+    scenario.release_trap(trap);
+    scenario.wait_for_hosts();
+    scenario.read(1, kBlock);
+    scenario.read(1, kNextBlock);
+    scenario.write(0, kNextBlock);
+    scenario.finish();
+  });
+}
+
+TEST(SpanningWrite, DelayedPartOfAReplacedCoordinatorIsRefused) {
+  run_scenario("refuse_stale_parts", [](Scenario& scenario) {
+    FrameTrap& trap =
+        scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    scenario.swap_slice();
+    scenario.run_for(2 * kShortDelay);
+    scenario.submit(1, kWrite, kNextBlock);
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(trap);
+    scenario.run_for(kShortDelay);
+    scenario.wait_for(write);
+    scenario.finish();
+  });
+}
+
+TEST(SpanningWrite, ResumedIntentDoesNotRewriteAnUnlockedPart) {
+  run_scenario("apply_only_under_anchor_lock", [](Scenario& scenario) {
+    SimulatedNode& coordinator = scenario.get_home();
+    const SimulatedNode& participant = scenario.get_home(kNextBlock);
+    FrameTrap& unlock = scenario.add_trap(match_parts(PartOperation::kUnlock, participant));
+    scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(unlock);
+    coordinator.get_process().set_paused(true);
+    scenario.release_trap(unlock);
+    scenario.submit(1, kWrite, kNextBlock);
+    scenario.run_for(kShortDelay);
+    scenario.destroy_node(coordinator);
+    scenario.restart_host(0);
+    scenario.finish();
+  });
+}
+
+TEST(SpanningWrite, VisitsOneSliceTwice) {
+  ClusterOptions options = make_scenario_options();
+  options.control.base_slice_count = 2;
+  options.shard_cache_size = size_t{16} << 20;
+  options.disk_size = uint64_t{256} << 20;
+  const auto script = [](Scenario& scenario) {
+    const auto get_slice_key = [&](uint64_t extent) {
+      return scenario.get_slice(extent * kBlocksPerExtent).first_key;
+    };
+    // Slices A, B, A and B, in which one write runs A, B, A and the other B, A, B.
+    uint64_t extent = 0;
+    while (get_slice_key(extent) == get_slice_key(extent + 1) ||
+           get_slice_key(extent) != get_slice_key(extent + 2) ||
+           get_slice_key(extent + 1) != get_slice_key(extent + 3)) {
+      ++extent;
+    }
+    const uint64_t first_block = extent * kBlocksPerExtent + kBlock;
+    for (uint64_t index = 0; index < 6; ++index) {
+      scenario.submit(index % 3, kWrite, first_block + index % 2 * kBlocksPerExtent - index,
+                      kBlocksPerExtent + 2 + index);
+    }
+    scenario.wait_for_requests();
+    scenario.finish();
+  };
+  run_scenario({}, script, options);
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -1,0 +1,196 @@
+// Failures of pool nodes and their disks under a running cluster.
+#include <gtest/gtest.h>
+
+#include <cerrno>
+
+#include "map/pool_placement.hpp"
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+// Afterward only the pool node `survivor` and those that copy from it have kBlock.
+void destroy_other_replica(Scenario& scenario, const SimulatedNode& survivor) {
+  SimulatedNode& other = scenario.get_replica(&scenario.get_replica(0) == &survivor ? 1 : 0);
+  scenario.destroy_node(other);
+  other.start();
+  scenario.wait_for_redundancy();
+  scenario.empty_caches();
+}
+
+TEST(Pool, WronglyEvictedReplicaIsKeptUntilItsReplacementIsInSync) {
+  run_scenario("pool.retain_replica", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.empty_caches();
+    SimulatedNode& evicted = scenario.get_replica(0);
+    SimulatedNode& source = scenario.get_replica(1);
+    SimulatedNode& replacement = scenario.get_spare_node(NodeRole::kPool);
+    // The replacement cannot store its copy.
+    replacement.get_disks().front().get_options() = {.min_delay = 1s, .max_delay = 1s};
+    evicted.set_proposals_held(true);
+    evicted.get_process().set_paused(true);
+    scenario.wait_for_eviction(evicted);
+    evicted.get_process().set_paused(false);
+    scenario.wait_until("the evicted node is admitted again",
+                        [&] { return evicted.is_admitted(*scenario.get_map()); });
+    scenario.destroy_node(source);
+    replacement.get_disks().front().get_options() = {};
+    scenario.finish();
+  });
+}
+
+TEST(Pool, WriteBehindTheCopyCursorReachesTheNewReplica) {
+  run_scenario("write_syncing_replicas", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.empty_caches();
+    SimulatedNode& drained = scenario.get_replica(0);
+    SimulatedNode& replacement = scenario.get_spare_node(NodeRole::kPool);
+    replacement.set_proposals_held(true);
+    scenario.run_admin_request(
+        {.operation = AdminOperation::kDrainNode, .name = drained.get_name()});
+    scenario.run_for(5 * kFailureTimeout);
+    scenario.trim(0);
+    replacement.set_proposals_held(false);
+    scenario.wait_until("the drained node has no replica", [&] {
+      return &scenario.get_replica(0) != &drained && &scenario.get_replica(1) != &drained;
+    });
+    destroy_other_replica(scenario, replacement);
+    scenario.finish();
+  });
+}
+
+ClusterOptions make_two_replica_options() {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  options.pool.checkpoint_interval_bytes = 64 << 10;
+  options.controller.max_dirty_age = 20ms;
+  return options;
+}
+
+TEST(Pool, TrimmedBlockDoesNotReturnWithAnOldDisk) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.wait_for_destage();
+    SimulatedNode& replica = scenario.get_replica(0);
+    const auto snapshot = replica.take_storage_snapshot();
+    scenario.trim(0);
+    // Raises the version floor, and causes checkpoints that drop the tombstone.
+    for (int round = 0; round < 20; ++round) {
+      scenario.write(0, 0, 12);
+      scenario.wait_for_destage();
+    }
+    replica.kill();
+    replica.roll_back_storage(snapshot);
+    replica.start();
+    scenario.wait_for_redundancy();
+    destroy_other_replica(scenario, replica);
+    scenario.finish();
+  };
+  run_scenario({}, script, make_two_replica_options());
+}
+
+TEST(Pool, VersionFloorStaysBelowOlderDirtyBlocks) {
+  run_scenario("floor_below_dirty_blocks", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.trim(0, kBlock - 1);
+    scenario.trim(0, kBlock - 2);
+    scenario.empty_caches();
+    scenario.finish();
+  });
+}
+
+TEST(Pool, WriteIsNotAcknowledgedWithOneReplica) {
+  const auto script = [](Scenario& scenario) {
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    scenario.write(0);
+    SimulatedNode& evicted = scenario.get_replica(0);
+    SimulatedNode& survivor = scenario.get_replica(1);
+    evicted.kill();
+    scenario.wait_for_eviction(evicted);
+    scenario.submit(0, kWrite);
+    scenario.run_for(kFailureTimeout);
+    scenario.destroy_node(survivor);
+    scenario.start_all();
+    scenario.wait_for_redundancy();
+    scenario.empty_caches();
+    scenario.finish();
+  };
+  run_scenario("two_pool_replicas", script, make_two_replica_options());
+}
+
+TEST(Pool, BlocksStayDirtyAfterAFailedSync) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& replica = scenario.get_replica(0);
+    DiskOptions& disk = replica.get_disks().front().get_options();
+    disk.sync_error_probability = 1;
+    scenario.write(0, 0, 12);
+    scenario.run_for(kFailureTimeout);
+    Scenario::require(scenario.get_home().get_metrics().front().dirty_bytes != 0, "dirty blocks");
+    disk.sync_error_probability = 0;
+    scenario.wait_for_destage();
+    scenario.wait_for_redundancy();
+    replica.cut_power();
+    replica.start();
+    scenario.wait_for_redundancy();
+    destroy_other_replica(scenario, replica);
+    scenario.finish();
+  };
+  run_scenario({}, script, make_two_replica_options());
+}
+
+TEST(Pool, DestroyedReplicasFailInsteadOfReturningZeros) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.empty_caches();
+    for (const size_t index : {0, 1}) scenario.destroy_node(scenario.get_replica(index));
+    scenario.start_all();
+    scenario.wait_for(scenario.submit(1, kRead), EIO);
+    scenario.wait_for_redundancy();
+    scenario.restore_volume(scenario.volume);
+    scenario.read(1);
+  });
+}
+
+// Returns once a write is refused.
+void fill_pool(Scenario& scenario) {
+  for (uint64_t block = 0;; block += 8) {
+    const RequestPointer write = scenario.submit(0, kWrite, block, 8);
+    scenario.wait_until("the write completes", [&] { return write->is_complete; });
+    if (write->error == ENOSPC) return;
+  }
+}
+
+ClusterOptions make_small_pool_options() {
+  ClusterOptions options = make_two_replica_options();
+  options.may_fill_pool = true;
+  return options;
+}
+
+TEST(Pool, FullPoolServesReadsThroughATakeover) {
+  const auto script = [](Scenario& scenario) {
+    fill_pool(scenario);
+    scenario.destroy_node(scenario.get_home());
+    scenario.read_back(scenario.volume);
+    scenario.finish();
+  };
+  run_scenario({}, script, make_small_pool_options());
+}
+
+TEST(Pool, DeletingAVolumeFromAFullPoolLetsWritesResume) {
+  const auto script = [](Scenario& scenario) {
+    fill_pool(scenario);
+    scenario.get_checker().begin_volume_deletion(scenario.volume.id);
+    scenario.run_admin_request(
+        {.operation = AdminOperation::kDeleteVolumes, .names = {scenario.volume.name}});
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    scenario.run_for(10 * kFailureTimeout);
+    for (uint64_t block = 0; block < 2 * kBlocksPerExtent; block += 8) scenario.write(0, block, 8);
+    scenario.finish();
+  };
+  run_scenario({}, script, make_small_pool_options());
+}
+
+}  // namespace
+}  // namespace symblock::simulation

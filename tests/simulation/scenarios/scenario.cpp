@@ -1,0 +1,234 @@
+#include "simulation/scenarios/scenario.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "base/test_hooks.hpp"
+#include "map/pool_placement.hpp"
+#include "simulation/cluster/slice_moves.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+constexpr uint64_t kSeedCount = 4;
+
+TraceLevel get_trace_level() {
+  const char* level = std::getenv("SYMBLOCK_TRACE");
+  return level == nullptr ? TraceLevel::kOff : static_cast<TraceLevel>(std::stoi(level));
+}
+
+// Returns the failure, or an empty string.
+std::string run_script(const std::function<void(Scenario&)>& script, ClusterOptions options,
+                       uint64_t seed, std::string_view disabled_rule) {
+  options.seed = seed;
+  test_hooks = {.disabled_rule = disabled_rule};
+  std::string failure;
+  try {
+    Scenario scenario(options);
+    script(scenario);
+  } catch (const SimulationFailure& exception) {
+    failure = exception.what();
+  }
+  test_hooks = {};
+  return failure;
+}
+
+}  // namespace
+
+ClusterOptions make_scenario_options() {
+  ClusterOptions options;
+  options.control.planner.max_moves_per_shard = 0;
+  return options;
+}
+
+std::function<bool(const Frame&)> match_frames(MessageType type, std::string source_host,
+                                               std::string destination_host) {
+  return [type, source = std::move(source_host),
+          destination = std::move(destination_host)](const Frame& frame) {
+    return frame.header.type == type &&
+           (source.empty() || frame.stream.source->get_host() == source) &&
+           (destination.empty() || *frame.stream.destination_host == destination);
+  };
+}
+
+Scenario::Scenario(const ClusterOptions& options) : SimulatedCluster(options, get_trace_level()) {
+  get_frame_tap().add_observer([this](const Frame& frame) {
+    for (FrameTrap& trap : traps_) {
+      if (!trap.is_armed || !trap.matches(frame)) continue;
+      trap.held_streams.insert(frame.stream.id);
+      get_network().set_held(frame.stream.id, true);
+    }
+  });
+  start_all();
+  wait_for_redundancy();
+  use_new_volume(WritePolicy::kWriteBack);
+}
+
+RoutingKey Scenario::get_key(uint64_t block) const { return get_routing_key(volume.id, block); }
+
+Slice Scenario::get_slice(uint64_t block) const { return get_map()->get_slice(get_key(block)); }
+
+SimulatedNode& Scenario::get_spare_node(NodeRole role) {
+  const MapPointer map = get_map();
+  const auto& replicas = map->get_base_slice(get_key()).pool_replicas;
+  for (const auto& [id, node] : *map->nodes) {
+    const auto is_on_node = [&](const PoolReplica& replica) { return replica.shard.node == id; };
+    if (node.role == role && !has_copy_on_node(get_slice(), id) &&
+        std::ranges::none_of(replicas, is_on_node)) {
+      return get_node(node.name);
+    }
+  }
+  throw SimulationFailure("script: every node has a copy of the slice");
+}
+
+SimulatedNode& Scenario::get_replica(size_t index) {
+  return get_node(get_map()->get_base_slice(get_key()).pool_replicas.at(index).shard);
+}
+
+void Scenario::use_new_volume(WritePolicy policy) {
+  do {
+    volume = create_volume(fmt::format("volume-{}", get_map()->settings.next_volume_id),
+                           uint64_t{1024} * kExtentSize, policy);
+  } while (&get_home(kBlock) == &get_home(kNextBlock));
+  for (SimulatedHost& host : get_hosts()) open_volume(host, volume);
+}
+
+RequestPointer Scenario::submit(size_t host_index, RequestType type, uint64_t block,
+                                uint64_t block_count) {
+  RequestPointer request = make_request(type, volume, block * kBlockSize, block_count * kBlockSize);
+  get_host(host_index).submit(request);
+  return request;
+}
+
+void Scenario::wait_for(const RequestPointer& request, int expected_error) {
+  wait_until("the request completes", [&] { return request->is_complete; });
+  check_history();
+  require(request->error == expected_error,
+          fmt::format("errno {}, not {}", expected_error, request->error));
+}
+
+void Scenario::write(size_t host_index, uint64_t block, uint64_t block_count) {
+  wait_for(submit(host_index, RequestType::kWrite, block, block_count));
+}
+
+void Scenario::read(size_t host_index, uint64_t block) {
+  wait_for(submit(host_index, RequestType::kRead, block));
+}
+
+void Scenario::trim(size_t host_index, uint64_t block) {
+  wait_for(submit(host_index, RequestType::kTrim, block));
+}
+
+FrameTrap& Scenario::add_trap(std::function<bool(const Frame&)> matches) {
+  return traps_.emplace_back(FrameTrap{std::move(matches)});
+}
+
+void Scenario::wait_for_trap(FrameTrap& trap) {
+  wait_until("a frame is trapped", [&] { return !trap.held_streams.empty(); });
+  trap.is_armed = false;
+}
+
+void Scenario::release_trap(FrameTrap& trap) {
+  trap.is_armed = false;
+  for (const StreamId id : trap.held_streams) get_network().set_held(id, false);
+}
+
+void Scenario::wait_for_probe(std::string_view name) {
+  const uint64_t& count = test_hooks.probe_counts[name];
+  wait_until(name, [&count, initial_count = count] { return count != initial_count; });
+}
+
+void Scenario::cut_off(const std::set<std::string>& hosts) {
+  std::set<std::string> others{MemoryDatabase::kHost, "operator"};
+  for (const SimulatedNode& node : get_nodes()) others.insert(node.get_host());
+  for (const SimulatedHost& host : get_hosts()) others.insert(host.get_name());
+  for (const std::string& host : hosts) {
+    for (const std::string& other : others) {
+      if (hosts.contains(other)) continue;
+      get_network().block(host, other);
+      get_network().block(other, host);
+    }
+  }
+}
+
+void Scenario::destroy_node(SimulatedNode& node) {
+  node.kill();
+  node.erase_storage();
+}
+
+void Scenario::restart_host(size_t index) {
+  get_host(index).kill();
+  get_host(index).start();
+}
+
+void Scenario::wait_for_eviction(const SimulatedNode& node) {
+  wait_until(node.get_name() + " is evicted",
+             [&] { return !get_map()->find_node(node.get_name())->is_up; });
+}
+
+void Scenario::wait_for_home(const SimulatedNode& node) {
+  wait_until(node.get_name() + " is the home",
+             [&] { return get_slice().home && &get_home() == &node; });
+}
+
+void Scenario::swap_slice() {
+  SimulatedNode& mirror = get_mirror();
+  get_spare_node(NodeRole::kPool).get_control_port().propose(make_forced_swap(get_key()));
+  wait_for_home(mirror);
+}
+
+void Scenario::start_copy(SimulatedNode& target) {
+  const ShardId shard{get_map()->find_node(target.get_name())->id, 0};
+  get_spare_node(NodeRole::kPool).get_control_port().propose(make_forced_copy(get_key(), shard));
+  wait_until("the slice has a syncing copy", [&] { return get_slice().syncing.has_value(); });
+}
+
+void Scenario::empty_caches() {
+  run_admin_request({.operation = AdminOperation::kStopCluster});
+  for (SimulatedNode& node : get_nodes()) node.cut_power();
+  start_all();
+  wait_for_redundancy();
+}
+
+void Scenario::accept_loss() {
+  run_admin_request({.operation = AdminOperation::kAcceptLoss, .names = {volume.name}});
+  refresh_host_maps();
+}
+
+void Scenario::finish() {
+  for (FrameTrap& trap : traps_) trap.is_armed = false;
+  get_network().heal();
+  start_all();
+  for (SimulatedNode& node : get_nodes()) {
+    node.get_process().set_paused(false);
+    node.set_proposals_held(false);
+  }
+  wait_for_redundancy();
+  wait_for_requests();
+  run_for(kShortDelay);
+  read_back(volume);
+  check_history();
+  require(summarize_health(*get_map()).health == Health::kOk, "a healthy cluster");
+}
+
+void Scenario::require(bool condition, std::string_view description) {
+  if (!condition) throw SimulationFailure(fmt::format("script: expected {}", description));
+}
+
+void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& script,
+                  const ClusterOptions& options) {
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    ASSERT_EQ(run_script(script, options, seed, {}), "") << "seed " << seed;
+  }
+  if (rule.empty()) return;
+  std::string failure;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    failure = run_script(script, options, seed, rule);
+    const bool is_inconclusive = failure.starts_with("timeout") || failure.starts_with("script");
+    if (!failure.empty() && !is_inconclusive) return;
+  }
+  ADD_FAILURE() << "no promise was broken without the rule " << rule << ". " << failure;
+}
+
+}  // namespace symblock::simulation

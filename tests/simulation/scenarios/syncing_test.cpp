@@ -1,0 +1,153 @@
+// Copying a slice to a new mirror.
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+ClusterOptions make_prompt_destage_options() {
+  ClusterOptions options = make_scenario_options();
+  options.controller.max_dirty_age = 20ms;
+  return options;
+}
+
+void promote_copy(Scenario& scenario, const SimulatedNode& target) {
+  scenario.wait_until("the copy is the mirror", [&] {
+    return scenario.get_slice().mirror && &scenario.get_mirror() == &target;
+  });
+  scenario.destroy_node(scenario.get_home());
+  scenario.wait_for_home(target);
+}
+
+TEST(Syncing, FinishedCopyWitnessesWritesBeforeItIsInSync) {
+  run_scenario("syncing_copy_is_witness", [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& target = scenario.get_spare_node();
+    home.set_proposals_held(true);
+    scenario.start_copy(target);
+    scenario.wait_for_probe("controller.copy_completed");
+    scenario.get_network().block(home.get_host(), target.get_host());
+    scenario.submit(0, kWrite);
+    scenario.run_for(kShortDelay);
+    home.set_proposals_held(false);
+    promote_copy(scenario, target);
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
+TEST(Syncing, DelayedCopyOfABlockDoesNotHideItsSuccessor) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& target = scenario.get_spare_node();
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kSyncRecords));
+    scenario.start_copy(target);
+    scenario.wait_for_trap(trap);
+    // A trim reaches the pool and leaves the caches at once.
+    scenario.submit(0, kTrim);
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(trap);
+    scenario.wait_for_requests();
+    promote_copy(scenario, target);
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
+TEST(Syncing, RestartedCopyDropsWhatTheBrokenStreamDelivered) {
+  run_scenario("clear_at_sync_begin", [](Scenario& scenario) {
+    scenario.write(0);
+    const std::string home = scenario.get_home().get_host();
+    SimulatedNode& target = scenario.get_spare_node();
+    FrameTrap& copy_end = scenario.add_trap(match_frames(MessageType::kSyncEnd));
+    scenario.start_copy(target);
+    scenario.wait_for_trap(copy_end);
+    FrameTrap& acknowledgement =
+        scenario.add_trap(match_frames(MessageType::kMirrorAck, target.get_host(), home));
+    scenario.release_trap(copy_end);
+    scenario.wait_for_trap(acknowledgement);
+    FrameTrap& reconnection =
+        scenario.add_trap(match_frames(MessageType::kHello, home, target.get_host()));
+    scenario.get_network().reset_connection(*acknowledgement.held_streams.begin());
+    scenario.release_trap(acknowledgement);
+    scenario.trim(0);
+    scenario.release_trap(reconnection);
+    promote_copy(scenario, target);
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
+TEST(Syncing, PartialCopyIsNeverPromoted) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kSyncRecords, home.get_host()));
+    scenario.destroy_node(scenario.get_mirror());
+    scenario.wait_for_trap(trap);
+    home.kill();
+    scenario.wait_for_eviction(home);
+    scenario.release_trap(trap);
+    const RequestPointer read = scenario.submit(1, kRead);
+    scenario.run_for(10 * kFailureTimeout);
+    Scenario::require(!read->is_complete && !scenario.get_slice().home, "an offline slice");
+    scenario.finish();
+  });
+}
+
+TEST(Syncing, MirrorThatMissedItsEvictionDiscardsItsDirtyBlocks) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 2;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& mirror = scenario.get_mirror();
+    scenario.cut_off({mirror.get_host()});
+    scenario.write(0);
+    scenario.wait_until("the slice is clean", [&] { return !scenario.get_slice().may_be_dirty; });
+    scenario.get_network().heal();
+    promote_copy(scenario, mirror);
+    scenario.read(1);
+    scenario.finish();
+  };
+  run_scenario({}, script, options);
+}
+
+TEST(Syncing, CopyCarriesCompletionRecords) {
+  run_scenario("copy_completions", [](Scenario& scenario) {
+    scenario.read(0);
+    FrameTrap& reply = scenario.add_trap(match_frames(MessageType::kIoReply, {}, "host-1"));
+    const RequestPointer write = scenario.submit(0, kWrite);
+    scenario.wait_for_trap(reply);
+    scenario.get_host(0).get_process().set_paused(true);
+    scenario.read(1);
+    scenario.write(1);
+    scenario.read(1);
+    SimulatedNode& target = scenario.get_spare_node();
+    scenario.start_copy(target);
+    promote_copy(scenario, target);
+    scenario.get_host(0).get_process().set_paused(false);
+    scenario.wait_for(write);
+    scenario.finish();
+  });
+}
+
+TEST(Syncing, SliceMovesWhileItsBlocksAreDestaged) {
+  const auto script = [](Scenario& scenario) {
+    for (int round = 0; round < 6; ++round) {
+      for (uint64_t block = 0; block < 40; ++block) scenario.submit(block % 3, kWrite, block);
+      scenario.start_copy(scenario.get_spare_node());
+      scenario.wait_until("the copy is in sync", [&] { return !scenario.get_slice().syncing; });
+      scenario.swap_slice();
+      scenario.read_back(scenario.volume);
+    }
+    scenario.finish();
+  };
+  run_scenario({}, script, make_prompt_destage_options());
+}
+
+}  // namespace
+}  // namespace symblock::simulation

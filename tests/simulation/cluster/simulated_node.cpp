@@ -108,8 +108,7 @@ class SimulatedNode::Instance final : public ControlPort {
   // disk.
   void handle_open_failure(const Error& error) {
     spdlog::info("cannot open the disk: {}", error.message);
-    const DiskOptions& options = node_.disks_.front().get_options();
-    const bool is_transient = could_disk_fail_ || options.has_errors();
+    const bool is_transient = error.code == DiskOptions().error_code;
     if (!is_transient && !node_.has_corrupt_blocks_) {
       return check_result<void>(tl::unexpected(error));
     }
@@ -135,8 +134,6 @@ class SimulatedNode::Instance final : public ControlPort {
 
   SimulatedNode& node_;
   Environment& environment_;
-  const bool could_disk_fail_ =
-      !node_.disks_.empty() && node_.disks_.front().get_options().has_errors();
   std::unique_ptr<MapDatabase> database_;
   std::unique_ptr<ControlLoop> control_loop_;
   std::vector<std::unique_ptr<ControllerShard>> controller_shards_;
@@ -156,7 +153,7 @@ SimulatedNode::SimulatedNode(Environment& environment, Node description)
   }
 }
 
-SimulatedNode::~SimulatedNode() { kill(); }
+SimulatedNode::~SimulatedNode() = default;
 
 void SimulatedNode::CacheDeleter::operator()(std::byte* memory) const { munmap(memory, size); }
 
@@ -186,9 +183,9 @@ void SimulatedNode::kill() {
   instance_->process.kill();
   // A killed process runs no destructors, so what they store in the cache must not survive.
   const MutableByteSpan cache = get_cache();
-  SYMBLOCK_CHECK(mprotect(cache.data(), cache.size(), PROT_READ) == 0);
+  const ByteVector contents(cache.begin(), cache.end());
   instance_.reset();
-  SYMBLOCK_CHECK(mprotect(cache.data(), cache.size(), PROT_READ | PROT_WRITE) == 0);
+  store_bytes(cache.data(), contents);
 }
 
 void SimulatedNode::cut_power() {

@@ -24,10 +24,6 @@ struct DiskOptions {
   // Some of them stay readable until the next power loss.
   double sync_error_probability = 0;
   int error_code = EIO;
-
-  [[nodiscard]] bool has_errors() const {
-    return read_error_probability + write_error_probability + sync_error_probability > 0;
-  }
 };
 
 class Disk {

@@ -25,6 +25,8 @@ NodeRuntime::~NodeRuntime() {
     control_loop_.reset();
     database_.reset();
   });
+  // The control loop saves the map only at intervals, and a reseed must find the final version.
+  if (has_served_ && store_.get_map()) map_writer_.submit_snapshot(store_.encode_update(0));
 }
 
 Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& config,
@@ -90,6 +92,7 @@ Result<void> NodeRuntime::serve_until_terminated(uint64_t storage_id, const Read
   if (result) {
     spdlog::info("symblock {} listens at {}, shards = {}, storage ID {:016x}", SYMBLOCK_VERSION,
                  format_endpoint_text(node_.control_endpoint), node_.shard_count, storage_id);
+    has_served_ = true;
     if (on_ready) on_ready();
     result = wait_for_termination();
   }

@@ -47,6 +47,7 @@ class NodeRuntime {
   FileDescriptor directory_lock_;
   MapStore store_;
   MapWriter map_writer_;
+  bool has_served_ = false;
   std::vector<ShardMetrics> metrics_;
   ThreadGroup shard_threads_;
   std::unique_ptr<ReactorThread> control_thread_;

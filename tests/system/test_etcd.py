@@ -1,0 +1,165 @@
+"""etcd fails, loses disks and rolls back. I/O continues, and the map never goes back."""
+
+import json
+import shutil
+import tomllib
+import urllib.request
+
+import pytest
+
+from harness import wait_until
+from volume_data import MIB, assert_contents, create_filled_volume, open_disk
+
+
+def post_request(cluster, member_name, method, request):
+    """Returns the member's response, or None if it has none."""
+    config = tomllib.loads((cluster.directory / "cluster.toml").read_text())
+    [member] = [member for member in config["etcd"] if member["name"] == member_name]
+    url = f"http://{member['address']}:{member['client_port']}/v3/{method}"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(url, json.dumps(request).encode(), timeout=2) as response:
+            return json.load(response)
+    except OSError:
+        return None
+
+
+def wait_for_member(cluster, member_name):
+    """Waits until the member is part of a quorum, and returns its status."""
+    return wait_until(lambda: post_request(cluster, member_name, "kv/range", {"key": "AA=="})
+                      and post_request(cluster, member_name, "maintenance/status", {}),
+                      f"{member_name} to serve reads")
+
+
+def find_leader(cluster):
+    statuses = {name: wait_for_member(cluster, name) for name in cluster.get_node_names("etcd")}
+    return next((name for name, status in statuses.items()
+                 if status.get("leader") == status["header"]["member_id"]), None)
+
+
+def rewrite_and_verify(disk, byte_value):
+    data = bytes([byte_value]) * disk.size
+    disk.write(data)
+    assert disk.read(disk.size) == data
+    return data
+
+
+def wait_for_refusal(cluster):
+    """Waits until a node has refused etcd, and returns the version of the nodes' map."""
+    wait_until(lambda: "reseed" in cluster.run_command("status").stdout, "the refusal of etcd")
+    return cluster.get_status()["map_version"]
+
+
+def test_io_continues_while_every_member_is_down(start_cluster):
+    cluster = start_cluster(etcd_members=3, destage_age="100ms")
+    create_filled_volume(cluster, "disk", 8 * MIB)
+    disks = [open_disk(cluster, "disk", name) for name in ("agent", "controller-1")]
+    cluster.kill_nodes(*cluster.get_node_names("etcd"))
+    for byte_value, disk in enumerate(disks * 2):
+        data = rewrite_and_verify(disk, byte_value)
+        cluster.wait_for_destage()
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_takeover_completes_once_the_quorum_returns(start_cluster):
+    cluster = start_cluster(etcd_members=3)
+    data = create_filled_volume(cluster, "disk", 8 * MIB)
+    disk = open_disk(cluster, "disk")
+    home_name = cluster.locate_offset("disk", 0)["home"]
+    cluster.kill_nodes("etcd-1", "etcd-2")
+    cluster.destroy_nodes(home_name)
+    cookie, buffer = disk.submit_read(MIB, 0)
+    assert not disk.poll_request(cookie, 1)
+    cluster.start_node("etcd-2")
+    disk.wait_for_request(cookie)
+    assert buffer.to_bytearray() == data[:MIB]
+    rewrite_and_verify(disk, 1)
+
+
+def test_a_stalled_leader_evicts_no_node_and_blocks_no_takeover(start_cluster):
+    cluster = start_cluster(etcd_members=3, failure_timeout="10s")
+    data = create_filled_volume(cluster, "disk", 8 * MIB)
+    with cluster.pause_node(wait_until(lambda: find_leader(cluster), "an etcd leader")):
+        cluster.destroy_nodes("controller-1")
+        assert_contents(cluster, "disk", data)
+        cluster.wait_for_state("controller-1", "down")
+        states = [node["state"] for node in cluster.get_status()["controllers"]]
+        assert sorted(states) == ["down", "up", "up"]
+    cluster.create_volume("second", MIB)
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_node_catches_up_after_its_deltas_were_compacted(cluster):
+    data = create_filled_volume(cluster, "disk", 8 * MIB)
+    cluster.kill_nodes("controller-1")
+    with cluster.pause_node("controller-2"):
+        for index in range(200):
+            cluster.create_volume(f"volume-{index}", MIB)
+    cluster.start()
+    # Reads revision 2, which was map version 1.
+    assert post_request(cluster, "etcd-1", "kv/range", {"key": "AA==", "revision": "2"}) is None
+    for name in ("controller-1", "controller-2"):
+        assert_contents(cluster, "disk", data, name)
+        assert open_disk(cluster, "volume-199", name).size == MIB
+
+
+def test_every_member_is_replaced_after_losing_its_disk(start_cluster):
+    cluster = start_cluster(etcd_members=3)
+    for name in cluster.get_node_names("etcd"):
+        previous_id = wait_for_member(cluster, name)["header"]["member_id"]
+        cluster.destroy_nodes(name)
+        cluster.create_volume(name, MIB)
+        cluster.start_node(name)
+        assert wait_for_member(cluster, name)["header"]["member_id"] != previous_id
+    cluster.create_volume("last", MIB)
+    assert len(cluster.run_query("volume", "list")) == 4
+
+
+def test_a_rolled_back_etcd_is_refused_until_it_is_reseeded(cluster, scratch_directory):
+    data_directory = cluster.get_node("etcd-1").data_dir
+    cluster.kill_nodes("etcd-1")
+    shutil.copytree(data_directory, scratch_directory / "backup")
+    cluster.start_node("etcd-1")
+    create_filled_volume(cluster, "disk", 8 * MIB)
+    disk = open_disk(cluster, "disk")
+
+    cluster.destroy_nodes("etcd-1")
+    shutil.copytree(scratch_directory / "backup", data_directory)
+    cluster.start_node("etcd-1")
+    old_revision = wait_for_member(cluster, "etcd-1")["header"]["revision"]
+    map_version = wait_for_refusal(cluster)
+    data = rewrite_and_verify(disk, 1)
+    cluster.destroy_nodes("controller-1")
+    cluster.start_node("controller-1")
+    assert wait_for_member(cluster, "etcd-1")["header"]["revision"] == old_revision
+
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory)
+    assert_contents(cluster, "disk", data)
+    cluster.wait_for_health()
+    assert cluster.get_status()["map_version"] > map_version
+
+
+@pytest.mark.parametrize("are_nodes_running", [True, False])
+def test_a_wholly_lost_etcd_is_reseeded_after_a_restart(start_cluster, are_nodes_running):
+    cluster = start_cluster(etcd_members=3)
+    data = create_filled_volume(cluster, "disk", 8 * MIB)
+    cluster.stop()
+    cluster.destroy_nodes(*cluster.get_node_names("etcd"))
+    for name in cluster.get_node_names("etcd"):
+        cluster.run_command("start", "--dir", cluster.directory, name, "--bootstrap")
+    if are_nodes_running:
+        for name in cluster.get_node_names("controller") + cluster.get_node_names("pool"):
+            cluster.start_node(name)
+    assert wait_for_member(cluster, "etcd-1")["header"]["revision"] == "1"
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory)
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_reseeding_leaves_a_current_etcd_unchanged(cluster):
+    cluster.create_volume("disk", MIB)
+    cluster.kill_nodes(*cluster.get_node_names("controller"), *cluster.get_node_names("pool"))
+    revision = wait_for_member(cluster, "etcd-1")["header"]["revision"]
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable")
+    assert wait_for_member(cluster, "etcd-1")["header"]["revision"] == revision

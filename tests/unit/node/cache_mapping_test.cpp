@@ -1,0 +1,62 @@
+#include "node/cache_mapping.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "support/temporary_directory.hpp"
+
+namespace symblock {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kSize = uint64_t{4} << 20;
+
+class CacheMappingTest : public testing::Test {
+ public:
+  TemporaryDirectory directory{"/dev/shm"};
+  std::filesystem::path path = directory.get_path() / "cache";
+};
+
+TEST_F(CacheMappingTest, CreatesAPrivateAllocatedFileThatKeepsItsContents) {
+  {
+    const auto mapping = CacheMapping::open(path, kSize - 1).value();
+    const MutableByteSpan memory = mapping->get_memory();
+    struct stat status{};
+    ASSERT_EQ(stat(path.c_str(), &status), 0);
+    EXPECT_EQ(status.st_mode & 0777, 0600);
+    EXPECT_EQ(status.st_blocks * 512, kSize);
+    EXPECT_EQ(std::ranges::count(memory, std::byte{0}), kSize);
+    memory.back() = std::byte{7};
+  }
+  EXPECT_EQ(CacheMapping::open(path, kSize).value()->get_memory().back(), std::byte{7});
+}
+
+TEST_F(CacheMappingTest, RefusesASecondUser) {
+  const auto mapping = CacheMapping::open(path, kSize).value();
+  EXPECT_THAT(CacheMapping::open(path, kSize).error().message, HasSubstr("another process"));
+  EXPECT_EQ(std::filesystem::file_size(path), kSize);
+}
+
+TEST_F(CacheMappingTest, RefusesAnotherSizeAndKeepsTheFile) {
+  ASSERT_TRUE(CacheMapping::open(path, kSize));
+  EXPECT_THAT(CacheMapping::open(path, 2 * kSize).error().message, HasSubstr("cache_size is 8MiB"));
+  EXPECT_EQ(std::filesystem::file_size(path), kSize);
+}
+
+TEST_F(CacheMappingTest, TooLittleSharedMemoryLeavesNoFile) {
+  const auto mapping = CacheMapping::open(path, uint64_t{1} << 50);
+  EXPECT_THAT(mapping.error().message, HasSubstr("cache_size is 1 PiB"));
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST_F(CacheMappingTest, RefusesASymbolicLink) {
+  std::filesystem::create_symlink(directory.get_path() / "target", path);
+  EXPECT_FALSE(CacheMapping::open(path, kSize));
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "target"));
+}
+
+}  // namespace
+}  // namespace symblock

@@ -1,0 +1,66 @@
+#include <gmock/gmock.h>
+
+#include "base/byte_string.hpp"
+#include "base/files.hpp"
+#include "map/map_format.hpp"
+#include "node/pool_layout.hpp"
+#include "node/stored_file.hpp"
+#include "node/stored_map.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace symblock {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr StoredFileType kTestFile{.file_name = "test", .magic = "TESTFILE", .format_version = 1};
+
+TEST(StoredFile, RefusesOtherVersionsAndCorruption) {
+  const TemporaryDirectory temporary_directory;
+  const std::filesystem::path& directory = temporary_directory.get_path();
+  EXPECT_EQ(load_stored_file(directory, kTestFile).value(), std::nullopt);
+  ASSERT_TRUE(save_stored_file(directory, kTestFile, as_byte_span("body")));
+  EXPECT_EQ(load_stored_file(directory, kTestFile).value(), copy_bytes("body"));
+
+  StoredFileType other_type = kTestFile;
+  other_type.format_version = 2;
+  EXPECT_THAT(load_stored_file(directory, other_type).error().message,
+              HasSubstr("has format version 1"));
+  const std::string contents = read_file(directory / "test", 100).value();
+  for (size_t size = 0; size < contents.size(); ++size) {
+    ASSERT_TRUE(replace_file(directory / "test", contents.substr(0, size)));
+    EXPECT_EQ(load_stored_file(directory, kTestFile).error().code, EBADMSG);
+  }
+}
+
+TEST(StoredMap, LoadsTheLastSnapshotOnlyForItsCluster) {
+  const TemporaryDirectory directory;
+  {
+    MapWriter writer(directory.get_path());
+    writer.submit_snapshot(encode_genesis_map(7, 2).value());
+    writer.submit_snapshot(encode_genesis_map(7, 4).value());
+  }
+  MapStore store;
+  ASSERT_TRUE(load_stored_map(directory.get_path(), 7, store));
+  EXPECT_EQ(store.get_map()->base_slices.size(), 4);
+  MapStore other_store;
+  EXPECT_THAT(load_stored_map(directory.get_path(), 8, other_store).error().message,
+              HasSubstr("belongs to cluster 0000000000000007"));
+}
+
+TEST(PoolLayout, RefusesAChangedShardCountOrCapacity) {
+  const TemporaryDirectory directory;
+  PoolConfig pool{{.shard_count = 2, .data_directory = directory.get_path()}, uint64_t{1} << 30};
+  ASSERT_TRUE(check_pool_layout(7, pool));
+  PoolConfig changed = pool;
+  changed.shard_count = 3;
+  EXPECT_THAT(check_pool_layout(7, changed).error().message, HasSubstr("shards = 3"));
+  changed = pool;
+  changed.capacity *= 2;
+  EXPECT_THAT(check_pool_layout(7, changed).error().message, HasSubstr("capacity = 2GiB"));
+  EXPECT_FALSE(check_pool_layout(8, pool));
+  EXPECT_TRUE(check_pool_layout(7, pool));
+}
+
+}  // namespace
+}  // namespace symblock

@@ -1,0 +1,135 @@
+#include <gtest/gtest.h>
+
+#include "map/map_format.hpp"
+#include "map/node_transitions.hpp"
+#include "pool_cluster.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint32_t kBaseSliceCount = 1024;
+
+class PoolPlacement : public testing::Test {
+ public:
+  PoolPlacement() {
+    SYMBLOCK_CHECK(store.apply_update(encode_genesis_map(kTestClusterId, kBaseSliceCount).value()));
+  }
+
+  void add_node(const std::string& domain) {
+    const NodeId id = store.get_map()->settings.next_node_id;
+    const std::string name = fmt::format("pool-{}", id);
+    ASSERT_TRUE(commit_transition(store, [&](MapEditor& editor) {
+      return admit_node(editor, {.name = name,
+                                 .role = NodeRole::kPool,
+                                 .failure_domain = domain,
+                                 .control_endpoint = {name, 7000},
+                                 .shard_count = 2,
+                                 .incarnation = 1,
+                                 .storage_id = id});
+    }));
+  }
+
+  // Returns whether the planner changed anything.
+  bool plan_replicas() {
+    return commit_transition(store,
+                             [](MapEditor& editor) -> Result<void> {
+                               plan_pool_replicas(editor);
+                               if (editor.has_edits()) return {};
+                               return make_error(EALREADY, "no edits");
+                             })
+        .has_value();
+  }
+
+  void evict(NodeId id) {
+    ASSERT_TRUE(commit_transition(store, [&](MapEditor& editor) {
+      evict_node(editor, id);
+      return Result<void>();
+    }));
+  }
+
+  // Marks every syncing replica in sync, and returns their number.
+  size_t finish_copies() {
+    std::map<ShardId, std::vector<CaughtUpReplica>> replicas;
+    size_t count = 0;
+    const MapPointer map = store.get_map();
+    for (uint32_t index = 0; index < kBaseSliceCount; ++index) {
+      for (const PoolReplica& replica : map->base_slices[index]->pool_replicas) {
+        if (replica.state != ReplicaState::kSyncing) continue;
+        replicas[replica.shard].push_back({index, map->base_slices[index]->pool_epoch});
+        ++count;
+      }
+    }
+    for (const auto& [shard, list] : replicas) {
+      EXPECT_TRUE(commit_transition(store, make_caught_up_transition(shard, list)));
+      EXPECT_FALSE(commit_transition(store, make_caught_up_transition(shard, list)));
+    }
+    return count;
+  }
+
+  [[nodiscard]] std::map<ShardId, int> count_by_shard(ReplicaState state) const {
+    std::map<ShardId, int> counts;
+    for (const auto& base : store.get_map()->base_slices) {
+      for (const PoolReplica& replica : base->pool_replicas) {
+        if (replica.state == state) ++counts[replica.shard];
+      }
+    }
+    return counts;
+  }
+
+  void expect_even_spread(size_t shard_count, int tolerance) const {
+    const auto counts = count_by_shard(ReplicaState::kInSync);
+    EXPECT_EQ(counts.size(), shard_count);
+    for (const auto& [shard, count] : counts) {
+      EXPECT_NEAR(count, 2.0 * kBaseSliceCount / shard_count, tolerance);
+    }
+  }
+
+  MapStore store;
+};
+
+TEST_F(PoolPlacement, SpreadsReplicasOverShardsAndFailureDomains) {
+  for (const char* domain : {"a", "a", "b", "b", "c", "c"}) add_node(domain);
+  EXPECT_TRUE(plan_replicas());
+  expect_even_spread(12, 2);
+  EXPECT_FALSE(plan_replicas());
+}
+
+TEST_F(PoolPlacement, EvictionNamesReplacementsOnAllSurvivorsAtOnce) {
+  for (const char* domain : {"a", "b", "c", "d"}) add_node(domain);
+  plan_replicas();
+  evict(1);
+  EXPECT_EQ(count_by_shard(ReplicaState::kSyncing).size(), 6);
+  EXPECT_EQ(count_by_shard(ReplicaState::kRetained).size(), 2);
+  EXPECT_NEAR(finish_copies(), 2 * kBaseSliceCount / 4.0, 2);
+  EXPECT_TRUE(count_by_shard(ReplicaState::kRetained).empty());
+  expect_even_spread(6, 10);
+}
+
+TEST_F(PoolPlacement, NewNodeGetsItsShareWithFewMoves) {
+  for (const char* domain : {"a", "b", "c"}) add_node(domain);
+  plan_replicas();
+  add_node("d");
+  size_t move_count = 0;
+  while (plan_replicas() && move_count < kBaseSliceCount) move_count += finish_copies();
+  EXPECT_LE(move_count, 2 * kBaseSliceCount / 4);
+  expect_even_spread(8, 16);
+}
+
+TEST_F(PoolPlacement, RemovingTheLastCopyNeedsTheOperatorsConsent) {
+  for (const char* domain : {"a", "b"}) add_node(domain);
+  plan_replicas();
+  const auto remove = [&](const char* name, bool accept_data_loss) {
+    return commit_transition(
+        store, [&](MapEditor& editor) { return remove_node(editor, name, accept_data_loss); });
+  };
+  evict(1);
+  evict(2);
+  EXPECT_TRUE(remove("pool-1", false));
+  EXPECT_EQ(remove("pool-2", false).error().code, EBUSY);
+  EXPECT_EQ(store.get_map()->base_slices[0]->pool_loss_version, 0);
+  EXPECT_TRUE(remove("pool-2", true));
+  EXPECT_EQ(store.get_map()->base_slices[0]->pool_loss_version, store.get_map()->version);
+}
+
+}  // namespace
+}  // namespace symblock

@@ -1,0 +1,216 @@
+// Fencing, reconciliation, catch-up, rebuild and repair between replicas.
+#include "map/catalog_transitions.hpp"
+#include "map/node_transitions.hpp"
+#include "pool_fixture.hpp"
+
+namespace symblock {
+namespace {
+
+using namespace std::chrono_literals;
+
+class PoolReplication : public PoolFixture {
+ public:
+  // Returns the versions that each in-sync replica has of `block`.
+  std::set<WriteVersion> collect_versions(uint64_t block) {
+    std::set<WriteVersion> versions;
+    for (const NodeId node : home->list_in_sync_nodes(block)) {
+      const TestRead read = home->read_from(node, block, 1);
+      versions.insert(read.status == PoolStatus::kOk ? read.versions.at(0) : UINT64_MAX);
+    }
+    return versions;
+  }
+
+  // Expects that `run_scenario` leaves `expected` in block 0, and does not once any one of `rules`
+  // is disabled.
+  void check_scenario(size_t node_count, std::initializer_list<std::string_view> rules,
+                      WriteVersion expected, const std::function<void()>& run_scenario) {
+    const auto run_without = [&](std::string_view rule) {
+      test_hooks.disabled_rule = rule;
+      start_cluster({.node_count = node_count});
+      run_scenario();
+      EXPECT_TRUE(cluster->wait_until_healthy());
+      return collect_versions(0);
+    };
+    for (const std::string_view rule : rules) {
+      EXPECT_NE(run_without(rule), std::set{expected}) << rule;
+    }
+    EXPECT_EQ(run_without(""), std::set{expected});
+  }
+
+  void restart_with_disk(NodeId node, const simulation::Disk& disk) {
+    cluster->kill_node(node);
+    cluster->get_node(node).disk = disk;
+    cluster->start_node(node);
+  }
+};
+
+TEST_F(PoolReplication, FormerHomeIsFenced) {
+  check_scenario(2, {"pool.home_fence"}, 1, [&] {
+    write_blocks(0, 1, 1);
+    home->stop_following_map();
+    TestHome(*cluster, "successor").recover_all(0);
+    home->write_to(1, {{TestHome::make_put(0, 1, 2)}});
+    home->take_over();
+    run_for(10ms);
+    // The reply brings the new map.
+    home->wait_for_reply(home->send_request(1, MessageType::kPoolPing, ByteVector(8)));
+  });
+}
+
+TEST_F(PoolReplication, HomeOnAnOldMapCannotWriteBehindARebuild) {
+  start_cluster({.node_count = 3});
+  write_blocks(0, 1, 1);
+  const std::vector<NodeId> nodes = home->list_in_sync_nodes(0);
+  home->stop_following_map();
+  cluster->evict(nodes[0]);
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  EXPECT_EQ(home->write_to(nodes[1], {{TestHome::make_put(0, 1, 2)}}).status, PoolStatus::kStale);
+  EXPECT_EQ(home->read_from(nodes[1], 0, 1).versions, BlockVersions{1});
+}
+
+TEST_F(PoolReplication, RecoverCompletesAnInterruptedWrite) {
+  check_scenario(2, {"pool.reconcile"}, 2, [&] {
+    write_blocks(0, 1, 1);
+    home->write_to(1, {{TestHome::make_put(0, 1, 2)}});
+    home->take_over();
+    home->recover_all(0);
+  });
+}
+
+TEST_F(PoolReplication, UnacknowledgedWriteOnAnEvictedReplicaNeverReappears) {
+  check_scenario(2, {"pool.revert"}, 1, [&] {
+    write_blocks(0, 1, 1);
+    home->write_to(1, {{TestHome::make_put(0, 1, 2)}});
+    cluster->cut_power(1);
+    cluster->evict(1);
+    home->take_over();
+    EXPECT_EQ(home->wait_for_reply(home->send_recover(2, 0)).status, PoolStatus::kOk);
+    restart_all();
+  });
+}
+
+TEST_F(PoolReplication, OldDiskCatchesUpWithWhatItMissed) {
+  check_scenario(2, {"pool.catch_up"}, 3, [&] {
+    for (uint64_t extent = 0; extent < 4; ++extent) write_blocks(extent * 256, 256, 1);
+    const simulation::Disk old_disk = cluster->copy_disk(1);
+    write_blocks(0, 5, 3);
+    restart_with_disk(1, old_disk);
+  });
+  EXPECT_EQ(get_metrics(1).pool_copied_bytes, 5 * kBlockSize);
+}
+
+TEST_F(PoolReplication, OldDiskDoesNotRestoreABlockWhoseTombstoneWasCollected) {
+  for (const NodeId node : {1, 2}) {
+    check_scenario(2, {}, 0, [&] {
+      write_blocks(0, 1, 1);
+      const simulation::Disk old_disk = cluster->copy_disk(node);
+      home->write_record(TestHome::make_trim(0, 1, 2));
+      home->write_all(0, {.version_floor = 2});
+      run_for(50ms);
+      restart_all([&] { cluster->get_node(node).disk = old_disk; });
+    });
+  }
+  EXPECT_GT(test_hooks.probe_counts["pool.infer_deletion"], 0);
+}
+
+TEST_F(PoolReplication, TombstoneOrFloorRejectsAnOlderDirtyBlock) {
+  for (const WriteVersion floor : {0, 9}) {
+    check_scenario(2, {floor == 0 ? "pool.tombstone_floor" : "pool.write_floor"}, 0, [&] {
+      home->write_record(TestHome::make_trim(0, 1, 9));
+      home->write_all(0, {.version_floor = floor});
+      run_for(50ms);
+      write_blocks(0, 1, 5);
+    });
+  }
+}
+
+TEST_F(PoolReplication, AllNodesRestartAndOneIsRolledBack) {
+  for (NodeId node = 1; node <= 3; ++node) {
+    start_cluster({.node_count = 3, .base_slice_count = 16});
+    for (uint64_t extent = 0; extent < 32; ++extent) write_blocks(extent * 256, 2, 1);
+    const simulation::Disk old_disk = cluster->copy_disk(node);
+    for (uint64_t extent = 0; extent < 32; ++extent) write_blocks(extent * 256 + 1, 2, 2);
+    restart_all([&] { cluster->get_node(node).disk = old_disk; });
+    for (uint64_t extent = 0; extent < 32; ++extent) expect_versions(extent * 256, {1, 2, 2});
+  }
+}
+
+TEST_F(PoolReplication, RetainedReplicaSavesTheDataWhenTheSurvivorIsDestroyed) {
+  check_scenario(3, {"pool.retain_replica"}, 1, [&] {
+    write_blocks(0, 1, 1);
+    const std::vector<NodeId> nodes = home->list_in_sync_nodes(0);
+    const NodeId replacement = 6 - nodes[0] - nodes[1];
+    cluster->get_world().get_network().block(cluster->get_node(replacement).name,
+                                             cluster->get_node(nodes[1]).name);
+    cluster->evict(nodes[0]);
+    write_blocks(1, 1, 2);
+    cluster->cut_power(nodes[1]);
+    cluster->evict(nodes[1]);
+    cluster->get_world().get_network().heal();
+    cluster->readmit(nodes[0]);
+    cluster->get_node(nodes[1]).disk.erase();
+    cluster->start_node(nodes[1]);
+  });
+  expect_versions(0, {1, 2});
+}
+
+TEST_F(PoolReplication, LastReplicaRestartsWithoutWaitingForOneEvictedEarlier) {
+  write_blocks(0, 1, 1);
+  cluster->cut_power(1);
+  cluster->evict(1);
+  run_for(50ms);
+  cluster->cut_power(2);
+  cluster->start_node(2);
+  run_for(200ms);
+  EXPECT_EQ(home->read_from(2, 0, 1).versions, BlockVersions{1});
+}
+
+TEST_F(PoolReplication, DestroyingBothDisksGivesErrorsUntilTheLossIsAccepted) {
+  write_blocks(0, 1, 1);
+  restart_all([&] {
+    cluster->get_node(1).disk.erase();
+    cluster->get_node(2).disk.erase();
+  });
+  EXPECT_EQ(home->read_from(1, 0, 1).status, PoolStatus::kCorrupt);
+  ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
+    return accept_loss(editor, std::vector<std::string>{"volume"}, editor.get_map().version - 1);
+  }));
+  expect_versions(0, {0});
+  EXPECT_EQ(home->read_from(1, 0, 1, TestHome::kVolume + 1).status, PoolStatus::kCorrupt);
+}
+
+TEST_F(PoolReplication, DrainingMovesEveryReplicaAndFreesItsSpace) {
+  start_cluster({.node_count = 3, .base_slice_count = 16});
+  for (uint64_t extent = 0; extent < 32; ++extent) write_blocks(extent * 256, 8, 1);
+  ASSERT_TRUE(cluster->change_map(
+      [](MapEditor& editor) { return set_node_draining(editor, "pool-1", true); }));
+  for (uint64_t extent = 0; extent < 32; ++extent) write_blocks(extent * 256 + 1, 1, 2);
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  run_for(50ms);
+  EXPECT_EQ(get_metrics(1).used_bytes, 0);
+  for (uint64_t extent = 0; extent < 32; ++extent) expect_versions(extent * 256, {1, 2, 1});
+}
+
+TEST_F(PoolReplication, ReadRepairsACorruptBlock) {
+  write_blocks(77, 1, 1);
+  ASSERT_EQ(corrupt_data(1, 77), 1);
+  expect_versions(77, {1});
+  run_for(10ms);
+  EXPECT_EQ(get_metrics(1).pool_repaired_block_count, 1);
+  cluster->kill_node(2);
+  EXPECT_EQ(home->read_from(1, 77, 1).versions, BlockVersions{1});
+}
+
+TEST_F(PoolReplication, ScrubRepairsWhatItCanAndCountsTheRest) {
+  for (uint64_t block = 77; block < 80; ++block) write_blocks(block, 1, 1);
+  ASSERT_EQ(corrupt_data(1, 77) + corrupt_data(1, 79) + corrupt_data(2, 79), 3);
+  cluster->get_node(1).shard->start_scrub();
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return get_metrics(1).pool_scrub_count == 1; }));
+  EXPECT_EQ(get_metrics(1).pool_scrubbed_bytes, 3 * kBlockSize);
+  EXPECT_EQ(get_metrics(1).pool_repaired_block_count, 1);
+  EXPECT_EQ(get_metrics(1).pool_unrepairable_block_count, 1);
+  EXPECT_EQ(home->read_from(2, 79, 1).status, PoolStatus::kCorrupt);
+}
+
+}  // namespace
+}  // namespace symblock

@@ -1,0 +1,92 @@
+// A controller that is the home of every slice, and sends the requests that a test chooses.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "pool_cluster.hpp"
+#include "wire/pool_messages.hpp"
+#include "wire/record.hpp"
+
+namespace symblock {
+
+// The versions of consecutive blocks, as their contents state them; 0 for a block that is absent.
+using BlockVersions = std::vector<WriteVersion>;
+
+struct TestReply {
+  PoolStatus status = PoolStatus::kUnavailable;
+  uint32_t flags = 0;
+  ByteVector payload;
+  bool is_closed = false;  // The channel closed instead.
+};
+
+struct TestWrite {
+  std::vector<RecordHeader> records;
+  WriteVersion version_floor = 0;
+  uint32_t flags = 0;
+};
+
+struct TestRead {
+  PoolStatus status{};
+  BlockVersions versions;
+};
+
+class TestHome final : public MessageHandler {
+ public:
+  // Creates the volume, unless it exists, and opens a session.
+  explicit TestHome(PoolCluster& cluster, const std::string& name = "controller");
+  ~TestHome() override { process_.kill(); }
+
+  static constexpr VolumeId kVolume = 1;
+
+  [[nodiscard]] SessionId get_session() const { return session_id_; }
+  // Makes this controller the home of every slice, at a new epoch.
+  void take_over();
+  // From now on the controller learns of new maps only from replies.
+  void stop_following_map() { is_following_map_ = false; }
+  // The nodes whose replicas of the block take writes, or serve reads.
+  [[nodiscard]] std::vector<NodeId> list_active_nodes(uint64_t block) const;
+  [[nodiscard]] std::vector<NodeId> list_in_sync_nodes(uint64_t block) const;
+
+  static RecordHeader make_put(uint64_t first_block, uint32_t block_count, WriteVersion version);
+  static RecordHeader make_trim(uint64_t first_block, uint32_t block_count, WriteVersion version);
+
+  // Each returns a tag for wait_for_reply. `block` selects the slice.
+  uint64_t send_request(NodeId node, MessageType type, ByteVector body);
+  uint64_t send_write(NodeId node, uint64_t block, const TestWrite& write);
+  uint64_t send_recover(NodeId node, uint64_t block);
+  TestReply wait_for_reply(uint64_t tag);
+
+  TestReply write_to(NodeId node, const TestWrite& write);
+  TestRead read_from(NodeId node, uint64_t first_block, uint32_t block_count,
+                     VolumeId volume_id = kVolume);
+
+  // These retry, as a home does, until every replica has answered in one pool epoch.
+  PoolStatus write_all(uint64_t block, const TestWrite& write);
+  PoolStatus write_record(const RecordHeader& record);
+  // Returns the records of all replies.
+  std::vector<RecordHeader> recover_all(uint64_t block);
+
+  bool handle_message(Channel& channel, const Message& message) override;
+  void handle_close(Channel& channel, int error) override;
+  void handle_map(const ClusterMap* /*previous*/) override {}
+
+ private:
+  void adopt_map();
+  std::vector<TestReply> call_all(uint64_t block, const std::function<uint64_t(NodeId)>& send);
+
+  PoolCluster& cluster_;
+  simulation::Process process_;
+  simulation::SimulatedReactor& reactor_;
+  MapStore store_;
+  Identity identity_;
+  Messenger messenger_;
+  SessionId session_id_ = 0;
+  bool is_following_map_ = true;
+  std::map<NodeId, ChannelId> channels_;
+  std::map<uint64_t, std::pair<NodeId, ChannelId>> requests_;
+  std::map<uint64_t, TestReply> replies_;
+  uint64_t next_tag_ = 1;
+};
+
+}  // namespace symblock

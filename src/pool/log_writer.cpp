@@ -182,6 +182,7 @@ LogPosition LogWriter::seal_group() {
     store_value(slot.bytes, SlotHeader{.checksum = compute_checksum({block, kBlockSize})});
   }
   std::swap(open_group_, sealed_group_);
+  scheduler_.notify_change();
   return end;
 }
 

@@ -93,10 +93,16 @@ class PoolShard::Implementation final : public MessageHandler {
   }
 
   void finish_batch() {
-    scheduler_.resume_waiters();
     if (!is_open_) return;
-    home_requests_.start_waiting_writes();
+    resume_waiting_work();
     store_.flush();
+    resume_waiting_work();  // Sealing a group makes room in the next.
+  }
+
+  // Tasks go first, so that a saturating stream of writes cannot starve them.
+  void resume_waiting_work() {
+    scheduler_.resume_waiters();
+    home_requests_.start_waiting_writes();
   }
 
   PoolOptions options_;

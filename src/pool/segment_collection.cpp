@@ -20,10 +20,15 @@ Task<int> SegmentCollection::read_segment(File& file) {
 size_t SegmentCollection::relocate_blocks(LogWriter& log) {
   std::vector<StoredBlock> blocks = list_blocks_by_header();
   if (blocks.size() != segments_.get_live_count(segment_)) blocks = list_blocks_by_index();
+  size_t count = 0;
   for (const StoredBlock& block : blocks) {
+    // The index ignores the relocation of a deleted volume's block.
+    index_.sweep_replica(index_.get_replica(block.base_index), false);
+    if (!index_.is_current(block)) continue;
     log.append_relocation(block, get_slot_contents(get_slot_bytes(block.slot), block));
+    ++count;
   }
-  return blocks.size();
+  return count;
 }
 
 const std::byte* SegmentCollection::get_slot_bytes(uint32_t slot) const {

@@ -38,7 +38,7 @@ class StoreBenchmark {
     opening.await_resume().value();
     const double seconds = get_elapsed_seconds(start);
     MapStore maps;
-    maps.apply_update(encode_genesis_map(1, kBaseSliceCount).value()).value();
+    SYMBLOCK_CHECK(maps.apply_update(encode_genesis_map(1, kBaseSliceCount).value()));
     store_.set_map(maps.get_map());
     store_.handle_tick();
     if (const auto size = static_cast<double>(metrics_.used_bytes); size != 0) {
@@ -55,6 +55,7 @@ class StoreBenchmark {
     hook_ = reactor.add_batch_hook([this] {
       scheduler_.resume_waiters();
       store_.flush();
+      scheduler_.resume_waiters();
     });
     std::ranges::generate(block_, [this] { return static_cast<std::byte>(random_()); });
   }

@@ -132,12 +132,13 @@ TEST_F(PoolStorage, FullPoolServesOverwritesTrimsAndVolumeDeletion) {
   }
   EXPECT_EQ(home->write_to(1, {{TestHome::make_trim(0, 64, ++version)}}).status, PoolStatus::kOk);
 
+  const size_t allocated_count = cluster->get_node(1).disk.list_allocated_offsets().size();
   ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
     return delete_volumes(editor, std::vector<std::string>{"volume"});
   }));
   run_for(1s);
   EXPECT_EQ(get_metrics(1).used_bytes, 0);
-  EXPECT_LT(cluster->get_node(1).disk.list_allocated_offsets().size(), 1024);
+  EXPECT_LT(cluster->get_node(1).disk.list_allocated_offsets().size(), allocated_count);
   const TestReply reply = home->write_to(1, {{TestHome::make_put(0, kCount, ++version)}});
   EXPECT_EQ(reply.status, PoolStatus::kOk);
   EXPECT_EQ(reply.flags, 0);

@@ -1,5 +1,6 @@
 """etcd fails, loses disks and rolls back. I/O continues, and the map never goes back."""
 
+import itertools
 import json
 import shutil
 import tomllib
@@ -93,15 +94,20 @@ def test_a_stalled_leader_evicts_no_node_and_blocks_no_takeover(start_cluster):
 def test_a_node_catches_up_after_its_deltas_were_compacted(cluster):
     data = create_filled_volume(cluster, "disk", 8 * MIB)
     cluster.kill_nodes("controller-1")
-    with cluster.pause_node("controller-2"):
-        for index in range(200):
-            cluster.create_volume(f"volume-{index}", MIB)
+    volume_names = (f"volume-{index}" for index in itertools.count())
+
+    def change_map_and_check_compaction():
+        for name in itertools.islice(volume_names, 16):
+            cluster.create_volume(name, MIB)
+        return not post_request(cluster, "etcd-1", "kv/range", {"key": "AA==", "revision": "2"})
+
+    with cluster.pause_node("pool-1"):
+        wait_until(change_map_and_check_compaction, "the compaction of etcd's revision 2")
+    cluster.create_volume("last", MIB)
     cluster.start()
-    # Reads revision 2, which was map version 1.
-    assert post_request(cluster, "etcd-1", "kv/range", {"key": "AA==", "revision": "2"}) is None
-    for name in ("controller-1", "controller-2"):
-        assert_contents(cluster, "disk", data, name)
-        assert open_disk(cluster, "volume-199", name).size == MIB
+    cluster.wait_for_state("pool-1", "up")
+    assert_contents(cluster, "disk", data, "controller-1")
+    assert open_disk(cluster, "last", "controller-1").size == MIB
 
 
 def test_every_member_is_replaced_after_losing_its_disk(start_cluster):

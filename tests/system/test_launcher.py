@@ -173,8 +173,8 @@ def test_a_failed_restart_reports_the_error_and_keeps_the_data(cluster):
 
 def test_too_little_shared_memory_is_an_error(define_cluster):
     cluster = define_cluster()
-    error = run_up(cluster, "--cache-size=100T", expected_status=1).stderr
-    assert "shared memory" in error and "800 TiB" in error
+    error = run_up(cluster, "--cache-size=10T", expected_status=1).stderr
+    assert "shared memory" in error and "80 TiB" in error
     assert find_processes(cluster) == []
     cluster.start()
 

@@ -46,4 +46,4 @@ def test_writing_several_pool_capacities_keeps_memory_flat(start_cluster, tmp_pa
     empty_caches(cluster)
     report = cluster.run_query("bench", "--verify", state_path)
     assert (report["io_errors"], report["wrong_answers"]) == (0, 0)
-    assert report["count"] > 0
+    assert report["verified_bytes"] > 100 * MIB

@@ -164,7 +164,6 @@ def run_demo() -> None:
         rate = round(saturation["ops_per_second"] * LOAD_FRACTION)
         print_line(f"\nOffering {rate:,} ops/s. A controller crashes after {CRASH_SECOND} s.")
         report, crash = run_through_crash(cluster, rate)
-        print_line("\n" + cluster.run_command("status").stdout.rstrip())
         print_results(saturation, report, crash)
 
 

@@ -27,6 +27,7 @@ SliceHome::SliceHome(ShardContext& context, CachedSlice& cache, const Carryover&
   if (slice_.is_recovering) {
     record_probe("controller.recovering_home");
     if (is_rule_enabled("drop_unshared_records")) cache.truncate_log(cache.get_shared_version());
+    inherited_version_ = cache.get_last_version();
   }
   if (slice_.mirror) {
     mirror_.link = &context.get_peer_link(slice_.mirror->shard);

@@ -33,7 +33,7 @@ void SliceHome::replicate(const LogRecord& record) {
   for (Request& request : fetching_requests_) invalidate_fetch(request, record.header);
   if (mirror_.is_streaming()) send_record(mirror_, record);
   if (syncing_.is_streaming()) send_record(syncing_, record);
-  if (!has_mirror()) schedule();
+  if (!has_mirror() || !is_rule_enabled("commit_after_mirror")) schedule();
 }
 
 void SliceHome::send_record(const Follower& follower, const LogRecord& record) {
@@ -72,7 +72,7 @@ void SliceHome::assign_ticket(Request& request) {
       follower->link->add_waiter({.home = this, .ticket = request.ticket});
     }
   }
-  if (!has_mirror()) schedule();
+  if (!has_mirror() || !is_rule_enabled("confirm_reads")) schedule();
 }
 
 uint64_t SliceHome::get_confirmed_ticket() const {

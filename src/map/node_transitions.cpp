@@ -135,6 +135,11 @@ Result<void> admit_node(MapEditor& editor, Node node) {
     admit_pool_replicas(editor, node.id, is_storage_new);
   } else if (is_storage_new) {
     drop_retained_copies(editor, node.id);
+  } else {
+    // Reports are refused while a node is down, and a new epoch makes its shards repeat them.
+    for (const RoutingKey key : select_slices_on_node(editor, node.id)) {
+      if (!map.get_slice(key).home) editor.edit_slice(key);
+    }
   }
   return {};
 }

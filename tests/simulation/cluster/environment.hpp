@@ -38,7 +38,7 @@ struct ClusterOptions {
   // Pool node i runs on the machine of controller i, and in its failure domain.
   bool has_shared_machines = false;
   size_t shard_cache_size = size_t{512} << 10;
-  uint64_t disk_size = kMinPoolShardCapacity;
+  uint64_t disk_size = 8 * kMinPoolShardCapacity;
   size_t map_history_length = MapStore::kDefaultHistoryLength;
   // Otherwise ENOSPC, and a second history of the map, are failures.
   bool may_fill_pool = false;

@@ -164,6 +164,7 @@ void fill_pool(Scenario& scenario) {
 
 ClusterOptions make_small_pool_options() {
   ClusterOptions options = make_two_replica_options();
+  options.disk_size = kMinPoolShardCapacity;
   options.may_fill_pool = true;
   return options;
 }

@@ -40,21 +40,17 @@ void Router::route(Operation& operation) {
   if (map_ == nullptr) return defer(operation, silence_ticks_);
   const RoutingKey key =
       get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
-  const Slice& slice = map_->get_slice(key);
-  if (!operation.is_mutation()) {
-    const auto slice_length = static_cast<uint32_t>(count_blocks_in_slice(slice, key) * kBlockSize -
-                                                    operation.offset % kBlockSize);
-    if (operation.length > slice_length) {
-      record_probe("client.split_at_slice");
-      route(handler_.split_operation(operation, slice_length));
+  operation.home = map_->get_base_home(key);
+  if (operation.home.node == 0) {
+    const Slice& slice = map_->get_slice(key);
+    if (!operation.is_mutation()) split_at_slice(operation, count_blocks_in_slice(slice, key));
+    if (!slice.home) {
+      record_probe("client.slice_without_home");
+      return defer(operation, silence_ticks_);
     }
-  }
-  if (!slice.home) {
-    record_probe("client.slice_without_home");
-    return defer(operation, silence_ticks_);
+    operation.home = slice.home->shard;
   }
 
-  operation.home = slice.home->shard;
   Link* link = &get_link(operation.home);
   if (link->failure_count != 0) link = choose_forwarder(operation);
   if (link == nullptr) return defer(operation, silence_ticks_);
@@ -63,6 +59,14 @@ void Router::route(Operation& operation) {
   } else {
     link->waiting.push_back(operation);
   }
+}
+
+void Router::split_at_slice(Operation& operation, uint32_t block_count) {
+  const auto length =
+      static_cast<uint32_t>(block_count * kBlockSize - operation.offset % kBlockSize);
+  if (operation.length <= length) return;
+  record_probe("client.split_at_slice");
+  route(handler_.split_operation(operation, length));
 }
 
 Router::Link& Router::get_link(ShardId shard) {

@@ -73,6 +73,8 @@ class Router final : private MessageHandler {
   // The data path: router.cpp.
   bool handle_message(Channel& channel, const Message& message) override;
   void route(Operation& operation);
+  // Routes the part of `operation` after its first `block_count` blocks separately.
+  void split_at_slice(Operation& operation, uint32_t block_count);
   Link& get_link(ShardId shard);
   Channel& get_channel(Link& link);
   [[nodiscard]] bool has_credits(const Link& link, const Operation& operation) const;

@@ -84,8 +84,18 @@ void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
   }
   const SlotState state = is_clean ? SlotState::kClean : SlotState::kDirty;
   if (cache_.arena.publish(slot, state) == SlotState::kDirty) --dirty_count_;
-  if (!is_clean) ++dirty_count_;
-  (is_clean ? clean_ : dirty_).push_back(slot);
+  if (is_clean) {
+    clean_.push_back(slot);
+    return;
+  }
+  ++dirty_count_;
+  // A slice copy arrives newest first, and after a merge the two logs commit slightly out of order.
+  auto position = dirty_.end();
+  if (!dirty_.empty() && dirty_.back().version > slot.version) {
+    if (slot.version <= dirty_.front().version) position = dirty_.begin();
+    while (position != dirty_.begin() && std::prev(position)->version > slot.version) --position;
+  }
+  dirty_.insert(position, slot);
 }
 
 void CachedSlice::delete_blocks(const RecordHeader& header) {
@@ -123,9 +133,6 @@ void CachedSlice::add_committed(const RecordView& record) {
     store_bytes(cache_.arena.get_data(slot).data(), record.get_block(index));
     slot.checksum = record.get_checksum(index);
     publish_slot(slot, false);
-    if (!is_control_block(address.block_index)) {
-      dirty_.splice(dirty_.begin(), dirty_, dirty_.iterator_to(slot));
-    }
   }
   cache_.completions.add(header);
 }

@@ -66,8 +66,8 @@ class CachedSlice {
   void commit_front(bool is_in_pool);
   void truncate_log(WriteVersion last_version);
 
-  // Adds blocks and completions that are already committed elsewhere. Dirty blocks must arrive
-  // newest first, and be older than every record that this copy has committed.
+  // Adds blocks and completions that are already committed elsewhere. Takes constant time per
+  // block if they arrive newest first.
   void add_committed(const RecordView& record);
   // Caches a block that is not cached and was read from the pool.
   void add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum);

@@ -43,7 +43,7 @@ void DestageScheduler::start_age_passes() {
   const RoutingKey distance =
       elapsed >= period ? UINT64_MAX : UINT64_MAX / period.count() * elapsed.count();
   for (SliceHome* home : context_.slices.get_homes()) {
-    if (home->get_first_key() - age_cursor_ < distance) home->start_destage_pass(SIZE_MAX);
+    if (home->get_first_key() - age_cursor_ < distance) home->start_age_pass();
   }
   age_cursor_ += distance;
 }

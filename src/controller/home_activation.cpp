@@ -115,7 +115,11 @@ void SliceHome::run() {
   if (!is_active_) advance_activation();
   advance_log();
   if (has_slow_work_) {
-    if (is_active_) advance_intents();
+    if (is_active_) {
+      advance_intents();
+      advance_split();
+      advance_merge();
+    }
     queue_destage();
     advance_cleaning();
   }
@@ -123,11 +127,11 @@ void SliceHome::run() {
   if (!has_mirror()) confirm_with_pool();
   has_slow_work_ = !is_active_ || !has_mirror() || !are_intents_resumed_ || !locks_.empty() ||
                    !intents_.empty() || !waiting_requests_.empty() || is_pool_backing_off_ ||
-                   !destage_blocks_.empty();
+                   !destage_blocks_.empty() || is_resizing();
 }
 
 void SliceHome::advance_activation() {
-  if (slice_.is_recovering) return;
+  if (slice_.is_recovering || is_merge_proposed()) return;
   if (cache_.get_shared_version() == 0) {
     load_from_pool();
     return;

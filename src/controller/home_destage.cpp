@@ -41,6 +41,18 @@ bool SliceHome::start_destage_pass(size_t block_count) {
   return is_destage_queued_;
 }
 
+void SliceHome::start_age_pass() {
+  start_destage_pass(SIZE_MAX);
+  if (uncollected_version_ == 0) return;
+  const WriteVersion floor = get_version_floor();
+  const auto handle_reply = [this, floor](PoolStatus status, ByteSpan) {
+    if (status == PoolStatus::kOk && uncollected_version_ <= floor) uncollected_version_ = 0;
+  };
+  // The next pass tries again.
+  std::ignore = context_.pool.send_write(
+      {0, slice_.first_key, floor, 0}, 0, [](std::byte*) {}, bind_pool_callback(handle_reply));
+}
+
 void SliceHome::queue_destage() {
   if (destage_blocks_.empty() || is_destaging_ || is_pool_backing_off_ || is_destage_queued_)
     return;

@@ -65,14 +65,15 @@ void SliceHome::handle_acknowledgement(const PeerLink& link, const PeerLink::Wai
   schedule();
 }
 
-void SliceHome::assign_ticket(Request& request) {
-  request.ticket = ++last_ticket_;
+uint64_t SliceHome::allocate_ticket() {
+  ++last_ticket_;
   for (const Follower* follower : {&mirror_, &syncing_}) {
     if (follower->state == FollowerState::kWitness) {
-      follower->link->add_waiter({.home = this, .ticket = request.ticket});
+      follower->link->add_waiter({.home = this, .ticket = last_ticket_});
     }
   }
   if (!has_mirror() || !is_rule_enabled("confirm_reads")) schedule();
+  return last_ticket_;
 }
 
 uint64_t SliceHome::get_confirmed_ticket() const {
@@ -121,6 +122,9 @@ void SliceHome::advance_log() {
     if (!record.is_in_pool && needs_pool(record)) {
       write_through(witnessed_version);
       return;
+    }
+    if (record.is_in_pool && record.header.is_deletion()) {
+      uncollected_version_ = record.header.version;
     }
     const ReplyTarget reply = record.reply;
     cache_.raise_shared_version(record.header.version);

@@ -122,7 +122,7 @@ SliceHome::Outcome SliceHome::try_execute(Request& request) {
   }
   if (!is_active_) return Outcome::kNeedsEvent;
   if (request.is_read_only() && request.ticket == 0) {
-    assign_ticket(request);
+    request.ticket = allocate_ticket();
     unconfirmed_reads_.push_back(request);
     prefetch_blocks(request);
     return Outcome::kHandled;
@@ -202,7 +202,7 @@ SliceHome::Outcome SliceHome::try_write(Request& request) {
   if (header.operation == IoOperation::kWrite && context_.pool.is_full(request.key)) {
     return finish(request, IoStatus::kNoSpace);
   }
-  if (request.block_count > count_blocks_in_slice(slice_, request.key)) {
+  if (request.block_count > count_blocks_in_record(slice_, request.key)) {
     return try_start_intent(request);
   }
   return append_request(request);

@@ -20,7 +20,7 @@ std::unique_ptr<Intent> Intent::start(SliceHome& home, Request& request) {
       home, {id, header.offset, header.length, header.operation == IoOperation::kTrim ? 1U : 0U},
       Phase::kStoringPayload));
   intent->request_ = &request;
-  home.append_lock({id, request.first_block, count_blocks_in_slice(home.slice_, request.key)});
+  home.append_lock({id, request.first_block, count_blocks_in_record(home.slice_, request.key)});
   return intent;
 }
 
@@ -157,7 +157,7 @@ void Intent::send_part(PartOperation operation) {
   const RoutingKey key = get_routing_key(id.volume_id, first_block);
   const Slice& slice = context.get_map().get_slice(key);
   if (!slice.home) return;
-  const auto slice_size = static_cast<uint32_t>(count_blocks_in_slice(slice, key) * kBlockSize -
+  const auto slice_size = static_cast<uint32_t>(count_blocks_in_record(slice, key) * kBlockSize -
                                                 header.offset % kBlockSize);
   const uint32_t length =
       std::min(value_.length - position_, is_payload_read ? kExtentSize : slice_size);

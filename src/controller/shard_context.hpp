@@ -28,6 +28,14 @@ struct ShardCounters {
   uint64_t synced_bytes = 0;
 };
 
+// A merge that was proposed. It is void once either epoch has changed.
+struct ProposedMerge {
+  RoutingKey lower_key = 0;
+  MapVersion lower_epoch = 0;
+  RoutingKey upper_key = 0;
+  MapVersion upper_epoch = 0;
+};
+
 struct ShardContext {
   ShardContext(Reactor& shard_reactor, Messenger& shard_messenger, ControlPort& control_port,
                MutableByteSpan cache_region, const ControllerOptions& shard_options);
@@ -63,6 +71,7 @@ struct ShardContext {
   WriteVersion last_write_version = 0;
   uint64_t next_activation_tag = 1;
   size_t intent_count = 0;
+  std::vector<ProposedMerge> proposed_merges;
   bool has_new_space = false;
   bool has_lost_requester = false;
 

@@ -64,6 +64,8 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   [[nodiscard]] bool is_destage_pressing() const;
   // Queues the `block_count` oldest dirty blocks. Returns false if there is nothing new to send.
   bool start_destage_pass(size_t block_count);
+  // Queues every dirty block, and lets the pool collect the tombstones that it no longer needs.
+  void start_age_pass();
   // Returns the number of blocks sent.
   size_t send_destage_batch();
 
@@ -128,7 +130,8 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   void replicate(const LogRecord& record);
   void send_record(const Follower& follower, const LogRecord& record);
   void send_progress();
-  void assign_ticket(Request& request);
+  // Asks the witnesses to confirm the epoch, and everything that was sent to them.
+  uint64_t allocate_ticket();
   [[nodiscard]] uint64_t get_confirmed_ticket() const;
   [[nodiscard]] bool needs_pool(const LogRecord& record) const;
   void advance_log();
@@ -184,6 +187,13 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   // Returns the completion records, watermarks and control blocks, in pieces of whole records.
   [[nodiscard]] std::vector<ByteVector> encode_metadata() const;
 
+  // home_resize.cpp
+  [[nodiscard]] bool is_resizing() const;
+  [[nodiscard]] bool is_merge_proposed() const;
+  [[nodiscard]] bool is_marker_committed();
+  void advance_split();
+  void advance_merge();
+
   // home_sync.cpp
   void finish_copy();
   void check_copy_progress();
@@ -230,6 +240,12 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   bool is_destaging_ = false;
   bool is_metadata_encoded_ = false;
   bool is_clean_proposed_ = false;
+  WriteVersion uncollected_version_ = 0;  // The newest deletion that the pool's floor is below.
+
+  // Split and merge.
+  WriteVersion marker_version_ = 0;
+  uint64_t marker_ticket_ = 0;
+  bool is_split_proposed_ = false;
 
   // Sync.
   std::vector<BlockAddress> copy_blocks_;  // Newest last.

@@ -69,6 +69,9 @@ struct Slice {
   bool is_recovering = false;
   // The map version at which every cached copy of this dirty range was last found destroyed.
   MapVersion loss_version = 0;
+  // Requests that the home completes once no record or lock stands in the way.
+  std::vector<RoutingKey> split_keys;  // Ascending. Each is to start a new slice.
+  bool merges_with_next = false;
 
   friend bool operator==(const Slice&, const Slice&) = default;
 };
@@ -224,6 +227,15 @@ inline bool has_copy_on_node(const Slice& slice, NodeId node) {
 constexpr uint32_t count_blocks_in_slice(const Slice& slice, RoutingKey key) {
   const RoutingKey last_extent_key = key | (kBlocksPerExtent - 1);
   return static_cast<uint32_t>(std::min(slice.last_key, last_extent_key) - key + 1);
+}
+
+// As count_blocks_in_slice, but also stops at a requested split, which no new record may cross.
+constexpr uint32_t count_blocks_in_record(const Slice& slice, RoutingKey key) {
+  const uint32_t block_count = count_blocks_in_slice(slice, key);
+  const auto split_key = std::upper_bound(slice.split_keys.begin(), slice.split_keys.end(), key);
+  return split_key == slice.split_keys.end()
+             ? block_count
+             : static_cast<uint32_t>(std::min<uint64_t>(block_count, *split_key - key));
 }
 
 // Whether requests to `volume` in `slice` fail until an operator accepts the loss.

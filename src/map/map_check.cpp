@@ -36,6 +36,11 @@ const char* find_structure_defect(const ClusterMap& map, size_t base_index) {
       return "its slices do not cover its keys";
     }
     next_key = slice.last_key + 1;
+    RoutingKey previous_key = slice.first_key;
+    for (const RoutingKey key : slice.split_keys) {
+      if (key <= previous_key || key > slice.last_key) return "a split key is out of order";
+      previous_key = key;
+    }
     if (slice.epoch > map.version) return "an epoch is newer than the map";
     if (has_copy_if(slice, [&](const CacheCopy& copy) {
           return !has_shard(map, copy.shard, NodeRole::kController);

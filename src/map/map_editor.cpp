@@ -66,6 +66,16 @@ void MapEditor::split_slice(RoutingKey first_key) {
   slices.insert(slices.begin() + (&lower - slices.data()) + 1, std::move(upper));
 }
 
+Slice& MapEditor::merge_slices(RoutingKey key) {
+  Slice& lower = edit_slice(key);
+  auto& slices = edit_base_slice(map_.get_base_index(key)).slices;
+  const auto upper = slices.begin() + (&lower - slices.data()) + 1;
+  SYMBLOCK_CHECK(upper != slices.end());
+  lower.last_key = upper->last_key;
+  slices.erase(upper);
+  return lower;
+}
+
 BaseSlice& MapEditor::edit_pool_placement(size_t base_index) {
   BaseSlice& base = edit_base_slice(base_index);
   base.pool_epoch = map_.version;

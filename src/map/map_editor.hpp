@@ -36,6 +36,8 @@ class MapEditor {
   // Makes `first_key`, which is not its slice's first key, the start of a new slice with the same
   // copies. Raises both epochs.
   void split_slice(RoutingKey first_key);
+  // Extends the slice that contains `key` over the next one of its base slice. Raises its epoch.
+  Slice& merge_slices(RoutingKey key);
   // Raises the pool epoch.
   BaseSlice& edit_pool_placement(size_t base_index);
   ClusterSettings& edit_settings();

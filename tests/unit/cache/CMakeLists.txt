@@ -1,0 +1,1 @@
+add_symblock_test(cache symblock_cache)

@@ -1,0 +1,127 @@
+#include <gmock/gmock.h>
+
+#include "cache/cache_file.hpp"
+#include "cache_fixture.hpp"
+
+namespace symblock {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class CachedSliceTest : public testing::Test {
+ protected:
+  void restart() {
+    slices.clear();
+    cache = nullptr;
+    cache = std::make_unique<ShardCache>(memory);
+    slices = CachedSlice::recover_slices(*cache);
+  }
+
+  void SetUp() override {
+    restart();
+    slices.push_back(std::make_unique<CachedSlice>(*cache, 0, UINT64_MAX));
+  }
+
+  CachedSlice& get_slice() { return *slices.front(); }
+
+  std::vector<WriteVersion> list_dirty_versions() {
+    std::vector<WriteVersion> versions;
+    for (const Slot& slot : get_slice().get_dirty_slots()) versions.push_back(slot.version);
+    return versions;
+  }
+
+  ByteVector memory = ByteVector(64 * (kBlockSize + sizeof(Slot)));
+  std::unique_ptr<ShardCache> cache;
+  std::vector<std::unique_ptr<CachedSlice>> slices;
+};
+
+TEST_F(CachedSliceTest, RecordIsInvisibleUntilItCommits) {
+  commit_write(get_slice(), {.version = 1, .first_block = 3, .block_count = 1});
+  append_write(get_slice(), {.version = 2, .first_block = 3, .block_count = 2});
+  EXPECT_EQ(read_block(*cache, 3), 1);
+  EXPECT_EQ(read_block(*cache, 4), std::nullopt);
+  get_slice().commit_front(false);
+  EXPECT_EQ(read_block(*cache, 3), 2);
+  EXPECT_EQ(read_block(*cache, 4), 2);
+  EXPECT_EQ(get_slice().get_dirty_count(), 2);
+}
+
+TEST_F(CachedSliceTest, TruncatedRequestIsNoLongerADuplicate) {
+  append_write(get_slice(),
+               {.version = 1, .session_id = 5, .request_id = 9, .watermark = 1, .block_count = 1});
+  EXPECT_TRUE(cache->is_duplicate(5, 9));
+  get_slice().truncate_log(0);
+  EXPECT_FALSE(cache->is_duplicate(5, 9));
+}
+
+TEST_F(CachedSliceTest, OnlyCleanBlocksAreEvicted) {
+  for (uint64_t block = 0; block < 20; ++block) {
+    commit_write(get_slice(), {.version = block + 1, .first_block = block, .block_count = 1});
+  }
+  get_slice().mark_clean_through(10);
+  const ByteVector zeros(kBlockSize);
+  for (uint64_t block = 100; block < 400; ++block)
+    get_slice().add_clean({kVolume, block}, zeros, 0);
+  for (uint64_t block = 0; block < 20; ++block) {
+    EXPECT_EQ(read_block(*cache, block), block < 10 ? std::nullopt : std::optional(block + 1));
+  }
+  EXPECT_EQ(get_slice().get_clean_version(), 10);
+}
+
+TEST_F(CachedSliceTest, RestartKeepsDirtyBlocksLogAndCompletions) {
+  commit_write(get_slice(), {.version = 1, .first_block = 0, .block_count = 1});
+  commit_write(get_slice(), {.version = 2,
+                             .first_block = 1,
+                             .session_id = 5,
+                             .request_id = 4,
+                             .watermark = 3,
+                             .block_count = 1});
+  get_slice().mark_clean_through(1);
+  append_write(get_slice(), {.version = 3, .first_block = 1, .block_count = 3});
+  restart();
+  ASSERT_EQ(slices.size(), 1);
+  EXPECT_EQ(get_slice().get_shared_version(), 2);
+  EXPECT_EQ(read_block(*cache, 0), std::nullopt);
+  EXPECT_EQ(read_block(*cache, 1), 2);
+  EXPECT_TRUE(cache->is_duplicate(5, 2));
+  EXPECT_FALSE(cache->is_duplicate(5, 3));
+  EXPECT_TRUE(cache->is_duplicate(5, 4));
+  get_slice().commit_front(false);
+  EXPECT_EQ(read_block(*cache, 3), 3);
+}
+
+TEST_F(CachedSliceTest, RestartDropsAnIncompleteCopy) {
+  append_write(get_slice(), {.version = 1, .block_count = 8});
+  get_slice().commit_front(false);
+  restart();
+  EXPECT_TRUE(slices.empty());
+  EXPECT_EQ(read_block(*cache, 0), std::nullopt);
+}
+
+TEST_F(CachedSliceTest, MergeKeepsDirtyBlocksInVersionOrder) {
+  commit_write(get_slice(), {.version = 1, .first_block = 0, .block_count = 4});
+  auto upper = get_slice().split_at(get_routing_key(kVolume, 2));
+  EXPECT_EQ(get_slice().get_dirty_count(), 2);
+  EXPECT_EQ(upper->get_dirty_count(), 2);
+  append_write(get_slice(), {.version = 2, .first_block = 0, .block_count = 1});
+  commit_write(*upper, {.version = 3, .first_block = 3, .block_count = 1});
+  get_slice().merge_next(*upper);
+  EXPECT_EQ(get_slice().get_commit_version(), 1);
+  get_slice().commit_front(false);
+  EXPECT_THAT(list_dirty_versions(), ElementsAre(1, 1, 2, 3));
+  EXPECT_EQ(get_slice().get_last_key(), UINT64_MAX);
+}
+
+TEST(CacheFileTest, KeepsItsIdentityAndRefusesAnotherClusterOrVersion) {
+  ByteVector memory(size_t{1} << 20);
+  ASSERT_EQ(open_cache_memory(memory, {1, 10, 2})->cache_id, 10);
+  EXPECT_EQ(open_cache_memory(memory, {1, 11, 2})->cache_id, 10);
+  EXPECT_THAT(open_cache_memory(memory, {2, 10, 2}).error().message, HasSubstr("cluster"));
+  EXPECT_THAT(open_cache_memory(memory, {1, 10, 3}).error().message, HasSubstr("2 shards"));
+  store_value(memory.data() + sizeof(uint64_t), uint32_t{99});
+  EXPECT_THAT(open_cache_memory(memory, {1, 10, 2}).error().message, HasSubstr("version 99"));
+}
+
+}  // namespace
+}  // namespace symblock

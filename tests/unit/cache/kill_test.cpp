@@ -1,0 +1,95 @@
+// The simulator crashes a node only between two events. Here SIGKILL stops it at any instruction.
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "cache_fixture.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint64_t kBlockCount = 32;
+constexpr size_t kRegionSize = 256 * (kBlockSize + sizeof(Slot));
+constexpr SessionId kSession = 3;
+
+// The record of each version is a pure function of it, so the expected contents can be replayed.
+RecordHeader make_record(WriteVersion version) {
+  const uint64_t random = IntegerHash()(version);
+  return {.version = version,
+          .first_block = random % (kBlockCount - 8),
+          .session_id = kSession,
+          .request_id = version,
+          .watermark = version - std::min<uint64_t>(version - 1, 5),
+          .block_count = static_cast<uint32_t>(1 + (random >> 8) % 8),
+          .flags = (random >> 16) % 8 == 0 ? kRecordDeletes : 0};
+}
+
+// Does what a recovering home does, and returns the copy.
+std::unique_ptr<CachedSlice> recover_slice(ShardCache& cache) {
+  auto slices = CachedSlice::recover_slices(cache);
+  if (slices.empty()) return std::make_unique<CachedSlice>(cache, 0, UINT64_MAX);
+  CachedSlice& slice = *slices.front();
+  slice.truncate_log(slice.get_shared_version());
+  while (!slice.get_log().empty()) slice.commit_front(false);
+  return std::move(slices.front());
+}
+
+[[noreturn]] void write_forever(MutableByteSpan region, std::atomic<WriteVersion>& acknowledged) {
+  ShardCache cache(region);
+  const auto slice = recover_slice(cache);
+  for (WriteVersion version = slice->get_shared_version() + 1;; ++version) {
+    append_write(*slice, make_record(version));
+    slice->raise_shared_version(version);
+    acknowledged = version;
+    while (version % 3 == 0 && !slice->get_log().empty()) slice->commit_front(false);
+  }
+}
+
+std::optional<WriteVersion> get_expected_block(uint64_t block, WriteVersion last_version) {
+  for (WriteVersion version = last_version; version > 0; --version) {
+    const RecordHeader record = make_record(version);
+    if (!is_overlapping(record, 0, block, 1)) continue;
+    return record.is_deletion() ? std::nullopt : std::optional(version);
+  }
+  return std::nullopt;
+}
+
+TEST(CacheKillTest, RecoversAWholePrefixThatIncludesEveryAcknowledgedRecord) {
+  void* memory = mmap(nullptr, kRegionSize + kBlockSize, PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(memory, MAP_FAILED);
+  auto& acknowledged = *new (memory) std::atomic<WriteVersion>(0);
+  const MutableByteSpan region(static_cast<std::byte*>(memory) + kBlockSize, kRegionSize);
+  for (int round = 0; round < 300; ++round) {
+    const WriteVersion start_version = acknowledged;
+    const pid_t writer = fork();
+    ASSERT_GE(writer, 0);
+    if (writer == 0) write_forever(region, acknowledged);
+    while (acknowledged < start_version + 20) {
+      ASSERT_EQ(waitpid(writer, nullptr, WNOHANG), 0);
+      usleep(100);
+    }
+    kill(writer, SIGKILL);
+    waitpid(writer, nullptr, 0);
+
+    ByteVector copy(region.begin(), region.end());
+    ShardCache cache(copy);
+    const auto slice = recover_slice(cache);
+    const WriteVersion last_version = slice->get_shared_version();
+    ASSERT_GE(last_version, acknowledged);
+    for (uint64_t block = 0; block < kBlockCount; ++block) {
+      ASSERT_EQ(read_block(cache, block), get_expected_block(block, last_version)) << block;
+    }
+    for (WriteVersion version = last_version - 10; version <= last_version + 1; ++version) {
+      ASSERT_EQ(cache.is_duplicate(kSession, version), version <= last_version) << version;
+    }
+    ASSERT_LE(cache.arena.get_used_count(), kBlockCount + 2) << "slots have leaked";
+  }
+  munmap(memory, kRegionSize + kBlockSize);
+}
+
+}  // namespace
+}  // namespace symblock

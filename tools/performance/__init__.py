@@ -1,0 +1,1 @@
+"""Benchmarks of a local cluster, for docs/performance.md."""

@@ -88,8 +88,15 @@ def test_bad_input_is_refused_and_leaves_no_volume(cluster, scratch_directory):
             (["--set", "data_size=1T"], 1, "exceed the pool"),
             (["--keep", missing_path], 1, "missing"),
             (["--history", missing_path], 1, "missing"),
-            (["--nbd", f"nbd+unix:///?socket={missing_path}"], 1, "cannot open")):
+            (["--volumes", 1, "--nbd", f"nbd+unix:///?socket={missing_path}"], 1, "cannot open")):
         result = cluster.run_command("bench", "--workload", "uniform", *arguments,
                                      expected_status=status)
         assert message in result.stderr
     assert list_volume_names(cluster) == []
+
+
+def test_too_many_connections_are_refused(cluster):
+    command = ["prlimit", "--nofile=256", find_binary(), "bench", "--workload=uniform"]
+    result = subprocess.run(command, env=cluster.get_environment(), capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "need 1800 connections, but the open-file limit is 256" in result.stderr

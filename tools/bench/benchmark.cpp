@@ -180,12 +180,10 @@ Result<void> Benchmark::check_open_file_limit(size_t volume_count) {
   setrlimit(RLIMIT_NOFILE, &limit);
   if (connection_count + other_file_count <= limit.rlim_max) return {};
   return make_error(
-      EMFILE,
-      "{} need {} connections, but the open-file limit is {}; raise it, or divide the "
-      "load among several bench processes",
+      EMFILE, "{} need {} connections, but the open-file limit is {}; raise it, or lower {}",
       uses_nbd ? fmt::format("{} threads on {} volumes", thread_count_, volume_count)
                : fmt::format("{} hosts on {} shards", host_count_, shard_count),
-      connection_count, limit.rlim_max);
+      connection_count, limit.rlim_max, uses_nbd ? "--threads or --volumes" : "--hosts");
 }
 
 Result<std::vector<VolumeId>> Benchmark::create_volumes(const Workload& workload,

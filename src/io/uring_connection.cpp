@@ -1,5 +1,7 @@
 // Stream sockets: one multishot receive, and at most one send in flight, because concurrent sends
 // on a socket may interleave.
+#include <poll.h>
+
 #include <cerrno>
 #include <thread>
 
@@ -40,12 +42,12 @@ class StreamSocket final : public UringSocket {
 
   void add_operations() override;
   [[nodiscard]] bool has_operations() const override {
-    return is_resolving_ || is_connecting_ || is_receiving_ || is_sending_;
+    return is_resolving_ || is_connecting_ || is_receiving_ || is_sending_ || is_polling_;
   }
   void handle_completion(unsigned tag, int result, uint32_t flags) override;
 
  private:
-  enum OperationTag : unsigned { kConnectTag, kReceiveTag, kSendTag };
+  enum OperationTag : unsigned { kConnectTag, kReceiveTag, kSendTag, kPollTag };
 
   struct ConnectionAttempt {
     Endpoint endpoint;
@@ -58,6 +60,7 @@ class StreamSocket final : public UringSocket {
   void complete_connect(int result);
   void complete_receive(int result, uint32_t flags);
   void complete_send(int result);
+  void complete_poll(int result, uint32_t flags);
   void report_close(int error);
 
   UringLoop& loop_;
@@ -66,11 +69,13 @@ class StreamSocket final : public UringSocket {
   int output_error_ = 0;
   bool is_connected_;
   bool is_input_paused_ = false;
+  bool is_broken_ = false;  // A send has failed, or the peer has hung up in both directions.
   bool is_retired_ = false;
   bool is_resolving_ = false;
   bool is_connecting_ = false;
   bool is_receiving_ = false;
   bool is_sending_ = false;
+  bool is_polling_ = false;
   OutputQueue output_;
   std::unique_ptr<ConnectionAttempt> connection_attempt_;
 };
@@ -124,9 +129,11 @@ void StreamSocket::shut_down() {
 
 void StreamSocket::add_operations() {
   Ring& ring = loop_.get_ring();
-  // After a failed send, the receive runs to the end of the stream, which reports the close.
-  const bool needs_input = handler_ != nullptr && (!is_input_paused_ || output_error_ != 0);
+  // On a broken socket, the receive runs to the end of the stream, which reports the close.
+  const bool needs_input = handler_ != nullptr && (!is_input_paused_ || is_broken_);
+  const bool needs_poll = handler_ != nullptr && !needs_input;
   if (is_receiving_ && !needs_input) ring.cancel_operation(*this, kReceiveTag);
+  if (is_polling_ && !needs_poll) ring.cancel_operation(*this, kPollTag);
   if (is_retired_) {
     if (is_connecting_) ring.cancel_operation(*this, kConnectTag);
     if (is_sending_) ring.cancel_operation(*this, kSendTag);
@@ -143,6 +150,10 @@ void StreamSocket::add_operations() {
   if (needs_input && !std::exchange(is_receiving_, true)) {
     ring.add_receive(*this, kReceiveTag, socket_.get());
   }
+  if (needs_poll && !std::exchange(is_polling_, true)) {
+    // Multishot, because io_uring also reports a half-close, which must not end the poll.
+    io_uring_prep_poll_multishot(ring.add_operation(this, kPollTag), socket_.get(), POLLHUP);
+  }
   if (output_.empty() || output_error_ != 0 || std::exchange(is_sending_, true)) return;
   io_uring_sqe* entry = ring.add_operation(this, kSendTag);
   if (const ByteSpan bytes = output_.get_first_bytes(); bytes.size() == output_.size()) {
@@ -155,6 +166,7 @@ void StreamSocket::add_operations() {
 void StreamSocket::handle_completion(unsigned tag, int result, uint32_t flags) {
   if (tag == kReceiveTag) return complete_receive(result, flags);
   if (tag == kSendTag) return complete_send(result);
+  if (tag == kPollTag) return complete_poll(result, flags);
   complete_connect(result);
 }
 
@@ -178,7 +190,8 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
     loop_.record_input();
     if (handler_ != nullptr) handler_->handle_input(ring.get_received_bytes(flags, result));
   } else if (result != -ENOBUFS && result != -ECANCELED) {
-    report_close(result < 0 ? -result : output_error_);
+    const int end_error = is_broken_ && !output_.empty() ? EPIPE : output_error_;
+    report_close(result < 0 ? -result : end_error);
   }
   if ((flags & IORING_CQE_F_BUFFER) != 0) ring.release_receive_buffer(flags);
 }
@@ -189,6 +202,7 @@ void StreamSocket::complete_send(int result) {
     output_.consume(result);
   } else if (result != -ECANCELED) {
     output_error_ = -result;
+    is_broken_ = true;
     output_.consume(output_.size());
     shutdown(socket_.get(), SHUT_RDWR);
   }
@@ -197,6 +211,12 @@ void StreamSocket::complete_send(int result) {
   } else if (handler_ != nullptr) {
     handler_->handle_drain();
   }
+}
+
+void StreamSocket::complete_poll(int result, uint32_t flags) {
+  is_polling_ = (flags & IORING_CQE_F_MORE) != 0;
+  is_broken_ |= result > 0 && (result & (POLLHUP | POLLERR)) != 0;
+  loop_.schedule_socket(*this);
 }
 
 void StreamSocket::report_close(int error) {

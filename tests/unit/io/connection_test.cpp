@@ -36,6 +36,13 @@ struct Stream final : StreamHandler {
   int drain_count = 0;
 };
 
+FileDescriptor connect_socket(const Endpoint& endpoint) {
+  const SocketAddress address = resolve_endpoint(endpoint, NameLookup::kForbidden)->front();
+  FileDescriptor client = create_socket(address, 0).value();
+  EXPECT_EQ(connect(client.get(), address.get(), address.size), 0);
+  return client;
+}
+
 class ConnectionTest : public ReactorFixture {
  protected:
   // Four small receive buffers run out constantly, and the socket buffers force short sends.
@@ -137,6 +144,22 @@ TEST_F(ConnectionTest, FailedSendClosesAPausedConnection) {
   EXPECT_NE(clients[0].close_error, 0);
 }
 
+TEST_F(ConnectionTest, PausedConnectionSeesAHangUpButNotAHalfClose) {
+  ASSERT_TRUE(start_listener(socket_path));
+  FileDescriptor client = connect_socket(socket_path);
+  ASSERT_TRUE(run_until([&] { return servers.size() == 1; }));
+  servers[0].connection->set_input_paused(true);
+  run_for(5ms);
+  ASSERT_EQ(write(client.get(), "abc", 3), 3);
+  ASSERT_EQ(shutdown(client.get(), SHUT_WR), 0);
+  run_for(10ms);
+  EXPECT_TRUE(servers[0].input.empty());
+  EXPECT_FALSE(servers[0].close_error);
+  client = FileDescriptor();
+  ASSERT_TRUE(run_until([&] { return servers[0].close_error.has_value(); }));
+  EXPECT_EQ(servers[0].input.size(), 3);
+}
+
 TEST_F(ConnectionTest, MayBeDestroyedInItsCallbackWithASendInFlight) {
   connect_pair();
   int callback_count = 0;
@@ -207,9 +230,7 @@ TEST_F(ConnectionTest, UnixSocketIsPrivateAndReplacesOnlyAStaleSocket) {
 
 TEST_F(ConnectionTest, AcceptResumesAfterDescriptorsRanOut) {
   ASSERT_TRUE(start_listener(endpoint));
-  const SocketAddress address = resolve_endpoint(endpoint, NameLookup::kForbidden)->front();
-  const FileDescriptor client = create_socket(address, 0).value();
-  ASSERT_EQ(connect(client.get(), address.get(), address.size), 0);
+  const FileDescriptor client = connect_socket(endpoint);
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
   // The kernel reads the limit when the accept is submitted, which the first batch hook precedes.

@@ -9,8 +9,10 @@ void add_bench_command(CLI::App& root, ClientOptions& client) {
   CLI::App& command = *root.add_subcommand("bench", "Run a workload and verify every read");
   add_config_option(command, client);
   bench::add_bench_options(command, *options);
-  command.callback(
-      [options, &client] { require_success(bench::run_bench(*options, client.config_path)); });
+  command.callback([options, &client] {
+    options->prints_json |= client.is_json;
+    require_success(bench::run_bench(*options, client.config_path));
+  });
 }
 
 }  // namespace symblock

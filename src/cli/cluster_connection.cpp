@@ -1,8 +1,14 @@
 #include "cli/cluster_connection.hpp"
 
 #include "cli/command_error.hpp"
+#include "cli/output.hpp"
 
 namespace symblock {
+namespace {
+
+constexpr Duration kDatabaseTimeout = std::chrono::seconds(3);
+
+}  // namespace
 
 ClusterConnection::ClusterConnection(const ClientConfig& config)
     : reactor_(require_success(
@@ -13,8 +19,13 @@ ClusterConnection::ClusterConnection(const ClientConfig& config)
 ClusterConnection::PendingReply ClusterConnection::submit_request(AdminRequest request,
                                                                   Duration timeout) {
   auto reply = std::make_shared<std::optional<Result<AdminReply>>>();
-  client_.submit(std::move(request), timeout,
-                 [reply](Result<AdminReply> result) { *reply = std::move(result); });
+  client_.submit(std::move(request), timeout, [this, reply](Result<AdminReply> result) {
+    if (!result && result.error().code == ETIMEDOUT) {
+      result.error().message +=
+          get_map() == nullptr ? "; is the cluster running?" : "; see 'symblock status'";
+    }
+    *reply = std::move(result);
+  });
   return reply;
 }
 
@@ -39,7 +50,17 @@ MapPointer ClusterConnection::apply_change(AdminRequest request) {
 }
 
 MapPointer ClusterConnection::fetch_map() {
-  return apply_change({.operation = AdminOperation::kFetchMap});
+  const PendingReply reply =
+      submit_request({.operation = AdminOperation::kFetchMap}, kAdminTimeout);
+  while (!wait_for_reply(reply, kDatabaseTimeout)) {
+    if (get_map() == nullptr) continue;
+    print_message(
+        fmt::format("symblock: warning: etcd has not confirmed map version {}, which may be stale",
+                    get_map()->version));
+    return get_map();
+  }
+  require_success(**reply);
+  return get_map();
 }
 
 const Volume& require_volume(const ClusterMap& map, const std::string& name) {

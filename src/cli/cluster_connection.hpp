@@ -29,7 +29,8 @@ class ClusterConnection {
 
   // Throws CommandError unless the change is committed. Returns a map that includes it.
   MapPointer apply_change(AdminRequest request);
-  // Returns a map that includes every completed change, or throws CommandError.
+  // Returns a map that includes every completed change. While etcd is unavailable, it prints a
+  // warning and returns one controller's map. Throws CommandError if no controller answers.
   MapPointer fetch_map();
   // Returns the newest map received so far, or null.
   [[nodiscard]] MapPointer get_map() const { return store_.get_map(); }

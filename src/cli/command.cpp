@@ -7,15 +7,14 @@ namespace symblock {
 namespace {
 
 // Replaces an option's text by the decimal form of the number that `parse` returns.
-CLI::Validator make_number_transform(std::function<Result<uint64_t>(std::string_view)> parse,
-                                     const std::string& type_name) {
+CLI::Validator make_number_transform(std::function<Result<uint64_t>(std::string_view)> parse) {
   const auto transform = [parse = std::move(parse)](std::string& text) {
     const Result<uint64_t> number = parse(text);
     if (!number) return number.error().message;
     text = std::to_string(*number);
     return std::string();
   };
-  return {transform, type_name};
+  return {transform, ""};
 }
 
 }  // namespace
@@ -29,12 +28,16 @@ void add_config_option(CLI::App& command, ClientOptions& client) {
       ->type_name("FILE");
 }
 
+void add_json_flag(CLI::App& command, ClientOptions& client) {
+  command.add_flag("--json", client.is_json, "Print JSON");
+}
+
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              const std::string& description, ClientOptions& client,
                              std::function<void(ClusterConnection&)> action) {
   CLI::App& command = *parent.add_subcommand(name, description);
   add_config_option(command, client);
-  command.add_flag("--json", client.is_json, "Print JSON");
+  add_json_flag(command, client);
   command.callback([&client, action = std::move(action)] {
     ClusterConnection connection(require_success(load_client_config(client.config_path)));
     action(connection);
@@ -42,13 +45,15 @@ CLI::App& add_client_command(CLI::App& parent, const std::string& name,
   return command;
 }
 
-CLI::Validator make_size_transform() { return make_number_transform(parse_size, "SIZE"); }
+CLI::Option* accept_size(CLI::Option* option) {
+  return option->transform(make_number_transform(parse_size))->type_name("SIZE");
+}
 
-CLI::Validator make_duration_transform() {
+CLI::Option* accept_duration(CLI::Option* option) {
   const auto parse_nanoseconds = [](std::string_view text) {
     return parse_duration(text).map([](Duration value) -> uint64_t { return value.count(); });
   };
-  return make_number_transform(parse_nanoseconds, "DURATION");
+  return option->transform(make_number_transform(parse_nanoseconds))->type_name("DURATION");
 }
 
 }  // namespace symblock

@@ -32,15 +32,17 @@ void add_bench_command(CLI::App& root, ClientOptions& client);
 // Adds a command that requires a verb.
 CLI::App& add_noun(CLI::App& root, const std::string& name, const std::string& description);
 
+// --config and --json are accepted both before and after the command.
 void add_config_option(CLI::App& command, ClientOptions& client);
+void add_json_flag(CLI::App& command, ClientOptions& client);
 
 // Adds a command with --config and --json. `action` runs after parsing.
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              const std::string& description, ClientOptions& client,
                              std::function<void(ClusterConnection&)> action);
 
-// Option transforms from "10G" to bytes, and from "500ms" to nanoseconds.
-CLI::Validator make_size_transform();
-CLI::Validator make_duration_transform();
+// Each makes a numeric option accept a unit, and returns it: "10G" as bytes, "5s" as nanoseconds.
+CLI::Option* accept_size(CLI::Option* option);
+CLI::Option* accept_duration(CLI::Option* option);
 
 }  // namespace symblock

@@ -13,7 +13,8 @@
 
 namespace symblock {
 
-inline constexpr Duration kAdmissionTimeout = std::chrono::seconds(30);
+// Longer than the readmission delay of a node that was evicted many times.
+inline constexpr Duration kAdmissionTimeout = std::chrono::seconds(45);
 // Of one status request in a polling loop.
 inline constexpr Duration kStatusTimeout = std::chrono::seconds(2);
 

@@ -32,31 +32,26 @@ CLI::App& add_local_command(CLI::App& root, const std::string& name, const std::
 
 void add_duration_option(CLI::App& command, const std::string& name, std::optional<Duration>& value,
                          const std::string& description) {
-  command
-      .add_option_function<int64_t>(
-          name, [&value](int64_t nanoseconds) { value = Duration(nanoseconds); }, description)
-      ->transform(make_duration_transform());
+  accept_duration(command.add_option_function<int64_t>(
+      name, [&value](int64_t nanoseconds) { value = Duration(nanoseconds); }, description));
 }
 
 void add_settings_options(CLI::App& command, LocalSettings& settings) {
   command.add_option("--controllers", settings.controller_count, "Controllers (default: 8)")
-      ->check(CLI::Range(1U, kMaxLocalNodeCount));
+      ->check(CLI::Range(1U, kMaxLocalNodeCount).description(""));
   command.add_option("--shards", settings.shard_count, "Shards per controller (default: by cores)")
-      ->check(CLI::Range(1U, kMaxShardCount));
-  command
-      .add_option("--cache-size", settings.cache_size,
-                  "Cache per controller (default: by free memory, at most 512M)")
-      ->transform(make_size_transform());
+      ->check(CLI::Range(1U, kMaxShardCount).description(""));
+  accept_size(command.add_option("--cache-size", settings.cache_size,
+                                 "Cache per controller (default: by free memory, at most 512M)"));
   command.add_option("--pool-nodes", settings.pool_node_count, "Pool nodes (default: 3)")
-      ->check(CLI::Range(2U, kMaxLocalNodeCount));
+      ->check(CLI::Range(2U, kMaxLocalNodeCount).description(""));
   command
       .add_option("--pool-shards", settings.pool_shard_count,
                   "Shards per pool node (default: by cores)")
-      ->check(CLI::Range(1U, kMaxShardCount));
-  command
-      .add_option("--pool-capacity", settings.pool_capacity,
-                  "Capacity per pool node (default: by free disk space, at most 64G)")
-      ->transform(make_size_transform());
+      ->check(CLI::Range(1U, kMaxShardCount).description(""));
+  accept_size(
+      command.add_option("--pool-capacity", settings.pool_capacity,
+                         "Capacity per pool node (default: by free disk space, at most 64G)"));
   command.add_option("--etcd-members", settings.etcd_member_count, "etcd members (default: 3)")
       ->check(CLI::IsMember({1, 3, 5}));
   command.add_option("--slices", settings.slice_count, "Base slices (default: 4096)");

@@ -40,6 +40,7 @@ int run_command_line(int argument_count, char** arguments) {
   root.require_subcommand(1);
   root.set_version_flag("--version", "symblock " SYMBLOCK_VERSION);
   add_config_option(root, client);
+  add_json_flag(root, client);
   add_local_commands(root);
   add_run_commands(root);
   add_status_command(root, client);

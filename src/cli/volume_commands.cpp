@@ -50,9 +50,8 @@ std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std
 }
 
 void add_size_option(CLI::App& command, AdminRequest& request) {
-  command.add_option("--size", request.size, "A multiple of 512 bytes, such as 10G")
-      ->required()
-      ->transform(make_size_transform());
+  accept_size(command.add_option("--size", request.size, "A multiple of 512 bytes, such as 10G")
+                  ->required());
 }
 
 void add_create_command(CLI::App& noun, ClientOptions& client) {
@@ -126,9 +125,8 @@ void add_locate_command(CLI::App& noun, ClientOptions& client) {
   CLI::App& command = add_client_command(noun, "locate", "Show the nodes that hold an offset",
                                          client, locate_offset);
   command.add_option("NAME", arguments->name, "The volume")->required();
-  command.add_option("OFFSET", arguments->offset, "A byte offset, such as 4096 or 1G")
-      ->required()
-      ->transform(make_size_transform());
+  accept_size(command.add_option("OFFSET", arguments->offset, "A byte offset, such as 4096 or 1G")
+                  ->required());
 }
 
 }  // namespace

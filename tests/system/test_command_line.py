@@ -58,6 +58,8 @@ def test_status_counts_work_and_names_failed_nodes(cluster):
         status = cluster.get_status()
         assert status["health"] == "degraded"
         assert [node["state"] for node in status["controllers"]] == ["unresponsive", "up", "up"]
+        result = cluster.run_command("volume", "list")
+        assert "disk" in result.stdout and "stale" in result.stderr
     cluster.wait_for_state("controller-1", "down")
     lines = cluster.run_command("status").stdout.splitlines()
     assert "  Nodes that are down: controller-1." in lines and len(lines) <= 24

@@ -5,18 +5,20 @@ import contextlib
 import errno
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
 import urllib.parse
 from pathlib import Path
 
+import nbd
 import psutil
 import pytest
 import seccomp
 
 from harness import find_binary, wait_until
-from volume_data import (LONG_DESTAGE_AGE, TOOL_TIMEOUT_SECONDS, assert_contents,
+from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, TOOL_TIMEOUT_SECONDS, assert_contents,
                          create_filled_volume, open_disk)
 
 
@@ -111,6 +113,25 @@ def test_down_destages_after_a_fault(start_cluster, inject_fault):
     assert_contents(cluster, "disk", data)
 
 
+def test_down_keeps_the_writes_of_a_running_host(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    expected = bytearray(create_filled_volume(cluster, "disk"))
+    disk = open_disk(cluster, "disk")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        stop = executor.submit(cluster.stop)
+        with pytest.raises(nbd.Error):
+            while not (stop.done() and stop.exception()):
+                offset = random.randrange(0, disk.size, BLOCK_SIZE)
+                disk.write(block := os.urandom(BLOCK_SIZE), offset)
+                expected[offset:offset + BLOCK_SIZE] = block
+        stop.result()
+    cluster.start()
+    # The last write had no reply, so it may or may not have taken effect.
+    if open_disk(cluster, "disk").read(BLOCK_SIZE, offset) == block:
+        expected[offset:offset + BLOCK_SIZE] = block
+    assert_contents(cluster, "disk", expected)
+
+
 def occupy_nbd_port(cluster, node_name):
     uri = urllib.parse.urlparse(cluster.get_node(node_name).nbd_uri)
 
@@ -150,8 +171,8 @@ def test_cluster_stop_allows_a_power_loss(start_cluster):
     cluster.run_command("cluster", "resume")
     cluster.wait_for_health()
     cluster.run_command("cluster", "stop")
-    data = os.urandom(4096) + data[4096:]
-    open_disk(cluster, "disk").write(data[:4096])
+    data = os.urandom(BLOCK_SIZE) + data[BLOCK_SIZE:]
+    open_disk(cluster, "disk").write(data[:BLOCK_SIZE])
     cluster.kill_nodes(*cluster.get_node_names())
     cluster.destroy_nodes(*cluster.get_node_names("controller"))
     cluster.start()

@@ -119,14 +119,14 @@ def print_results(saturation: Measurement, report: Measurement, crash: Crash) ->
         return f"p50 {format_milliseconds(p50)}, p99 {format_milliseconds(p99)} in the worst second"
 
     windows = report["windows"][:CRASH_RUN_SECONDS]
-    balance = saturation["balance"]
+    balance = report["balance"]["windows"][-1]["host_ops"]
     rows = {
         "Workload": f"{report['hosts']} hosts, {report['volumes']} volumes, 4 KiB, 70% writes",
         "Throughput": f"{saturation['ops_per_second']:,} ops/s at saturation, "
                       f"{report['ops_per_second']:,} ops/s through the crash",
         "Latency before": describe_latency(windows[:CRASH_SECOND]),
         "Latency 5 s after": describe_latency(windows[CRASH_SECOND + 5:]),
-        "Balance": f"the busiest controller ran {balance['host_ops']} times the mean of operations",
+        "Balance": f"the busiest controller ran {balance} times the mean in the last 5 s",
         "Crash": f"{crash.controller_name}, with {crash.dirty_bytes >> 20} MiB of dirty data",
         "Longest stall": format_milliseconds(report["longest_stall_us"]),
         "Redundancy": f"restored after {crash.recovery_seconds:.1f} s",

@@ -27,6 +27,10 @@ With the guard the time depends on the number of descriptors and not on the cach
 shuts down the listeners and the control connections first: hosts learn of the takeover from the
 other controllers, so their own connections can close later.
 
+A real controller with a 4 GiB cache and about 650 descriptors, serving 600 hosts, refused the
+reconnect 2.2 to 2.8 ms after SIGKILL (6 kills). An immediate `symblock start` had it listening
+again 290 to 400 ms after the signal.
+
 ## Options
 
 - **Huge pages alone** make the unmapping cheap, but the ring's teardown remains, and the kernel

@@ -1,0 +1,54 @@
+"""The start and the exit of node processes."""
+
+import socket
+import tomllib
+
+import pytest
+
+from harness import wait_until
+from harness.cluster import has_exited
+from volume_data import assert_contents, create_filled_volume, overwrite_volume
+
+
+def run_node_until_error(cluster, name):
+    return cluster.run_command("run", cluster.get_node(name).role, "--cluster-file",
+                               cluster.directory / "cluster.toml", name, expected_status=1).stderr
+
+
+@pytest.mark.parametrize("name, cause", [("controller-1", "locked by another process"),
+                                         ("pool-1", "locked by another process"),
+                                         ("etcd-1", "locked by another process"),
+                                         ("agent", "Address already in use")])
+def test_a_second_process_of_a_node_is_refused(cluster, name, cause):
+    data = create_filled_volume(cluster, "disk")
+    assert cause in run_node_until_error(cluster, name)
+    assert cluster.get_status()["health"] == "ok"
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_shard_port_in_use_is_an_error(cluster):
+    create_filled_volume(cluster, "disk")
+    config = tomllib.loads((cluster.directory / "cluster.toml").read_text())["controller"][0]
+    [guard] = cluster.find_process(config["name"]).children()
+    cluster.kill_nodes(config["name"])
+    wait_until(lambda: has_exited(guard), "the exit of the crash guard")
+    with socket.create_server((config["address"], config["port"] + 1)):
+        message = run_node_until_error(cluster, config["name"])
+    assert f"{config['port'] + 1}: Address already in use" in message
+    cluster.start_node(config["name"])
+    assert_contents(cluster, "disk", overwrite_volume(cluster, "disk"), config["name"])
+
+
+def test_a_changed_shard_count_is_refused_and_keeps_the_data(cluster):
+    data = create_filled_volume(cluster, "disk")
+    cluster.kill_nodes(*cluster.get_node_names())
+    path = cluster.directory / "cluster.toml"
+    original_text = path.read_text()
+    # The first [[pool]] gets a second shard, on a loopback address of its own.
+    head, marker, tail = original_text.partition("[[pool]]")
+    tail = tail.replace("shards = 1", "shards = 2", 1).replace("127.0.0.1", "127.0.0.2", 1)
+    path.write_text(head + marker + tail)
+    assert "shards = 1, but the cluster file has" in run_node_until_error(cluster, "pool-1")
+    path.write_text(original_text)
+    cluster.start()
+    assert_contents(cluster, "disk", data)

@@ -75,11 +75,19 @@ void PromiseChecker::check_cache_losses(const ClusterMap& map) {
             map.version, slice.first_key, count_destroyed(holders), holders.size());
       }
     }
-    if (slice.mirror) {
-      holders = {get_incarnation(map, slice.home->shard),
-                 get_incarnation(map, slice.mirror->shard)};
-    } else if (!slice.may_be_dirty) {
+    Incarnations listed;
+    for (const auto& copy : {slice.home, slice.mirror}) {
+      if (copy) listed.insert(get_incarnation(map, copy->shard));
+    }
+    for (const CacheCopy& copy : slice.retained) listed.insert(get_incarnation(map, copy.shard));
+    // One version may both make a copy the mirror and evict a holder.
+    const bool has_new_holder = std::ranges::any_of(listed, [&](const auto& holder) {
+      return std::ranges::count(holders, holder.first, &Incarnations::value_type::first) == 0;
+    });
+    if (!slice.may_be_dirty) {
       holders.clear();
+    } else if (slice.mirror || has_new_holder) {
+      holders = std::move(listed);
     }
     next_holders[slice.last_key] = std::move(holders);
   }
@@ -182,14 +190,29 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
       return environment_.options.may_fill_pool;
     case EIO:
       return std::ranges::any_of(
-          std::span(maps_).subspan(request.host_map_version - 1), [&](const MapPointer& map) {
-            return std::ranges::any_of(
-                get_touched_blocks(request.offset, request.length),
-                [&](uint64_t block) { return is_block_lost(*map, request.volume.id, block); });
-          });
+          std::span(maps_).subspan(request.host_map_version - 1),
+          [&](const MapPointer& map) { return is_range_lost(*map, request); });
     default:
       return false;
   }
+}
+
+// The blocks of a write that spans slices stay locked, and fail, if its intent is lost.
+bool PromiseChecker::is_range_lost(const ClusterMap& map, const HostRequest& request) const {
+  const auto has_lost_block = [&](uint64_t offset, uint64_t length) {
+    return std::ranges::any_of(get_touched_blocks(offset, length), [&](uint64_t block) {
+      return is_block_lost(map, request.volume.id, block);
+    });
+  };
+  const auto has_lost_intent = [&](const Operation& operation) {
+    const auto blocks = get_touched_blocks(operation.offset, operation.length);
+    const auto request_blocks = get_touched_blocks(request.offset, request.length);
+    return is_modification(operation) && operation.volume_id == request.volume.id &&
+           blocks.front() <= request_blocks.back() && request_blocks.front() <= blocks.back() &&
+           has_lost_block(operation.offset, kSectorSize);
+  };
+  return has_lost_block(request.offset, request.length) ||
+         std::ranges::any_of(history_.get_operations(), has_lost_intent);
 }
 
 bool PromiseChecker::was_never_mirrored(const HostRequest& request) const {
@@ -228,6 +251,23 @@ std::set<uint64_t> PromiseChecker::list_written_blocks(VolumeId volume_id) const
   std::set<uint64_t> blocks;
   for (const Operation& operation : history_.get_operations()) {
     if (operation.kind != OperationKind::kWrite || operation.volume_id != volume_id) continue;
+    for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
+      blocks.insert(block);
+    }
+  }
+  return blocks;
+}
+
+std::set<uint64_t> PromiseChecker::list_interrupted_blocks(const ClusterMap& map,
+                                                           VolumeId volume_id) const {
+  std::set<uint64_t> blocks;
+  for (size_t index = 0; index < history_.get_operations().size(); ++index) {
+    const Operation& operation = history_.get_operations()[index];
+    if (!is_modification(operation) || operation.volume_id != volume_id ||
+        operation.outcome == Outcome::kOk || refused_indexes_.contains(index) ||
+        !is_block_lost(map, volume_id, operation.offset / kBlockSize)) {
+      continue;
+    }
     for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
       blocks.insert(block);
     }

@@ -56,6 +56,10 @@ class PromiseChecker {
   void check_history();
   [[nodiscard]] const history::History& get_history() const { return history_; }
   [[nodiscard]] std::set<uint64_t> list_written_blocks(VolumeId volume_id) const;
+  // Returns the blocks of the unacknowledged writes and trims whose first block is lost in `map`.
+  // That slice held the intent, so they may be half applied.
+  [[nodiscard]] std::set<uint64_t> list_interrupted_blocks(const ClusterMap& map,
+                                                           VolumeId volume_id) const;
   // P4: whether the block's last write was acknowledged while its slice had no mirror, so that it
   // must survive the loss of every cache.
   [[nodiscard]] bool is_block_written_through(VolumeId volume_id, uint64_t block_index) const;
@@ -67,6 +71,7 @@ class PromiseChecker {
   void check_pool_losses(const ClusterMap& map);
   [[nodiscard]] size_t count_destroyed(const Incarnations& incarnations) const;
   [[nodiscard]] bool is_error_justified(const HostRequest& request) const;
+  [[nodiscard]] bool is_range_lost(const ClusterMap& map, const HostRequest& request) const;
   [[nodiscard]] bool was_never_mirrored(const HostRequest& request) const;
   void record_unallocated_blocks(const HostRequest& request);
 

@@ -242,22 +242,33 @@ void SimulatedCluster::read_back(const Volume& volume) {
   wait_for_requests();
 }
 
+void SimulatedCluster::accept_loss(const Volume& volume) {
+  // The operator accepts only the losses that it has seen.
+  run_admin_request({.operation = AdminOperation::kFetchMap});
+  run_admin_request({.operation = AdminOperation::kAcceptLoss, .names = {volume.name}});
+  refresh_host_maps();
+}
+
 void SimulatedCluster::restore_volume(const Volume& volume) {
   const MapPointer lost_map = get_map();
   const Volume& lost_volume = *lost_map->find_volume(volume.id);
-  run_admin_request({.operation = AdminOperation::kAcceptLoss, .names = {volume.name}});
+  accept_loss(volume);
   SimulatedHost& host = hosts_.front();
-  refresh_host_maps();
+  const std::set<uint64_t> interrupted_blocks =
+      checker_.list_interrupted_blocks(*lost_map, volume.id);
 
   std::vector<RequestPointer> rewrites;
   for (const uint64_t block : checker_.list_written_blocks(volume.id)) {
     const RequestPointer read =
         make_request(RequestType::kRead, volume, block * kBlockSize, kBlockSize);
-    if (is_block_lost(*lost_map, volume.id, block)) {
-      const BaseSlice& base = lost_map->get_base_slice(get_routing_key(volume.id, block));
-      read->is_unconstrained = is_pool_data_lost(base, lost_volume) ||
-                               !checker_.is_block_written_through(volume.id, block);
+    const BaseSlice& base = lost_map->get_base_slice(get_routing_key(volume.id, block));
+    read->is_unconstrained =
+        interrupted_blocks.contains(block) || is_pool_data_lost(base, lost_volume);
+    if (!read->is_unconstrained && is_block_lost(*lost_map, volume.id, block)) {
+      read->is_unconstrained = !checker_.is_block_written_through(volume.id, block);
       if (!read->is_unconstrained) record_probe("simulation.written_through_block_checked");
+    }
+    if (read->is_unconstrained) {
       rewrites.push_back(make_request(RequestType::kWrite, volume, block * kBlockSize, kBlockSize));
     }
     host.submit(read);

@@ -27,7 +27,7 @@ TEST(Durability, WriteToASliceWithOneCopyIsInThePool) {
     scenario.wait_for_eviction(mirror);
     scenario.write(0);
     lose_last_copy(scenario, home);
-    scenario.accept_loss();
+    scenario.accept_loss(scenario.volume);
     scenario.finish();
   });
 }
@@ -47,7 +47,7 @@ TEST(Durability, RetryThatOnlyThePromotedMirrorHadIsWrittenThrough) {
     scenario.destroy_node(home);
     scenario.wait_for(write);
     lose_last_copy(scenario, mirror);
-    scenario.accept_loss();
+    scenario.accept_loss(scenario.volume);
     scenario.read(1);
     scenario.write(1, kBlock - 1);
     scenario.finish();

@@ -191,11 +191,6 @@ void Scenario::empty_caches() {
   wait_for_redundancy();
 }
 
-void Scenario::accept_loss() {
-  run_admin_request({.operation = AdminOperation::kAcceptLoss, .names = {volume.name}});
-  refresh_host_maps();
-}
-
 void Scenario::finish() {
   for (FrameTrap& trap : traps_) trap.is_armed = false;
   get_network().heal();

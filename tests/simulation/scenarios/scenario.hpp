@@ -75,7 +75,6 @@ class Scenario : public SimulatedCluster {
   void start_copy(SimulatedNode& target);
   // Destages everything and restarts every node with an empty cache, so that reads reach the pool.
   void empty_caches();
-  void accept_loss();
 
   // Ends all faults, and checks recovery, every written block and the history.
   void finish();

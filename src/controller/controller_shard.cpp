@@ -91,7 +91,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   void finish_batch() {
     if (!is_admitted_) return;
     if (std::exchange(context_.has_new_space, false)) wake_blocked_homes();
-    // Running a home may append to the vector.
+    // NOLINTNEXTLINE(modernize-loop-convert): running a home may append to the vector.
     for (size_t index = 0; index < context_.runnable_homes.size(); ++index) {
       const HomePointer home = std::move(context_.runnable_homes[index]);
       if (!home->is_closed()) home->run();

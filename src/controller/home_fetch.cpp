@@ -1,4 +1,5 @@
 // Finding a block's contents at its home: in the log, in the cache, or by a read from the pool.
+#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -41,10 +42,10 @@ bool is_complete_reply(const Request& request, ByteSpan body) {
 const LogRecord* SliceHome::find_logged_record(VolumeId volume_id, uint64_t first_block,
                                                uint32_t block_count) const {
   const RecordList& log = cache_.get_log();
-  for (auto record = log.rbegin(); record != log.rend(); ++record) {
-    if (is_overlapping(record->header, volume_id, first_block, block_count)) return &*record;
-  }
-  return nullptr;
+  const auto newest = std::find_if(log.rbegin(), log.rend(), [&](const LogRecord& record) {
+    return is_overlapping(record.header, volume_id, first_block, block_count);
+  });
+  return newest == log.rend() ? nullptr : &*newest;
 }
 
 SliceHome::BlockView SliceHome::view_slot(const Slot& slot) const {

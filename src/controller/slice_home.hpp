@@ -263,13 +263,14 @@ LogRecord& SliceHome::append_record(RecordHeader header, auto&& fill_block) {
 }
 
 PoolClient::Callback SliceHome::bind_pool_callback(auto callback) {
-  return [home = HomePointer(this), callback](PoolStatus status, ByteSpan body) {
-    if (home->is_closed_) return;
-    if (status != PoolStatus::kOk) home->is_pool_backing_off_ = true;
-    callback(status, body);
-    home->has_slow_work_ = true;
-    home->schedule();
-  };
+  return
+      [home = HomePointer(this), callback = std::move(callback)](PoolStatus status, ByteSpan body) {
+        if (home->is_closed_) return;
+        if (status != PoolStatus::kOk) home->is_pool_backing_off_ = true;
+        callback(status, body);
+        home->has_slow_work_ = true;
+        home->schedule();
+      };
 }
 
 }  // namespace symblock

@@ -89,6 +89,7 @@ class SimulatedHost::Instance final : public CompletionHandler {
 
   void close_previous_sessions() {
     std::vector<size_t> history_indexes;
+    history_indexes.reserve(host_.unclosed_sessions_.size());
     for (const SessionId session_id : host_.unclosed_sessions_) {
       history_indexes.push_back(host_.checker_.begin_session_close(session_id));
     }

@@ -1,4 +1,4 @@
-"""A `symblock bench` process that records its history."""
+"""A `symblock bench` process that runs until it is interrupted."""
 
 import dataclasses
 import json
@@ -26,6 +26,7 @@ class LoadOptions:
     workload: str
     access: str  # "library" or "agent".
     rate: int
+    records_history: bool = True
 
 
 class Load:
@@ -40,7 +41,9 @@ class Load:
         self.report: dict[str, Any] = {}
         command = [str(find_binary()), "bench", f"--workload={options.workload}",
                    f"--rate={options.rate}", f"--duration={MAX_DURATION_SECONDS}", "--warmup=0",
-                   f"--history={self.history_path}", "--read-back", "--json", *bench_arguments]
+                   "--read-back", "--json", *bench_arguments]
+        if options.records_history:
+            command.append(f"--history={self.history_path}")
         if options.access == "agent":
             command += [f"--nbd={cluster.get_node('agent').nbd_uri}",
                         f"--volumes={NBD_VOLUME_COUNT}"]
@@ -68,10 +71,15 @@ class Load:
         self.process.kill()
         self.process.wait()
 
-    def collect_result(self, allows_errors: bool) -> dict[str, Any]:
-        """Waits for the exit and checks the history."""
+    def wait_for_report(self) -> int:
+        """Returns the exit status."""
         exit_status = self.process.wait(PREFILL_TIMEOUT_SECONDS)
         self.report = json.loads(self.report_path.read_text() or "{}")
+        return exit_status
+
+    def collect_result(self, allows_errors: bool) -> dict[str, Any]:
+        """Waits for the exit and checks the history."""
+        exit_status = self.wait_for_report()
         output = self.cluster.run_command(
             "bench", "--check-history", self.history_path, "--json",
             *["--allow-errors"] * allows_errors, expected_status=None,

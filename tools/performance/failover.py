@@ -1,0 +1,204 @@
+"""Measures the stall and the return of redundancy after faults, at a fraction of saturation.
+
+Prints one line of JSON for the saturation run, one for each fault, and one for the whole load.
+Usage, as root: PYTHONPATH=tools python3 -m performance.failover --dir /var/tmp/failover
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import json
+import random
+import shlex
+import signal
+import statistics
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from fault_campaign.faults import FAULT_KINDS, choose_victims
+from fault_campaign.load import PREFILL_TIMEOUT_SECONDS, Load, LoadOptions
+from fault_campaign.network import Network
+from fault_campaign.target import Target
+from harness import ClusterOptions, wait_until
+
+DEFAULT_KINDS = ["controller_crash", "controller_pause", "controller_cutoff",
+                 "controller_and_etcd_leader_crash"]
+# The load before a fault is the reference for its stall and its throughput.
+BASELINE_SECONDS = 3
+# Faults that evict no controller are held for this long.
+HOLD_SECONDS = 5
+# The next fault waits until every controller has this fraction of the mean number of copies.
+MIN_COPY_FRACTION = 0.85
+
+
+@dataclasses.dataclass
+class Fault:
+    kind: str
+    victims: list[str]
+    log_role: str  # Of the first victim: "home", "mirror" or "none".
+    used_bytes: int = 0  # Of the first victim's cache: dirty blocks, as home and as mirror.
+    synced_bytes: int = 0
+    injection_ns: int = 0
+    redundancy_ns: int = 0
+    repair_ns: int = 0
+    end_ns: int = 0
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("--dir", type=Path, required=True, help="a new directory on a disk, for data and logs")
+    add("--kinds", nargs="+", choices=FAULT_KINDS, default=DEFAULT_KINDS, metavar="KIND",
+        help="the kinds of fault, which take turns")
+    add("--faults", type=int, default=20, help="the number of faults")
+    add("--controllers", type=int, default=8)
+    add("--cache-size", default="4G", help="per controller")
+    add("--pool-capacity", default="20G", help="per pool node")
+    add("--saturation-seconds", type=int, default=30)
+    add("--load-fraction", type=float, default=0.7, help="of the measured saturation")
+    add("--rate", type=int, help="the offered ops/s, instead of a fraction of saturation")
+    add("--bench-arguments", type=shlex.split, default="--threads 8 --set data_cache_ratio=0.5",
+        help="the default makes the data fill all caches")
+    arguments = parser.parse_args()
+    if arguments.dir.exists():
+        parser.error(f"--dir {arguments.dir} exists; the benchmark erases its cluster's data")
+    return arguments
+
+
+def print_json(value: dict[str, Any]) -> None:
+    print(json.dumps(value), flush=True)
+
+
+def count_evictions(target: Target) -> int:
+    return sum(Path(node.log_path).read_text().count(" evicted ") for node in target.get_nodes())
+
+
+def measure_saturation(target: Target, arguments: argparse.Namespace) -> int:
+    eviction_count = count_evictions(target)
+    report = json.loads(target.run_command(
+        "bench", "--workload=vireo", f"--duration={arguments.saturation_seconds}", "--json",
+        *arguments.bench_arguments,
+        timeout_seconds=PREFILL_TIMEOUT_SECONDS + arguments.saturation_seconds).stdout)
+    fields = ("duration_seconds", "ops_per_second", "steal_fraction", "io_errors", "wrong_answers")
+    print_json({"phase": "saturation", **{field: report[field] for field in fields},
+                "evictions": count_evictions(target) - eviction_count})
+    return int(report["ops_per_second"])
+
+
+def has_balanced_copies(target: Target) -> bool:
+    controllers = target.get_status()["controllers"]
+    counts = [node["home_slices"] + node["mirror_slices"] for node in controllers]
+    return (min(counts) >= MIN_COPY_FRACTION * statistics.mean(counts)
+            and all(node["home_slices"] for node in controllers))
+
+
+def plan_fault(target: Target, kind: str, index: int) -> Fault:
+    """The victims of a kind are the log's home, its mirror and another controller, in turn."""
+    victims = choose_victims(target, FAULT_KINDS[kind], random.Random(index))
+    if FAULT_KINDS[kind].selectors[0] != "controller":
+        return Fault(kind, victims, "none")
+    log_copies = target.find_log_copies()
+    others = [name for name in target.get_node_names("controller")
+              if name not in log_copies + victims[1:]]
+    victims[0] = [*log_copies[:2], others[index % len(others)]][index % 3]
+    return Fault(kind, victims, ("home", "mirror", "none")[index % 3])
+
+
+def run_fault(target: Target, fault: Fault) -> None:
+    kind = FAULT_KINDS[fault.kind]
+    if kind.prepare:
+        kind.prepare(target, fault.victims)
+    before = {node["name"]: node for node in target.get_status()["controllers"]}
+    name = fault.victims[0]
+    fault.used_bytes = before[name]["used_bytes"] if name in before else 0
+    time.sleep(BASELINE_SECONDS)
+
+    def get_redundant_status() -> Any:
+        result = target.run_command("status", "--json", expected_status=None)
+        status = json.loads(result.stdout) if result.stdout else None
+        is_evicted = status and any(node["state"] == "down" for node in status["controllers"])
+        return status if is_evicted and status["health"] == "ok" else None
+
+    fault.injection_ns = time.monotonic_ns()
+    with kind.inject(target, fault.victims):
+        if name in before:
+            status = wait_until(get_redundant_status, f"the return of redundancy without {name}")
+            fault.redundancy_ns = time.monotonic_ns()
+            fault.synced_bytes = sum(
+                node["synced_bytes_total"] - before[node["name"]]["synced_bytes_total"]
+                for node in status["controllers"] if node["state"] == "up")
+        # The load's windows of 1 s separate the fault from its repair.
+        time.sleep(2 if name in before else HOLD_SECONDS)
+        fault.repair_ns = time.monotonic_ns()
+    target.wait_for_recovery()
+    wait_until(lambda: has_balanced_copies(target), "an even number of copies per controller")
+    fault.end_ns = time.monotonic_ns()
+
+
+def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
+    def get_stall_ms(start_ns: int, end_ns: int) -> int:
+        windows = load.get_windows(start_ns, end_ns)
+        return round(float(max(window["longest_stall_us"] for window in windows)) / 1000)
+
+    def get_throughput(start_ns: int, end_ns: int) -> float:
+        windows = load.get_windows(start_ns, end_ns)
+        return float(statistics.mean(window["ops_per_second"] for window in windows))
+
+    baseline = (fault.injection_ns - (BASELINE_SECONDS - 1) * 10**9, fault.injection_ns - 10**9)
+    description: dict[str, Any] = {
+        "kind": fault.kind, "log_role": fault.log_role, "dirty_mib": fault.used_bytes >> 20,
+        "baseline_stall_ms": get_stall_ms(*baseline),
+        "stall_ms": get_stall_ms(fault.injection_ns, fault.repair_ns - 10**9),
+        "rejoin_stall_ms": get_stall_ms(fault.repair_ns, fault.end_ns)}
+    if fault.redundancy_ns:
+        duration_ns = fault.redundancy_ns - fault.injection_ns
+        throughput = get_throughput(fault.injection_ns, fault.redundancy_ns)
+        description.update(redundancy_seconds=round(duration_ns / 1e9, 1),
+                           remirror_gb_per_second=round(fault.synced_bytes / duration_ns, 2),
+                           throughput_ratio=round(throughput / get_throughput(*baseline), 2))
+    return description
+
+
+def measure_faults(target: Target, arguments: argparse.Namespace, rate: int) -> int:
+    """Returns the load's exit status."""
+    options = LoadOptions("vireo", "library", rate, records_history=False)
+    load = Load(target, "load", options, arguments.bench_arguments)
+    faults = []
+    with contextlib.ExitStack() as stack:
+        stack.callback(load.kill)
+        load.wait_for_traffic()
+        for index in range(arguments.faults):
+            round_index, kind_index = divmod(index, len(arguments.kinds))
+            faults.append(plan_fault(target, arguments.kinds[kind_index], round_index + kind_index))
+            print(f"{time.strftime('%T')} {faults[-1].kind} of {', '.join(faults[-1].victims)}",
+                  file=sys.stderr)
+            run_fault(target, faults[-1])
+            load.check_running()
+        load.interrupt()
+        exit_status = load.wait_for_report()
+    for fault in faults:
+        print_json(describe_fault(fault, load))
+    fields = ("offered_rate", "ops_per_second", "steal_fraction", "io_errors", "wrong_answers")
+    print_json({"phase": "faults", **{field: load.report[field] for field in fields}})
+    return exit_status
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    options = ClusterOptions(controllers=arguments.controllers, cache_size=arguments.cache_size,
+                             pool_shards=None, pool_capacity=arguments.pool_capacity,
+                             etcd_members=3, slices=None)
+    needs_network = any(FAULT_KINDS[kind].needs_network for kind in arguments.kinds)
+    with Target(arguments.dir, options, Network() if needs_network else None) as target:
+        target.identify_nodes()
+        rate = arguments.rate or round(measure_saturation(target, arguments)
+                                       * arguments.load_fraction)
+        return measure_faults(target, arguments, rate) if arguments.faults else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -125,7 +125,7 @@ def run_fault(target: Target, fault: Fault) -> None:
     fault.injection_ns = time.monotonic_ns()
     with kind.inject(target, fault.victims):
         if name in before:
-            status = wait_until(get_redundant_status, f"the return of redundancy without {name}")
+            status: Any = wait_until(get_redundant_status, f"redundancy without {name}")
             fault.redundancy_ns = time.monotonic_ns()
             fault.synced_bytes = sum(
                 node["synced_bytes_total"] - before[node["name"]]["synced_bytes_total"]

@@ -7,6 +7,7 @@ Usage, as root: PYTHONPATH=tools python3 -m performance.failover --dir /var/tmp/
 import argparse
 import contextlib
 import dataclasses
+import datetime
 import json
 import random
 import shlex
@@ -59,9 +60,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--pool-capacity", default="20G", help="per pool node")
     add("--saturation-seconds", type=int, default=30)
     add("--load-fraction", type=float, default=0.7, help="of the measured saturation")
-    add("--rate", type=int, help="the offered ops/s, instead of a fraction of saturation")
-    add("--bench-arguments", type=shlex.split, default="--threads 8 --set data_cache_ratio=0.5",
-        help="the default makes the data fill all caches")
+    add("--rate", type=int, help="the offered ops/s; omits the saturation run and its data")
+    add("--bench-arguments", type=shlex.split, default="--threads 8", help="added to both runs")
     arguments = parser.parse_args()
     if arguments.dir.exists():
         parser.error(f"--dir {arguments.dir} exists; the benchmark erases its cluster's data")
@@ -77,14 +77,16 @@ def count_evictions(target: Target) -> int:
 
 
 def measure_saturation(target: Target, arguments: argparse.Namespace) -> int:
+    """Leaves its data in half of each cache, so that the next run's data fills the caches."""
     eviction_count = count_evictions(target)
     report = json.loads(target.run_command(
         "bench", "--workload=vireo", f"--duration={arguments.saturation_seconds}", "--json",
-        *arguments.bench_arguments,
+        f"--keep={target.directory / 'saturation.state'}", *arguments.bench_arguments,
         timeout_seconds=PREFILL_TIMEOUT_SECONDS + arguments.saturation_seconds).stdout)
     fields = ("duration_seconds", "ops_per_second", "steal_fraction", "io_errors", "wrong_answers")
     print_json({"phase": "saturation", **{field: report[field] for field in fields},
                 "evictions": count_evictions(target) - eviction_count})
+    target.wait_for_destage()
     return int(report["ops_per_second"])
 
 
@@ -122,6 +124,7 @@ def run_fault(target: Target, fault: Fault) -> None:
         is_evicted = status and any(node["state"] == "down" for node in status["controllers"])
         return status if is_evicted and status["health"] == "ok" else None
 
+    print(f"{datetime.datetime.now()} {fault.kind} of {', '.join(fault.victims)}", file=sys.stderr)
     fault.injection_ns = time.monotonic_ns()
     with kind.inject(target, fault.victims):
         if name in before:
@@ -173,8 +176,6 @@ def measure_faults(target: Target, arguments: argparse.Namespace, rate: int) -> 
         for index in range(arguments.faults):
             round_index, kind_index = divmod(index, len(arguments.kinds))
             faults.append(plan_fault(target, arguments.kinds[kind_index], round_index + kind_index))
-            print(f"{time.strftime('%T')} {faults[-1].kind} of {', '.join(faults[-1].victims)}",
-                  file=sys.stderr)
             run_fault(target, faults[-1])
             load.check_running()
         load.interrupt()

@@ -21,6 +21,9 @@ namespace symblock {
 
 enum class NodeRole : uint8_t { kController, kPool };
 
+// Only an administrator's drain outlasts a restart of the node.
+enum class DrainReason : uint8_t { kAdministrator, kShutdown, kSlow };
+
 struct Node {
   NodeId id = 0;
   std::string name;
@@ -35,6 +38,10 @@ struct Node {
   MapVersion start_version = 0;  // The map version that first admitted this incarnation.
   // If not 0, the node was evicted because of its broken link to this one.
   NodeId unreachable_peer = 0;
+  DrainReason drain_reason = DrainReason::kAdministrator;  // If is_draining.
+  // The process is about to exit. For a pool node that is down: its restart is awaited.
+  bool is_shutting_down = false;
+  uint32_t slow_drain_count = 0;  // Recent drains of this incarnation with DrainReason::kSlow.
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;

@@ -124,7 +124,11 @@ Result<void> admit_node(MapEditor& editor, Node node) {
   const bool is_storage_new = known == nullptr || known->storage_id != node.storage_id;
   node.id = known == nullptr ? editor.edit_settings().next_node_id++ : known->id;
   node.is_up = true;
-  node.is_draining = known != nullptr && known->is_draining;
+  node.drain_reason = known == nullptr ? DrainReason::kAdministrator : known->drain_reason;
+  node.is_draining = known != nullptr && known->is_draining &&
+                     (is_same_process || known->drain_reason == DrainReason::kAdministrator);
+  node.is_shutting_down = is_same_process && known->is_shutting_down;
+  node.slow_drain_count = is_same_process ? known->slow_drain_count : 0;
   node.start_version = is_same_process ? known->start_version : map.version;
   node.unreachable_peer = 0;
   if (known != nullptr && known->is_up && is_rule_enabled("map.evict_on_restart")) {
@@ -161,6 +165,7 @@ void evict_node(MapEditor& editor, NodeId id, NodeId unreachable_peer) {
 Result<void> set_node_draining(MapEditor& editor, std::string_view name, bool is_draining) {
   return get_node(editor.get_map(), name).map([&](Node node) {
     node.is_draining = is_draining;
+    node.drain_reason = DrainReason::kAdministrator;
     editor.put_node(node);
   });
 }

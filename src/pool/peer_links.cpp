@@ -60,6 +60,7 @@ Task<PeerReply> PeerLinks::fetch_blocks(ShardId peer, std::span<const StoredBloc
   co_return reply;
 }
 
+// NOLINTNEXTLINE(readability-make-member-function-const): changes a link through the channel.
 bool PeerLinks::handle_reply(Channel& channel, ByteSpan body) {
   auto* link = static_cast<Link*>(channel.context);
   const auto header = consume_value<PoolReply>(body);
@@ -72,6 +73,7 @@ bool PeerLinks::handle_reply(Channel& channel, ByteSpan body) {
   return true;
 }
 
+// NOLINTNEXTLINE(readability-make-member-function-const): changes a link through the channel.
 void PeerLinks::handle_close(Channel& channel) {
   auto* link = static_cast<Link*>(channel.context);
   if (link == nullptr) return;

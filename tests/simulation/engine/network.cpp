@@ -42,6 +42,7 @@ struct Network::Socket {
   bool is_closed = false;
   bool is_held = false;
   bool is_input_paused = false;
+  bool is_reset = false;             // The rest of the input is delivered even while it is paused.
   bool is_delivery_pending = false;  // In the world's queue, the reactor's, or blocked_sockets_.
   bool is_send_requested = false;
 
@@ -290,7 +291,9 @@ void Network::send_output(const SocketPointer& sender) {
 }
 
 void Network::enqueue_end(const SocketPointer& receiver, int error, bool loses_suffix) {
-  if (receiver->is_closed || receiver->has_input_end) return;
+  if (receiver->is_closed) return;
+  if (error != 0 && receiver->peer->machine->is_powered) receiver->is_reset = true;
+  if (receiver->has_input_end) return schedule_delivery(receiver);
   if (loses_suffix) {
     size_t kept_size = world_.get_random().draw_between(size_t{0}, receiver->input_size);
     receiver->input_size = kept_size;
@@ -309,7 +312,7 @@ void Network::enqueue_end(const SocketPointer& receiver, int error, bool loses_s
 
 void Network::schedule_delivery(const SocketPointer& receiver) {
   if (receiver->is_delivery_pending || receiver->input.empty()) return;
-  if (receiver->is_input_paused && !receiver->is_closed) return;
+  if (receiver->is_input_paused && !receiver->is_closed && !receiver->is_reset) return;
   receiver->is_delivery_pending = true;
   const Duration delay = receiver->input.front().arrival_time - world_.get_time();
   if (delay > Duration::zero()) {

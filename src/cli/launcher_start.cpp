@@ -11,6 +11,7 @@
 #include "cli/launcher.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/output.hpp"
+#include "config/key_file.hpp"
 
 namespace symblock {
 namespace {
@@ -49,6 +50,8 @@ void create_cluster_file(const fs::path& directory, const LocalSettings& setting
   check_absent(config.controllers);
   check_absent(config.pools);
   check_absent(config.etcd_members);
+  require_success(
+      save_cluster_key(directory / config.key_path, config.cluster_id, config.credential.key));
   require_success(save_cluster_config(config, get_cluster_file_path(directory)));
 }
 
@@ -108,7 +111,7 @@ class ClusterStart {
     for (const LocalNode* node : empty_cache_nodes_) fs::remove(node->cache_path);
     if (!is_new_) return;
     for (const LocalNode* node : cluster_.get_nodes()) fs::remove_all(node->data_directory);
-    for (const char* name : {"nodes.json", "client.toml", "cluster.toml"}) {
+    for (const char* name : {"nodes.json", "client.toml", "cluster.toml", "cluster.key"}) {
       fs::remove(cluster_.get_directory() / name);
     }
   }

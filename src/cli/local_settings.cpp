@@ -99,6 +99,8 @@ ClusterConfig make_local_config(const LocalSettings& settings,
   ClusterConfig config{.cluster_id = std::uniform_int_distribution<uint64_t>(1)(random)};
   config.max_dirty_age = settings.destage_age.value_or(config.max_dirty_age);
   config.failure_timeout = settings.failure_timeout.value_or(config.failure_timeout);
+  config.credential.key = generate_key();
+  config.trusts_loopback_nbd = true;
   add_controllers(settings, config);
   add_pools(settings, directory, config);
   const uint32_t member_count = settings.etcd_member_count.value_or(kDefaultEtcdMemberCount);

@@ -1,1 +1,1 @@
-add_symblock_library(config symblock_base)
+add_symblock_library(config symblock_security)

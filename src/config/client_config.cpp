@@ -8,10 +8,29 @@
 #include <cstdlib>
 
 #include "config/endpoint_text.hpp"
+#include "config/key_file.hpp"
 #include "config/toml_file.hpp"
 
 namespace symblock {
 namespace {
+
+constexpr const char* kAdministratorRole = "administrator";
+constexpr const char* kHostRole = "host";
+
+void read_role(TableReader& reader, Credential& credential) {
+  std::string role = kAdministratorRole;
+  reader.require_keys({"role"});
+  reader.read_string("role", role);
+  if (role == kHostRole) {
+    credential.role = CredentialRole::kHost;
+    reader.require_keys({"host_name", "key_version"});
+    reader.read_integer("key_version", credential.key_version);
+  } else if (role == kAdministratorRole) {
+    credential.role = CredentialRole::kAdministrator;
+  } else {
+    reader.reject_value("role", fmt::format("expected {} or {}", kAdministratorRole, kHostRole));
+  }
+}
 
 std::string get_machine_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -27,7 +46,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
     return make_error(EINVAL, "no client file: pass --config FILE or set SYMBLOCK_CONFIG");
   }
   ClientConfig config{.host_name = get_machine_name()};
-  const auto result = read_toml_file(effective_path, [&config](TableReader& reader) {
+  const auto key = read_private_file(effective_path, [&config](TableReader& reader) {
     if (reader.has_key("etcd")) {
       reader.reject_value("etcd", "this is a cluster file; expected a client file (client.toml)");
     }
@@ -35,8 +54,10 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
     reader.read_identifier("cluster_id", config.cluster_id);
     reader.read_string("host_name", config.host_name);
     reader.read_endpoints("controllers", config.controller_endpoints);
+    read_role(reader, config.credential);
   });
-  if (!result) return tl::unexpected(result.error());
+  if (!key) return tl::unexpected(key.error());
+  config.credential.key = *key;
   return config;
 }
 
@@ -45,8 +66,14 @@ Result<void> save_client_config(const ClientConfig& config, const std::filesyste
   for (const Endpoint& endpoint : config.controller_endpoints) {
     controllers.push_back(format_endpoint_text(endpoint));
   }
+  const Credential& credential = config.credential;
+  SYMBLOCK_CHECK(credential.role != CredentialRole::kNode);
+  const bool is_host = credential.role == CredentialRole::kHost;
   toml::table table{{"cluster_id", format_identifier(config.cluster_id)},
-                    {"controllers", controllers}};
+                    {"controllers", controllers},
+                    {"role", is_host ? kHostRole : kAdministratorRole},
+                    {"key", format_key(credential.key)}};
+  if (is_host) table.insert("key_version", int64_t{credential.key_version});
   if (!config.host_name.empty()) table.insert("host_name", config.host_name);
   return write_toml_file(path, std::move(table));
 }

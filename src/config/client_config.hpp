@@ -1,4 +1,4 @@
-// The client file, which tells hosts and commands how to reach a cluster.
+// The client file, which tells hosts and commands how to reach a cluster, and holds their key.
 #pragma once
 
 #include <cstdint>
@@ -8,21 +8,25 @@
 
 #include "base/result.hpp"
 #include "io/reactor.hpp"
+#include "security/credential.hpp"
 
 namespace symblock {
 
 struct ClientConfig {
   uint64_t cluster_id = 0;
-  std::string host_name;  // Owns this host's sessions. The file's default is the machine's name.
+  // With a host's credential, the host. Otherwise it only names sessions, and the file's default is
+  // the machine's name.
+  std::string host_name;
   // Control endpoints of controllers. Any one of them is enough to fetch the map.
   std::vector<Endpoint> controller_endpoints;
+  Credential credential;  // A file holds an administrator's or a host's.
 
   friend bool operator==(const ClientConfig&, const ClientConfig&) = default;
 };
 
 // An empty `path` means the value of SYMBLOCK_CONFIG.
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);
-// Replaces the file atomically. An empty host_name is omitted.
+// Replaces the file atomically, with mode 0600. An empty host_name is omitted.
 Result<void> save_client_config(const ClientConfig& config, const std::filesystem::path& path);
 
 }  // namespace symblock

@@ -2,6 +2,7 @@
 
 #include "base/units.hpp"
 #include "config/endpoint_text.hpp"
+#include "config/key_file.hpp"
 #include "config/toml_file.hpp"
 
 namespace symblock {
@@ -63,6 +64,17 @@ AgentConfig read_agent(TableReader& reader) {
   return agent;
 }
 
+void read_nbd_client(TableReader& reader, ClusterConfig& config) {
+  std::string address;
+  std::string host_name;
+  reader.require_keys({"address", "host"});
+  reader.read_string("address", address);
+  reader.read_string("host", host_name);
+  if (reader.has_key("address") && !config.nbd_hosts.emplace(address, host_name).second) {
+    reader.reject_value("address", "another [[nbd_client]] has this address");
+  }
+}
+
 template <typename Entry>
 void read_entries(TableReader& reader, std::string_view key, std::vector<Entry>& entries,
                   Entry (*read_entry)(TableReader&)) {
@@ -122,6 +134,8 @@ void insert_entries(toml::table& table, std::string_view key, const std::vector<
 
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   ClusterConfig config;
+  config.key_path =
+      (std::filesystem::absolute(path).parent_path() / config.key_path).lexically_normal();
   const auto parsed = read_toml_file(path, [&config](TableReader& reader) {
     reader.require_keys({"cluster_id"});
     reader.read_identifier("cluster_id", config.cluster_id);
@@ -133,12 +147,18 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
     read_entries(reader, "controller", config.controllers, read_controller);
     read_entries(reader, "pool", config.pools, read_pool);
     read_entries(reader, "agent", config.agents, read_agent);
+    reader.read_path("key_file", config.key_path);
+    reader.read_boolean("trust_loopback_nbd", config.trusts_loopback_nbd);
+    reader.read_tables("nbd_client", [&](TableReader& table) { read_nbd_client(table, config); });
   });
   if (!parsed) return tl::unexpected(parsed.error());
   if (const auto valid = validate_cluster_config(config); !valid) {
     return make_error(valid.error().code, "{}: {}", path.string(), valid.error().message);
   }
-  return config;
+  return load_cluster_key(config.key_path, config.cluster_id).map([&](const Secret& key) {
+    config.credential.key = key;
+    return std::move(config);
+  });
 }
 
 Result<void> save_cluster_config(const ClusterConfig& config, const std::filesystem::path& path) {
@@ -152,11 +172,19 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
   insert_entries(table, "controller", config.controllers);
   insert_entries(table, "pool", config.pools);
   insert_entries(table, "agent", config.agents);
+  table.insert("key_file", config.key_path.string());
+  if (config.trusts_loopback_nbd) table.insert("trust_loopback_nbd", true);
+  toml::array nbd_clients;
+  for (const auto& [address, host_name] : config.nbd_hosts) {
+    nbd_clients.push_back(toml::table{{"address", address}, {"host", host_name}});
+  }
+  if (!nbd_clients.empty()) table.insert("nbd_client", std::move(nbd_clients));
   return write_toml_file(path, std::move(table));
 }
 
 ClientConfig make_client_config(const ClusterConfig& config) {
-  ClientConfig client{.cluster_id = config.cluster_id};
+  ClientConfig client{.cluster_id = config.cluster_id,
+                      .credential = derive_administrator_credential(config.credential)};
   for (const ControllerConfig& controller : config.controllers) {
     client.controller_endpoints.push_back(controller.control_endpoint);
   }

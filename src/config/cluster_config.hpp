@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -75,17 +76,25 @@ struct ClusterConfig {
   std::vector<ControllerConfig> controllers;
   std::vector<PoolConfig> pools;
   std::vector<AgentConfig> agents;
+  std::filesystem::path key_path = "cluster.key";
+  Credential credential;  // The nodes'. Its key is stored at key_path, not in the cluster file.
+  // The host that the NBD clients at each IP address act as. Other TCP clients are refused.
+  std::map<std::string, std::string> nbd_hosts;
+  // Whether NBD clients at loopback addresses that nbd_hosts omits reach every volume.
+  bool trusts_loopback_nbd = false;
 
   friend bool operator==(const ClusterConfig&, const ClusterConfig&) = default;
 };
 
 // Checks ranges, and that names, ports and paths do not collide. Errors name the key and the value.
 Result<void> validate_cluster_config(const ClusterConfig& config);
-// Reads and validates. Relative paths in the file are resolved against the file's directory.
+// Reads and validates the file, and reads the key file that it names. Relative paths in the file
+// are resolved against the file's directory.
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
-// Validates, and replaces the file atomically.
+// Validates, and replaces the file atomically. save_cluster_key writes the key file.
 Result<void> save_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
 
+// Returns the administrator's client file.
 ClientConfig make_client_config(const ClusterConfig& config);
 
 // Returns the entry of ClusterConfig::controllers, pools, agents or etcd_members, or null.

@@ -94,6 +94,13 @@ void TableReader::read_string(std::string_view key, std::string& output) {
   parse_string(key, output, [](const std::string& text) { return text; });
 }
 
+void TableReader::read_boolean(std::string_view key, bool& output) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  if (!node->is_boolean()) reject_value(key, "expected true or false without quotes");
+  output = node->value_or(output);
+}
+
 void TableReader::read_number(std::string_view key, double& output) {
   const toml::node* node = find_node(key);
   if (node == nullptr) return;

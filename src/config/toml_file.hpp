@@ -35,6 +35,7 @@ class TableReader {
   void reject_value(std::string_view key, std::string_view reason);
 
   void read_string(std::string_view key, std::string& output);
+  void read_boolean(std::string_view key, bool& output);
   void read_number(std::string_view key, double& output);
   // A string for parse_size, or a byte count.
   void read_size(std::string_view key, uint64_t& output);

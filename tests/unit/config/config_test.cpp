@@ -5,6 +5,7 @@
 #include "config/client_config.hpp"
 #include "config/cluster_config.hpp"
 #include "config/endpoint_text.hpp"
+#include "config/key_file.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace symblock {
@@ -54,6 +55,10 @@ nbd_threads = 2
 
 class ConfigTest : public testing::Test {
  protected:
+  void SetUp() override {
+    ASSERT_TRUE(save_cluster_key(get_path("cluster.key"), 0xf00dfeedf00dfeed, generate_key()));
+  }
+
   Result<ClusterConfig> load_text(std::string_view text) {
     return replace_file(get_path(), text).and_then([&] { return load_cluster_config(get_path()); });
   }

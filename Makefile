@@ -29,7 +29,7 @@ configure-tests: packages-build packages-test
 	$(CONFIGURE) -B build/test -DSYMBLOCK_TESTS=ON -DSYMBLOCK_SANITIZERS=address,undefined
 
 unit-test: configure-tests
-	cmake --build build/test -j $(JOBS)
+	cmake --build build/test -j $(JOBS) --target unit_tests simulate
 	ctest --test-dir build/test -j $(JOBS) --timeout 900 --output-on-failure --no-tests=error
 
 system-test: build packages-test

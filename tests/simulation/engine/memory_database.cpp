@@ -56,7 +56,7 @@ class MemoryDatabase::Client final : public MapDatabase {
   }
 
   template <typename Outcome, typename Operation>
-  void send_request(std::function<void(Outcome)> callback, Outcome timeout_outcome,
+  void send_request(std::function<void(Outcome)> callback, const Outcome& timeout_outcome,
                     Operation operation) {
     World& world = database_.world_;
     Random& random = world.get_random();

@@ -105,7 +105,7 @@ def test_library_exports_only_its_api():
     symbols = subprocess.check_output(
         ["nm", "--dynamic", "--defined-only", "--just-symbols", LIBRARY_PATH], text=True).split()
     assert "symblock_open_cluster@@SYMBLOCK_0" in symbols
-    assert [name for name in symbols if not name.startswith("symblock_")] == ["SYMBLOCK_0"]
+    assert [name for name in symbols if not name.startswith("symblock_")] == []
     assert "[libsymblock.so.0]" in subprocess.check_output(["readelf", "-d", LIBRARY_PATH],
                                                            text=True)
 

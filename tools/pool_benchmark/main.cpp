@@ -144,7 +144,7 @@ class StoreBenchmark {
 
 void run_benchmarks(const std::string& path, uint64_t capacity, double fill_ratio) {
   const auto reactor = UringReactor::create().value();
-  const auto block_count = static_cast<uint64_t>(capacity / kBlockSize * fill_ratio);
+  const auto block_count = static_cast<uint64_t>(capacity * fill_ratio) / kBlockSize;
   {
     StoreBenchmark benchmark(*reactor, path, capacity);
     benchmark.measure_writes("fill", block_count, block_count, false, 256, kWriterCount);

@@ -41,7 +41,7 @@ void FaultInjector::submit_in_background(AdminRequest request, std::function<voi
 FaultInjector::Undo FaultInjector::drain_node() {
   const std::string name = draw_node().get_name();
   // The node resumes after both the fault's end and the reply.
-  const auto finish = [this, name, count = std::make_shared<int>(0)] {
+  auto finish = [this, name, count = std::make_shared<int>(0)] {
     if (++*count == 2)
       submit_in_background({.operation = AdminOperation::kResumeNode, .name = name});
   };

@@ -2,6 +2,7 @@
 // block.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/types.hpp"
@@ -42,15 +43,19 @@ enum class IntentFate : uint8_t {
   kAbandoned,  // Its loss was accepted or its volume deleted, so its locks are void.
 };
 
+// Returns the map version of the newest loss, in the caches or in the pool, of `volume` at `key`.
+inline MapVersion get_loss_version(const ClusterMap& map, RoutingKey key, const Volume& volume) {
+  return std::max(map.get_base_slice(key).pool_loss_version,
+                  volume.policy == WritePolicy::kWriteBack ? map.get_slice(key).loss_version : 0);
+}
+
 inline IntentFate get_intent_fate(const ClusterMap& map, const IntentId& intent) {
   const Volume* volume = map.find_volume(intent.volume_id);
   if (volume == nullptr) return IntentFate::kAbandoned;
-  const Slice& anchor_slice = map.get_slice(get_routing_key(intent.volume_id, intent.anchor_block));
-  if (volume->policy == WritePolicy::kWriteThrough ||
-      anchor_slice.loss_version <= intent.map_version) {
-    return IntentFate::kCompletes;
-  }
-  return is_data_lost(anchor_slice, *volume) ? IntentFate::kLost : IntentFate::kAbandoned;
+  const MapVersion loss_version =
+      get_loss_version(map, get_routing_key(intent.volume_id, intent.anchor_block), *volume);
+  if (loss_version <= intent.map_version) return IntentFate::kCompletes;
+  return loss_version > volume->accepted_loss_version ? IntentFate::kLost : IntentFate::kAbandoned;
 }
 
 }  // namespace symblock

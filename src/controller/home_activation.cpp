@@ -24,6 +24,7 @@ SliceHome::SliceHome(ShardContext& context, CachedSlice& cache, const Carryover&
       tick_count_(static_cast<uint32_t>(activation_tag_)),
       slice_(context.get_map().get_slice(cache.get_first_key())),
       is_copy_complete_(carryover.is_copy_complete) {
+  pool_loss_version_ = context.get_map().get_base_slice(slice_.first_key).pool_loss_version;
   if (slice_.is_recovering) {
     record_probe("controller.recovering_home");
     if (is_rule_enabled("drop_unshared_records")) cache.truncate_log(cache.get_shared_version());
@@ -96,6 +97,7 @@ void SliceHome::handle_new_space() {
 }
 
 void SliceHome::handle_map() {
+  pool_loss_version_ = context_.get_map().get_base_slice(slice_.first_key).pool_loss_version;
   is_pool_backing_off_ = false;
   if (has_slow_work_) schedule();
 }
@@ -107,7 +109,8 @@ void SliceHome::handle_tick() {
     send_progress();
   }
   if (syncing_.link != nullptr) check_copy_progress();
-  handle_map();
+  is_pool_backing_off_ = false;
+  if (has_slow_work_) schedule();
 }
 
 void SliceHome::run() {

@@ -157,6 +157,16 @@ void SliceHome::finish_fetch(Request& request, PoolStatus status, ByteSpan body)
     finish(request, IoStatus::kDataLost);
     return;
   }
+  // In a lost range it completes a partly written block with zeros. No host reads those until the
+  // loss is accepted.
+  const BlockBitmap no_blocks;
+  const auto* volume = context_.router.find_volume(request.header.volume_id);
+  if (status == PoolStatus::kCorrupt && request.part.operation == PartOperation::kLockAndApply &&
+      volume != nullptr && pool_loss_version_ > volume->accepted_loss_version) {
+    record_probe("controller.part_in_lost_range");
+    status = PoolStatus::kOk;
+    body = std::as_bytes(std::span(&no_blocks, 1));
+  }
   if (status == PoolStatus::kOk && is_complete_reply(request, body)) {
     fetch.state = Fetch::State::kDone;
     fetch.reply.assign(body.begin(), body.end());

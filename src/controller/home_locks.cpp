@@ -114,9 +114,10 @@ SliceHome::Outcome SliceHome::try_start_intent(Request& request) {
   const uint64_t end_block = request.first_block + request.block_count;
   for (uint64_t block = request.first_block; block < end_block;) {
     const RoutingKey key = get_routing_key(header.volume_id, block);
-    const Slice& slice = map.get_slice(key);
-    if (is_data_lost(slice, volume)) return finish(request, IoStatus::kDataLost);
-    block += count_blocks_in_slice(slice, key);
+    if (get_loss_version(map, key, volume) > volume.accepted_loss_version) {
+      return finish(request, IoStatus::kDataLost);
+    }
+    block += count_blocks_in_slice(map.get_slice(key), key);
   }
   // The previous intent at this anchor still owns the auxiliary blocks.
   const auto has_same_anchor = [&](const auto& intent) {

@@ -109,8 +109,9 @@ IoStatus SliceHome::check_access(const Request& request) const {
   if (volume == nullptr) return IoStatus::kNoVolume;
   if (header.offset + header.length > volume->size) return IoStatus::kOutOfRange;
   if (request.is_read_only() && !is_within_slice) return IoStatus::kRetry;
-  if (slice_.loss_version > volume->accepted_loss_version && !volume->is_write_through &&
-      is_rule_enabled("fail_lost_ranges")) {
+  const MapVersion loss_version =
+      std::max(pool_loss_version_, volume->is_write_through ? 0 : slice_.loss_version);
+  if (loss_version > volume->accepted_loss_version && is_rule_enabled("fail_lost_ranges")) {
     return IoStatus::kDataLost;
   }
   return IoStatus::kOk;

@@ -59,7 +59,11 @@ bool Intent::advance() {
   const IntentFate fate = get_intent_fate(home_.context_.get_map(), value_.id);
   if (fate != IntentFate::kCompletes && phase_ < Phase::kDeleting) {
     record_probe("controller.intent_dropped");
-    if (request_ != nullptr) home_.context_.router.finish(*take_request(), IoStatus::kNoVolume);
+    if (request_ != nullptr) {
+      RequestRouter& router = home_.context_.router;
+      const bool has_volume = router.find_volume(value_.id.volume_id) != nullptr;
+      router.finish(*take_request(), has_volume ? IoStatus::kDataLost : IoStatus::kNoVolume);
+    }
     enter_phase(Phase::kDeleting);
   }
   while (phase_ != Phase::kFinished && take_step()) {

@@ -207,6 +207,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   // Set while something other than commits and confirmed reads may have work in a run.
   bool has_slow_work_ = true;
   uint32_t activity_;
+  MapVersion pool_loss_version_ = 0;  // Of the base slice. It changes without a new epoch.
   Follower mirror_;
   Follower syncing_;
 

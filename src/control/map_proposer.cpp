@@ -35,8 +35,13 @@ uint64_t MapProposer::request_read() { return ++requested_ticket_; }
 
 void MapProposer::run_due_requests() {
   const Timestamp now = reactor_.get_time();
+  if (should_read_before_retry_ && now >= next_batch_time_) {
+    should_read_before_retry_ = false;
+    if (!proposals_.empty()) is_synchronized_ = false;
+  }
   const bool is_read_needed = !is_synchronized_ || requested_ticket_ > completed_ticket_;
-  if (!is_reading_ && now >= (is_read_needed ? next_retry_time_ : next_poll_time_)) read_database();
+  const bool is_read_due = now >= (is_read_needed ? next_retry_time_ : next_poll_time_);
+  if (!is_reading_ && (is_read_due || !reseed_callbacks_.empty())) read_database();
   if (is_appending_ || !is_synchronized_) return;
 
   if (store_.get_map() == nullptr) {
@@ -56,15 +61,18 @@ void MapProposer::run_due_requests() {
 void MapProposer::read_database() {
   is_reading_ = true;
   const MapVersion known_version = get_version(store_);
-  database_.read(known_version, [this, known_version,
-                                 ticket = requested_ticket_](const Result<MapHistory>& history) {
+  database_.read(known_version, [this, known_version, ticket = requested_ticket_,
+                                 reseed_callbacks = std::exchange(reseed_callbacks_, {})](
+                                    const Result<MapHistory>& history) {
     is_reading_ = false;
     next_poll_time_ = reactor_.get_time() + options_.database_poll_interval;
     if (history) {
       read_failure_count_ = 0;
       handle_history(known_version, ticket, *history);
+      for (const Callback& callback : reseed_callbacks) reseed_if_refused(callback);
       return;
     }
+    for (const Callback& callback : reseed_callbacks) callback(tl::unexpected(history.error()));
     if (++read_failure_count_ < kReportedFailureCount) {
       next_poll_time_ = reactor_.get_time();
       return;
@@ -159,6 +167,7 @@ void MapProposer::handle_append(AppendOutcome outcome, const ByteVector& delta) 
   } else {
     // A winner that has announced its version saves the read.
     is_synchronized_ = get_version(store_) >= batch_head_.version;
+    should_read_before_retry_ = !is_synchronized_;
     conflict_count_ = std::min(conflict_count_ + 1, kMaxBackoffExponent);
     const uint64_t window = (options_.tick_interval * (1 << conflict_count_) / 2).count();
     next_batch_time_ = reactor_.get_time() + Duration(reactor_.generate_random() % (window + 1));
@@ -198,10 +207,13 @@ void MapProposer::store_snapshot() {
                            });
 }
 
-void MapProposer::reseed_database(const Callback& callback) {
+void MapProposer::reseed_database(Callback callback) {
+  reseed_callbacks_.push_back(std::move(callback));
+}
+
+void MapProposer::reseed_if_refused(const Callback& callback) {
   if (!is_refused_) {
-    callback(make_error(EALREADY, "the map database is neither behind nor forked{}{}",
-                        database_error_.empty() ? "" : ", as far as is known: ", database_error_));
+    callback(make_error(EALREADY, "the map database is neither behind nor forked"));
     return;
   }
   ByteVector snapshot = store_.encode_update(0);

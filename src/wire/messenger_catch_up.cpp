@@ -153,6 +153,7 @@ bool MessengerCore::handle_map_update(ChannelState& channel, ByteSpan body) {
 
 std::optional<uint64_t> MessengerCore::find_map_hash(MapVersion version) const {
   if (version == 0) return 0;
+  if (!is_rule_enabled("map.history_check")) return std::nullopt;
   return version == adopted_stamp_.version ? map_->hash : store_.find_hash(version);
 }
 

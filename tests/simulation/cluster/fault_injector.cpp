@@ -135,7 +135,12 @@ void FaultInjector::run_overlapping_faults(int fault_count) {
 }
 
 FaultInjector::Undo FaultInjector::inject_fault(const FaultKind& kind) {
-  if (kind.severity == Severity::kExclusive) wait_for_quiescence();
+  if (kind.severity == Severity::kExclusive) {
+    // Afterward no delayed message or verdict can make a second copy unreachable, so one copy may
+    // be rolled back silently without leaving the promises.
+    recover_cluster();
+    cluster_.wait_for_quiescence();
+  }
   spdlog::info("inject {}", kind.name);
   record_probe(kind.name);
   return (this->*kind.inject)();
@@ -195,21 +200,6 @@ void FaultInjector::restore_lost_volumes() {
     cluster_.restore_volume(volume);
   }
   workload_.set_paused(false);
-}
-
-// Afterward no delayed message or verdict can make a second copy unreachable, so one copy may be
-// rolled back silently without leaving the promises.
-void FaultInjector::wait_for_quiescence() {
-  recover_cluster();
-  MapVersion version = 0;
-  Timestamp change_time{};
-  cluster_.poll_until("the map is stable", [&] {
-    const Timestamp now = cluster_.get_world().get_time();
-    if (std::exchange(version, cluster_.get_map()->version) != cluster_.get_map()->version) {
-      change_time = now;
-    }
-    return now - change_time > 4 * kFailureTimeout && cluster_.is_redundant();
-  });
 }
 
 SimulatedNode& FaultInjector::draw_node() { return random_.draw_element(cluster_.get_nodes()); }

@@ -51,7 +51,6 @@ class FaultInjector {
   void end_faults(Timestamp time);
   void wait_for_trigger();
   void set_noise(bool is_enabled);
-  void wait_for_quiescence();
   void restore_lost_volumes();
   SimulatedNode& draw_node();
   SimulatedNode& draw_node(NodeRole role);

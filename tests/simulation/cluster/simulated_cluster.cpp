@@ -149,6 +149,16 @@ void SimulatedCluster::wait_for_redundancy() {
   poll_until("every node is up and every slice has all its copies", [&] { return is_redundant(); });
 }
 
+void SimulatedCluster::wait_for_quiescence() {
+  MapPointer map;
+  Timestamp change_time{};
+  poll_until("the map is stable", [&] {
+    const Timestamp now = get_world().get_time();
+    if (std::exchange(map, get_map()) != get_map()) change_time = now;
+    return now - change_time > 4 * kFailureTimeout && is_redundant();
+  });
+}
+
 void SimulatedCluster::wait_for_hosts() {
   poll_until("every host has a session",
              [&] { return std::ranges::all_of(hosts_, &SimulatedHost::is_ready); });

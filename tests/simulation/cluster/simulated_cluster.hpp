@@ -49,6 +49,8 @@ class SimulatedCluster {
   // Whether every node is admitted and every slice has all its copies. Ignores lost volumes.
   [[nodiscard]] bool is_redundant() const;
   void wait_for_redundancy();
+  // Also waits until the map has not changed for several failure timeouts.
+  void wait_for_quiescence();
   void wait_for_hosts();
   // Waits for the requests that are pending now, unless their hosts are killed.
   void wait_for_requests();

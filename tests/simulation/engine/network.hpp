@@ -62,7 +62,7 @@ class Network {
   [[nodiscard]] std::vector<StreamInfo> list_streams() const;
   // A held stream delivers nothing, also after its sender has closed it or died.
   void set_held(StreamId id, bool is_held);
-  // Both directions lose a random suffix, and both ends then get ECONNRESET.
+  // Each direction loses a random suffix, or all if it is held. Both ends then get ECONNRESET.
   void reset_connection(StreamId id);
   // `observer` sees the bytes of every stream when they are sent, and may hold the stream.
   void set_send_observer(SendObserver observer) { send_observer_ = std::move(observer); }

@@ -22,10 +22,11 @@ TEST(Durability, WriteToASliceWithOneCopyIsInThePool) {
     SimulatedNode& home = scenario.get_home();
     SimulatedNode& mirror = scenario.get_mirror();
     home.set_proposals_held(true);
-    scenario.add_trap(match_frames(MessageType::kSyncBegin, home.get_host()));
+    FrameTrap& copy = scenario.add_trap(match_frames(MessageType::kSyncBegin, home.get_host()));
     scenario.destroy_node(mirror);
     scenario.wait_for_eviction(mirror);
     scenario.write(0);
+    copy.is_armed = false;
     lose_last_copy(scenario, home);
     scenario.accept_loss(scenario.volume);
     scenario.finish();
@@ -64,9 +65,6 @@ TEST(Durability, DestroyedDirtyDataFailsInsteadOfReturningOldData) {
     scenario.wait_for(scenario.submit(1, kRead), EIO);
     scenario.wait_for(scenario.submit(1, kWrite), EIO);
     scenario.restore_volume(scenario.volume);
-    for (const VolumeId id : summarize_health(*scenario.get_map()).lost_volumes) {
-      scenario.restore_volume(Volume(*scenario.get_map()->find_volume(id)));
-    }
     scenario.finish();
   });
 }
@@ -92,7 +90,8 @@ TEST(Durability, LateReplyToAMissIsNotCached) {
   run_scenario("invalidate_fetch", [](Scenario& scenario) {
     scenario.write(0);
     scenario.empty_caches();
-    scenario.read(1, kBlock - 1);
+    for (const size_t host_index : {0, 1}) scenario.read(host_index, kBlock - 1);
+    scenario.run_for(kFailureTimeout);
     const auto set_disk_options = [&](const DiskOptions& options) {
       for (const size_t index : {0, 1}) {
         scenario.get_replica(index).get_disks().front().get_options() = options;

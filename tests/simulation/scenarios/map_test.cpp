@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "map/node_transitions.hpp"
+#include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -122,6 +123,24 @@ TEST(Map, RequestsCompleteWhenTheFirstMessageOfEachTypeIsLost) {
     scenario.empty_caches();
     scenario.finish();
     Scenario::require(lost_types->size() >= 20, "that most message types were lost once");
+  });
+}
+
+TEST(Map, RestartedNodeIsAdmittedWhileTheMapChangesConstantly) {
+  run_scenario({}, [](Scenario& scenario) {
+    SimulatedNode& restarted = scenario.get_spare_node();
+    restarted.kill();
+    scenario.wait_for_eviction(restarted);
+    restarted.start();
+    for (int swap_count = 0; !restarted.is_admitted(*scenario.get_map()); ++swap_count) {
+      Scenario::require(swap_count < 20, "an admission within 20 swaps");
+      for (SimulatedNode& node : scenario.get_nodes()) {
+        if (!node.is_controller())
+          node.get_control_port().propose(make_forced_swap(scenario.get_key()));
+      }
+      scenario.run_for(kShortDelay);
+    }
+    scenario.finish();
   });
 }
 

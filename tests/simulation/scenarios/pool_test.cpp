@@ -193,5 +193,20 @@ TEST(Pool, DeletingAVolumeFromAFullPoolLetsWritesResume) {
   run_scenario({}, script, make_small_pool_options());
 }
 
+TEST(Pool, LostRangeRefusesWritesAndCachedReads) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0, kBlock, 2);
+    const std::array replicas{&scenario.get_replica(0), &scenario.get_replica(1)};
+    for (SimulatedNode* replica : replicas) scenario.destroy_node(*replica);
+    scenario.start_all();
+    scenario.wait_for_quiescence();
+    scenario.wait_for(scenario.submit(1, kRead), EIO);
+    scenario.wait_for(scenario.submit(1, kWrite), EIO);
+    scenario.wait_for(scenario.submit(1, kWrite, kBlock, 2), EIO);
+    scenario.restore_volume(scenario.volume);
+    scenario.finish();
+  });
+}
+
 }  // namespace
 }  // namespace symblock::simulation

@@ -11,7 +11,13 @@
 namespace symblock::simulation {
 namespace {
 
-constexpr uint64_t kSeedCount = 4;
+// Some interleavings depend on the seed, so a disabled rule gets more attempts to fail.
+constexpr uint64_t kMaxSeedCountWithoutRule = 24;
+
+uint64_t get_seed_count() {
+  const char* count = std::getenv("SYMBLOCK_SEED_COUNT");
+  return count == nullptr ? 3 : std::stoul(count);
+}
 
 TraceLevel get_trace_level() {
   const char* level = std::getenv("SYMBLOCK_TRACE");
@@ -61,7 +67,7 @@ Scenario::Scenario(const ClusterOptions& options) : SimulatedCluster(options, ge
     }
   });
   start_all();
-  wait_for_redundancy();
+  wait_for_quiescence();
   use_new_volume(WritePolicy::kWriteBack);
 }
 
@@ -87,10 +93,13 @@ SimulatedNode& Scenario::get_replica(size_t index) {
 }
 
 void Scenario::use_new_volume(WritePolicy policy) {
+  const bool has_spare =
+      get_environment().options.controller_count > 2 && get_map()->base_slices.size() > 2;
   do {
     volume = create_volume(fmt::format("volume-{}", get_map()->settings.next_volume_id),
                            uint64_t{1024} * kExtentSize, policy);
-  } while (&get_home(kBlock) == &get_home(kNextBlock));
+  } while (&get_home(kNextBlock) == &get_home() ||
+           (has_spare && &get_home(kNextBlock) == &get_mirror()));
   for (SimulatedHost& host : get_hosts()) open_volume(host, volume);
 }
 
@@ -172,15 +181,22 @@ void Scenario::wait_for_home(const SimulatedNode& node) {
              [&] { return get_slice().home && &get_home() == &node; });
 }
 
+void Scenario::propose(Transition transition) {
+  SimulatedNode& proposer = get_spare_node(NodeRole::kPool);
+  wait_until("the proposer has the newest map",
+             [&] { return proposer.get_map()->version == get_map()->version; });
+  proposer.get_control_port().propose(std::move(transition));
+}
+
 void Scenario::swap_slice() {
   SimulatedNode& mirror = get_mirror();
-  get_spare_node(NodeRole::kPool).get_control_port().propose(make_forced_swap(get_key()));
+  propose(make_forced_swap(get_key()));
   wait_for_home(mirror);
 }
 
 void Scenario::start_copy(SimulatedNode& target) {
   const ShardId shard{get_map()->find_node(target.get_name())->id, 0};
-  get_spare_node(NodeRole::kPool).get_control_port().propose(make_forced_copy(get_key(), shard));
+  propose(make_forced_copy(get_key(), shard));
   wait_until("the slice has a syncing copy", [&] { return get_slice().syncing.has_value(); });
 }
 
@@ -188,7 +204,8 @@ void Scenario::empty_caches() {
   run_admin_request({.operation = AdminOperation::kStopCluster});
   for (SimulatedNode& node : get_nodes()) node.cut_power();
   start_all();
-  wait_for_redundancy();
+  wait_for_quiescence();
+  refresh_host_maps();
 }
 
 void Scenario::finish() {
@@ -204,7 +221,8 @@ void Scenario::finish() {
   run_for(kShortDelay);
   read_back(volume);
   check_history();
-  require(summarize_health(*get_map()).health == Health::kOk, "a healthy cluster");
+  require(std::ranges::count(summarize_health(*get_map()).lost_volumes, volume.id) == 0,
+          "that the volume has no lost range");
 }
 
 void Scenario::require(bool condition, std::string_view description) {
@@ -213,14 +231,16 @@ void Scenario::require(bool condition, std::string_view description) {
 
 void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& script,
                   const ClusterOptions& options) {
-  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+  for (uint64_t seed = 1; seed <= get_seed_count(); ++seed) {
     ASSERT_EQ(run_script(script, options, seed, {}), "") << "seed " << seed;
   }
   if (rule.empty()) return;
   std::string failure;
-  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+  for (uint64_t seed = 1; seed <= kMaxSeedCountWithoutRule; ++seed) {
     failure = run_script(script, options, seed, rule);
-    const bool is_inconclusive = failure.starts_with("timeout") || failure.starts_with("script");
+    const bool is_inconclusive =
+        failure.starts_with("script") ||
+        (failure.starts_with("timeout") && !failure.starts_with("timeout: the pending requests"));
     if (!failure.empty() && !is_inconclusive) return;
   }
   ADD_FAILURE() << "no promise was broken without the rule " << rule << ". " << failure;

@@ -48,7 +48,8 @@ class Scenario : public SimulatedCluster {
   SimulatedNode& get_spare_node(NodeRole role = NodeRole::kController);
   SimulatedNode& get_replica(size_t index);
 
-  // Makes `volume` a new volume in which kBlock and kNextBlock have different homes.
+  // Makes `volume` a new volume in which kBlock and kNextBlock have different homes. If the cluster
+  // is large enough, the home of kNextBlock has no copy of kBlock.
   void use_new_volume(WritePolicy policy);
   RequestPointer submit(size_t host_index, RequestType type, uint64_t block = kBlock,
                         uint64_t block_count = 1);
@@ -70,6 +71,8 @@ class Scenario : public SimulatedCluster {
   void wait_for_eviction(const SimulatedNode& node);
   void wait_for_home(const SimulatedNode& node);
 
+  // A pool node without a replica of kBlock is the proposer.
+  void propose(Transition transition);
   // Each waits until the map shows the change.
   void swap_slice();
   void start_copy(SimulatedNode& target);
@@ -88,7 +91,7 @@ class Scenario : public SimulatedCluster {
 };
 
 // Expects that `script` keeps the promises with several seeds. If `rule` is not empty, also expects
-// a wrong answer or a false loss once that rule is disabled.
+// a wrong answer, a false loss or a request that never completes once that rule is disabled.
 void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& script,
                   const ClusterOptions& options = make_scenario_options());
 

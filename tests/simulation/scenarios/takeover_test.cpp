@@ -95,6 +95,10 @@ TEST(Takeover, HomeThatRestartsWithAnOlderCacheIsReplaced) {
     SimulatedNode& home = scenario.get_home();
     const auto snapshot = home.take_storage_snapshot();
     scenario.write(0);
+    // Otherwise the other nodes evict the old process before the new one is admitted.
+    for (const SimulatedNode& node : scenario.get_nodes()) {
+      if (&node != &home) scenario.get_network().block(node.get_host(), MemoryDatabase::kHost);
+    }
     home.kill();
     home.roll_back_storage(snapshot);
     home.start();
@@ -214,6 +218,24 @@ TEST(Takeover, ControllersFailOneAfterAnotherDownToOne) {
     scenario.read_back(scenario.volume);
     scenario.destroy_node(scenario.get_nodes()[5]);
     scenario.finish();
+  };
+  run_scenario({}, script, options);
+}
+
+TEST(Takeover, SliceIsMarkedCleanOnlyOnceItIsDestaged) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 2;
+  const auto script = [](Scenario& scenario) {
+    for (uint64_t block = 0; block < 48; block += 12) scenario.write(0, block, 12);
+    Disk& disk = scenario.get_replica(0).get_disks().front();
+    disk.get_options() = {.min_delay = 10ms, .max_delay = 10ms};
+    scenario.destroy_node(scenario.get_mirror());
+    scenario.wait_until("the slice is clean", [&] { return !scenario.get_slice().may_be_dirty; });
+    scenario.destroy_node(scenario.get_home());
+    disk.get_options() = {};
+    scenario.start_all();
+    scenario.read_back(scenario.volume);
+    scenario.check_history();
   };
   run_scenario("destage_before_clean", script, options);
 }

@@ -18,6 +18,7 @@ struct ClientOptions {
 };
 
 void add_local_commands(CLI::App& root);
+void add_init_command(CLI::App& root);
 void add_run_commands(CLI::App& root);
 void add_etcd_commands(CLI::App& root);
 void add_status_command(CLI::App& root, ClientOptions& client);

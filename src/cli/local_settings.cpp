@@ -16,13 +16,11 @@ namespace symblock {
 namespace {
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
-constexpr const char* kCacheDirectory = "/dev/shm";
 constexpr uint32_t kDefaultControllerCount = 8;
 constexpr uint32_t kDefaultPoolNodeCount = 3;
 constexpr uint32_t kDefaultEtcdMemberCount = 3;
 constexpr uint64_t kMaxDefaultCacheSize = 512 * kMebibyte;
 constexpr uint64_t kMaxDefaultPoolCapacity = uint64_t{64} << 30;
-constexpr uint32_t kMinSlicesPerShard = 16;
 
 // Returns 1 to `max_count` threads: one for every `cores_per_thread` cores.
 uint32_t choose_thread_count(uint32_t cores_per_thread, uint32_t max_count) {
@@ -63,13 +61,11 @@ void add_controllers(const LocalSettings& settings, ClusterConfig& config) {
   const uint64_t cache_size = settings.cache_size.value_or(choose_cache_size(count, shard_count));
   for (uint32_t number = 1; number <= count; ++number) {
     const NodeConfig node = make_node_config("controller", number, shard_count);
-    config.controllers.push_back(
-        {node, cache_size,
-         fmt::format("{}/symblock-{:016x}-{}", kCacheDirectory, config.cluster_id, node.name),
-         make_nbd_config(shard_count)});
+    config.controllers.push_back({node, cache_size,
+                                  get_default_cache_path(config.cluster_id, node.name),
+                                  make_nbd_config(shard_count)});
   }
-  config.slice_count = settings.slice_count.value_or(
-      std::max(config.slice_count, std::bit_ceil(kMinSlicesPerShard * count * shard_count)));
+  config.slice_count = settings.slice_count.value_or(choose_slice_count(config));
 }
 
 void add_pools(const LocalSettings& settings, const std::filesystem::path& directory,
@@ -140,7 +136,8 @@ uint64_t get_available_cache_memory() {
   }
   uint64_t kibibytes = 0;
   memory_info >> kibibytes;
-  return std::min<uint64_t>(kibibytes * 1024, std::filesystem::space(kCacheDirectory).available);
+  return std::min<uint64_t>(kibibytes * 1024,
+                            std::filesystem::space(kDefaultCacheDirectory).available);
 }
 
 }  // namespace symblock

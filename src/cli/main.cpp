@@ -42,6 +42,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_config_option(root, client);
   add_json_flag(root, client);
   add_local_commands(root);
+  add_init_command(root);
   add_run_commands(root);
   add_status_command(root, client);
   add_volume_commands(root, client);

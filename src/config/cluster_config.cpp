@@ -1,12 +1,18 @@
 #include "config/cluster_config.hpp"
 
+#include <algorithm>
+#include <bit>
+
 #include "base/units.hpp"
 #include "config/endpoint_text.hpp"
 #include "config/key_file.hpp"
 #include "config/toml_file.hpp"
+#include "map/map_check.hpp"
 
 namespace symblock {
 namespace {
+
+constexpr uint32_t kMinSlicesPerShard = 16;
 
 EtcdConfig read_etcd(TableReader& reader) {
   EtcdConfig member;
@@ -124,9 +130,12 @@ toml::table make_table(const AgentConfig& agent) {
 }
 
 template <typename Entry>
-void insert_entries(toml::table& table, std::string_view key, const std::vector<Entry>& entries) {
+void insert_entries(toml::table& table, std::string_view key, const std::vector<Entry>& entries,
+                    size_t first_index = 0) {
   toml::array tables;
-  for (const Entry& entry : entries) tables.push_back(make_table(entry));
+  for (size_t index = first_index; index < entries.size(); ++index) {
+    tables.push_back(make_table(entries[index]));
+  }
   if (!tables.empty()) table.insert(key, std::move(tables));
 }
 
@@ -180,6 +189,29 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
   }
   if (!nbd_clients.empty()) table.insert("nbd_client", std::move(nbd_clients));
   return write_toml_file(path, std::move(table));
+}
+
+Result<void> extend_cluster_file(const ClusterConfig& config, const std::filesystem::path& path) {
+  const auto stored = load_cluster_config(path);
+  if (!stored) return tl::unexpected(stored.error());
+  if (auto valid = validate_cluster_config(config); !valid) return valid;
+  toml::table table;
+  insert_entries(table, "controller", config.controllers, stored->controllers.size());
+  insert_entries(table, "pool", config.pools, stored->pools.size());
+  return table.empty() ? Result<void>() : append_toml_tables(path, table);
+}
+
+uint32_t choose_slice_count(const ClusterConfig& config) {
+  uint32_t count = 0;
+  for (const ControllerConfig& controller : config.controllers) {
+    count = std::min(count + (kMinSlicesPerShard * controller.shard_count), kMaxBaseSliceCount);
+  }
+  return std::max(ClusterConfig().slice_count, std::bit_ceil(count));
+}
+
+std::filesystem::path get_default_cache_path(uint64_t cluster_id,
+                                             std::string_view controller_name) {
+  return fmt::format("{}/symblock-{:016x}-{}", kDefaultCacheDirectory, cluster_id, controller_name);
 }
 
 ClientConfig make_client_config(const ClusterConfig& config) {

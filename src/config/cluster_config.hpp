@@ -16,6 +16,8 @@
 
 namespace symblock {
 
+inline constexpr const char* kDefaultCacheDirectory = "/dev/shm";
+
 struct EtcdConfig {
   std::string name;
   std::string address;
@@ -93,6 +95,12 @@ Result<void> validate_cluster_config(const ClusterConfig& config);
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
 // Validates, and replaces the file atomically. save_cluster_key writes the key file.
 Result<void> save_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
+// Appends the controllers and pool nodes that `config` has beyond the file's. Comments are kept.
+Result<void> extend_cluster_file(const ClusterConfig& config, const std::filesystem::path& path);
+
+// The default slice count, or more if the controllers have many shards.
+uint32_t choose_slice_count(const ClusterConfig& config);
+std::filesystem::path get_default_cache_path(uint64_t cluster_id, std::string_view controller_name);
 
 // Returns the administrator's client file.
 ClientConfig make_client_config(const ClusterConfig& config);

@@ -11,6 +11,7 @@
 #include "cache/cache_file.hpp"
 #include "config/cluster_config.hpp"
 #include "config/endpoint_text.hpp"
+#include "map/map_check.hpp"
 #include "pool/pool_options.hpp"
 
 namespace symblock {
@@ -18,7 +19,6 @@ namespace {
 
 constexpr size_t kMaxNameLength = 63;
 constexpr uint32_t kMaxThreadCount = 256;
-constexpr uint32_t kMaxSliceCount = 65536;
 constexpr uint64_t kMaxShardSize = kMaxPoolShardCapacity;
 constexpr Duration kMinFailureTimeout = std::chrono::milliseconds(100);
 
@@ -65,9 +65,9 @@ class ClusterValidator {
   void check_settings(const ClusterConfig& config) {
     check_value(config.cluster_id != 0, "cluster_id", config.cluster_id, "expected a random ID");
     check_value(std::has_single_bit(config.slice_count) && config.slice_count >= 2 &&
-                    config.slice_count <= kMaxSliceCount,
+                    config.slice_count <= kMaxBaseSliceCount,
                 "slices", config.slice_count,
-                fmt::format("expected a power of two from 2 to {}", kMaxSliceCount));
+                fmt::format("expected a power of two from 2 to {}", kMaxBaseSliceCount));
     check_value(config.failure_timeout >= kMinFailureTimeout, "failure_timeout",
                 format_duration(config.failure_timeout),
                 fmt::format("expected at least {}", format_duration(kMinFailureTimeout)));

@@ -24,6 +24,14 @@ std::string format_value(const toml::node& node) {
   return stream.str().substr(0, kMaxQuotedValueLength);
 }
 
+std::string format_table(const toml::table& table) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings |
+                                            toml::format_flags::relaxed_float_precision)
+         << '\n';
+  return stream.str();
+}
+
 Result<uint64_t> parse_identifier(std::string_view text) {
   uint64_t identifier = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), identifier, 16);
@@ -210,11 +218,19 @@ Result<void> read_toml_file(const std::filesystem::path& path,
 
 Result<void> write_toml_file(const std::filesystem::path& path, toml::table table) {
   table.insert("format_version", kFormatVersion);
-  std::ostringstream stream;
-  stream << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings |
-                                            toml::format_flags::relaxed_float_precision)
-         << '\n';
-  return replace_file(path, stream.str());
+  return replace_file(path, format_table(table));
+}
+
+Result<void> append_toml_tables(const std::filesystem::path& path, const toml::table& tables) {
+  auto text = read_file(path, kMaxFileSize);
+  if (!text) return tl::unexpected(text.error());
+  *text += "\n" + format_table(tables);
+  try {
+    (void)toml::parse(*text);
+  } catch (const toml::parse_error& error) {  // An inline array cannot be extended.
+    return make_error(EINVAL, "cannot append to {}: {}", path.string(), error.description());
+  }
+  return replace_file(path, *text);
 }
 
 std::string format_identifier(uint64_t identifier) { return fmt::format("{:016x}", identifier); }

@@ -79,6 +79,8 @@ class TableReader {
 Result<void> read_toml_file(const std::filesystem::path& path, const TableReader::Visitor& visitor);
 // Adds the format_version key and replaces the file atomically.
 Result<void> write_toml_file(const std::filesystem::path& path, toml::table table);
+// Appends arrays of tables to the text of an existing file, and replaces it atomically.
+Result<void> append_toml_tables(const std::filesystem::path& path, const toml::table& tables);
 
 // The inverse of TableReader::read_identifier.
 std::string format_identifier(uint64_t identifier);

@@ -1,0 +1,122 @@
+#include <set>
+
+#include "base/files.hpp"
+#include "cli/command.hpp"
+#include "cli/command_error.hpp"
+#include "cli/deployment_bundles.hpp"
+#include "cli/local_cluster.hpp"
+#include "cli/lock_file.hpp"
+#include "cli/output.hpp"
+#include "config/deployment.hpp"
+#include "config/key_file.hpp"
+#include "node/process.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint32_t kMaxShardCount = 256;
+constexpr size_t kRedundantDomainCount = 3;
+
+struct InitOptions {
+  std::filesystem::path directory;
+  DeploymentRequest request;
+  bool is_update = false;
+};
+
+// Adds each of the option's machines to all of `lists`.
+void add_machine_option(CLI::App& command, const std::string& name, const std::string& description,
+                        const std::vector<std::vector<Machine>*>& lists) {
+  const auto add_to_lists = [lists](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      const Machine machine = require_success<UsageError>(parse_machine(text));
+      for (std::vector<Machine>* list : lists) list->push_back(machine);
+    }
+  };
+  command.add_option_function<std::vector<std::string>>(name, add_to_lists, description)
+      ->type_name("MACHINE");
+}
+
+template <typename Entry>
+void warn_about_few_domains(std::string_view description, const std::vector<Entry>& entries) {
+  std::set<std::string_view> domains;
+  for (const Entry& entry : entries) domains.insert(entry.failure_domain);
+  if (domains.size() >= kRedundantDomainCount) return;
+  print_message(fmt::format(
+      "symblock: warning: the {} are in {} failure domains; with fewer than {}, the loss of one "
+      "slows or stops writes",
+      description, domains.size(), kRedundantDomainCount));
+}
+
+void create_deployment(const InitOptions& options, const std::filesystem::path& cluster_path) {
+  ClusterConfig config{.cluster_id = generate_identifier()};
+  require_success<UsageError>(add_machines(options.request, config));
+  require_success(create_private_directory(options.directory));
+  const FileDescriptor lock = acquire_lock_file(options.directory / "lock");
+  if (exists(cluster_path)) {
+    throw CommandError("{} already exists; pass --update to add machines to that cluster",
+                       cluster_path.string());
+  }
+  const std::filesystem::path key_path = options.directory / config.key_path;
+  if (exists(key_path)) {
+    throw CommandError("{} may be the key of another cluster; choose another --dir",
+                       key_path.string());
+  }
+  config.credential.key = generate_key();
+  require_success(save_cluster_key(key_path, config.cluster_id, config.credential.key));
+  require_success(save_cluster_config(config, cluster_path));
+}
+
+void run_init(const InitOptions& options) {
+  const std::filesystem::path cluster_path = get_cluster_file_path(options.directory);
+  if (!options.is_update) create_deployment(options, cluster_path);
+  if (!exists(cluster_path)) {
+    throw CommandError("{} does not exist; omit --update to create a cluster",
+                       cluster_path.string());
+  }
+  const FileDescriptor lock = acquire_lock_file(options.directory / "lock");
+  ClusterConfig config = require_success(load_cluster_config(cluster_path));
+  if (options.is_update) {
+    require_success<UsageError>(add_machines(options.request, config));
+    require_success(extend_cluster_file(config, cluster_path));
+  }
+  print_table(write_bundles(config, options.directory),
+              {{"MACHINE", "name"}, {"ROLES", "roles"}, {"BUNDLE", "bundle"}});
+  warn_about_few_domains("controllers", config.controllers);
+  warn_about_few_domains("pool nodes", config.pools);
+}
+
+}  // namespace
+
+void add_init_command(CLI::App& root) {
+  const auto options = std::make_shared<InitOptions>();
+  DeploymentRequest& request = options->request;
+  CLI::App& command = *root.add_subcommand("init", "Write the files of a cluster of machines");
+  command.footer(
+      "A MACHINE is NAME=ADDRESS or NAME=ADDRESS@FAILURE_DOMAIN. With --update, sizes and shard\n"
+      "counts apply to the added machines, and default to those of the last one.");
+  command.add_option("--dir", options->directory, "The output directory")
+      ->type_name("DIR")
+      ->required();
+  command.add_flag("--update", options->is_update,
+                   "Add to the cluster in DIR, and rewrite the bundles from its cluster file");
+  add_machine_option(command, "--storage", "Machines with a controller and a pool node",
+                     {&request.controller_machines, &request.pool_machines});
+  add_machine_option(command, "--controller", "Machines with a controller",
+                     {&request.controller_machines});
+  add_machine_option(command, "--pool", "Machines with a pool node", {&request.pool_machines});
+  add_machine_option(command, "--etcd", "Machines with an etcd member (default: 3 of the above)",
+                     {&request.etcd_machines});
+  accept_size(command.add_option("--cache-size", request.cache_size, "Cache per controller"));
+  accept_size(
+      command.add_option("--pool-capacity", request.pool_capacity, "Capacity per pool node"));
+  command.add_option("--shards", request.shard_count, "Shards per controller (default: 4)")
+      ->check(CLI::Range(1U, kMaxShardCount).description(""));
+  command
+      .add_option("--pool-shards", request.pool_shard_count, "Shards per pool node (default: 2)")
+      ->check(CLI::Range(1U, kMaxShardCount).description(""));
+  command.add_option("--slices", request.slice_count,
+                     "Base slices (default: 4096, and at least 16 per shard)");
+  command.callback([options] { run_init(*options); });
+}
+
+}  // namespace symblock

@@ -1,0 +1,189 @@
+#include "config/deployment.hpp"
+
+#include <cerrno>
+#include <set>
+
+namespace symblock {
+namespace {
+
+// 300 ports apart, for up to 256 shards. etcd's own defaults would collide with Debian's service.
+constexpr uint16_t kControllerPort = 7000;
+constexpr uint16_t kPoolPort = 7300;
+constexpr uint16_t kEtcdClientPort = 7600;
+constexpr uint16_t kEtcdPeerPort = 7601;
+constexpr uint32_t kDefaultShardCount = 4;
+constexpr uint32_t kDefaultPoolShardCount = 2;
+constexpr size_t kDefaultEtcdMemberCount = 3;
+constexpr const char* kStateDirectory = "/var/lib/symblock";
+
+std::string make_node_name(std::string_view machine_name, std::string_view role) {
+  return fmt::format("{}-{}", machine_name, role);
+}
+
+NodeConfig make_node_config(const Machine& machine, std::string_view role, uint16_t port,
+                            uint32_t shard_count) {
+  const std::string name = make_node_name(machine.name, role);
+  return {.name = name,
+          .control_endpoint = {machine.address, port},
+          .failure_domain = machine.failure_domain,
+          .shard_count = shard_count,
+          .data_directory = std::filesystem::path(kStateDirectory) / name};
+}
+
+Result<void> add_controllers(const DeploymentRequest& request, ClusterConfig& config) {
+  ControllerConfig defaults{{.shard_count = kDefaultShardCount}};
+  if (!config.controllers.empty()) {
+    defaults = config.controllers.back();
+  } else if (!request.cache_size) {
+    return make_error(EINVAL, "--cache-size is required for a new cluster");
+  }
+  for (const Machine& machine : request.controller_machines) {
+    const NodeConfig node = make_node_config(machine, "controller", kControllerPort,
+                                             request.shard_count.value_or(defaults.shard_count));
+    config.controllers.push_back({node, request.cache_size.value_or(defaults.cache_size),
+                                  get_default_cache_path(config.cluster_id, node.name)});
+  }
+  return {};
+}
+
+Result<void> add_pools(const DeploymentRequest& request, ClusterConfig& config) {
+  PoolConfig defaults{{.shard_count = kDefaultPoolShardCount}};
+  if (!config.pools.empty()) {
+    defaults = config.pools.back();
+  } else if (!request.pool_capacity) {
+    return make_error(EINVAL, "--pool-capacity is required for a new cluster");
+  }
+  for (const Machine& machine : request.pool_machines) {
+    config.pools.push_back(
+        {make_node_config(machine, "pool", kPoolPort,
+                          request.pool_shard_count.value_or(defaults.shard_count)),
+         request.pool_capacity.value_or(defaults.capacity)});
+  }
+  return {};
+}
+
+// Without explicit machines, these are the first pool machines of different failure domains.
+Result<std::vector<Machine>> choose_etcd_machines(const DeploymentRequest& request) {
+  if (!request.etcd_machines.empty()) return request.etcd_machines;
+  std::vector<Machine> machines;
+  std::set<std::string> domains;
+  for (const auto* candidates : {&request.pool_machines, &request.controller_machines}) {
+    for (const Machine& machine : *candidates) {
+      if (domains.insert(machine.failure_domain).second) machines.push_back(machine);
+      if (machines.size() == kDefaultEtcdMemberCount) return machines;
+    }
+  }
+  return make_error(EINVAL,
+                    "the machines are in {} failure domains, and etcd needs {} to survive the loss "
+                    "of one; list more machines, or place the members with --etcd",
+                    domains.size(), kDefaultEtcdMemberCount);
+}
+
+Result<void> add_etcd_members(const DeploymentRequest& request, ClusterConfig& config) {
+  return choose_etcd_machines(request).map([&config](const std::vector<Machine>& machines) {
+    for (const Machine& machine : machines) {
+      const std::string name = make_node_name(machine.name, "etcd");
+      config.etcd_members.push_back({name, machine.address, kEtcdClientPort, kEtcdPeerPort,
+                                     std::filesystem::path(kStateDirectory) / name});
+    }
+  });
+}
+
+std::string get_machine_name(std::string_view node_name, std::string_view role) {
+  const std::string suffix = make_node_name("", role);
+  if (node_name.ends_with(suffix)) node_name.remove_suffix(suffix.size());
+  return std::string(node_name);
+}
+
+template <typename Entry>
+Result<void> check_node_names(std::string_view role, const std::vector<Entry>& entries) {
+  for (const Entry& entry : entries) {
+    if (get_machine_name(entry.name, role) != entry.name) continue;
+    return make_error(EINVAL, "{} '{}': the systemd units expect the name {}", role, entry.name,
+                      make_node_name("MACHINE", role));
+  }
+  return {};
+}
+
+// A machine that is described in two ways could get both copies of a block.
+Result<void> check_machines_agree(const ClusterConfig& config) {
+  std::vector<Machine> machines;
+  const auto add_machine = [&machines](const NodeConfig& node, std::string_view role) {
+    machines.push_back(
+        {get_machine_name(node.name, role), node.control_endpoint.host, node.failure_domain});
+  };
+  for (const ControllerConfig& node : config.controllers) add_machine(node, "controller");
+  for (const PoolConfig& node : config.pools) add_machine(node, "pool");
+  for (const EtcdConfig& member : config.etcd_members) {
+    machines.push_back({get_machine_name(member.name, "etcd"), member.address});
+  }
+  std::map<std::string, const Machine*> machines_by_name;
+  for (const Machine& machine : machines) {
+    const Machine& first = *machines_by_name.try_emplace(machine.name, &machine).first->second;
+    if (first.address != machine.address) {
+      return make_error(EINVAL, "machine '{}' has two addresses, {} and {}", machine.name,
+                        first.address, machine.address);
+    }
+    if (!machine.failure_domain.empty() && first.failure_domain != machine.failure_domain) {
+      return make_error(EINVAL, "machine '{}' has two failure domains, '{}' and '{}'", machine.name,
+                        first.failure_domain, machine.failure_domain);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Machine> parse_machine(std::string_view text) {
+  const size_t name_end = text.find('=');
+  if (name_end == 0 || name_end == std::string_view::npos) {
+    return make_error(EINVAL, "machine '{}': expected NAME=ADDRESS or NAME=ADDRESS@FAILURE_DOMAIN",
+                      text);
+  }
+  const std::string_view name = text.substr(0, name_end);
+  const std::string_view location = text.substr(name_end + 1);
+  const size_t address_end = location.find('@');
+  return Machine{
+      std::string(name), std::string(location.substr(0, address_end)),
+      std::string(address_end == std::string_view::npos ? name : location.substr(address_end + 1))};
+}
+
+Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& config) {
+  const bool is_new_cluster = config.etcd_members.empty();
+  if (!is_new_cluster && !request.etcd_machines.empty()) {
+    return make_error(EINVAL, "--etcd {}: etcd members cannot be added to an existing cluster",
+                      request.etcd_machines.front().name);
+  }
+  if (!is_new_cluster && request.slice_count) {
+    return make_error(EINVAL, "--slices {}: the slice count of an existing cluster is fixed",
+                      *request.slice_count);
+  }
+  if (auto added = add_controllers(request, config); !added) return added;
+  if (auto added = add_pools(request, config); !added) return added;
+  if (is_new_cluster) {
+    if (auto added = add_etcd_members(request, config); !added) return added;
+    config.slice_count = request.slice_count.value_or(choose_slice_count(config));
+  }
+  return validate_cluster_config(config).and_then([&] {
+    return check_node_names("etcd", config.etcd_members)
+        .and_then([&] { return check_node_names("pool", config.pools); })
+        .and_then([&] { return check_node_names("controller", config.controllers); })
+        .and_then([&] { return check_machines_agree(config); });
+  });
+}
+
+std::map<std::string, std::vector<std::string_view>> list_machine_roles(
+    const ClusterConfig& config) {
+  std::map<std::string, std::vector<std::string_view>> machines;
+  const auto add_entries = [&machines](std::string_view role, const auto& entries) {
+    for (const auto& entry : entries) {
+      machines[get_machine_name(entry.name, role)].push_back(role);
+    }
+  };
+  add_entries("etcd", config.etcd_members);
+  add_entries("pool", config.pools);
+  add_entries("controller", config.controllers);
+  return machines;
+}
+
+}  // namespace symblock

@@ -1,0 +1,44 @@
+// Turns a list of machines into the entries of a cluster file, laid out for the Debian package.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "config/cluster_config.hpp"
+
+namespace symblock {
+
+struct Machine {
+  std::string name;
+  std::string address;
+  std::string failure_domain;
+};
+
+// Parses NAME=ADDRESS[@FAILURE_DOMAIN]. The default failure domain is the name.
+Result<Machine> parse_machine(std::string_view text);
+
+// The arguments of `symblock init`. A setting without a value is taken from the last existing node
+// of its role.
+struct DeploymentRequest {
+  std::vector<Machine> controller_machines;
+  std::vector<Machine> pool_machines;
+  std::vector<Machine> etcd_machines;
+  std::optional<uint64_t> cache_size;
+  std::optional<uint64_t> pool_capacity;
+  std::optional<uint32_t> shard_count;
+  std::optional<uint32_t> pool_shard_count;
+  std::optional<uint32_t> slice_count;
+};
+
+// Appends the requested entries to `config` and validates it. If `config` has no etcd members, it
+// is a new cluster, which also gets its members and its slice count.
+Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& config);
+
+// Returns the roles of each machine. A node's name is MACHINE-ROLE, as the systemd units expect.
+std::map<std::string, std::vector<std::string_view>> list_machine_roles(
+    const ClusterConfig& config);
+
+}  // namespace symblock

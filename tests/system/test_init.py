@@ -1,0 +1,141 @@
+"""`symblock init`, and nodes that run from its bundles at separate loopback addresses."""
+
+import contextlib
+import os
+import random
+import stat
+import subprocess
+import tomllib
+
+import pytest
+
+from harness import Cluster, find_binary, wait_until
+
+SIZES = ("--cache-size", "64M", "--pool-capacity", "1G", "--shards", 1, "--pool-shards", 1)
+MACHINES = ("--storage", "a=10.0.0.1", "b=10.0.0.2", "c=10.0.0.3")
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    """Its client commands use the client file that init writes."""
+    return Cluster(tmp_path / "deployment")
+
+
+def run_init(deployment, *arguments, expected_status=0):
+    return deployment.run_command("init", "--dir", deployment.directory, *arguments,
+                                  expected_status=expected_status)
+
+
+def read_cluster_file(deployment):
+    return tomllib.loads((deployment.directory / "cluster.toml").read_text())
+
+
+def read_all_files(deployment):
+    return {path: path.read_bytes() for path in deployment.directory.rglob("*") if path.is_file()}
+
+
+def test_etcd_members_are_in_different_failure_domains(deployment):
+    run_init(deployment, *SIZES, "--storage", "a=10.0.0.1@rack-1", "b=10.0.0.2@rack-1",
+             "c=10.0.0.3@rack-2", "--controller", "d=fd00::4@rack-3")
+    config = read_cluster_file(deployment)
+    assert [member["name"] for member in config["etcd"]] == ["a-etcd", "c-etcd", "d-etcd"]
+    assert {node["name"]: node["failure_domain"] for node in config["pool"]} == {
+        "a-pool": "rack-1", "b-pool": "rack-1", "c-pool": "rack-2"}
+    assert (deployment.directory / "bundles" / "d" / "units").read_text().split() == [
+        "symblock-etcd@d.service", "symblock-controller@d.service"]
+    for path in (deployment.directory, *deployment.directory.rglob("*")):
+        assert not stat.S_IMODE(path.stat().st_mode) & 0o077, path
+
+
+def test_update_keeps_comments_and_the_key(deployment):
+    run_init(deployment, *SIZES, *MACHINES)
+    cluster_path = deployment.directory / "cluster.toml"
+    edited_text = "# Row 4\n" + cluster_path.read_text().replace('"30s"', '"10s"')
+    cluster_path.write_text(edited_text)
+    key = (deployment.directory / "cluster.key").read_text()
+    run_init(deployment, "--update", "--storage", "d=10.0.0.4", "--pool-capacity", "2G")
+    assert cluster_path.read_text().startswith(edited_text)
+    config = read_cluster_file(deployment)
+    assert config["controller"][3]["cache_size"] == "64MiB"
+    assert config["pool"][3]["capacity"] == "2GiB"
+    for name in "abcd":
+        bundle = deployment.directory / "bundles" / name
+        assert (bundle / "cluster.toml").read_text() == cluster_path.read_text()
+        assert (bundle / "cluster.key").read_text() == key
+
+
+@pytest.mark.parametrize("arguments, message", [
+    ((*SIZES, *MACHINES, "10.0.0.4"), "machine '10.0.0.4': expected NAME=ADDRESS"),
+    ((*SIZES, *MACHINES, "d=storage.example"), "address = storage.example"),
+    ((*SIZES, *MACHINES, "d=10.0.0.3"), "'c-controller' already uses it at address 10.0.0.3"),
+    ((*SIZES, *MACHINES, "a=10.0.0.4"), "name = a-controller: another entry"),
+    ((*SIZES, *MACHINES, "../d=10.0.0.4"), "name = ../d-controller"),
+    ((*SIZES, *MACHINES, "d=10.0.0.4@"), "failure_domain = ''"),
+    ((*SIZES, *MACHINES, "--etcd", "a=10.0.0.9"), "two addresses, 10.0.0.1 and 10.0.0.9"),
+    ((*SIZES, *MACHINES, "--controller", "d=10.0.0.4@x", "--pool", "d=10.0.0.4@y"),
+     "two failure domains, 'x' and 'y'"),
+    ((*SIZES, *MACHINES, "--slices", 65536), "slices = 65536"),
+    ((*SIZES, *MACHINES[:3]), "2 failure domains"),
+    ((*SIZES[2:], *MACHINES), "--cache-size is required"),
+    (("--cache-size", "1M", *SIZES[2:], *MACHINES), "cache_size = 1M"),
+])
+def test_invalid_arguments_write_nothing(deployment, arguments, message):
+    assert message in run_init(deployment, *arguments, expected_status=2).stderr
+    assert not deployment.directory.exists()
+
+
+def test_refused_changes_leave_the_files_unchanged(deployment):
+    assert "does not exist" in run_init(deployment, "--update", expected_status=1).stderr
+    run_init(deployment, *SIZES, *MACHINES)
+    files = read_all_files(deployment)
+    for arguments, status, message in (
+            ((*SIZES, *MACHINES), 1, "already exists"),
+            (("--update", "--pool", "a=10.0.0.4"), 2, "name = a-pool"),
+            (("--update", "--etcd", "d=10.0.0.4"), 2, "--etcd d"),
+            (("--update", "--slices", 64), 2, "--slices 64")):
+        assert message in run_init(deployment, *arguments, expected_status=status).stderr
+        assert read_all_files(deployment) == files
+
+
+def start_machine(stack, deployment, name, is_first_start):
+    """Runs the bundle's units, with the data directories inside the bundle."""
+    bundle = deployment.directory / "bundles" / name
+    cluster_path = bundle / "local.toml"
+    cluster_path.write_text((bundle / "cluster.toml").read_text().replace("/var/lib/symblock/", ""))
+    for node in read_cluster_file(deployment)["controller"]:
+        if node["name"] == f"{name}-controller":
+            stack.callback(os.unlink, node["cache_path"])
+    for unit in (bundle / "units").read_text().split():
+        role = unit.removeprefix("symblock-").partition("@")[0]
+        options = ["--bootstrap"] if role == "etcd" and is_first_start else []
+        process = stack.enter_context(subprocess.Popen(
+            [find_binary(), "run", role, "--cluster-file", cluster_path, f"{name}-{role}",
+             *options]))
+        stack.callback(process.kill)
+
+
+def is_ready(deployment, node_count):
+    if deployment.run_command("status", expected_status=None).returncode != 0:
+        return False
+    status = deployment.get_status()
+    return (status["health"] == "ok" and len(status["pool_nodes"]) == node_count
+            and sum(node["home_slices"] > 0 for node in status["controllers"]) == node_count)
+
+
+def test_bundles_form_a_cluster_that_a_new_machine_joins(deployment):
+    # The ports are fixed, so each run has its own addresses.
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    machines = [f"{name}={network}.{index}" for index, name in enumerate("abcd", 1)]
+    run_init(deployment, *SIZES, "--slices", 64, "--storage", *machines[:3])
+    state_path = deployment.directory / "state"
+    with contextlib.ExitStack() as stack:
+        for name in "abc":
+            start_machine(stack, deployment, name, is_first_start=True)
+        wait_until(lambda: is_ready(deployment, 3), "3 machines to serve")
+        deployment.run_command("bench", "--workload", "uniform", "--hosts", 2, "--volumes", 2,
+                               "--threads", 1, "--rate", 500, "--warmup", 0, "--duration", 1,
+                               "--keep", state_path)
+        run_init(deployment, "--update", "--storage", machines[3])
+        start_machine(stack, deployment, "d", is_first_start=False)
+        wait_until(lambda: is_ready(deployment, 4), "4 machines to serve")
+        deployment.run_command("bench", "--verify", state_path)

@@ -1,0 +1,105 @@
+"""A Linux guest under software emulation, with a virtio disk on a symblock volume."""
+
+import contextlib
+import hashlib
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from harness import find_binary, wait_until
+from volume_data import BLOCK_SIZE, TOOL_TIMEOUT_SECONDS, run_tool
+
+KERNEL_DIRECTORY = find_binary().parents[1] / "guest-kernel"
+# In load order.
+MODULE_NAMES = ("virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev",
+                "virtio_pci", "virtio_blk")
+
+
+def build_initramfs(directory):
+    root = directory / "initramfs"
+    for name in ("bin", "dev", "mnt", "modules", "proc"):
+        (root / name).mkdir(parents=True)
+    shutil.copy("/bin/busybox", root / "bin")
+    shutil.copy(Path(__file__).parent / "guest" / "init", root)
+    for index, name in enumerate(MODULE_NAMES):
+        shutil.copy(next(KERNEL_DIRECTORY.rglob(f"{name}.ko")), root / "modules" / f"{index}.ko")
+    archive_path = directory / "initramfs.cpio"
+    run_tool("cpio", "--create", "--format=newc", "-O", archive_path, cwd=root,
+             input="".join(f"{path.relative_to(root)}\n" for path in sorted(root.rglob("*"))))
+    return archive_path
+
+
+class Guest:
+    def __init__(self, process, console_path):
+        self.process = process
+        self.console_path = console_path
+
+    def read_console(self):
+        return self.console_path.read_text(errors="replace")
+
+    def count_rounds(self):
+        assert self.process.poll() is None, self.read_console()
+        return self.read_console().count("verified round")
+
+    def wait_for_rounds(self):
+        """Waits for two rounds, of which the second starts after this call."""
+        expected_count = self.count_rounds() + 2
+        wait_until(lambda: self.count_rounds() >= expected_count, f"round {expected_count}",
+                   TOOL_TIMEOUT_SECONDS)
+
+    def finish(self):
+        """Returns the checksum of each file's last contents."""
+        self.process.communicate(b"stop\n", timeout=TOOL_TIMEOUT_SECONDS)
+        console = self.read_console()
+        assert "guest finished" in console and "I/O error" not in console, console
+        return {name: checksum
+                for checksum, name in re.findall(r"checksum (\w+) +/mnt/(\S+)", console)}
+
+
+@contextlib.contextmanager
+def start_guest(directory, uri):
+    command = ["qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-no-reboot",
+               "-display", "none", "-serial", "stdio",
+               "-kernel", next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*")),
+               "-initrd", build_initramfs(directory),
+               # The timer check fails at random when the emulator gets little CPU time.
+               "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
+               "-drive", f"file={uri},format=raw,if=virtio,discard=unmap,werror=report"]
+    console_path = directory / "console.log"
+    with console_path.open("wb") as console, subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=console, stderr=subprocess.STDOUT) as process:
+        try:
+            yield Guest(process, console_path)
+        finally:
+            process.kill()
+
+
+def test_guest_verifies_its_disk_through_controller_failures(start_cluster, scratch_directory):
+    cluster = start_cluster(controllers=4)
+    cluster.create_volume("guest", "64M")
+    uri = cluster.get_volume_uri("guest")
+    image_path = scratch_directory / "disk.raw"
+    run_tool("mkfs.ext4", "-q", "-b", BLOCK_SIZE, image_path, "64M")
+    run_tool("nbdcopy", image_path, uri)
+
+    with start_guest(scratch_directory, uri) as guest:
+        guest.wait_for_rounds()
+        # Every round commits to the journal, so its home is always in use.
+        journal_block = int(run_tool("debugfs", "-R", "bmap <8> 1", image_path))
+        journal_offset = journal_block * BLOCK_SIZE
+        cluster.destroy_nodes(cluster.locate_offset("guest", journal_offset)["home"])
+        guest.wait_for_rounds()
+        cluster.wait_for_health()
+        with cluster.pause_node(name := cluster.locate_offset("guest", journal_offset)["home"]):
+            cluster.wait_for_state(name, "down")
+            guest.wait_for_rounds()
+        guest.wait_for_rounds()
+        checksums = guest.finish()
+
+    run_tool("nbdcopy", uri, image_path)
+    run_tool("e2fsck", "-fn", image_path)
+    assert len(checksums) == 4
+    for name, checksum in checksums.items():
+        run_tool("debugfs", "-R", f"dump /{name} {name}", image_path, cwd=scratch_directory)
+        assert hashlib.md5((scratch_directory / name).read_bytes()).hexdigest() == checksum

@@ -64,3 +64,5 @@ foreach(file IN LISTS component_files test_files)
   cmake_path(GET file PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
+
+include(packaging/package.cmake)

@@ -14,11 +14,14 @@ CONFIGURE := cmake -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=cc
 SOURCE_DIRECTORIES := $(wildcard examples include src tests tools)
 find_sources = $(sort $(foreach extension,$(1),$(shell find $(2) -name '*.$(extension)')))
 
-.PHONY: build demo test unit-test system-test lint format configure-tests clean
+.PHONY: build package demo test unit-test system-test lint format configure-tests clean
 
 build: packages-build
 	$(CONFIGURE) -B build
 	cmake --build build -j $(JOBS)
+
+package: build packages-package
+	cd build && cpack
 
 demo: build packages-demo
 	PYTHONPATH=tools $(PYTHON) -m demo
@@ -32,7 +35,10 @@ unit-test: configure-tests
 	cmake --build build/test -j $(JOBS) --target unit_tests simulate
 	ctest --test-dir build/test -j $(JOBS) --timeout 900 --output-on-failure --no-tests=error
 
-system-test: build packages-test
+build/guest-kernel: | build packages-test
+	tools/download-guest-kernel $@
+
+system-test: package packages-test build/guest-kernel
 	$(PYTHON) -m pytest -n $(SYSTEM_TEST_JOBS) tests/system
 
 lint: configure-tests packages-lint

@@ -1,11 +1,13 @@
 add_library(symblock_library SHARED c_api.cpp cluster_handle.cpp request_queue.cpp)
-target_include_directories(symblock_library PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(symblock_library PUBLIC
+                           $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 target_link_libraries(symblock_library PRIVATE symblock_client symblock_config symblock_control)
 target_link_options(symblock_library PRIVATE
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:--as-needed)
 set_target_properties(symblock_library PROPERTIES
                       OUTPUT_NAME symblock
+                      EXPORT_NAME symblock
                       VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR}
                       LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -1,3 +1,5 @@
+#include <systemd/sd-daemon.h>
+
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "node/run_node.hpp"
@@ -28,7 +30,7 @@ CLI::App& add_role_command(CLI::App& noun, const std::string& role, const std::s
 
 RoleFunction bind_ready_callback(decltype(&run_controller) run_role) {
   return [run_role](const ClusterConfig& config, std::string_view name) {
-    return run_role(config, name, [] {});
+    return run_role(config, name, [] { sd_notify(/*unset_environment=*/0, "READY=1"); });
   };
 }
 

@@ -1,0 +1,70 @@
+"""The Debian package that `make package` writes, extracted outside the checkout."""
+
+import os
+import shutil
+
+import pytest
+
+from harness import find_binary
+from volume_data import run_tool
+
+CMAKE_PROJECT = """cmake_minimum_required(VERSION 3.25)
+project(example C)
+find_package(symblock 0.1 REQUIRED)
+add_executable(example write_and_read.c)
+target_link_libraries(example symblock::symblock)
+"""
+
+
+@pytest.fixture
+def prefix(scratch_directory, monkeypatch):
+    """Returns the extracted /usr. Clusters that start afterward run its binary."""
+    package_path = max(find_binary().parents[1].glob("symblock_*.deb"), key=os.path.getmtime)
+    run_tool("dpkg-deb", "--extract", package_path, scratch_directory)
+    monkeypatch.setenv("SYMBLOCK_BINARY", str(scratch_directory / "usr" / "bin" / "symblock"))
+    monkeypatch.chdir(scratch_directory)
+    return scratch_directory / "usr"
+
+
+def test_packaged_binary_runs_the_main_job(prefix, start_cluster):
+    report = start_cluster().run_query("bench", "--workload", "vireo", "--hosts", 8, "--threads", 1,
+                                       "--rate", 1000, "--warmup", 0, "--duration", 2)
+    assert report["count"] > 0 and report["io_errors"] == report["wrong_answers"] == 0
+
+
+def test_example_builds_with_pkg_config_and_with_cmake(prefix, start_cluster):
+    library_directory = next(prefix.glob("lib/*/libsymblock.so")).parent
+    shutil.copy(prefix / "share" / "doc" / "symblock" / "examples" / "write_and_read.c", ".")
+    flags = run_tool("pkg-config", "--cflags", "--libs", "symblock",
+                     env={**os.environ, "PKG_CONFIG_LIBDIR": str(library_directory / "pkgconfig")})
+    run_tool("cc", "write_and_read.c", "-o", "example", *flags.split())
+    (prefix.parent / "CMakeLists.txt").write_text(CMAKE_PROJECT)
+    run_tool("cmake", "-G", "Ninja", "-B", "build", f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_tool("cmake", "--build", "build")
+
+    cluster = start_cluster()
+    cluster.create_volume("disk", "1M")
+    environment = {**cluster.get_environment(), "LD_LIBRARY_PATH": str(library_directory)}
+    for program in ("./example", "build/example"):
+        assert "read back unchanged" in run_tool(program, "disk", env=environment)
+
+
+def test_systemd_accepts_the_units(prefix):
+    unit_directory = prefix / "lib" / "systemd" / "system"
+    unit_paths = sorted(unit_directory.glob("*.service"))
+    assert len(unit_paths) == 4
+    for path in unit_paths:
+        path.write_text(path.read_text().replace("=/usr/bin/", f"={prefix}/bin/"))
+    # An unknown key is only a warning, on stderr.
+    output = run_tool("sh", "-c", 'systemd-analyze verify --man=no "$@" 2>&1', "sh", *unit_paths)
+    assert [line for line in output.splitlines() if "symblock" in line] == []
+
+
+@pytest.mark.parametrize("words, expected", [
+    ("vol", "volume"), ("--json volume cre", "create"), ("volume create disk --si", "--size")])
+def test_bash_completion(prefix, words, expected):
+    script = """source "$1"; COMP_WORDS=("${@:2}"); COMP_CWORD=$(($# - 2))
+        _symblock_complete "$2" "${@: -1}"; echo "${COMPREPLY[@]}" """
+    assert run_tool("bash", "-c", script, "bash",
+                    prefix / "share" / "bash-completion" / "completions" / "symblock",
+                    find_binary(), *words.split()).split() == [expected]

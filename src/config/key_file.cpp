@@ -18,7 +18,7 @@ Result<Secret> read_private_file(const std::filesystem::path& path,
     reader.read_string("key", text);
   });
   if (!result) return tl::unexpected(result.error());
-  struct stat status {};
+  struct stat status{};
   if (::stat(path.c_str(), &status) != 0) return make_file_error("get the mode of", path);
   if ((status.st_mode & (S_IRWXO | S_IWGRP)) != 0) {
     return make_error(EACCES,

@@ -72,9 +72,9 @@ Credential derive_administrator_credential(const Credential& issuer) {
 
 Credential derive_host_credential(const Credential& issuer, std::string_view host_name,
                                   MapVersion key_version) {
-  const Secret key = compute_mac(
-      derive_administrator_credential(issuer).key, "symblock host key",
-      {std::as_bytes(std::span(&key_version, 1)), std::as_bytes(std::span(host_name))});
+  const Secret key =
+      compute_mac(derive_administrator_credential(issuer).key, "symblock host key",
+                  {std::as_bytes(std::span(&key_version, 1)), std::as_bytes(std::span(host_name))});
   return {CredentialRole::kHost, key, key_version};
 }
 

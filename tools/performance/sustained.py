@@ -1,0 +1,110 @@
+"""Runs a workload and reports what it costs the pool: destage, read misses and disk traffic.
+
+Usage: PYTHONPATH=tools python3 -m performance.sustained --dir DIRECTORY [BENCH OPTIONS]
+
+The pool's files are in a temporary directory under DIRECTORY, which should be on a real disk.
+Unknown options go to `symblock bench`.
+"""
+
+import argparse
+import json
+import subprocess
+import tempfile
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import Cluster, ClusterOptions, find_binary
+
+BLOCK_SIZE = 4096
+
+
+def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--dir", type=Path, required=True)
+    parser.add_argument("--workload", default="vireo-sustained")
+    parser.add_argument("--controllers", type=int, default=8)
+    parser.add_argument("--cache-size", default="256M", help="per controller")
+    parser.add_argument("--pool-nodes", type=int, default=3)
+    parser.add_argument("--pool-shards", type=int, default=2, help="per pool node")
+    parser.add_argument("--pool-capacity", default="9G", help="per pool node")
+    parser.add_argument("--duration", type=int, default=60, help="in seconds")
+    parser.add_argument("--destroy", metavar="NODE",
+                        help="kill this node and erase its storage after a quarter of the duration")
+    return parser.parse_known_args()
+
+
+def sample_counters(cluster: Cluster) -> dict[str, Counter[str]]:
+    """Returns the counters of each node that runs, with a pool node's disk traffic."""
+    status = cluster.get_status()
+    samples = {node["name"]: Counter({key: value for key, value in node.items()
+                                      if key.endswith("_total")})
+               for node in status["controllers"] + status["pool_nodes"] if node["state"] == "up"}
+    for node in status["pool_nodes"]:
+        if node["name"] in samples and (process := cluster.find_process(node["name"])):
+            disk = process.io_counters()
+            samples[node["name"]].update(disk_read=disk.read_bytes, disk_written=disk.write_bytes)
+    return samples
+
+
+def run_benchmark(cluster: Cluster, arguments: argparse.Namespace,
+                  bench_options: list[str]) -> tuple[Any, Counter[str]]:
+    """Returns the report, and the increase of the counters during the measured interval."""
+    command = [str(find_binary()), "bench", "--json", "--progress=json", "--workload",
+               arguments.workload, f"--duration={arguments.duration}", *bench_options]
+    samples = []
+    with tempfile.TemporaryFile() as report_file:
+        with subprocess.Popen(command, env=cluster.get_environment(), stdout=report_file,
+                              stderr=subprocess.PIPE, text=True) as bench:
+            messages = []
+            for line in bench.stderr or ():
+                if '"measure"' not in line:
+                    messages.append(line)
+                    continue
+                second = round(json.loads(line)["elapsed_seconds"])
+                if second in (1, arguments.duration - 1):
+                    samples.append(sample_counters(cluster))
+                if arguments.destroy and second == arguments.duration // 4:
+                    cluster.destroy_nodes(arguments.destroy)
+        if bench.returncode != 0:
+            raise SystemExit(f"bench exited with status {bench.returncode}:\n"
+                             + "".join(messages[-10:]))
+        report_file.seek(0)
+        report = json.load(report_file)
+    first, last = samples
+    return report, sum((last[name] - first[name] for name in last), Counter())
+
+
+def summarize_run(report: Any, counters: Counter[str]) -> dict[str, Any]:
+    def divide_by_operations(key: str, unit: int = BLOCK_SIZE) -> float:
+        return round(counters[key] / unit / counters["host_ops_total"], 4)
+
+    return {
+        **{key: report[key] for key in ("ops_per_second", "p50_us", "p99_us", "p999_us",
+                                        "cpu_us_per_op", "steal_fraction", "io_errors")},
+        "per_operation": {
+            "read_misses": divide_by_operations("read_misses_total", 1),
+            "write_through_records": divide_by_operations("write_through_records_total", 1),
+            "destaged_blocks": divide_by_operations("destaged_bytes_total"),
+            "relocated_blocks": divide_by_operations("relocated_bytes_total"),
+            "disk_written_blocks": divide_by_operations("disk_written"),
+            "disk_read_blocks": divide_by_operations("disk_read"),
+        },
+        "rebuilt_bytes": counters["copied_bytes_total"],
+        "per_second": {key: [round(window[key] or 0) for window in report["windows"]]
+                       for key in ("ops_per_second", "p99_us", "p999_us")},
+    }
+
+
+def main() -> None:
+    arguments, bench_options = parse_arguments()
+    options = ClusterOptions(controllers=arguments.controllers, cache_size=arguments.cache_size,
+                             pool_nodes=arguments.pool_nodes, pool_shards=arguments.pool_shards,
+                             pool_capacity=arguments.pool_capacity, slices=None)
+    with (tempfile.TemporaryDirectory(dir=arguments.dir) as directory,
+          Cluster(Path(directory), options) as cluster):
+        print(json.dumps(summarize_run(*run_benchmark(cluster, arguments, bench_options))))
+
+
+if __name__ == "__main__":
+    main()

@@ -14,7 +14,7 @@ CONFIGURE := cmake -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=cc
 SOURCE_DIRECTORIES := $(wildcard examples include src tests tools)
 find_sources = $(sort $(foreach extension,$(1),$(shell find $(2) -name '*.$(extension)')))
 
-.PHONY: build package demo test unit-test system-test lint format configure-tests clean
+.PHONY: build package demo test unit-test system-test lint format format-fixture configure-tests clean
 
 build: packages-build
 	$(CONFIGURE) -B build

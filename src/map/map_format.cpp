@@ -87,6 +87,10 @@ Result<EncodedMapChange> consume_map_change(ByteSpan& update) {
     return make_error(EBADMSG, "map version {} has the base version {}", header->version,
                       header->base_version);
   }
+  if (header->version > kMaxMapVersion) {
+    return make_error(EOVERFLOW, "map version {} exceeds the limit of {}", header->version,
+                      kMaxMapVersion);
+  }
   update = update.subspan(bytes.size());
   return EncodedMapChange{*header, bytes};
 }

@@ -12,6 +12,8 @@
 namespace symblock {
 
 inline constexpr uint32_t kMapFormatVersion = 1;
+// A higher map version would not fit in a WriteVersion, so newer writes would lose to older ones.
+inline constexpr MapVersion kMaxMapVersion = get_map_version(UINT64_MAX) - 1;
 
 struct MapChangeHeader {
   uint32_t format_version = kMapFormatVersion;

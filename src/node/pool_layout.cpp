@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "base/byte_string.hpp"
 #include "base/units.hpp"
 #include "node/process.hpp"
 #include "node/stored_file.hpp"
@@ -12,6 +13,7 @@ namespace {
 constexpr StoredFileType kLayoutFile{
     .file_name = "layout", .magic = "SYMBLPOL", .format_version = 1};
 
+// The body of the layout file, where the node's name follows it.
 struct PoolLayout {
   uint64_t cluster_id = 0;
   uint64_t capacity = 0;
@@ -32,12 +34,17 @@ Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool) {
   const auto body = load_stored_file(pool.data_directory, kLayoutFile);
   if (!body) return tl::unexpected(body.error());
   if (!*body) {
-    return save_stored_file(pool.data_directory, kLayoutFile,
-                            std::as_bytes(std::span(&configured, 1)));
+    ByteVector contents(sizeof configured + pool.name.size());
+    store_bytes(store_value(contents.data(), configured), as_byte_span(pool.name));
+    return save_stored_file(pool.data_directory, kLayoutFile, contents);
   }
   ByteSpan input = **body;
   const PoolLayout stored = consume_value<PoolLayout>(input).value_or(PoolLayout{});
-  if (stored == configured) return {};
+  if (stored == configured) {
+    if (as_string_view(input) == pool.name) return {};
+    return make_error(EINVAL, "data_dir {} belongs to pool node {:?}, not to {:?}",
+                      pool.data_directory.string(), as_string_view(input), pool.name);
+  }
   return make_error(EINVAL,
                     "data_dir {} was created with {}, but the cluster file has {}; to change "
                     "them, drain the node and erase the directory",

@@ -10,8 +10,9 @@
 
 namespace symblock {
 
-// Records the shard count and the capacity at the first start, and refuses other values later: a
-// different set of shard files would make the node a new disk, whose replicas are discarded.
+// Records the node's name, shard count and capacity at the first start, and refuses other values
+// later: a different set of shard files would make the node a new disk, whose replicas are
+// discarded.
 Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool);
 
 // Opens or creates a shard's log file. Waits for a killed predecessor's writes to finish.

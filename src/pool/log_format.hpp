@@ -1,4 +1,4 @@
-// The stored format of a pool shard's file. docs/pool.md describes it.
+// The stored format of a pool shard's file. docs/stored-formats.md describes it.
 #pragma once
 
 #include <algorithm>
@@ -23,6 +23,7 @@ struct LogPosition {
   uint32_t reserved = 0;
 };
 
+// The first three fields have these offsets in every format version.
 struct Superblock {
   uint32_t checksum = 0;  // Of the rest of the 4 KiB block.
   uint32_t format_version = kPoolFormatVersion;
@@ -50,6 +51,7 @@ inline constexpr uint32_t kSlotSize = sizeof(SlotHeader) + kBlockSize;
 // A stripe is the shortest run of slots that is aligned to kBlockSize.
 inline constexpr uint32_t kSlotsPerStripe = kBlockSize / sizeof(SlotHeader);
 inline constexpr uint32_t kStripeSize = kSlotsPerStripe * kSlotSize;
+inline constexpr uint32_t kMaxSlotsPerSegment = 128 * kSlotsPerStripe;
 
 constexpr uint64_t get_slot_offset(uint32_t slot) {
   return kLogOffset + uint64_t{slot} * kSlotSize;

@@ -25,21 +25,39 @@ tl::unexpected<Error> make_corruption_error(std::string_view detail) {
                     detail);
 }
 
+tl::unexpected<Error> make_version_error(uint32_t version) {
+  return make_error(EPROTONOSUPPORT,
+                    "the pool file has format version {}; this release reads only version {}",
+                    version, kPoolFormatVersion);
+}
+
+bool is_valid_segment_size(uint64_t slot_count, uint64_t file_size) {
+  constexpr uint64_t kMinSegmentCount = 16;
+  return slot_count != 0 && slot_count % kSlotsPerStripe == 0 &&
+         slot_count <= kMaxSlotsPerSegment &&
+         slot_count * kSlotSize * kMinSegmentCount <= file_size;
+}
+
 Result<Superblock> choose_superblock(ByteSpan bytes, const Superblock& initial) {
   if (std::ranges::all_of(bytes, [](std::byte value) { return value == std::byte{0}; })) {
     return initial;
   }
   std::optional<Superblock> newest;
+  std::optional<uint32_t> other_version;
   for (; !bytes.empty(); bytes = bytes.subspan(kBlockSize)) {
     const auto stored = load_value<Superblock>(bytes.data());
-    const ByteSpan checked_bytes = bytes.first(kBlockSize).subspan(sizeof stored.checksum);
-    if (stored.magic != kPoolMagic || stored.checksum != compute_checksum(checked_bytes)) continue;
+    if (stored.magic != kPoolMagic) continue;
+    const bool is_intact =
+        stored.checksum == compute_checksum(bytes.first(kBlockSize).subspan(sizeof(uint32_t)));
     if (stored.format_version != kPoolFormatVersion) {
-      return make_error(EPROTONOSUPPORT, "the pool file has format version {}, expected {}",
-                        stored.format_version, kPoolFormatVersion);
+      if (is_intact) return make_version_error(stored.format_version);
+      other_version = stored.format_version;
+    } else if (is_intact && (!newest || stored.generation > newest->generation)) {
+      newest = stored;
     }
-    if (!newest || stored.generation > newest->generation) newest = stored;
   }
+  // Another version may have another checksum, and must not be reported as corrupt.
+  if (!newest && other_version) return make_version_error(*other_version);
   if (!newest) return make_corruption_error("neither superblock is valid");
   if (newest->cluster_id != initial.cluster_id) {
     return make_error(EINVAL, "the pool file belongs to cluster {:016x}, expected {:016x}",
@@ -53,9 +71,8 @@ Result<Superblock> choose_superblock(ByteSpan bytes, const Superblock& initial) 
     return make_error(EINVAL, "the pool file was formatted with {} bytes, but has {}",
                       newest->file_size, initial.file_size);
   }
-  if (newest->slots_per_segment != initial.slots_per_segment) {
-    return make_corruption_error(fmt::format("slots_per_segment is {}, expected {}",
-                                             newest->slots_per_segment, initial.slots_per_segment));
+  if (!is_valid_segment_size(newest->slots_per_segment, newest->file_size)) {
+    return make_corruption_error(fmt::format("slots_per_segment is {}", newest->slots_per_segment));
   }
   return *newest;
 }

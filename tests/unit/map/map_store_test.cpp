@@ -90,6 +90,14 @@ TEST(MapStoreTest, NamesAnUnknownFormatVersion) {
   EXPECT_THAT(MapStore().apply_update(update).error().message, HasSubstr("format version 9"));
 }
 
+TEST(MapStoreTest, RefusesAVersionThatWriteVersionsCannotHold) {
+  ClusterMap map = MapBuilder(2).get_map();
+  map.version = kMaxMapVersion;
+  MapStore store;
+  ASSERT_TRUE(store.apply_update(encode_map_snapshot(map)));
+  EXPECT_EQ(get_error_code(store.apply_update(encode_map_delta(map.get_head(), {}))), EOVERFLOW);
+}
+
 TEST(MapStoreTest, RefusesInvalidContents) {
   MapBuilder builder(2);
   const auto apply = [&](const MapChange& change) {

@@ -62,5 +62,15 @@ TEST(PoolLayout, RefusesAChangedShardCountOrCapacity) {
   EXPECT_TRUE(check_pool_layout(7, pool));
 }
 
+// Two nodes that started on each other's disks would discard both replicas of some slices.
+TEST(PoolLayout, RefusesTheDirectoryOfAnotherNode) {
+  const TemporaryDirectory directory;
+  PoolConfig pool{{.name = "pool-1", .shard_count = 1, .data_directory = directory.get_path()}, 1};
+  ASSERT_TRUE(check_pool_layout(7, pool));
+  pool.name = "pool-2";
+  EXPECT_THAT(check_pool_layout(7, pool).error().message,
+              HasSubstr(R"(belongs to pool node "pool-1", not to "pool-2")"));
+}
+
 }  // namespace
 }  // namespace symblock

@@ -243,7 +243,20 @@ TEST_F(PoolStorage, RefusesAnotherFormatVersionClusterOrShard) {
   cluster->kill_node(1);
   edit_superblocks(*cluster, 1,
                    [](pool::Superblock& superblock) { superblock.format_version = 2; });
-  EXPECT_EQ(get_open_error(*cluster, 1), "the pool file has format version 2, expected 1");
+  EXPECT_EQ(get_open_error(*cluster, 1),
+            "the pool file has format version 2; this release reads only version 1");
+}
+
+TEST_F(PoolStorage, OpensAFileWithAnotherSegmentSize) {
+  start_cluster({.capacity = 4 * kMinPoolShardCapacity});
+  write_blocks(0, 8, 1);
+  restart_all([&] {
+    edit_superblocks(*cluster, 1,
+                     [](pool::Superblock& superblock) { superblock.slots_per_segment *= 2; });
+  });
+  for (WriteVersion version = 2; version < 100; ++version) write_blocks(8, 200, version);
+  restart_all();
+  expect_versions(6, {1, 1, 99, 99});
 }
 
 TEST_F(PoolStorage, MalformedRequestsCloseTheChannelAndChangeNothing) {

@@ -1,0 +1,122 @@
+// Every release must read the files that each earlier release wrote, and refuse a later format.
+#include <gmock/gmock.h>
+
+#include "base/byte_string.hpp"
+#include "base/files.hpp"
+#include "base/serialization.hpp"
+#include "etcd/compression.hpp"
+#include "formats/samples.hpp"
+#include "formats/simulated_store.hpp"
+#include "node/pool_layout.hpp"
+#include "node/stored_map.hpp"
+#include "unit/support/temporary_directory.hpp"
+
+namespace symblock::formats {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::UnorderedElementsAreArray;
+
+constexpr uint32_t kUnknownVersion = 99;
+
+std::vector<std::string> list_releases() {
+  std::vector<std::string> releases;
+  for (const auto& entry : fs::directory_iterator(FIXTURE_DIRECTORY)) {
+    releases.push_back(entry.path().filename());
+  }
+  return releases;
+}
+
+class FormatFixture : public testing::TestWithParam<std::string> {
+ protected:
+  FormatFixture() { fs::copy(fs::path(FIXTURE_DIRECTORY) / GetParam(), directory); }
+
+  [[nodiscard]] ByteVector load_file(const char* name) const {
+    return copy_bytes(read_file(directory / name, kMinPoolShardCapacity).value());
+  }
+
+  // Returns the new contents of the file.
+  ByteVector store_unknown_version(const char* name, std::initializer_list<size_t> offsets) const {
+    ByteVector contents = load_file(name);
+    for (const size_t offset : offsets) store_value(&contents[offset], kUnknownVersion);
+    EXPECT_TRUE(replace_file(directory / name, as_string_view(contents)));
+    return contents;
+  }
+
+  TemporaryDirectory temporary_directory;
+  const fs::path& directory = temporary_directory.get_path();
+};
+
+TEST(FormatFixtures, IncludeThisRelease) {
+  EXPECT_THAT(list_releases(), testing::Contains(SYMBLOCK_VERSION)) << "run make format-fixture";
+}
+
+TEST_P(FormatFixture, PoolIsReadWhole) {
+  const ByteVector layout = load_file("layout");
+  EXPECT_TRUE(check_pool_layout(kSampleClusterId, make_sample_pool_config(directory)));
+  EXPECT_EQ(load_file("layout"), layout);
+  const auto contents = read_pool_sample(load_file("shard-0.pool"));
+  ASSERT_TRUE(contents) << contents.error().message;
+  EXPECT_THAT(*contents, UnorderedElementsAreArray(list_pool_sample_contents()));
+}
+
+TEST_P(FormatFixture, CacheIsReadWhole) {
+  ByteVector memory = load_file("cache");
+  const auto contents = read_cache_sample(memory);
+  ASSERT_TRUE(contents) << contents.error().message;
+  EXPECT_THAT(*contents, UnorderedElementsAreArray(list_cache_sample_contents()));
+}
+
+// Both sides are encoded by this release, so a field that it added has its default on both.
+TEST_P(FormatFixture, MapIsReadWhole) {
+  MapStore store;
+  const auto loaded = load_stored_map(directory, kSampleClusterId, store);
+  ASSERT_TRUE(loaded) << loaded.error().message;
+  EXPECT_EQ(encode_map_snapshot(*store.get_map()), encode_map_snapshot(make_sample_map()));
+
+  const ByteVector delta = decompress_value(as_string_view(load_file("etcd-delta"))).value();
+  ASSERT_TRUE(store.apply_update(delta));
+  EXPECT_EQ(store.get_map()->find_volume("erased"), nullptr);
+  const auto change = decode_value<MapChange>(ByteSpan(delta).subspan(sizeof(MapChangeHeader)), "");
+  EXPECT_EQ(encode_value(change.value()), encode_value(make_sample_map_change()));
+}
+
+TEST_P(FormatFixture, UnknownPoolVersionIsRefusedUnmodified) {
+  // The checksums no longer match, as if that version computed them differently.
+  const ByteVector file = store_unknown_version("shard-0.pool", {4, kBlockSize + 4});
+  SimulatedStore disk(file);
+  EXPECT_THAT(disk.open(kSampleClusterId).error().message, HasSubstr("format version 99"));
+  EXPECT_TRUE(disk.copy_image() == file);
+
+  const ByteVector layout = store_unknown_version("layout", {8});
+  EXPECT_THAT(
+      check_pool_layout(kSampleClusterId, make_sample_pool_config(directory)).error().message,
+      HasSubstr("format version 99"));
+  EXPECT_EQ(load_file("layout"), layout);
+}
+
+TEST_P(FormatFixture, UnknownCacheVersionIsRefusedUnmodified) {
+  const ByteVector file = store_unknown_version("cache", {8});
+  ByteVector memory = file;
+  EXPECT_THAT(read_cache_sample(memory).error().message, HasSubstr("format version 99"));
+  EXPECT_TRUE(memory == file);
+}
+
+TEST_P(FormatFixture, UnknownMapVersionIsRefusedUnmodified) {
+  const ByteVector file = store_unknown_version("map", {8});
+  MapStore store;
+  EXPECT_THAT(load_stored_map(directory, kSampleClusterId, store).error().message,
+              HasSubstr("format version 99"));
+  EXPECT_EQ(load_file("map"), file);
+
+  ByteVector delta = decompress_value(as_string_view(load_file("etcd-delta"))).value();
+  store_value(delta.data(), kUnknownVersion);
+  EXPECT_THAT(store.apply_update(delta).error().message, HasSubstr("format version 99"));
+  EXPECT_EQ(store.get_map(), nullptr);
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, FormatFixture, testing::ValuesIn(list_releases()));
+
+}  // namespace
+}  // namespace symblock::formats

@@ -1,0 +1,45 @@
+// A pool shard's storage on a simulated disk, without the network.
+#pragma once
+
+#include "pool/pool_store.hpp"
+#include "simulation/engine/disk.hpp"
+
+namespace symblock::formats {
+
+class SimulatedStore {
+ public:
+  // `image` has the first bytes of a disk of kMinPoolShardCapacity.
+  explicit SimulatedStore(ByteSpan image = {});
+  ~SimulatedStore();
+
+  Result<uint64_t> open(uint64_t cluster_id);
+  // Starts commits, checkpoints and garbage collection.
+  void start(uint64_t cluster_id);
+  pool::PoolStore& get_store() { return store_; }
+  pool::Scheduler& get_scheduler() { return scheduler_; }
+  simulation::World& get_world() { return world_; }
+
+  template <typename Value>
+  Value run_task(pool::Task<Value> task) {
+    SYMBLOCK_CHECK(world_.run_until([&] { return task.await_ready(); }));
+    return task.await_resume();
+  }
+  // Calls `visit(const StoredBlock&, BlockData)` for every block in the index.
+  void read_blocks(const std::function<void(const pool::StoredBlock&, pool::BlockData)>& visit);
+  [[nodiscard]] ByteVector copy_image() const;
+
+ private:
+  simulation::World world_;
+  simulation::Disk disk_{world_, kMinPoolShardCapacity};
+  simulation::Process process_{world_, "pool"};
+  simulation::SimulatedReactor& reactor_ = process_.add_reactor();
+  std::unique_ptr<File> file_ = disk_.open(reactor_);
+  pool::Scheduler scheduler_{reactor_, std::chrono::milliseconds(1)};
+  ShardMetrics metrics_;
+  PoolOptions options_;
+  pool::PoolStore store_{*file_, scheduler_, metrics_, options_};
+  std::unique_ptr<Registration> timer_;
+  std::unique_ptr<Registration> batch_hook_;
+};
+
+}  // namespace symblock::formats

@@ -1,0 +1,36 @@
+// Writes the samples, in this release's formats, to a new directory.
+#include "base/byte_string.hpp"
+#include "base/files.hpp"
+#include "etcd/compression.hpp"
+#include "formats/samples.hpp"
+#include "node/pool_layout.hpp"
+#include "node/stored_map.hpp"
+
+namespace symblock::formats {
+namespace {
+
+Result<void> write_fixture(const std::filesystem::path& directory) {
+  const ClusterMap map = make_sample_map();
+  const ByteVector delta = encode_map_delta(map.get_head(), make_sample_map_change());
+  return create_private_directory(directory)
+      .and_then([&] {
+        MapWriter(directory).submit_snapshot(encode_map_snapshot(map));
+        return check_pool_layout(kSampleClusterId, make_sample_pool_config(directory));
+      })
+      .and_then([&] { return replace_file(directory / "etcd-delta", compress_value(delta)); })
+      .and_then([&] {
+        return replace_file(directory / "shard-0.pool", as_string_view(write_pool_sample()));
+      })
+      .and_then(
+          [&] { return replace_file(directory / "cache", as_string_view(write_cache_sample())); });
+}
+
+}  // namespace
+}  // namespace symblock::formats
+
+int main(int argc, char** argv) {
+  const auto result = argc == 2 ? symblock::formats::write_fixture(argv[1])
+                                : symblock::make_error(EINVAL, "usage: write_fixture DIRECTORY");
+  if (!result) fmt::print(stderr, "{}\n", result.error().message);
+  return result ? 0 : 1;
+}

@@ -6,6 +6,12 @@
 #include "controller/slice_home.hpp"
 
 namespace symblock {
+namespace {
+
+// Visiting every home at every tick would delay 2% of all requests (journal/request-path.md).
+constexpr size_t kSweepTickCount = 16;
+
+}  // namespace
 
 class ControllerShard::Implementation final : public MessageHandler {
  public:
@@ -78,18 +84,29 @@ class ControllerShard::Implementation final : public MessageHandler {
         context_.control.report_unresponsive(link.get_shard().node);
       }
     });
-    const bool has_lost_requester = std::exchange(context_.has_lost_requester, false);
-    for (SliceHome* home : context_.slices.get_homes()) {
-      if (has_lost_requester) home->drop_disconnected_requests();
-      home->handle_tick();
-    }
+    tick_homes();
     context_.destage_scheduler.handle_tick();
     context_.has_new_space = true;
     publish_metrics();
   }
 
+  void tick_homes() {
+    const auto& homes = context_.slices.get_homes();
+    if (std::exchange(context_.has_lost_requester, false)) {
+      for (SliceHome* home : homes) home->drop_disconnected_requests();
+    }
+    for (const HomePointer& home : std::exchange(context_.ticking_homes, {})) {
+      if (!home->is_closed()) home->handle_tick();
+    }
+    sweep_index_ = (sweep_index_ + 1) % kSweepTickCount;
+    for (size_t index = sweep_index_; index < homes.size(); index += kSweepTickCount) {
+      homes[index]->handle_sweep();
+    }
+  }
+
   void finish_batch() {
     if (!is_admitted_) return;
+    context_.router.finish_batch();
     if (std::exchange(context_.has_new_space, false)) wake_blocked_homes();
     // NOLINTNEXTLINE(modernize-loop-convert): running a home may append to the vector.
     for (size_t index = 0; index < context_.runnable_homes.size(); ++index) {
@@ -114,22 +131,21 @@ class ControllerShard::Implementation final : public MessageHandler {
   }
 
   void publish_metrics() {
-    uint64_t dirty_count = 0;
     uint64_t single_copy_count = 0;
     uint64_t inactive_count = 0;
-    const MapVersion map_version = context_.get_map().version;
-    bool is_settled = metrics_.settled_map_version < map_version;
-    for (SliceHome* home : context_.slices.get_homes()) {
-      dirty_count += home->get_dirty_count();
+    for (const HomePointer& home : context_.ticking_homes) {
       if (!home->has_mirror()) single_copy_count += home->get_dirty_count();
       if (!home->is_active()) ++inactive_count;
-      is_settled = is_settled && home->is_settled();
     }
-    if (is_settled) metrics_.settled_map_version = map_version;
+    const MapVersion map_version = context_.get_map().version;
+    if (metrics_.settled_map_version < map_version &&
+        std::ranges::all_of(context_.slices.get_homes(), &SliceHome::is_settled)) {
+      metrics_.settled_map_version = map_version;
+    }
     const auto store = [](std::atomic<uint64_t>& metric, uint64_t value) {
       metric.store(value, std::memory_order_relaxed);
     };
-    store(metrics_.dirty_bytes, dirty_count * kBlockSize);
+    store(metrics_.dirty_bytes, context_.counters.dirty_block_count * kBlockSize);
     store(metrics_.single_copy_bytes, single_copy_count * kBlockSize);
     store(metrics_.inactive_slice_count, inactive_count);
     store(metrics_.used_bytes, context_.cache.arena.get_used_count() * kBlockSize);
@@ -147,6 +163,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   Messenger messenger_;
   ShardContext context_;
   bool is_admitted_ = false;
+  size_t sweep_index_ = 0;
   std::unique_ptr<Registration> timer_;
   std::unique_ptr<Registration> batch_hook_;
 };

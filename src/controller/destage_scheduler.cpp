@@ -42,8 +42,13 @@ void DestageScheduler::start_age_passes() {
   const Duration period = context_.options.max_dirty_age;
   const RoutingKey distance =
       elapsed >= period ? UINT64_MAX : UINT64_MAX / period.count() * elapsed.count();
-  for (SliceHome* home : context_.slices.get_homes()) {
-    if (home->get_first_key() - age_cursor_ < distance) home->start_age_pass();
+  const auto& homes = context_.slices.get_homes();
+  const size_t first_index =
+      std::ranges::lower_bound(homes, age_cursor_, {}, &SliceHome::get_first_key) - homes.begin();
+  for (size_t count = 0; count < homes.size(); ++count) {
+    SliceHome& home = *homes[(first_index + count) % homes.size()];
+    if (home.get_first_key() - age_cursor_ >= distance) break;
+    home.start_age_pass();
   }
   age_cursor_ += distance;
 }

@@ -9,8 +9,7 @@
 namespace symblock {
 namespace {
 
-constexpr uint32_t kProgressIntervalTickCount = 5;
-constexpr uint32_t kActivityHalfLifeTickCount = 100;
+constexpr uint32_t kActivityHalfLifeSweepCount = 8;
 
 }  // namespace
 
@@ -21,7 +20,6 @@ SliceHome::SliceHome(ShardContext& context, CachedSlice& cache, const Carryover&
       inherited_version_(cache.get_last_version()),
       exposed_version_(cache.get_last_version()),
       activation_tag_(context.next_activation_tag++),
-      tick_count_(static_cast<uint32_t>(activation_tag_)),
       slice_(context.get_map().get_slice(cache.get_first_key())),
       is_copy_complete_(carryover.is_copy_complete) {
   pool_loss_version_ = context.get_map().get_base_slice(slice_.first_key).pool_loss_version;
@@ -44,6 +42,7 @@ SliceHome::SliceHome(ShardContext& context, CachedSlice& cache, const Carryover&
     }
   }
   schedule();
+  update_shard_state();
 }
 
 SliceHome::~SliceHome() = default;
@@ -69,6 +68,7 @@ bool SliceHome::is_settled() const {
 
 void SliceHome::close(RequestQueue& requests) {
   is_closed_ = true;
+  context_.counters.dirty_block_count -= reported_dirty_count_;
   for (const auto& intent : intents_) {
     if (Request* request = intent->take_request()) requests.push_back(*request);
   }
@@ -103,14 +103,26 @@ void SliceHome::handle_map() {
 }
 
 void SliceHome::handle_tick() {
-  if (++tick_count_ % kActivityHalfLifeTickCount == 0) activity_ /= 2;
-  if (tick_count_ % kProgressIntervalTickCount == 0 &&
-      announced_commit_version_ < cache_.get_commit_version()) {
-    send_progress();
-  }
+  is_ticking_ = false;
   if (syncing_.link != nullptr) check_copy_progress();
   is_pool_backing_off_ = false;
   if (has_slow_work_) schedule();
+  update_shard_state();
+}
+
+void SliceHome::handle_sweep() {
+  if (++sweep_count_ % kActivityHalfLifeSweepCount == 0) activity_ /= 2;
+  if (announced_commit_version_ < cache_.get_commit_version()) send_progress();
+  update_shard_state();
+}
+
+void SliceHome::update_shard_state() {
+  const size_t dirty_count = cache_.get_dirty_count();
+  context_.counters.dirty_block_count +=
+      dirty_count - std::exchange(reported_dirty_count_, dirty_count);
+  if ((has_slow_work_ || syncing_.link != nullptr) && !std::exchange(is_ticking_, true)) {
+    context_.ticking_homes.emplace_back(this);
+  }
 }
 
 void SliceHome::run() {
@@ -131,6 +143,7 @@ void SliceHome::run() {
   has_slow_work_ = !is_active_ || !has_mirror() || !are_intents_resumed_ || !locks_.empty() ||
                    !intents_.empty() || !waiting_requests_.empty() || is_pool_backing_off_ ||
                    !destage_blocks_.empty() || is_resizing();
+  update_shard_state();
 }
 
 void SliceHome::advance_activation() {

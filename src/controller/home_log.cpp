@@ -13,6 +13,9 @@ bool SliceHome::has_space(size_t block_count) const {
   };
   // A record without data needs only a cell, and a deletion may be what frees the space.
   if (block_count == 0) return context_.cache.can_allocate(0);
+  if (block_count > kMaxSmallBlockCount && has_mirror() && !mirror_.link->has_bulk_window()) {
+    return false;
+  }
   return context_.has_home_room(block_count) && has_window(mirror_) && has_window(syncing_);
 }
 

@@ -15,6 +15,7 @@ PeerLink::~PeerLink() = default;
 void PeerLink::add_waiter(Waiter waiter) {
   waiter.barrier_number = sent_barrier_number_ + 1;
   unacknowledged_block_count_ += waiter.block_count;
+  if (waiter.is_bulk()) bulk_block_count_ += waiter.block_count;
   if (waiter.is_copy) context_.sync_scheduler.add_in_flight(waiter.block_count);
   if (waiters_.full()) waiters_.set_capacity(2 * waiters_.capacity() + 16);
   waiters_.push_back(std::move(waiter));
@@ -25,6 +26,10 @@ PeerLink::Waiter PeerLink::pop_waiter() {
   Waiter waiter = std::move(waiters_.front());
   waiters_.pop_front();
   unacknowledged_block_count_ -= waiter.block_count;
+  if (waiter.is_bulk()) {
+    bulk_block_count_ -= waiter.block_count;
+    context_.has_new_space = true;
+  }
   if (waiter.is_copy) context_.sync_scheduler.remove_in_flight(waiter.block_count);
   return waiter;
 }

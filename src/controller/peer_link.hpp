@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "controller/bulk_queue.hpp"
 #include "controller/link.hpp"
 #include "controller/peer_messages.hpp"
 
@@ -28,6 +29,8 @@ class PeerLink final : public Link {
     uint32_t block_count = 0;  // Charged to the window.
     bool is_copy = false;      // The blocks belong to a slice copy.
     uint64_t barrier_number = 0;
+
+    [[nodiscard]] bool is_bulk() const { return block_count > kMaxSmallBlockCount && !is_copy; }
   };
 
   PeerLink(ShardContext& context, ShardId shard);
@@ -35,6 +38,7 @@ class PeerLink final : public Link {
 
   // Whether the peer has room for another record.
   [[nodiscard]] bool has_window() const { return unacknowledged_block_count_ < window_; }
+  [[nodiscard]] bool has_bulk_window() const { return bulk_block_count_ < kBulkBlockLimit; }
   [[nodiscard]] bool is_window_closed() const { return window_ == 0; }
   [[nodiscard]] bool needs_destage() const { return needs_destage_; }
   [[nodiscard]] size_t get_request_bytes() const { return request_bytes_; }
@@ -70,6 +74,7 @@ class PeerLink final : public Link {
   uint64_t sent_barrier_number_ = 0;
   uint64_t acknowledged_barrier_number_ = 0;
   uint32_t unacknowledged_block_count_ = 0;
+  uint32_t bulk_block_count_ = 0;  // The unacknowledged blocks of bulk records.
   uint32_t window_ = 0;
   bool is_barrier_requested_ = false;
   bool needs_destage_ = false;

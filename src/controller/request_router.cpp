@@ -77,12 +77,23 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   }
   request.block_count = count_touched_blocks(header->offset, header->length);
   request.key = get_routing_key(header->volume_id, request.first_block);
+  if (!bulk_queue_.try_defer(request)) start(request);
+  return true;
+}
+
+void RequestRouter::start(Request& request) {
   if (const IoStatus status = validate(request); status != IoStatus::kOk) {
     finish(request, status);
   } else {
     route(request);
   }
-  return true;
+}
+
+void RequestRouter::finish_batch() {
+  if (bulk_queue_.finish_batch([this](Request& request) { start(request); })) {
+    record_probe("controller.bulk_request_deferred");
+    context_.reactor.post([] {});  // Starts another batch.
+  }
 }
 
 bool RequestRouter::charge_credits(Channel& channel, uint32_t cost) {

@@ -5,6 +5,7 @@
 #include <tsl/robin_set.h>
 
 #include "base/object_pool.hpp"
+#include "controller/bulk_queue.hpp"
 #include "controller/request.hpp"
 #include "wire/messenger.hpp"
 
@@ -28,6 +29,7 @@ class RequestRouter {
   void handle_close(Channel& channel);
   void handle_map(const ClusterMap* previous);
   void announce_map_to_hosts();
+  void finish_batch();
 
   // Passes `request` to its slice's home, here or elsewhere.
   void route(Request& request);
@@ -57,11 +59,13 @@ class RequestRouter {
   };
 
   bool charge_credits(Channel& channel, uint32_t cost);
+  void start(Request& request);
   [[nodiscard]] IoStatus validate(const Request& request) const;
   void forward(Request& request);
 
   ShardContext& context_;
   ObjectPool<Request> requests_;
+  BulkQueue bulk_queue_;
   tsl::robin_map<ChannelId, Requester, IntegerHash> requesters_;
   // Flat copies of the map's tables.
   tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;

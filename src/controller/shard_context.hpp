@@ -19,6 +19,7 @@ namespace symblock {
 
 // Copied to ShardMetrics at each tick.
 struct ShardCounters {
+  uint64_t dirty_block_count = 0;  // Of the homes.
   uint64_t host_operation_count = 0;
   uint64_t mirrored_record_count = 0;
   uint64_t forwarded_request_count = 0;
@@ -82,6 +83,8 @@ struct ShardContext {
   std::vector<PeerLink*> barrier_links;     // Send a barrier at the end of the batch.
   std::vector<HomePointer> runnable_homes;  // Run at the end of the batch.
   std::vector<HomePointer> blocked_homes;   // Run when has_new_space is set.
+  // The homes that may have to retry something. It includes those that are inactive or unmirrored.
+  std::vector<HomePointer> ticking_homes;
   DestageScheduler destage_scheduler{*this};
   SyncScheduler sync_scheduler{*this};
   MirrorServer mirror_server{*this};

@@ -47,7 +47,10 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   void close(RequestQueue& requests);
   void handle_activation_reply(const PeerLink& link, const Activation& reply);
   void handle_map();
+  // Runs at every tick, but only while the home is in ShardContext::ticking_homes.
   void handle_tick();
+  // Runs for every home, at every kSweepTickCount-th tick.
+  void handle_sweep();
   void handle_new_space();
   // Does whatever the events since the last run have made possible.
   void run();
@@ -117,6 +120,8 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   void block_on_space();
 
   // home_activation.cpp
+  // Updates the shard's dirty block count and its list of ticking homes.
+  void update_shard_state();
   void advance_activation();
   void activate_follower(Follower& follower);
   void load_from_pool();
@@ -204,10 +209,12 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   bool is_scheduled_ = false;
   bool is_active_ = false;
   bool is_blocked_ = false;  // In ShardContext::blocked_homes.
+  bool is_ticking_ = false;  // In ShardContext::ticking_homes.
   // Set while something other than commits and confirmed reads may have work in a run.
   bool has_slow_work_ = true;
   uint32_t activity_;
   MapVersion pool_loss_version_ = 0;  // Of the base slice. It changes without a new epoch.
+  size_t reported_dirty_count_ = 0;
   Follower mirror_;
   Follower syncing_;
 
@@ -227,7 +234,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   WriteVersion exposed_version_;    // Blocks up to here may be in the pool.
   uint64_t pool_confirmed_ticket_ = 0;
   uint64_t activation_tag_;
-  uint32_t tick_count_ = 0;
+  uint32_t sweep_count_ = 0;
   bool is_loading_ = false;
   bool is_writing_through_ = false;
   bool is_confirming_ = false;

@@ -4,6 +4,8 @@
 
 #include "base/units.hpp"
 #include "cli/output.hpp"
+#include "cli/redundancy_estimate.hpp"
+#include "map/drain_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -60,6 +62,9 @@ void append_redundancy_risks(const ClusterStatus& status, std::vector<std::strin
     risks.push_back(
         fmt::format("{} slices have only one pool replica in sync.", summary.pool_degraded_count));
   }
+  if (RedundancyEstimate estimate = estimate_redundancy(status); !estimate.description.empty()) {
+    risks.push_back(std::move(estimate.description));
+  }
 }
 
 void append_node_risks(const ClusterStatus& status, std::vector<std::string>& risks) {
@@ -68,6 +73,8 @@ void append_node_risks(const ClusterStatus& status, std::vector<std::string>& ri
     if (names.empty()) continue;
     risks.push_back(fmt::format("Nodes that are {}: {}.", state, format_name_list(names)));
   }
+  Names slow_names;
+  Names damaged_names;
   Names full_pool_names;
   std::string database_error;
   for (const NodeMetrics& metrics : status.metrics) {
@@ -76,9 +83,23 @@ void append_node_risks(const ClusterStatus& status, std::vector<std::string>& ri
         metrics.total.used_bytes * 100 > metrics.total.capacity_bytes * kPoolWarningPercent) {
       full_pool_names.push_back(node.name);
     }
+    if (node.is_draining && node.drain_reason == DrainReason::kSlow) {
+      slow_names.push_back(node.name);
+    }
+    if (metrics.total.pool_unrepairable_block_count + metrics.total.pool_disk_error_count != 0) {
+      damaged_names.push_back(node.name);
+    }
     if (!metrics.database_error.empty()) {
       database_error = fmt::format("{}: {}", node.name, metrics.database_error);
     }
+  }
+  if (!slow_names.empty()) {
+    risks.push_back(fmt::format("Drained until they respond at normal speed: {}.",
+                                format_name_list(slow_names)));
+  }
+  if (!damaged_names.empty()) {
+    risks.push_back(fmt::format("Disk errors or unrepairable blocks on {}. See their logs.",
+                                format_name_list(damaged_names)));
   }
   if (!full_pool_names.empty()) {
     risks.push_back(fmt::format("More than {}% full: {}. Delete or trim data, or add a pool node.",
@@ -99,7 +120,8 @@ const NodeMetrics* ClusterStatus::find_metrics(NodeId id) const {
 std::string_view ClusterStatus::get_node_state(const Node& node) const {
   if (!node.is_up) return "down";
   if (find_metrics(node.id) == nullptr) return "unresponsive";
-  return node.is_draining ? "draining" : "up";
+  if (!node.is_draining) return "up";
+  return count_node_copies(*map, node) == 0 ? "drained" : "draining";
 }
 
 std::vector<std::string> ClusterStatus::list_nodes_in_state(std::string_view state) const {
@@ -121,6 +143,14 @@ uint64_t ClusterStatus::sum_metric(NodeRole role, uint64_t ShardSample::* field)
     if (map->find_node(node.node)->role == role) sum += node.total.*field;
   }
   return sum;
+}
+
+uint64_t ClusterStatus::get_copy_rate(NodeRole role) const {
+  uint64_t rate = 0;
+  for (const NodeMetrics& node : metrics) {
+    if (map->find_node(node.node)->role == role) rate += node.copy_bytes_per_second;
+  }
+  return rate;
 }
 
 std::vector<std::string> ClusterStatus::list_risks() const {

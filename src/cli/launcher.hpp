@@ -1,8 +1,9 @@
-// `symblock up`, `start` and `down`. `directory` is absolute. All throw CommandError.
+// `symblock up`, `start`, `add`, `remove` and `down`. `directory` is absolute. All throw CommandError.
 #pragma once
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "cli/local_settings.hpp"
 
@@ -16,6 +17,13 @@ void start_local_cluster(const std::filesystem::path& directory, const LocalSett
 // Returns once the node listens, which needs no other node.
 void start_local_node(const std::filesystem::path& directory, const std::string& name,
                       bool is_etcd_bootstrap);
+
+// Adds nodes like the cluster's last one of `role`, and prints their names once they have joined.
+void add_local_nodes(const std::filesystem::path& directory, NodeRole role, uint32_t count);
+
+// Drains the nodes, removes them from the map and the cluster file, and deletes their storage.
+void remove_local_nodes(const std::filesystem::path& directory,
+                        const std::vector<std::string>& names);
 
 // Destages, stops every process and deletes the cache files. Unless `accept_data_loss`, it deletes
 // them only once every slice is clean.

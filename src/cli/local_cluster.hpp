@@ -62,10 +62,10 @@ class LocalCluster {
   // Starts the nodes, which must be stopped, and updates nodes.json. Starts none if a port is taken
   // or the new caches do not fit in memory.
   void spawn_nodes(const LocalNodes& nodes, bool is_etcd_bootstrap);
-
- private:
+  // Writes nodes.json.
   void write_node_list() const;
 
+ private:
   std::filesystem::path directory_;
   ClusterConfig config_;
   std::vector<LocalNode> nodes_;

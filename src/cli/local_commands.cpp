@@ -11,6 +11,9 @@ struct LocalOptions {
   std::filesystem::path directory;
   LocalSettings settings;
   std::string node_name;
+  std::vector<std::string> node_names;
+  std::string role;
+  uint32_t node_count = 1;
   bool is_detached = false;
   bool is_etcd_bootstrap = false;
   bool accept_data_loss = false;
@@ -61,6 +64,25 @@ void add_settings_options(CLI::App& command, LocalSettings& settings) {
                       "Silence after which a node is evicted (default: 500ms)");
 }
 
+void add_membership_commands(CLI::App& root, const std::shared_ptr<LocalOptions>& options) {
+  CLI::App& add = add_local_command(
+      root, "add", "Add nodes to a running local cluster", options, [](const LocalOptions& parsed) {
+        const NodeRole role = parsed.role == "pool" ? NodeRole::kPool : NodeRole::kController;
+        add_local_nodes(parsed.directory, role, parsed.node_count);
+      });
+  add.add_option("ROLE", options->role, "The role of the new nodes")
+      ->check(CLI::IsMember({"controller", "pool"}))
+      ->required();
+  add.add_option("--count", options->node_count, "The number of nodes (default: 1)")
+      ->check(CLI::Range(1U, kMaxLocalNodeCount).description(""));
+
+  add_local_command(
+      root, "remove", "Drain nodes of a running local cluster, and delete them", options,
+      [](const LocalOptions& parsed) { remove_local_nodes(parsed.directory, parsed.node_names); })
+      .add_option("NODE", options->node_names, "Controllers and pool nodes")
+      ->required();
+}
+
 }  // namespace
 
 void add_local_commands(CLI::App& root) {
@@ -81,6 +103,8 @@ void add_local_commands(CLI::App& root) {
   start.add_option("NODE", options->node_name, "A name from DIR/nodes.json")->required();
   start.add_flag("--bootstrap", options->is_etcd_bootstrap,
                  "For an etcd member without data: form a new etcd cluster");
+
+  add_membership_commands(root, options);
 
   CLI::App& down =
       add_local_command(root, "down", "Destage, stop a local cluster and free its caches", options,

@@ -54,16 +54,30 @@ NbdConfig make_nbd_config(uint32_t thread_count) {
   return {{kLoopbackAddress, allocate_ports(1)}, thread_count};
 }
 
+void append_controller(ClusterConfig& config, uint32_t number, uint32_t shard_count,
+                       uint64_t cache_size) {
+  const NodeConfig node = make_node_config("controller", number, shard_count);
+  config.controllers.push_back(
+      {node, cache_size,
+       get_default_cache_path(config.cluster_id, node.name),
+       make_nbd_config(shard_count)});
+}
+
+// Returns the lowest number that no name of `nodes` has after `role`.
+template <typename Entry>
+uint32_t find_unused_number(const std::vector<Entry>& nodes, std::string_view role) {
+  uint32_t number = 1;
+  while (find_config(nodes, fmt::format("{}-{}", role, number)) != nullptr) ++number;
+  return number;
+}
+
 void add_controllers(const LocalSettings& settings, ClusterConfig& config) {
   const uint32_t count = settings.controller_count.value_or(kDefaultControllerCount);
   // Three quarters of the cores are left to hosts, pool nodes and the kernel's network stack.
   const uint32_t shard_count = settings.shard_count.value_or(choose_thread_count(4 * count, 8));
   const uint64_t cache_size = settings.cache_size.value_or(choose_cache_size(count, shard_count));
   for (uint32_t number = 1; number <= count; ++number) {
-    const NodeConfig node = make_node_config("controller", number, shard_count);
-    config.controllers.push_back({node, cache_size,
-                                  get_default_cache_path(config.cluster_id, node.name),
-                                  make_nbd_config(shard_count)});
+    append_controller(config, number, shard_count, cache_size);
   }
   config.slice_count = settings.slice_count.value_or(choose_slice_count(config));
 }
@@ -108,6 +122,20 @@ ClusterConfig make_local_config(const LocalSettings& settings,
   config.agents.push_back({"agent", make_nbd_config(choose_thread_count(8, 4))});
   require_success<UsageError>(validate_cluster_config(config));
   return config;
+}
+
+std::string append_local_node(ClusterConfig& config, NodeRole role) {
+  if (role == NodeRole::kController) {
+    const ControllerConfig& last = config.controllers.back();
+    append_controller(config, find_unused_number(config.controllers, "controller"),
+                      last.shard_count, last.cache_size);
+    return config.controllers.back().name;
+  }
+  const PoolConfig& last = config.pools.back();
+  config.pools.push_back(
+      {make_node_config("pool", find_unused_number(config.pools, "pool"), last.shard_count),
+       last.capacity});
+  return config.pools.back().name;
 }
 
 void check_settings_match(const LocalSettings& settings, const ClusterConfig& config) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "config/cluster_config.hpp"
+#include "map/cluster_map.hpp"
 
 namespace symblock {
 
@@ -27,6 +28,9 @@ struct LocalSettings {
 // system of `directory`. Data directories are relative. Throws UsageError for invalid settings.
 ClusterConfig make_local_config(const LocalSettings& settings,
                                 const std::filesystem::path& directory);
+
+// Appends a node with the sizes of the last one of `role`, on free ports, and returns its name.
+std::string append_local_node(ClusterConfig& config, NodeRole role);
 
 // Throws CommandError if an option that was given differs from the existing cluster's value.
 void check_settings_match(const LocalSettings& settings, const ClusterConfig& config);

@@ -5,7 +5,9 @@
 #include <map>
 
 #include "cli/command_error.hpp"
+#include "cli/node_drain.hpp"
 #include "config/endpoint_text.hpp"
+#include "map/drain_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -38,6 +40,7 @@ Json describe_node(const ClusterStatus& status, const Node& node, const CopyCoun
   const ShardSample total = metrics != nullptr ? metrics->total : ShardSample{};
   Json row = {{"name", node.name},
               {"state", status.get_node_state(node)},
+              {"drain_reason", node.is_draining ? Json(get_drain_reason_name(node)) : Json()},
               {"endpoint", format_endpoint_text(node.control_endpoint)},
               {"failure_domain", node.failure_domain},
               {"shards", node.shard_count},
@@ -70,14 +73,52 @@ Json describe_node(const ClusterStatus& status, const Node& node, const CopyCoun
   return row;
 }
 
+void print_map_version(const ClusterConnection& connection, const ClientOptions& client) {
+  if (client.is_json) print_json({{"map_version", connection.get_map()->version}});
+}
+
+void add_drain_commands(CLI::App& noun, NodeRole role, ClientOptions& client) {
+  struct Arguments {
+    std::vector<std::string> names;
+    bool is_detached = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const auto check_names = [arguments, role](ClusterConnection& connection) {
+    const MapPointer map = connection.fetch_map();
+    for (const std::string& name : arguments->names) require_node(*map, name, role);
+  };
+  const auto drain_nodes = [=, &client](ClusterConnection& connection) {
+    check_names(connection);
+    start_drains(connection, arguments->names);
+    if (!arguments->is_detached) wait_for_drains(connection, arguments->names);
+    print_map_version(connection, client);
+  };
+  CLI::App& drain = add_client_command(noun, "drain", "Move all copies of nodes to the other nodes",
+                                       client, drain_nodes);
+  drain.add_option("NAME", arguments->names, "The nodes")->required();
+  drain.add_flag("--detach", arguments->is_detached, "Return without waiting for the copies");
+
+  const auto resume_nodes = [=, &client](ClusterConnection& connection) {
+    check_names(connection);
+    for (const std::string& name : arguments->names) {
+      connection.apply_change({.operation = AdminOperation::kResumeNode, .name = name});
+    }
+    print_map_version(connection, client);
+  };
+  add_client_command(noun, "resume", "Let drained nodes take copies again", client, resume_nodes)
+      .add_option("NAME", arguments->names, "The nodes")
+      ->required();
+}
+
 void add_remove_command(CLI::App& noun, NodeRole role, ClientOptions& client) {
   const auto request = std::make_shared<AdminRequest>();
   request->operation = AdminOperation::kRemoveNode;
-  const auto remove_node = [request, role](ClusterConnection& connection) {
+  const auto remove_node = [request, role, &client](ClusterConnection& connection) {
     require_node(*connection.fetch_map(), request->name, role);
     connection.apply_change(*request);
+    print_map_version(connection, client);
   };
-  CLI::App& command = add_client_command(noun, "remove", "Remove a node that is down from the map",
+  CLI::App& command = add_client_command(noun, "remove", "Remove a node that is drained or down",
                                          client, remove_node);
   command.add_option("NAME", request->name, "The node")->required();
   command.add_flag("--accept-data-loss", request->accept_data_loss,
@@ -125,6 +166,7 @@ void add_node_commands(CLI::App& noun, NodeRole role, ClientOptions& client) {
                client.is_json);
   };
   add_client_command(noun, "list", "List the nodes", client, print_nodes);
+  add_drain_commands(noun, role, client);
   add_remove_command(noun, role, client);
 }
 

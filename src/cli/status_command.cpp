@@ -4,18 +4,21 @@
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/node_commands.hpp"
+#include "cli/redundancy_estimate.hpp"
 
 namespace symblock {
 namespace {
 
-// Keeps the output on one screen.
-constexpr size_t kMaxNodeRowCount = 12;
+// Keep the output on one screen.
+constexpr size_t kMaxControllerRowCount = 8;
+constexpr size_t kMaxPoolRowCount = 4;
 
 Json describe_status(const ClusterStatus& status) {
   const HealthSummary& summary = status.summary;
   const auto sum_controllers = [&status](uint64_t ShardSample::* field) {
     return status.sum_metric(NodeRole::kController, field);
   };
+  const std::optional<uint64_t> seconds = estimate_redundancy(status).remaining_seconds;
   return {{"health", get_health_name(status.get_health())},
           {"map_version", status.map->version},
           {"is_stopping", status.map->settings.is_stopping},
@@ -23,6 +26,7 @@ Json describe_status(const ClusterStatus& status) {
           {"session_count", status.map->sessions->size()},
           {"dirty_bytes", sum_controllers(&ShardSample::dirty_bytes)},
           {"single_copy_bytes", sum_controllers(&ShardSample::single_copy_bytes)},
+          {"seconds_until_redundant", seconds ? Json(*seconds) : Json()},
           {"slices",
            {{"total", summary.slice_count},
             {"may_be_dirty", summary.dirty_count},
@@ -40,18 +44,21 @@ Json describe_status(const ClusterStatus& status) {
 // A truncated table starts with the nodes that are not up.
 void print_node_table(Json::array_t rows, NodeRole role, std::string_view noun) {
   const size_t row_count = rows.size();
-  if (row_count > kMaxNodeRowCount) {
-    const auto is_up = [](const Json& row) { return row["state"] == "up"; };
+  const auto is_up = [](const Json& row) { return row["state"] == "up"; };
+  const auto up_count = std::ranges::count_if(rows, is_up);
+  const size_t max_row_count = role == NodeRole::kPool ? kMaxPoolRowCount : kMaxControllerRowCount;
+  if (row_count > max_row_count) {
     Json::array_t up_rows;
     std::ranges::copy_if(rows, std::back_inserter(up_rows), is_up);
     std::erase_if(rows, is_up);
     rows.insert(rows.end(), up_rows.begin(), up_rows.end());
-    rows.resize(kMaxNodeRowCount);
+    rows.resize(max_row_count);
   }
   fmt::print("\n");
   print_table(rows, get_node_columns(role));
   if (rows.size() < row_count) {
-    fmt::print("{} more: run 'symblock {} list'\n", row_count - rows.size(), noun);
+    fmt::print("{} of {} are up. For the other {} rows, run 'symblock {} list'.\n", up_count,
+               row_count, row_count - rows.size(), noun);
   }
 }
 

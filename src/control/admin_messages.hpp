@@ -99,6 +99,8 @@ struct NodeMetrics {
   std::string database_error;
   ShardSample total;  // The sum over the shards.
   std::vector<ShardSample> shards;
+  // Sent to syncing cached copies, or received by pool replicas, over at most the last 5 s.
+  uint64_t copy_bytes_per_second = 0;
 };
 
 // The body of kAdminReply.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "map/catalog_transitions.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/node_transitions.hpp"
 
 namespace symblock {
@@ -44,9 +45,9 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       editor.edit_settings().is_stopping = false;
       return {};
     case AdminOperation::kDrainNode:
+      return drain_node(editor, request.name);
     case AdminOperation::kResumeNode:
-      return set_node_draining(editor, request.name,
-                               request.operation == AdminOperation::kDrainNode);
+      return set_node_draining(editor, request.name, false);
     case AdminOperation::kRemoveNode:
       return remove_node(editor, request.name, request.accept_data_loss);
     default:

@@ -5,7 +5,9 @@
 #include "control/control_context.hpp"
 #include "control/map_maintainer.hpp"
 #include "control/metrics_collector.hpp"
+#include "control/node_shutdown.hpp"
 #include "control/peer_monitor.hpp"
+#include "control/slow_controller_detector.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -36,14 +38,19 @@ class ControlLoop::Implementation final : private MessageHandler {
   }
 
   void report_unresponsive(NodeId node) { monitor_.report_unresponsive(node); }
+  void shut_down(std::function<void()> callback) { shutdown_.start(std::move(callback)); }
+  [[nodiscard]] NodeMetrics read_metrics() const { return collector_.read_metrics(); }
 
  private:
   [[nodiscard]] bool is_running() const { return timer_ != nullptr; }
 
   void handle_tick() {
     context_.handle_tick();
+    collector_.handle_tick();
+    shutdown_.handle_tick();
     if (context_.get_map() == nullptr || !update_admission()) return;
     monitor_.handle_tick();
+    slow_detector_.handle_tick();
     maintainer_.handle_tick();
     admin_service_.handle_tick();
     save_map();
@@ -60,6 +67,7 @@ class ControlLoop::Implementation final : private MessageHandler {
 
   // Returns false after a fatal error.
   bool update_admission() {
+    if (shutdown_.is_started()) return true;
     const Result<void> result = admission_.update_state();
     if (result) return true;
     timer_.reset();
@@ -113,6 +121,7 @@ class ControlLoop::Implementation final : private MessageHandler {
             message, [&](const Heartbeat& body) { monitor_.handle_heartbeat(channel, body); });
       case MessageType::kHeartbeatReply:
         return handle_encoded<HeartbeatReply>(message, [&](HeartbeatReply body) {
+          slow_detector_.record_reply(peer, body);
           monitor_.handle_heartbeat_reply(peer, std::move(body));
         });
       case MessageType::kMetricsRequest:
@@ -150,6 +159,8 @@ class ControlLoop::Implementation final : private MessageHandler {
   Admission admission_{context_};
   MapMaintainer maintainer_{context_};
   PeerMonitor monitor_{context_, maintainer_};
+  SlowControllerDetector slow_detector_{context_};
+  NodeShutdown shutdown_{context_, maintainer_};
   MetricsCollector collector_{context_};
   AdminService admin_service_{context_, maintainer_, collector_};
   MapVersion announced_version_ = 0;
@@ -169,6 +180,12 @@ ControlLoop::ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& databas
 ControlLoop::~ControlLoop() = default;
 
 Result<void> ControlLoop::start(uint64_t storage_id) { return implementation_->start(storage_id); }
+
+void ControlLoop::shut_down(std::function<void()> callback) {
+  implementation_->shut_down(std::move(callback));
+}
+
+NodeMetrics ControlLoop::read_metrics() const { return implementation_->read_metrics(); }
 
 void ControlLoop::propose(Transition transition) {
   reactor_.post([target = std::weak_ptr(implementation_), transition = std::move(transition)] {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 
+#include "control/admin_messages.hpp"
 #include "control/control_options.hpp"
 #include "control/control_port.hpp"
 #include "control/map_database.hpp"
@@ -42,6 +43,11 @@ class ControlLoop final : public ControlPort {
 
   // Listens on the control endpoint and asks for admission. Call it once every shard listens.
   Result<void> start(uint64_t storage_id);
+  // Hands the node's work to other nodes as far as possible, and then runs `callback`, which must
+  // not destroy the loop. Call it at most once, after start, on the loop's thread.
+  void shut_down(std::function<void()> callback);
+  // Call it on the loop's thread.
+  [[nodiscard]] NodeMetrics read_metrics() const;
 
   void propose(Transition transition) override;
   void report_unresponsive(NodeId node) override;

@@ -13,6 +13,27 @@ struct PlannerOptions {
   uint32_t max_moves_per_shard = 32;
 };
 
+struct ShutdownOptions {
+  // The node exits unprepared after this long without progress, with and without the database.
+  Duration progress_timeout = std::chrono::seconds(30);
+  Duration database_timeout = std::chrono::seconds(5);
+  Duration total_timeout = std::chrono::minutes(10);
+  // Lets nodes that got their signals at about the same time see each other's shutdown.
+  Duration min_eviction_delay = std::chrono::milliseconds(500);
+  // How long the rebuild of a pool node that has shut down waits for its restart.
+  Duration pool_restart_timeout = std::chrono::minutes(5);
+};
+
+struct SlowDrainOptions {
+  // A controller is drained once its heartbeats' mean lag has been at least min_lag, and far above
+  // that of the other nodes, in window_count consecutive windows.
+  Duration min_lag = std::chrono::milliseconds(20);
+  Duration window = std::chrono::seconds(1);
+  uint32_t window_count = 10;
+  // It is resumed after this long without a lag. The delay doubles at each drain.
+  Duration min_resume_delay = std::chrono::seconds(30);
+};
+
 struct ControlOptions {
   // Of the first map version, which any node creates if the database is empty.
   uint64_t cluster_id = 0;
@@ -45,6 +66,8 @@ struct ControlOptions {
   Duration max_map_age = std::chrono::hours(1);
   // A host's session is closed if it has not been renewed for this long.
   Duration session_timeout = std::chrono::hours(24);
+  ShutdownOptions shutdown;
+  SlowDrainOptions slow_drain;
 };
 
 }  // namespace symblock

@@ -36,11 +36,29 @@ constexpr std::array kSampledFields{
     SampledField{&ShardMetrics::used_bytes, &ShardSample::used_bytes},
 };
 
+constexpr Duration kCopySampleInterval = std::chrono::milliseconds(200);
+constexpr size_t kMaxCopySampleCount = 25;
+
 }  // namespace
 
+void MetricsCollector::handle_tick() {
+  const Timestamp now = context_.get_running_time();
+  if (!copy_samples_.empty() && now - copy_samples_.back().first < kCopySampleInterval) return;
+  uint64_t copied_bytes = 0;
+  for (const ShardMetrics& shard : context_.metrics) {
+    copied_bytes += shard.synced_bytes + shard.pool_copied_bytes;
+  }
+  copy_samples_.emplace_back(now, copied_bytes);
+  while (copy_samples_.size() > kMaxCopySampleCount ||
+         (copy_samples_.size() > 1 && copy_samples_[0].second == copy_samples_[1].second)) {
+    copy_samples_.pop_front();
+  }
+}
+
 NodeMetrics MetricsCollector::read_metrics() const {
+  const MapVersion map_version = context_.get_map() == nullptr ? 0 : context_.get_map()->version;
   NodeMetrics metrics{.node = context_.messenger.get_identity().shard.node,
-                      .settled_map_version = context_.get_map()->version,
+                      .settled_map_version = map_version,
                       .database_error = context_.proposer.get_database_error()};
   for (uint32_t index = 0; index < context_.metrics.size(); ++index) {
     const ShardMetrics& source = context_.metrics[index];
@@ -55,8 +73,14 @@ NodeMetrics MetricsCollector::read_metrics() const {
     }
     // A shard that is ahead of the reply's map version may have given a slice to another home.
     const MapVersion settled_version = source.settled_map_version.load();
-    metrics.is_ahead_of_reply |= settled_version > context_.get_map()->version;
+    metrics.is_ahead_of_reply |= settled_version > map_version;
     metrics.settled_map_version = std::min(metrics.settled_map_version, settled_version);
+  }
+  if (copy_samples_.size() > 1) {
+    const auto& [first_time, first_bytes] = copy_samples_.front();
+    const auto& [last_time, last_bytes] = copy_samples_.back();
+    metrics.copy_bytes_per_second = (last_bytes - first_bytes) * 1000 /
+                                    ((last_time - first_time) / std::chrono::milliseconds(1));
   }
   return metrics;
 }

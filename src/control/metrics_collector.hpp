@@ -1,6 +1,7 @@
 // Reads this node's metrics, and collects those of other nodes.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -21,6 +22,9 @@ class MetricsCollector {
   // half of the failure timeout has passed.
   void collect_metrics(const std::vector<NodeId>& nodes, Callback callback);
 
+  [[nodiscard]] NodeMetrics read_metrics() const;
+
+  void handle_tick();
   void handle_request(Channel& channel, const MetricsRequest& request) const;
   void handle_reply(NodeId node, MetricsReply reply);
   // The outgoing channel to `node` has closed.
@@ -35,11 +39,11 @@ class MetricsCollector {
     Callback callback;
   };
 
-  [[nodiscard]] NodeMetrics read_metrics() const;
-
   ControlContext& context_;
   std::map<uint64_t, Round> rounds_;
   uint64_t next_round_id_ = 1;
+  // The bytes copied to restore or move copies, by running time, since the copying began.
+  std::deque<std::pair<Timestamp, uint64_t>> copy_samples_;
 };
 
 }  // namespace symblock

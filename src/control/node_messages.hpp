@@ -12,6 +12,7 @@ namespace symblock {
 
 struct Heartbeat {
   std::vector<NodeId> suspects;  // The receiver monitors them too, and replies with what it sees.
+  int64_t send_nanoseconds = 0;  // On the sender's clock.
 };
 
 struct HeartbeatReply {
@@ -20,6 +21,7 @@ struct HeartbeatReply {
   // Of the suspects. One that the sender has not monitored for long enough is in neither list.
   std::vector<NodeId> failed_nodes;
   std::vector<NodeId> responsive_nodes;
+  int64_t send_nanoseconds = 0;  // Of the heartbeat.
 };
 
 struct MetricsRequest {

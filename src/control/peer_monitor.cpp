@@ -63,7 +63,9 @@ void PeerMonitor::send_heartbeat(NodeId node, const Heartbeat& heartbeat) {
     // After a partition, a new connection works long before the old one's next retransmission.
     context_.messenger.close(channel);
   } else {
-    send_encoded(channel, MessageType::kHeartbeat, heartbeat);
+    Heartbeat stamped_heartbeat = heartbeat;
+    stamped_heartbeat.send_nanoseconds = context_.reactor.get_time().count();
+    send_encoded(channel, MessageType::kHeartbeat, stamped_heartbeat);
   }
 }
 
@@ -71,6 +73,7 @@ void PeerMonitor::handle_heartbeat(Channel& channel, const Heartbeat& heartbeat)
   HeartbeatReply reply = detector_.observe_suspects(heartbeat.suspects);
   const auto stall = duration_cast<std::chrono::microseconds>(context_.get_shard_stall());
   reply.stall_microseconds = static_cast<uint32_t>(std::min<int64_t>(stall.count(), UINT32_MAX));
+  reply.send_nanoseconds = heartbeat.send_nanoseconds;
   send_encoded(channel, MessageType::kHeartbeatReply, reply);
 }
 

@@ -164,8 +164,10 @@ void evict_node(MapEditor& editor, NodeId id, NodeId unreachable_peer) {
 
 Result<void> set_node_draining(MapEditor& editor, std::string_view name, bool is_draining) {
   return get_node(editor.get_map(), name).map([&](Node node) {
-    node.is_draining = is_draining;
-    node.drain_reason = DrainReason::kAdministrator;
+    // A controller that is about to exit stays drained until its restart.
+    const bool is_exiting = node.role == NodeRole::kController && node.is_shutting_down;
+    node.is_draining = is_draining || is_exiting;
+    node.drain_reason = is_draining ? DrainReason::kAdministrator : DrainReason::kShutdown;
     editor.put_node(node);
   });
 }

@@ -96,6 +96,16 @@ Result<void> NodeRuntime::serve_until_terminated(uint64_t storage_id, const Read
     if (on_ready) on_ready();
     result = wait_for_termination();
   }
+  if (result) {
+    spdlog::info("shutting down; a second signal exits at once");
+    control_thread_->run_and_wait([this] { control_loop_->shut_down(request_termination); });
+    result = wait_for_termination();
+  } else if (has_served_ && result.error().code == ENOENT) {
+    // A service manager must not restart a removed node, which would then join again.
+    spdlog::info("{}", result.error().message);
+    result = {};
+  }
+  spdlog::info("stopping");
   control_thread_->run_and_wait([this] { start_scrub_ = nullptr; });
   return result;
 }

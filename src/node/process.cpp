@@ -55,14 +55,15 @@ Result<void> initialize_process(std::string_view node_name, uint16_t control_por
 void terminate_with_error(const Error& error) {
   const std::scoped_lock lock(termination_mutex);
   if (termination_result) termination_result = tl::unexpected(error);
-  kill(getpid(), SIGTERM);
+  request_termination();
 }
+
+void request_termination() { kill(getpid(), SIGTERM); }
 
 Result<void> wait_for_termination() {
   const sigset_t signals = get_termination_signals();
   int signal_number = 0;
   SYMBLOCK_CHECK(sigwait(&signals, &signal_number) == 0);
-  spdlog::info("stopping");
   const std::scoped_lock lock(termination_mutex);
   return termination_result;
 }

@@ -22,7 +22,9 @@ Result<void> initialize_process(std::string_view node_name, uint16_t control_por
 
 // Makes wait_for_termination return `error`. Thread-safe.
 void terminate_with_error(const Error& error);
-// Returns after SIGTERM, SIGINT or terminate_with_error.
+// Makes wait_for_termination return. Thread-safe.
+void request_termination();
+// Returns after SIGTERM, SIGINT, request_termination or terminate_with_error.
 Result<void> wait_for_termination();
 
 // Repeats `attempt`, which returns a Result, while it fails with EWOULDBLOCK, for as long as a

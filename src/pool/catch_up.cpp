@@ -1,6 +1,7 @@
 #include "pool/catch_up.hpp"
 
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -120,6 +121,11 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
   const bool has_in_sync =
       count_pool_replicas(context_.get_base(base_index), ReplicaState::kInSync) != 0;
   const bool is_retained = context_.find_own_replica(base_index)->state == ReplicaState::kRetained;
+  if (has_in_sync && !is_retained &&
+      is_rebuild_postponed(context_.get_map(), context_.get_base(base_index))) {
+    record_probe("pool.rebuild_postponed");
+    co_return PoolStatus::kStale;
+  }
   if (!has_in_sync) record_probe("pool.merge");
   const PullOptions options{
       .base_index = base_index,

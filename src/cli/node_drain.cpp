@@ -1,0 +1,63 @@
+#include "cli/node_drain.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/units.hpp"
+#include "cli/cluster_status.hpp"
+#include "cli/command_error.hpp"
+#include "cli/output.hpp"
+#include "map/drain_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kProgressTimeout = std::chrono::seconds(60);
+
+size_t count_remaining_copies(const ClusterMap& map, const std::vector<std::string>& names) {
+  size_t count = 0;
+  for (const std::string& name : names) {
+    const Node* node = map.find_node(name);
+    if (node == nullptr) continue;
+    if (!node->is_draining) throw CommandError("{} was resumed before it was drained", name);
+    count += count_node_copies(map, *node);
+  }
+  return count;
+}
+
+}  // namespace
+
+void start_drains(ClusterConnection& connection, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    connection.apply_change({.operation = AdminOperation::kDrainNode, .name = name});
+  }
+}
+
+void wait_for_drains(ClusterConnection& connection, const std::vector<std::string>& names) {
+  const size_t initial_count = count_remaining_copies(*connection.get_map(), names);
+  size_t lowest_count = initial_count;
+  auto progress_time = Clock::now();
+  for (ProgressPrinter progress;; std::this_thread::sleep_for(kPollInterval)) {
+    const ClusterStatus status = require_success(fetch_status(connection));
+    const size_t count = count_remaining_copies(*status.map, names);
+    if (count == 0) return;
+    const uint64_t copy_rate =
+        status.get_copy_rate(NodeRole::kController) + status.get_copy_rate(NodeRole::kPool);
+    if (count < lowest_count || copy_rate != 0) progress_time = Clock::now();
+    lowest_count = std::min(lowest_count, count);
+    progress.report_progress(fmt::format("Draining {}: {} of {} slice copies left, copying {}/s",
+                                         format_name_list(names), count, initial_count,
+                                         format_size(copy_rate)));
+    if (Clock::now() - progress_time > kProgressTimeout) {
+      throw CommandError("no progress for {}, with {} slice copies left; the drain continues\n  {}",
+                         format_duration(kProgressTimeout), count,
+                         fmt::join(status.list_risks(), "\n  "));
+    }
+  }
+}
+
+}  // namespace symblock

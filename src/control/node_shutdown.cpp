@@ -1,0 +1,118 @@
+#include "control/node_shutdown.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock {
+
+void NodeShutdown::start(std::function<void()> callback) {
+  callback_ = std::move(callback);
+  start_time_ = progress_time_ = context_.get_running_time();
+}
+
+void NodeShutdown::handle_tick() {
+  if (context_.get_map() != nullptr) expire_awaited_restarts();
+  if (callback_ && advance_shutdown()) std::exchange(callback_, nullptr)();
+}
+
+bool NodeShutdown::advance_shutdown() {
+  const MapPointer& map = context_.get_map();
+  const Node* node = map == nullptr ? nullptr : map->find_node(context_.node.name);
+  if (node == nullptr || node->incarnation != context_.node.incarnation) return true;
+  if (std::exchange(planned_version_, map->version) != map->version) {
+    step_ = plan_shutdown_step(*map, *node);
+  }
+  record_progress(step_);
+  const Timestamp now = context_.get_running_time();
+  const ShutdownOptions& options = context_.options.shutdown;
+  if (step_.action == ShutdownAction::kExit && !is_proposing_) {
+    // The other nodes get the announcement of the last step before the connections close.
+    return now - commit_time_ >= context_.options.heartbeat_interval;
+  }
+  if (has_timed_out()) {
+    record_probe("control.shutdown_timeout");
+    const std::string& database_error = context_.proposer.get_database_error();
+    spdlog::warn("the shutdown has timed out, and the cache or disk keeps its data: {}",
+                 database_error.empty() && step_.action == ShutdownAction::kWait
+                     ? fmt::format("waited for {} {}", step_.awaited_count,
+                                   step_.awaited_description)
+                     : fmt::format("etcd is unavailable ({})", database_error));
+    return true;
+  }
+  if (step_.action == ShutdownAction::kWait) {
+    if (now >= next_log_time_) {
+      next_log_time_ = now + std::chrono::seconds(1);
+      spdlog::info("shutting down: waiting for {} {}", step_.awaited_count,
+                   step_.awaited_description);
+    }
+  } else if (!is_proposing_ && (step_.action != ShutdownAction::kEvict ||
+                                now - *start_time_ >= options.min_eviction_delay)) {
+    propose_step(node->id, step_.action);
+  }
+  return false;
+}
+
+void NodeShutdown::record_progress(const ShutdownStep& step) {
+  uint64_t destaged_bytes = 0;
+  for (const ShardMetrics& shard : context_.metrics) {
+    destaged_bytes += shard.destaged_bytes + shard.pool_written_bytes;
+  }
+  // A destage may clean no slice until it is nearly complete.
+  const bool is_destaging = std::exchange(destaged_bytes_, destaged_bytes) != destaged_bytes &&
+                            context_.get_map()->settings.is_stopping;
+  if (is_destaging || step.action != lowest_step_.action ||
+      step.awaited_description != lowest_step_.awaited_description ||
+      step.awaited_count < lowest_step_.awaited_count) {
+    lowest_step_ = step;
+    progress_time_ = context_.get_running_time();
+  }
+}
+
+bool NodeShutdown::has_timed_out() const {
+  const ShutdownOptions& options = context_.options.shutdown;
+  const Timestamp now = context_.get_running_time();
+  const bool is_waiting_for_database =
+      is_proposing_ || !context_.proposer.get_database_error().empty();
+  return now - *start_time_ >= options.total_timeout ||
+         now - progress_time_ >=
+             (is_waiting_for_database ? options.database_timeout : options.progress_timeout);
+}
+
+void NodeShutdown::propose_step(NodeId id, ShutdownAction action) {
+  is_proposing_ = true;
+  const auto transition = [this, id, action](MapEditor& editor) -> Result<void> {
+    if (context_.get_admitted_id(editor.get_map()) != id) {
+      return make_error(ESTALE, "node {} is not up with this incarnation", id);
+    }
+    return apply_shutdown_step(editor, id, action).map([&] {
+      if (action == ShutdownAction::kEvict) maintainer_.repair_placement(editor);
+    });
+  };
+  context_.proposer.propose(transition, Urgency::kImmediate, [this](const Result<void>&) {
+    is_proposing_ = false;
+    commit_time_ = context_.get_running_time();
+  });
+}
+
+void NodeShutdown::expire_awaited_restarts() {
+  const Timestamp now = context_.get_running_time();
+  if (std::ranges::none_of(std::views::values(*context_.get_map()->nodes), is_restart_awaited)) {
+    restart_wait_start_time_ = now;
+  }
+  if (now - restart_wait_start_time_ < context_.options.shutdown.pool_restart_timeout ||
+      context_.get_admitted_id(*context_.get_map()) != context_.get_planner_id()) {
+    return;
+  }
+  restart_wait_start_time_ = now;
+  const auto transition = [](MapEditor& editor) -> Result<void> {
+    if (cancel_awaited_restarts(editor)) return {};
+    return make_error(EALREADY, "no restart is awaited");
+  };
+  context_.proposer.propose(transition, Urgency::kBatched);
+}
+
+}  // namespace symblock

@@ -1,0 +1,47 @@
+// Takes this node through the steps of a planned shutdown, with a timeout on each of them.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "control/control_context.hpp"
+#include "control/map_maintainer.hpp"
+#include "map/drain_transitions.hpp"
+
+namespace symblock {
+
+class NodeShutdown {
+ public:
+  NodeShutdown(ControlContext& context, MapMaintainer& maintainer)
+      : context_(context), maintainer_(maintainer) {}
+
+  // `callback` runs once, from a tick, when the process may exit.
+  void start(std::function<void()> callback);
+  [[nodiscard]] bool is_started() const { return start_time_.has_value(); }
+  // Call it on every node, since the planner ends the wait for other nodes' restarts.
+  void handle_tick();
+
+ private:
+  // Returns true once the process may exit.
+  bool advance_shutdown();
+  void record_progress(const ShutdownStep& step);
+  [[nodiscard]] bool has_timed_out() const;
+  void propose_step(NodeId id, ShutdownAction action);
+  void expire_awaited_restarts();
+
+  ControlContext& context_;
+  MapMaintainer& maintainer_;
+  std::function<void()> callback_;
+  std::optional<Timestamp> start_time_;
+  Timestamp progress_time_{};
+  Timestamp commit_time_{};  // Of the newest step.
+  Timestamp next_log_time_{};
+  MapVersion planned_version_ = 0;
+  ShutdownStep step_;
+  ShutdownStep lowest_step_;  // The lowest awaited_count so far of the current wait.
+  uint64_t destaged_bytes_ = 0;
+  bool is_proposing_ = false;
+  Timestamp restart_wait_start_time_{};
+};
+
+}  // namespace symblock

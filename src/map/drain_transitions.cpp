@@ -1,0 +1,218 @@
+#include "map/drain_transitions.hpp"
+
+#include <algorithm>
+#include <cerrno>
+#include <set>
+
+#include "base/test_hooks.hpp"
+#include "map/node_transitions.hpp"
+#include "map/pool_placement.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kControllersPerSlowDrain = 8;
+
+bool is_drained_as_slow(const Node* node) {
+  return node != nullptr && node->is_draining && node->drain_reason == DrainReason::kSlow;
+}
+
+template <typename Predicate>
+size_t count_slices(const ClusterMap& map, Predicate predicate) {
+  return std::ranges::count_if(map.get_slices(), predicate);
+}
+
+template <typename Predicate>
+size_t count_domains(const ClusterMap& map, NodeRole role, Predicate predicate) {
+  std::set<std::string_view> domains;
+  for (const Node* node : map.list_up_nodes(role)) {
+    if (predicate(*node)) domains.insert(node->failure_domain);
+  }
+  return domains.size();
+}
+
+ShutdownStep wait_or_continue(size_t count, std::string_view description, ShutdownAction action) {
+  return count == 0 ? ShutdownStep{action}
+                    : ShutdownStep{ShutdownAction::kWait, description, count};
+}
+
+bool are_all_controllers_shutting_down(const ClusterMap& map) {
+  const std::vector<const Node*> controllers = map.list_up_nodes(NodeRole::kController);
+  return !controllers.empty() && std::ranges::all_of(controllers, &Node::is_shutting_down);
+}
+
+// Nothing is evicted from a stopped cluster, so that its restart rebuilds nothing.
+ShutdownStep plan_step_in_stopped_cluster(const ClusterMap& map) {
+  const auto can_be_destaged = [&](const Slice& slice) {
+    return slice.may_be_dirty && has_copy_if(slice, [&](const CacheCopy& copy) {
+             return map.is_node_up(copy.shard.node);
+           });
+  };
+  return wait_or_continue(count_slices(map, can_be_destaged), "slices to be destaged",
+                          ShutdownAction::kExit);
+}
+
+ShutdownStep plan_controller_step(const ClusterMap& map, const Node& node) {
+  if (are_all_controllers_shutting_down(map)) return {ShutdownAction::kStopCluster};
+  if (check_drain_targets(map, node)) {
+    return wait_or_continue(count_node_copies(map, node), "slice copies to move",
+                            ShutdownAction::kEvict);
+  }
+  const auto is_only_copy = [&](const Slice& slice) {
+    return slice.may_be_dirty && !slice.mirror &&
+           (slice.home ? slice.home->shard.node == node.id : has_copy_on_node(slice, node.id));
+  };
+  return wait_or_continue(count_slices(map, is_only_copy), "slices to be mirrored or destaged",
+                          ShutdownAction::kEvict);
+}
+
+ShutdownStep plan_pool_step(const ClusterMap& map, const Node& node) {
+  if (are_all_controllers_shutting_down(map)) {
+    return {ShutdownAction::kWait, "controllers to stop the cluster",
+            map.list_up_nodes(NodeRole::kController).size()};
+  }
+  const auto is_only_replica = [&](const auto& base) {
+    return count_pool_replicas(*base, ReplicaState::kInSync) == 1 &&
+           std::ranges::any_of(base->pool_replicas, [&](const PoolReplica& replica) {
+             return replica.shard.node == node.id && replica.state == ReplicaState::kInSync;
+           });
+  };
+  return wait_or_continue(std::ranges::count_if(map.base_slices, is_only_replica),
+                          "base slices to get a second replica", ShutdownAction::kEvict);
+}
+
+void begin_shutdown(MapEditor& editor, Node node) {
+  node.is_shutting_down = true;
+  if (node.role == NodeRole::kPool) {
+    // This node waits for second replicas, so their rebuild must not wait for another node.
+    cancel_awaited_restarts(editor);
+  } else if (!node.is_draining || node.drain_reason == DrainReason::kSlow) {
+    node.is_draining = true;
+    node.drain_reason = DrainReason::kShutdown;
+  }
+  editor.put_node(node);
+}
+
+}  // namespace
+
+std::string_view get_drain_reason_name(const Node& node) {
+  if (node.drain_reason == DrainReason::kSlow) return "slow";
+  return node.drain_reason == DrainReason::kShutdown ? "shutdown" : "administrator";
+}
+
+size_t count_node_copies(const ClusterMap& map, const Node& node) {
+  if (node.role == NodeRole::kController) {
+    return count_slices(map, [&](const Slice& slice) { return has_copy_on_node(slice, node.id); });
+  }
+  return std::ranges::count_if(map.base_slices, [&](const auto& base) {
+    return std::ranges::any_of(base->pool_replicas, [&](const PoolReplica& replica) {
+      return replica.shard.node == node.id;
+    });
+  });
+}
+
+size_t count_up_domains(const ClusterMap& map, NodeRole role) {
+  return count_domains(map, role, [](const Node&) { return true; });
+}
+
+Result<void> check_drain_targets(const ClusterMap& map, const Node& node) {
+  const size_t domain_count = count_domains(map, node.role, [&](const Node& target) {
+    return target.id != node.id && !target.is_draining;
+  });
+  if (domain_count >= 2) return {};
+  return make_error(EBUSY,
+                    "{} cannot be drained: the other {} that are up and not draining are in {} "
+                    "failure domains, and two copies need 2",
+                    node.name, node.role == NodeRole::kPool ? "pool nodes" : "controllers",
+                    domain_count);
+}
+
+Result<void> drain_node(MapEditor& editor, std::string_view name) {
+  if (const Node* node = editor.get_map().find_node(name)) {
+    if (auto result = check_drain_targets(editor.get_map(), *node); !result) return result;
+  }
+  return set_node_draining(editor, name, true);
+}
+
+Result<void> drain_slow_controller(MapEditor& editor, NodeId id, bool is_backoff_reset) {
+  const ClusterMap& map = editor.get_map();
+  const std::vector<const Node*> controllers = map.list_up_nodes(NodeRole::kController);
+  const size_t drained_count = std::ranges::count_if(controllers, is_drained_as_slow);
+  if (!map.is_node_up(id) || map.find_node(id)->is_draining || map.settings.is_stopping ||
+      drained_count >= std::max<size_t>(1, controllers.size() / kControllersPerSlowDrain)) {
+    return make_error(EBUSY, "controller {} is not to be drained now", id);
+  }
+  Node node = *map.find_node(id);
+  return check_drain_targets(map, node).map([&] {
+    node.is_draining = true;
+    node.drain_reason = DrainReason::kSlow;
+    node.slow_drain_count = is_backoff_reset ? 1 : node.slow_drain_count + 1;
+    editor.put_node(node);
+  });
+}
+
+Result<void> resume_slow_controller(MapEditor& editor, NodeId id) {
+  const Node* node = editor.get_map().find_node(id);
+  if (!is_drained_as_slow(node)) return make_error(ESTALE, "node {} is not drained as slow", id);
+  return set_node_draining(editor, node->name, false);
+}
+
+ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node) {
+  if (!node.is_up) {
+    // The cache file backs these slices until their homes have destaged or re-mirrored them.
+    const auto is_retained = [&](const Slice& slice) {
+      return slice.home && has_copy_on_node(slice, node.id);
+    };
+    return wait_or_continue(count_slices(map, is_retained), "slices to be mirrored or destaged",
+                            ShutdownAction::kExit);
+  }
+  if (map.settings.is_stopping) return plan_step_in_stopped_cluster(map);
+  if (!node.is_shutting_down) return {ShutdownAction::kBegin};
+  return node.role == NodeRole::kPool ? plan_pool_step(map, node) : plan_controller_step(map, node);
+}
+
+Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction action) {
+  const Node* node = editor.get_map().find_node(id);
+  if (node == nullptr || plan_shutdown_step(editor.get_map(), *node).action != action) {
+    return make_error(ESTALE, "the next shutdown step of node {} has changed", id);
+  }
+  if (action == ShutdownAction::kBegin) {
+    begin_shutdown(editor, *node);
+  } else if (action == ShutdownAction::kStopCluster) {
+    record_probe("map.shutdown_stops_cluster");
+    stop_cluster(editor);
+  } else {
+    SYMBLOCK_CHECK(action == ShutdownAction::kEvict);
+    evict_node(editor, id);
+  }
+  return {};
+}
+
+bool is_restart_awaited(const Node& node) {
+  return node.role == NodeRole::kPool && !node.is_up && node.is_shutting_down;
+}
+
+bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base) {
+  return std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
+    return is_restart_awaited(*map.find_node(replica.shard.node));
+  });
+}
+
+bool cancel_awaited_restarts(MapEditor& editor) {
+  const ClusterMap& map = editor.get_map();
+  std::vector<Node> nodes;
+  std::ranges::copy_if(std::views::values(*map.nodes), std::back_inserter(nodes),
+                       is_restart_awaited);
+  if (nodes.empty()) return false;
+  // A new pool epoch makes the replacements examine their base slice again.
+  for (size_t index = 0; index < map.base_slices.size(); ++index) {
+    if (is_rebuild_postponed(map, *map.base_slices[index])) editor.edit_pool_placement(index);
+  }
+  for (Node& node : nodes) {
+    node.is_shutting_down = false;
+    editor.put_node(node);
+  }
+  return true;
+}
+
+}  // namespace symblock

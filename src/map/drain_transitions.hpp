@@ -1,0 +1,59 @@
+// The map's part in drains and planned shutdowns. docs/operations.md describes the behavior.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include "map/map_editor.hpp"
+
+namespace symblock {
+
+// Returns "administrator", "shutdown" or "slow".
+std::string_view get_drain_reason_name(const Node& node);
+
+// Returns the number of cached copies or pool replicas on the node, in any state.
+size_t count_node_copies(const ClusterMap& map, const Node& node);
+
+// Returns the number of failure domains that have a node of `role` that is up.
+size_t count_up_domains(const ClusterMap& map, NodeRole role);
+
+// Fails unless other nodes that are up and not draining can hold both copies of every slice.
+Result<void> check_drain_targets(const ClusterMap& map, const Node& node);
+
+// An administrator's drain. Fails if check_drain_targets does.
+Result<void> drain_node(MapEditor& editor, std::string_view name);
+
+// Drains the controller with DrainReason::kSlow. Fails if it is draining, if check_drain_targets
+// fails, or if an eighth of the controllers, or at least one, is drained for that reason.
+Result<void> drain_slow_controller(MapEditor& editor, NodeId id, bool is_backoff_reset);
+// Fails unless the controller is draining with DrainReason::kSlow.
+Result<void> resume_slow_controller(MapEditor& editor, NodeId id);
+
+enum class ShutdownAction : uint8_t {
+  kBegin,        // Set is_shutting_down, and drain a controller.
+  kWait,         // Exiting now would reduce redundancy or availability.
+  kStopCluster,  // Every controller is shutting down, so the dirty data must go to the pool.
+  kEvict,        // Other nodes have everything that they need to take over.
+  kExit,
+};
+
+struct ShutdownStep {
+  ShutdownAction action = ShutdownAction::kExit;
+  // For kWait: what is awaited, as a plural noun phrase, and how many of those remain.
+  std::string_view awaited_description;
+  size_t awaited_count = 0;
+};
+
+// Returns the next step of a node that is to exit.
+ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node);
+// Makes the map change of `action`. Fails with ESTALE unless that is the node's next step.
+Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction action);
+
+// Whether the node is a pool node that has shut down and is expected back.
+bool is_restart_awaited(const Node& node);
+// Whether the replacement of a retained replica takes writes only, and copies no old data yet.
+bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base);
+// Starts the postponed rebuilds. Returns false, without edits, if no restart is awaited.
+bool cancel_awaited_restarts(MapEditor& editor);
+
+}  // namespace symblock

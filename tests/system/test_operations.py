@@ -1,0 +1,210 @@
+"""Drains, planned restarts, and adding and removing nodes."""
+
+import contextlib
+import os
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from fault_campaign.load import Load, LoadOptions
+from harness import wait_until
+from harness.cluster import has_exited
+from volume_data import (LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
+                         empty_caches, overwrite_volume)
+
+# No node of an overloaded test machine is evicted by mistake, which would cost a copy.
+GENEROUS_FAILURE_TIMEOUT = "20s"
+
+
+@contextlib.contextmanager
+def run_verified_load(cluster):
+    """On exit, requires that the recorded histories have no error and no wrong answer."""
+    with contextlib.ExitStack() as stack:
+        loads = []
+        for access, rate in (("library", 500), ("agent", 200)):
+            loads.append(Load(cluster, access, LoadOptions("vireo", access, rate),
+                              ["--threads=1", "--hosts=20"]))
+            stack.callback(loads[-1].kill)
+        for load in loads:
+            load.wait_for_traffic()
+        yield
+        for load in loads:
+            load.check_running()
+            load.interrupt()
+        for load in loads:
+            result = load.collect_result(allows_errors=False)
+            assert result["violations"] == []
+            assert (result["exit_status"], result["io_errors"], result["wrong_answers"]) == (0, 0, 0)
+            assert result["operations"] > 0
+
+
+@contextlib.contextmanager
+def assert_always_mirrored(cluster):
+    """Polls the status, and requires that every slice always has a home and a mirror."""
+    statuses = []
+    is_finished = threading.Event()
+
+    def poll_status():
+        while not is_finished.wait(0.05):
+            statuses.append(cluster.get_status())
+
+    thread = threading.Thread(target=poll_status)
+    thread.start()
+    try:
+        yield
+        assert thread.is_alive()
+    finally:
+        is_finished.set()
+        thread.join()
+    assert max(status["dirty_bytes"] for status in statuses) > 0
+    assert {(status["single_copy_bytes"], status["slices"]["unmirrored"],
+             status["slices"]["without_home"]) for status in statuses} == {(0, 0, 0)}
+
+
+def terminate_nodes(cluster, *names):
+    processes = [cluster.find_process(name) for name in names]
+    for process in processes:
+        process.terminate()
+    wait_until(lambda: all(map(has_exited, processes)), f"the exit of {names}")
+
+
+def wait_for_homes(cluster, name):
+    wait_until(lambda: cluster.get_node_status(name)["home_slices"] > 0, f"homes on {name}")
+
+
+def test_rolling_restart_of_every_node_under_load(start_cluster):
+    cluster = start_cluster(controllers=4, etcd_members=3,
+                            failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+    with run_verified_load(cluster):
+        with assert_always_mirrored(cluster):
+            for name in cluster.get_node_names("controller"):
+                terminate_nodes(cluster, name)
+                # The drained cache holds nothing that is needed, as after a reboot.
+                cluster.erase_storage(name)
+                cluster.start_node(name)
+                wait_for_homes(cluster, name)
+        for name in cluster.get_node_names("pool") + cluster.get_node_names("etcd"):
+            terminate_nodes(cluster, name)
+            cluster.start_node(name)
+            if name.startswith("pool"):
+                cluster.wait_for_state(name, "up")
+            cluster.wait_for_health()
+            cluster.create_volume(f"after-{name}", MIB)
+
+
+def test_growth_from_4_to_8_controllers_and_back_under_load(start_cluster):
+    """The loads' client file lists only the controllers that are removed."""
+    cluster = start_cluster(controllers=4, failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+    old_names = cluster.get_node_names("controller")
+    old_cache_paths = [node.cache_path for node in cluster.get_nodes("controller")]
+    with run_verified_load(cluster), assert_always_mirrored(cluster):
+        new_names = cluster.run_command("add", "--dir", cluster.directory, "controller",
+                                        "--count", 4).stdout.split()
+        assert new_names == [f"controller-{number}" for number in range(5, 9)]
+        for name in new_names:
+            wait_for_homes(cluster, name)
+        cluster.run_command("remove", "--dir", cluster.directory, *old_names)
+        assert [node["name"] for node in cluster.get_status()["controllers"]] == new_names
+        assert cluster.get_node_names("controller") == new_names
+        assert_contents(cluster, "disk", create_filled_volume(cluster, "disk"))
+    assert not any(map(os.path.exists, old_cache_paths))
+
+
+def test_replacing_a_pool_node_under_load(cluster):
+    data = create_filled_volume(cluster, "disk", policy="write-through")
+    with run_verified_load(cluster):
+        assert cluster.run_command("add", "--dir", cluster.directory, "pool").stdout == "pool-4\n"
+        cluster.run_command("remove", "--dir", cluster.directory, "pool-1", "pool-2")
+    empty_caches(cluster)
+    assert [node["name"] for node in cluster.get_status()["pool_nodes"]] == ["pool-3", "pool-4"]
+    assert_contents(cluster, "disk", data)
+    result = cluster.run_command("remove", "--dir", cluster.directory, "pool-3", expected_status=1)
+    assert "expected at least 2" in result.stderr
+
+
+@pytest.mark.parametrize("role, key", [("controller", "home_slices"), ("pool", "replica_slices")])
+def test_drain_resume_and_remove(cluster, role, key):
+    name = f"{role}-1"
+    data = create_filled_volume(cluster, "disk", policy="write-through")
+    assert "drain or stop it first" in cluster.run_command(role, "remove", name,
+                                                           expected_status=1).stderr
+    cluster.run_command(role, "drain", name)
+    node = cluster.get_node_status(name)
+    assert (node["state"], node["drain_reason"], node[key]) == ("drained", "administrator", 0)
+    result = cluster.run_command(role, "drain", f"{role}-2", expected_status=1)
+    assert f"{role}-2 cannot be drained" in result.stderr
+    cluster.run_command(role, "resume", name)
+    wait_until(lambda: cluster.get_node_status(name)[key] > 0, f"copies on {name}")
+
+    process = cluster.find_process(name)
+    cluster.run_command(role, "drain", name)
+    cluster.run_command(role, "remove", name)
+    wait_until(lambda: has_exited(process), f"the exit of {name}")
+    cluster.wait_for_health()
+    assert_contents(cluster, "disk", data)
+
+
+def test_sigterm_to_all_storage_nodes_destages_everything(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    controller_names = cluster.get_node_names("controller")
+    terminate_nodes(cluster, *controller_names, *cluster.get_node_names("pool"))
+    cluster.destroy_nodes(*controller_names)
+    cluster.start()
+    assert cluster.get_status()["health"] == "ok"
+    assert_contents(cluster, "disk", data)
+
+
+def test_sigterm_to_one_of_two_controllers_leaves_no_single_copy(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    terminate_nodes(cluster, "controller-1")
+    cluster.destroy_nodes("controller-1", "controller-2")
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_sigterm_without_etcd_exits_and_keeps_the_cache(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    cluster.kill_nodes("etcd-1")
+    terminate_nodes(cluster, *cluster.get_node_names("controller"))
+    assert "etcd is unavailable" in Path(cluster.get_node("controller-1").log_path).read_text()
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_pool_nodes_planned_restart_postpones_the_rebuild(start_cluster):
+    cluster = start_cluster(failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+    create_filled_volume(cluster, "disk", policy="write-through")
+    terminate_nodes(cluster, "pool-1")
+    data = overwrite_volume(cluster, "disk")
+    status = cluster.get_status()
+    assert sum(node["copied_bytes_total"] for node in status["pool_nodes"]) == 0
+    assert status["seconds_until_redundant"] is None
+    assert "Redundancy returns after pool-1 has restarted" in "".join(status["risks"])
+    cluster.start_node("pool-1")
+    cluster.wait_for_health()
+    cluster.destroy_nodes("pool-2")
+    empty_caches(cluster)
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_slow_controller_is_drained(start_cluster):
+    """The controller runs for 10 ms at a time, and is never silent for the failure timeout."""
+    cluster = start_cluster(failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+    data = create_filled_volume(cluster, "disk")
+
+    def is_drained():
+        for _ in range(4):
+            with cluster.pause_node("controller-2"):
+                time.sleep(0.4)
+            time.sleep(0.01)
+        return cluster.get_node_status("controller-2")["drain_reason"] == "slow"
+
+    wait_until(is_drained, "the drain of controller-2")
+    cluster.wait_for_state("controller-2", "drained")
+    assert "normal speed: controller-2" in cluster.run_command("status").stdout
+    assert_contents(cluster, "disk", data)

@@ -1,0 +1,153 @@
+#include <gmock/gmock.h>
+
+#include "map/drain_transitions.hpp"
+#include "unit/control/control_cluster.hpp"
+
+namespace symblock {
+namespace {
+
+using enum AdminOperation;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// All times are simulated.
+class DrainTest : public testing::Test, public ControlCluster {
+ protected:
+  [[nodiscard]] const Node& get_node(const std::string& name) const {
+    return *get_map().find_node(name);
+  }
+
+  // Kills each process when its shutdown ends, and returns the time until the last one's.
+  Duration shut_down_nodes(const std::vector<std::string>& names) {
+    const Timestamp start_time = world.get_time();
+    std::vector<std::string> finished_names;
+    for (const std::string& name : names) {
+      nodes[name]->loop.shut_down([&finished_names, name] { finished_names.push_back(name); });
+    }
+    EXPECT_TRUE(wait_until([&] {
+      for (const std::string& name : finished_names) kill_node(name);
+      worst_health = std::max(worst_health, summarize_health(get_map()).health);
+      return finished_names.size() == names.size();
+    }));
+    return world.get_time() - start_time;
+  }
+
+  void set_lag(const std::string& name, Duration lag) { network.set_link_speed(name, lag / 2, 0); }
+
+  [[nodiscard]] std::vector<std::string> list_draining_nodes() const {
+    std::vector<std::string> names;
+    for (const auto& [id, node] : *get_map().nodes) {
+      if (node.is_draining) names.push_back(node.name);
+    }
+    return names;
+  }
+
+  Duration measure_until_draining_is(const std::string& name, bool is_draining) {
+    const Timestamp start_time = world.get_time();
+    EXPECT_TRUE(wait_until([&] { return get_node(name).is_draining == is_draining; }));
+    return world.get_time() - start_time;
+  }
+
+  Health worst_health = Health::kOk;  // During shut_down_nodes.
+};
+
+TEST_F(DrainTest, RefusesADrainThatLeavesOneFailureDomain) {
+  start_cluster(3);
+  for (const auto& [first, second] : {std::pair("c1", "c2"), std::pair("p1", "p2")}) {
+    ASSERT_TRUE(run_request({.operation = kDrainNode, .name = first}));
+    EXPECT_THAT(run_request({.operation = kDrainNode, .name = second}).error().message,
+                HasSubstr("are in 1 failure domains"));
+  }
+}
+
+TEST_F(DrainTest, RollingRestartKeepsEveryMirror) {
+  start_cluster(3);
+  for (const std::string name : {"c1", "c2", "c3"}) {
+    shut_down_nodes({name});
+    EXPECT_FALSE(is_up(name));
+    start_node(name);
+    ASSERT_TRUE(wait_until([&] { return count_node_copies(get_map(), get_node(name)) > 0; }));
+  }
+  EXPECT_EQ(worst_health, Health::kOk);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+}
+
+TEST_F(DrainTest, AdministratorsDrainOutlastsARestart) {
+  start_cluster();
+  ASSERT_TRUE(run_request({.operation = kDrainNode, .name = "c2"}));
+  shut_down_nodes({"c2"});
+  start_node("c2");
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_THAT(list_draining_nodes(), ElementsAre("c2"));
+}
+
+TEST_F(DrainTest, ShutdownOfAllButOneControllerKeepsEverySliceOnline) {
+  start_cluster(4);
+  EXPECT_LT(shut_down_nodes({"c1", "c2", "c3"}), options.shutdown.database_timeout);
+  EXPECT_EQ(worst_health, Health::kDegraded);
+  EXPECT_EQ(summarize_health(get_map()).dirty_count, 0);
+}
+
+TEST_F(DrainTest, ShutdownOfAllNodesStopsTheCluster) {
+  start_cluster(3);
+  EXPECT_LT(shut_down_nodes({"p1", "p2", "p3", "c1", "c2", "c3"}),
+            options.shutdown.database_timeout);
+  EXPECT_TRUE(get_map().settings.is_stopping);
+  EXPECT_EQ(summarize_health(get_map()).dirty_count, 0);
+  EXPECT_THAT(evicted_names, ElementsAre());
+  start_cluster(3);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+}
+
+TEST_F(DrainTest, ShutdownTimesOutWithoutTheDatabase) {
+  start_cluster();
+  network.set_isolated("c1", true);
+  EXPECT_LT(shut_down_nodes({"c1"}), options.shutdown.database_timeout + 1s);
+}
+
+TEST_F(DrainTest, PoolRestartIsAwaitedUntilItsTimeout) {
+  options.shutdown.pool_restart_timeout = 10s;
+  start_cluster();
+  shut_down_nodes({"p1"});
+  world.run_for(9s);
+  EXPECT_TRUE(is_restart_awaited(get_node("p1")));
+  world.run_for(2s);
+  EXPECT_FALSE(is_restart_awaited(get_node("p1")));
+}
+
+TEST_F(DrainTest, SlowControllerIsResumedWithBackoff) {
+  start_cluster();
+  for (const Duration resume_delay : {30s, 60s}) {
+    set_lag("c1", 60ms);
+    EXPECT_GE(measure_until_draining_is("c1", true), 9s);
+    world.run_for(40s);
+    EXPECT_EQ(count_node_copies(get_map(), get_node("c1")), 0);
+    set_lag("c1", 0ms);
+    const Duration delay = measure_until_draining_is("c1", false);
+    EXPECT_GE(delay, resume_delay - 1s);
+    EXPECT_LE(delay, resume_delay + 3s);
+  }
+  EXPECT_THAT(evicted_names, ElementsAre());
+}
+
+TEST_F(DrainTest, AtMostAnEighthOfTheControllersIsDrainedAsSlow) {
+  start_cluster(8);
+  set_lag("c3", 60ms);
+  set_lag("c6", 60ms);
+  world.run_for(30s);
+  EXPECT_EQ(list_draining_nodes().size(), 1);
+}
+
+TEST_F(DrainTest, NoControllerIsDrainedIfAllNodesLagOrOneLagsBriefly) {
+  start_cluster();
+  set_lag("c1", 100ms);
+  world.run_for(7s);
+  set_lag("c1", 0ms);
+  world.run_for(3s);
+  for (const auto& [name, node] : nodes) set_lag(name, name == "c1" ? 100ms : 20ms);
+  world.run_for(30s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+}
+
+}  // namespace
+}  // namespace symblock

@@ -17,6 +17,9 @@ struct ReplyTarget {
   uint64_t channel_id = 0;  // 0 if nobody waits.
   uint64_t tag = 0;
   uint32_t cost = 0;
+  // For the latency histogram. The time wraps around.
+  uint32_t arrival_microseconds : 31 = 0;
+  uint32_t is_write : 1 = 0;
 };
 
 // An uncommitted record.

@@ -1,4 +1,5 @@
-// `symblock up`, `start`, `add`, `remove` and `down`. `directory` is absolute. All throw CommandError.
+// `symblock up`, `start`, `add`, `remove` and `down`. `directory` is absolute. All throw
+// CommandError.
 #pragma once
 
 #include <filesystem>

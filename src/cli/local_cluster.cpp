@@ -27,12 +27,19 @@ LocalNode make_local_node(const std::filesystem::path& directory, const std::str
   return {.name = name, .role = role, .process = NodeProcess(directory, name)};
 }
 
+void set_metrics_endpoint(LocalNode& node, const std::optional<Endpoint>& endpoint) {
+  if (!endpoint) return;
+  node.metrics_uri = fmt::format("http://{}/metrics", format_endpoint_text(*endpoint));
+  if (endpoint->host == kLoopbackAddress) node.ports.push_back(endpoint->port);
+}
+
 LocalNode make_storage_node(const std::filesystem::path& directory, const NodeConfig& config,
                             const std::string& role) {
   LocalNode node = make_local_node(directory, config.name, role);
   node.ports.resize(config.shard_count + 1);
   std::iota(node.ports.begin(), node.ports.end(), config.control_endpoint.port);
   node.data_directory = config.data_directory;
+  set_metrics_endpoint(node, config.metrics_endpoint);
   return node;
 }
 
@@ -112,6 +119,7 @@ LocalCluster::LocalCluster(std::filesystem::path directory)
   for (const AgentConfig& agent : config_.agents) {
     set_nbd_endpoint(nodes_.emplace_back(make_local_node(directory_, agent.name, "agent")),
                      agent.nbd.endpoint);
+    set_metrics_endpoint(nodes_.back(), agent.metrics_endpoint);
   }
 }
 
@@ -151,6 +159,7 @@ void LocalCluster::write_node_list() const {
     const std::optional<pid_t> pid = node.process.read_last_pid();
     Json entry = {{"name", node.name}, {"role", node.role}, {"pid", pid ? Json(*pid) : Json()}};
     if (!node.nbd_uri.empty()) entry["nbd_uri"] = node.nbd_uri;
+    if (!node.metrics_uri.empty()) entry["metrics_uri"] = node.metrics_uri;
     if (!node.cache_path.empty()) {
       entry["cache_path"] = node.cache_path;
     } else if (!node.data_directory.empty()) {

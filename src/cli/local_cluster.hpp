@@ -28,6 +28,7 @@ struct LocalNode {
   std::filesystem::path cache_path;
   uint64_t cache_size = 0;
   std::string nbd_uri;
+  std::string metrics_uri;
 
   [[nodiscard]] bool is_etcd() const { return role == "etcd"; }
   [[nodiscard]] bool is_agent() const { return role == "agent"; }

@@ -47,7 +47,8 @@ NodeConfig make_node_config(std::string_view role, uint32_t number, uint32_t sha
           .control_endpoint = {kLoopbackAddress, allocate_ports(shard_count + 1)},
           .failure_domain = name,
           .shard_count = shard_count,
-          .data_directory = name};
+          .data_directory = name,
+          .metrics_endpoint = Endpoint{kLoopbackAddress, allocate_ports(1)}};
 }
 
 NbdConfig make_nbd_config(uint32_t thread_count) {
@@ -119,7 +120,8 @@ ClusterConfig make_local_config(const LocalSettings& settings,
     config.etcd_members.push_back(
         {name, kLoopbackAddress, allocate_ports(1), allocate_ports(1), name});
   }
-  config.agents.push_back({"agent", make_nbd_config(choose_thread_count(8, 4))});
+  config.agents.push_back({"agent", make_nbd_config(choose_thread_count(8, 4)),
+                           Endpoint{kLoopbackAddress, allocate_ports(1)}});
   require_success<UsageError>(validate_cluster_config(config));
   return config;
 }

@@ -38,16 +38,17 @@ std::map<NodeId, CopyCounts> count_copies(const ClusterMap& map) {
 Json describe_node(const ClusterStatus& status, const Node& node, const CopyCounts& counts) {
   const NodeMetrics* metrics = status.find_metrics(node.id);
   const ShardSample total = metrics != nullptr ? metrics->total : ShardSample{};
-  Json row = {{"name", node.name},
-              {"state", status.get_node_state(node)},
-              {"drain_reason", node.is_draining ? Json(get_drain_reason_name(node)) : Json()},
-              {"endpoint", format_endpoint_text(node.control_endpoint)},
-              {"failure_domain", node.failure_domain},
-              {"shards", node.shard_count},
-              {"capacity_bytes", total.capacity_bytes},
-              {"used_bytes", total.used_bytes},
-              {"busy_seconds_total", static_cast<double>(total.busy_nanoseconds) / 1e9},
-              {"syncing_slices", counts.syncing_count}};
+  Json row = {
+      {"name", node.name},
+      {"state", status.get_node_state(node)},
+      {"drain_reason", node.is_draining ? Json(get_drain_reason_name(node.drain_reason)) : Json()},
+      {"endpoint", format_endpoint_text(node.control_endpoint)},
+      {"failure_domain", node.failure_domain},
+      {"shards", node.shard_count},
+      {"capacity_bytes", total.capacity_bytes},
+      {"used_bytes", total.used_bytes},
+      {"busy_seconds_total", static_cast<double>(total.busy_nanoseconds) / 1e9},
+      {"syncing_slices", counts.syncing_count}};
   if (node.role == NodeRole::kPool) {
     row.update({{"replica_slices", counts.replica_count},
                 {"written_bytes_total", total.pool_written_bytes},

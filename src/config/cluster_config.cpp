@@ -25,6 +25,12 @@ EtcdConfig read_etcd(TableReader& reader) {
   return member;
 }
 
+std::optional<Endpoint> read_metrics_endpoint(TableReader& reader) {
+  Endpoint endpoint;
+  reader.read_endpoint("metrics_listen", endpoint);
+  return reader.has_key("metrics_listen") ? std::optional(endpoint) : std::nullopt;
+}
+
 void read_node(TableReader& reader, NodeConfig& node) {
   reader.require_keys({"name", "address", "port", "data_dir"});
   reader.read_string("name", node.name);
@@ -34,6 +40,7 @@ void read_node(TableReader& reader, NodeConfig& node) {
   reader.read_string("failure_domain", node.failure_domain);
   reader.read_integer("shards", node.shard_count);
   reader.read_path("data_dir", node.data_directory);
+  node.metrics_endpoint = read_metrics_endpoint(reader);
 }
 
 NbdConfig read_nbd(TableReader& reader) {
@@ -67,6 +74,7 @@ AgentConfig read_agent(TableReader& reader) {
   reader.require_keys({"name", "nbd_listen"});
   reader.read_string("name", agent.name);
   agent.nbd = read_nbd(reader);
+  agent.metrics_endpoint = read_metrics_endpoint(reader);
   return agent;
 }
 
@@ -95,13 +103,19 @@ toml::table make_table(const EtcdConfig& member) {
                      {"data_dir", member.data_directory.string()}};
 }
 
+void insert_metrics_endpoint(toml::table& table, const std::optional<Endpoint>& endpoint) {
+  if (endpoint) table.insert("metrics_listen", format_endpoint_text(*endpoint));
+}
+
 toml::table make_node_table(const NodeConfig& node) {
-  return toml::table{{"name", node.name},
-                     {"address", node.control_endpoint.host},
-                     {"port", int64_t{node.control_endpoint.port}},
-                     {"failure_domain", node.failure_domain},
-                     {"shards", int64_t{node.shard_count}},
-                     {"data_dir", node.data_directory.string()}};
+  toml::table table{{"name", node.name},
+                    {"address", node.control_endpoint.host},
+                    {"port", int64_t{node.control_endpoint.port}},
+                    {"failure_domain", node.failure_domain},
+                    {"shards", int64_t{node.shard_count}},
+                    {"data_dir", node.data_directory.string()}};
+  insert_metrics_endpoint(table, node.metrics_endpoint);
+  return table;
 }
 
 void insert_nbd(toml::table& table, const NbdConfig& nbd) {
@@ -126,6 +140,7 @@ toml::table make_table(const PoolConfig& pool) {
 toml::table make_table(const AgentConfig& agent) {
   toml::table table{{"name", agent.name}};
   insert_nbd(table, agent.nbd);
+  insert_metrics_endpoint(table, agent.metrics_endpoint);
   return table;
 }
 

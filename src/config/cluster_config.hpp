@@ -36,6 +36,7 @@ struct NodeConfig {
   std::string failure_domain;  // The file's default is the address.
   uint32_t shard_count = 1;
   std::filesystem::path data_directory;  // Holds the newest map, and a pool node's logs.
+  std::optional<Endpoint> metrics_endpoint;
 
   friend bool operator==(const NodeConfig&, const NodeConfig&) = default;
 };
@@ -64,6 +65,7 @@ struct PoolConfig : NodeConfig {
 struct AgentConfig {
   std::string name;  // Also the host name that owns the agent's sessions.
   NbdConfig nbd;
+  std::optional<Endpoint> metrics_endpoint;
 
   friend bool operator==(const AgentConfig&, const AgentConfig&) = default;
 };

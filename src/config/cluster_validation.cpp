@@ -47,6 +47,7 @@ class ClusterValidator {
     for (const AgentConfig& agent : config.agents) {
       begin_entry("agent", agent.name);
       check_nbd(agent.nbd);
+      check_metrics_endpoint(agent.metrics_endpoint);
     }
     context_.clear();
     check_value(pool_domains.size() >= 2, "number of [[pool]] failure domains", pool_domains.size(),
@@ -151,6 +152,14 @@ class ClusterValidator {
     }
     check_value(!node.failure_domain.empty(), "failure_domain", "''", "expected a name");
     reserve_path("data_dir", address, node.data_directory);
+    check_metrics_endpoint(node.metrics_endpoint);
+    if (node.metrics_endpoint) reserve_port("metrics_listen", address, node.metrics_endpoint->port);
+  }
+
+  void check_metrics_endpoint(const std::optional<Endpoint>& endpoint) {
+    if (!endpoint) return;
+    check_value(endpoint->port != 0, "metrics_listen", format_endpoint_text(*endpoint),
+                "expected ADDRESS:PORT");
   }
 
   void check_nbd(const NbdConfig& nbd) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/request_metrics.hpp"
 #include "base/types.hpp"
 #include "map/map_editor.hpp"
 
@@ -43,6 +44,7 @@ struct ShardMetrics {
   // Both roles: cache or log space.
   std::atomic<uint64_t> capacity_bytes{0};
   std::atomic<uint64_t> used_bytes{0};
+  RequestMetrics requests;  // Of hosts for a controller shard, and of homes for a pool shard.
 };
 
 // The control loop's services. Thread-safe.

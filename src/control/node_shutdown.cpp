@@ -36,11 +36,11 @@ bool NodeShutdown::advance_shutdown() {
   if (has_timed_out()) {
     record_probe("control.shutdown_timeout");
     const std::string& database_error = context_.proposer.get_database_error();
-    spdlog::warn("the shutdown has timed out, and the cache or disk keeps its data: {}",
-                 database_error.empty() && step_.action == ShutdownAction::kWait
-                     ? fmt::format("waited for {} {}", step_.awaited_count,
-                                   step_.awaited_description)
-                     : fmt::format("etcd is unavailable ({})", database_error));
+    spdlog::warn(
+        "the shutdown has timed out, and the cache or disk keeps its data: {}",
+        database_error.empty() && step_.action == ShutdownAction::kWait
+            ? fmt::format("waited for {} {}", step_.awaited_count, step_.awaited_description)
+            : fmt::format("etcd is unavailable ({})", database_error));
     return true;
   }
   if (step_.action == ShutdownAction::kWait) {

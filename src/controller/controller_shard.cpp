@@ -22,6 +22,7 @@ class ControllerShard::Implementation final : public MessageHandler {
         context_(reactor, messenger_, control, cache_region, options),
         timer_(reactor.add_timer(kTickInterval, [this] { handle_tick(); })),
         batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {
+    context_.request_metrics = &metrics_.requests;
     metrics_.capacity_bytes = context_.cache.arena.get_capacity() * kBlockSize;
   }
 

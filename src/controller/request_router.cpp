@@ -43,6 +43,11 @@ bool has_valid_checksums(const Request& request) {
   return true;
 }
 
+// Returns the batch's time since `start_microseconds`, modulo 2^31.
+uint32_t measure_microseconds(const Reactor& reactor, uint32_t start_microseconds) {
+  return (reactor.get_time() / std::chrono::microseconds(1) - start_microseconds) & INT32_MAX;
+}
+
 void recycle_buffer(ByteVector& buffer) {
   if (buffer.capacity() > kMaxRecycledBufferSize) buffer = ByteVector();
 }
@@ -57,8 +62,11 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   if (!header || !part) return false;
   const uint32_t cost =
       std::min(get_request_cost(header->operation, header->length), kMaxRequestSize);
+  const bool is_write =
+      header->operation == IoOperation::kWrite || header->operation == IoOperation::kTrim;
   const ReplyTarget reply{channel.get_id(), header->tag,
-                          header->operation == IoOperation::kPing ? 0 : cost};
+                          header->operation == IoOperation::kPing ? 0 : cost,
+                          measure_microseconds(context_.reactor, 0), is_write ? 1U : 0U};
   if (!charge_credits(channel, reply.cost)) return false;
   if (header->operation == IoOperation::kPing) {
     send_reply(reply, IoStatus::kOk);
@@ -162,6 +170,8 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   if (requester.is_host && target.cost != 0) {
     --requester.request_count;
     requester.cost -= target.cost;
+    context_.request_metrics->record_request(
+        target.is_write != 0, measure_microseconds(context_.reactor, target.arrival_microseconds));
   }
   return store_value(
       requester.channel->append_frame(MessageType::kIoReply, sizeof(IoReply) + body_size),

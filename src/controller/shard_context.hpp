@@ -69,6 +69,7 @@ struct ShardContext {
   ControlPort& control;
   ControllerOptions options;
   ShardCounters counters;
+  RequestMetrics* request_metrics = nullptr;
   WriteVersion last_write_version = 0;
   uint64_t next_activation_tag = 1;
   size_t intent_count = 0;

@@ -95,9 +95,9 @@ void begin_shutdown(MapEditor& editor, Node node) {
 
 }  // namespace
 
-std::string_view get_drain_reason_name(const Node& node) {
-  if (node.drain_reason == DrainReason::kSlow) return "slow";
-  return node.drain_reason == DrainReason::kShutdown ? "shutdown" : "administrator";
+std::string_view get_drain_reason_name(DrainReason reason) {
+  if (reason == DrainReason::kSlow) return "slow";
+  return reason == DrainReason::kShutdown ? "shutdown" : "administrator";
 }
 
 size_t count_node_copies(const ClusterMap& map, const Node& node) {

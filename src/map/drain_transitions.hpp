@@ -9,7 +9,7 @@
 namespace symblock {
 
 // Returns "administrator", "shutdown" or "slow".
-std::string_view get_drain_reason_name(const Node& node);
+std::string_view get_drain_reason_name(DrainReason reason);
 
 // Returns the number of cached copies or pool replicas on the node, in any state.
 size_t count_node_copies(const ClusterMap& map, const Node& node);

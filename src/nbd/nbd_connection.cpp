@@ -102,7 +102,7 @@ bool NbdConnection::negotiate(ByteSpan& input) {
         transmission_.emplace(
             *socket_, target, *client, context_.pool, context_.store,
             WriteOrder::create(context_.write_orders, context_.reactor, target.volume.id),
-            [this] { close(); });
+            [this] { close(); }, context_.reactor, context_.metrics);
         return transmit(input);
     }
   }

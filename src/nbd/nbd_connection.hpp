@@ -29,6 +29,7 @@ struct ThreadContext {
   ClusterAccess& cluster;
   RequestPool& pool;
   WaitingList& waiting_connections;  // Their owner calls resume after each batch.
+  RequestMetrics& metrics;
 };
 
 class NbdConnection final : public WaitingHook, private StreamHandler {

@@ -26,8 +26,8 @@ class ThreadWorker final : public NbdServer::Worker {
         cluster_(
             reactor, state.store, state.options, state.startup,
             [this] { connections_.remove_if(std::mem_fn(&nbd::NbdConnection::is_transmitting)); }),
-        context_{reactor,  state.store, state.options,       state.write_orders,
-                 cluster_, pool_,       waiting_connections_},
+        context_{reactor,  state.store, state.options,        state.write_orders,
+                 cluster_, pool_,       waiting_connections_, metrics_},
         batch_hook_(reactor.add_batch_hook([this] { resume_connections(); })),
         timer_(reactor.add_timer(state.options.check_interval, [this] { handle_tick(); })) {
     cluster_.maintain_session();
@@ -54,6 +54,7 @@ class ThreadWorker final : public NbdServer::Worker {
   }
 
   [[nodiscard]] bool is_ready() const override { return cluster_.has_session(); }
+  [[nodiscard]] const RequestMetrics& get_metrics() const override { return metrics_; }
 
  private:
   void resume_connections() {
@@ -73,6 +74,7 @@ class ThreadWorker final : public NbdServer::Worker {
     }
   }
 
+  RequestMetrics metrics_;
   nbd::RequestPool pool_;
   nbd::WaitingList waiting_connections_;
   std::list<nbd::NbdConnection> connections_;

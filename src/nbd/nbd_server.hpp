@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/request_metrics.hpp"
 #include "base/result.hpp"
 #include "client/client.hpp"
 #include "io/reactor.hpp"
@@ -52,6 +53,8 @@ class NbdServer {
     virtual Result<void> listen(const Endpoint& endpoint) = 0;
     // Whether the worker has an open session. Thread-safe.
     [[nodiscard]] virtual bool is_ready() const = 0;
+    // Thread-safe.
+    [[nodiscard]] virtual const RequestMetrics& get_metrics() const = 0;
   };
 
   // `store` may be empty, and outlives the server.

@@ -16,6 +16,7 @@ struct Request : BlockRequest, boost::intrusive::list_base_hook<> {
   RequestHeader header{};
   uint32_t capacity = 0;
   uint64_t write_epoch = 0;  // From WriteOrder.
+  Timestamp start_time{};
   std::unique_ptr<std::byte[]> storage;
 };
 

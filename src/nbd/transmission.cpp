@@ -11,14 +11,17 @@ namespace symblock::nbd {
 
 Transmission::Transmission(Connection& output, const Export& target, Client& client,
                            RequestPool& pool, MapStore& store, std::shared_ptr<WriteOrder> order,
-                           std::function<void()> handle_session_close)
+                           std::function<void()> handle_session_close, const Reactor& reactor,
+                           RequestMetrics& metrics)
     : output_(&output),
       export_(target),
       client_(client),
       pool_(pool),
       store_(store),
       order_(std::move(order)),
-      handle_session_close_(std::move(handle_session_close)) {}
+      handle_session_close_(std::move(handle_session_close)),
+      reactor_(reactor),
+      metrics_(metrics) {}
 
 Transmission::~Transmission() {
   close_output();
@@ -126,6 +129,7 @@ Transmission::Step Transmission::start_request() {
 Result<void> Transmission::submit_request(Request& request) {
   request.header = header_;
   request.handler = this;
+  request.start_time = reactor_.get_time();
   translate_command(header_, export_, request);
   if (header_.command == kCommandBlockStatus) {
     if (auto validation = validate_request(request, store_); !validation) return validation;
@@ -139,6 +143,10 @@ Result<void> Transmission::submit_request(Request& request) {
 
 void Transmission::handle_completion(BlockRequest& block_request, int error) {
   auto& request = static_cast<Request&>(block_request);
+  metrics_.record_request(
+      is_mutation(request.header.command),
+      (reactor_.get_time() - request.start_time) / std::chrono::microseconds(1));
+  if (error != 0) add_to_counter(metrics_.error_count, 1);
   // The write may still take effect, so the client must not take it as failed and go on.
   if (error == ESHUTDOWN) handle_session_close_();
   if (is_mutation(request.header.command)) order_->finish_write(request.write_epoch);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/request_metrics.hpp"
 #include "client/client.hpp"
 #include "nbd/negotiation.hpp"
 #include "nbd/request_pool.hpp"
@@ -26,7 +27,8 @@ class Transmission final : private CompletionHandler {
   // `handle_session_close` runs when a request fails because the client's session was closed.
   Transmission(Connection& output, const Export& target, Client& client, RequestPool& pool,
                MapStore& store, std::shared_ptr<WriteOrder> order,
-               std::function<void()> handle_session_close);
+               std::function<void()> handle_session_close, const Reactor& reactor,
+               RequestMetrics& metrics);
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~Transmission() override;
 
@@ -69,6 +71,8 @@ class Transmission final : private CompletionHandler {
   uint32_t payload_length_ = 0;  // Still to be received.
 
   const std::function<void()> handle_session_close_;
+  const Reactor& reactor_;
+  RequestMetrics& metrics_;
 };
 
 }  // namespace symblock::nbd

@@ -31,6 +31,14 @@ NbdService::NbdService(ThreadGroup threads, MapStore& store, NbdOptions options)
       workers_(threads_),
       listeners_(threads_) {}
 
+std::vector<const RequestMetrics*> NbdService::list_metrics() {
+  std::vector<const RequestMetrics*> metrics(threads_.size());
+  for (size_t index = 0; index < metrics.size(); ++index) {
+    metrics[index] = &workers_[index]->get_metrics();
+  }
+  return metrics;
+}
+
 // The endpoint is bound before any worker exists. A worker closes the open sessions of its name,
 // which a second process with the same configuration must not do.
 Result<void> NbdService::listen(const Endpoint& endpoint) {

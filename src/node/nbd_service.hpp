@@ -18,6 +18,9 @@ class NbdService {
                                                    const NbdConfig& nbd, const std::string& name,
                                                    uint64_t incarnation, MapStore& store);
 
+  // Returns one entry per thread.
+  [[nodiscard]] std::vector<const RequestMetrics*> list_metrics();
+
  private:
   NbdService(ThreadGroup threads, MapStore& store, NbdOptions options);
   Result<void> listen(const Endpoint& endpoint);

@@ -16,6 +16,7 @@ NodeRuntime::NodeRuntime(const ClusterConfig& config, const NodeConfig& node, No
             .control_endpoint = node.control_endpoint,
             .shard_count = node.shard_count,
             .incarnation = generate_identifier()},
+      metrics_endpoint_(node.metrics_endpoint),
       map_writer_(node.data_directory),
       metrics_(node.shard_count) {}
 
@@ -82,8 +83,21 @@ void NodeRuntime::create_control_loop() {
   });
 }
 
+MetricSources NodeRuntime::make_metric_sources() {
+  MetricSources sources{config_.cluster_id, node_.name, &store_, nbd_metrics_, &node_};
+  sources.read_node_metrics = [this] {
+    NodeMetrics metrics;
+    control_thread_->run_and_wait([&] { metrics = control_loop_->read_metrics(); });
+    return metrics;
+  };
+  for (const ShardMetrics& shard : metrics_) sources.shards.push_back(&shard.requests);
+  return sources;
+}
+
 Result<void> NodeRuntime::serve_until_terminated(uint64_t storage_id, const ReadyCallback& on_ready,
                                                  std::function<void()> start_scrub) {
+  const auto metrics_server = start_metrics_server(metrics_endpoint_, make_metric_sources());
+  if (!metrics_server) return tl::unexpected(metrics_server.error());
   Result<void> result;
   control_thread_->run_and_wait([&] {
     start_scrub_ = std::move(start_scrub);

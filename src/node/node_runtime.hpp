@@ -7,6 +7,7 @@
 #include "base/file_descriptor.hpp"
 #include "config/cluster_config.hpp"
 #include "control/control_loop.hpp"
+#include "metrics/metrics_server.hpp"
 #include "node/run_node.hpp"
 #include "node/stored_map.hpp"
 #include "node/thread_group.hpp"
@@ -30,6 +31,11 @@ class NodeRuntime {
   Result<void> serve_until_terminated(uint64_t storage_id, const ReadyCallback& on_ready,
                                       std::function<void()> start_scrub = {});
 
+  // Adds NBD counters to the metrics that serve_until_terminated serves.
+  void set_nbd_metrics(std::vector<const RequestMetrics*> threads) {
+    nbd_metrics_ = std::move(threads);
+  }
+
   [[nodiscard]] ControlPort& get_control_port() { return *control_loop_; }
   [[nodiscard]] const ThreadGroup& get_shard_threads() const { return shard_threads_; }
   [[nodiscard]] MapStore& get_map_store() { return store_; }
@@ -41,9 +47,12 @@ class NodeRuntime {
   NodeRuntime(const ClusterConfig& config, const NodeConfig& node, NodeRole role);
   Result<void> start_threads();
   void create_control_loop();
+  MetricSources make_metric_sources();
 
   const ClusterConfig& config_;
   Node node_;
+  std::optional<Endpoint> metrics_endpoint_;
+  std::vector<const RequestMetrics*> nbd_metrics_;
   FileDescriptor directory_lock_;
   MapStore store_;
   MapWriter map_writer_;

@@ -71,6 +71,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     nbd = NbdService::start(config, *controller.nbd, controller.name,
                             runtime.get_identity(0).incarnation, runtime.get_map_store());
     if (!nbd) return tl::unexpected(nbd.error());
+    runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
   return runtime.serve_until_terminated(identity->cache_id, on_ready);
 }
@@ -129,6 +130,9 @@ Result<void> serve_agent(const ClusterConfig& config, const AgentConfig& agent,
   MapStore store;
   const auto nbd = NbdService::start(config, agent.nbd, agent.name, /*incarnation=*/0, store);
   if (!nbd) return tl::unexpected(nbd.error());
+  const auto metrics_server = start_metrics_server(
+      agent.metrics_endpoint, {config.cluster_id, agent.name, &store, (*nbd)->list_metrics()});
+  if (!metrics_server) return tl::unexpected(metrics_server.error());
   if (on_ready) on_ready();
   return wait_for_termination();
 }

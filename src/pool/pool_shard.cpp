@@ -38,8 +38,12 @@ class PoolShard::Implementation final : public MessageHandler {
         !is_open_) {
       return false;
     }
-    const pool::RequestOrigin origin{channel.get_id(), load_value<uint64_t>(message.body.data()),
-                                     channel.get_peer().shard, message.map_version};
+    const pool::RequestOrigin origin{channel.get_id(),
+                                     load_value<uint64_t>(message.body.data()),
+                                     channel.get_peer().shard,
+                                     message.map_version,
+                                     message.type,
+                                     context_.scheduler.get_time()};
     switch (message.type) {
       case MessageType::kPoolWrite:
         return home_requests_.handle_write(origin, message.body);

@@ -54,6 +54,11 @@ std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus st
                                       size_t payload_size) const {
   Channel* channel = messenger.find_channel(origin.channel_id);
   if (channel == nullptr) return nullptr;
+  if (origin.type == MessageType::kPoolRead || origin.type == MessageType::kPoolWrite) {
+    metrics.requests.record_request(
+        origin.type == MessageType::kPoolWrite,
+        (scheduler.get_time() - origin.arrival_time) / std::chrono::microseconds(1));
+  }
   const PoolReply reply{origin.tag, status, is_serving && store.is_full() ? kPoolIsFull : 0};
   return store_value(channel->append_frame(MessageType::kPoolReply, sizeof reply + payload_size),
                      reply);

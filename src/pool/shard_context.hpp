@@ -14,6 +14,8 @@ struct RequestOrigin {
   uint64_t tag = 0;
   ShardId sender;
   MapVersion map_version = 0;
+  MessageType type{};
+  Timestamp arrival_time{};
 };
 
 // The operations that ShardContext::prepare_replica and a raised floor append at most.

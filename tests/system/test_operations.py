@@ -1,6 +1,7 @@
 """Drains, planned restarts, and adding and removing nodes."""
 
 import contextlib
+import dataclasses
 import os
 import threading
 import time
@@ -117,6 +118,7 @@ def test_replacing_a_pool_node_under_load(cluster):
     with run_verified_load(cluster):
         assert cluster.run_command("add", "--dir", cluster.directory, "pool").stdout == "pool-4\n"
         cluster.run_command("remove", "--dir", cluster.directory, "pool-1", "pool-2")
+    cluster.options = dataclasses.replace(cluster.options, pool_nodes=2)
     empty_caches(cluster)
     assert [node["name"] for node in cluster.get_status()["pool_nodes"]] == ["pool-3", "pool-4"]
     assert_contents(cluster, "disk", data)

@@ -59,6 +59,7 @@ class Node:
     cache_path: str = ""
     data_dir: str = ""
     log_path: str = ""
+    metrics_uri: str = ""
 
 
 class Cluster:

@@ -1,0 +1,127 @@
+# Prometheus alert rules for symblock. docs/monitoring.md says what to do about each.
+groups:
+  - name: symblock-data
+    rules:
+      - alert: SymblockDataLost
+        expr: max by (cluster) (symblock_cluster_slices{state="lost"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} slices lost every copy of some data. Run 'symblock recover'."
+      - alert: SymblockSlicesOffline
+        expr: max by (cluster) (symblock_cluster_slices{state=~"without_home|pool_offline"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests to {{ $value }} slices wait. 'symblock status' names the nodes to start."
+      - alert: SymblockSingleCopyData
+        expr: sum by (cluster) (symblock_single_copy_bytes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize1024 }}B of acknowledged writes are in one cache only."
+      - alert: SymblockRedundancyReduced
+        expr: >-
+          max by (cluster) (symblock_cluster_slices{state=~"unmirrored|pool_degraded"}) > 0
+          unless max by (cluster) (symblock_cluster_stopped) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} slices lack a mirror or a second pool replica."
+      - alert: SymblockClusterStopped
+        expr: max by (cluster) (symblock_cluster_stopped) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Every write waits for the pool until 'symblock cluster resume'."
+      - alert: SymblockUnrepairableBlocks
+        expr: increase(symblock_pool_unrepairable_blocks_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has damaged blocks without an intact replica."
+      - alert: SymblockDiskErrors
+        expr: >-
+          increase(symblock_pool_disk_errors_total[1h])
+          + increase(symblock_pool_repaired_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} fails or corrupts data."
+
+  - name: symblock-nodes
+    rules:
+      - alert: SymblockTargetDown
+        expr: up{job="symblock"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: SymblockNoController
+        expr: max by (cluster) (symblock_node_info) unless max by (cluster) (symblock_cluster_health)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller that is up answers scrapes."
+      - alert: SymblockNodesDown
+        expr: max by (cluster, role) (symblock_cluster_nodes{state="down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} {{ $labels.role }} nodes are down."
+      - alert: SymblockEtcdUnavailable
+        expr: avg by (cluster) (symblock_etcd_available) < 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most nodes cannot use etcd, so no takeover is possible."
+      - alert: SymblockControllerSlow
+        expr: symblock_node_draining{reason="slow"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} was drained because it is slow."
+
+  - name: symblock-capacity
+    rules:
+      - alert: SymblockPoolSpaceLow
+        expr: symblock_pool_used_bytes / symblock_pool_capacity_bytes > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is {{ $value | humanizePercentage }} full."
+      - alert: SymblockPoolAlmostFull
+        expr: symblock_pool_used_bytes / symblock_pool_capacity_bytes > 0.9
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} is {{ $value | humanizePercentage }} full. Writes fail once it is full."
+      # Only controllers that are meant to serve count, and only above 1,000 requests/s each.
+      - record: symblock:serving_host_operations:rate5m
+        expr: >-
+          rate(symblock_host_operations_total[5m])
+          unless on (cluster, node) (symblock_node_draining == 1 or symblock_node_admitted == 0)
+      - alert: SymblockLoadImbalance
+        expr: >-
+          max by (cluster) (symblock:serving_host_operations:rate5m)
+          / (avg by (cluster) (symblock:serving_host_operations:rate5m) > 1000) > 1.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The busiest controller has {{ $value | humanize }} times the mean load."
+      - alert: SymblockShardSaturated
+        expr: max by (cluster, node) (rate(symblock_shard_busy_seconds_total[5m])) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard of {{ $labels.node }} is {{ $value | humanizePercentage }} busy."
+      - alert: SymblockLatencyHigh
+        expr: >-
+          histogram_quantile(0.99, sum by (cluster, node, le)
+            (rate(symblock_request_duration_seconds_bucket[5m]))) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of latency on {{ $labels.node }} is above 20 ms."
+      - alert: SymblockHostErrors
+        expr: increase(symblock_nbd_errors_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "NBD requests through {{ $labels.node }} fail."

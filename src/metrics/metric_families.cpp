@@ -1,0 +1,203 @@
+#include "metrics/metric_families.hpp"
+
+#include <limits>
+#include <map>
+
+#include "map/drain_transitions.hpp"
+#include "map/map_health.hpp"
+
+namespace symblock {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricType;
+using Labels = std::vector<ClientMetric::Label>;
+
+// A name that ends in "_total" is a counter's, and any other is a gauge's.
+struct SampledMetric {
+  const char* name;
+  uint64_t ShardSample::* field;
+  const char* help;
+};
+
+constexpr std::array kControllerMetrics = std::to_array<SampledMetric>({
+    {"host_operations_total", &ShardSample::host_operation_count, "Requests executed as home."},
+    {"mirrored_records_total", &ShardSample::mirrored_record_count, "Records stored as mirror."},
+    {"forwarded_requests_total", &ShardSample::forwarded_request_count,
+     "Requests passed on to their home."},
+    {"read_misses_total", &ShardSample::read_miss_count, "Reads that needed the pool."},
+    {"write_through_records_total", &ShardSample::write_through_count,
+     "Records that waited for the pool."},
+    {"destaged_bytes_total", &ShardSample::destaged_bytes, "Dirty data written to the pool."},
+    {"synced_bytes_total", &ShardSample::synced_bytes, "Data sent to new mirrors."},
+    {"dirty_bytes", &ShardSample::dirty_bytes, "Data that is not in the pool yet, as home."},
+    {"single_copy_bytes", &ShardSample::single_copy_bytes, "Dirty data without a mirror."},
+    {"cache_used_bytes", &ShardSample::used_bytes, "Cache space that cannot be reused yet."},
+    {"cache_capacity_bytes", &ShardSample::capacity_bytes, "Cache space."},
+});
+
+constexpr std::array kPoolMetrics = std::to_array<SampledMetric>({
+    {"pool_written_bytes_total", &ShardSample::pool_written_bytes, "Data written by controllers."},
+    {"pool_read_bytes_total", &ShardSample::pool_read_bytes, "Data read by controllers."},
+    {"pool_copied_bytes_total", &ShardSample::pool_copied_bytes, "Data from other replicas."},
+    {"pool_relocated_bytes_total", &ShardSample::pool_relocated_bytes,
+     "Data moved by garbage collection."},
+    {"pool_scrubbed_bytes_total", &ShardSample::pool_scrubbed_bytes, "Data verified by scrubs."},
+    {"pool_repaired_blocks_total", &ShardSample::pool_repaired_block_count,
+     "Damaged blocks restored from another replica."},
+    {"pool_unrepairable_blocks_total", &ShardSample::pool_unrepairable_block_count,
+     "Damaged blocks without an intact replica."},
+    {"pool_disk_errors_total", &ShardSample::pool_disk_error_count, "Failed disk operations."},
+    {"pool_used_bytes", &ShardSample::used_bytes, "Stored data."},
+    {"pool_capacity_bytes", &ShardSample::capacity_bytes, "Space for data."},
+});
+
+// Adds the name prefix, and the labels `cluster` and `node`. The serializer escapes label values.
+class FamilyBuilder {
+ public:
+  explicit FamilyBuilder(const MetricSources& sources)
+      : common_labels_{{"cluster", fmt::format("{:016x}", sources.cluster_id)},
+                       {"node", sources.node_name}} {}
+
+  template <typename Value>
+  void add_value(std::string_view name, const char* help, Value value, const Labels& labels = {}) {
+    const MetricType type = name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
+    ClientMetric& metric = add_metric(name, help, type, labels);
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  }
+
+  // Adds one histogram per operation, summed over `threads`.
+  void add_latencies(std::string_view name, const char* help,
+                     const std::vector<const RequestMetrics*>& threads) {
+    for (const auto& [operation, field] :
+         {std::pair("read", &RequestMetrics::reads), std::pair("write", &RequestMetrics::writes)}) {
+      ClientMetric::Histogram& histogram =
+          add_metric(name, help, MetricType::Histogram, {{"operation", operation}}).histogram;
+      for (size_t index = 0; index < LatencyCounters::kBucketCount; ++index) {
+        for (const RequestMetrics* thread : threads) {
+          histogram.sample_count += (thread->*field).bucket_counts[index];
+        }
+        const uint64_t bound = LatencyCounters::kFirstBoundMicroseconds << index;
+        histogram.bucket.push_back({histogram.sample_count, static_cast<double>(bound) / 1e6});
+      }
+      histogram.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
+      for (const RequestMetrics* thread : threads) {
+        histogram.sample_sum += static_cast<double>((thread->*field).sum_microseconds) / 1e6;
+      }
+    }
+  }
+
+  std::vector<prometheus::MetricFamily> take_families() { return std::move(families_); }
+
+ private:
+  // The metrics of one family are added consecutively.
+  ClientMetric& add_metric(std::string_view name, const char* help, MetricType type,
+                           const Labels& labels) {
+    const std::string full_name = fmt::format("symblock_{}", name);
+    if (families_.empty() || families_.back().name != full_name) {
+      families_.push_back({.name = full_name, .help = help, .type = type});
+    }
+    ClientMetric& metric = families_.back().metric.emplace_back();
+    metric.label = common_labels_;
+    metric.label.insert(metric.label.end(), labels.begin(), labels.end());
+    return metric;
+  }
+
+  Labels common_labels_;
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+const char* get_role_name(NodeRole role) { return role == NodeRole::kPool ? "pool" : "controller"; }
+
+void add_cluster_metrics(FamilyBuilder& builder, const ClusterMap& map) {
+  const HealthSummary summary = summarize_health(map);
+  builder.add_value("cluster_health", "0 is ok, 1 degraded and 2 offline.", summary.health);
+  builder.add_value("cluster_stopped", "Whether the cluster is stopped.", map.settings.is_stopping);
+  builder.add_value("cluster_volumes", "Volumes.", map.volumes->size());
+  builder.add_value("cluster_sessions", "Open host sessions.", map.sessions->size());
+  for (const auto& [state, count] :
+       {std::pair("all", summary.slice_count), std::pair("syncing", summary.syncing_count),
+        std::pair("unmirrored", summary.unmirrored_count),
+        std::pair("pool_degraded", summary.pool_degraded_count),
+        std::pair("without_home", summary.homeless_count),
+        std::pair("pool_offline", summary.pool_offline_count),
+        std::pair("lost", summary.lost_count)}) {
+    builder.add_value("cluster_slices", "Slices by state. States overlap.", count,
+                      {{"state", state}});
+  }
+  for (const NodeRole role : {NodeRole::kController, NodeRole::kPool}) {
+    std::map<std::string, size_t> counts{{"up", 0}, {"draining", 0}, {"down", 0}};
+    for (const auto& [id, node] : *map.nodes) {
+      const char* up_state = node.is_draining ? "draining" : "up";
+      counts[node.is_up ? up_state : "down"] += node.role == role;
+    }
+    for (const auto& [state, count] : counts) {
+      builder.add_value("cluster_nodes", "Nodes in the map.", count,
+                        {{"role", get_role_name(role)}, {"state", state}});
+    }
+  }
+}
+
+void add_membership_metrics(FamilyBuilder& builder, const Node& node, const ClusterMap* map) {
+  const Node* entry = map == nullptr ? nullptr : map->find_node(node.name);
+  const bool is_admitted =
+      entry != nullptr && entry->is_up && entry->incarnation == node.incarnation;
+  builder.add_value("node_admitted", "Whether the map lists this process as up.", is_admitted);
+  for (const DrainReason reason :
+       {DrainReason::kAdministrator, DrainReason::kShutdown, DrainReason::kSlow}) {
+    builder.add_value("node_draining", "Whether the node is draining or drained.",
+                      is_admitted && entry->is_draining && entry->drain_reason == reason,
+                      {{"reason", std::string(get_drain_reason_name(reason))}});
+  }
+  // A process that is not admitted may have an old map.
+  if (is_admitted && node.role == NodeRole::kController) add_cluster_metrics(builder, *map);
+}
+
+void add_shard_metrics(FamilyBuilder& builder, const MetricSources& sources) {
+  const NodeMetrics metrics = sources.read_node_metrics();
+  const bool is_pool = sources.node->role == NodeRole::kPool;
+  builder.add_value("etcd_available", "Whether the node can read and change the map.",
+                    metrics.database_error.empty());
+  for (size_t index = 0; index < metrics.shards.size(); ++index) {
+    builder.add_value("shard_busy_seconds_total", "CPU time without idle polling.",
+                      static_cast<double>(metrics.shards[index].busy_nanoseconds) / 1e9,
+                      {{"shard", std::to_string(index)}});
+  }
+  using MetricList = std::span<const SampledMetric>;
+  for (const SampledMetric& metric : is_pool ? MetricList(kPoolMetrics) : kControllerMetrics) {
+    builder.add_value(metric.name, metric.help, metrics.total.*metric.field);
+  }
+  builder.add_latencies(is_pool ? "pool_request_duration_seconds" : "request_duration_seconds",
+                        "From the arrival of a request to its reply.", sources.shards);
+}
+
+void add_nbd_metrics(FamilyBuilder& builder, const std::vector<const RequestMetrics*>& threads) {
+  builder.add_latencies("nbd_request_duration_seconds",
+                        "From the start of an NBD request to its reply, failovers included.",
+                        threads);
+  uint64_t error_count = 0;
+  for (const RequestMetrics* thread : threads) error_count += thread->error_count;
+  builder.add_value("nbd_errors_total", "Valid NBD requests that failed.", error_count);
+}
+
+}  // namespace
+
+std::vector<prometheus::MetricFamily> collect_metric_families(const MetricSources& sources) {
+  FamilyBuilder builder(sources);
+  const Node* node = sources.node;
+  builder.add_value("node_info", "Always 1.", 1,
+                    {{"role", node == nullptr ? "agent" : get_role_name(node->role)},
+                     {"failure_domain", node == nullptr ? "" : node->failure_domain},
+                     {"version", SYMBLOCK_VERSION}});
+  const MapPointer map = sources.store->get_map();
+  builder.add_value("map_version", "The newest map that the process has.",
+                    map == nullptr ? 0 : map->version);
+  if (node != nullptr) {
+    add_membership_metrics(builder, *node, map.get());
+    add_shard_metrics(builder, sources);
+  }
+  if (!sources.nbd_threads.empty()) add_nbd_metrics(builder, sources.nbd_threads);
+  return builder.take_families();
+}
+
+}  // namespace symblock

@@ -1,0 +1,278 @@
+# For `promtool test rules`. Each alert has a time at which it is silent, and one at which it fires.
+rule_files: [../../packaging/monitoring/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - series: symblock_cluster_slices{cluster="c",node="a",state="lost"}
+        values: 0x4 3x30
+    alert_rule_test:
+      - {alertname: SymblockDataLost, eval_time: 4m}
+      - alertname: SymblockDataLost
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations:
+              summary: "3 slices lost every copy of some data. Run 'symblock recover'."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_cluster_slices{cluster="c",node="a",state="without_home"}
+        values: 0 9 0 0 7x30
+      - series: symblock_cluster_slices{cluster="c",node="b",state="without_home"}
+        values: 0 9 0 0 7x30
+    alert_rule_test:
+      - {alertname: SymblockSlicesOffline, eval_time: 1m}
+      - alertname: SymblockSlicesOffline
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations:
+              summary: "Requests to 7 slices wait. 'symblock status' names the nodes to start."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_single_copy_bytes{cluster="c",node="a"}
+        values: 0 4096 0 1048576x30
+      - series: symblock_single_copy_bytes{cluster="c",node="b"}
+        values: 0 0 0 1048576x30
+    alert_rule_test:
+      - {alertname: SymblockSingleCopyData, eval_time: 1m}
+      - alertname: SymblockSingleCopyData
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations:
+              summary: "2MiB of acknowledged writes are in one cache only."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_cluster_slices{cluster="c",node="a",state="unmirrored"}
+        values: 5x40
+      - series: symblock_cluster_stopped{cluster="c",node="a"}
+        values: 1x14 0x25
+    alert_rule_test:
+      - {alertname: SymblockRedundancyReduced, eval_time: 14m}
+      - alertname: SymblockRedundancyReduced
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations:
+              summary: "5 slices lack a mirror or a second pool replica."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_cluster_stopped{cluster="c",node="a"}
+        values: 1x30
+    alert_rule_test:
+      - {alertname: SymblockClusterStopped, eval_time: 10m}
+      - alertname: SymblockClusterStopped
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations:
+              summary: "Every write waits for the pool until 'symblock cluster resume'."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_pool_unrepairable_blocks_total{cluster="c",node="p"}
+        values: 0x4 1x30
+    alert_rule_test:
+      - {alertname: SymblockUnrepairableBlocks, eval_time: 4m}
+      - alertname: SymblockUnrepairableBlocks
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: p, severity: critical}
+            exp_annotations:
+              summary: "p has damaged blocks without an intact replica."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_pool_disk_errors_total{cluster="c",node="p"}
+        values: 0x30
+      - series: symblock_pool_repaired_blocks_total{cluster="c",node="p"}
+        values: 0x4 1x30
+    alert_rule_test:
+      - {alertname: SymblockDiskErrors, eval_time: 4m}
+      - alertname: SymblockDiskErrors
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: p, severity: warning}
+            exp_annotations:
+              summary: "The disk of p fails or corrupts data."
+
+  - interval: 1m
+    input_series:
+      - series: up{job="symblock",instance="a"}
+        values: 1 0x30
+      - series: up{job="other",instance="b"}
+        values: 0x30
+    alert_rule_test:
+      - {alertname: SymblockTargetDown, eval_time: 4m}
+      - alertname: SymblockTargetDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: symblock, instance: a, severity: warning}
+            exp_annotations:
+              summary: "a does not answer scrapes."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_node_info{cluster="c",node="p"}
+        values: 1x30
+      - series: symblock_cluster_health{cluster="c",node="a"}
+        values: 0x4 stale
+    alert_rule_test:
+      - {alertname: SymblockNoController, eval_time: 4m}
+      - alertname: SymblockNoController
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations:
+              summary: "No controller that is up answers scrapes."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_cluster_nodes{cluster="c",node="a",role="pool",state="down"}
+        values: 0 2x30
+    alert_rule_test:
+      - {alertname: SymblockNodesDown, eval_time: 4m}
+      - alertname: SymblockNodesDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, role: pool, severity: warning}
+            exp_annotations:
+              summary: "2 pool nodes are down."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_etcd_available{cluster="c",node="a"}
+        values: 0x30
+      - series: symblock_etcd_available{cluster="c",node="b"}
+        values: 1x4 0x30
+    alert_rule_test:
+      - {alertname: SymblockEtcdUnavailable, eval_time: 4m}
+      - alertname: SymblockEtcdUnavailable
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations:
+              summary: "Most nodes cannot use etcd, so no takeover is possible."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_node_draining{cluster="c",node="a",reason="slow"}
+        values: 0x4 1x30
+      - series: symblock_node_draining{cluster="c",node="b",reason="administrator"}
+        values: 1x30
+    alert_rule_test:
+      - {alertname: SymblockControllerSlow, eval_time: 4m}
+      - alertname: SymblockControllerSlow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, reason: slow, severity: warning}
+            exp_annotations:
+              summary: "a was drained because it is slow."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_pool_used_bytes{cluster="c",node="p"}
+        values: 80x9 85x30
+      - series: symblock_pool_capacity_bytes{cluster="c",node="p"}
+        values: 100x40
+    alert_rule_test:
+      - {alertname: SymblockPoolSpaceLow, eval_time: 9m}
+      - alertname: SymblockPoolSpaceLow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: p, severity: warning}
+            exp_annotations:
+              summary: "p is 85% full."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_pool_used_bytes{cluster="c",node="p"}
+        values: 85x9 95x30
+      - series: symblock_pool_capacity_bytes{cluster="c",node="p"}
+        values: 100x40
+    alert_rule_test:
+      - {alertname: SymblockPoolAlmostFull, eval_time: 9m}
+      - alertname: SymblockPoolAlmostFull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: p, severity: critical}
+            exp_annotations:
+              summary: "p is 95% full. Writes fail once it is full."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_host_operations_total{cluster="c",node="a"}
+        values: 0+600000x60
+      - series: symblock_host_operations_total{cluster="c",node="b"}
+        values: 0+600000x60
+      - series: symblock_host_operations_total{cluster="c",node="d"}
+        values: 0x60
+      - series: symblock_node_draining{cluster="c",node="d",reason="administrator"}
+        values: 1x20 0x40
+      - series: symblock_host_operations_total{cluster="idle",node="a"}
+        values: 0+600x60
+      - series: symblock_host_operations_total{cluster="idle",node="b"}
+        values: 0x60
+    alert_rule_test:
+      - {alertname: SymblockLoadImbalance, eval_time: 20m}
+      - alertname: SymblockLoadImbalance
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations:
+              summary: "The busiest controller has 1.5 times the mean load."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_shard_busy_seconds_total{cluster="c",node="a",shard="0"}
+        values: 0+57x30
+      - series: symblock_shard_busy_seconds_total{cluster="c",node="b",shard="0"}
+        values: 0+30x30
+    alert_rule_test:
+      - {alertname: SymblockShardSaturated, eval_time: 5m}
+      - alertname: SymblockShardSaturated
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, severity: warning}
+            exp_annotations:
+              summary: "A shard of a is 95% busy."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_request_duration_seconds_bucket{cluster="c",node="a",le="0.016384"}
+        values: 0+900x30
+      - series: symblock_request_duration_seconds_bucket{cluster="c",node="a",le="0.032768"}
+        values: 0+1000x30
+      - series: symblock_request_duration_seconds_bucket{cluster="c",node="a",le="+Inf"}
+        values: 0+1000x30
+      - series: symblock_request_duration_seconds_bucket{cluster="c",node="b",le="0.016384"}
+        values: 0+995x30
+      - series: symblock_request_duration_seconds_bucket{cluster="c",node="b",le="0.032768"}
+        values: 0+1000x30
+      - series: symblock_request_duration_seconds_bucket{cluster="c",node="b",le="+Inf"}
+        values: 0+1000x30
+    alert_rule_test:
+      - {alertname: SymblockLatencyHigh, eval_time: 5m}
+      - alertname: SymblockLatencyHigh
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, severity: warning}
+            exp_annotations:
+              summary: "The 99th percentile of latency on a is above 20 ms."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_nbd_errors_total{cluster="c",node="h"}
+        values: 0x4 2x30
+    alert_rule_test:
+      - {alertname: SymblockHostErrors, eval_time: 4m}
+      - alertname: SymblockHostErrors
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: h, severity: critical}
+            exp_annotations:
+              summary: "NBD requests through h fail."

@@ -58,10 +58,9 @@ NbdConfig make_nbd_config(uint32_t thread_count) {
 void append_controller(ClusterConfig& config, uint32_t number, uint32_t shard_count,
                        uint64_t cache_size) {
   const NodeConfig node = make_node_config("controller", number, shard_count);
-  config.controllers.push_back(
-      {node, cache_size,
-       get_default_cache_path(config.cluster_id, node.name),
-       make_nbd_config(shard_count)});
+  config.controllers.push_back({node, cache_size,
+                                get_default_cache_path(config.cluster_id, node.name),
+                                make_nbd_config(shard_count)});
 }
 
 // Returns the lowest number that no name of `nodes` has after `role`.

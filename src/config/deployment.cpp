@@ -11,6 +11,7 @@ constexpr uint16_t kControllerPort = 7000;
 constexpr uint16_t kPoolPort = 7300;
 constexpr uint16_t kEtcdClientPort = 7600;
 constexpr uint16_t kEtcdPeerPort = 7601;
+constexpr uint16_t kMetricsPortOffset = 290;
 constexpr uint32_t kDefaultShardCount = 4;
 constexpr uint32_t kDefaultPoolShardCount = 2;
 constexpr size_t kDefaultEtcdMemberCount = 3;
@@ -23,11 +24,16 @@ std::string make_node_name(std::string_view machine_name, std::string_view role)
 NodeConfig make_node_config(const Machine& machine, std::string_view role, uint16_t port,
                             uint32_t shard_count) {
   const std::string name = make_node_name(machine.name, role);
+  // Machines with loopback addresses are one computer, so they cannot share 127.0.0.1.
+  const std::string metrics_address =
+      machine.address.starts_with("127.") ? machine.address : "127.0.0.1";
   return {.name = name,
           .control_endpoint = {machine.address, port},
           .failure_domain = machine.failure_domain,
           .shard_count = shard_count,
-          .data_directory = std::filesystem::path(kStateDirectory) / name};
+          .data_directory = std::filesystem::path(kStateDirectory) / name,
+          .metrics_endpoint =
+              Endpoint{metrics_address, static_cast<uint16_t>(port + kMetricsPortOffset)}};
 }
 
 Result<void> add_controllers(const DeploymentRequest& request, ClusterConfig& config) {

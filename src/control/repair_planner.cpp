@@ -21,7 +21,7 @@ bool is_waiting_for_first_nodes(const ClusterMap& map, const ControlOptions& opt
 void resume_if_restarted(MapEditor& editor) {
   const ClusterMap& map = editor.get_map();
   const auto has_restarted = [&](const Node* node) {
-    return node->start_version > map.settings.stop_version;
+    return node->start_version > map.settings.stop_version && !node->is_shutting_down;
   };
   if (map.settings.is_stopping &&
       std::ranges::all_of(map.list_up_nodes(NodeRole::kController), has_restarted)) {

@@ -181,6 +181,8 @@ Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction ac
   } else if (action == ShutdownAction::kStopCluster) {
     record_probe("map.shutdown_stops_cluster");
     stop_cluster(editor);
+    // This stop needs no restarts to end, only that no controller is shutting down anymore.
+    editor.edit_settings().stop_version = 0;
   } else {
     SYMBLOCK_CHECK(action == ShutdownAction::kEvict);
     evict_node(editor, id);

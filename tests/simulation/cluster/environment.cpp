@@ -15,7 +15,11 @@ ControlOptions make_control_options() {
           .max_readmission_delay = 240ms,
           .planning_interval = 20ms,
           .database_poll_interval = 200ms,
-          .map_save_interval = 50ms};
+          .map_save_interval = 50ms,
+          .shutdown = {.progress_timeout = 10 * kFailureTimeout,
+                       .database_timeout = 3 * kFailureTimeout,
+                       .min_eviction_delay = 20ms,
+                       .pool_restart_timeout = 3 * kFailureTimeout}};
 }
 
 uint32_t ClusterOptions::get_max_write_block_count() const {

@@ -36,6 +36,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.stop_database", kStalling, 3, &Self::stop_database},
       {"fault.move_slices", kTolerated, 20, &Self::move_slices},
       {"fault.drain_node", kTolerated, 3, &Self::drain_node},
+      {"fault.shut_down_node", kTolerated, 6, &Self::shut_down_node},
+      {"fault.shut_down_several_nodes", kMultiple, 3, &Self::shut_down_several_nodes},
       {"fault.replace_volume", kTolerated, 2, &Self::replace_volume},
       {"fault.fence_host", kTolerated, 3, &Self::fence_host},
       {"fault.take_snapshots", kTolerated, 1, &Self::take_snapshots},

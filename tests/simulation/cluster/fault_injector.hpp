@@ -91,6 +91,8 @@ class FaultInjector {
   // operator_actions.cpp
   Undo move_slices();
   Undo drain_node();
+  Undo shut_down_node();
+  Undo shut_down_several_nodes();
   Undo replace_volume();
   Undo fence_host();
   Undo run_planned_stop();

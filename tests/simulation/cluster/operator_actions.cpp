@@ -50,6 +50,30 @@ FaultInjector::Undo FaultInjector::drain_node() {
   return finish;
 }
 
+// The end of the fault is a second signal, which may interrupt any step of the shutdown.
+FaultInjector::Undo FaultInjector::shut_down_node() {
+  SimulatedNode& node = draw_node();
+  node.shut_down();
+  return [&node] {
+    node.kill();
+    node.start();
+  };
+}
+
+FaultInjector::Undo FaultInjector::shut_down_several_nodes() {
+  const double probability = random_.draw_value({0.5, 1.0});
+  std::vector<SimulatedNode*> nodes;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (!random_.draw_chance(probability)) continue;
+    node.shut_down();
+    nodes.push_back(&node);
+  }
+  return [this, nodes] {
+    for (SimulatedNode* node : nodes) node->kill();
+    restart_nodes_gradually();
+  };
+}
+
 FaultInjector::Undo FaultInjector::replace_volume() {
   workload_.replace_volume();
   return nullptr;

@@ -28,6 +28,10 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
 
   options.control.base_slice_count = 2U << random.draw_value({0, 1, 1, 2, 2, 3, 4});
   options.map_history_length = random.draw_value<size_t>({8, 1024});
+  if (random.draw_chance(0.3)) {
+    options.control.slow_drain = {
+        .min_lag = 5ms, .window = 50ms, .window_count = 2, .min_resume_delay = 50ms};
+  }
   options.control.snapshot_interval = random.draw_value({4U, 64U});
   options.control.monitored_node_count = random.draw_value({3U, 8U});
   options.controller.max_dirty_age = random.draw_value<Duration>({20ms, 200ms, 1s});

@@ -52,6 +52,15 @@ class SimulatedNode::Instance final : public ControlPort {
     for (const auto& shard : pool_shards_) shard->start_scrub();
   }
 
+  void shut_down() {
+    if (control_loop_ == nullptr || std::exchange(is_shutting_down_, true)) return;
+    control_loop_->shut_down([this] {
+      environment_.world.schedule(1us, [&node = node_, reactor = process.get_reactors().front()] {
+        if (!reactor->is_stopped()) node.kill();
+      });
+    });
+  }
+
   Process process;
   MapStore store;
   std::vector<ShardMetrics> metrics;
@@ -140,6 +149,7 @@ class SimulatedNode::Instance final : public ControlPort {
   std::vector<std::unique_ptr<PoolShard>> pool_shards_;
   std::vector<Transition> held_proposals_;
   bool are_proposals_held_ = false;
+  bool is_shutting_down_ = false;
   uint64_t storage_id_ = 0;
   size_t open_disk_count_ = 0;
 };
@@ -186,6 +196,12 @@ void SimulatedNode::kill() {
   const ByteVector contents(cache.begin(), cache.end());
   instance_.reset();
   store_bytes(cache.data(), contents);
+}
+
+void SimulatedNode::shut_down() {
+  if (!is_running()) return;
+  spdlog::info("shut down {}", get_name());
+  instance_->shut_down();
 }
 
 void SimulatedNode::cut_power() {

@@ -28,6 +28,8 @@ class SimulatedNode {
   // Each does nothing if the node is already in that state.
   void start();
   void kill();
+  // As SIGTERM: the process exits once it has handed over its work.
+  void shut_down();
   // Also erases a controller's cache, and loses a pool node's unsynced writes.
   void cut_power();
 

@@ -1,0 +1,43 @@
+# What SIGTERM does
+
+## Problem
+
+SIGTERM used to exit at once, which the cluster handled as a crash. During a rolling restart each
+controller's share of the dirty data had a single copy until it was re-mirrored, and a reboot then
+destroyed the other one. A pool node's restart started a rebuild of its whole disk.
+
+## Options
+
+| Option | Result |
+|---|---|
+| An `ExecStop=` script that runs `controller drain`, and a start script that resumes | Needs the administrator's credential on every machine, does nothing outside systemd, and cannot tell its own drain from an administrator's. Not built. |
+| Always drain, with one fixed timeout | When all controllers stop together there is no target, so each waits for the whole timeout and the power-off then loses the dirty data. A timeout that suits a 64 GiB cache is far too long for a missing etcd. Not built. |
+| The next step is a function of the map (`plan_shutdown_step`) | Chosen. |
+
+Each step is a conditional map change, which is planned again on the version that it edits. So nodes
+that stop together serialize through etcd: of two controllers that share a slice, the first leaves,
+and the second finds that it has the only copy and waits. When no controller is left to take over,
+the step is `cluster stop`. Timeouts count from the last progress, so they do not depend on the size
+of the cache.
+
+Two details came from thinking through simultaneous signals. No node evicts itself in the first
+500 ms, or one of two pool nodes could leave just before the controllers need it for their destage.
+And a stop that a shutdown made ends as soon as no controller is shutting down. The rule for an
+administrator's stop, that every controller has restarted, would have left the cluster in
+write-through for good if a controller was merely evicted at that moment.
+
+## Pool nodes
+
+Draining a pool node copies its disk twice per restart, once away and once back. Naming no
+replacements at all is cheapest, but writes need two replicas and would wait. So the replacements are
+named and take new writes, and only their copy of old data is postponed. With 16 MiB on 3 pool nodes,
+they copy 0 bytes while the node is away (`test_a_pool_nodes_planned_restart_postpones_the_rebuild`).
+They do start copying when it returns, and race with its catch-up. Postponing them further would need
+a second timeout for a node that returns but cannot catch up.
+
+## Deleting a volume
+
+Destructive commands need a flag, but scripts that create and delete a scratch volume should not
+learn to pass it everywhere. `volume delete` therefore asks the cluster whether any block is
+allocated, and needs `--accept-data-loss` only if one is, or if it cannot tell within 10 s. A trash
+with an expiry was the alternative. It would not free a full pool, which is when deletion is urgent.

@@ -43,12 +43,13 @@ uint64_t choose_pool_capacity(uint32_t node_count, const std::filesystem::path& 
 
 NodeConfig make_node_config(std::string_view role, uint32_t number, uint32_t shard_count) {
   const std::string name = fmt::format("{}-{}", role, number);
+  const Endpoint metrics_endpoint{kLoopbackAddress, allocate_ports(1)};
   return {.name = name,
           .control_endpoint = {kLoopbackAddress, allocate_ports(shard_count + 1)},
           .failure_domain = name,
           .shard_count = shard_count,
           .data_directory = name,
-          .metrics_endpoint = Endpoint{kLoopbackAddress, allocate_ports(1)}};
+          .metrics_endpoint = metrics_endpoint};
 }
 
 NbdConfig make_nbd_config(uint32_t thread_count) {

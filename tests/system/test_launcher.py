@@ -42,9 +42,10 @@ def test_up_writes_the_node_list_and_restarts_with_the_same_settings(start_clust
     entries = json.loads((cluster.directory / "nodes.json").read_text())
     assert {entry["name"]: entry.keys() - {"name", "role", "pid", "log_path"}
             for entry in entries} == {
-        **{f"controller-{number}": {"nbd_uri", "cache_path"} for number in (1, 2)},
-        **{f"{role}-{number}": {"data_dir"} for role in ("pool", "etcd") for number in (1, 2, 3)},
-        "agent": {"nbd_uri"}}
+        **{f"controller-{number}": {"nbd_uri", "cache_path", "metrics_uri"} for number in (1, 2)},
+        **{f"pool-{number}": {"data_dir", "metrics_uri"} for number in (1, 2, 3)},
+        **{f"etcd-{number}": {"data_dir"} for number in (1, 2, 3)},
+        "agent": {"nbd_uri", "metrics_uri"}}
     assert all(map(cluster.find_process, cluster.get_node_names()))
     data = create_filled_volume(cluster, "disk")
 

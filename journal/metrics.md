@@ -24,3 +24,6 @@ There are no per-volume labels: 25,000 volumes on 128 controllers would be milli
 Sampling twice in the command would delay every `status` of a degraded cluster, which scripts poll.
 Each node instead keeps its copy rate over the last 5 s, counted from when its copying began, and
 `status` divides the missing bytes by the sum.
+
+In one run, a pool node with about 750 MiB was killed and the rebuild ended after 3.9 s. The estimates
+at 0.6, 1.1, 1.7 and 2.8 s were 5, 3, 2 and 1 s. The first reading, at 0.1 s, had no rate yet.

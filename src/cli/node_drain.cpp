@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/units.hpp"
@@ -17,6 +18,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kProgressTimeout = std::chrono::seconds(60);
+constexpr uint64_t kMaxPoolPercentAfterDrain = 90;
 
 size_t count_remaining_copies(const ClusterMap& map, const std::vector<std::string>& names) {
   size_t count = 0;
@@ -29,9 +31,33 @@ size_t count_remaining_copies(const ClusterMap& map, const std::vector<std::stri
   return count;
 }
 
+// A drain that fills the remaining pool nodes would make hosts' writes fail.
+void check_pool_space(const ClusterStatus& status, const std::vector<std::string>& names) {
+  bool is_pool_drained = false;
+  uint64_t remaining_capacity = 0;
+  for (const NodeMetrics& metrics : status.metrics) {
+    const Node& node = *status.map->find_node(metrics.node);
+    if (node.role != NodeRole::kPool) continue;
+    if (std::ranges::count(names, node.name) != 0) {
+      is_pool_drained = true;
+    } else if (!node.is_draining) {
+      remaining_capacity += metrics.total.capacity_bytes;
+    }
+  }
+  const uint64_t used_bytes = status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes);
+  if (is_pool_drained && used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
+    throw CommandError(
+        "the pool stores {}, which is more than {}% of the {} that would remain without {}; add a "
+        "pool node first",
+        format_size(used_bytes), kMaxPoolPercentAfterDrain, format_size(remaining_capacity),
+        format_name_list(names));
+  }
+}
+
 }  // namespace
 
 void start_drains(ClusterConnection& connection, const std::vector<std::string>& names) {
+  check_pool_space(require_success(fetch_status(connection)), names);
   for (const std::string& name : names) {
     connection.apply_change({.operation = AdminOperation::kDrainNode, .name = name});
   }

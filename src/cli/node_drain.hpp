@@ -7,7 +7,8 @@
 
 namespace symblock {
 
-// Marks the nodes as draining, in order. Throws CommandError at the first that is refused.
+// Marks the nodes as draining, in order. Throws CommandError at the first that is refused, or
+// beforehand if the remaining pool nodes lack the space.
 void start_drains(ClusterConnection& connection, const std::vector<std::string>& names);
 
 // Returns once the nodes have no copies, and prints the progress. Throws CommandError if one of

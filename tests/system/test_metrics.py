@@ -27,7 +27,8 @@ def scrape_nodes(cluster):
 
 def list_values(cluster, name, label=""):
     return [float(line.rsplit(" ", 1)[1]) for text in scrape_nodes(cluster).values()
-            for line in text.splitlines() if line.startswith(f"symblock_{name}{{") and label in line]
+            for line in text.splitlines()
+            if line.startswith(f"symblock_{name}{{") and label in line]
 
 
 def list_dashboard_queries():

@@ -13,7 +13,7 @@ from fault_campaign.load import Load, LoadOptions
 from harness import wait_until
 from harness.cluster import has_exited
 from volume_data import (LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
-                         empty_caches, overwrite_volume)
+                         empty_caches, get_pool_used_bytes, overwrite_volume)
 
 # No node of an overloaded test machine is evicted by mistake, which would cost a copy.
 GENEROUS_FAILURE_TIMEOUT = "20s"
@@ -37,7 +37,7 @@ def run_verified_load(cluster):
         for load in loads:
             result = load.collect_result(allows_errors=False)
             assert result["violations"] == []
-            assert (result["exit_status"], result["io_errors"], result["wrong_answers"]) == (0, 0, 0)
+            assert result["exit_status"] == result["io_errors"] == result["wrong_answers"] == 0
             assert result["operations"] > 0
 
 
@@ -146,6 +146,30 @@ def test_drain_resume_and_remove(cluster, role, key):
     wait_until(lambda: has_exited(process), f"the exit of {name}")
     cluster.wait_for_health()
     assert_contents(cluster, "disk", data)
+
+
+def test_a_pool_drain_that_does_not_fit_is_refused(start_cluster):
+    cluster = start_cluster(pool_capacity="128M")
+    capacity = cluster.get_node_status("pool-1")["capacity_bytes"]
+    create_filled_volume(cluster, "disk", capacity // MIB * MIB, "write-through")
+    wait_until(lambda: get_pool_used_bytes(cluster) > 1.9 * capacity, "the pool's space counters")
+    assert "add a pool node first" in cluster.run_command("pool", "drain", "pool-1",
+                                                          expected_status=1).stderr
+    assert cluster.get_node_status("pool-1")["state"] == "up"
+
+
+def test_status_shows_failed_nodes_first_and_when_redundancy_returns(start_cluster):
+    cluster = start_cluster(controllers=10, cache_size="32M", pool_nodes=2)
+    assert cluster.get_status()["seconds_until_redundant"] == 0
+    cluster.kill_nodes("controller-10", "pool-2")
+    for name in ("controller-10", "pool-2"):
+        cluster.wait_for_state(name, "down")
+    wait_until(lambda: "Redundancy returns after a pool node in a second failure domain is up."
+               in cluster.get_status()["risks"], "the estimate")
+    lines = cluster.run_command("status").stdout.splitlines()
+    rows = [line.split()[:2] for line in lines if line.startswith("controller-")]
+    assert (len(rows), rows[0]) == (8, ["controller-10", "down"])
+    assert len(lines) <= 24
 
 
 def test_sigterm_to_all_storage_nodes_destages_everything(start_cluster):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.hpp"
+#include "cli/balancer_description.hpp"
 #include "cli/output.hpp"
 #include "cli/redundancy_estimate.hpp"
 #include "map/drain_transitions.hpp"
@@ -117,6 +118,12 @@ const NodeMetrics* ClusterStatus::find_metrics(NodeId id) const {
   return found == metrics.end() ? nullptr : &*found;
 }
 
+const NodeMetrics* ClusterStatus::find_balancer() const {
+  const auto found = std::ranges::find_if(
+      metrics, [](const NodeMetrics& node) { return node.balancer.has_value(); });
+  return found == metrics.end() ? nullptr : &*found;
+}
+
 std::string_view ClusterStatus::get_node_state(const Node& node) const {
   if (!node.is_up) return "down";
   if (find_metrics(node.id) == nullptr) return "unresponsive";
@@ -158,6 +165,7 @@ std::vector<std::string> ClusterStatus::list_risks() const {
   append_offline_risks(*this, risks);
   append_redundancy_risks(*this, risks);
   append_node_risks(*this, risks);
+  std::ranges::copy(list_balance_risks(*this), std::back_inserter(risks));
   return risks;
 }
 

@@ -17,6 +17,8 @@ struct ClusterStatus {
 
   // Returns null if the node did not answer.
   [[nodiscard]] const NodeMetrics* find_metrics(NodeId id) const;
+  // Returns null unless the controller that runs the balancer answered with its status.
+  [[nodiscard]] const NodeMetrics* find_balancer() const;
   // Returns "up", "draining", "drained", "unresponsive" (up in the map, but silent) or "down".
   [[nodiscard]] std::string_view get_node_state(const Node& node) const;
   [[nodiscard]] std::vector<std::string> list_nodes_in_state(std::string_view state) const;

@@ -26,6 +26,8 @@ void add_volume_commands(CLI::App& root, ClientOptions& client);
 void add_controller_commands(CLI::App& root, ClientOptions& client);
 void add_pool_commands(CLI::App& root, ClientOptions& client);
 void add_slice_commands(CLI::App& root, ClientOptions& client);
+void add_balancer_commands(CLI::App& root, ClientOptions& client);
+void add_top_command(CLI::App& root, ClientOptions& client);
 void add_cluster_commands(CLI::App& root, ClientOptions& client);
 void add_recover_command(CLI::App& root, ClientOptions& client);
 void add_bench_command(CLI::App& root, ClientOptions& client);

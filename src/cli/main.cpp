@@ -45,10 +45,12 @@ int run_command_line(int argument_count, char** arguments) {
   add_init_command(root);
   add_run_commands(root);
   add_status_command(root, client);
+  add_top_command(root, client);
   add_volume_commands(root, client);
   add_controller_commands(root, client);
   add_pool_commands(root, client);
   add_slice_commands(root, client);
+  add_balancer_commands(root, client);
   add_cluster_commands(root, client);
   add_etcd_commands(root);
   add_recover_command(root, client);

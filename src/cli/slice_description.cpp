@@ -31,6 +31,8 @@ Json describe_slice(const ClusterMap& map, const Slice& slice) {
           {"home", slice.home ? Json(map.find_node(slice.home->shard.node)->name) : Json()},
           {"home_shard", slice.home ? Json(slice.home->shard.index) : Json()},
           {"mirrors", list_copy_nodes(map, slice.mirror)},
+          {"mirror_shard", slice.mirror ? Json(slice.mirror->shard.index) : Json()},
+          {"is_moving", slice.mirror && (slice.syncing || slice.target)},
           {"syncing", list_copy_nodes(map, slice.syncing)},
           {"retained", list_copy_nodes(map, slice.retained)},
           {"may_be_dirty", slice.may_be_dirty},

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "balancer/load_messages.hpp"
 #include "base/types.hpp"
 #include "map/cluster_map.hpp"
 
@@ -42,6 +43,10 @@ enum class AdminOperation : uint8_t {
   kReseedDatabase = 16,
   // name of a pool node, or empty for all. Starts a scrub, and replies with those nodes' metrics.
   kScrubPool = 17,
+  kPauseBalancer = 32,
+  kResumeBalancer = 33,
+  // ids (one routing key), placement. Returns at once; the slice moves in the background.
+  kMoveSlice = 34,
 };
 
 struct AdminRequest {
@@ -55,6 +60,7 @@ struct AdminRequest {
   NodeId owner_node = 0;
   WritePolicy policy = WritePolicy::kWriteBack;
   bool accept_data_loss = false;
+  Placement placement;
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it
@@ -101,6 +107,8 @@ struct NodeMetrics {
   std::vector<ShardSample> shards;
   // Sent to syncing cached copies, or received by pool replicas, over at most the last 5 s.
   uint64_t copy_bytes_per_second = 0;
+  std::optional<LoadReport> load;          // Only in a reply to the planner's load query.
+  std::optional<BalancerStatus> balancer;  // Only from the planner.
 };
 
 // The body of kAdminReply.

@@ -6,6 +6,7 @@
 
 #include "map/catalog_transitions.hpp"
 #include "map/drain_transitions.hpp"
+#include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
 
 namespace symblock {
@@ -50,6 +51,18 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return set_node_draining(editor, request.name, false);
     case AdminOperation::kRemoveNode:
       return remove_node(editor, request.name, request.accept_data_loss);
+    case AdminOperation::kPauseBalancer:
+    case AdminOperation::kResumeBalancer:
+      editor.edit_settings().is_balancer_paused =
+          request.operation == AdminOperation::kPauseBalancer;
+      return {};
+    case AdminOperation::kMoveSlice:
+      if (request.ids.size() != 1) {
+        return make_error(EINVAL, "a move needs 1 routing key, not {}", request.ids.size());
+      }
+      return check_target(editor.get_map(), request.placement).and_then([&] {
+        return start_move(editor, request.ids.front(), request.placement);
+      });
     default:
       return make_error(ENOTSUP, "admin operation {} is unknown",
                         static_cast<int>(request.operation));

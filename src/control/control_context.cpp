@@ -59,6 +59,11 @@ NodeId ControlContext::get_planner_id() const {
   return controllers.empty() ? 0 : controllers.front()->id;
 }
 
+bool ControlContext::is_planner() const {
+  const NodeId self = get_admitted_id(*get_map());
+  return self != 0 && self == get_planner_id();
+}
+
 Channel& ControlContext::get_channel(NodeId id) {
   if (Channel* channel = find_channel(id)) return *channel;
   Channel& channel = messenger.connect(ShardId{id, kControlShardIndex});

@@ -30,6 +30,7 @@ class ControlContext {
   [[nodiscard]] NodeId get_admitted_id(const ClusterMap& map) const;
   // Returns the controller with the lowest ID that is up, or 0.
   [[nodiscard]] NodeId get_planner_id() const;
+  [[nodiscard]] bool is_planner() const;
 
   // Returns the outgoing channel to a node of the adopted map, and connects if there is none.
   Channel& get_channel(NodeId id);

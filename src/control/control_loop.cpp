@@ -51,6 +51,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     if (context_.get_map() == nullptr || !update_admission()) return;
     monitor_.handle_tick();
     slow_detector_.handle_tick();
+    load_collector_.handle_tick();
     maintainer_.handle_tick();
     admin_service_.handle_tick();
     save_map();
@@ -157,11 +158,12 @@ class ControlLoop::Implementation final : private MessageHandler {
 
   ControlContext context_;
   Admission admission_{context_};
-  MapMaintainer maintainer_{context_};
+  MetricsCollector collector_{context_};
+  LoadCollector load_collector_{context_, collector_};
+  MapMaintainer maintainer_{context_, load_collector_};
   PeerMonitor monitor_{context_, maintainer_};
   SlowControllerDetector slow_detector_{context_};
   NodeShutdown shutdown_{context_, maintainer_};
-  MetricsCollector collector_{context_};
   AdminService admin_service_{context_, maintainer_, collector_};
   MapVersion announced_version_ = 0;
   MapVersion saved_version_ = 0;

@@ -2,15 +2,17 @@
 
 #include <cstdint>
 
+#include "balancer/balancer_options.hpp"
 #include "base/types.hpp"
 
 namespace symblock {
 
 struct PlannerOptions {
   uint32_t partner_count = 8;  // The shards with which one shard shares slices, approximately.
-  // Rebalancing adds no syncing copy to a shard that has this many, and makes at most this many
-  // swaps per shard and map change. 0 turns it off. Repair is not limited.
+  // The moves in progress and the swaps of one map change that may involve a shard. 0 turns the
+  // balancer off, and drains too. Repair is not limited.
   uint32_t max_moves_per_shard = 32;
+  BalancerOptions balancer;
 };
 
 struct ShutdownOptions {

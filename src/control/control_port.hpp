@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "balancer/request_sampler.hpp"
 #include "base/request_metrics.hpp"
 #include "base/types.hpp"
 #include "map/map_editor.hpp"
@@ -45,6 +46,9 @@ struct ShardMetrics {
   std::atomic<uint64_t> capacity_bytes{0};
   std::atomic<uint64_t> used_bytes{0};
   RequestMetrics requests;  // Of hosts for a controller shard, and of homes for a pool shard.
+
+  // Controller shards. Draining it changes none of the figures above.
+  mutable RequestSampler sampler;
 };
 
 // The control loop's services. Thread-safe.

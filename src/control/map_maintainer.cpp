@@ -21,9 +21,9 @@ bool MapMaintainer::has_recent_admission() const {
   return context_.get_running_time() - admission_time_ < context_.options.startup_timeout;
 }
 
-bool MapMaintainer::is_planner() const {
-  const NodeId self = context_.get_admitted_id(*context_.get_map());
-  return self != 0 && self == context_.get_planner_id();
+uint32_t MapMaintainer::get_load_round_count() const {
+  const LoadModel* model = loads_.find_model();
+  return model == nullptr ? 0 : model->get_round_count();
 }
 
 void MapMaintainer::handle_map(const ClusterMap* previous) {
@@ -35,7 +35,7 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
                         previous->find_node(id)->incarnation == node.incarnation;
     if (node.is_up && !was_up) admission_time_ = map_time_;
   }
-  if (!is_planner()) renewal_times_.clear();
+  if (!context_.is_planner()) renewal_times_.clear();
 }
 
 void MapMaintainer::handle_tick() {
@@ -46,15 +46,17 @@ void MapMaintainer::handle_tick() {
     return;
   }
   // The other controllers plan too, rarely, in case the planner cannot reach the database.
-  Duration interval = is_planner() ? options.planning_interval : options.startup_timeout;
-  if (map.version == planned_version_ && has_recent_admission() == had_recent_admission_) {
+  Duration interval = context_.is_planner() ? options.planning_interval : options.startup_timeout;
+  if (map.version == planned_version_ && has_recent_admission() == had_recent_admission_ &&
+      get_load_round_count() == planned_round_count_) {
     interval = std::min(options.session_timeout, options.max_map_age) / kChecksPerTimeout;
   }
   if (context_.get_running_time() - planning_time_ < interval) return;
   is_proposing_ = true;
   context_.proposer.propose([this](MapEditor& editor) { return maintain_map(editor); },
                             Urgency::kBatched,
-                            [this](const Result<void>&) {
+                            [this](const Result<void>& result) {
+                              if (result) loads_.record_decisions(decisions_, planned_version_ + 1);
                               is_proposing_ = false;
                               planning_time_ = context_.get_running_time();
                             });
@@ -67,9 +69,12 @@ Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
   planned_version_ = map.version - 1;
   had_recent_admission_ = has_recent_admission() || !is_adopted;
   const uint64_t edit_count = editor.get_edit_count();
-  plan_placement(editor, context_.options,
-                 {.has_recent_admission = had_recent_admission_, .should_balance = true});
-  if (is_planner()) close_expired_sessions(editor);
+  planned_round_count_ = get_load_round_count();
+  decisions_ = plan_placement(editor, context_.options,
+                              {.has_recent_admission = had_recent_admission_,
+                               .should_balance = true,
+                               .load_model = loads_.find_model()});
+  if (context_.is_planner()) close_expired_sessions(editor);
   const bool is_map_old =
       context_.get_running_time() - map_time_ >= context_.options.max_map_age / 2;
   if (editor.get_edit_count() == edit_count && !is_map_old) {
@@ -84,7 +89,7 @@ void MapMaintainer::repair_placement(MapEditor& editor) const {
 }
 
 void MapMaintainer::renew_sessions(std::vector<SessionId> ids) {
-  if (is_planner()) {
+  if (context_.is_planner()) {
     for (const SessionId id : ids) renewal_times_.erase(id);
   } else if (const NodeId planner = context_.get_planner_id(); planner != 0) {
     send_encoded(context_.get_channel(planner), MessageType::kSessionRenewal,

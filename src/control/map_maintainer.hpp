@@ -5,12 +5,13 @@
 #include <span>
 
 #include "control/control_context.hpp"
+#include "control/load_collector.hpp"
 
 namespace symblock {
 
 class MapMaintainer {
  public:
-  explicit MapMaintainer(ControlContext& context) : context_(context) {}
+  MapMaintainer(ControlContext& context, LoadCollector& loads) : context_(context), loads_(loads) {}
 
   void handle_tick();
   void handle_map(const ClusterMap* previous);
@@ -22,11 +23,12 @@ class MapMaintainer {
 
  private:
   [[nodiscard]] bool has_recent_admission() const;
-  [[nodiscard]] bool is_planner() const;
+  [[nodiscard]] uint32_t get_load_round_count() const;
   Result<void> maintain_map(MapEditor& editor);
   void close_expired_sessions(MapEditor& editor);
 
   ControlContext& context_;
+  LoadCollector& loads_;
   Timestamp admission_time_{};  // Of any node, as seen here.
   Timestamp map_time_{};
   Timestamp planning_time_{};
@@ -34,6 +36,8 @@ class MapMaintainer {
   // The inputs of the newest plan.
   MapVersion planned_version_ = 0;
   bool had_recent_admission_ = false;
+  uint32_t planned_round_count_ = 0;
+  std::vector<Decision> decisions_;               // Of the newest plan.
   std::map<SessionId, Timestamp> renewal_times_;  // Only on the planner.
 };
 

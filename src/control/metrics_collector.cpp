@@ -42,6 +42,7 @@ constexpr size_t kMaxCopySampleCount = 25;
 }  // namespace
 
 void MetricsCollector::handle_tick() {
+  load_reporter_.handle_tick();
   const Timestamp now = context_.get_running_time();
   if (!copy_samples_.empty() && now - copy_samples_.back().first < kCopySampleInterval) return;
   uint64_t copied_bytes = 0;
@@ -85,14 +86,25 @@ NodeMetrics MetricsCollector::read_metrics() const {
   return metrics;
 }
 
-void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callback callback) {
-  const MetricsRequest request{next_round_id_++};
+NodeMetrics MetricsCollector::build_reply(const MetricsRequest& request) {
+  NodeMetrics metrics = read_metrics();
+  if (request.load_query) {
+    metrics.load = load_reporter_.take_report(*request.load_query);
+  } else if (balancer_source_) {
+    metrics.balancer = balancer_source_();
+  }
+  return metrics;
+}
+
+void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
+                                       const std::optional<LoadQuery>& load_query) {
+  const MetricsRequest request{next_round_id_++, load_query};
   Round& round = rounds_[request.round_id];
   round.deadline = context_.get_running_time() + context_.options.failure_timeout / 2;
   round.callback = std::move(callback);
   for (const NodeId node : nodes) {
     if (node == context_.messenger.get_identity().shard.node) {
-      round.metrics.push_back(read_metrics());
+      round.metrics.push_back(build_reply(request));
     } else {
       round.awaited_nodes.insert(node);
       send_encoded(context_.get_channel(node), MessageType::kMetricsRequest, request);
@@ -100,8 +112,9 @@ void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callbac
   }
 }
 
-void MetricsCollector::handle_request(Channel& channel, const MetricsRequest& request) const {
-  send_encoded(channel, MessageType::kMetricsReply, MetricsReply{request.round_id, read_metrics()});
+void MetricsCollector::handle_request(Channel& channel, const MetricsRequest& request) {
+  send_encoded(channel, MessageType::kMetricsReply,
+               MetricsReply{request.round_id, build_reply(request)});
 }
 
 void MetricsCollector::handle_reply(NodeId node, MetricsReply reply) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/control_context.hpp"
+#include "control/load_reporter.hpp"
 #include "control/node_messages.hpp"
 
 namespace symblock {
@@ -15,17 +16,20 @@ namespace symblock {
 class MetricsCollector {
  public:
   using Callback = std::function<void(std::vector<NodeMetrics>)>;
+  using BalancerSource = std::function<std::optional<BalancerStatus>()>;
 
   explicit MetricsCollector(ControlContext& context) : context_(context) {}
 
   // Asks all of `nodes` at once. `callback` runs from the event loop, with the answers so far once
   // half of the failure timeout has passed.
-  void collect_metrics(const std::vector<NodeId>& nodes, Callback callback);
+  void collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
+                       const std::optional<LoadQuery>& load_query = {});
+  void set_balancer_source(BalancerSource source) { balancer_source_ = std::move(source); }
 
   [[nodiscard]] NodeMetrics read_metrics() const;
 
   void handle_tick();
-  void handle_request(Channel& channel, const MetricsRequest& request) const;
+  void handle_request(Channel& channel, const MetricsRequest& request);
   void handle_reply(NodeId node, MetricsReply reply);
   // The outgoing channel to `node` has closed.
   void handle_close(NodeId node);
@@ -39,7 +43,11 @@ class MetricsCollector {
     Callback callback;
   };
 
+  [[nodiscard]] NodeMetrics build_reply(const MetricsRequest& request);
+
   ControlContext& context_;
+  LoadReporter load_reporter_{context_};
+  BalancerSource balancer_source_;
   std::map<uint64_t, Round> rounds_;
   uint64_t next_round_id_ = 1;
   // The bytes copied to restore or move copies, by running time, since the copying began.

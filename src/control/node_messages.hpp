@@ -26,6 +26,7 @@ struct HeartbeatReply {
 
 struct MetricsRequest {
   uint64_t round_id = 0;
+  std::optional<LoadQuery> load_query;  // Only from the planner.
 };
 
 struct MetricsReply {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "balancer/balancer.hpp"
 #include "base/test_hooks.hpp"
-#include "control/count_balancer.hpp"
-#include "control/slice_layout.hpp"
+#include "map/move_transitions.hpp"
 #include "map/pool_placement.hpp"
 
 namespace symblock {
@@ -72,31 +72,32 @@ void assign_mirrors(SliceLayout& layout) {
     return slice.home && !slice.is_recovering && !slice.mirror && !slice.syncing;
   };
   for (const RoutingKey key : editor.select_slices(needs_mirror)) {
-    const ShardUsage* target = layout.choose_mirror(editor.get_map().get_slice(key), UINT32_MAX);
+    const ShardUsage* target = layout.choose_mirror(editor.get_map().get_slice(key));
     if (target != nullptr) layout.add_syncing(key, target->id);
   }
 }
 
 }  // namespace
 
-void plan_placement(MapEditor& editor, const ControlOptions& options,
-                    const PlanningConditions& conditions) {
+std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& options,
+                                     const PlanningConditions& conditions) {
   const ClusterMap& map = editor.get_map();
-  if (is_waiting_for_first_nodes(map, options, conditions)) return;
+  if (is_waiting_for_first_nodes(map, options, conditions)) return {};
   plan_pool_replicas(editor);
 
   SliceLayout layout(editor, options.planner.partner_count);
-  if (layout.get_shards().empty()) return;
+  if (layout.get_shards().empty()) return {};
   assign_homes(layout, conditions);
   if (conditions.should_balance) resume_if_restarted(editor);
-  if (map.settings.is_stopping) return;
+  if (map.settings.is_stopping) return {};
 
   const bool should_balance = conditions.should_balance && options.planner.max_moves_per_shard != 0;
   if (should_balance) move_clean_homes(layout);
   assign_mirrors(layout);
-  if (should_balance && !conditions.has_recent_admission) {
-    move_mirrored_slices(layout, options.planner.max_moves_per_shard);
-  }
+  if (conditions.should_balance) advance_moves(editor);
+  if (!should_balance) return {};
+  return balance_slices(layout, conditions.has_recent_admission ? nullptr : conditions.load_model,
+                        options.planner.max_moves_per_shard);
 }
 
 }  // namespace symblock

@@ -1,6 +1,9 @@
 // Decides where slices and pool replicas go. A pure function of the map and its arguments.
 #pragma once
 
+#include <vector>
+
+#include "balancer/load_model.hpp"
 #include "control/control_options.hpp"
 #include "map/map_editor.hpp"
 
@@ -9,13 +12,16 @@ namespace symblock {
 struct PlanningConditions {
   // A node was admitted less than startup_timeout ago, so others may be about to follow.
   bool has_recent_admission = false;
-  // Also even out the slice counts. An eviction only repairs, to keep its map change small.
+  // Also advance moves and drains. An eviction only repairs, to keep its map change small.
   bool should_balance = false;
+  // If set, also even out this load. Only the planner has one.
+  const LoadModel* load_model = nullptr;
 };
 
 // Gives slices their missing homes, mirrors and pool replicas, and ends a planned stop once every
-// controller has restarted. Edits nothing if there is nothing to do.
-void plan_placement(MapEditor& editor, const ControlOptions& options,
-                    const PlanningConditions& conditions);
+// controller has restarted. Edits nothing if there is nothing to do. Returns the balancer's
+// decisions.
+std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& options,
+                                     const PlanningConditions& conditions);
 
 }  // namespace symblock

@@ -19,7 +19,7 @@ class ControllerShard::Implementation final : public MessageHandler {
                  Identity identity, MutableByteSpan cache_region, const ControllerOptions& options)
       : metrics_(metrics),
         messenger_(reactor, store, std::move(identity), *this),
-        context_(reactor, messenger_, control, cache_region, options),
+        context_(reactor, messenger_, control, metrics.sampler, cache_region, options),
         timer_(reactor.add_timer(kTickInterval, [this] { handle_tick(); })),
         batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {
     context_.request_metrics = &metrics_.requests;

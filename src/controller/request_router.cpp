@@ -48,6 +48,18 @@ uint32_t measure_microseconds(const Reactor& reactor, uint32_t start_microsecond
   return (reactor.get_time() / std::chrono::microseconds(1) - start_microseconds) & INT32_MAX;
 }
 
+RequestSample make_sample(const Request& request, bool is_forwarded) {
+  const IoRequest& header = request.header;
+  return {.key = request.key,
+          .volume_id = header.volume_id,
+          .session_id = header.session_id,
+          .offset = header.offset,
+          .length = get_request_cost(header.operation, header.length),
+          .is_write = !request.is_read_only(),
+          .is_part = request.is_part(),
+          .is_forwarded = is_forwarded};
+}
+
 void recycle_buffer(ByteVector& buffer) {
   if (buffer.capacity() > kMaxRecycledBufferSize) buffer = ByteVector();
 }
@@ -131,7 +143,10 @@ IoStatus RequestRouter::validate(const Request& request) const {
 void RequestRouter::route(Request& request) {
   request.ticket = 0;
   request.fetch.state = Fetch::State::kNone;
-  if (SliceHome* home = context_.slices.find_home(request.key)) {
+  SliceHome* home = context_.slices.find_home(request.key);
+  if (context_.sampler.count_request())
+    context_.sampler.push_sample(make_sample(request, home == nullptr));
+  if (home != nullptr) {
     home->submit(request);
   } else {
     forward(request);

@@ -39,7 +39,8 @@ struct ProposedMerge {
 
 struct ShardContext {
   ShardContext(Reactor& shard_reactor, Messenger& shard_messenger, ControlPort& control_port,
-               MutableByteSpan cache_region, const ControllerOptions& shard_options);
+               RequestSampler& request_sampler, MutableByteSpan cache_region,
+               const ControllerOptions& shard_options);
   ~ShardContext();
 
   [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }
@@ -67,6 +68,7 @@ struct ShardContext {
   Reactor& reactor;
   Messenger& messenger;
   ControlPort& control;
+  RequestSampler& sampler;
   ControllerOptions options;
   ShardCounters counters;
   RequestMetrics* request_metrics = nullptr;

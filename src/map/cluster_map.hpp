@@ -61,7 +61,15 @@ struct CacheCopy {
   friend bool operator==(const CacheCopy&, const CacheCopy&) = default;
 };
 
-// A range of routing keys and its cached copies. No node has two copies of one slice.
+struct Placement {
+  ShardId home;
+  ShardId mirror;
+
+  friend bool operator==(const Placement&, const Placement&) = default;
+};
+
+// A range of routing keys and its cached copies. No node has two copies of one slice, except that
+// the syncing copy may be on another shard of the mirror's node.
 struct Slice {
   RoutingKey first_key = 0;
   RoutingKey last_key = 0;
@@ -79,6 +87,7 @@ struct Slice {
   // Requests that the home completes once no record or lock stands in the way.
   std::vector<RoutingKey> split_keys;  // Ascending. Each is to start a new slice.
   bool merges_with_next = false;
+  std::optional<Placement> target;  // Of a move that has steps left (map/move_transitions.hpp).
 
   friend bool operator==(const Slice&, const Slice&) = default;
 };
@@ -143,6 +152,7 @@ struct ClusterSettings {
   bool is_stopping = false;
   MapVersion stop_version = 0;             // The map version that last set is_stopping.
   MapVersion dropped_receipt_version = 0;  // Receipts up to this version may have been dropped.
+  bool is_balancer_paused = false;
 };
 
 // Ordered, so that iteration is deterministic.
@@ -181,9 +191,7 @@ struct ClusterMap {
     return *base_slices[get_base_index(key)];
   }
   [[nodiscard]] const Slice& get_slice(RoutingKey key) const {
-    const Slice* slice = get_base_slice(key).slices.data();
-    while (slice->last_key < key) ++slice;
-    return *slice;
+    return *std::ranges::lower_bound(get_base_slice(key).slices, key, {}, &Slice::last_key);
   }
 
   // Returns the home of an unsplit base slice. If the result is node 0, use get_slice.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "map/pool_placement.hpp"
+#include "map/slice_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -53,9 +54,12 @@ const char* find_structure_defect(const ClusterMap& map, size_t base_index) {
 
 const char* find_placement_defect(const ClusterMap& map, const Slice& slice) {
   std::set<NodeId> nodes;
-  if (has_copy_if(slice, [&](const auto& copy) { return !nodes.insert(copy.shard.node).second; })) {
-    return "a node has two copies";
-  }
+  const auto is_repeated = [&](const CacheCopy& copy) {
+    const bool is_syncing = slice.syncing && &copy == &*slice.syncing;
+    return !nodes.insert(copy.shard.node).second &&
+           !(is_syncing && is_sibling_of_mirror(slice, copy.shard));
+  };
+  if (has_copy_if(slice, is_repeated)) return "a node has two copies";
   if (has_copy_if(slice, [&](const CacheCopy& copy) { return copy.since_epoch > slice.epoch; })) {
     return "a copy is newer than the epoch";
   }

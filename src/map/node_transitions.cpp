@@ -48,7 +48,7 @@ void evict_cached_copy(MapEditor& editor, RoutingKey first_key, NodeId id) {
   } else if (is_on_node(slice.mirror, id)) {
     retain_copy(slice, slice.mirror);
     // A copy that was going to replace the mirror still can.
-    return;
+    if (!is_on_node(slice.syncing, id)) return;
   }
   slice.syncing.reset();
   // The node may return with an older cache, so it reports again.

@@ -32,7 +32,8 @@ bool can_merge_with_next(const ClusterMap& map, const Slice& slice) {
   if (slice.last_key == map.get_base_slice(slice.first_key).slices.back().last_key) return false;
   const Slice& next = map.get_slice(slice.last_key + 1);
   const auto is_steady = [](const Slice& candidate) {
-    return candidate.mirror && !candidate.syncing && candidate.split_keys.empty();
+    return candidate.mirror && !candidate.syncing && !candidate.target &&
+           candidate.split_keys.empty();
   };
   return is_steady(slice) && is_steady(next) && slice.home->shard == next.home->shard &&
          slice.mirror->shard == next.mirror->shard && slice.loss_version == next.loss_version;

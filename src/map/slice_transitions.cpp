@@ -74,11 +74,17 @@ bool can_add_syncing_copy(const ClusterMap& map, const Slice& slice, const Node&
          node.failure_domain != map.find_node(slice.home->shard.node)->failure_domain;
 }
 
+bool is_sibling_of_mirror(const Slice& slice, ShardId shard) {
+  return slice.mirror && slice.mirror->shard.node == shard.node && slice.mirror->shard != shard;
+}
+
 Result<void> add_syncing_copy(MapEditor& editor, RoutingKey first_key, ShardId shard) {
   const ClusterMap& map = editor.get_map();
   const Node* node = map.find_node(shard.node);
+  const Slice& slice = map.get_slice(first_key);
+  const bool is_sibling = !slice.syncing && is_sibling_of_mirror(slice, shard);
   if (node == nullptr || shard.index >= node->shard_count ||
-      !can_add_syncing_copy(map, map.get_slice(first_key), *node)) {
+      !(is_sibling || can_add_syncing_copy(map, slice, *node))) {
     return make_error(EINVAL, "slice {:016x} cannot get a syncing copy on shard {} of node {}",
                       first_key, shard.index, shard.node);
   }

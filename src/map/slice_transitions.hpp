@@ -22,6 +22,9 @@ Transition make_retained_report_transition(RoutingKey first_key, ShardId shard,
 
 // Whether `node` may get a syncing copy of `slice`, which must not have one.
 bool can_add_syncing_copy(const ClusterMap& map, const Slice& slice, const Node& node);
+// Whether `shard` is another shard of the node that has the slice's mirror.
+bool is_sibling_of_mirror(const Slice& slice, ShardId shard);
+// Also accepts a sibling of the mirror, without which two controllers could not even out shards.
 Result<void> add_syncing_copy(MapEditor& editor, RoutingKey first_key, ShardId shard);
 
 // The home and the mirror trade roles. Requires a slice with a mirror and no syncing copy.

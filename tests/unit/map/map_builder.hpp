@@ -12,6 +12,7 @@
 #include "map/map_store.hpp"
 #include "map/node_transitions.hpp"
 #include "map/pool_placement.hpp"
+#include "map/resize_transitions.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
@@ -51,6 +52,11 @@ inline std::vector<Transition> list_shard_transitions(const ClusterMap& map, con
       transitions.push_back(make_in_sync_transition(slice.first_key, slice.epoch));
     } else if (slice.may_be_dirty && !slice.mirror) {
       transitions.push_back(make_clean_transition(slice.first_key, slice.epoch));
+    } else if (slice.mirror && !slice.split_keys.empty()) {
+      transitions.push_back(make_split_transition(slice.first_key, slice.epoch));
+    } else if (slice.merges_with_next && can_merge_with_next(map, slice)) {
+      transitions.push_back(make_merge_transition(slice.first_key, slice.epoch,
+                                                  map.get_slice(slice.last_key + 1).epoch));
     }
   }
   std::map<ShardId, std::vector<CaughtUpReplica>> caught_up;
@@ -127,7 +133,9 @@ class MapBuilder {
   }
 
   bool plan(PlanningConditions conditions = {.should_balance = true}) {
-    return commit([&](MapEditor& editor) { plan_placement(editor, options, conditions); });
+    conditions.load_model = &load_model;
+    return commit(
+        [&](MapEditor& editor) { decisions = plan_placement(editor, options, conditions); });
   }
 
   bool finish_shard_work() {
@@ -158,6 +166,8 @@ class MapBuilder {
 
   MapStore store;
   ControlOptions options;
+  LoadModel load_model;
+  std::vector<Decision> decisions;  // Of the newest plan.
 };
 
 }  // namespace symblock

@@ -152,14 +152,17 @@ void apply_random_change(MapBuilder& builder, std::mt19937_64& random) {
       case 7:
         return static_cast<void>(swap_home_and_mirror(editor, first_key));
       case 8:
-        return static_cast<void>(add_syncing_copy(editor, first_key, {node.id, 0}));
+        return static_cast<void>(
+            add_syncing_copy(editor, first_key, {node.id, static_cast<uint32_t>(key % 2)}));
       case 9:
         if (random() % 8 == 0) return stop_cluster(editor);
         editor.edit_settings().is_stopping = false;
         return;
       case 10:
       case 11:
-        return plan_placement(editor, builder.options, {random() % 2 == 0, random() % 2 == 0});
+        plan_placement(editor, builder.options,
+                       {random() % 2 == 0, random() % 2 == 0, &builder.load_model});
+        return;
       default:
         for (const Transition& transition : list_shard_transitions(*map, node)) {
           if (random() % 4 != 0) static_cast<void>(transition(editor));

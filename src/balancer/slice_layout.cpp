@@ -1,4 +1,4 @@
-#include "control/slice_layout.hpp"
+#include "balancer/slice_layout.hpp"
 
 #include <algorithm>
 #include <array>
@@ -100,7 +100,6 @@ void SliceLayout::count_slice(const Slice& slice, int increment) {
   if (!future_mirror) return;
   ShardUsage& mirror = shards_[get_index(future_mirror->shard)];
   mirror.copy_count += increment;
-  if (slice.syncing) mirror.syncing_count += increment;
   if (ShardUsage::Partner* partner = find_partner(home, mirror)) partner->mirror_count += increment;
 }
 
@@ -108,13 +107,13 @@ const ShardUsage* SliceLayout::choose_home() const {
   return home_ranks_.empty() ? nullptr : &shards_[std::get<2>(*home_ranks_.begin())];
 }
 
-const ShardUsage* SliceLayout::choose_mirror(const Slice& slice, uint32_t max_syncing_count) const {
+const ShardUsage* SliceLayout::choose_mirror(const Slice& slice) const {
   const ShardUsage* best = nullptr;
   std::pair<bool, uint32_t> best_cost;
   const auto consider = [&](const ShardUsage& shard, uint32_t mirror_count) {
     // Counting the pair's slices spreads a home's mirrors, and so its load after a failure.
     const std::pair cost(shard.node->is_draining, 2 * shard.copy_count + mirror_count);
-    if ((best == nullptr || cost < best_cost) && shard.syncing_count < max_syncing_count &&
+    if ((best == nullptr || cost < best_cost) &&
         can_add_syncing_copy(editor_.get_map(), slice, *shard.node)) {
       best = &shard;
       best_cost = cost;
@@ -123,8 +122,7 @@ const ShardUsage* SliceLayout::choose_mirror(const Slice& slice, uint32_t max_sy
   for (const auto& partner : get_usage(slice.home->shard).partners) {
     consider(*partner.usage, partner.mirror_count);
   }
-  const bool needs_mirror = !slice.mirror || get_usage(slice.mirror->shard).node->is_draining;
-  if (needs_mirror && (best == nullptr || best->node->is_draining)) {
+  if (best == nullptr || best->node->is_draining) {
     for (const ShardUsage& shard : shards_) consider(shard, 0);
   }
   return best;
@@ -159,11 +157,6 @@ void SliceLayout::set_recovering_home(RoutingKey first_key, ShardId shard) {
 void SliceLayout::add_syncing(RoutingKey first_key, ShardId shard) {
   edit_counted_slice(first_key,
                      [&](Slice&) { SYMBLOCK_CHECK(add_syncing_copy(editor_, first_key, shard)); });
-}
-
-void SliceLayout::swap_roles(RoutingKey first_key) {
-  edit_counted_slice(first_key,
-                     [&](Slice&) { SYMBLOCK_CHECK(swap_home_and_mirror(editor_, first_key)); });
 }
 
 }  // namespace symblock

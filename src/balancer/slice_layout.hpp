@@ -21,7 +21,6 @@ struct ShardUsage {
   const Node* node = nullptr;
   uint32_t home_count = 0;
   uint32_t copy_count = 0;  // Homes and mirrors, once the syncing copies have replaced mirrors.
-  uint32_t syncing_count = 0;
   std::vector<Partner> partners;  // In other failure domains. The relation is symmetric.
 };
 
@@ -34,28 +33,26 @@ class SliceLayout {
 
   [[nodiscard]] MapEditor& get_editor() const { return editor_; }
   [[nodiscard]] const std::vector<ShardUsage>& get_shards() const { return shards_; }
-  // The shard's node must be up.
+  // For both, the shard's node must be up.
+  [[nodiscard]] size_t get_index(ShardId shard) const;
   [[nodiscard]] const ShardUsage& get_usage(ShardId shard) const;
 
   // Returns the shard with the fewest homes, a draining one only if all are, or null if none is up.
   [[nodiscard]] const ShardUsage* choose_home() const;
-  // Returns the best shard for a syncing copy of `slice` that has fewer than `max_syncing_count`,
-  // or null. It is a partner of the home unless the slice needs a mirror and no partner qualifies.
-  [[nodiscard]] const ShardUsage* choose_mirror(const Slice& slice,
-                                                uint32_t max_syncing_count) const;
+  // Returns the best shard for a syncing copy of `slice`, which has no mirror, or null. It is a
+  // partner of the home unless no partner qualifies.
+  [[nodiscard]] const ShardUsage* choose_mirror(const Slice& slice) const;
 
   // The slice must be clean, and have neither a mirror nor a syncing copy.
   void set_home(RoutingKey first_key, ShardId shard);
   // Makes the retained copy on `shard` the home of a slice that has none.
   void set_recovering_home(RoutingKey first_key, ShardId shard);
   void add_syncing(RoutingKey first_key, ShardId shard);
-  void swap_roles(RoutingKey first_key);
 
  private:
   // Orders candidates for a home: is_draining, home_count, index.
   using HomeRank = std::tuple<bool, uint32_t, size_t>;
 
-  [[nodiscard]] size_t get_index(ShardId shard) const;
   [[nodiscard]] HomeRank get_home_rank(size_t index) const;
   void link_all_controllers();
   void link_ring_neighbors(uint32_t ring_index);

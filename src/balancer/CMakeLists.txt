@@ -1,0 +1,1 @@
+add_symblock_library(balancer symblock_map)

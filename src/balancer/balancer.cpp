@@ -1,0 +1,55 @@
+#include "balancer/balancer.hpp"
+
+#include <algorithm>
+
+#include "balancer/move_planner.hpp"
+#include "balancer/resize_planner.hpp"
+#include "map/move_transitions.hpp"
+
+namespace symblock {
+
+void move_clean_homes(SliceLayout& layout) {
+  MapEditor& editor = layout.get_editor();
+  const auto is_clean_and_alone = [](const Slice& slice) {
+    return slice.home && !slice.may_be_dirty && !slice.syncing;
+  };
+  for (const RoutingKey key : editor.select_slices(is_clean_and_alone)) {
+    const ShardUsage& home = layout.get_usage(editor.get_map().get_slice(key).home->shard);
+    const ShardUsage& target = *layout.choose_home();
+    if (!target.node->is_draining &&
+        (home.node->is_draining || home.home_count > target.home_count + 1)) {
+      layout.set_home(key, target.id);
+    }
+  }
+}
+
+std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model,
+                                     uint32_t max_moves_per_shard) {
+  MapEditor& editor = layout.get_editor();
+  const bool follows_load = model != nullptr && !editor.get_map().settings.is_balancer_paused;
+  const bool has_drain = std::ranges::any_of(layout.get_shards(), [](const ShardUsage& shard) {
+    return shard.node->is_draining && shard.copy_count != 0;
+  });
+  std::vector<Decision> decisions;
+  if (!follows_load && !has_drain) return decisions;
+  if (follows_load) {
+    request_splits(editor, *model, decisions);
+    const bool is_repairing = has_repair_copies(editor.get_map());
+    request_merges(editor, *model, is_repairing ? 0 : max_moves_per_shard, decisions);
+  }
+
+  const size_t started_count = decisions.size();
+  LoadTable table(layout, model != nullptr ? *model : LoadModel());
+  plan_drain_moves(table, max_moves_per_shard, decisions);
+  // Until a drain has been planned in full, every other shard is below its share.
+  const bool is_drain_advancing = decisions.size() != started_count;
+  if (follows_load && !is_drain_advancing) {
+    plan_load_moves(table, model->get_options(), max_moves_per_shard, decisions);
+  }
+  for (const Decision& decision : decisions | std::views::drop(started_count)) {
+    SYMBLOCK_CHECK(start_move(editor, decision.first_key, decision.target));
+  }
+  return decisions;
+}
+
+}  // namespace symblock

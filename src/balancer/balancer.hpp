@@ -1,0 +1,21 @@
+// The placement policy for slices that have all their copies. docs/balancing.md describes it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "balancer/load_model.hpp"
+#include "balancer/slice_layout.hpp"
+
+namespace symblock {
+
+// Evens out the homes of clean slices that have no other copy, which copies no data.
+void move_clean_homes(SliceLayout& layout);
+
+// Starts the moves that empty draining controllers. If `model` is not null and the balancer is not
+// paused, also starts the splits, merges and moves that even out the load. A pure function of its
+// arguments. It leaves the counts of `layout` outdated.
+std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model,
+                                     uint32_t max_moves_per_shard);
+
+}  // namespace symblock

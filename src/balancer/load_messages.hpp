@@ -1,0 +1,113 @@
+// What controllers report of their load, and what the balancer reports to administrators. Encoded
+// with base/serialization.hpp. All loads are per second.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+// The unit of work is the cost of a 4 KiB read at its home.
+struct Load {
+  float operations = 0;
+  float home_work = 0;
+  float mirror_work = 0;
+
+  Load& operator+=(const Load& other) { return *this = *this + other; }
+  friend Load operator+(const Load& left, const Load& right) {
+    return {left.operations + right.operations, left.home_work + right.home_work,
+            left.mirror_work + right.mirror_work};
+  }
+  friend Load operator-(const Load& left, const Load& right) { return left + right * -1; }
+  friend Load operator*(const Load& load, double factor) {
+    const auto scale = static_cast<float>(factor);
+    return {load.operations * scale, load.home_work * scale, load.mirror_work * scale};
+  }
+};
+
+struct LoadQuery {
+  // The report has the requests of each slice with at least these operations or this home_work.
+  Load hot_threshold;
+  uint32_t max_client_sample_count = 0;  // Bounds the report's volumes and sessions.
+};
+
+// The requests that start at one block and have one length.
+struct RangeLoad {
+  RoutingKey key = 0;
+  uint32_t block_count = 0;  // Up to the end of the extent.
+  float operations = 0;
+  float work = 0;        // At the home.
+  float write_work = 0;  // The part of `work` that writes cause.
+  VolumeId volume_id = 0;
+  uint64_t block_index = 0;
+};
+
+struct SliceLoad {
+  RoutingKey first_key = 0;
+  RoutingKey last_key = 0;
+  Load load;
+  std::vector<RangeLoad> ranges;  // Ordered by key. Empty unless the slice is hot.
+};
+
+// Of a volume or a session.
+struct ClientLoad {
+  uint64_t id = 0;
+  float operations = 0;
+  float bytes = 0;
+};
+
+struct LoadReport {
+  NodeId node = 0;
+  std::vector<SliceLoad> slices;       // Those that had requests.
+  std::vector<float> forwarding_work;  // By shard index.
+  std::vector<ClientLoad> volumes;
+  std::vector<ClientLoad> sessions;
+};
+
+enum class DecisionKind : uint8_t { kSwap, kMove, kSplit, kMerge };
+enum class DecisionReason : uint8_t { kOperations, kWork, kDraining, kHotSlice, kColdSlices };
+
+struct Decision {
+  DecisionKind kind{};
+  DecisionReason reason{};
+  RoutingKey first_key = 0;
+  Placement source;
+  Placement target;
+  float operations = 0;      // Of the slice.
+  uint32_t slice_count = 0;  // That a split creates or a merge joins.
+  // For kOperations and kWork: the shard that was furthest from its share. For kDraining: a
+  // draining shard.
+  ShardId shard;
+  float share = 0;         // The load of that shard, or of a hot slice, over a shard's mean.
+  MapVersion version = 0;  // Set once the decision is committed, like the age.
+  float age_seconds = 0;
+};
+
+// A block that alone gets more operations than a controller's mean.
+struct HotBlock {
+  VolumeId volume_id = 0;
+  uint64_t block_index = 0;
+  float operations = 0;
+  float share = 0;  // Over a controller's mean.
+};
+
+struct BalancerStatus {
+  // The busiest controller over the mean, as estimated.
+  float operations_ratio = 0;
+  float work_ratio = 0;
+  // Since this controller's process started.
+  uint64_t swap_count = 0;
+  uint64_t move_count = 0;
+  uint64_t split_count = 0;
+  uint64_t merge_count = 0;
+  std::vector<Decision> decisions;  // Newest first.
+  std::vector<HotBlock> hot_blocks;
+  // The busiest first. A host is named by one of its sessions.
+  std::vector<SliceLoad> slices;
+  std::vector<ClientLoad> volumes;
+  std::vector<ClientLoad> hosts;
+};
+
+}  // namespace symblock

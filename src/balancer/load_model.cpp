@@ -1,0 +1,173 @@
+#include "balancer/load_model.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace symblock {
+namespace {
+
+Load square_load(const Load& load) {
+  return {load.operations * load.operations, load.home_work * load.home_work,
+          load.mirror_work * load.mirror_work};
+}
+
+// The sum of one round's reports.
+struct Observations {
+  std::map<RoutingKey, SliceLoad> slices;
+  std::set<NodeId> nodes;
+  // Split or merged between a report and now, so that the report fits no slice.
+  std::set<size_t> resized_base_indexes;
+  Load total;
+};
+
+Observations sum_reports(const ClusterMap& map, std::span<const LoadReport> reports) {
+  Observations sum;
+  for (const LoadReport& report : reports) {
+    sum.nodes.insert(report.node);
+    for (const SliceLoad& entry : report.slices) {
+      const Slice& slice = map.get_slice(entry.first_key);
+      if (slice.first_key != entry.first_key || slice.last_key != entry.last_key) {
+        sum.resized_base_indexes.insert(map.get_base_index(entry.first_key));
+      }
+      SliceLoad& observation = sum.slices[slice.first_key];
+      observation.load += entry.load;
+      observation.ranges.insert(observation.ranges.end(), entry.ranges.begin(), entry.ranges.end());
+      sum.total += entry.load;
+    }
+  }
+  return sum;
+}
+
+}  // namespace
+
+void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> reports) {
+  Observations observations = sum_reports(map, reports);
+  uint32_t shard_count = 0;
+  for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
+    if (!node->is_draining) shard_count += node->shard_count;
+  }
+  latest_total_ = observations.total;
+  latest_share_ = latest_total_ * (1.0 / std::max(shard_count, 1U)) +
+                  Load{options_.idle_rate, options_.idle_rate, 0};
+  ++round_count_;
+
+  // After a drop of the total, the history would outweigh the new traffic for many rounds.
+  double previous_work = 1;
+  for (const SliceEstimate& estimate : estimates_) previous_work += estimate.mean.home_work;
+  const double history_scale = std::clamp(2 * latest_total_.home_work / previous_work, 0.5, 1.0);
+
+  std::vector<SliceEstimate> estimates;
+  estimates.reserve(estimates_.size());
+  auto previous = estimates_.begin();
+  for (size_t index = 0; index < map.base_slices.size(); ++index) {
+    const std::vector<Slice>& slices = map.base_slices[index]->slices;
+    const auto end = std::ranges::upper_bound(previous, estimates_.end(), slices.back().last_key,
+                                              {}, &SliceEstimate::first_key);
+    const std::span old_estimates(std::exchange(previous, end), end);
+    if (observations.resized_base_indexes.contains(index)) {
+      std::ranges::move(old_estimates, std::back_inserter(estimates));
+      continue;
+    }
+    for (const Slice& slice : slices) {
+      const auto old =
+          std::ranges::lower_bound(old_estimates, slice.first_key, {}, &SliceEstimate::first_key);
+      const bool is_known = old != old_estimates.end() && old->first_key == slice.first_key &&
+                            old->last_key == slice.last_key;
+      estimates.push_back(is_known ? std::move(*old)
+                                   : SliceEstimate{slice.first_key, slice.last_key});
+      if (slice.home && observations.nodes.contains(slice.home->shard.node)) {
+        update_estimate(estimates.back(), observations.slices[slice.first_key], history_scale);
+      }
+    }
+    count_cold_rounds(std::span(estimates).last(slices.size()));
+  }
+  estimates_ = std::move(estimates);
+
+  std::map<ShardId, float> forwarding_work;
+  for (const LoadReport& report : reports) {
+    for (uint32_t index = 0; index < report.forwarding_work.size(); ++index) {
+      const float work = get_forwarding_work({report.node, index});
+      forwarding_work[{report.node, index}] =
+          work + options_.smoothing_factor * (report.forwarding_work[index] - work);
+    }
+  }
+  forwarding_work_ = std::move(forwarding_work);
+}
+
+// The variance comes from the differences between successive rounds. So it covers sampling noise
+// and bursts, while a lasting change raises it only once.
+void LoadModel::update_estimate(SliceEstimate& estimate, SliceLoad& observation,
+                                double history_scale) const {
+  const Load& load = observation.load;
+  const double factor = options_.smoothing_factor;
+  const double inverse_count = 1.0 / ++estimate.round_count;
+  const double weight = std::max(inverse_count, factor);
+  // The first round is assumed to be a Poisson count.
+  const Load variance = estimate.round_count == 1
+                            ? square_load(load) * (1 / std::max(load.operations, 1.0F))
+                            : square_load(load - estimate.latest) * 0.5;
+  estimate.mean = estimate.mean * (history_scale * (1 - weight)) + load * weight;
+  estimate.round_variance =
+      estimate.round_variance * (history_scale * history_scale * (1 - weight)) + variance * weight;
+  // Denormal numbers are slow.
+  if (estimate.mean.home_work < 1e-6F) estimate.mean = {};
+  if (estimate.round_variance.home_work < 1e-12F) estimate.round_variance = {};
+  estimate.mean_variance = estimate.round_variance * std::max(inverse_count, factor / (2 - factor));
+  estimate.latest = load;
+
+  const bool is_hot =
+      load.operations >= options_.min_split_rate && count_shares(load) >= options_.split_share;
+  estimate.hot_round_count = is_hot ? estimate.hot_round_count + 1 : 0;
+  estimate.ranges = is_hot ? std::move(observation.ranges) : std::vector<RangeLoad>();
+  std::ranges::stable_sort(estimate.ranges, {}, &RangeLoad::key);
+}
+
+void LoadModel::count_cold_rounds(std::span<SliceEstimate> siblings) const {
+  Load total;
+  for (const SliceEstimate& estimate : siblings) total += estimate.latest;
+  const bool is_base_cold = count_shares(total) <= options_.split_share / 2;
+  for (SliceEstimate& estimate : siblings) {
+    const bool is_cold = is_base_cold || count_shares(estimate.latest) <= options_.piece_share / 2;
+    estimate.cold_round_count = is_cold ? estimate.cold_round_count + 1 : 0;
+  }
+}
+
+const SliceEstimate* LoadModel::find_estimate(const Slice& slice) const {
+  const auto estimate =
+      std::ranges::lower_bound(estimates_, slice.first_key, {}, &SliceEstimate::first_key);
+  return estimate != estimates_.end() && estimate->first_key == slice.first_key ? &*estimate
+                                                                                : nullptr;
+}
+
+float LoadModel::get_forwarding_work(ShardId shard) const {
+  const auto entry = forwarding_work_.find(shard);
+  return entry == forwarding_work_.end() ? 0 : entry->second;
+}
+
+double LoadModel::count_shares(const Load& load) const {
+  return std::max(load.operations / latest_share_.operations,
+                  load.home_work / latest_share_.home_work);
+}
+
+// Slightly lower than the model's own, because the next round's share may be lower.
+Load LoadModel::get_hot_threshold() const { return latest_share_ * (0.75 * options_.split_share); }
+
+std::vector<HotBlock> LoadModel::list_hot_blocks(const ClusterMap& map) const {
+  const auto controller_count = static_cast<float>(map.list_up_nodes(NodeRole::kController).size());
+  std::vector<HotBlock> blocks;
+  for (const SliceEstimate& estimate : estimates_) {
+    if (estimate.hot_round_count < options_.hot_round_count) continue;
+    for (auto range = estimate.ranges.begin(); range != estimate.ranges.end();) {
+      HotBlock block{range->volume_id, range->block_index};
+      for (const RoutingKey key = range->key;
+           range != estimate.ranges.end() && range->key == key;) {
+        block.operations += range++->operations;
+      }
+      block.share = block.operations * controller_count / latest_total_.operations;
+      if (block.share > 1 + options_.tolerance) blocks.push_back(block);
+    }
+  }
+  return blocks;
+}
+
+}  // namespace symblock

@@ -1,0 +1,61 @@
+// Estimates each slice's load, and the error of that estimate, from rounds of load reports. The
+// estimates belong to key ranges, so they stay valid when slices move.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "balancer/balancer_options.hpp"
+#include "balancer/load_messages.hpp"
+
+namespace symblock {
+
+struct SliceEstimate {
+  RoutingKey first_key = 0;
+  RoutingKey last_key = 0;
+  Load mean;
+  Load mean_variance;
+  Load latest;
+  Load round_variance;
+  std::vector<RangeLoad> ranges;  // Of the latest round, if it was hot.
+  uint32_t round_count = 0;
+  // Consecutive, up to the latest round.
+  uint32_t hot_round_count = 0;
+  uint32_t cold_round_count = 0;
+};
+
+// A model without any round describes an idle cluster.
+class LoadModel {
+ public:
+  explicit LoadModel(const BalancerOptions& options = {}) : options_(options) {}
+
+  // A slice whose home is missing from `reports` keeps its estimate.
+  void add_round(const ClusterMap& map, std::span<const LoadReport> reports);
+
+  // Returns null for a slice that was not the start of one in the latest round. After a split, the
+  // first piece has its parent's estimate, with another last_key.
+  [[nodiscard]] const SliceEstimate* find_estimate(const Slice& slice) const;
+  [[nodiscard]] float get_forwarding_work(ShardId shard) const;
+  // Returns `load` in shares of the latest round, by operations or by work, whichever is more.
+  [[nodiscard]] double count_shares(const Load& load) const;
+  [[nodiscard]] Load get_hot_threshold() const;
+  [[nodiscard]] std::vector<HotBlock> list_hot_blocks(const ClusterMap& map) const;
+  [[nodiscard]] const std::vector<SliceEstimate>& get_estimates() const { return estimates_; }
+  [[nodiscard]] const BalancerOptions& get_options() const { return options_; }
+  [[nodiscard]] uint32_t get_round_count() const { return round_count_; }
+
+ private:
+  void update_estimate(SliceEstimate& estimate, SliceLoad& observation, double history_scale) const;
+  void count_cold_rounds(std::span<SliceEstimate> siblings) const;
+
+  BalancerOptions options_;
+  std::vector<SliceEstimate> estimates_;  // Ordered by key.
+  std::map<ShardId, float> forwarding_work_;
+  Load latest_total_;
+  Load latest_share_{options_.idle_rate, options_.idle_rate, 0};
+  uint32_t round_count_ = 0;
+};
+
+}  // namespace symblock

@@ -1,0 +1,195 @@
+#include "balancer/load_table.hpp"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <cmath>
+
+#include "map/move_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+// The weight of slice counts in a busy cluster, relative to the traffic.
+constexpr float kMinIdleFraction = 0.02F;
+constexpr Load kIdleRequestLoad{1, 1, 1};
+
+struct LoadChange {
+  size_t index = 0;
+  LoadVector load{};
+};
+
+// Has each index at most once.
+using LoadChanges = boost::container::static_vector<LoadChange, 4>;
+
+void add_change(LoadChanges& changes, size_t index, const LoadVector& load) {
+  const auto change = std::ranges::find(changes, index, &LoadChange::index);
+  if (change == changes.end()) return changes.push_back({index, load});
+  for (const size_t dimension : {kOperations, kWork}) change->load[dimension] += load[dimension];
+}
+
+LoadChanges list_changes(const MovableSlice& slice, ShardPair target) {
+  LoadChanges changes;
+  add_change(changes, slice.shards.home, {-slice.home_load[kOperations], -slice.home_load[kWork]});
+  add_change(changes, slice.shards.mirror, {0, -slice.mirror_work});
+  add_change(changes, target.home, slice.home_load);
+  add_change(changes, target.mirror, {0, slice.mirror_work});
+  return changes;
+}
+
+double compute_square_increase(const LoadVector& value, const LoadVector& change) {
+  return change[kOperations] * (2 * value[kOperations] + change[kOperations]) +
+         change[kWork] * (2 * value[kWork] + change[kWork]);
+}
+
+bool is_awaiting_split(const Slice& slice, const SliceEstimate* estimate,
+                       const BalancerOptions& options) {
+  if (!slice.split_keys.empty()) return true;
+  return estimate != nullptr &&
+         (estimate->last_key > slice.last_key ||
+          (estimate->hot_round_count > 0 && estimate->hot_round_count < options.hot_round_count));
+}
+
+}  // namespace
+
+LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout_(layout) {
+  Load total;
+  for (const SliceEstimate& estimate : model.get_estimates()) total += estimate.mean;
+  float serving_count = 0;
+  double forwarding_work = 0;
+  for (const ShardUsage& shard : layout.get_shards()) {
+    if (shard.id.index == 0) controllers_.push_back({.shard_count = 1.0 * shard.node->shard_count});
+    shards_.push_back(
+        {.controller_index = controllers_.size() - 1, .is_draining = shard.node->is_draining});
+    serving_count += shard.node->is_draining ? 0 : 1;
+    forwarding_work += model.get_forwarding_work(shard.id);
+  }
+  serving_count = std::max(serving_count, 1.0F);
+
+  // Imaginary requests, spread over all keys, even out the slice counts of an idle cluster.
+  const Load idle_load =
+      kIdleRequestLoad * std::max(model.get_options().idle_rate * serving_count - total.operations,
+                                  kMinIdleFraction * total.operations);
+  total += idle_load;
+  const LoadVector scale{serving_count / total.operations,
+                         serving_count / (total.home_work + total.mirror_work + forwarding_work)};
+  add_slices(model, idle_load, scale);
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    ShardLoad& shard = shards_[index];
+    const double share = shard.is_draining ? 0 : 1;
+    const double work = model.get_forwarding_work(layout.get_shards()[index].id) * scale[kWork];
+    add_load(index, {-share, work - share});
+    for (const size_t dimension : {kOperations, kWork}) {
+      shard.deviation[dimension] = std::sqrt(shard.deviation[dimension]) * scale[dimension];
+    }
+    if (!shard.is_draining) ranks_.insert(get_rank(index));
+  }
+}
+
+// Leaves the variances, per second squared, in ShardLoad::deviation.
+void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale) {
+  const ClusterMap& map = layout_.get_editor().get_map();
+  for (const Slice& slice : map.get_slices()) {
+    if (!slice.home) continue;
+    const SliceEstimate* estimate = model.find_estimate(slice);
+    const Load measured = estimate == nullptr ? Load() : estimate->mean;
+    const Load variance = estimate == nullptr ? Load() : estimate->mean_variance;
+    const double key_fraction = static_cast<double>(slice.last_key - slice.first_key) * 0x1p-64;
+    const Load load = measured + idle_load * key_fraction;
+    const Placement placement = get_final_placement(map, slice);
+    const bool has_mirror = placement.mirror.node != 0;
+    const size_t home = layout_.get_index(placement.home);
+    const size_t mirror = has_mirror ? layout_.get_index(placement.mirror) : home;
+    const MovableSlice entry{
+        .first_key = slice.first_key,
+        .shards = {home, mirror},
+        .home_load = {load.operations * scale[kOperations], load.home_work * scale[kWork]},
+        .mirror_work = load.mirror_work * scale[kWork],
+        .operations = measured.operations,
+        .is_piece = map.get_base_slice(slice.first_key).slices.size() > 1};
+    add_load(home, entry.home_load);
+    add_load(mirror, {0, entry.mirror_work});
+    shards_[home].deviation[kOperations] += variance.operations;
+    shards_[home].deviation[kWork] += variance.home_work;
+    shards_[mirror].deviation[kWork] += variance.mirror_work;
+
+    if (is_awaiting_split(slice, estimate, model.get_options())) {
+      shards_[home].is_awaiting_split = shards_[mirror].is_awaiting_split = true;
+    }
+    if (!slice.mirror) {
+      is_repairing_ |= slice.syncing.has_value();
+    } else if (!slice.syncing && !slice.target) {
+      slices_.push_back(entry);
+    } else {
+      const size_t source = layout_.get_index(slice.home->shard);
+      for (const size_t index : std::set{source, home, mirror}) ++shards_[index].move_count;
+    }
+  }
+}
+
+void LoadTable::add_load(size_t index, const LoadVector& load) {
+  ShardLoad& shard = shards_[index];
+  for (const size_t dimension : {kOperations, kWork}) {
+    shard.excess[dimension] += load[dimension];
+    controllers_[shard.controller_index].excess[dimension] += load[dimension];
+  }
+}
+
+std::pair<double, size_t> LoadTable::get_rank(size_t index) const {
+  return {shards_[index].excess[kOperations] + shards_[index].excess[kWork], index};
+}
+
+LoadVector LoadTable::get_imbalance() const {
+  LoadVector ratios{1, 1};
+  for (const ControllerLoad& controller : controllers_) {
+    for (const size_t dimension : {kOperations, kWork}) {
+      ratios[dimension] =
+          std::max(ratios[dimension], 1 + controller.excess[dimension] / controller.shard_count);
+    }
+  }
+  return ratios;
+}
+
+Placement LoadTable::get_placement(ShardPair shards) const {
+  return {layout_.get_shards()[shards.home].id, layout_.get_shards()[shards.mirror].id};
+}
+
+double LoadTable::compute_gain(const MovableSlice& slice, ShardPair target) const {
+  double increase = 0;
+  LoadChanges controller_changes;
+  for (const auto& [index, load] : list_changes(slice, target)) {
+    increase += compute_square_increase(shards_[index].excess, load);
+    add_change(controller_changes, shards_[index].controller_index, load);
+  }
+  for (const auto& [index, load] : controller_changes) {
+    const ControllerLoad& controller = controllers_[index];
+    increase += compute_square_increase(controller.excess, load) / controller.shard_count;
+  }
+  return -increase;
+}
+
+double LoadTable::compute_false_gain(const MovableSlice& slice, ShardPair target, double margin,
+                                     double noise_factor) const {
+  double gain = 0;
+  for (const auto& [index, load] : list_changes(slice, target)) {
+    const ShardLoad& shard = shards_[index];
+    const double slope = 2 + 2 / controllers_[shard.controller_index].shard_count;
+    for (const size_t dimension : {kOperations, kWork}) {
+      gain +=
+          slope * std::abs(load[dimension]) * (margin + noise_factor * shard.deviation[dimension]);
+    }
+  }
+  return gain;
+}
+
+void LoadTable::move_slice(MovableSlice& slice, ShardPair target) {
+  for (const auto& [index, load] : list_changes(slice, target)) {
+    const bool is_ranked = ranks_.erase(get_rank(index)) != 0;
+    add_load(index, load);
+    if (is_ranked) ranks_.insert(get_rank(index));
+    ++shards_[index].move_count;
+  }
+  slice.shards = target;
+  slice.is_moved = true;
+}
+
+}  // namespace symblock

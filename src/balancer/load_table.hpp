@@ -1,0 +1,92 @@
+// The estimated load of every shard, once the moves in progress have ended.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "balancer/load_model.hpp"
+#include "balancer/slice_layout.hpp"
+
+namespace symblock {
+
+// Indexes of LoadVector.
+inline constexpr size_t kOperations = 0;
+inline constexpr size_t kWork = 1;
+// In shares.
+using LoadVector = std::array<double, 2>;
+
+// A Placement as indexes into SliceLayout::get_shards.
+struct ShardPair {
+  size_t home = 0;
+  size_t mirror = 0;
+
+  friend bool operator==(const ShardPair&, const ShardPair&) = default;
+};
+
+struct ShardLoad {
+  LoadVector excess{};     // The load minus the shard's share, which is 0 if it is draining.
+  LoadVector deviation{};  // The standard deviation of the estimate.
+  size_t controller_index = 0;
+  uint32_t move_count = 0;  // Those in progress that involve the shard, and those of this plan.
+  bool is_draining = false;
+  // Has a slice that is about to be split, or whose pieces have no estimates yet.
+  bool is_awaiting_split = false;
+};
+
+// A slice with a mirror that no move or copy is changing.
+struct MovableSlice {
+  RoutingKey first_key = 0;
+  ShardPair shards;
+  LoadVector home_load{};
+  double mirror_work = 0;
+  float operations = 0;   // Per second.
+  bool is_piece = false;  // Its base slice is split.
+  bool is_moved = false;  // By this plan.
+};
+
+class LoadTable {
+ public:
+  LoadTable(const SliceLayout& layout, const LoadModel& model);
+
+  [[nodiscard]] const SliceLayout& get_layout() const { return layout_; }
+  [[nodiscard]] const ShardLoad& get_shard(size_t index) const { return shards_[index]; }
+  // In key order.
+  [[nodiscard]] std::vector<MovableSlice>& get_slices() { return slices_; }
+  // Whether a slice without a mirror is being copied.
+  [[nodiscard]] bool is_repairing() const { return is_repairing_; }
+  // The shards that are not draining, as (load, index), the least loaded first.
+  [[nodiscard]] const std::set<std::pair<double, size_t>>& get_ranks() const { return ranks_; }
+  // Returns the busiest controller's load over the mean.
+  [[nodiscard]] LoadVector get_imbalance() const;
+  [[nodiscard]] Placement get_placement(ShardPair shards) const;
+
+  // The imbalance is the sum of the squared excesses of all shards and all controllers. Returns how
+  // much it would fall if `slice` moved to `target`.
+  [[nodiscard]] double compute_gain(const MovableSlice& slice, ShardPair target) const;
+  // Returns the gain that the move would have if each shard's estimate were off, in the move's
+  // favor, by `margin` plus `noise_factor` standard deviations.
+  [[nodiscard]] double compute_false_gain(const MovableSlice& slice, ShardPair target,
+                                          double margin, double noise_factor) const;
+  void move_slice(MovableSlice& slice, ShardPair target);
+
+ private:
+  struct ControllerLoad {
+    LoadVector excess{};  // The sum over its shards.
+    double shard_count = 0;
+  };
+
+  void add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale);
+  void add_load(size_t index, const LoadVector& load);
+  [[nodiscard]] std::pair<double, size_t> get_rank(size_t index) const;
+
+  const SliceLayout& layout_;
+  std::vector<ShardLoad> shards_;
+  std::vector<ControllerLoad> controllers_;
+  std::vector<MovableSlice> slices_;
+  std::set<std::pair<double, size_t>> ranks_;
+  bool is_repairing_ = false;
+};
+
+}  // namespace symblock

@@ -1,0 +1,259 @@
+#include "balancer/move_planner.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <optional>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock {
+namespace {
+
+// A slice of this many shares moves before any other, wherever it fits best.
+constexpr double kHeavyShare = 1.0 / 8;
+// Bounds the search for a shard outside a slice's partners.
+constexpr size_t kMaxRankCount = 16;
+
+double get_weight(const MovableSlice& slice) {
+  return slice.home_load[kOperations] + slice.home_load[kWork];
+}
+
+uint32_t count_new_copies(ShardPair source, ShardPair target) {
+  const auto is_new = [&](size_t index) { return index != source.home && index != source.mirror; };
+  return (is_new(target.home) ? 1 : 0) + (is_new(target.mirror) ? 1 : 0);
+}
+
+// Enumerates the placements that a slice may get, and records the chosen ones.
+class MoveGenerator {
+ public:
+  MoveGenerator(LoadTable& table, uint32_t max_moves_per_shard, std::vector<Decision>& decisions)
+      : table_(table), max_moves_per_shard_(max_moves_per_shard), decisions_(decisions) {}
+
+  [[nodiscard]] bool has_budget(size_t index) const {
+    return table_.get_shard(index).move_count < max_moves_per_shard_;
+  }
+  [[nodiscard]] bool can_receive(size_t index) const {
+    return has_budget(index) && !table_.get_shard(index).is_draining;
+  }
+
+  // Visits the placements on `index` and one of its partners.
+  void visit_partners(size_t index, const auto& visit) const {
+    if (!can_receive(index)) return;
+    const std::vector<ShardUsage>& shards = table_.get_layout().get_shards();
+    for (const ShardUsage::Partner& partner : shards[index].partners) {
+      const auto partner_index = static_cast<size_t>(partner.usage - shards.data());
+      if (!can_receive(partner_index)) continue;
+      visit(ShardPair{index, partner_index});
+      visit(ShardPair{partner_index, index});
+    }
+  }
+
+  // Visits the placements around the least loaded shard, which may be anywhere in the cluster.
+  void visit_least_loaded(const auto& visit) const {
+    for (const auto& [load, index] : table_.get_ranks() | std::views::take(kMaxRankCount)) {
+      if (can_receive(index)) return visit_partners(index, visit);
+    }
+  }
+
+  void move_slice(MovableSlice& slice, ShardPair target, Decision decision) {
+    const bool is_swap = count_new_copies(slice.shards, target) == 0;
+    decision.kind = is_swap ? DecisionKind::kSwap : DecisionKind::kMove;
+    decision.first_key = slice.first_key;
+    decision.source = table_.get_placement(slice.shards);
+    decision.target = table_.get_placement(target);
+    decision.operations = slice.operations;
+    decisions_.push_back(decision);
+    table_.move_slice(slice, target);
+  }
+
+ private:
+  LoadTable& table_;
+  uint32_t max_moves_per_shard_;
+  std::vector<Decision>& decisions_;
+};
+
+// Returns the best placement off the draining shards, with as few copies as possible.
+std::optional<ShardPair> choose_drain_target(const LoadTable& table, const MoveGenerator& generator,
+                                             const MovableSlice& slice) {
+  std::optional<ShardPair> best;
+  double best_gain = -std::numeric_limits<double>::infinity();
+  const auto consider = [&](ShardPair target) {
+    if (const double gain = table.compute_gain(slice, target); gain > best_gain) {
+      best = target;
+      best_gain = gain;
+    }
+  };
+  const auto [home, mirror] = slice.shards;
+  const size_t kept = table.get_shard(home).is_draining ? mirror : home;
+  const std::vector<ShardUsage>& shards = table.get_layout().get_shards();
+  if (table.get_shard(kept).is_draining) {
+    generator.visit_least_loaded(consider);
+    if (best) return best;
+  } else {
+    generator.visit_partners(kept, consider);
+    const auto is_serving = [](const auto& partner) { return !partner.usage->node->is_draining; };
+    if (best || std::ranges::any_of(shards[kept].partners, is_serving)) return best;
+  }
+
+  // No partner serves. Any other failure domain will do, and without one the home at least leaves.
+  if (table.get_ranks().empty()) return std::nullopt;
+  const bool is_kept = !table.get_shard(kept).is_draining;
+  const size_t new_home = is_kept ? kept : table.get_ranks().begin()->second;
+  const auto is_separate = [&](size_t index) {
+    return shards[index].node->failure_domain != shards[new_home].node->failure_domain;
+  };
+  if (!generator.has_budget(new_home)) return std::nullopt;
+  for (const auto& [load, index] : table.get_ranks()) {
+    if (!is_separate(index)) continue;
+    return generator.has_budget(index) ? std::optional(ShardPair{new_home, index}) : std::nullopt;
+  }
+  record_probe("balancer.drain_without_target");
+  if (new_home == mirror) return ShardPair{mirror, home};
+  return is_separate(home) ? std::optional(ShardPair{home, new_home}) : std::nullopt;
+}
+
+class LoadPlanner {
+ public:
+  enum class Pass : uint8_t { kHeavySlices, kSwaps, kCopies };
+
+  LoadPlanner(LoadTable& table, const BalancerOptions& options, MoveGenerator generator)
+      : table_(table), options_(options), generator_(generator) {
+    for (size_t index = 0; index < table.get_layout().get_shards().size(); ++index) {
+      is_outlier_.push_back(is_eligible(index) && find_excess_dimension(index, 1).has_value());
+      outlier_count_ += is_outlier_.back() ? 1 : 0;
+    }
+  }
+
+  [[nodiscard]] bool has_outliers() const { return outlier_count_ != 0; }
+
+  void run_pass(Pass pass) {
+    for (MovableSlice& slice : table_.get_slices()) {
+      if (!has_outliers()) return;
+      const auto [home, mirror] = slice.shards;
+      const bool is_heavy = slice.is_piece || get_weight(slice) >= 2 * kHeavyShare;
+      if (slice.is_moved || (pass == Pass::kHeavySlices && !is_heavy) || !is_eligible(home) ||
+          !is_eligible(mirror) || !generator_.has_budget(home)) {
+        continue;
+      }
+      if (const auto target = choose_target(slice, pass)) move_slice(slice, *target);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_eligible(size_t index) const {
+    return !table_.get_shard(index).is_draining && !table_.get_shard(index).is_awaiting_split;
+  }
+
+  // Returns the dimension in which the shard is furthest outside `fraction` of its tolerance.
+  [[nodiscard]] std::optional<size_t> find_excess_dimension(size_t index, double fraction) const {
+    const ShardLoad& shard = table_.get_shard(index);
+    const auto get_overrun = [&](size_t dimension) {
+      return std::abs(shard.excess[dimension]) -
+             fraction * (options_.tolerance + options_.noise_factor * shard.deviation[dimension]);
+    };
+    const size_t dimension = get_overrun(kWork) > get_overrun(kOperations) ? kWork : kOperations;
+    return get_overrun(dimension) > 0 ? std::optional(dimension) : std::nullopt;
+  }
+
+  // Returns the outlier whose load the move changes that is furthest from its share.
+  [[nodiscard]] std::optional<size_t> find_outlier(ShardPair source, ShardPair target) const {
+    std::optional<size_t> outlier;
+    double max_excess = -1;
+    const auto consider = [&](size_t index, size_t counterpart) {
+      if (index == counterpart || !is_outlier_[index]) return;
+      const LoadVector& excess = table_.get_shard(index).excess;
+      const double magnitude = std::max(std::abs(excess[kOperations]), std::abs(excess[kWork]));
+      if (magnitude <= max_excess) return;
+      max_excess = magnitude;
+      outlier = index;
+    };
+    consider(source.home, target.home);
+    consider(target.home, source.home);
+    consider(source.mirror, target.mirror);
+    consider(target.mirror, source.mirror);
+    return outlier;
+  }
+
+  [[nodiscard]] std::optional<ShardPair> choose_target(const MovableSlice& slice, Pass pass) const {
+    std::optional<ShardPair> best;
+    double best_score = 0;
+    const auto consider = [&](ShardPair target) {
+      if (!find_outlier(slice.shards, target) || !is_eligible(target.home) ||
+          !is_eligible(target.mirror)) {
+        return;
+      }
+      const double gain = table_.compute_gain(slice, target);
+      if (gain <= best_score) return;
+      double score = gain - table_.compute_false_gain(slice, target, options_.tolerance / 4,
+                                                      options_.noise_factor / 3);
+      // A second copy must do more than a second slice would.
+      if (pass == Pass::kCopies && count_new_copies(slice.shards, target) == 2) score /= 2.5;
+      if (score <= best_score) return;
+      best = target;
+      best_score = score;
+    };
+    const auto [home, mirror] = slice.shards;
+    if (generator_.has_budget(mirror)) consider({mirror, home});
+    if (pass == Pass::kSwaps) return best;
+    generator_.visit_partners(home, consider);
+    generator_.visit_partners(mirror, consider);
+    if (is_outlier_[home] || is_outlier_[mirror]) generator_.visit_least_loaded(consider);
+    return best;
+  }
+
+  void move_slice(MovableSlice& slice, ShardPair target) {
+    const ShardPair source = slice.shards;
+    const size_t outlier = *find_outlier(source, target);
+    const size_t dimension = find_excess_dimension(outlier, 1.0 / 3).value_or(kOperations);
+    generator_.move_slice(
+        slice, target,
+        {.reason = dimension == kWork ? DecisionReason::kWork : DecisionReason::kOperations,
+         .shard = table_.get_layout().get_shards()[outlier].id,
+         .share = static_cast<float>(1 + table_.get_shard(outlier).excess[dimension])});
+    for (const size_t index : {source.home, source.mirror, target.home, target.mirror}) {
+      if (!is_outlier_[index] || find_excess_dimension(index, 1.0 / 3)) continue;
+      is_outlier_[index] = false;
+      --outlier_count_;
+    }
+  }
+
+  LoadTable& table_;
+  const BalancerOptions& options_;
+  MoveGenerator generator_;
+  std::vector<bool> is_outlier_;
+  size_t outlier_count_ = 0;
+};
+
+}  // namespace
+
+void plan_drain_moves(LoadTable& table, uint32_t max_moves_per_shard,
+                      std::vector<Decision>& decisions) {
+  MoveGenerator generator(table, max_moves_per_shard, decisions);
+  for (MovableSlice& slice : table.get_slices()) {
+    const auto [home, mirror] = slice.shards;
+    const size_t draining = table.get_shard(home).is_draining ? home : mirror;
+    if (!table.get_shard(draining).is_draining) continue;
+    if (const auto target = choose_drain_target(table, generator, slice)) {
+      generator.move_slice(slice, *target,
+                           {.reason = DecisionReason::kDraining,
+                            .shard = table.get_layout().get_shards()[draining].id});
+    }
+  }
+}
+
+// The busiest slices go first, because they move the most load per map entry and per copied byte.
+// Spreading the pieces of a hot spot also gives all shards the same mix of requests, which keeps
+// their busy times equal whatever those requests cost.
+void plan_load_moves(LoadTable& table, const BalancerOptions& options, uint32_t max_moves_per_shard,
+                     std::vector<Decision>& decisions) {
+  LoadPlanner planner(table, options, {table, max_moves_per_shard, decisions});
+  if (!planner.has_outliers()) return;
+  std::ranges::stable_sort(table.get_slices(), std::greater(), get_weight);
+  planner.run_pass(LoadPlanner::Pass::kHeavySlices);
+  planner.run_pass(LoadPlanner::Pass::kSwaps);
+  // Copies that restore redundancy get the bandwidth first.
+  if (!table.is_repairing()) planner.run_pass(LoadPlanner::Pass::kCopies);
+}
+
+}  // namespace symblock

@@ -1,0 +1,22 @@
+// Chooses swaps and moves. Pure functions: each updates the table, and appends to `decisions`.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "balancer/load_table.hpp"
+
+namespace symblock {
+
+// Neither adds a move to a shard that has `max_moves_per_shard`.
+
+// Moves the copies of draining controllers to the least loaded shards that may take them.
+void plan_drain_moves(LoadTable& table, uint32_t max_moves_per_shard,
+                      std::vector<Decision>& decisions);
+
+// Brings the shards that are outside the tolerance to within a third of it. Every move lowers the
+// table's imbalance by more than noise could, so repeated calls reach a fixed point.
+void plan_load_moves(LoadTable& table, const BalancerOptions& options, uint32_t max_moves_per_shard,
+                     std::vector<Decision>& decisions);
+
+}  // namespace symblock

@@ -1,0 +1,16 @@
+// The balancer's status in an operator's terms.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/cluster_status.hpp"
+#include "cli/output.hpp"
+
+namespace symblock {
+
+Json describe_balancer(const ClusterStatus& status);
+// Returns one sentence per block that is too hot to balance.
+std::vector<std::string> list_balance_risks(const ClusterStatus& status);
+
+}  // namespace symblock

@@ -1,0 +1,152 @@
+#include "control/load_collector.hpp"
+
+#include <algorithm>
+#include <string_view>
+
+#include "balancer/load_table.hpp"
+
+namespace symblock {
+namespace {
+
+// The first round may cover any time, and the variance needs two more.
+constexpr uint32_t kMinRoundCount = 3;
+// The samples behind the loads of volumes and hosts, per round and over all controllers.
+constexpr size_t kClientSampleCount = 16384;
+constexpr double kClientSmoothingFactor = 0.4;
+constexpr float kMinClientRate = 0.05F;
+constexpr size_t kMaxListedCount = 32;
+constexpr size_t kMaxDecisionCount = 128;
+
+template <typename Entry>
+std::vector<Entry> select_busiest(std::vector<Entry> entries, auto get_operations) {
+  const size_t count = std::min(entries.size(), kMaxListedCount);
+  std::ranges::partial_sort(entries, entries.begin() + count, std::greater(), get_operations);
+  entries.resize(count);
+  return entries;
+}
+
+template <typename Id>
+std::vector<ClientLoad> select_busiest_clients(const std::map<Id, ClientLoad>& table) {
+  const auto clients = std::views::values(table);
+  return select_busiest<ClientLoad>({clients.begin(), clients.end()}, &ClientLoad::operations);
+}
+
+}  // namespace
+
+LoadCollector::LoadCollector(ControlContext& context, MetricsCollector& collector)
+    : context_(context), collector_(collector) {
+  collector.set_balancer_source([this] { return get_status(); });
+}
+
+void LoadCollector::handle_tick() {
+  const BalancerOptions& options = context_.options.planner.balancer;
+  if (context_.get_running_time() - round_time_ < options.round_interval) return;
+  round_time_ = context_.get_running_time();
+  if (!context_.is_planner()) {
+    model_.reset();
+    volumes_.clear();
+    sessions_.clear();
+    return;
+  }
+  if (!model_) model_.emplace(options);
+  std::vector<NodeId> ids;
+  for (const Node* node : context_.get_map()->list_up_nodes(NodeRole::kController)) {
+    ids.push_back(node->id);
+  }
+  const LoadQuery query{model_->get_hot_threshold(),
+                        static_cast<uint32_t>(kClientSampleCount / ids.size() + 1)};
+  collector_.collect_metrics(
+      ids, [this](std::vector<NodeMetrics> metrics) { add_round(std::move(metrics)); }, query);
+}
+
+const LoadModel* LoadCollector::find_model() const {
+  return model_ && model_->get_round_count() >= kMinRoundCount && context_.is_planner() ? &*model_
+                                                                                        : nullptr;
+}
+
+void LoadCollector::add_round(std::vector<NodeMetrics> metrics) {
+  if (!model_) return;
+  std::vector<LoadReport> reports;
+  for (NodeMetrics& entry : metrics) {
+    if (!entry.load) continue;
+    entry.load->node = entry.node;
+    reports.push_back(std::move(*entry.load));
+  }
+  model_->add_round(*context_.get_map(), reports);
+  update_clients(volumes_, reports, &LoadReport::volumes);
+  update_clients(sessions_, reports, &LoadReport::sessions);
+  update_status();
+}
+
+void LoadCollector::update_clients(ClientTable& table, std::span<const LoadReport> reports,
+                                   std::vector<ClientLoad> LoadReport::* clients) const {
+  const auto weight =
+      static_cast<float>(std::max(kClientSmoothingFactor, 1.0 / model_->get_round_count()));
+  for (auto& [id, client] : table) {
+    client.operations *= 1 - weight;
+    client.bytes *= 1 - weight;
+  }
+  std::erase_if(table, [](const auto& entry) { return entry.second.operations < kMinClientRate; });
+  for (const LoadReport& report : reports) {
+    for (const ClientLoad& observation : report.*clients) {
+      ClientLoad& client = table[observation.id];
+      client = {observation.id, client.operations + weight * observation.operations,
+                client.bytes + weight * observation.bytes};
+    }
+  }
+}
+
+std::vector<ClientLoad> LoadCollector::list_hosts() const {
+  std::map<std::string_view, ClientLoad> hosts;
+  for (const auto& [id, load] : sessions_) {
+    const Session* session = context_.get_map()->find_session(id);
+    if (session == nullptr) continue;
+    ClientLoad& host = hosts[session->owner_name];
+    host = {id, host.operations + load.operations, host.bytes + load.bytes};
+  }
+  return select_busiest_clients(hosts);
+}
+
+void LoadCollector::update_status() {
+  MapEditor editor(context_.get_map());
+  const SliceLayout layout(editor, context_.options.planner.partner_count);
+  const LoadVector imbalance = LoadTable(layout, *model_).get_imbalance();
+  status_.operations_ratio = static_cast<float>(imbalance[kOperations]);
+  status_.work_ratio = static_cast<float>(imbalance[kWork]);
+  status_.hot_blocks = model_->list_hot_blocks(*context_.get_map());
+  std::vector<SliceLoad> slices;
+  for (const SliceEstimate& estimate : model_->get_estimates()) {
+    if (estimate.latest.operations > 0) {
+      slices.push_back({estimate.first_key, estimate.last_key, estimate.latest});
+    }
+  }
+  status_.slices = select_busiest(std::move(slices),
+                                  [](const SliceLoad& slice) { return slice.load.operations; });
+  status_.volumes = select_busiest_clients(volumes_);
+  status_.hosts = list_hosts();
+}
+
+void LoadCollector::record_decisions(std::span<const Decision> decisions, MapVersion version) {
+  for (Decision decision : decisions) {
+    status_.swap_count += decision.kind == DecisionKind::kSwap ? 1 : 0;
+    status_.move_count += decision.kind == DecisionKind::kMove ? 1 : 0;
+    status_.split_count += decision.kind == DecisionKind::kSplit ? 1 : 0;
+    status_.merge_count += decision.kind == DecisionKind::kMerge ? 1 : 0;
+    decision.version = version;
+    decisions_.emplace_front(context_.reactor.get_time(), decision);
+    if (decisions_.size() > kMaxDecisionCount) decisions_.pop_back();
+  }
+}
+
+std::optional<BalancerStatus> LoadCollector::get_status() const {
+  if (!model_ || model_->get_round_count() == 0 || !context_.is_planner()) return std::nullopt;
+  BalancerStatus status = status_;
+  for (const auto& [time, decision] : decisions_) {
+    status.decisions.push_back(decision);
+    status.decisions.back().age_seconds =
+        std::chrono::duration<float>(context_.reactor.get_time() - time).count();
+  }
+  return status;
+}
+
+}  // namespace symblock

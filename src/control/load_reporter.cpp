@@ -1,0 +1,61 @@
+#include "control/load_reporter.hpp"
+
+#include <algorithm>
+
+namespace symblock {
+namespace {
+
+constexpr double kSamplesPerSecond = 4096;  // Per shard.
+constexpr double kRateSmoothingTickCount = 8;
+// Bounds the window while no balancer asks.
+constexpr int kMaxWindowRoundCount = 3;
+
+}  // namespace
+
+LoadReporter::LoadReporter(ControlContext& context)
+    : context_(context),
+      window_(context.metrics.size()),
+      window_start_(context.reactor.get_time()),
+      recent_request_counts_(context.metrics.size()) {}
+
+void LoadReporter::handle_tick() {
+  drain_samplers();
+  const std::chrono::duration<double> period =
+      kRateSmoothingTickCount * context_.options.tick_interval;
+  for (size_t index = 0; index < context_.metrics.size(); ++index) {
+    const double rate = recent_request_counts_[index] / period.count();
+    context_.metrics[index].sampler.set_interval(static_cast<uint32_t>(rate / kSamplesPerSecond) +
+                                                 1);
+    recent_request_counts_[index] =
+        std::max(recent_request_counts_[index] * (1 - 1 / kRateSmoothingTickCount), 1.0);
+  }
+  if (context_.reactor.get_time() - window_start_ >
+      kMaxWindowRoundCount * context_.options.planner.balancer.round_interval) {
+    restart_window();
+  }
+}
+
+std::optional<LoadReport> LoadReporter::take_report(const LoadQuery& query) {
+  const Duration duration = context_.reactor.get_time() - window_start_;
+  if (duration < context_.options.planner.balancer.round_interval / 4) return std::nullopt;
+  drain_samplers();
+  LoadReport report = window_.build_report(*context_.get_map(), query, duration);
+  restart_window();
+  return report;
+}
+
+void LoadReporter::drain_samplers() {
+  for (uint32_t index = 0; index < context_.metrics.size(); ++index) {
+    context_.metrics[index].sampler.drain_samples([&](const RequestSample& sample) {
+      recent_request_counts_[index] += sample.weight;
+      window_.add_sample(index, sample);
+    });
+  }
+}
+
+void LoadReporter::restart_window() {
+  window_.clear();
+  window_start_ = context_.reactor.get_time();
+}
+
+}  // namespace symblock

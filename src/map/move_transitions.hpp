@@ -1,0 +1,26 @@
+// A move takes a slice to any two shards, by up to four copies and swaps. The map stores its
+// target, so any controller can continue it, and the slice has two complete copies throughout.
+#pragma once
+
+#include "map/map_editor.hpp"
+
+namespace symblock {
+
+// The slice must have a home. The mirror is node 0 if it has none.
+Placement get_placement(const Slice& slice);
+// As get_placement, but once the slice's move and its syncing copy have ended.
+Placement get_final_placement(const ClusterMap& map, const Slice& slice);
+// Whether a slice without a mirror is being copied.
+bool has_repair_copies(const ClusterMap& map);
+
+// Fails unless both shards are on controllers that are up and not draining, in two failure domains.
+Result<void> check_target(const ClusterMap& map, const Placement& target);
+
+// Takes the first step. Fails with EBUSY unless the slice that contains `key` has a mirror and is
+// not moving. A draining home may stay, as the home or as the mirror, in a move of one step.
+Result<void> start_move(MapEditor& editor, RoutingKey key, const Placement& target);
+// Takes the next step of every move that is ready for it, and cancels those whose target has
+// failed.
+void advance_moves(MapEditor& editor);
+
+}  // namespace symblock

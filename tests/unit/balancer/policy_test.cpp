@@ -1,0 +1,197 @@
+#include "unit/balancer/traffic_simulation.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr VolumeId kHot = TrafficSimulation::kHotVolumeId;
+constexpr TrafficSource kLog{.volume_id = kHot, .fraction = 0.075, .write_fraction = 1};
+constexpr TrafficSource kHotSpot{.volume_id = kHot, .fraction = 0.3};
+
+void expect_balance(const TrafficSimulation& simulation, double max_ratio = 1.10) {
+  const auto balance = simulation.compute_balance();
+  EXPECT_LE(balance.operations_ratio, max_ratio);
+  EXPECT_LE(balance.work_ratio, max_ratio);
+  EXPECT_LE(balance.shard_operations_ratio, max_ratio);
+}
+
+TEST(PolicyTest, PausedBalancerLeavesTheLogAndResumedOneSpreadsIt) {
+  TrafficSimulation simulation(8, 1, 512);
+  simulation.set_paused(true);
+  simulation.set_traffic({kLog});
+  simulation.run_rounds(5);
+  EXPECT_NEAR(simulation.compute_balance().operations_ratio, 1.52, 0.15);
+  EXPECT_EQ(simulation.take_move_count(), 0);
+  EXPECT_EQ(simulation.count_slices(), 512);
+  simulation.set_paused(false);
+  simulation.run_rounds(5);
+  expect_balance(simulation);
+}
+
+TEST(PolicyTest, SteadyTrafficCausesAlmostNoMoves) {
+  TrafficSimulation simulation(8, 1, 512);
+  simulation.set_traffic({kLog}, 0.9);
+  simulation.run_rounds(20);
+  expect_balance(simulation);
+  simulation.take_move_count();
+  simulation.run_rounds(60);
+  EXPECT_LE(simulation.take_move_count(), 8);
+}
+
+TEST(PolicyTest, ShardsOfTwoControllersAreEvenedOut) {
+  TrafficSimulation simulation(2, 4, 256);
+  simulation.set_traffic({kHotSpot});
+  simulation.run_rounds(10);
+  expect_balance(simulation);
+}
+
+TEST(PolicyTest, HotSpotSpreadsBeyondItsPartnersWithinThePartnerBound) {
+  TrafficSimulation simulation(32, 1, 1024);
+  simulation.set_traffic({kHotSpot});
+  simulation.run_rounds(10);
+  expect_balance(simulation);
+  std::map<ShardId, std::set<ShardId>> partners;
+  for (const Slice& slice : simulation.get_map().get_slices()) {
+    partners[slice.home->shard].insert(slice.mirror->shard);
+    partners[slice.mirror->shard].insert(slice.home->shard);
+  }
+  for (const auto& [shard, shards] : partners) EXPECT_LE(shards.size(), 8);
+}
+
+TEST(PolicyTest, JumpingHotSpotLeavesNoSlicesBehind) {
+  TrafficSimulation simulation(4, 1, 128);
+  for (VolumeId id = kHot; id < kHot + 4; ++id) {
+    simulation.set_traffic({{.volume_id = id, .fraction = 0.3, .region_block_count = 16}});
+    simulation.run_rounds(25);
+    expect_balance(simulation);
+    EXPECT_GT(simulation.count_slices(), 128);
+    EXPECT_LT(simulation.count_slices(), 128 + 16);
+  }
+  simulation.rate = 0;
+  simulation.run_rounds(25);
+  EXPECT_EQ(simulation.count_slices(), 128);
+}
+
+TEST(PolicyTest, SplitsDoNotCutLogWrites) {
+  for (const uint32_t block_count : {2, 3, 16}) {
+    TrafficSimulation simulation(8, 1, 256);
+    simulation.set_traffic({{kHot, 0.075, kBlocksPerExtent, block_count, block_count, 1}});
+    simulation.run_rounds(10);
+    EXPECT_GT(simulation.count_slices(), 256);
+    EXPECT_EQ(simulation.compute_balance().crossing_fraction, 0);
+    expect_balance(simulation);
+  }
+}
+
+TEST(PolicyTest, UnalignedWritesGetFewerPieces) {
+  TrafficSimulation simulation(8, 1, 256);
+  simulation.set_traffic({{kHot, 0.075, kBlocksPerExtent, 4, 1, 1}});
+  simulation.run_rounds(15);
+  EXPECT_GT(simulation.count_slices(), 256);
+  // The limit of 1/16 applies to the sampled writes.
+  EXPECT_LE(simulation.compute_balance().crossing_fraction, 0.1);
+  expect_balance(simulation);
+}
+
+TEST(PolicyTest, OneHotBlockIsNamedAndCausesNoFurtherMoves) {
+  TrafficSimulation simulation(8, 1, 256);
+  simulation.set_traffic({{.volume_id = kHot, .fraction = 0.3, .region_block_count = 1}});
+  simulation.run_rounds(25);
+  const auto blocks = simulation.load_model.list_hot_blocks(simulation.get_map());
+  ASSERT_EQ(blocks.size(), 1);
+  EXPECT_EQ(blocks[0].volume_id, kHot);
+  EXPECT_EQ(blocks[0].block_index, 0);
+  EXPECT_NEAR(blocks[0].share, 2.4, 0.1);
+  // Its home has given away everything else.
+  EXPECT_NEAR(simulation.compute_balance().operations_ratio, 2.4, 0.05);
+  simulation.take_move_count();
+  simulation.run_rounds(25);
+  EXPECT_LE(simulation.take_move_count(), 8);
+}
+
+TEST(PolicyTest, ShortBurstIsNotSplit) {
+  TrafficSimulation simulation(8, 1, 512);
+  simulation.run_rounds(15);
+  simulation.take_move_count();
+  simulation.set_traffic({kHotSpot});
+  simulation.run_rounds(1);
+  simulation.set_traffic({});
+  simulation.run_rounds(10);
+  EXPECT_EQ(simulation.decision_counts[DecisionKind::kSplit], 0);
+  EXPECT_LE(simulation.take_move_count(), 8);
+}
+
+TEST(PolicyTest, ColdCopiesWaitForRemirroringAndBalanceReturns) {
+  TrafficSimulation simulation(8, 1, 1024);
+  simulation.set_traffic({kLog});
+  simulation.run_rounds(10);
+  simulation.evict("c3");
+  for (int round = 0; round < 5; ++round) {
+    simulation.add_round();
+    simulation.plan();
+    for (const Decision& decision : simulation.decisions) {
+      const bool is_piece =
+          simulation.get_map().get_base_slice(decision.first_key).slices.size() > 1;
+      EXPECT_TRUE(decision.kind != DecisionKind::kMove || is_piece);
+    }
+  }
+  simulation.run_rounds(5);
+  expect_balance(simulation);
+}
+
+TEST(PolicyTest, DrainProceedsWhilePaused) {
+  TrafficSimulation simulation(4, 2, 256);
+  simulation.set_traffic({kHotSpot});
+  simulation.run_rounds(8);
+  simulation.set_paused(true);
+  simulation.run_transition(
+      [](MapEditor& editor) { return set_node_draining(editor, "c2", true); });
+  simulation.run_rounds(3);
+  const NodeId id = simulation.get_node("c2").id;
+  for (const Slice& slice : simulation.get_map().get_slices()) {
+    ASSERT_FALSE(has_copy_on_node(slice, id));
+  }
+}
+
+// Prints the tables of journal/load-balancing.md. Run it with --gtest_also_run_disabled_tests.
+TEST(PolicyComparison, DISABLED_PrintsEachAlternative) {
+  struct Policy {
+    const char* name;
+    BalancerOptions options;
+    bool is_mirror_work_ignored = false;
+    bool is_paused = false;
+  };
+  const std::vector<Policy> policies{{"default"},
+                                     {.name = "paused", .is_paused = true},
+                                     {"no splits", {.split_share = 1e9}},
+                                     {"pieces of 1/2", {.split_share = 1, .piece_share = 0.5}},
+                                     {"pieces of 1/4", {.split_share = 0.5, .piece_share = 0.25}},
+                                     {.name = "no mirror work", .is_mirror_work_ignored = true},
+                                     {"no noise term", {.noise_factor = 0}},
+                                     {"no hysteresis", {.tolerance = 0, .noise_factor = 0}},
+                                     {"no smoothing", {.smoothing_factor = 1}}};
+  for (const uint32_t controller_count : {8, 32, 256}) {
+    for (const TrafficSource& source : {kLog, kHotSpot}) {
+      fmt::print("{} controllers, {} on one extent\n", controller_count, source.fraction);
+      for (const Policy& policy : std::span(policies).first(controller_count > 32 ? 2 : 9)) {
+        TrafficSimulation simulation(controller_count, 1, controller_count > 32 ? 8192 : 4096);
+        simulation.load_model = LoadModel(policy.options);
+        simulation.is_mirror_work_ignored = policy.is_mirror_work_ignored;
+        simulation.set_paused(policy.is_paused);
+        simulation.set_traffic({source});
+        simulation.run_rounds(10);
+        const auto early = simulation.compute_balance();
+        simulation.run_rounds(20);
+        const auto late = simulation.compute_balance();
+        const uint32_t move_count = simulation.take_move_count();
+        const uint32_t copy_count = simulation.copy_count;
+        simulation.run_rounds(30);
+        fmt::print("| {} | {:.2f}, {:.2f} | {:.2f}, {:.2f} | {} | {} | {} |\n", policy.name,
+                   early.operations_ratio, early.work_ratio, late.operations_ratio, late.work_ratio,
+                   move_count, copy_count, simulation.take_move_count());
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace symblock

@@ -21,11 +21,13 @@ struct IntentId {
   friend bool operator==(const IntentId&, const IntentId&) = default;
 };
 
-// In auxiliary block kLockIndex of the first locked block.
+// In an auxiliary block of the first locked block.
 struct LockValue {
   IntentId intent;
   uint64_t first_block = 0;
   uint64_t block_count = 0;
+  // A higher one, other than kIntentIndex, only if a lost intent's lock starts at the same block.
+  uint64_t auxiliary_index = kLockIndex;
 };
 
 // In auxiliary block kIntentIndex of the anchor. The payload is the write's `length` bytes, from

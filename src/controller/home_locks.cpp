@@ -19,14 +19,19 @@ bool is_covering(const LockValue& lock, VolumeId volume_id, uint64_t first_block
          first_block < lock.first_block + lock.block_count;
 }
 
-void erase_lock(std::vector<LockValue>& locks, VolumeId volume_id, uint64_t first_block) {
-  std::erase_if(locks, [&](const LockValue& lock) {
-    return lock.intent.volume_id == volume_id && lock.first_block == first_block;
-  });
+uint64_t get_lock_block(const LockValue& lock) {
+  return make_auxiliary_block(lock.first_block, static_cast<uint32_t>(lock.auxiliary_index));
+}
+
+// Returns whether there was such a lock.
+bool erase_lock(std::vector<LockValue>& locks, VolumeId volume_id, uint64_t lock_block) {
+  return 0 != std::erase_if(locks, [&](const LockValue& lock) {
+           return lock.intent.volume_id == volume_id && get_lock_block(lock) == lock_block;
+         });
 }
 
 bool is_lock_block(uint64_t block_index) {
-  return is_auxiliary_block(block_index) && get_auxiliary_index(block_index) == kLockIndex;
+  return is_control_block(block_index) && get_auxiliary_index(block_index) != kIntentIndex;
 }
 
 }  // namespace
@@ -41,7 +46,7 @@ void SliceHome::load_locks() {
   for (const LogRecord& record : cache_.get_log()) {
     const RecordHeader& header = record.header;
     if (!is_lock_block(header.first_block) || header.block_count == 0) continue;
-    erase_lock(locks_, header.volume_id, get_anchor_block(header.first_block));
+    erase_lock(locks_, header.volume_id, header.first_block);
     if (!header.is_deletion()) add_lock(record.slots.front());
   }
 }
@@ -91,16 +96,18 @@ const LockValue* SliceHome::find_foreign_lock(const Request& request) const {
   const uint32_t block_count =
       std::min(request.block_count, count_blocks_in_slice(slice_, request.key));
   for (const LockValue& lock : locks_) {
-    if (is_covering(lock, request.header.volume_id, request.first_block, block_count) &&
-        !(request.is_part() && lock.intent == request.get_intent_id())) {
-      return &lock;
-    }
+    if (!is_covering(lock, request.header.volume_id, request.first_block, block_count)) continue;
+    if (!request.is_part()) return &lock;
+    if (lock.intent == request.get_intent_id()) continue;
+    // A part cannot fail, and must not keep its other locks until an operator accepts the loss.
+    if (get_intent_fate(context_.get_map(), lock.intent) != IntentFate::kLost) return &lock;
+    record_probe("controller.part_under_lost_lock");
   }
   return nullptr;
 }
 
 SliceHome::Outcome SliceHome::wait_for_lock(Request& request, const LockValue& lock) {
-  if (!request.is_part() && get_intent_fate(context_.get_map(), lock.intent) == IntentFate::kLost) {
+  if (get_intent_fate(context_.get_map(), lock.intent) == IntentFate::kLost) {
     return finish(request, IoStatus::kDataLost);
   }
   record_probe("controller.request_awaits_lock");
@@ -187,26 +194,38 @@ LogRecord& SliceHome::append_control_block(RecordHeader header, ByteSpan value) 
   });
 }
 
-void SliceHome::append_lock(const LockValue& lock) {
+void SliceHome::append_lock(LockValue lock) {
   const auto is_containing = [&](const LockValue& held) {
     return held.intent == lock.intent && held.first_block <= lock.first_block &&
            held.first_block + held.block_count >= lock.first_block + lock.block_count;
   };
   if (std::ranges::any_of(locks_, is_containing)) return;
-  erase_lock(locks_, lock.intent.volume_id, lock.first_block);
+  const auto has_same_block = [&](const LockValue& held) {
+    return held.intent != lock.intent && held.intent.volume_id == lock.intent.volume_id &&
+           get_lock_block(held) == get_lock_block(lock);
+  };
+  while (lock.auxiliary_index + 1 < kFirstPayloadIndex &&
+         (lock.auxiliary_index == kIntentIndex || std::ranges::any_of(locks_, has_same_block))) {
+    ++lock.auxiliary_index;
+  }
+  const bool is_replacement = erase_lock(locks_, lock.intent.volume_id, get_lock_block(lock));
   locks_.push_back(lock);
   has_slow_work_ = true;
-  append_control_block({.volume_id = lock.intent.volume_id,
-                        .first_block = make_auxiliary_block(lock.first_block, kLockIndex)},
+  append_control_block({.volume_id = lock.intent.volume_id, .first_block = get_lock_block(lock)},
                        std::as_bytes(std::span(&lock, 1)));
+  // A lock grows after a merge. The pool may have the old one, so the unlock must go there too.
+  if (is_replacement && is_rule_enabled("expose_replaced_lock")) {
+    record_probe("controller.lock_replaced");
+    exposed_version_ = cache_.get_last_version();
+  }
 }
 
 // Later requests are ordered after the unlock in the log, and the locked data has committed, so the
 // lock ends here rather than at its commit.
 void SliceHome::append_unlock(const LockValue& lock) {
-  erase_lock(locks_, lock.intent.volume_id, lock.first_block);
+  erase_lock(locks_, lock.intent.volume_id, get_lock_block(lock));
   append_without_data({.volume_id = lock.intent.volume_id,
-                       .first_block = make_auxiliary_block(lock.first_block, kLockIndex),
+                       .first_block = get_lock_block(lock),
                        .block_count = 1,
                        .flags = kRecordDeletes});
   schedule();

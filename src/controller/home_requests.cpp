@@ -97,6 +97,10 @@ IoStatus SliceHome::check_access(const Request& request) const {
     const bool is_current = slice_.epoch <= request.map_version &&
                             context_.get_map().get_slice(anchor_key).epoch <= request.map_version &&
                             context_.router.is_connected(request.reply);
+    // A loss in the pool ends an intent without a new epoch.
+    if (get_intent_fate(context_.get_map(), request.get_intent_id()) != IntentFate::kCompletes) {
+      return IoStatus::kRetry;
+    }
     if (!is_current && is_rule_enabled("refuse_stale_parts")) return IoStatus::kRetry;
     return is_within_slice || is_auxiliary_block(request.first_block) ? IoStatus::kOk
                                                                       : IoStatus::kRetry;

@@ -180,7 +180,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   Outcome try_start_intent(Request& request);
   Outcome try_unlock(Request& request);
   void drop_superseded_parts(const Request& request);
-  void append_lock(const LockValue& lock);
+  void append_lock(LockValue lock);
   void append_unlock(const LockValue& lock);
   LogRecord& append_control_block(RecordHeader header, ByteSpan value);
 

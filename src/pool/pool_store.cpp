@@ -168,12 +168,19 @@ void PoolStore::start_maintenance() {
   const uint64_t interval =
       is_space_short && collection_count_ == 0 ? segment_size : get_checkpoint_interval();
   if (!is_checkpointing_ && free_count >= get_checkpoint_slot_count() &&
-      log_.get_committed_slot_count() - checkpointed_slot_count_ >= interval) {
+      (is_checkpoint_requested_ ||
+       log_.get_committed_slot_count() - checkpointed_slot_count_ >= interval)) {
     scheduler_.add_task(run_checkpoint());
   }
 }
 
+Task<> PoolStore::wait_for_new_checkpoint() {
+  is_checkpoint_requested_ = is_maintenance_due_ = true;
+  while (is_checkpoint_requested_ || is_checkpointing_) co_await scheduler_.wait_for_tick();
+}
+
 Task<> PoolStore::run_checkpoint() {
+  is_checkpoint_requested_ = false;
   record_probe("pool.checkpoint");
   is_checkpointing_ = true;
   co_await write_checkpoint(scheduler_, index_, log_);

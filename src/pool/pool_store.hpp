@@ -30,6 +30,8 @@ class PoolStore {
   // Whether an append can be made now. Otherwise a commit or garbage collection will allow it.
   [[nodiscard]] bool has_space(uint64_t slot_count, bool is_urgent) const;
   Task<> wait_for_space(uint64_t slot_count);
+  // Afterward a restart reads no metadata that was written before the call.
+  Task<> wait_for_new_checkpoint();
   // Whether the number of live blocks may grow by `block_count`. Urgent writes have a reserve.
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
   [[nodiscard]] bool is_full() const;
@@ -63,6 +65,7 @@ class PoolStore {
 
   bool is_started_ = false;
   bool is_checkpointing_ = false;
+  bool is_checkpoint_requested_ = false;
   bool is_deallocating_ = false;
   uint32_t collection_count_ = 0;
   // Victims are chosen only after a commit or a tick, because that scans all segments.

@@ -27,6 +27,8 @@ Task<> Scrubber::run_scrub() {
   for (const auto& entry : context_.store.get_index().get_replicas()) {
     co_await scrub_replica(entry.first, entry.second);
   }
+  // Corrupt metadata would otherwise show only at a restart, perhaps together with another failure.
+  co_await context_.store.wait_for_new_checkpoint();
   ++context_.metrics.pool_scrub_count;
   is_running_ = false;
 }

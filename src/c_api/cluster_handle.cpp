@@ -26,6 +26,7 @@ Result<std::unique_ptr<ClusterHandle>> ClusterHandle::open(
 
 ClusterHandle::ClusterHandle(const ClientConfig& config, std::unique_ptr<ReactorThread> thread)
     : identity_{.cluster_id = config.cluster_id, .name = config.host_name},
+      control_endpoints_(config.controller_endpoints),
       thread_(std::move(thread)) {
   thread_->run_and_wait([&] {
     admin_client_ =

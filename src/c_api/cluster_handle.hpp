@@ -26,11 +26,15 @@ class ClusterHandle {
 
   MapStore& get_store() { return store_; }
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
+  [[nodiscard]] const std::vector<Endpoint>& get_control_endpoints() const {
+    return control_endpoints_;
+  }
 
  private:
   Result<AdminReply> call(AdminRequest request);
 
   const Identity identity_;
+  const std::vector<Endpoint> control_endpoints_;
   MapStore store_;
   std::unique_ptr<ReactorThread> thread_;
   std::unique_ptr<AdminClient> admin_client_;  // Belongs to the thread.

@@ -40,8 +40,9 @@ RequestQueue::RequestQueue(ClusterHandle& cluster, uint32_t depth, SessionId ses
   for (Slot& slot : slots_) unused_slots_.push_back(&slot);
   thread_->run_and_wait([this] {
     Reactor& reactor = thread_->get_reactor();
-    client_ = std::make_unique<Client>(reactor, cluster_.get_store(), cluster_.get_identity(),
-                                       session_id_);
+    client_ = std::make_unique<Client>(
+        reactor, cluster_.get_store(), cluster_.get_identity(), session_id_,
+        ClientOptions{.control_endpoints = cluster_.get_control_endpoints()});
     batch_hook_ = reactor.add_batch_hook([this] { publish_completions(); });
   });
 }

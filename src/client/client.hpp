@@ -24,6 +24,9 @@ struct ClientOptions {
   uint32_t max_outstanding_requests = kMaxOutstandingRequests;
   uint32_t max_outstanding_bytes = kMaxOutstandingBytes;
   uint64_t request_id_window = kMaxRequestIdWindow;
+  // Of the configured controllers. A stalled client asks them for the map too, since its own map
+  // may list none that is still running.
+  std::vector<Endpoint> control_endpoints;
 };
 
 struct ClientMetrics {

@@ -18,6 +18,7 @@ Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId s
       reactor_(reactor),
       retry_interval_(options.retry_interval),
       silence_ticks_(std::max<uint64_t>(2, options.silence_timeout / options.retry_interval)),
+      control_endpoints_(options.control_endpoints),
       map_channel_count_(static_cast<uint32_t>(reactor.generate_random())),
       messenger_(reactor, store, std::move(identity), *this) {}
 

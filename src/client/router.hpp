@@ -125,6 +125,7 @@ class Router final : private MessageHandler {
   Reactor& reactor_;
   const Duration retry_interval_;
   const uint64_t silence_ticks_;
+  const std::vector<Endpoint> control_endpoints_;
   std::deque<Link> links_;
   OperationList deferred_;  // Waiting for a map change, a link's recovery or a back-off.
   bool is_connect_all_pending_ = false;

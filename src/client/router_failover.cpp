@@ -1,5 +1,6 @@
 // The router's reactions to map changes, closed connections and silence.
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -250,10 +251,13 @@ void Router::poll_map() {
   if (has_several_sources) factor = kSlowMapPollFactor;
   if (++stalled_tick_count_ % (factor * silence_ticks_) != 0) return;
   close_map_channel();
-  const auto controllers = list_controllers(*map_, ++map_channel_count_);
-  if (controllers.empty()) return;
+  std::set<Endpoint> endpoints(control_endpoints_.begin(), control_endpoints_.end());
+  for (const Node* node : list_controllers(*map_, 0)) endpoints.insert(node->control_endpoint);
+  if (endpoints.empty()) return;
   record_probe("client.map_requested");
-  map_channel_ = &messenger_.connect(controllers.front()->get_endpoint(0));
+  const auto index = static_cast<ptrdiff_t>(++map_channel_count_ % endpoints.size());
+  const Node controller{.control_endpoint = *std::next(endpoints.begin(), index)};
+  map_channel_ = &messenger_.connect(controller.get_endpoint(0));
   map_channel_->send(MessageType::kIoRequest, kPing);
 }
 

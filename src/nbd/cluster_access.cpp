@@ -70,8 +70,10 @@ void ClusterAccess::open_session(NodeId owner_node) {
           .count = 1,
           .owner_node = owner_node},
          [this](const AdminReply& reply) {
+           ClientOptions client_options = options_.client;
+           client_options.control_endpoints = options_.control_endpoints;
            client_ = std::make_unique<Client>(reactor_, store_, get_identity(), reply.first_id,
-                                              options_.client);
+                                              client_options);
            has_session_ = true;
          });
 }

@@ -35,6 +35,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.slow_down_link", kStalling, 4, &Self::slow_down_link},
       {"fault.stop_database", kStalling, 3, &Self::stop_database},
       {"fault.move_slices", kTolerated, 20, &Self::move_slices},
+      {"fault.interrupt_slice_change", kTolerated, 16, &Self::interrupt_slice_change},
       {"fault.drain_node", kTolerated, 3, &Self::drain_node},
       {"fault.shut_down_node", kTolerated, 6, &Self::shut_down_node},
       {"fault.shut_down_several_nodes", kMultiple, 3, &Self::shut_down_several_nodes},
@@ -74,10 +75,13 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RandomWorkload& workload
   noisy_network_.max_retransmission_delay = random_.draw_value<Duration>({1ms, kFailureTimeout});
   noisy_database_.timeout_probability = random_.draw_value({0.0, 0.0, 0.02, 0.2});
   noisy_database_.max_delay = random_.draw_value<Duration>({1ms, 20ms});
+  if (random_.draw_chance(0.5))
+    schedule_constant_changes(random_.draw_value<Duration>({20ms, 100ms}));
 }
 
-// Background noise causes wrong failure verdicts and unknown outcomes.
+// Background noise causes wrong failure verdicts and unknown outcomes, and changes slices.
 void FaultInjector::set_noise(bool is_enabled) {
+  are_slices_changing_ = is_enabled;
   network_.get_options() = noisy_network_;
   DatabaseOptions& database = cluster_.get_environment().database.get_options();
   database = noisy_database_;
@@ -93,13 +97,19 @@ void FaultInjector::run_single_faults(int fault_count) {
                 [](const FaultKind* kind) { return kind->severity == Severity::kMultiple; });
   // With two pool nodes, the failure of either leaves no room for two copies.
   const bool has_spare_pool_node = cluster_.get_environment().options.pool_count >= 3;
+  const bool requires_progress = has_spare_pool_node && random_.draw_chance(0.7);
+  if (requires_progress) {
+    // A delay beyond the failure timeout would be a second fault.
+    noisy_network_.max_long_delay = kFailureTimeout / 10;
+    noisy_network_.max_retransmission_delay = 1ms;
+  }
   for (; fault_count > 0; --fault_count) {
     set_noise(true);
     wait_for_trigger();
     const FaultKind& kind = *random_.draw_element(weighted_kinds_);
     const Undo undo = inject_fault(kind);
     cluster_.run_for(random_.draw_duration(1ms, 4 * kFailureTimeout));
-    if (kind.severity == Severity::kTolerated && has_spare_pool_node && random_.draw_chance(0.7)) {
+    if (kind.severity == Severity::kTolerated && requires_progress) {
       set_noise(false);
       cluster_.wait_for_requests();
     }

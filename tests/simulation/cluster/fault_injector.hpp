@@ -74,6 +74,7 @@ class FaultInjector {
   Undo crash_host();
   Undo pause_host();
   Undo crash_node(SimulatedNode& node, bool erases_storage);
+  static Undo pause_reactors(const std::vector<std::shared_ptr<SimulatedReactor>>& reactors);
   Undo change_disk_options(const DiskOptions& options);
   void restart_nodes_gradually();
 
@@ -85,11 +86,17 @@ class FaultInjector {
   Undo hold_stream();
   Undo slow_down_link();
   Undo stop_database();
+  Undo reset_host_connections(const std::string& host);
   Undo block_links(const std::vector<std::string>& sources,
                    const std::vector<std::string>& destinations);
 
-  // operator_actions.cpp
+  // slice_changes.cpp
   Undo move_slices();
+  Undo interrupt_slice_change();
+  void change_slice(const std::set<RoutingKey>& keys);
+  void schedule_constant_changes(Duration max_interval);
+
+  // operator_actions.cpp
   Undo drain_node();
   Undo shut_down_node();
   Undo shut_down_several_nodes();
@@ -112,6 +119,8 @@ class FaultInjector {
   std::vector<ActiveFault> active_faults_;
   NetworkOptions noisy_network_;
   DatabaseOptions noisy_database_;
+  const double resize_probability_ = random_.draw_value({0.0, 0.5, 0.5, 0.9});
+  bool are_slices_changing_ = false;
   size_t pending_admin_request_count_ = 0;
   std::map<std::string, SimulatedNode::StorageSnapshot> storage_snapshots_;  // By node name.
   MemoryDatabase::Contents database_snapshot_;

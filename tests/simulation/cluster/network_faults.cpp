@@ -53,7 +53,10 @@ FaultInjector::Undo FaultInjector::split_network() {
 }
 
 FaultInjector::Undo FaultInjector::reset_connections() {
-  const std::string host = draw_host();
+  return reset_host_connections(draw_host());
+}
+
+FaultInjector::Undo FaultInjector::reset_host_connections(const std::string& host) {
   const double probability = random_.draw_value({0.1, 0.5, 1.0});
   for (const StreamInfo& stream : network_.list_streams()) {
     if (stream.source->get_host() != host || !random_.draw_chance(probability)) continue;

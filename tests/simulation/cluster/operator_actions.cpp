@@ -4,28 +4,8 @@
 #include <algorithm>
 
 #include "simulation/cluster/fault_injector.hpp"
-#include "simulation/cluster/slice_moves.hpp"
 
 namespace symblock::simulation {
-
-FaultInjector::Undo FaultInjector::move_slices() {
-  for (int count = random_.draw_logarithmic(1, 16); count > 0; --count) {
-    cluster_.get_world().schedule(random_.draw_duration(10us, 20ms), [this] {
-      SimulatedNode& proposer = draw_node(NodeRole::kController);
-      const Node* target =
-          cluster_.get_map()->find_node(draw_node(NodeRole::kController).get_name());
-      if (!proposer.is_running() || target == nullptr) return;
-      const Volume& volume = random_.draw_element(workload_.get_volumes());
-      const RoutingKey key =
-          get_routing_key(volume.id, random_.draw_below(volume.size / kBlockSize));
-      const ShardId shard{target->id, random_.draw_between(0U, target->shard_count - 1)};
-      proposer.get_control_port().propose(random_.draw_chance(0.5) ? make_forced_swap(key)
-                                                                   : make_forced_copy(key, shard));
-      if (random_.draw_chance(0.3)) workload_.submit_burst();
-    });
-  }
-  return nullptr;
-}
 
 // The request may be refused, for example because too few nodes would remain.
 void FaultInjector::submit_in_background(AdminRequest request, std::function<void(bool)> callback) {

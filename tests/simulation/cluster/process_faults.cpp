@@ -69,34 +69,31 @@ void FaultInjector::restart_nodes_gradually() {
   }
 }
 
-FaultInjector::Undo FaultInjector::pause_process() {
-  const Process* process = draw_process();
-  if (process == nullptr) return nullptr;
-  for (const auto& reactor : process->get_reactors()) {
+FaultInjector::Undo FaultInjector::pause_reactors(
+    const std::vector<std::shared_ptr<SimulatedReactor>>& reactors) {
+  for (const auto& reactor : reactors) {
     spdlog::info("pause {}", reactor->get_name());
     reactor->set_paused(true);
   }
-  return [reactors = process->get_reactors()] {
+  return [reactors] {
     for (const auto& reactor : reactors) reactor->set_paused(false);
   };
+}
+
+FaultInjector::Undo FaultInjector::pause_process() {
+  const Process* process = draw_process();
+  return process == nullptr ? nullptr : pause_reactors(process->get_reactors());
 }
 
 FaultInjector::Undo FaultInjector::pause_reactor() {
   const Process* process = draw_process();
   if (process == nullptr) return nullptr;
-  const auto reactor = random_.draw_element(process->get_reactors());
-  spdlog::info("pause {}", reactor->get_name());
-  reactor->set_paused(true);
-  return [reactor] { reactor->set_paused(false); };
+  return pause_reactors({random_.draw_element(process->get_reactors())});
 }
 
 FaultInjector::Undo FaultInjector::pause_host() {
   SimulatedHost& host = random_.draw_element(cluster_.get_hosts());
-  if (!host.is_running()) return nullptr;
-  const auto reactor = host.get_process().get_reactors().front();
-  spdlog::info("pause {}", reactor->get_name());
-  reactor->set_paused(true);
-  return [reactor] { reactor->set_paused(false); };
+  return host.is_running() ? pause_reactors(host.get_process().get_reactors()) : nullptr;
 }
 
 FaultInjector::Undo FaultInjector::slow_down_process() {

@@ -43,6 +43,17 @@ void RandomWorkload::submit_burst() {
   }
 }
 
+std::set<RoutingKey> RandomWorkload::draw_keys() {
+  const Volume& volume = random_.draw_element(volumes_);
+  const Range range = draw_range(RequestType::kRead, volume);
+  std::set<RoutingKey> keys;
+  for (int count = random_.draw_logarithmic(1, 4); count > 0; --count) {
+    const uint64_t offset = range.offset + random_.draw_below(range.length + 2 * kBlockSize);
+    keys.insert(get_routing_key(volume.id, offset / kBlockSize));
+  }
+  return keys;
+}
+
 void RandomWorkload::submit_random_request() {
   const Volume& volume = random_.draw_element(volumes_);
   const RequestType type = draw_type();

@@ -1,7 +1,7 @@
 // Contended random requests from every host. The mix is drawn once per seed.
 #pragma once
 
-#include <map>
+#include <set>
 
 #include "simulation/cluster/simulated_cluster.hpp"
 
@@ -15,6 +15,8 @@ class RandomWorkload {
 
   // Submits several requests within the next few round trips, so that a fault finds them in flight.
   void submit_burst();
+  // Returns the routing keys of a range such as the requests have.
+  std::set<RoutingKey> draw_keys();
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   // In the background, deletes a volume that is in use and creates another with its name.
   void replace_volume();

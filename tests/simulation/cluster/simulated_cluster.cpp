@@ -25,6 +25,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options, TraceLevel tra
   for (uint32_t index = 0; index < options.controller_count; ++index) {
     add_node(NodeRole::kController, index);
   }
+  environment_.options.client.control_endpoints = environment_.controller_endpoints;
   for (uint32_t index = 0; index < options.pool_count; ++index) add_node(NodeRole::kPool, index);
   for (uint32_t index = 0; index < options.host_count; ++index) {
     hosts_.emplace_back(environment_, checker_, fmt::format("host-{}", index + 1));

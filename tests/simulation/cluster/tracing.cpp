@@ -95,6 +95,8 @@ std::string describe_slice(const ClusterMap& map, const Slice& slice) {
   if (slice.mirror) add_copy("mirror", *slice.mirror);
   if (slice.syncing) add_copy("syncing", *slice.syncing);
   for (const CacheCopy& copy : slice.retained) add_copy("retained", copy);
+  for (const RoutingKey key : slice.split_keys) text += fmt::format(" split@{:016x}", key);
+  if (slice.merges_with_next) text += " merging";
   if (slice.loss_version != 0) text += fmt::format(" lost@{}", slice.loss_version);
   return text + (slice.may_be_dirty ? " dirty" : " clean");
 }

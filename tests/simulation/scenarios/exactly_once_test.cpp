@@ -65,9 +65,7 @@ TEST(ExactlyOnce, ClosedSessionIsRefusedByTheSlicesNextHome) {
     scenario.restart_host(0);
     scenario.wait_for_hosts();
     scenario.write(1);
-    scenario.start_copy(scenario.get_spare_node());
-    scenario.wait_until("the copy is in sync", [&] { return !scenario.get_slice().syncing; });
-    scenario.swap_slice();
+    scenario.move_slice(scenario.get_spare_node());
     scenario.release_trap(trap);
     scenario.finish();
   });

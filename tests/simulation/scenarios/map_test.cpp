@@ -144,5 +144,27 @@ TEST(Map, RestartedNodeIsAdmittedWhileTheMapChangesConstantly) {
   });
 }
 
+TEST(Map, HostWhoseMapListsNoRunningControllerAsksTheConfiguredOnes) {
+  run_scenario({}, [](Scenario& scenario) {
+    const auto get_controller = [&](size_t index) -> SimulatedNode& {
+      return scenario.get_nodes()[index];
+    };
+    for (const size_t index : {1, 2}) {
+      get_controller(index).kill();
+      scenario.wait_for_eviction(get_controller(index));
+      scenario.wait_until("every slice has a mirror or is clean",
+                          [&] { return scenario.is_mirrored_or_clean(); });
+      scenario.run_admin_request(
+          {.operation = AdminOperation::kRemoveNode, .name = get_controller(index).get_name()});
+    }
+    scenario.refresh_host_maps();
+    scenario.start_all();
+    scenario.wait_for_quiescence();
+    scenario.destroy_node(get_controller(0));
+    scenario.write(0);
+    scenario.finish();
+  });
+}
+
 }  // namespace
 }  // namespace symblock::simulation

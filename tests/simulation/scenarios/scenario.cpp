@@ -24,22 +24,6 @@ TraceLevel get_trace_level() {
   return level == nullptr ? TraceLevel::kOff : static_cast<TraceLevel>(std::stoi(level));
 }
 
-// Returns the failure, or an empty string.
-std::string run_script(const std::function<void(Scenario&)>& script, ClusterOptions options,
-                       uint64_t seed, std::string_view disabled_rule) {
-  options.seed = seed;
-  test_hooks = {.disabled_rule = disabled_rule};
-  std::string failure;
-  try {
-    Scenario scenario(options);
-    script(scenario);
-  } catch (const SimulationFailure& exception) {
-    failure = exception.what();
-  }
-  test_hooks = {};
-  return failure;
-}
-
 }  // namespace
 
 ClusterOptions make_scenario_options() {
@@ -86,6 +70,12 @@ SimulatedNode& Scenario::get_spare_node(NodeRole role) {
     }
   }
   throw SimulationFailure("script: every node has a copy of the slice");
+}
+
+bool Scenario::is_mirrored_or_clean() const {
+  return std::ranges::all_of(get_map()->get_slices(), [](const Slice& slice) {
+    return slice.mirror || !slice.may_be_dirty;
+  });
 }
 
 SimulatedNode& Scenario::get_replica(size_t index) {
@@ -200,6 +190,17 @@ void Scenario::start_copy(SimulatedNode& target) {
   wait_until("the slice has a syncing copy", [&] { return get_slice().syncing.has_value(); });
 }
 
+void Scenario::move_slice(SimulatedNode& target) {
+  start_copy(target);
+  wait_until("the copy is in sync", [&] { return !get_slice().syncing; });
+  swap_slice();
+}
+
+void Scenario::split_slice() {
+  propose(make_forced_split({get_key()}));
+  wait_until("the slice is split", [&] { return get_slice().first_key == get_key(); });
+}
+
 void Scenario::empty_caches() {
   run_admin_request({.operation = AdminOperation::kStopCluster});
   for (SimulatedNode& node : get_nodes()) node.cut_power();
@@ -227,6 +228,21 @@ void Scenario::finish() {
 
 void Scenario::require(bool condition, std::string_view description) {
   if (!condition) throw SimulationFailure(fmt::format("script: expected {}", description));
+}
+
+std::string run_script(const std::function<void(Scenario&)>& script, ClusterOptions options,
+                       uint64_t seed, std::string_view disabled_rule) {
+  options.seed = seed;
+  test_hooks = {.disabled_rule = disabled_rule};
+  std::string failure;
+  try {
+    Scenario scenario(options);
+    script(scenario);
+  } catch (const SimulationFailure& exception) {
+    failure = exception.what();
+  }
+  test_hooks = {};
+  return failure;
 }
 
 void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& script,

@@ -46,6 +46,7 @@ class Scenario : public SimulatedCluster {
   SimulatedNode& get_mirror() { return get_node(get_slice().mirror->shard); }
   // Returns a controller, or a pool node, that has no copy of kBlock.
   SimulatedNode& get_spare_node(NodeRole role = NodeRole::kController);
+  [[nodiscard]] bool is_mirrored_or_clean() const;
   SimulatedNode& get_replica(size_t index);
 
   // Makes `volume` a new volume in which kBlock and kNextBlock have different homes. If the cluster
@@ -76,6 +77,10 @@ class Scenario : public SimulatedCluster {
   // Each waits until the map shows the change.
   void swap_slice();
   void start_copy(SimulatedNode& target);
+  // Makes a new mirror on `target` the home.
+  void move_slice(SimulatedNode& target);
+  // Makes kBlock the first block of a slice.
+  void split_slice();
   // Destages everything and restarts every node with an empty cache, so that reads reach the pool.
   void empty_caches();
 
@@ -89,6 +94,10 @@ class Scenario : public SimulatedCluster {
  private:
   std::list<FrameTrap> traps_;
 };
+
+// Returns the failure, or an empty string.
+std::string run_script(const std::function<void(Scenario&)>& script, ClusterOptions options,
+                       uint64_t seed, std::string_view disabled_rule = {});
 
 // Expects that `script` keeps the promises with several seeds. If `rule` is not empty, also expects
 // a wrong answer, a false loss or a request that never completes once that rule is disabled.

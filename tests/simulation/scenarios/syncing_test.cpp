@@ -139,9 +139,7 @@ TEST(Syncing, SliceMovesWhileItsBlocksAreDestaged) {
   const auto script = [](Scenario& scenario) {
     for (int round = 0; round < 6; ++round) {
       for (uint64_t block = 0; block < 40; ++block) scenario.submit(block % 3, kWrite, block);
-      scenario.start_copy(scenario.get_spare_node());
-      scenario.wait_until("the copy is in sync", [&] { return !scenario.get_slice().syncing; });
-      scenario.swap_slice();
+      scenario.move_slice(scenario.get_spare_node());
       scenario.read_back(scenario.volume);
     }
     scenario.finish();

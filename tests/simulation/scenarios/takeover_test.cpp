@@ -209,11 +209,8 @@ TEST(Takeover, ControllersFailOneAfterAnotherDownToOne) {
       }
       scenario.destroy_node(scenario.get_nodes()[index]);
       scenario.wait_for_eviction(scenario.get_nodes()[index]);
-      scenario.poll_until("every slice is mirrored or clean", [&] {
-        return std::ranges::all_of(scenario.get_map()->get_slices(), [](const Slice& slice) {
-          return slice.mirror || !slice.may_be_dirty;
-        });
-      });
+      scenario.poll_until("every slice is mirrored or clean",
+                          [&] { return scenario.is_mirrored_or_clean(); });
     }
     scenario.read_back(scenario.volume);
     scenario.destroy_node(scenario.get_nodes()[5]);

@@ -1,6 +1,4 @@
 // The C boundary: checks pointers, and turns results and exceptions into error codes.
-#include <absl/strings/escaping.h>
-
 #include <atomic>
 #include <cerrno>
 #include <cstdio>
@@ -10,6 +8,7 @@
 
 #include "c_api/cluster_handle.hpp"
 #include "c_api/request_queue.hpp"
+#include "map/volume_access.hpp"
 #include "symblock/symblock.h"
 
 static_assert(SYMBLOCK_SECTOR_SIZE == symblock::kSectorSize);
@@ -117,13 +116,11 @@ void symblock_close_cluster(symblock_cluster* cluster) { delete cluster; }
 int symblock_open_volume(symblock_cluster* cluster, const char* name, symblock_volume** volume,
                          symblock_error* error) {
   return run_checked(error, {{cluster, "cluster"}, {name, "name"}, {volume, "volume"}}, [&] {
-    return cluster->handle->fetch_map().and_then([&](const MapPointer& map) -> Result<void> {
-      const symblock::Volume* entry = map->find_volume(name);
-      if (entry == nullptr) {
-        return make_error(ENOENT, "volume '{}' does not exist", absl::CHexEscape(name));
-      }
-      *volume = new symblock_volume{cluster->handle.get(), entry->id, entry->size};
-      return {};
+    return cluster->handle->fetch_map().and_then([&](const MapPointer& map) {
+      const symblock::VolumeView view(*map, cluster->handle->get_identity().get_host_name());
+      return view.get_volume(name).map([&](const symblock::Volume* entry) {
+        *volume = new symblock_volume{cluster->handle.get(), entry->id, entry->size};
+      });
     });
   });
 }

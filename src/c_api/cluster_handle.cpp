@@ -25,7 +25,7 @@ Result<std::unique_ptr<ClusterHandle>> ClusterHandle::open(
 }
 
 ClusterHandle::ClusterHandle(const ClientConfig& config, std::unique_ptr<ReactorThread> thread)
-    : identity_{.cluster_id = config.cluster_id, .name = config.host_name},
+    : identity_(make_client_identity(config)),
       control_endpoints_(config.controller_endpoints),
       thread_(std::move(thread)) {
   thread_->run_and_wait([&] {

@@ -2,6 +2,7 @@
 
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
+#include "map/volume_access.hpp"
 
 namespace symblock {
 namespace {
@@ -11,9 +12,10 @@ constexpr Duration kDatabaseTimeout = std::chrono::seconds(3);
 }  // namespace
 
 ClusterConnection::ClusterConnection(const ClientConfig& config)
-    : reactor_(require_success(
+    : config_(config),
+      reactor_(require_success(
           UringReactor::create({.receive_buffer_count = 64, .max_poll_time = Duration::zero()}))),
-      client_(*reactor_, store_, {.cluster_id = config.cluster_id, .name = config.host_name},
+      client_(*reactor_, store_, make_client_identity(config),
               {.endpoints = config.controller_endpoints}) {}
 
 ClusterConnection::PendingReply ClusterConnection::submit_request(AdminRequest request,
@@ -63,10 +65,13 @@ MapPointer ClusterConnection::fetch_map() {
   return get_map();
 }
 
-const Volume& require_volume(const ClusterMap& map, const std::string& name) {
-  const Volume* volume = map.find_volume(name);
-  if (volume == nullptr) throw CommandError("volume '{}' does not exist", name);
-  return *volume;
+std::string ClusterConnection::get_host_name() const {
+  return std::string(make_client_identity(config_).get_host_name());
+}
+
+const Volume& require_volume(const ClusterMap& map, const std::string& name,
+                             std::string_view host_name) {
+  return *require_success(VolumeView(map, host_name).get_volume(name));
 }
 
 const Node& require_node(const ClusterMap& map, const std::string& name, NodeRole role) {

@@ -34,15 +34,20 @@ class ClusterConnection {
   MapPointer fetch_map();
   // Returns the newest map received so far, or null.
   [[nodiscard]] MapPointer get_map() const { return store_.get_map(); }
+  [[nodiscard]] const ClientConfig& get_config() const { return config_; }
+  // Returns the host whose client file is in use, or "" for an administrator's.
+  [[nodiscard]] std::string get_host_name() const;
 
  private:
+  ClientConfig config_;
   std::unique_ptr<UringReactor> reactor_;
   MapStore store_;
   AdminClient client_;
 };
 
-// Each throws CommandError if `map` has no such entry.
-const Volume& require_volume(const ClusterMap& map, const std::string& name);
+// Each throws CommandError if `map` has no such entry, or if it is not granted to `host_name`.
+const Volume& require_volume(const ClusterMap& map, const std::string& name,
+                             std::string_view host_name = {});
 const Node& require_node(const ClusterMap& map, const std::string& name, NodeRole role);
 
 }  // namespace symblock

@@ -2,6 +2,7 @@
 
 #include "base/units.hpp"
 #include "cli/command_error.hpp"
+#include "cli/output.hpp"
 
 namespace symblock {
 namespace {
@@ -43,6 +44,19 @@ CLI::App& add_client_command(CLI::App& parent, const std::string& name,
     action(connection);
   });
   return command;
+}
+
+std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std::string& name,
+                                                       const std::string& description,
+                                                       ClientOptions& client,
+                                                       AdminOperation operation) {
+  const auto request = std::make_shared<AdminRequest>();
+  request->operation = operation;
+  const auto apply_change = [request, &client](ClusterConnection& connection) {
+    const MapPointer map = connection.apply_change(*request);
+    if (client.is_json) print_json({{"map_version", map->version}});
+  };
+  return {add_client_command(noun, name, description, client, apply_change), *request};
 }
 
 CLI::Option* accept_size(CLI::Option* option) {

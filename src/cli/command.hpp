@@ -23,6 +23,7 @@ void add_run_commands(CLI::App& root);
 void add_etcd_commands(CLI::App& root);
 void add_status_command(CLI::App& root, ClientOptions& client);
 void add_volume_commands(CLI::App& root, ClientOptions& client);
+void add_host_commands(CLI::App& root, ClientOptions& client);
 void add_controller_commands(CLI::App& root, ClientOptions& client);
 void add_pool_commands(CLI::App& root, ClientOptions& client);
 void add_slice_commands(CLI::App& root, ClientOptions& client);
@@ -43,6 +44,12 @@ void add_json_flag(CLI::App& command, ClientOptions& client);
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              const std::string& description, ClientOptions& client,
                              std::function<void(ClusterConnection&)> action);
+
+// Adds a command that sends the returned request, once its options have filled it in.
+std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std::string& name,
+                                                       const std::string& description,
+                                                       ClientOptions& client,
+                                                       AdminOperation operation);
 
 // Each makes a numeric option accept a unit, and returns it: "10G" as bytes, "5s" as nanoseconds.
 CLI::Option* accept_size(CLI::Option* option);

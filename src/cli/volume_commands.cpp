@@ -4,6 +4,7 @@
 #include "cli/command_error.hpp"
 #include "cli/slice_description.hpp"
 #include "map/map_health.hpp"
+#include "map/volume_access.hpp"
 
 namespace symblock {
 namespace {
@@ -20,10 +21,12 @@ Json describe_volume(const Volume& volume, const HealthSummary& summary) {
           {"has_lost_data", is_lost}};
 }
 
-void print_volumes(const ClusterMap& map, bool is_json) {
+void print_volumes(const ClusterMap& map, std::string_view host_name, bool is_json) {
   const HealthSummary summary = summarize_health(map);
   Json::array_t rows;
-  for (const auto& [id, volume] : *map.volumes) rows.push_back(describe_volume(volume, summary));
+  for (const Volume* volume : VolumeView(map, host_name).list_volumes()) {
+    rows.push_back(describe_volume(*volume, summary));
+  }
   std::ranges::sort(
       rows, [](const Json& left, const Json& right) { return left["name"] < right["name"]; });
   print_rows(rows,
@@ -33,20 +36,6 @@ void print_volumes(const ClusterMap& map, bool is_json) {
               {"POLICY", "policy"},
               {"LOST DATA", "has_lost_data"}},
              is_json);
-}
-
-// Adds a command that sends the returned request, once its options have filled it in.
-std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std::string& name,
-                                                       const std::string& description,
-                                                       ClientOptions& client,
-                                                       AdminOperation operation) {
-  const auto request = std::make_shared<AdminRequest>();
-  request->operation = operation;
-  const auto apply_change = [request, &client](ClusterConnection& connection) {
-    const MapPointer map = connection.apply_change(*request);
-    if (client.is_json) print_json({{"map_version", map->version}});
-  };
-  return {add_client_command(noun, name, description, client, apply_change), *request};
 }
 
 void add_size_option(CLI::App& command, AdminRequest& request) {
@@ -94,7 +83,8 @@ void add_show_command(CLI::App& noun, ClientOptions& client) {
   const auto name = std::make_shared<std::string>();
   const auto show_volume = [name, &client](ClusterConnection& connection) {
     const MapPointer map = connection.fetch_map();
-    print_object(describe_volume(require_volume(*map, *name), summarize_health(*map)),
+    print_object(describe_volume(require_volume(*map, *name, connection.get_host_name()),
+                                 summarize_health(*map)),
                  client.is_json);
   };
   add_client_command(noun, "show", "Show one volume", client, show_volume)
@@ -110,7 +100,7 @@ void add_locate_command(CLI::App& noun, ClientOptions& client) {
   const auto arguments = std::make_shared<Arguments>();
   const auto locate_offset = [arguments, &client](ClusterConnection& connection) {
     const MapPointer map = connection.fetch_map();
-    const Volume& volume = require_volume(*map, arguments->name);
+    const Volume& volume = require_volume(*map, arguments->name, connection.get_host_name());
     if (arguments->offset >= volume.size) {
       throw CommandError("offset {} is outside volume '{}', which has {} bytes", arguments->offset,
                          volume.name, volume.size);
@@ -134,10 +124,10 @@ void add_locate_command(CLI::App& noun, ClientOptions& client) {
 void add_volume_commands(CLI::App& root, ClientOptions& client) {
   CLI::App& noun = add_noun(root, "volume", "Manage volumes");
   add_create_command(noun, client);
-  add_client_command(noun, "list", "List the volumes", client,
-                     [&client](ClusterConnection& connection) {
-                       print_volumes(*connection.fetch_map(), client.is_json);
-                     });
+  add_client_command(
+      noun, "list", "List the volumes", client, [&client](ClusterConnection& connection) {
+        print_volumes(*connection.fetch_map(), connection.get_host_name(), client.is_json);
+      });
   add_show_command(noun, client);
   add_resize_command(noun, client);
   add_rename_command(noun, client);

@@ -47,6 +47,8 @@ const char* describe_completion_error(int error) {
       return "the volume was deleted";
     case ESHUTDOWN:
       return "the session was closed";
+    case EACCES:
+      return "the host has no grant that allows the request";
     case ENOSPC:
       return "the pool is full";
     case EIO:

@@ -38,6 +38,7 @@ class CompletionHandler {
   // or one of these:
   //   ENODEV     The volume was deleted.
   //   ESHUTDOWN  The session was closed. A write may or may not have been applied.
+  //   EACCES     The host has no grant that allows it. If one was revoked, as for ESHUTDOWN.
   //   ENOSPC     The pool is full.
   //   EIO        The data was lost, or repeatedly failed its checksum.
   //   EINVAL     A controller refused the request.

@@ -96,6 +96,8 @@ class Client::Implementation final : private RouterHandler {
         return handle_volume_error(operation);
       case IoStatus::kSessionClosed:
         return finish_operation(operation, ESHUTDOWN);
+      case IoStatus::kAccessDenied:
+        return handle_denial(operation);
       case IoStatus::kNoSpace:
         return finish_operation(operation, ENOSPC);
       case IoStatus::kDataLost:
@@ -123,6 +125,20 @@ class Client::Implementation final : private RouterHandler {
     const Result<void> validation = validate_request(request, store_);
     if (validation) return router_.retry(operation);
     finish_operation(operation, validation.error().code == ENODEV ? ENODEV : EINVAL);
+  }
+
+  // As for a volume error, the store's map may have a grant that the replier's did not.
+  void handle_denial(Operation& operation) {
+    const MapPointer map = store_.get_map();
+    const VolumeId volume_id = operation.request->volume.id;
+    const Session* session = map->find_session(router_.get_session_id());
+    const Host* host = session != nullptr ? map->find_host(session->host_id) : nullptr;
+    if (host == nullptr) return finish_operation(operation, ESHUTDOWN);
+    const Grant* grant = host->find_grant(volume_id);
+    if (grant != nullptr && (grant->is_writable || !operation.is_mutation())) {
+      return router_.retry(operation);
+    }
+    finish_operation(operation, map->find_volume(volume_id) == nullptr ? ENODEV : EACCES);
   }
 
   void handle_session_close() override {

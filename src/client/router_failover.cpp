@@ -1,5 +1,6 @@
 // The router's reactions to map changes, closed connections and silence.
 #include <algorithm>
+#include <cerrno>
 #include <set>
 #include <utility>
 
@@ -87,8 +88,10 @@ void Router::fail_link(Link& link) {
   disconnect(link);
 }
 
-void Router::handle_close(Channel& channel, int /*error*/) {
+void Router::handle_close(Channel& channel, int error) {
   if (&channel == map_channel_) map_channel_ = nullptr;
+  // The version that revoked the key closed the session, but the host cannot fetch it.
+  if (error == EKEYREVOKED && !is_session_closed_) close_session();
   auto* link = static_cast<Link*>(channel.context);
   if (link == nullptr) return;
   record_probe("client.connection_closed");

@@ -160,11 +160,24 @@ void AdminClient::complete_request(std::list<PendingRequest>::iterator request,
   callback(std::move(result));
 }
 
-void AdminClient::handle_close(Channel& channel, int /*error*/) {
+void AdminClient::handle_close(Channel& channel, int error) {
   channel_id_ = 0;
   if (!is_channel_ready_) {
     last_failure_ =
         fmt::format(" ({}:{}: {})", endpoint_.host, endpoint_.port, channel.get_close_reason());
+  }
+  // A key that one controller refuses is refused by all.
+  if (error == EACCES || error == EKEYREVOKED) {
+    std::list<PendingRequest> refused_requests;
+    for (auto next = requests_.begin(); next != requests_.end();) {
+      const auto request = next++;
+      if (request->send_count == 0)
+        refused_requests.splice(refused_requests.end(), requests_, request);
+    }
+    for (const PendingRequest& request : refused_requests) {
+      request.callback(make_error(EACCES, "access denied{}", last_failure_));
+    }
+    return;
   }
   // After a whole round of failures, the timer starts the next attempt.
   if (!requests_.empty() && ++failure_count_ % std::max<size_t>(list_endpoints().size(), 1) != 0) {

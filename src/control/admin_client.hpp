@@ -32,7 +32,7 @@ class AdminClient final : private MessageHandler {
   using Callback = std::function<void(Result<AdminReply>)>;
   static constexpr Duration kNoTimeout = Duration::max();
 
-  // `store` may be empty, and may be shared with other messengers. `identity` is a host's.
+  // `store` may be empty, and may be shared with other messengers. `identity` is no node's.
   AdminClient(Reactor& reactor, MapStore& store, Identity identity, AdminClientOptions options);
 
   // `callback` runs once, from the event loop, and may submit requests but not destroy the client.

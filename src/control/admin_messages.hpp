@@ -9,6 +9,7 @@
 #include "balancer/load_messages.hpp"
 #include "base/types.hpp"
 #include "map/cluster_map.hpp"
+#include "map/host_transitions.hpp"
 
 namespace symblock {
 
@@ -21,9 +22,11 @@ enum class AdminOperation : uint8_t {
   // The reply has the metrics of every node that is up and answers within half of the failure
   // timeout. It needs no map database.
   kGetMetrics = 2,
-  // name (the owner), count, owner_node. The IDs are consecutive, from AdminReply::first_id.
+  // name (the owner), count, owner_node, host_name. The IDs are consecutive, from
+  // AdminReply::first_id.
   kOpenSessions = 3,
-  // ids, and every session whose owner is `name`. Returns once no write of theirs can take effect.
+  // ids, and every session of host_name whose owner is `name`. Returns once no write of theirs can
+  // take effect.
   kCloseSessions = 4,
   // ids. AdminClient sends it for the sessions that it opened.
   kRenewSessions = 5,
@@ -47,6 +50,16 @@ enum class AdminOperation : uint8_t {
   kResumeBalancer = 33,
   // ids (one routing key), placement. Returns at once; the slice moves in the background.
   kMoveSlice = 34,
+
+  // All of these use host_name. Those that take access away return once no write that needed it can
+  // take effect.
+  kCreateHost = 48,  // AdminReply::first_id is the key_version.
+  kRekeyHost = 49,   // The same.
+  kDeleteHost = 50,
+  kFenceHost = 51,
+  kUnfenceHost = 52,
+  kGrantVolumes = 53,   // names, grant_mode. All or none.
+  kRevokeVolumes = 54,  // names. All or none.
 };
 
 struct AdminRequest {
@@ -61,6 +74,8 @@ struct AdminRequest {
   WritePolicy policy = WritePolicy::kWriteBack;
   bool accept_data_loss = false;
   Placement placement;
+  std::string host_name;  // In a host's request, the controller sets it to that host.
+  GrantMode grant_mode = GrantMode::kExclusive;
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

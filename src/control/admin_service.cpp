@@ -22,6 +22,15 @@ std::vector<NodeId> list_up_node_ids(const ClusterMap& map) {
   return select_up_nodes(map, [](const Node&) { return true; });
 }
 
+// Whether the request returns only once the writes that it forbids have finished or been undone.
+bool needs_settlement(const AdminRequest& request) {
+  const AdminOperation operation = request.operation;
+  return operation == AdminOperation::kCloseSessions || operation == AdminOperation::kRekeyHost ||
+         operation == AdminOperation::kDeleteHost || operation == AdminOperation::kFenceHost ||
+         operation == AdminOperation::kRevokeVolumes ||
+         (operation == AdminOperation::kGrantVolumes && request.grant_mode == GrantMode::kReadOnly);
+}
+
 }  // namespace
 
 AdminService::AdminService(ControlContext& context, MapMaintainer& maintainer,
@@ -30,6 +39,10 @@ AdminService::AdminService(ControlContext& context, MapMaintainer& maintainer,
 
 void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
   const ChannelId channel_id = channel.get_id();
+  if (const auto admitted = admit_request(channel.get_peer(), envelope.request); !admitted) {
+    send_reply(channel_id, {.token = envelope.token, .error = admitted.error()});
+    return;
+  }
   switch (envelope.request.operation) {
     case AdminOperation::kGetMetrics:
       reply_with_metrics(channel_id, envelope.token, list_up_node_ids(*context_.get_map()));
@@ -52,6 +65,21 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
       needs_proposal_ = true;
       propose_requests();
   }
+}
+
+Result<void> AdminService::admit_request(const Identity& peer, AdminRequest& request) {
+  const ClusterMap& map = *context_.get_map();
+  if (peer.host_id != 0) {
+    const size_t pending_count = std::ranges::count_if(requests_, [&](const auto& pending) {
+      return pending.envelope.request.host_name == peer.name;
+    });
+    auto result =
+        host_filter_.admit_request(map, peer, pending_count, context_.reactor.get_time(), request);
+    if (!result) return result;
+  }
+  if (request.operation != AdminOperation::kOpenSessions) return {};
+  // The transition checks this too, but a fenced host's retries must not cost map versions.
+  return get_unfenced_host_id(map, request.host_name).map([](HostId) {});
 }
 
 void AdminService::handle_close(const Channel& channel) {
@@ -145,8 +173,8 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
     return AdminReply{.error = {ESTALE, "the outcome of the request is no longer known"}};
   }
   const AdminOperation operation = request.envelope.request.operation;
-  if (operation == AdminOperation::kCloseSessions && receipt->version > settled_version_ &&
-      is_rule_enabled("control.close_barrier")) {
+  if (needs_settlement(request.envelope.request) && receipt->error.code == 0 &&
+      receipt->version > settled_version_ && is_rule_enabled("control.close_barrier")) {
     awaited_settled_version_ = std::max(awaited_settled_version_, receipt->version);
     return std::nullopt;
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/control_context.hpp"
+#include "control/host_requests.hpp"
 #include "control/map_maintainer.hpp"
 #include "control/metrics_collector.hpp"
 
@@ -29,6 +30,7 @@ class AdminService {
     uint64_t read_ticket = 0;  // For kFetchMap.
   };
 
+  Result<void> admit_request(const Identity& peer, AdminRequest& request);
   void send_reply(ChannelId channel_id, const AdminReply& reply);
   void reply_with_metrics(ChannelId channel_id, uint64_t token, const std::vector<NodeId>& nodes);
   void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
@@ -40,6 +42,7 @@ class AdminService {
   ControlContext& context_;
   MapMaintainer& maintainer_;
   MetricsCollector& collector_;
+  HostRequestFilter host_filter_;
   std::list<PendingRequest> requests_;
   bool is_proposing_ = false;
   bool needs_proposal_ = false;

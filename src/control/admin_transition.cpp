@@ -20,12 +20,17 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
   const auto set_first_id = [&](uint64_t id) { first_id = id; };
   switch (request.operation) {
     case AdminOperation::kOpenSessions:
-      return open_sessions(editor, request.name, request.owner_node, request.count)
+      return open_sessions(editor, request.name, request.owner_node, request.count,
+                           request.host_name)
           .map(set_first_id);
     case AdminOperation::kCloseSessions: {
       const std::set<SessionId> ids(request.ids.begin(), request.ids.end());
+      const Host* host = editor.get_map().find_host(request.host_name);
       close_sessions(editor, [&](const Session& session) {
-        return ids.contains(session.id) || session.owner_name == request.name;
+        if (request.host_name.empty() && ids.contains(session.id)) return true;
+        const bool is_own = host != nullptr ? session.host_id == host->id
+                                            : session.host_id == 0 && request.host_name.empty();
+        return is_own && (ids.contains(session.id) || session.owner_name == request.name);
       });
       return {};
     }
@@ -63,6 +68,22 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return check_target(editor.get_map(), request.placement).and_then([&] {
         return start_move(editor, request.ids.front(), request.placement);
       });
+    case AdminOperation::kCreateHost:
+      first_id = editor.get_map().version;
+      return create_host(editor, request.host_name);
+    case AdminOperation::kRekeyHost:
+      first_id = editor.get_map().version;
+      return rekey_host(editor, request.host_name);
+    case AdminOperation::kDeleteHost:
+      return delete_host(editor, request.host_name);
+    case AdminOperation::kFenceHost:
+      return fence_host(editor, request.host_name);
+    case AdminOperation::kUnfenceHost:
+      return unfence_host(editor, request.host_name);
+    case AdminOperation::kGrantVolumes:
+      return grant_volumes(editor, request.host_name, request.names, request.grant_mode);
+    case AdminOperation::kRevokeVolumes:
+      return revoke_volumes(editor, request.host_name, request.names);
     default:
       return make_error(ENOTSUP, "admin operation {} is unknown",
                         static_cast<int>(request.operation));

@@ -13,7 +13,8 @@ Identity make_identity(const Node& node, const ControlOptions& options) {
           .kind = PeerKind::kNode,
           .name = node.name,
           .shard = {.index = kControlShardIndex},
-          .incarnation = node.incarnation};
+          .incarnation = node.incarnation,
+          .credential = options.credential};
 }
 
 }  // namespace

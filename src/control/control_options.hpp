@@ -4,6 +4,7 @@
 
 #include "balancer/balancer_options.hpp"
 #include "base/types.hpp"
+#include "security/credential.hpp"
 
 namespace symblock {
 
@@ -40,6 +41,7 @@ struct ControlOptions {
   // Of the first map version, which any node creates if the database is empty.
   uint64_t cluster_id = 0;
   uint32_t base_slice_count = 4096;
+  Credential credential;  // The nodes'.
   // Slices are first placed once this many controllers and pool nodes are up, or once no node has
   // been admitted for startup_timeout.
   uint32_t expected_node_count = 0;

@@ -49,6 +49,10 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.mirror_server.handle_close(channel);
   }
 
+  [[nodiscard]] size_t get_held_bytes(const Channel& channel) const override {
+    return context_.router.get_held_bytes(channel);
+  }
+
   void handle_map(const ClusterMap* previous) override {
     const ClusterMap& map = context_.get_map();
     // Until its admission, the roles in the map are those of the previous process.

@@ -57,13 +57,13 @@ bool SliceHome::is_using(const PeerLink& link) const {
 SliceHome::Carryover SliceHome::get_carryover() const { return {activity_, is_copy_complete_}; }
 
 bool SliceHome::is_settled() const {
-  const auto is_open = [&](SessionId id) { return id == 0 || context_.router.is_session_open(id); };
+  const auto is_revoked = [&](const auto& write) {
+    return context_.router.get_access_table().is_write_revoked(write.session_id, write.volume_id);
+  };
   return are_intents_resumed_ &&
-         std::ranges::all_of(
-             cache_.get_log(),
-             [&](const auto& record) { return is_open(record.header.session_id); }) &&
-         std::ranges::all_of(
-             intents_, [&](const auto& intent) { return is_open(intent->get_id().session_id); });
+         std::ranges::none_of(cache_.get_log(), is_revoked, &LogRecord::header) &&
+         std::ranges::none_of(intents_,
+                              [&](const auto& intent) { return is_revoked(intent->get_id()); });
 }
 
 void SliceHome::close(RequestQueue& requests) {

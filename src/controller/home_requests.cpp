@@ -105,9 +105,8 @@ IoStatus SliceHome::check_access(const Request& request) const {
     return is_within_slice || is_auxiliary_block(request.first_block) ? IoStatus::kOk
                                                                       : IoStatus::kRetry;
   }
-  if (!context_.router.is_session_open(header.session_id) &&
-      is_rule_enabled("refuse_closed_sessions")) {
-    return IoStatus::kSessionClosed;
+  if (const IoStatus status = context_.router.check_permission(request); status != IoStatus::kOk) {
+    return status;
   }
   const auto* volume = context_.router.find_volume(header.volume_id);
   if (volume == nullptr) return IoStatus::kNoVolume;

@@ -85,6 +85,12 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
     return true;
   }
 
+  if (const HostId host_id = channel.get_peer().host_id;
+      host_id != 0 && !access_.is_session_of(header->session_id, host_id)) [[unlikely]] {
+    send_reply(reply, IoStatus::kSessionClosed);
+    return true;
+  }
+
   Request& request = requests_.acquire();
   request.reply = reply;
   request.header = *header;
@@ -132,6 +138,13 @@ bool RequestRouter::charge_credits(Channel& channel, uint32_t cost) {
                                           requester.cost <= kMaxOutstandingBytes);
 }
 
+size_t RequestRouter::get_held_bytes(const Channel& channel) const {
+  const auto entry = requesters_.find(channel.get_id());
+  if (entry == requesters_.end()) return 0;
+  // The reply to a partial read carries a whole block.
+  return entry->second.cost + size_t{entry->second.request_count} * kBlockSize;
+}
+
 IoStatus RequestRouter::validate(const Request& request) const {
   if (!is_well_formed(request)) return IoStatus::kInvalid;
   if (request.header.operation == IoOperation::kWrite && !has_valid_checksums(request)) {
@@ -157,6 +170,12 @@ void RequestRouter::forward(Request& request) {
   const auto& home = context_.get_map().get_slice(request.key).home;
   if (request.is_part() || !home || request.header.hop_count >= kMaxHopCount) {
     finish(request, IoStatus::kRetry);
+    return;
+  }
+  // The forwarded frame has this shard's map version, so the home cannot see the original's age.
+  if (const IoStatus status = check_permission(request);
+      status == IoStatus::kRetry || status == IoStatus::kAccessDenied) {
+    finish(request, status);
     return;
   }
   PeerLink& link = context_.get_peer_link(home->shard);
@@ -219,12 +238,11 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
                                        volume.policy == WritePolicy::kWriteThrough});
     }
   }
+  access_.handle_map(map, previous);
   if (previous == nullptr || previous->sessions != map.sessions) {
-    sessions_.clear();
-    for (const auto& [id, session] : *map.sessions) sessions_.insert(id);
     // A recovered cache may know sessions that a map before its admission does not list yet.
     context_.cache.completions.erase_sessions(
-        [&](SessionId id) { return id >> 32 <= map.version && !is_session_open(id); });
+        [&](SessionId id) { return id >> 32 <= map.version && !access_.is_session_open(id); });
   }
 }
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <tsl/robin_map.h>
-#include <tsl/robin_set.h>
 
 #include "base/object_pool.hpp"
+#include "controller/access_table.hpp"
 #include "controller/bulk_queue.hpp"
 #include "controller/request.hpp"
 #include "wire/messenger.hpp"
@@ -45,7 +45,12 @@ class RequestRouter {
     const auto entry = volumes_.find(id);
     return entry == volumes_.end() ? nullptr : &entry->second;
   }
-  [[nodiscard]] bool is_session_open(SessionId id) const { return sessions_.contains(id); }
+  [[nodiscard]] const AccessTable& get_access_table() const { return access_; }
+  [[nodiscard]] IoStatus check_permission(const Request& request) const {
+    return access_.check_request(request.header.session_id, request.header.volume_id,
+                                 !request.is_read_only(), request.map_version);
+  }
+  [[nodiscard]] size_t get_held_bytes(const Channel& channel) const;
   [[nodiscard]] bool is_connected(const ReplyTarget& target) const {
     return requesters_.contains(target.channel_id);
   }
@@ -69,7 +74,7 @@ class RequestRouter {
   tsl::robin_map<ChannelId, Requester, IntegerHash> requesters_;
   // Flat copies of the map's tables.
   tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;
-  tsl::robin_set<SessionId, IntegerHash> sessions_;
+  AccessTable access_;
 };
 
 }  // namespace symblock

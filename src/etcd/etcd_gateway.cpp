@@ -34,17 +34,31 @@ int check_stop_request(Transfer* transfer, curl_off_t /*download_size*/, curl_of
   return static_cast<int>(transfer->stop_token.stop_requested());
 }
 
+void configure_tls(CURL* handle, TlsIdentity identity) {
+  const auto set_blob = [handle](CURLoption option, std::string& text) {
+    curl_blob blob{text.data(), text.size(), CURL_BLOB_COPY};
+    SYMBLOCK_CHECK(curl_easy_setopt(handle, option, &blob) == CURLE_OK);
+  };
+  set_blob(CURLOPT_CAINFO_BLOB, identity.authority_certificate);
+  set_blob(CURLOPT_SSLCERT_BLOB, identity.certificate);
+  set_blob(CURLOPT_SSLKEY_BLOB, identity.private_key);
+  // The system's authorities are not trusted.
+  curl_easy_setopt(handle, CURLOPT_CAINFO, nullptr);
+  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+}
+
 }  // namespace
 
 std::string get_client_url(const EtcdConfig& member) {
-  return "http://" + format_endpoint_text({member.address, member.client_port});
+  return "https://" + format_endpoint_text({member.address, member.client_port});
 }
 
 std::string get_peer_url(const EtcdConfig& member) {
-  return "http://" + format_endpoint_text({member.address, member.peer_port});
+  return "https://" + format_endpoint_text({member.address, member.peer_port});
 }
 
-EtcdGateway::EtcdGateway(std::stop_token stop_token)
+EtcdGateway::EtcdGateway(const Credential& node_credential, std::stop_token stop_token)
     : stop_token_(std::move(stop_token)),
       handle_(curl_easy_init(), curl_easy_cleanup),
       // The empty Expect header saves a round trip for large requests.
@@ -60,6 +74,7 @@ EtcdGateway::EtcdGateway(std::stop_token stop_token)
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response);
   curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, permit_single_send);
   curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_stop_request);
+  configure_tls(handle, issue_tls_identity(node_credential));
 }
 
 Result<Json> EtcdGateway::post_request(const std::string& member_url, std::string_view method,

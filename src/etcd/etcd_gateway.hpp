@@ -1,4 +1,4 @@
-// Blocking requests to etcd's JSON gateway.
+// Blocking requests to etcd's JSON gateway, over mutual TLS.
 #pragma once
 
 #include <curl/curl.h>
@@ -13,6 +13,7 @@
 #include "base/result.hpp"
 #include "base/types.hpp"
 #include "config/cluster_config.hpp"
+#include "security/certificates.hpp"
 
 namespace symblock {
 
@@ -25,7 +26,7 @@ std::string get_peer_url(const EtcdConfig& member);
 class EtcdGateway {
  public:
   // A stop request aborts the request in progress within a second.
-  explicit EtcdGateway(std::stop_token stop_token = {});
+  explicit EtcdGateway(const Credential& node_credential, std::stop_token stop_token = {});
 
   // Posts `request` to /v3/`method`, at most once, and returns the response object. The error code
   // is ECONNREFUSED if nothing was sent. After any other error the request may take effect.

@@ -121,14 +121,16 @@ class Transaction {
 }  // namespace
 
 EtcdCluster::EtcdCluster(const ClusterConfig& config)
-    : key_prefix(fmt::format("/symblock/{:016x}/", config.cluster_id)) {
+    : key_prefix(fmt::format("/symblock/{:016x}/", config.cluster_id)),
+      credential(config.credential) {
   for (const EtcdConfig& member : config.etcd_members) {
     member_urls.push_back(get_client_url(member));
   }
 }
 
 EtcdMapClient::EtcdMapClient(EtcdCluster& cluster, std::stop_token stop_token)
-    : cluster_(cluster), gateway_(std::make_unique<EtcdGateway>(std::move(stop_token))) {}
+    : cluster_(cluster),
+      gateway_(std::make_unique<EtcdGateway>(cluster.credential, std::move(stop_token))) {}
 
 EtcdMapClient::~EtcdMapClient() = default;
 

@@ -25,6 +25,7 @@ struct EtcdCluster {
   explicit EtcdCluster(const ClusterConfig& config);
 
   const std::string key_prefix;
+  const Credential credential;
   std::vector<std::string> member_urls;
   Duration request_timeout = std::chrono::milliseconds(300);
   // The member that gets the next request. It advances when a request to that member fails.

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <thread>
 
+#include "base/files.hpp"
 #include "control/map_database.hpp"
 #include "etcd/etcd_gateway.hpp"
 
@@ -29,10 +30,25 @@ const Json* find_member(const Json& member_list, const std::string& peer_url) {
   return nullptr;
 }
 
+std::string get_tls_path(const EtcdConfig& member, std::string_view file_name) {
+  return member.data_directory / "tls" / file_name;
+}
+
+Result<void> write_tls_files(const ClusterConfig& config, const EtcdConfig& member) {
+  const TlsIdentity identity = issue_tls_identity(config.credential, member.address);
+  const auto write_file = [&member](std::string_view file_name, const std::string& text) {
+    return replace_file(get_tls_path(member, file_name), text);
+  };
+  return create_private_directory(get_tls_path(member, ""))
+      .and_then([&] { return write_file("ca.crt", identity.authority_certificate); })
+      .and_then([&] { return write_file("member.crt", identity.certificate); })
+      .and_then([&] { return write_file("member.key", identity.private_key); });
+}
+
 class MemberStarter {
  public:
   MemberStarter(const ClusterConfig& config, const EtcdConfig& member)
-      : config_(config), member_(member) {}
+      : config_(config), member_(member), gateway_(config.credential) {}
 
   Result<std::vector<std::string>> prepare_command(bool is_bootstrap) {
     if (config_.etcd_members.size() == 1 || (is_bootstrap && !has_data())) {
@@ -154,6 +170,16 @@ class MemberStarter {
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
         fmt::format("--initial-cluster-state={}", cluster_state),
         fmt::format("--initial-cluster-token=symblock-{:016x}", config_.cluster_id),
+        "--client-cert-auth=true",
+        "--trusted-ca-file=" + get_tls_path(member_, "ca.crt"),
+        "--cert-file=" + get_tls_path(member_, "member.crt"),
+        "--key-file=" + get_tls_path(member_, "member.key"),
+        "--peer-client-cert-auth=true",
+        "--peer-trusted-ca-file=" + get_tls_path(member_, "ca.crt"),
+        "--peer-cert-file=" + get_tls_path(member_, "member.crt"),
+        "--peer-key-file=" + get_tls_path(member_, "member.key"),
+        // A machine with several addresses may connect from another one than it listens on.
+        "--experimental-peer-skip-client-san-verification=true",
         fmt::format("--heartbeat-interval={}", kHeartbeatInterval.count()),
         fmt::format("--election-timeout={}", kElectionTimeout.count()),
         // A member that returns from a partition does not depose the leader.
@@ -177,7 +203,9 @@ class MemberStarter {
 
 Result<std::vector<std::string>> prepare_etcd_member(const ClusterConfig& config,
                                                      const EtcdConfig& member, bool is_bootstrap) {
-  return MemberStarter(config, member).prepare_command(is_bootstrap);
+  return write_tls_files(config, member).and_then([&] {
+    return MemberStarter(config, member).prepare_command(is_bootstrap);
+  });
 }
 
 }  // namespace symblock

@@ -9,7 +9,7 @@
 
 namespace symblock {
 
-// Returns the command line of `member`, which must not be running.
+// Writes the certificates of `member`, which must not be running, and returns its command line.
 //
 // A member cannot tell whether its data directory is current. So if the other members have a
 // quorum, this removes the member, erases its data and adds it under a new ID. Otherwise it starts

@@ -46,6 +46,8 @@ class MessageAssembler {
     return true;
   }
 
+  [[nodiscard]] size_t get_buffer_size() const { return partial_message_.capacity(); }
+
  private:
   static constexpr size_t kMaxRetainedCapacity = size_t{128} * 1024;
 

@@ -116,9 +116,11 @@ Endpoint get_peer_endpoint(const FileDescriptor& socket) {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
   if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size) !=
-          0 ||
-      address.storage.ss_family == AF_UNIX ||
-      getnameinfo(address.get(), address.size, host.data(), host.size(), port.data(), port.size(),
+      0) {
+    return {};
+  }
+  if (address.storage.ss_family == AF_UNIX) return {"unix", 0};
+  if (getnameinfo(address.get(), address.size, host.data(), host.size(), port.data(), port.size(),
                   NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
     return {};
   }

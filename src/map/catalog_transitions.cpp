@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "map/host_transitions.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -13,16 +14,6 @@ namespace {
 Result<Volume> get_volume(const ClusterMap& map, std::string_view name) {
   if (const Volume* volume = map.find_volume(name)) return *volume;
   return make_error(ENOENT, "volume {:?} does not exist", name.substr(0, kMaxNameSize));
-}
-
-Result<std::vector<Volume>> get_volumes(const ClusterMap& map, std::span<const std::string> names) {
-  std::vector<Volume> volumes;
-  for (const std::string& name : names) {
-    Result<Volume> volume = get_volume(map, name);
-    if (!volume) return tl::unexpected(volume.error());
-    volumes.push_back(std::move(*volume));
-  }
-  return volumes;
 }
 
 Result<void> check_new_volume(const ClusterMap& map, const Volume& volume) {
@@ -42,6 +33,16 @@ Result<void> check_owner_name(std::string_view name) {
 }
 
 }  // namespace
+
+Result<std::vector<Volume>> get_volumes(const ClusterMap& map, std::span<const std::string> names) {
+  std::vector<Volume> volumes;
+  for (const std::string& name : names) {
+    Result<Volume> volume = get_volume(map, name);
+    if (!volume) return tl::unexpected(volume.error());
+    volumes.push_back(std::move(*volume));
+  }
+  return volumes;
+}
 
 Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> names,
                                 uint64_t size, WritePolicy policy) {
@@ -89,6 +90,7 @@ Result<void> rename_volume(MapEditor& editor, std::string_view name, const std::
 Result<void> delete_volumes(MapEditor& editor, std::span<const std::string> names) {
   return get_volumes(editor.get_map(), names).map([&](const std::vector<Volume>& volumes) {
     for (const Volume& volume : volumes) editor.erase_volume(volume.id);
+    erase_grants_of_deleted_volumes(editor);
   });
 }
 
@@ -105,7 +107,7 @@ Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
 }
 
 Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name, NodeId owner_node,
-                                uint32_t count) {
+                                uint32_t count, std::string_view host_name) {
   const ClusterMap& map = editor.get_map();
   if (auto result = check_owner_name(owner_name); !result) return tl::unexpected(result.error());
   if (count == 0 || map.sessions->size() + count > kMaxSessionCount) {
@@ -116,10 +118,22 @@ Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name
   if (owner_node != 0 && !map.is_node_up(owner_node)) {
     return make_error(EAGAIN, "cannot open sessions for node {}, which is not up", owner_node);
   }
+  const Result<HostId> host_id = get_unfenced_host_id(map, host_name);
+  if (!host_id) return tl::unexpected(host_id.error());
+  if (*host_id != 0) {
+    const size_t open_count =
+        std::ranges::count(std::views::values(*map.sessions), *host_id, &Session::host_id);
+    if (open_count + count > kMaxHostSessionCount) {
+      return make_error(ENOSPC, "cannot open {} sessions: host {:?} has {}, and its limit is {}",
+                        count, host_name, open_count, kMaxHostSessionCount);
+    }
+  }
   const SessionId first_id = editor.allocate_session_ids(count);
   for (uint32_t index = 0; index < count; ++index) {
-    editor.put_session(
-        {.id = first_id + index, .owner_name = owner_name, .owner_node = owner_node});
+    editor.put_session({.id = first_id + index,
+                        .owner_name = owner_name,
+                        .owner_node = owner_node,
+                        .host_id = *host_id});
   }
   return first_id;
 }

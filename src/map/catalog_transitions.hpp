@@ -9,6 +9,8 @@
 
 namespace symblock {
 
+Result<std::vector<Volume>> get_volumes(const ClusterMap& map, std::span<const std::string> names);
+
 // Returns the first of the consecutive IDs of the new volumes.
 Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> names,
                                 uint64_t size, WritePolicy policy);
@@ -20,9 +22,10 @@ Result<void> delete_volumes(MapEditor& editor, std::span<const std::string> name
 Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
                          MapVersion known_version);
 
-// Returns the first of the consecutive IDs of the new sessions.
+// Returns the first of the consecutive IDs of the new sessions. Without a `host_name` they reach
+// every volume.
 Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name, NodeId owner_node,
-                                uint32_t count);
+                                uint32_t count, std::string_view host_name = {});
 void close_sessions(MapEditor& editor, const std::function<bool(const Session&)>& predicate);
 
 }  // namespace symblock

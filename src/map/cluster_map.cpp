@@ -9,15 +9,25 @@ const Entry* find_entry(const EntryTable<Id, Entry>& table, const Id& id) {
   return position == table->end() ? nullptr : &position->second;
 }
 
+template <typename Id, typename Entry>
+const Entry* find_named_entry(const EntryTable<Id, Entry>& table, std::string_view name) {
+  for (const auto& [id, entry] : *table) {
+    if (entry.name == name) return &entry;
+  }
+  return nullptr;
+}
+
 }  // namespace
+
+const Grant* Host::find_grant(VolumeId volume_id) const {
+  const auto grant = std::ranges::lower_bound(grants, volume_id, {}, &Grant::volume_id);
+  return grant != grants.end() && grant->volume_id == volume_id ? &*grant : nullptr;
+}
 
 const Node* ClusterMap::find_node(NodeId id) const { return find_entry(nodes, id); }
 
 const Node* ClusterMap::find_node(std::string_view name) const {
-  for (const auto& [id, node] : *nodes) {
-    if (node.name == name) return &node;
-  }
-  return nullptr;
+  return find_named_entry(nodes, name);
 }
 
 const Volume* ClusterMap::find_volume(VolumeId id) const { return find_entry(volumes, id); }
@@ -28,6 +38,12 @@ const Volume* ClusterMap::find_volume(std::string_view name) const {
 }
 
 const Session* ClusterMap::find_session(SessionId id) const { return find_entry(sessions, id); }
+
+const Host* ClusterMap::find_host(HostId id) const { return find_entry(hosts, id); }
+
+const Host* ClusterMap::find_host(std::string_view name) const {
+  return find_named_entry(hosts, name);
+}
 
 const Receipt* ClusterMap::find_receipt(uint64_t token) const {
   return find_entry(receipts, token);

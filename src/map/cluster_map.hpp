@@ -130,10 +130,30 @@ struct Volume {
   MapVersion accepted_loss_version = 0;
 };
 
+using HostId = uint32_t;  // Starts at 1 and is never reused.
+
+struct Grant {
+  VolumeId volume_id = 0;
+  bool is_writable = false;
+  MapVersion since_version = 0;  // The map version that last changed is_writable.
+};
+
+// A machine with its own key, which reaches only the volumes granted to it.
+struct Host {
+  HostId id = 0;
+  std::string name;
+  MapVersion key_version = 0;  // The map version that issued its key.
+  bool is_fenced = false;      // It has no sessions, and can open none.
+  std::vector<Grant> grants;   // Ordered by volume.
+
+  [[nodiscard]] const Grant* find_grant(VolumeId volume_id) const;
+};
+
 struct Session {
   SessionId id = 0;
   std::string owner_name;  // The host, for display and for closing a restarted agent's sessions.
   NodeId owner_node = 0;   // If not 0, the controller whose eviction closes the session.
+  HostId host_id = 0;      // The host whose grants apply. With 0, it reaches every volume.
 };
 
 // The outcome of a recent admin request, which its retries get instead of being executed again.
@@ -153,6 +173,7 @@ struct ClusterSettings {
   MapVersion stop_version = 0;             // The map version that last set is_stopping.
   MapVersion dropped_receipt_version = 0;  // Receipts up to this version may have been dropped.
   bool is_balancer_paused = false;
+  HostId next_host_id = 1;
 };
 
 // Ordered, so that iteration is deterministic.
@@ -175,6 +196,7 @@ struct ClusterMap {
   EntryTable<VolumeId, Volume> volumes;
   EntryTable<SessionId, Session> sessions;  // The open sessions.
   EntryTable<uint64_t, Receipt> receipts;
+  EntryTable<HostId, Host> hosts;
   EntryTable<std::string, VolumeId> volume_ids;  // By name; derived from `volumes`.
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
   // across a snapshot.
@@ -211,6 +233,8 @@ struct ClusterMap {
   [[nodiscard]] const Volume* find_volume(VolumeId id) const;
   [[nodiscard]] const Volume* find_volume(std::string_view name) const;
   [[nodiscard]] const Session* find_session(SessionId id) const;
+  [[nodiscard]] const Host* find_host(HostId id) const;
+  [[nodiscard]] const Host* find_host(std::string_view name) const;
   [[nodiscard]] const Receipt* find_receipt(uint64_t token) const;
 
   [[nodiscard]] bool is_node_up(NodeId id) const;

@@ -194,6 +194,13 @@ Result<void> check_map(const ClusterMap& map) {
                         session.owner_node);
     }
   }
+  for (const auto& [id, session] : *map.sessions) {
+    const Host* host = map.find_host(session.host_id);
+    if (session.host_id != 0 && (host == nullptr || host->is_fenced)) {
+      return make_error(EBADMSG, "session {:x} belongs to host {}, which is deleted or fenced", id,
+                        session.host_id);
+    }
+  }
   return check_pool_replicas(map);
 }
 

@@ -14,6 +14,9 @@ inline constexpr uint32_t kMaxBaseSliceCount = 32768;
 inline constexpr uint32_t kMaxShardCount = 256;
 inline constexpr size_t kMaxVolumeCount = 25000;
 inline constexpr size_t kMaxSessionCount = 16384;
+inline constexpr size_t kMaxHostSessionCount = 256;
+inline constexpr size_t kMaxHostCount = 4096;
+inline constexpr size_t kMaxGrantCount = 65536;
 inline constexpr size_t kMaxNameSize = 128;
 inline constexpr size_t kMaxOwnerNameSize = 160;
 

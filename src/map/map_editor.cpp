@@ -110,6 +110,16 @@ void MapEditor::put_receipt(const Receipt& receipt) {
   edit_table(&ClusterMap::receipts)[receipt.id] = receipt;
 }
 
+void MapEditor::put_host(const Host& host) {
+  edited_hosts_.insert(host.id);
+  edit_table(&ClusterMap::hosts)[host.id] = host;
+}
+
+void MapEditor::erase_host(HostId id) {
+  edited_hosts_.insert(id);
+  edit_table(&ClusterMap::hosts).erase(id);
+}
+
 void MapEditor::erase_node(NodeId id) {
   edited_nodes_.insert(id);
   edit_table(&ClusterMap::nodes).erase(id);
@@ -144,7 +154,8 @@ ByteVector MapEditor::encode_delta() const {
                    .nodes = collect_table_change(map_.nodes, edited_nodes_),
                    .volumes = collect_table_change(map_.volumes, edited_volumes_),
                    .sessions = collect_table_change(map_.sessions, edited_sessions_),
-                   .receipts = collect_table_change(map_.receipts, edited_receipts_)};
+                   .receipts = collect_table_change(map_.receipts, edited_receipts_),
+                   .hosts = collect_table_change(map_.hosts, edited_hosts_)};
   for (uint32_t index = 0; index < map_.base_slices.size(); ++index) {
     if (map_.base_slices[index] != predecessor_->base_slices[index]) {
       change.base_slices.push_back({index, *map_.base_slices[index]});

@@ -45,6 +45,8 @@ class MapEditor {
   void put_volume(const Volume& volume);
   void put_session(const Session& session);
   void put_receipt(const Receipt& receipt);
+  void put_host(const Host& host);
+  void erase_host(HostId id);
   void erase_node(NodeId id);
   void erase_volume(VolumeId id);
   void erase_session(SessionId id);
@@ -70,6 +72,7 @@ class MapEditor {
   std::set<VolumeId> edited_volumes_;
   std::set<SessionId> edited_sessions_;
   std::set<uint64_t> edited_receipts_;
+  std::set<HostId> edited_hosts_;
   uint32_t allocated_session_count_ = 0;
   uint64_t edit_count_ = 0;
 };

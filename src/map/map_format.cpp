@@ -61,7 +61,8 @@ ByteVector encode_map_snapshot(const ClusterMap& map) {
                    .nodes = list_entries(map.nodes),
                    .volumes = list_entries(map.volumes),
                    .sessions = list_entries(map.sessions),
-                   .receipts = list_entries(map.receipts)};
+                   .receipts = list_entries(map.receipts),
+                   .hosts = list_entries(map.hosts)};
   for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
     change.base_slices.push_back({index, *map.base_slices[index]});
   }
@@ -108,6 +109,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   apply_table_change(map->volumes, body->volumes);
   apply_table_change(map->sessions, body->sessions);
   apply_table_change(map->receipts, body->receipts);
+  apply_table_change(map->hosts, body->hosts);
   if (base == nullptr || map->volumes != base->volumes) map->volume_ids = index_volume_names(*map);
 
   if (base == nullptr) map->base_slices.resize(body->base_slices.size());

@@ -49,6 +49,7 @@ struct MapChange {
   TableChange<Session> sessions;
   TableChange<Receipt> receipts;
   std::vector<BaseSliceChange> base_slices;  // A snapshot has all of them.
+  TableChange<Host> hosts;
 };
 
 // One change of an update, whose checksum has been verified.

@@ -10,10 +10,12 @@
 namespace symblock::nbd {
 
 ClusterAccess::ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions& options,
-                             Startup& startup, std::function<void()> handle_session_close)
+                             std::string host_name, Startup& startup,
+                             std::function<void()> handle_session_close)
     : reactor_(reactor),
       store_(store),
       options_(options),
+      host_name_(std::move(host_name)),
       startup_(startup),
       is_startup_owner_(!startup.is_claimed.exchange(true)),
       handle_session_close_(std::move(handle_session_close)),
@@ -21,7 +23,9 @@ ClusterAccess::ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions
       map_subscription_(store.subscribe(reactor, [this] { maintain_session(); })) {}
 
 Identity ClusterAccess::get_identity() const {
-  return {.cluster_id = options_.cluster_id, .name = options_.owner_name};
+  return {.cluster_id = options_.cluster_id,
+          .name = options_.owner_name,
+          .credential = options_.credential};
 }
 
 void ClusterAccess::maintain_session() {
@@ -81,6 +85,7 @@ void ClusterAccess::open_session(NodeId owner_node) {
 void ClusterAccess::submit(AdminRequest request,
                            std::function<void(const AdminReply&)> handle_success) {
   is_request_pending_ = true;
+  request.host_name = host_name_;
   // Without a timeout, because a repeated close by name could close another thread's new session.
   admin_client_.submit(
       std::move(request), AdminClient::kNoTimeout,

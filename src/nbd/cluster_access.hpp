@@ -1,4 +1,4 @@
-// What one NBD thread needs from the cluster: an open session, and a current map on demand.
+// What one NBD thread needs for a host: an open session, and a current map on demand.
 #pragma once
 
 #include <atomic>
@@ -20,14 +20,16 @@ class ClusterAccess {
     std::atomic<bool> is_complete{false};
   };
 
-  // `handle_session_close` runs after the client has been destroyed.
-  ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions& options, Startup& startup,
-                std::function<void()> handle_session_close);
+  // The grants of `host_name` apply, unless it is empty. `handle_session_close` runs after the
+  // client has been destroyed.
+  ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions& options, std::string host_name,
+                Startup& startup, std::function<void()> handle_session_close);
 
   // Opens a session if there is none. Call it periodically.
   void maintain_session();
   // Returns null while there is no session.
   [[nodiscard]] Client* get_client() const { return client_.get(); }
+  [[nodiscard]] const std::string& get_host_name() const { return host_name_; }
   // Thread-safe.
   [[nodiscard]] bool has_session() const { return has_session_; }
 
@@ -48,6 +50,7 @@ class ClusterAccess {
   Reactor& reactor_;
   MapStore& store_;
   const NbdOptions& options_;
+  const std::string host_name_;
   Startup& startup_;
   const bool is_startup_owner_;
   const std::function<void()> handle_session_close_;

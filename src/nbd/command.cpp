@@ -44,6 +44,8 @@ uint32_t translate_error(uint16_t command, int error) {
     case ERANGE:
       return command == kCommandWrite || command == kCommandWriteZeroes ? kErrorNoSpace
                                                                         : kErrorInvalid;
+    case EACCES:
+      return kErrorPermission;
     case ENOSPC:
       return kErrorNoSpace;
     default:
@@ -100,6 +102,9 @@ Result<void> check_command(const RequestHeader& header, const Export& target) {
   }
   if ((command == kCommandRead || command == kCommandWrite) && length > kMaxRequestSize) {
     return make_error(EINVAL, "length {} exceeds the maximum of {} bytes", length, kMaxRequestSize);
+  }
+  if (target.is_read_only && is_mutation(command)) {
+    return make_error(EACCES, "the export is read-only");
   }
   if (command == kCommandFlush && (header.offset != 0 || length != 0)) {
     return make_error(EINVAL, "a flush has offset {} and length {}, but both must be 0",

@@ -12,7 +12,7 @@
 namespace symblock::nbd {
 
 // Fails with EINVAL for an unknown command or flag, or a length that no buffer is allocated for.
-// The client core checks alignment and range.
+// Fails with EACCES for a change to a read-only export. The client core checks alignment and range.
 Result<void> check_command(const RequestHeader& header, const Export& target);
 
 constexpr bool is_mutation(uint16_t command) {

@@ -80,13 +80,18 @@ bool NbdConnection::consume_input(ByteSpan& input) {
 bool NbdConnection::negotiate(ByteSpan& input) {
   while (socket_->get_unsent_size() <= kMaxNegotiationOutput) {
     MapPointer map;
+    std::optional<VolumeView> view;
     Client* client = context_.cluster.get_client();
     if (fetch_number_ != 0) {
-      if (client == nullptr || !context_.cluster.is_fetch_finished(fetch_number_)) return false;
-      fetch_number_ = 0;
+      if (!context_.cluster.is_fetch_finished(fetch_number_)) return false;
       map = context_.store.get_map();
+      if (map == nullptr) return false;
+      view.emplace(*map, context_.cluster.get_host_name());
+      // A blocked host gets no session and no export.
+      if (client == nullptr && !view->is_blocked()) return false;
+      fetch_number_ = 0;
     }
-    switch (negotiation_.consume_input(input, map.get())) {
+    switch (negotiation_.consume_input(input, view ? &*view : nullptr)) {
       case Negotiation::Step::kContinue:
         break;
       case Negotiation::Step::kNeedsInput:

@@ -20,7 +20,7 @@ using WaitingHook =
 using WaitingList =
     boost::intrusive::list<NbdConnection, boost::intrusive::constant_time_size<false>>;
 
-// What the connections of one thread share.
+// What the connections of one host on one thread share.
 struct ThreadContext {
   Reactor& reactor;
   MapStore& store;

@@ -11,49 +11,77 @@
 namespace symblock {
 
 struct NbdServer::SharedState {
+  SharedState(MapStore& map_store, NbdOptions server_options)
+      : store(map_store), options(std::move(server_options)) {
+    if (options.credential.role == CredentialRole::kHost) own_host_name = options.owner_name;
+    startups.try_emplace(own_host_name);
+    for (const auto& [address, host_name] : options.client_hosts) startups.try_emplace(host_name);
+  }
+
   MapStore& store;
   const NbdOptions options;
-  nbd::ClusterAccess::Startup startup;
+  std::string own_host_name;  // Empty if the server's credential reaches every volume.
+  std::map<std::string, nbd::ClusterAccess::Startup> startups;  // By host.
   nbd::WriteOrder::Registry write_orders;
 };
 
 namespace {
 
+// The clients that act as one host. They have their own session, so a fence affects only them.
+struct ClientGroup {
+  ClientGroup(Reactor& reactor, NbdServer::SharedState& state, const std::string& host_name,
+              nbd::RequestPool& pool, nbd::WaitingList& waiting_connections,
+              RequestMetrics& metrics)
+      : cluster(
+            reactor, state.store, state.options, host_name, state.startups.at(host_name),
+            [this] { connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_transmitting)); }),
+        context{reactor, state.store, state.options,       state.write_orders,
+                cluster, pool,        waiting_connections, metrics} {
+    cluster.maintain_session();
+  }
+
+  void remove_finished() { connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_finished)); }
+
+  std::list<nbd::NbdConnection> connections;
+  nbd::ClusterAccess cluster;  // Destroyed before the connections, whose requests it refers to.
+  const nbd::ThreadContext context;
+};
+
 class ThreadWorker final : public NbdServer::Worker {
  public:
   ThreadWorker(Reactor& reactor, NbdServer::SharedState& state)
-      : pool_(state.options.max_connection_bytes, state.options.max_thread_bytes),
-        cluster_(
-            reactor, state.store, state.options, state.startup,
-            [this] { connections_.remove_if(std::mem_fn(&nbd::NbdConnection::is_transmitting)); }),
-        context_{reactor,  state.store, state.options,        state.write_orders,
-                 cluster_, pool_,       waiting_connections_, metrics_},
+      : reactor_(reactor),
+        state_(state),
+        pool_(state.options.max_connection_bytes, state.options.max_thread_bytes),
+        own_group_(get_group(state.own_host_name)),
         batch_hook_(reactor.add_batch_hook([this] { resume_connections(); })),
-        timer_(reactor.add_timer(state.options.check_interval, [this] { handle_tick(); })) {
-    cluster_.maintain_session();
-  }
+        timer_(reactor.add_timer(state.options.check_interval, [this] { handle_tick(); })) {}
 
   void accept(std::unique_ptr<Connection> connection) override {
-    if (connections_.size() >= context_.options.max_connections) {
-      connections_.remove_if(std::mem_fn(&nbd::NbdConnection::is_finished));
+    const Endpoint client = connection->get_remote_endpoint();
+    ClientGroup* group = find_client_group(client);
+    if (group == nullptr) {
+      return record_refusal(fmt::format("no [[nbd_client]] has the address {}", client.host));
     }
-    if (connections_.size() < context_.options.max_connections) {
-      connections_.emplace_back(context_, std::move(connection));
-    } else {
-      ++refused_count_;
+    const uint32_t limit =
+        group == &own_group_ ? state_.options.max_connections : state_.options.max_host_connections;
+    if (group->connections.size() >= limit) group->remove_finished();
+    if (group->connections.size() >= limit) {
+      return record_refusal(fmt::format("a thread serves at most {} per host", limit));
     }
+    group->connections.emplace_back(group->context, std::move(connection));
   }
 
   Result<void> listen(const Endpoint& endpoint) override {
-    auto listener = context_.reactor.listen(
-        endpoint,
-        [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); });
+    auto listener = reactor_.listen(endpoint, [this](std::unique_ptr<Connection> connection) {
+      accept(std::move(connection));
+    });
     if (!listener) return tl::unexpected(listener.error());
     listeners_.push_back(std::move(*listener));
     return {};
   }
 
-  [[nodiscard]] bool is_ready() const override { return cluster_.has_session(); }
+  [[nodiscard]] bool is_ready() const override { return own_group_.cluster.has_session(); }
   [[nodiscard]] const RequestMetrics& get_metrics() const override { return metrics_; }
 
  private:
@@ -64,23 +92,55 @@ class ThreadWorker final : public NbdServer::Worker {
     }
   }
 
+  ClientGroup& get_group(const std::string& host_name) {
+    return groups_
+        .try_emplace(host_name, reactor_, state_, host_name, pool_, waiting_connections_, metrics_)
+        .first->second;
+  }
+
+  // Returns null if the client has no access.
+  ClientGroup* find_client_group(const Endpoint& client) {
+    // The endpoint is empty if the client has already reset the connection.
+    if (client.port == 0) return client.host.empty() ? nullptr : &own_group_;
+    const NbdOptions& options = state_.options;
+    std::string address = client.host;
+    if (constexpr std::string_view kIpv4Prefix = "::ffff:"; address.starts_with(kIpv4Prefix)) {
+      address.erase(0, kIpv4Prefix.size());
+    }
+    if (const auto entry = options.client_hosts.find(address);
+        entry != options.client_hosts.end()) {
+      return &get_group(entry->second);
+    }
+    const bool is_loopback = address.starts_with("127.") || address == "::1";
+    return is_loopback && options.trusts_loopback ? &own_group_ : nullptr;
+  }
+
+  void record_refusal(std::string reason) {
+    ++refused_count_;
+    refusal_reason_ = std::move(reason);
+  }
+
   void handle_tick() {
-    cluster_.maintain_session();
-    for (nbd::NbdConnection& connection : connections_) connection.check_timeouts();
-    connections_.remove_if(std::mem_fn(&nbd::NbdConnection::is_finished));
+    for (auto& [host_name, group] : groups_) {
+      group.cluster.maintain_session();
+      for (nbd::NbdConnection& connection : group.connections) connection.check_timeouts();
+      group.remove_finished();
+    }
     if (refused_count_ != 0) {
-      spdlog::warn("refused {} NBD connections: a thread serves at most {}",
-                   std::exchange(refused_count_, 0), context_.options.max_connections);
+      spdlog::warn("refused {} NBD connections: {}", std::exchange(refused_count_, 0),
+                   refusal_reason_);
     }
   }
 
+  Reactor& reactor_;
+  NbdServer::SharedState& state_;
   RequestMetrics metrics_;
   nbd::RequestPool pool_;
   nbd::WaitingList waiting_connections_;
-  std::list<nbd::NbdConnection> connections_;
-  nbd::ClusterAccess cluster_;  // Destroyed before the connections, whose requests it refers to.
-  const nbd::ThreadContext context_;
+  std::map<std::string, ClientGroup> groups_;  // By host. Each is created for its first client.
+  ClientGroup& own_group_;
   uint64_t refused_count_ = 0;
+  std::string refusal_reason_;
   std::unique_ptr<Registration> batch_hook_;
   std::unique_ptr<Registration> timer_;
   std::vector<std::unique_ptr<Registration>> listeners_;

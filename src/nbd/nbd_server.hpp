@@ -1,7 +1,8 @@
-// The NBD server of the host agent and of controllers. It exports every volume under its name.
+// The NBD server of the host agent and of controllers. It exports volumes under their names.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -24,6 +25,13 @@ struct NbdOptions {
   std::string owner_node_name;
   // If not 0, no session is opened until the map has admitted this incarnation of that node.
   uint64_t owner_incarnation = 0;
+  // With a host's credential, owner_name is the host, and all clients have its grants.
+  Credential credential;
+  // The host that the clients at each IP address act as. Other TCP clients are refused, except at
+  // loopback addresses if trusts_loopback is set. Those, and a Unix socket's clients, reach all
+  // that `credential` does.
+  std::map<std::string, std::string> client_hosts;
+  bool trusts_loopback = true;
 
   Duration handshake_timeout = std::chrono::seconds(30);
   // Negotiation continues with the last known map after this time.
@@ -33,7 +41,8 @@ struct NbdOptions {
   Duration stall_timeout = std::chrono::seconds(30);
   // The period of timeout checks, and of attempts to open a session.
   Duration check_interval = std::chrono::milliseconds(100);
-  uint32_t max_connections = 1024;  // Per thread.
+  uint32_t max_connections = 1024;      // Per thread.
+  uint32_t max_host_connections = 128;  // Per thread and host of client_hosts.
   // Memory for request data. A request that does not fit waits until memory is free.
   uint64_t max_connection_bytes = uint64_t{8} << 20;
   uint64_t max_thread_bytes = uint64_t{256} << 20;

@@ -1,15 +1,13 @@
 #include "nbd/negotiation.hpp"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 
 namespace symblock::nbd {
 namespace {
 
 constexpr uint32_t kMaxOptionLength = 64 * 1024;
-constexpr size_t kMaxQuotedNameLength = 256;
 constexpr size_t kExportNamePadding = 124;
 constexpr std::string_view kAllocationContext = "base:allocation";
 
@@ -40,7 +38,7 @@ Negotiation::Negotiation(Connection& output) : output_(output) {
               Greeting{kGreetingMagic, kOptionMagic, kHandshakeFixedNewstyle | kHandshakeNoZeroes});
 }
 
-Negotiation::Step Negotiation::consume_input(ByteSpan& input, const ClusterMap* map) {
+Negotiation::Step Negotiation::consume_input(ByteSpan& input, const VolumeView* view) {
   if (!client_flags_) return consume_client_flags(input);
   if (discard_length_ != 0) return discard_option(input);
 
@@ -57,9 +55,9 @@ Negotiation::Step Negotiation::consume_input(ByteSpan& input, const ClusterMap* 
     return Step::kContinue;
   }
   if (data.size() < header->length) return Step::kNeedsInput;
-  if (needs_map(option_) && map == nullptr) return Step::kNeedsMap;
+  if (needs_map(option_) && view == nullptr) return Step::kNeedsMap;
   input = data.subspan(header->length);
-  return handle_option(data.first(header->length), map);
+  return handle_option(data.first(header->length), view);
 }
 
 Negotiation::Step Negotiation::consume_client_flags(ByteSpan& input) {
@@ -80,22 +78,22 @@ Negotiation::Step Negotiation::discard_option(ByteSpan& input) {
                                               option_, kMaxOptionLength));
 }
 
-Negotiation::Step Negotiation::handle_option(ByteSpan data, const ClusterMap* map) {
+Negotiation::Step Negotiation::handle_option(ByteSpan data, const VolumeView* view) {
   if ((option_ == kOptionList || option_ == kOptionStructuredReply) && !data.empty()) {
     return send_error(kReplyInvalid, fmt::format("option {} takes no data, but has {} bytes",
                                                  option_, data.size()));
   }
   switch (option_) {
     case kOptionExportName:
-      return handle_export_name(view_text(data), *map);
+      return handle_export_name(view_text(data), *view);
     case kOptionAbort:
       send_ack();
       return Step::kClose;
     case kOptionList:
-      return handle_list(*map);
+      return handle_list(*view);
     case kOptionInfo:
     case kOptionGo:
-      return handle_info(data, *map);
+      return handle_info(data, *view);
     case kOptionStructuredReply:
       export_.has_structured_replies = true;
       return send_ack();
@@ -107,35 +105,35 @@ Negotiation::Step Negotiation::handle_option(ByteSpan data, const ClusterMap* ma
   }
 }
 
-Negotiation::Step Negotiation::handle_export_name(std::string_view name, const ClusterMap& map) {
-  const Volume* volume = map.find_volume(name);
+Negotiation::Step Negotiation::handle_export_name(std::string_view name, const VolumeView& view) {
+  const Volume* volume = view.get_volume(name).value_or(nullptr);
   if (volume == nullptr) return Step::kClose;
   const size_t padding = (*client_flags_ & kHandshakeNoZeroes) != 0 ? 0 : kExportNamePadding;
   std::byte* reply = output_.append_output(sizeof(ExportDescription) + padding);
-  std::memset(store_value(reply, describe_export(*volume)), 0, padding);
-  return select_export(*volume);
+  std::memset(store_value(reply, describe_export(*volume, view)), 0, padding);
+  return select_export(*volume, view);
 }
 
-Negotiation::Step Negotiation::handle_list(const ClusterMap& map) {
-  for (const auto& [id, volume] : *map.volumes) {
-    send_reply(kReplyServer, Uint32(volume.name.size()), view_bytes(volume.name));
+Negotiation::Step Negotiation::handle_list(const VolumeView& view) {
+  for (const Volume* volume : view.list_volumes()) {
+    send_reply(kReplyServer, Uint32(volume->name.size()), view_bytes(volume->name));
   }
   return send_ack();
 }
 
-Negotiation::Step Negotiation::handle_info(ByteSpan data, const ClusterMap& map) {
+Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view) {
   const auto name = consume_string(data);
   const auto request_count = consume_value<Uint16>(data);
   if (!name || !request_count || data.size() != *request_count * sizeof(Uint16)) {
     return send_error(kReplyInvalid,
                       "the name length and the request count do not match the option length");
   }
-  const Volume* volume = map.find_volume(*name);
-  if (volume == nullptr) {
-    const std::string quoted_name(name->substr(0, kMaxQuotedNameLength));
-    return send_error(kReplyUnknown,
-                      fmt::format("volume '{}' does not exist", absl::CHexEscape(quoted_name)));
+  const Result<const Volume*> lookup = view.get_volume(*name);
+  if (!lookup) {
+    const auto& [code, message] = lookup.error();
+    return send_error(code == EACCES ? kReplyPolicy : kReplyUnknown, message);
   }
+  const Volume* volume = *lookup;
 
   while (const auto request = consume_value<Uint16>(data)) {
     if (*request != kInfoName) continue;
@@ -144,10 +142,10 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const ClusterMap& map)
   }
   const BlockSizes sizes{kSectorSize, kBlockSize, kExtentSize};
   send_reply(kReplyInfo, Uint16(kInfoBlockSize), std::as_bytes(std::span(&sizes, 1)));
-  const ExportDescription description = describe_export(*volume);
+  const ExportDescription description = describe_export(*volume, view);
   send_reply(kReplyInfo, Uint16(kInfoExport), std::as_bytes(std::span(&description, 1)));
   send_ack();
-  return option_ == kOptionGo ? select_export(*volume) : Step::kContinue;
+  return option_ == kOptionGo ? select_export(*volume, view) : Step::kContinue;
 }
 
 Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
@@ -178,17 +176,20 @@ Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
   return send_ack();
 }
 
-Negotiation::Step Negotiation::select_export(const Volume& volume) {
+Negotiation::Step Negotiation::select_export(const Volume& volume, const VolumeView& view) {
   export_.volume = {volume.id, volume.size};
+  export_.is_read_only = view.get_access(volume.id) == VolumeAccess::kReadOnly;
   export_.has_allocation_context = context_export_name_ == volume.name;
   return Step::kTransmit;
 }
 
-ExportDescription Negotiation::describe_export(const Volume& volume) const {
+ExportDescription Negotiation::describe_export(const Volume& volume, const VolumeView& view) const {
   constexpr uint16_t kFlags = kExportHasFlags | kExportFlush | kExportFua | kExportTrim |
                               kExportWriteZeroes | kExportMultiConnection | kExportFastZero;
-  return {volume.size, static_cast<uint16_t>(
-                           kFlags | (export_.has_structured_replies ? kExportDontFragment : 0))};
+  const bool is_read_only = view.get_access(volume.id) == VolumeAccess::kReadOnly;
+  return {volume.size,
+          static_cast<uint16_t>(kFlags | (is_read_only ? kExportReadOnly : 0) |
+                                (export_.has_structured_replies ? kExportDontFragment : 0))};
 }
 
 std::byte* Negotiation::append_reply(uint32_t type, size_t length) {

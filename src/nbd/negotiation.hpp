@@ -9,7 +9,7 @@
 #include "base/bytes.hpp"
 #include "client/block_request.hpp"
 #include "io/reactor.hpp"
-#include "map/cluster_map.hpp"
+#include "map/volume_access.hpp"
 #include "nbd/protocol.hpp"
 
 namespace symblock::nbd {
@@ -17,6 +17,7 @@ namespace symblock::nbd {
 // The outcome of a negotiation.
 struct Export {
   VolumeHandle volume;
+  bool is_read_only = false;
   bool has_structured_replies = false;
   bool has_allocation_context = false;
 };
@@ -34,22 +35,23 @@ class Negotiation {
   // Sends the greeting.
   explicit Negotiation(Connection& output);
 
-  // Handles at most one message, and removes what it has handled from `input`. `map` is null unless
-  // the previous step was kNeedsMap.
-  Step consume_input(ByteSpan& input, const ClusterMap* map);
+  // Handles at most one message, and removes what it has handled from `input`. `view` is null
+  // unless the previous step was kNeedsMap.
+  Step consume_input(ByteSpan& input, const VolumeView* view);
 
   [[nodiscard]] const Export& get_export() const { return export_; }
 
  private:
   Step consume_client_flags(ByteSpan& input);
   Step discard_option(ByteSpan& input);
-  Step handle_option(ByteSpan data, const ClusterMap* map);
-  Step handle_export_name(std::string_view name, const ClusterMap& map);
-  Step handle_list(const ClusterMap& map);
-  Step handle_info(ByteSpan data, const ClusterMap& map);
+  Step handle_option(ByteSpan data, const VolumeView* view);
+  Step handle_export_name(std::string_view name, const VolumeView& view);
+  Step handle_list(const VolumeView& view);
+  Step handle_info(ByteSpan data, const VolumeView& view);
   Step handle_meta_context(ByteSpan data);
-  Step select_export(const Volume& volume);
-  [[nodiscard]] ExportDescription describe_export(const Volume& volume) const;
+  Step select_export(const Volume& volume, const VolumeView& view);
+  [[nodiscard]] ExportDescription describe_export(const Volume& volume,
+                                                  const VolumeView& view) const;
 
   std::byte* append_reply(uint32_t type, size_t length);
   template <PackedValue Prefix>

@@ -35,6 +35,7 @@ inline constexpr uint32_t kReplyServer = 2;
 inline constexpr uint32_t kReplyInfo = 3;
 inline constexpr uint32_t kReplyMetaContext = 4;
 inline constexpr uint32_t kReplyUnsupported = 0x80000001;
+inline constexpr uint32_t kReplyPolicy = 0x80000002;
 inline constexpr uint32_t kReplyInvalid = 0x80000003;
 inline constexpr uint32_t kReplyUnknown = 0x80000006;
 inline constexpr uint32_t kReplyTooBig = 0x80000009;
@@ -44,6 +45,7 @@ inline constexpr uint16_t kInfoName = 1;
 inline constexpr uint16_t kInfoBlockSize = 3;
 
 inline constexpr uint16_t kExportHasFlags = 1U << 0;
+inline constexpr uint16_t kExportReadOnly = 1U << 1;
 inline constexpr uint16_t kExportFlush = 1U << 2;
 inline constexpr uint16_t kExportFua = 1U << 3;
 inline constexpr uint16_t kExportTrim = 1U << 5;
@@ -112,6 +114,7 @@ inline constexpr uint16_t kChunkError = 0x8001;
 
 inline constexpr uint32_t kStateHoleAndZero = 3;
 
+inline constexpr uint32_t kErrorPermission = 1;
 inline constexpr uint32_t kErrorIo = 5;
 inline constexpr uint32_t kErrorInvalid = 22;
 inline constexpr uint32_t kErrorNoSpace = 28;

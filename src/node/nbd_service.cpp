@@ -9,13 +9,31 @@ namespace symblock {
 Result<std::unique_ptr<NbdService>> NbdService::start(const ClusterConfig& config,
                                                       const NbdConfig& nbd, const std::string& name,
                                                       uint64_t incarnation, MapStore& store) {
+  return start(NbdOptions{.cluster_id = config.cluster_id,
+                          .control_endpoints = make_client_config(config).controller_endpoints,
+                          .owner_name = name,
+                          .owner_node_name = incarnation != 0 ? name : "",
+                          .owner_incarnation = incarnation,
+                          .credential = config.credential,
+                          .client_hosts = config.nbd_hosts,
+                          .trusts_loopback = config.trusts_loopback_nbd},
+               nbd, store);
+}
+
+Result<std::unique_ptr<NbdService>> NbdService::start(const ClientConfig& config,
+                                                      const NbdConfig& nbd, MapStore& store) {
+  return start(NbdOptions{.cluster_id = config.cluster_id,
+                          .control_endpoints = config.controller_endpoints,
+                          .owner_name = config.host_name,
+                          .credential = config.credential,
+                          .trusts_loopback = false},
+               nbd, store);
+}
+
+Result<std::unique_ptr<NbdService>> NbdService::start(NbdOptions options, const NbdConfig& nbd,
+                                                      MapStore& store) {
   auto threads = start_thread_group("nbd", nbd.thread_count);
   if (!threads) return tl::unexpected(threads.error());
-  NbdOptions options{.cluster_id = config.cluster_id,
-                     .control_endpoints = make_client_config(config).controller_endpoints,
-                     .owner_name = name,
-                     .owner_node_name = incarnation != 0 ? name : "",
-                     .owner_incarnation = incarnation};
   std::unique_ptr<NbdService> service(
       new NbdService(std::move(*threads), store, std::move(options)));
   if (auto listening = service->listen(nbd.endpoint); !listening) {

@@ -18,10 +18,15 @@ class NbdService {
                                                    const NbdConfig& nbd, const std::string& name,
                                                    uint64_t incarnation, MapStore& store);
 
+  // Starts the agent of the host, or the administrator, whose client file `config` is.
+  static Result<std::unique_ptr<NbdService>> start(const ClientConfig& config, const NbdConfig& nbd,
+                                                   MapStore& store);
   // Returns one entry per thread.
   [[nodiscard]] std::vector<const RequestMetrics*> list_metrics();
 
  private:
+  static Result<std::unique_ptr<NbdService>> start(NbdOptions options, const NbdConfig& nbd,
+                                                   MapStore& store);
   NbdService(ThreadGroup threads, MapStore& store, NbdOptions options);
   Result<void> listen(const Endpoint& endpoint);
 

@@ -35,6 +35,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& co
   if (auto initialized = initialize_process(node.name, node.control_endpoint.port); !initialized) {
     return tl::unexpected(initialized.error());
   }
+  SYMBLOCK_CHECK(config.credential.key != Secret{});
   std::unique_ptr<NodeRuntime> runtime(new NodeRuntime(config, node, role));
   // The threads come first, so that a start without io_uring creates no file.
   return runtime->start_threads()
@@ -62,6 +63,7 @@ Result<void> NodeRuntime::start_threads() {
 void NodeRuntime::create_control_loop() {
   ControlOptions options{.cluster_id = config_.cluster_id,
                          .base_slice_count = config_.slice_count,
+                         .credential = config_.credential,
                          .expected_node_count = static_cast<uint32_t>(config_.controllers.size() +
                                                                       config_.pools.size()),
                          .failure_timeout = config_.failure_timeout};
@@ -129,7 +131,8 @@ Identity NodeRuntime::get_identity(uint32_t shard_index) const {
           .kind = PeerKind::kNode,
           .name = node_.name,
           .shard = {.index = shard_index},
-          .incarnation = node_.incarnation};
+          .incarnation = node_.incarnation,
+          .credential = config_.credential};
 }
 
 Endpoint NodeRuntime::get_endpoint(uint32_t shard_index) const {

@@ -20,9 +20,12 @@ constexpr Duration kEtcdTimeout = std::chrono::seconds(5);
 // Fetches one node's map. A node sends it even if it refuses the connection for lack of admission.
 class MapFetcher final : private MessageHandler {
  public:
-  MapFetcher(Reactor& reactor, uint64_t cluster_id, const NodeConfig& node)
+  MapFetcher(Reactor& reactor, const ClusterConfig& config, const NodeConfig& node)
       : node_(node),
-        messenger_(reactor, store_, {.cluster_id = cluster_id, .name = "reseed"}, *this) {
+        messenger_(
+            reactor, store_,
+            {.cluster_id = config.cluster_id, .name = "reseed", .credential = config.credential},
+            *this) {
     messenger_.connect(node.control_endpoint);
   }
 
@@ -47,9 +50,9 @@ Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapSt
   if (!reactor) return tl::unexpected(reactor.error());
   std::list<MapFetcher> fetchers;
   for (const auto& node : config.controllers) {
-    fetchers.emplace_back(**reactor, config.cluster_id, node);
+    fetchers.emplace_back(**reactor, config, node);
   }
-  for (const auto& node : config.pools) fetchers.emplace_back(**reactor, config.cluster_id, node);
+  for (const auto& node : config.pools) fetchers.emplace_back(**reactor, config, node);
   const Timestamp deadline = (*reactor)->get_time() + kFetchTimeout;
   while (!std::ranges::all_of(fetchers, &MapFetcher::is_finished) &&
          (*reactor)->get_time() < deadline) {

@@ -33,11 +33,9 @@ class PoolShard::Implementation final : public MessageHandler {
   void start_scrub() { scrubber_.request_scrub(); }
 
   bool handle_message(Channel& channel, const Message& message) override {
+    if (channel.get_peer().kind != PeerKind::kNode) return false;
     if (message.type == MessageType::kPoolReply) return peers_.handle_reply(channel, message.body);
-    if (channel.get_peer().kind != PeerKind::kNode || message.body.size() < sizeof(uint64_t) ||
-        !is_open_) {
-      return false;
-    }
+    if (message.body.size() < sizeof(uint64_t) || !is_open_) return false;
     const pool::RequestOrigin origin{channel.get_id(),
                                      load_value<uint64_t>(message.body.data()),
                                      channel.get_peer().shard,

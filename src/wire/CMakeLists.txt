@@ -1,1 +1,1 @@
-add_symblock_library(wire symblock_io symblock_map)
+add_symblock_library(wire symblock_io symblock_map symblock_security)

@@ -4,12 +4,15 @@
 #include <cstdint>
 
 #include "base/types.hpp"
+#include "security/credential.hpp"
 #include "wire/message_type.hpp"
 
 namespace symblock {
 
 // The limit on a frame's body until the handshake completes, except for a requested kMapUpdate.
 inline constexpr uint32_t kMaxHandshakeBodySize = 1024;
+// The limit on a frame's body from a host, except for kIoRequest.
+inline constexpr uint32_t kMaxHostControlBodySize = 8192;
 inline constexpr size_t kMaxPeerNameSize = 512;
 
 // kHelloReply, and the start of kHello. Both end with the sender's name.
@@ -27,7 +30,31 @@ struct HelloRequest {
   uint64_t target_incarnation = 0;
   uint64_t sequence = 0;  // Increases with each connection that the sender opens.
   uint64_t map_hash = 0;  // Of the frame's map version.
+  CredentialRole role{};
+  std::array<uint8_t, 3> reserved{};
+  MapVersion key_version = 0;
+  Secret nonce{};
 };
+
+// kChallenge: answered by kProof, whose body is the connecting side's proof.
+struct Challenge {
+  Secret nonce{};
+  Secret proof{};
+};
+
+// Binds the proofs to the connecting side's key and to everything that its hello claims.
+inline Secret derive_connection_secret(const Secret& key, const FrameHeader& hello_header,
+                                       ByteSpan hello_body) {
+  return compute_mac(key, "symblock hello",
+                     {std::as_bytes(std::span(&hello_header, 1)), hello_body});
+}
+
+// Returns the proof of a frame of `type`, which is kChallenge or kProof.
+inline Secret compute_proof(const Secret& connection_secret, MessageType type,
+                            const Secret& challenge_nonce) {
+  return compute_mac(connection_secret, "symblock proof",
+                     {std::as_bytes(std::span(&type, 1)), challenge_nonce});
+}
 
 // kRefusal: followed by a reason in UTF-8. The layout is the same in every protocol version.
 enum class RefusalCode : uint32_t {
@@ -35,6 +62,7 @@ enum class RefusalCode : uint32_t {
   kWrongTarget = 2,
   kNotAdmitted = 3,
   kStaleSender = 4,
+  kRevokedKey = 5,
 };
 
 // kMapRequest: answered by kMapUpdate, whose body is MapStore::encode_update's result.

@@ -53,6 +53,7 @@ enum class IoStatus : uint32_t {
   kChecksumMismatch = 6,  // The request's payload was damaged in transit and was not applied.
   kNoSpace = 7,
   kDataLost = 8,
+  kAccessDenied = 9,  // The session's host has no grant that allows the request.
 };
 
 struct IoReply {

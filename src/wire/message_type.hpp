@@ -18,6 +18,8 @@ enum class MessageType : uint16_t {
   kMapUpdate = 4,
   kMapNotice = 5,
   kRefusal = 6,
+  kChallenge = 7,
+  kProof = 8,
 
   // Hosts and forwarding shards to controller shards: wire/io_messages.hpp.
   kIoRequest = 16,

@@ -84,11 +84,13 @@ void MessengerCore::shut_down() {
 }
 
 Result<void> MessengerCore::listen(const Endpoint& endpoint) {
+  SYMBLOCK_CHECK(identity_.credential.role == CredentialRole::kNode);
   auto listener = reactor_.listen(endpoint, [this](std::unique_ptr<Connection> connection) {
     if (free_indexes_.empty() && channels_.size() >= kMaxChannelCount / 2) return;
     ChannelState& channel = add_channel();
     channel.connection = std::move(connection);
     channel.connection->set_handler(channel);
+    add_pending_channel(channel);
   });
   if (!listener) return tl::unexpected(listener.error());
   registrations_.push_back(std::move(*listener));
@@ -108,7 +110,7 @@ Channel& MessengerCore::connect(const Endpoint& endpoint, ShardId target,
   // Starting from the monotonic clock keeps the order if a shard replaces its Messenger.
   last_sequence_ = std::max<uint64_t>(last_sequence_ + 1, reactor_.get_time().count());
   channel.hello = {target, target_incarnation, last_sequence_, map_ ? map_->hash : 0};
-  send_greeting(channel, MessageType::kHello, std::as_bytes(std::span(&channel.hello, 1)));
+  send_hello(channel);
   return channel;
 }
 
@@ -151,11 +153,13 @@ void MessengerCore::close_channel(ChannelState& channel, int error, std::string 
     channel.close_reason_ = std::move(reason);
   }
   channel.output_ = nullptr;
+  remove_pending_channel(channel);
+  remove_host_channel(channel);
   closed_channels_.push_back(&channel);
   schedule_event();
 }
 
-void MessengerCore::close_for_violation(ChannelState& channel, std::string reason) {
+void MessengerCore::close_for_violation(ChannelState& channel, std::string reason, int error) {
   // A host's Messenger may run in an application, which has not asked for log output.
   if (identity_.kind == PeerKind::kNode && !channel.is_closed_ &&
       reactor_.get_time() >= next_warning_time_) {
@@ -163,7 +167,7 @@ void MessengerCore::close_for_violation(ChannelState& channel, std::string reaso
     const Endpoint endpoint = channel.connection->get_remote_endpoint();
     spdlog::warn("closing the connection with {}:{}: {}", endpoint.host, endpoint.port, reason);
   }
-  close_channel(channel, EPROTO, std::move(reason));
+  close_channel(channel, error, std::move(reason));
 }
 
 void MessengerCore::schedule_event() {

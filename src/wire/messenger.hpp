@@ -7,6 +7,8 @@
 //   node reaches the incarnation that the map named, and closes when the map names another.
 // - Of the connections that one shard opened to another, only the newest delivers frames.
 // - Peers of another cluster, protocol version or map history are refused.
+// - Both ends have proven the connecting side's credential. A host's channel carries only block and
+//   admin requests, and closes when the map revokes its key.
 //
 // A shard has one Messenger with its node's identity. Any other one in the process is a host.
 #pragma once
@@ -21,6 +23,7 @@
 #include "io/byte_buffer.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
+#include "security/credential.hpp"
 #include "wire/message_type.hpp"
 
 namespace symblock {
@@ -34,7 +37,21 @@ struct Identity {
   // For nodes only. A process may leave shard.node 0: it is the node of that name in the map.
   ShardId shard;
   uint64_t incarnation = 0;
+  // A node has the nodes' credential, and any other process may have it too. A peer's has no key.
+  Credential credential;
+  HostId host_id = 0;  // Set for a peer with a host's credential.
+
+  // Returns the host whose grants apply to the process, or "" if it reaches every volume.
+  [[nodiscard]] std::string_view get_host_name() const {
+    return credential.role == CredentialRole::kHost ? name : std::string_view();
+  }
 };
+
+// Returns the identity of the process that uses a ClientConfig.
+Identity make_client_identity(const auto& config) {
+  return {
+      .cluster_id = config.cluster_id, .name = config.host_name, .credential = config.credential};
+}
 
 // Never reused by a Messenger. 0 is "no channel".
 using ChannelId = uint64_t;
@@ -123,11 +140,15 @@ class MessageHandler {
   //   EAGAIN        The map has not admitted the node yet.
   //   ESTALE        The map names another incarnation of either end.
   //   EPROTO        Another cluster, protocol version or map history, or a malformed frame.
+  //   EACCES        The node does not accept this process's key.
+  //   EKEYREVOKED   The host was deleted or has a newer key.
   // An incoming channel that was never established is not reported.
   virtual void handle_close(Channel& channel, int error) = 0;
   // Messenger::get_map has changed, possibly by several versions. `previous` is null at first.
   // Never runs inside another callback or a Messenger call.
   virtual void handle_map(const ClusterMap* previous) = 0;
+  // Returns the memory of the channel's unanswered requests and of their future replies.
+  [[nodiscard]] virtual size_t get_held_bytes(const Channel& /*channel*/) const { return 0; }
 };
 
 struct MessengerOptions {
@@ -139,6 +160,10 @@ struct MessengerOptions {
   Duration fetch_delay = std::chrono::milliseconds(15);
   // A channel closes if a frame arrives while this many bytes wait for a map version.
   size_t max_deferred_size = size_t{2} * kMaxFrameBodySize;
+  // Beyond each of these limits, the Messenger closes an incoming connection.
+  size_t max_pending_handshakes = 1024;
+  size_t max_host_connections = 512;          // Per host.
+  size_t max_host_bytes = size_t{256} << 20;  // Per host: buffered input, requests and output.
 };
 
 class MessengerCore;

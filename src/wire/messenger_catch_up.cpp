@@ -40,6 +40,10 @@ void MessengerCore::adopt_newest_map() {
   for (const auto& channel : channels_) {
     if (!channel) continue;
     has_resumable_channels_ |= !channel->deferred_frames.empty();
+    if (channel->host_usage != nullptr && previous->hosts != map_->hosts &&
+        is_key_revoked(channel->peer_)) {
+      close_channel(*channel, EKEYREVOKED, "the host's key was revoked");
+    }
     if (channel->identity_version != 0 && channel->identity_version <= map_->version &&
         !is_incarnation_current(channel->peer_)) {
       record_probe("messenger.peer_replaced");
@@ -124,13 +128,13 @@ void MessengerCore::request_map(ChannelState& channel, bool needs_claim) {
 }
 
 bool MessengerCore::handle_map_request(ChannelState& channel, ByteSpan body) {
-  const bool is_peer_compatible =
-      channel.is_outgoing_ ||
-      (channel.phase != ChannelPhase::kGreeting && channel.phase != ChannelPhase::kRejected);
+  const bool is_peer_trusted = channel.phase == ChannelPhase::kVerifying ||
+                               channel.phase == ChannelPhase::kEstablished ||
+                               channel.phase == ChannelPhase::kRefused;
   const auto request = consume_value<MapRequest>(body);
   const MapVersion newest_version = get_store_version(store_);
   // Each version is served once, so a peer cannot fill the output with snapshots.
-  if (!is_peer_compatible || !request || request->known_version < channel.served_version ||
+  if (!is_peer_trusted || !request || request->known_version < channel.served_version ||
       request->known_version >= newest_version) {
     return false;
   }

@@ -1,8 +1,11 @@
 // The implementation of Messenger, shared by the messenger*.cpp files.
 #pragma once
 
+#include <cerrno>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -14,11 +17,18 @@
 namespace symblock {
 
 enum class ChannelPhase : uint8_t {
-  kGreeting,     // Nothing is known about the peer.
-  kVerifying,    // Incoming: the hello waits for its map version.
+  kGreeting,        // Nothing is known about the peer.
+  kAuthenticating,  // Incoming: the challenge is unanswered.
+  kVerifying,    // The peer is authenticated. The hello waits for its map version, or for a reply.
   kEstablished,  // Frames are delivered.
   kRefused,      // Open only for the connecting side to read the refusal and fetch the map.
-  kRejected,     // As kRefused, but the peer is incompatible and gets no map.
+  kRejected,     // As kRefused, but the peer is incompatible or revoked, and gets no map.
+};
+
+// The established channels of one host.
+struct HostUsage {
+  std::set<ChannelId> channel_ids;  // The first is the oldest.
+  size_t held_bytes = 0;
 };
 
 struct ChannelState final : Channel, StreamHandler {
@@ -33,7 +43,13 @@ struct ChannelState final : Channel, StreamHandler {
   std::unique_ptr<Connection> connection;
   int close_error = 0;
 
+  HostUsage* host_usage = nullptr;  // Only while a host's incoming channel is established.
+  size_t held_bytes = 0;            // Its share of host_usage.
+  std::optional<std::string> pending_address;  // Only during an incoming handshake.
+
+  FrameHeader hello_header;
   HelloRequest hello;
+  Secret secret{};  // Outgoing: the connection secret. Incoming: the expected proof.
   // The map version from which on the map must name the peer's incarnation; 0 if it need not.
   MapVersion identity_version = 0;
   std::unique_ptr<Registration> handshake_timer;
@@ -78,7 +94,7 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
   ChannelState& add_channel();
   [[nodiscard]] std::unique_ptr<Registration> add_timeout(ChannelState& channel, Duration timeout,
                                                           const char* operation);
-  void close_for_violation(ChannelState& channel, std::string reason);
+  void close_for_violation(ChannelState& channel, std::string reason, int error = EPROTO);
   void schedule_event();
   void run_event();
   void finish_event();
@@ -103,15 +119,35 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
   [[nodiscard]] std::optional<uint64_t> find_map_hash(MapVersion version) const;
 
   // messenger_handshake.cpp
-  void send_greeting(ChannelState& channel, MessageType type, ByteSpan request);
+  // Returns the frame's body.
+  ByteSpan send_greeting(ChannelState& channel, MessageType type, ByteSpan request);
   bool handle_hello(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  void accept_hello(ChannelState& channel);
   void verify_hello(ChannelState& channel, MapVersion peer_version);
   bool replace_older_connection(ChannelState& channel);
   bool handle_hello_reply(ChannelState& channel, const FrameHeader& header, ByteSpan body);
   bool handle_refusal(ChannelState& channel, const FrameHeader& header, ByteSpan body);
   void refuse_channel(ChannelState& channel, RefusalCode code, const std::string& reason);
-  static void establish_channel(ChannelState& channel);
+  void establish_channel(ChannelState& channel);
   [[nodiscard]] bool is_incarnation_current(const Identity& identity) const;
+
+  // messenger_authentication.cpp
+  Secret generate_nonce();
+  void send_hello(ChannelState& channel);
+  bool send_challenge(ChannelState& channel, ByteSpan hello_body);
+  bool handle_challenge(ChannelState& channel, ByteSpan body);
+  bool handle_proof(ChannelState& channel, ByteSpan body);
+  [[nodiscard]] bool is_key_revoked(const Identity& peer) const;
+  // Returns whether it has refused the channel.
+  bool refuse_revoked_key(ChannelState& channel);
+
+  // messenger_limits.cpp
+  void add_pending_channel(ChannelState& channel);
+  void remove_pending_channel(ChannelState& channel);
+  void add_host_channel(ChannelState& channel);
+  void remove_host_channel(ChannelState& channel);
+  void measure_host_channel(ChannelState& channel);
+  void limit_host_memory(ChannelState& channel);
 
   Reactor& reactor_;
   MapStore& store_;
@@ -131,6 +167,9 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
   uint64_t last_sequence_ = 0;
   Timestamp next_warning_time_{};
   std::map<ShardId, NewestConnection> newest_connections_;
+  std::map<std::string, std::set<ChannelId>> pending_channels_;  // By remote address.
+  size_t pending_count_ = 0;
+  std::map<HostId, HostUsage> host_usages_;
   std::vector<std::unique_ptr<Registration>> registrations_;
 };
 

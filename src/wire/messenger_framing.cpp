@@ -10,6 +10,13 @@ MapStamp get_stamp(const FrameHeader& header) { return {header.map_version, head
 
 bool is_handler_message(MessageType type) { return type >= MessageType::kIoRequest; }
 
+// Whether a host may send the frame, which is not a kIoRequest.
+bool is_host_control_frame(const FrameHeader& header) {
+  return header.body_size <= kMaxHostControlBodySize &&
+         (header.type == MessageType::kAdminRequest || header.type == MessageType::kMapRequest ||
+          header.type == MessageType::kMapNotice);
+}
+
 }  // namespace
 
 void MessengerCore::handle_input(ChannelState& channel, ByteSpan bytes) {
@@ -29,12 +36,20 @@ void MessengerCore::handle_input(ChannelState& channel, ByteSpan bytes) {
         }
         return !channel.is_closed_;
       });
+  if (channel.host_usage != nullptr && !channel.is_closed_) limit_host_memory(channel);
   finish_event();
 }
 
 inline size_t MessengerCore::get_frame_size(ChannelState& channel, ByteSpan prefix) {
   if (prefix.size() < sizeof(FrameHeader)) return sizeof(FrameHeader);
   const auto header = load_value<FrameHeader>(prefix.data());
+  if (header.type != MessageType::kIoRequest && channel.host_usage != nullptr &&
+      !is_host_control_frame(header)) [[unlikely]] {
+    close_for_violation(
+        channel, fmt::format("host {:?} may not send a frame of type {} with {} bytes",
+                             channel.peer_.name, static_cast<int>(header.type), header.body_size));
+    return 0;
+  }
   const bool may_be_large =
       channel.phase == ChannelPhase::kEstablished ||
       (header.type == MessageType::kMapUpdate && channel.requested_version != 0);
@@ -50,17 +65,24 @@ inline size_t MessengerCore::get_frame_size(ChannelState& channel, ByteSpan pref
 
 void MessengerCore::route_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
   const bool expects_greeting = channel.phase == ChannelPhase::kGreeting;
+  const bool expects_reply = channel.phase == ChannelPhase::kVerifying && channel.is_outgoing_;
   bool is_valid = false;
   switch (header.type) {
     case MessageType::kHello:
       is_valid = expects_greeting && !channel.is_outgoing_ && handle_hello(channel, header, body);
       break;
+    case MessageType::kChallenge:
+      is_valid = expects_greeting && channel.is_outgoing_ && handle_challenge(channel, body);
+      break;
+    case MessageType::kProof:
+      is_valid = channel.phase == ChannelPhase::kAuthenticating && handle_proof(channel, body);
+      break;
     case MessageType::kHelloReply:
-      is_valid =
-          expects_greeting && channel.is_outgoing_ && handle_hello_reply(channel, header, body);
+      is_valid = expects_reply && handle_hello_reply(channel, header, body);
       break;
     case MessageType::kRefusal:
-      is_valid = expects_greeting && channel.is_outgoing_ && handle_refusal(channel, header, body);
+      is_valid = (expects_reply || (expects_greeting && channel.is_outgoing_)) &&
+                 handle_refusal(channel, header, body);
       break;
     case MessageType::kMapRequest:
       is_valid = handle_map_request(channel, body);

@@ -1,6 +1,5 @@
-// The handshake has two steps. The first needs no map: it checks the protocol version, the cluster
-// and the target. The second runs once the hello's map version is adopted, and checks both
-// incarnations and the map history.
+// A node checks a hello in three steps: the protocol version and the cluster; after authentication,
+// the target; and once the hello's map version is adopted, both incarnations and the map history.
 #include <algorithm>
 #include <cerrno>
 
@@ -14,10 +13,10 @@ ByteSpan get_text_bytes(std::string_view text, size_t max_size) {
   return std::as_bytes(std::span(text.substr(0, max_size)));
 }
 
-// Replaces control characters, so that a peer's text cannot forge log lines or drive a terminal.
+// Keeps only printable ASCII, so that a peer cannot forge log lines or drive a terminal.
 std::string decode_text(ByteSpan bytes) {
   std::string text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  std::ranges::replace_if(text, [](unsigned char code) { return code < ' ' || code == 0x7f; }, '?');
+  std::ranges::replace_if(text, [](unsigned char code) { return code < ' ' || code > '~'; }, '?');
   return text;
 }
 
@@ -34,6 +33,8 @@ int get_refusal_error(RefusalCode code) {
       return EAGAIN;
     case RefusalCode::kStaleSender:
       return ESTALE;
+    case RefusalCode::kRevokedKey:
+      return EKEYREVOKED;
     default:
       return EPROTO;
   }
@@ -41,13 +42,13 @@ int get_refusal_error(RefusalCode code) {
 
 }  // namespace
 
-void MessengerCore::send_greeting(ChannelState& channel, MessageType type, ByteSpan request) {
+ByteSpan MessengerCore::send_greeting(ChannelState& channel, MessageType type, ByteSpan request) {
   const Greeting greeting{kProtocolVersion, identity_.kind == PeerKind::kNode, identity_.cluster_id,
                           identity_.shard, identity_.incarnation};
   const ByteSpan name = get_text_bytes(identity_.name, kMaxPeerNameSize);
   std::byte* body =
       append_internal_frame(channel, type, sizeof greeting + request.size() + name.size());
-  store_bytes(store_bytes(store_value(body, greeting), request), name);
+  return {body, store_bytes(store_bytes(store_value(body, greeting), request), name)};
 }
 
 bool MessengerCore::handle_hello(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
@@ -58,35 +59,44 @@ bool MessengerCore::handle_hello(ChannelState& channel, const FrameHeader& heade
                                kProtocolVersion));
     return true;
   }
-  const auto greeting = consume_value<Greeting>(body);
-  const auto hello = consume_value<HelloRequest>(body);
-  if (!greeting || !hello || body.size() > kMaxPeerNameSize) return false;
-  channel.peer_ = decode_identity(*greeting, body);
+  ByteSpan name = body;
+  const auto greeting = consume_value<Greeting>(name);
+  const auto hello = consume_value<HelloRequest>(name);
+  if (!greeting || !hello || name.size() > kMaxPeerNameSize) return false;
+  channel.peer_ = decode_identity(*greeting, name);
+  channel.hello_header = header;
   channel.hello = *hello;
-
-  adopt_newest_map();
-  if (channel.is_closed_) return true;
   if (greeting->cluster_id != identity_.cluster_id) {
     refuse_channel(channel, RefusalCode::kIncompatible,
                    fmt::format("the node belongs to cluster {:016x}, not to cluster {:016x}",
                                identity_.cluster_id, greeting->cluster_id));
-  } else if (hello->target.node != 0 && (hello->target_incarnation != identity_.incarnation ||
-                                         hello->target.index != identity_.shard.index)) {
+    return true;
+  }
+  return send_challenge(channel, body);
+}
+
+// The peer is authenticated.
+void MessengerCore::accept_hello(ChannelState& channel) {
+  adopt_newest_map();
+  if (channel.is_closed_ || refuse_revoked_key(channel)) return;
+  const HelloRequest& hello = channel.hello;
+  if (hello.target.node != 0 && (hello.target_incarnation != identity_.incarnation ||
+                                 hello.target.index != identity_.shard.index)) {
     record_probe("messenger.wrong_target");
     refuse_channel(channel, RefusalCode::kWrongTarget,
                    fmt::format("the port belongs to shard {} of incarnation {:016x}, not to shard "
                                "{} of incarnation {:016x}",
-                               identity_.shard.index, identity_.incarnation, hello->target.index,
-                               hello->target_incarnation));
+                               identity_.shard.index, identity_.incarnation, hello.target.index,
+                               hello.target_incarnation));
   } else {
     channel.phase = ChannelPhase::kVerifying;
-    deliver_or_defer(channel, header, {});
+    deliver_or_defer(channel, channel.hello_header, {});
   }
-  return true;
 }
 
 void MessengerCore::verify_hello(ChannelState& channel, MapVersion peer_version) {
   const HelloRequest& hello = channel.hello;
+  if (refuse_revoked_key(channel)) return;
   if (find_map_hash(peer_version).value_or(hello.map_hash) != hello.map_hash) {
     return refuse_channel(
         channel, RefusalCode::kIncompatible,
@@ -101,6 +111,15 @@ void MessengerCore::verify_hello(ChannelState& channel, MapVersion peer_version)
     return refuse_channel(channel, RefusalCode::kWrongTarget,
                           fmt::format("the port belongs to node ID {}, not to node ID {}",
                                       identity_.shard.node, hello.target.node));
+  }
+  if (hello.role == CredentialRole::kHost) {
+    if (hello.key_version > map_->version) {
+      return refuse_channel(channel, RefusalCode::kNotAdmitted,
+                            fmt::format("key_version {} is newer than the node's map version {}",
+                                        hello.key_version, map_->version));
+    }
+    channel.peer_.host_id = map_->find_host(channel.peer_.name)->id;
+    add_host_channel(channel);
   }
   if (channel.peer_.kind == PeerKind::kNode) {
     if (!is_incarnation_current(channel.peer_)) {
@@ -168,8 +187,12 @@ bool MessengerCore::handle_refusal(ChannelState& channel, const FrameHeader& hea
   const int error = get_refusal_error(*code);
   std::string reason = decode_text(body);
   if (reason.empty()) return false;
-  if (error == EPROTO) {
+  if (error == EPROTO || channel.phase == ChannelPhase::kGreeting) {
     close_for_violation(channel, std::move(reason));
+    return true;
+  }
+  if (error == EKEYREVOKED) {
+    close_channel(channel, error, std::move(reason));
     return true;
   }
   // The usual cause is a stale map, so the channel closes only after it has fetched the peer's.
@@ -183,8 +206,9 @@ bool MessengerCore::handle_refusal(ChannelState& channel, const FrameHeader& hea
 // The connecting side closes the channel; the handshake timer does if it fails to.
 void MessengerCore::refuse_channel(ChannelState& channel, RefusalCode code,
                                    const std::string& reason) {
-  channel.phase =
-      code == RefusalCode::kIncompatible ? ChannelPhase::kRejected : ChannelPhase::kRefused;
+  channel.phase = code == RefusalCode::kIncompatible || code == RefusalCode::kRevokedKey
+                      ? ChannelPhase::kRejected
+                      : ChannelPhase::kRefused;
   const std::string text = fmt::format("refused by {:?}: {}", identity_.name, reason);
   const ByteSpan text_bytes = get_text_bytes(text, kMaxHandshakeBodySize - sizeof code);
   std::byte* body =
@@ -196,6 +220,7 @@ void MessengerCore::establish_channel(ChannelState& channel) {
   channel.phase = ChannelPhase::kEstablished;
   channel.is_established_ = true;
   channel.handshake_timer.reset();
+  remove_pending_channel(channel);
   channel.output_ = channel.connection.get();
   const ByteBuffer held_output = std::move(channel.held_output_);
   if (!held_output.empty()) {

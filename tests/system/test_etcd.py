@@ -1,28 +1,17 @@
 """etcd fails, loses disks and rolls back. I/O continues, and the map never goes back."""
 
 import itertools
-import json
 import shutil
-import tomllib
-import urllib.request
 
 import pytest
 
 from harness import wait_until
+from harness.etcd import post_etcd_request
 from volume_data import MIB, assert_contents, create_filled_volume, open_disk
 
 
 def post_request(cluster, member_name, method, request):
-    """Returns the member's response, or None if it has none."""
-    config = tomllib.loads((cluster.directory / "cluster.toml").read_text())
-    [member] = [member for member in config["etcd"] if member["name"] == member_name]
-    url = f"http://{member['address']}:{member['client_port']}/v3/{method}"
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(url, json.dumps(request).encode(), timeout=2) as response:
-            return json.load(response)
-    except OSError:
-        return None
+    return post_etcd_request(cluster.directory, member_name, method, request)
 
 
 def wait_for_member(cluster, member_name):

@@ -16,7 +16,7 @@ class ClusterAdmin {
   // `timeout` bounds each request.
   ClusterAdmin(std::unique_ptr<UringReactor> reactor, const ClientConfig& config, Duration timeout)
       : reactor_(std::move(reactor)),
-        identity_{.cluster_id = config.cluster_id, .name = config.host_name},
+        identity_(make_client_identity(config)),
         client_(*reactor_, store_, identity_, {.endpoints = config.controller_endpoints}),
         timeout_(timeout) {}
 

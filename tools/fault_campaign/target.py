@@ -3,18 +3,16 @@
 import contextlib
 import json
 import time
-import tomllib
-import urllib.request
 from pathlib import Path
 
 import psutil
 
 from fault_campaign.network import Network, Peer
 from harness import Cluster, ClusterOptions, wait_until
+from harness.etcd import post_etcd_request, read_etcd_members
 
 # Longer than the failure timeout, and than one window of the load's report.
 SETTLE_SECONDS = 1.1
-ETCD_TIMEOUT_SECONDS = 2
 
 
 class NodeExitError(Exception):
@@ -65,9 +63,8 @@ class Target(Cluster):
 
     def get_etcd_roles(self) -> dict[str, str | None]:
         """Returns "leader", "follower" or, if it is down or knows no leader, None by member."""
-        members = tomllib.loads((self.directory / "cluster.toml").read_text())["etcd"]
-        return {member["name"]: query_etcd_role(f"{member['address']}:{member['client_port']}")
-                for member in members}
+        return {name: query_etcd_role(self.directory, name)
+                for name in read_etcd_members(self.directory)}
 
     def find_log_copies(self) -> list[str]:
         """Returns the home and the mirror of a load's log volume, if there is one."""
@@ -79,14 +76,8 @@ class Target(Cluster):
         return []
 
 
-def query_etcd_role(endpoint: str) -> str | None:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(f"http://{endpoint}/v3/maintenance/status", b"{}",
-                         ETCD_TIMEOUT_SECONDS) as response:
-            status = json.load(response)
-    except OSError:
-        return None
-    if "leader" not in status or status.get("isLearner"):
+def query_etcd_role(directory: Path, member_name: str) -> str | None:
+    status = post_etcd_request(directory, member_name, "maintenance/status", {})
+    if status is None or "leader" not in status or status.get("isLearner"):
         return None
     return "leader" if status["leader"] == status["header"]["member_id"] else "follower"

@@ -83,7 +83,7 @@ class LocalEtcd {
   TemporaryDirectory directory_;
   ClusterConfig config_;
   std::vector<pid_t> pids_;
-  EtcdGateway gateway_;
+  EtcdGateway gateway_{config_.credential};
 };
 
 }  // namespace symblock

@@ -173,7 +173,7 @@ class NbdFixture : public testing::Test {
   MapStore store;
   std::optional<NbdServer> server;
   std::vector<std::unique_ptr<NbdServer::Worker>> workers;
-  simulation::Process client_process{world, "guest"};
+  simulation::Process client_process{world, "127.0.0.1"};
   Reactor& client_reactor = client_process.add_reactor();
   std::deque<RawClient> clients;
 };

@@ -11,7 +11,7 @@ class CatchUpTest : public MessengerFixture {
     ScriptedPeer& node = scripted_peers.emplace_back();
     const auto listener = listen_for_scripted_node(id, node);
     const ChannelId channel_id = host.messenger->connect(get_shard(id)).get_id();
-    wait_for_frame(node, MessageType::kHello);
+    wait_for_frame(node, MessageType::kProof);
     node.send_value(MessageType::kHelloReply, *history.get_map(), get_greeting(id));
     wait_for_handshake(host, channel_id);
     return node;

@@ -166,6 +166,7 @@ TEST_F(HandshakeTest, TimesOutOnBothEnds) {
   ASSERT_TRUE(run_until([&] { return silent_peer.is_closed; }));
 
   const auto listener = listen_for_scripted_node(2, scripted_peers.emplace_back());
+  scripted_peers.back().is_authenticating = false;
   Peer& host = add_host();
   host.messenger->connect(get_shard(2));
   expect_close(host, ETIMEDOUT, "the handshake did not complete within 10 ms");

@@ -84,10 +84,26 @@ struct ScriptedPeer final : StreamHandler {
     assembler.consume_input(bytes, get_size, [&](ByteSpan frame) {
       frames.push_back({load_value<FrameHeader>(frame.data()),
                         {frame.begin() + sizeof(FrameHeader), frame.end()}});
+      answer_authentication(frames.back());
       return true;
     });
   }
   void handle_close(int /*error*/) override { is_closed = true; }
+
+  void answer_authentication(const Frame& frame) const {
+    if (!is_authenticating) return;
+    if (frame.header.type == MessageType::kHello) {
+      const Secret secret = derive_connection_secret(credential.key, frame.header, frame.body);
+      send_value(MessageType::kChallenge, {},
+                 Challenge{{}, compute_proof(secret, MessageType::kChallenge, {})});
+    } else if (frame.header.type == MessageType::kChallenge) {
+      send_value(MessageType::kProof, {}, make_proof(frame));
+    }
+  }
+  [[nodiscard]] Secret make_proof(const Frame& challenge) const {
+    return compute_proof(connection_secret, MessageType::kProof,
+                         load_value<Challenge>(challenge.body.data()).nonce);
+  }
 
   void send_frame(MessageType type, const ClusterMap& map, ByteSpan body) const {
     const MapStamp stamp{map.version, static_cast<uint16_t>(map.hash)};
@@ -98,13 +114,21 @@ struct ScriptedPeer final : StreamHandler {
   void send_value(MessageType type, const ClusterMap& map, const Body& body) const {
     send_frame(type, map, std::as_bytes(std::span(&body, 1)));
   }
-  void send_hello(const ClusterMap& map, const Greeting& greeting, uint64_t sequence = 1) const {
-    struct Hello {
-      Greeting greeting;
-      HelloRequest request;
-    };
-    send_value(MessageType::kHello, map,
-               Hello{greeting, {.sequence = sequence, .map_hash = map.hash}});
+  void send_hello(const ClusterMap& map, const Greeting& greeting, uint64_t sequence = 1) {
+    const HelloRequest request{.sequence = sequence,
+                               .map_hash = map.hash,
+                               .role = credential.role,
+                               .key_version = credential.key_version};
+    ByteVector body;
+    for (const ByteSpan part :
+         {ByteSpan(std::as_bytes(std::span(&greeting, 1))),
+          ByteSpan(std::as_bytes(std::span(&request, 1))), std::as_bytes(std::span(name))}) {
+      std::ranges::copy(part, std::back_inserter(body));
+    }
+    send_frame(MessageType::kHello, map, body);
+    const MapStamp stamp{map.version, static_cast<uint16_t>(map.hash)};
+    connection_secret = derive_connection_secret(
+        credential.key, stamp.make_header(MessageType::kHello, body.size()), body);
   }
   [[nodiscard]] bool has_frame(MessageType type) const {
     return std::ranges::any_of(frames,
@@ -115,6 +139,10 @@ struct ScriptedPeer final : StreamHandler {
   MessageAssembler assembler;
   std::vector<Frame> frames;
   bool is_closed = false;
+  std::string name;
+  Credential credential;
+  Secret connection_secret{};
+  bool is_authenticating = true;  // Whether it answers a hello or a challenge by itself.
 };
 
 // The map has the nodes 1 to 3, whose incarnation is 100 times their ID.

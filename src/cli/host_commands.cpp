@@ -1,0 +1,141 @@
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/files.hpp"
+#include "cli/command.hpp"
+#include "cli/command_error.hpp"
+#include "cli/output.hpp"
+#include "map/map_check.hpp"
+
+namespace symblock {
+namespace {
+
+namespace fs = std::filesystem;
+
+Json describe_host(const ClusterMap& map, const Host& host) {
+  Json::array_t writable_names;
+  Json::array_t read_only_names;
+  for (const Grant& grant : host.grants) {
+    (grant.is_writable ? writable_names : read_only_names)
+        .emplace_back(map.find_volume(grant.volume_id)->name);
+  }
+  return {{"name", host.name},
+          {"state", host.is_fenced ? "fenced" : "active"},
+          {"key_version", host.key_version},
+          {"session_count",
+           std::ranges::count(std::views::values(*map.sessions), host.id, &Session::host_id)},
+          {"read_write_volumes", writable_names},
+          {"read_only_volumes", read_only_names}};
+}
+
+// A host sees only itself.
+void print_hosts(ClusterConnection& connection, bool is_json) {
+  const MapPointer map = connection.fetch_map();
+  const std::string own_name = connection.get_host_name();
+  Json::array_t rows;
+  for (const auto& [id, host] : *map->hosts) {
+    if (own_name.empty() || host.name == own_name) rows.push_back(describe_host(*map, host));
+  }
+  std::ranges::sort(
+      rows, [](const Json& left, const Json& right) { return left["name"] < right["name"]; });
+  print_rows(rows,
+             {{"NAME", "name"},
+              {"STATE", "state"},
+              {"SESSIONS", "session_count"},
+              {"READ-WRITE", "read_write_volumes"},
+              {"READ-ONLY", "read_only_volumes"}},
+             is_json);
+}
+
+// The key is derived here from the administrator's, so it never crosses the network.
+void issue_key(ClusterConnection& connection, const AdminRequest& request, const fs::path& path,
+               bool is_json) {
+  if (fs::exists(fs::symlink_status(path))) {
+    throw CommandError("{} already exists; remove it or pass another --output", path.string());
+  }
+  if (::access(fs::absolute(path).parent_path().c_str(), W_OK) != 0) {
+    throw_error(make_file_error("create", path));
+  }
+  const AdminReply reply = require_success(connection.send_request(request));
+  ClientConfig config = connection.get_config();
+  config.host_name = request.host_name;
+  config.credential = derive_host_credential(config.credential, request.host_name,
+                                             static_cast<MapVersion>(reply.first_id));
+  if (const Result<void> saved = save_client_config(config, path); !saved) {
+    throw CommandError("{}; 'symblock host rekey {}' issues another key", saved.error().message,
+                       request.host_name);
+  }
+  if (is_json) {
+    print_json({{"name", request.host_name}, {"client_file", fs::absolute(path)}});
+  } else {
+    fmt::print("Wrote {}. Copy it to host '{}' and keep it private.\n", path.string(),
+               request.host_name);
+  }
+}
+
+void add_key_command(CLI::App& noun, const std::string& name, const std::string& description,
+                     ClientOptions& client, AdminOperation operation) {
+  const auto request = std::make_shared<AdminRequest>(AdminRequest{.operation = operation});
+  const auto path = std::make_shared<fs::path>();
+  CLI::App& command = add_client_command(
+      noun, name, description, client, [request, path, &client](ClusterConnection& connection) {
+        require_success(check_name(request->host_name, "host"));
+        issue_key(connection, *request,
+                  path->empty() ? fs::path(request->host_name + ".toml") : *path, client.is_json);
+      });
+  command.add_option("HOST", request->host_name, "The host's name")->required();
+  command.add_option("-o,--output", *path, "The host's new client file (default: HOST.toml)")
+      ->type_name("FILE");
+}
+
+std::pair<CLI::App&, AdminRequest&> add_host_command(CLI::App& noun, const std::string& name,
+                                                     const std::string& description,
+                                                     ClientOptions& client,
+                                                     AdminOperation operation) {
+  const auto result = add_change_command(noun, name, description, client, operation);
+  result.first.add_option("HOST", result.second.host_name, "The host's name")->required();
+  return result;
+}
+
+void add_grant_command(CLI::App& noun, ClientOptions& client) {
+  const auto [command, request] =
+      add_host_command(noun, "grant", "Give a host access to volumes, as their only writer", client,
+                       AdminOperation::kGrantVolumes);
+  command.add_option("VOLUME", request.names, "The volumes")->required();
+  GrantMode& mode = request.grant_mode;
+  CLI::Option* read_only = command.add_flag_callback(
+      "--read-only", [&mode] { mode = GrantMode::kReadOnly; }, "Allow only reads");
+  command
+      .add_flag_callback(
+          "--shared", [&mode] { mode = GrantMode::kShared; },
+          "Allow writes although other hosts can write too, as in a live migration")
+      ->excludes(read_only);
+}
+
+}  // namespace
+
+void add_host_commands(CLI::App& root, ClientOptions& client) {
+  CLI::App& noun = add_noun(root, "host", "Manage hosts and their access to volumes");
+  add_key_command(noun, "create", "Create a host, and write its client file", client,
+                  AdminOperation::kCreateHost);
+  add_client_command(
+      noun, "list", "List the hosts and their grants", client,
+      [&client](ClusterConnection& connection) { print_hosts(connection, client.is_json); });
+  add_grant_command(noun, client);
+  const auto [revoke, request] =
+      add_host_command(noun, "revoke", "End a host's access to volumes, and wait for its writes",
+                       client, AdminOperation::kRevokeVolumes);
+  revoke.add_option("VOLUME", request.names, "The volumes")->required();
+  add_host_command(noun, "fence", "Stop all I/O of a host, and wait for its writes", client,
+                   AdminOperation::kFenceHost);
+  add_host_command(noun, "unfence", "Let a fenced host use its grants again", client,
+                   AdminOperation::kUnfenceHost);
+  add_key_command(noun, "rekey", "Revoke a host's key, and write a new client file", client,
+                  AdminOperation::kRekeyHost);
+  add_host_command(noun, "delete", "Delete a host with its key and its grants", client,
+                   AdminOperation::kDeleteHost);
+}
+
+}  // namespace symblock

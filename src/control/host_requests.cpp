@@ -1,0 +1,50 @@
+#include "control/host_requests.hpp"
+
+#include <cerrno>
+
+#include "map/map_check.hpp"
+
+namespace symblock {
+namespace {
+
+// A change costs a map version, which every process applies. A host can open and close all of its
+// sessions at once, and then make 20 changes per second.
+constexpr size_t kMaxBurstCount = 2 * kMaxHostSessionCount;
+constexpr Duration kChangeInterval = std::chrono::milliseconds(50);
+
+}  // namespace
+
+Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Identity& host,
+                                              size_t pending_count, Timestamp now,
+                                              AdminRequest& request) {
+  const AdminOperation operation = request.operation;
+  if (operation != AdminOperation::kFetchMap && operation != AdminOperation::kOpenSessions &&
+      operation != AdminOperation::kCloseSessions && operation != AdminOperation::kRenewSessions) {
+    return make_error(EPERM, "the command needs an administrator's client file, not host {:?}'s",
+                      host.name);
+  }
+  std::erase_if(request.ids, [&](SessionId id) {
+    const Session* session = map.find_session(id);
+    return session != nullptr && session->host_id != host.host_id;
+  });
+  request = {.operation = operation,
+             .name = request.name.substr(0, kMaxOwnerNameSize + 1),
+             .ids = std::move(request.ids),
+             .count = request.count,
+             .host_name = host.name};
+  if (operation == AdminOperation::kRenewSessions && request.ids.empty()) return {};
+  if (pending_count >= kMaxBurstCount) {
+    return make_error(EBUSY, "host {:?} has {} unanswered requests", host.name, pending_count);
+  }
+  if (operation == AdminOperation::kFetchMap) return {};
+
+  Timestamp& paid_time = paid_times_.try_emplace(host.host_id, now).first->second;
+  if (paid_time - now >= static_cast<int>(kMaxBurstCount) * kChangeInterval) {
+    return make_error(EBUSY, "host {:?} opens or closes sessions more than {} times per second",
+                      host.name, std::chrono::seconds(1) / kChangeInterval);
+  }
+  paid_time = std::max(paid_time, now) + kChangeInterval;
+  return {};
+}
+
+}  // namespace symblock

@@ -1,0 +1,23 @@
+// Confines the admin requests of hosts to their own sessions, and limits their rate.
+#pragma once
+
+#include <map>
+
+#include "control/admin_messages.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+class HostRequestFilter {
+ public:
+  // Returns an error if `host` may not send `request` now, and otherwise restricts the request to
+  // that host. `pending_count` is the number of its unanswered requests.
+  Result<void> admit_request(const ClusterMap& map, const Identity& host, size_t pending_count,
+                             Timestamp now, AdminRequest& request);
+
+ private:
+  // The time by which a host's past changes would have been made at the sustained rate.
+  std::map<HostId, Timestamp> paid_times_;
+};
+
+}  // namespace symblock

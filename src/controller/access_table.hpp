@@ -1,0 +1,81 @@
+// A flat copy of the map's sessions and grants, for the checks that each request needs.
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include "base/hash.hpp"
+#include "base/test_hooks.hpp"
+#include "map/cluster_map.hpp"
+#include "wire/io_messages.hpp"
+
+namespace symblock {
+
+class AccessTable {
+ public:
+  void handle_map(const ClusterMap& map, const ClusterMap* previous) {
+    if (previous == nullptr || previous->sessions != map.sessions) {
+      session_hosts_.clear();
+      for (const auto& [id, session] : *map.sessions) session_hosts_.emplace(id, session.host_id);
+    }
+    if (previous == nullptr || previous->hosts != map.hosts) {
+      grants_.clear();
+      for (const auto& [id, host] : *map.hosts) {
+        for (const Grant& grant : host.grants) {
+          grants_.emplace(GrantKey{grant.volume_id, id},
+                          GrantEntry{grant.since_version, grant.is_writable});
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_session_open(SessionId id) const { return session_hosts_.contains(id); }
+
+  // Whether the session is open and belongs to `host_id`.
+  [[nodiscard]] bool is_session_of(SessionId id, HostId host_id) const {
+    const auto entry = session_hosts_.find(id);
+    return entry != session_hosts_.end() && entry->second == host_id;
+  }
+
+  // Returns kOk, kSessionClosed, kAccessDenied, or kRetry if the grant is newer than the frame's
+  // `map_version`: the request may have been refused since it was sent, under a revocation.
+  [[nodiscard]] IoStatus check_request(SessionId session_id, VolumeId volume_id, bool is_mutation,
+                                       MapVersion map_version) const {
+    const auto session = session_hosts_.find(session_id);
+    if (session == session_hosts_.end()) [[unlikely]] {
+      return is_rule_enabled("refuse_closed_sessions") ? IoStatus::kSessionClosed : IoStatus::kOk;
+    }
+    if (session->second == 0) return IoStatus::kOk;
+    const auto grant = grants_.find({volume_id, session->second});
+    if (grant == grants_.end() || (is_mutation && !grant->second.is_writable)) [[unlikely]] {
+      return IoStatus::kAccessDenied;
+    }
+    if (grant->second.since_version > map_version && is_rule_enabled("refuse_before_grant")) {
+      return IoStatus::kRetry;
+    }
+    return IoStatus::kOk;
+  }
+
+  // Whether a fence or a revocation must wait for an unfinished write of the session.
+  [[nodiscard]] bool is_write_revoked(SessionId session_id, VolumeId volume_id) const {
+    return session_id != 0 &&
+           (!is_session_open(session_id) ||
+            check_request(session_id, volume_id, true, UINT32_MAX) != IoStatus::kOk);
+  }
+
+ private:
+  using GrantKey = std::pair<VolumeId, HostId>;
+  struct GrantEntry {
+    MapVersion since_version = 0;
+    bool is_writable = false;
+  };
+  struct GrantHash {
+    size_t operator()(const GrantKey& key) const {
+      return IntegerHash()(key.first ^ (uint64_t{key.second} << 32));
+    }
+  };
+
+  tsl::robin_map<SessionId, HostId, IntegerHash> session_hosts_;
+  tsl::robin_map<GrantKey, GrantEntry, GrantHash> grants_;
+};
+
+}  // namespace symblock

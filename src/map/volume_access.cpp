@@ -1,0 +1,28 @@
+#include "map/volume_access.hpp"
+
+#include <absl/strings/escaping.h>
+
+#include <cerrno>
+
+namespace symblock {
+
+Result<const Volume*> VolumeView::get_volume(std::string_view name) const {
+  constexpr size_t kMaxQuotedNameSize = 256;
+  const Volume* volume = map_.find_volume(name);
+  if (volume != nullptr && get_access(volume->id) != VolumeAccess::kNone) return volume;
+  const std::string quoted_name = absl::CHexEscape(std::string(name.substr(0, kMaxQuotedNameSize)));
+  if (!is_restricted_) return make_error(ENOENT, "volume '{}' does not exist", quoted_name);
+  if (host_ == nullptr) return make_error(EACCES, "the client's host does not exist");
+  if (host_->is_fenced) return make_error(EACCES, "host '{}' is fenced", host_->name);
+  return make_error(EACCES, "volume '{}' is not granted to host '{}'", quoted_name, host_->name);
+}
+
+std::vector<const Volume*> VolumeView::list_volumes() const {
+  std::vector<const Volume*> volumes;
+  for (const auto& [id, volume] : *map_.volumes) {
+    if (get_access(id) != VolumeAccess::kNone) volumes.push_back(&volume);
+  }
+  return volumes;
+}
+
+}  // namespace symblock

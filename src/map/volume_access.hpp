@@ -1,0 +1,40 @@
+// The volumes that a host sees. An empty `host_name` stands for an administrator, who sees all.
+#pragma once
+
+#include <string_view>
+
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+enum class VolumeAccess : uint8_t { kNone, kReadOnly, kReadWrite };
+
+// Valid while the map is.
+class VolumeView {
+ public:
+  VolumeView(const ClusterMap& map, std::string_view host_name)
+      : map_(map), is_restricted_(!host_name.empty()), host_(map.find_host(host_name)) {}
+
+  // Whether the host is fenced or does not exist, and so can have no session.
+  [[nodiscard]] bool is_blocked() const {
+    return is_restricted_ && (host_ == nullptr || host_->is_fenced);
+  }
+
+  [[nodiscard]] VolumeAccess get_access(VolumeId id) const {
+    if (!is_restricted_) return VolumeAccess::kReadWrite;
+    const Grant* grant = is_blocked() ? nullptr : host_->find_grant(id);
+    if (grant == nullptr) return VolumeAccess::kNone;
+    return grant->is_writable ? VolumeAccess::kReadWrite : VolumeAccess::kReadOnly;
+  }
+
+  // The error does not tell a host whether the volume exists.
+  [[nodiscard]] Result<const Volume*> get_volume(std::string_view name) const;
+  [[nodiscard]] std::vector<const Volume*> list_volumes() const;
+
+ private:
+  const ClusterMap& map_;
+  bool is_restricted_;
+  const Host* host_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,81 @@
+"""The native protocol as docs/wire-format.md describes it, for peers that the product never is."""
+
+import hmac
+import os
+import socket
+import struct
+import tomllib
+
+HEADER = struct.Struct("<IHHI")
+HELLO, HELLO_REPLY, CHALLENGE, PROOF, IO_REQUEST, IO_REPLY = 1, 2, 7, 8, 16, 17
+HOST_ROLE = 2
+READ, WRITE = 1, 2
+SESSION_CLOSED = 5
+TIMEOUT_SECONDS = 30
+
+
+def compute_mac(key, label, *parts):
+    return hmac.digest(key, label + b"\0" + b"".join(parts), "sha256")
+
+
+def get_shard_address(cluster, controller_name="controller-1"):
+    controllers = tomllib.loads((cluster.directory / "cluster.toml").read_text())["controller"]
+    [controller] = [entry for entry in controllers if entry["name"] == controller_name]
+    return controller["address"], controller["port"] + 1
+
+
+class NativeClient:
+    """An authenticated connection of the host whose client file is config_path."""
+
+    def __init__(self, address, config_path):
+        config = tomllib.loads(config_path.read_text())
+        self.socket = socket.create_connection(address, TIMEOUT_SECONDS)
+        body = struct.pack("<IIQ16x32xB3xI", 1, 0, int(config["cluster_id"], 16), HOST_ROLE,
+                           config["key_version"]) + os.urandom(32) + config["host_name"].encode()
+        secret = compute_mac(bytes.fromhex(config["key"]), b"symblock hello",
+                             self.send_frame(HELLO, body))
+        challenge = self.receive_frame(CHALLENGE)
+        node_proof, own_proof = (
+            compute_mac(secret, b"symblock proof", struct.pack("<H", frame_type), challenge[:32])
+            for frame_type in (CHALLENGE, PROOF))
+        assert challenge[32:] == node_proof
+        self.send_frame(PROOF, own_proof)
+        self.receive_frame(HELLO_REPLY)
+
+    def send_frame(self, frame_type, body):
+        """Returns the frame."""
+        frame = HEADER.pack(len(body), frame_type, 0, 0) + body
+        self.socket.sendall(frame)
+        return frame
+
+    def receive_bytes(self, size):
+        data = b""
+        while len(data) < size:
+            if not (part := self.socket.recv(size - len(data))):
+                raise ConnectionResetError("the node closed the connection")
+            data += part
+        return data
+
+    def receive_frame(self, expected_type):
+        """Returns the body of the next frame that is not empty, as map notices are."""
+        size = 0
+        while size == 0:
+            size, frame_type, _, _ = HEADER.unpack(self.receive_bytes(HEADER.size))
+        body = self.receive_bytes(size)
+        assert frame_type == expected_type, body
+        return body
+
+    def request_read(self, session_id, volume_id):
+        """Returns the status of a read of the volume's first block."""
+        self.send_frame(IO_REQUEST,
+                        struct.pack("<6QIB3x", 1, session_id, 0, 0, volume_id, 0, 4096, READ))
+        return struct.unpack_from("<QI", self.receive_frame(IO_REPLY))[1]
+
+
+def create_host(cluster, name, *volume_names):
+    """Returns the path of the new host's client file."""
+    config_path = cluster.directory / f"{name}.toml"
+    cluster.run_command("host", "create", name, "--output", config_path)
+    if volume_names:
+        cluster.run_command("host", "grant", name, *volume_names)
+    return config_path

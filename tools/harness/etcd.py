@@ -1,0 +1,32 @@
+"""Requests to the etcd members of a local cluster."""
+
+import json
+import ssl
+import tomllib
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+TIMEOUT_SECONDS = 2
+
+
+def read_etcd_members(directory: Path) -> dict[str, dict[str, Any]]:
+    """Returns the cluster file's [[etcd]] tables by name."""
+    members = tomllib.loads((directory / "cluster.toml").read_text())["etcd"]
+    return {member["name"]: member for member in members}
+
+
+def post_etcd_request(directory: Path, member_name: str, method: str, request: Any) -> Any:
+    """Returns the member's response, or None if it has none. Uses the member's own certificate."""
+    member = read_etcd_members(directory)[member_name]
+    tls_directory = directory / member["data_dir"] / "tls"
+    url = f"https://{member['address']}:{member['client_port']}/v3/{method}"
+    try:
+        context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
+        context.load_cert_chain(tls_directory / "member.crt", tls_directory / "member.key")
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                             urllib.request.HTTPSHandler(context=context))
+        with opener.open(url, json.dumps(request).encode(), TIMEOUT_SECONDS) as response:
+            return json.load(response)
+    except OSError:
+        return None

@@ -32,6 +32,18 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
     options.control.slow_drain = {
         .min_lag = 5ms, .window = 50ms, .window_count = 2, .min_resume_delay = 50ms};
   }
+  // A balancer that follows the noise, so that it splits, moves and merges all the time.
+  if (random.draw_chance(0.4)) {
+    options.control.planner.balancer = {
+        .round_interval = random.draw_value<Duration>({20ms, 100ms}),
+        .smoothing_factor = 0.5,
+        .noise_factor = random.draw_value({0.0, 3.0}),
+        .idle_rate = 1,
+        .piece_share = random.draw_value({1.0 / 16, 1.0 / 4}),
+        .min_split_rate = 1,
+        .hot_round_count = random.draw_between(1U, 2U),
+        .cold_round_count = random.draw_between(1U, 4U)};
+  }
   options.control.snapshot_interval = random.draw_value({4U, 64U});
   options.control.monitored_node_count = random.draw_value({3U, 8U});
   options.controller.max_dirty_age = random.draw_value<Duration>({20ms, 200ms, 1s});

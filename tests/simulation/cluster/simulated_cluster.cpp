@@ -151,6 +151,8 @@ void SimulatedCluster::wait_for_redundancy() {
 }
 
 void SimulatedCluster::wait_for_quiescence() {
+  // The balancer follows the workload for as long as it runs.
+  run_admin_request({.operation = AdminOperation::kPauseBalancer});
   MapPointer map;
   Timestamp change_time{};
   poll_until("the map is stable", [&] {
@@ -158,6 +160,7 @@ void SimulatedCluster::wait_for_quiescence() {
     if (std::exchange(map, get_map()) != get_map()) change_time = now;
     return now - change_time > 4 * kFailureTimeout && is_redundant();
   });
+  run_admin_request({.operation = AdminOperation::kResumeBalancer});
 }
 
 void SimulatedCluster::wait_for_hosts() {

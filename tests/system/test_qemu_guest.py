@@ -5,6 +5,7 @@ import hashlib
 import re
 import shutil
 import subprocess
+import urllib.parse
 from pathlib import Path
 
 from harness import find_binary, wait_until
@@ -59,13 +60,17 @@ class Guest:
 
 @contextlib.contextmanager
 def start_guest(directory, uri):
+    address = urllib.parse.urlsplit(uri)
     command = ["qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-no-reboot",
                "-display", "none", "-serial", "stdio",
                "-kernel", next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*")),
                "-initrd", build_initramfs(directory),
                # The timer check fails at random when the emulator gets little CPU time.
                "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
-               "-drive", f"file={uri},format=raw,if=virtio,discard=unmap,werror=report"]
+               "-device", "virtio-blk-pci,drive=disk,werror=report",
+               "-blockdev", "driver=nbd,node-name=disk,discard=unmap,reconnect-delay=600,"
+               f"export={address.path[1:]},server.type=inet,server.host={address.hostname},"
+               f"server.port={address.port}"]
     console_path = directory / "console.log"
     with console_path.open("wb") as console, subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=console, stderr=subprocess.STDOUT) as process:
@@ -75,7 +80,7 @@ def start_guest(directory, uri):
             process.kill()
 
 
-def test_guest_verifies_its_disk_through_controller_failures(start_cluster, scratch_directory):
+def test_guest_verifies_its_disk_through_node_failures(start_cluster, scratch_directory):
     cluster = start_cluster(controllers=4)
     cluster.create_volume("guest", "64M")
     uri = cluster.get_volume_uri("guest")
@@ -94,6 +99,9 @@ def test_guest_verifies_its_disk_through_controller_failures(start_cluster, scra
         with cluster.pause_node(name := cluster.locate_offset("guest", journal_offset)["home"]):
             cluster.wait_for_state(name, "down")
             guest.wait_for_rounds()
+        guest.wait_for_rounds()
+        cluster.kill_nodes("agent")
+        cluster.start_node("agent")
         guest.wait_for_rounds()
         checksums = guest.finish()
 

@@ -31,8 +31,9 @@ install(FILES LICENSE DESTINATION ${documentation_directory} RENAME copyright)
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The symblock project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "symmetric active-active block storage cluster")
-set(CPACK_PACKAGE_DESCRIPTION "Controllers with mirrored RAM caches serve thin volumes over NBD and
-a C library. This package has every node role, the command line and the library.")
+set(CPACK_PACKAGE_DESCRIPTION
+    "Controllers with mirrored RAM caches serve thin volumes over NBD and a C
+library. This package has every node role, the command line and the library.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)

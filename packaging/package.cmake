@@ -23,7 +23,7 @@ install(FILES ${packaging_directory}/symblock.sysusers DESTINATION lib/sysusers.
         RENAME symblock.conf)
 install(FILES ${packaging_directory}/symblock.bash DESTINATION share/bash-completion/completions
         RENAME symblock)
-install(DIRECTORY ${packaging_directory}/monitoring DESTINATION share/symblock OPTIONAL)
+install(DIRECTORY ${packaging_directory}/monitoring DESTINATION share/symblock)
 install(DIRECTORY docs/ examples workloads DESTINATION ${documentation_directory})
 install(FILES CHANGELOG.md DESTINATION ${documentation_directory})
 install(FILES LICENSE DESTINATION ${documentation_directory} RENAME copyright)

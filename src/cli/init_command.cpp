@@ -14,7 +14,6 @@
 namespace symblock {
 namespace {
 
-constexpr uint32_t kMaxShardCount = 256;
 constexpr size_t kRedundantDomainCount = 3;
 
 struct InitOptions {
@@ -110,10 +109,10 @@ void add_init_command(CLI::App& root) {
   accept_size(
       command.add_option("--pool-capacity", request.pool_capacity, "Capacity per pool node"));
   command.add_option("--shards", request.shard_count, "Shards per controller (default: 4)")
-      ->check(CLI::Range(1U, kMaxShardCount).description(""));
+      ->check(CLI::Range(1U, kMaxThreadCount).description(""));
   command
       .add_option("--pool-shards", request.pool_shard_count, "Shards per pool node (default: 2)")
-      ->check(CLI::Range(1U, kMaxShardCount).description(""));
+      ->check(CLI::Range(1U, kMaxThreadCount).description(""));
   command.add_option("--slices", request.slice_count,
                      "Base slices (default: 4096, and at least 16 per shard)");
   command.callback([options] { run_init(*options); });

@@ -5,7 +5,6 @@ namespace symblock {
 namespace {
 
 constexpr uint32_t kMaxLocalNodeCount = 256;
-constexpr uint32_t kMaxShardCount = 256;
 
 struct LocalOptions {
   std::filesystem::path directory;
@@ -43,7 +42,7 @@ void add_settings_options(CLI::App& command, LocalSettings& settings) {
   command.add_option("--controllers", settings.controller_count, "Controllers (default: 8)")
       ->check(CLI::Range(1U, kMaxLocalNodeCount).description(""));
   command.add_option("--shards", settings.shard_count, "Shards per controller (default: by cores)")
-      ->check(CLI::Range(1U, kMaxShardCount).description(""));
+      ->check(CLI::Range(1U, kMaxThreadCount).description(""));
   accept_size(command.add_option("--cache-size", settings.cache_size,
                                  "Cache per controller (default: by free memory, at most 512M)"));
   command.add_option("--pool-nodes", settings.pool_node_count, "Pool nodes (default: 3)")
@@ -51,7 +50,7 @@ void add_settings_options(CLI::App& command, LocalSettings& settings) {
   command
       .add_option("--pool-shards", settings.pool_shard_count,
                   "Shards per pool node (default: by cores)")
-      ->check(CLI::Range(1U, kMaxShardCount).description(""));
+      ->check(CLI::Range(1U, kMaxThreadCount).description(""));
   accept_size(
       command.add_option("--pool-capacity", settings.pool_capacity,
                          "Capacity per pool node (default: by free disk space, at most 64G)"));

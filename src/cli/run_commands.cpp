@@ -2,6 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
+#include "config/endpoint_text.hpp"
 #include "node/run_node.hpp"
 
 namespace symblock {
@@ -9,29 +10,93 @@ namespace {
 
 using RoleFunction = std::function<Result<void>(const ClusterConfig&, std::string_view name)>;
 
+struct NodeArguments {
+  std::filesystem::path cluster_path;
+  std::string name;
+};
+
+struct HostAgentArguments {
+  std::filesystem::path client_path;
+  NbdConfig nbd;
+  std::optional<std::string> metrics_endpoint;
+};
+
+// Does nothing unless systemd started the process.
+void notify_ready() { sd_notify(/*unset_environment=*/0, "READY=1"); }
+
+// Returns --cluster-file, which needs NAME.
+CLI::Option* add_node_options(CLI::App& command, NodeArguments& arguments) {
+  CLI::Option* file =
+      command.add_option("--cluster-file", arguments.cluster_path, "The cluster file")
+          ->type_name("FILE");
+  CLI::Option* name =
+      command.add_option("NAME", arguments.name, "The node's name in the cluster file");
+  name->needs(file);
+  return file->needs(name);
+}
+
+void run_role_of_cluster_file(const NodeArguments& arguments, const RoleFunction& run_role) {
+  const ClusterConfig config = require_success(load_cluster_config(arguments.cluster_path));
+  require_success(run_role(config, arguments.name));
+}
+
 CLI::App& add_role_command(CLI::App& noun, const std::string& role, const std::string& description,
                            RoleFunction run_role) {
-  struct Arguments {
-    std::filesystem::path cluster_path;
-    std::string name;
-  };
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<NodeArguments>();
   CLI::App& command = *noun.add_subcommand(role, description);
-  command.add_option("--cluster-file", arguments->cluster_path, "The cluster file")
-      ->type_name("FILE")
-      ->required();
-  command.add_option("NAME", arguments->name, "The node's name in the cluster file")->required();
+  add_node_options(command, *arguments)->required();
   command.callback([arguments, run_role = std::move(run_role)] {
-    const ClusterConfig config = require_success(load_cluster_config(arguments->cluster_path));
-    require_success(run_role(config, arguments->name));
+    run_role_of_cluster_file(*arguments, run_role);
   });
   return command;
 }
 
 RoleFunction bind_ready_callback(decltype(&run_controller) run_role) {
   return [run_role](const ClusterConfig& config, std::string_view name) {
-    return run_role(config, name, [] { sd_notify(/*unset_environment=*/0, "READY=1"); });
+    return run_role(config, name, notify_ready);
   };
+}
+
+void run_agent_of_client_file(const HostAgentArguments& arguments) {
+  if (arguments.client_path.empty()) {
+    throw UsageError("pass --config FILE and --socket PATH, or --cluster-file FILE and NAME");
+  }
+  std::optional<Endpoint> metrics_endpoint;
+  if (arguments.metrics_endpoint) {
+    metrics_endpoint = require_success<UsageError>(parse_endpoint(*arguments.metrics_endpoint));
+    if (metrics_endpoint->port == 0) {
+      throw UsageError("--metrics-listen {}: expected ADDRESS:PORT", *arguments.metrics_endpoint);
+    }
+  }
+  const ClientConfig config = require_success(load_client_config(arguments.client_path));
+  require_success(run_host_agent(config, arguments.nbd, metrics_endpoint, notify_ready));
+}
+
+void add_agent_command(CLI::App& noun) {
+  const auto node = std::make_shared<NodeArguments>();
+  const auto host = std::make_shared<HostAgentArguments>();
+  CLI::App& command = *noun.add_subcommand("agent", "Run a host agent");
+  CLI::Option* config = command.add_option("--config", host->client_path, "The host's client file")
+                            ->type_name("FILE");
+  CLI::Option* socket =
+      command.add_option("--socket", host->nbd.endpoint.host, "The Unix socket to serve NBD on")
+          ->type_name("PATH")
+          ->needs(config);
+  config->needs(socket);
+  command.add_option("--threads", host->nbd.thread_count, "NBD threads (default: 1)")
+      ->check(CLI::Range(1U, kMaxThreadCount).description(""))
+      ->needs(config);
+  command.add_option("--metrics-listen", host->metrics_endpoint, "The endpoint for Prometheus")
+      ->type_name("ADDRESS:PORT")
+      ->needs(config);
+  add_node_options(command, *node)->excludes(config);
+  command.callback([node, host] {
+    if (node->cluster_path.empty()) {
+      run_agent_of_client_file(*host);
+    } else {
+      run_role_of_cluster_file(*node, bind_ready_callback(run_agent));
+    }
+  });
 }
 
 }  // namespace
@@ -40,7 +105,7 @@ void add_run_commands(CLI::App& root) {
   CLI::App& noun = add_noun(root, "run", "Run one node in the foreground");
   add_role_command(noun, "controller", "Run a controller", bind_ready_callback(run_controller));
   add_role_command(noun, "pool", "Run a pool node", bind_ready_callback(run_pool));
-  add_role_command(noun, "agent", "Run a host agent", bind_ready_callback(run_agent));
+  add_agent_command(noun);
   const auto is_bootstrap = std::make_shared<bool>();
   add_role_command(noun, "etcd", "Run an etcd member",
                    [is_bootstrap](const ClusterConfig& config, std::string_view name) {

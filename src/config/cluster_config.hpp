@@ -16,6 +16,7 @@
 
 namespace symblock {
 
+inline constexpr uint32_t kMaxThreadCount = 256;  // Of shards, and of NBD threads.
 inline constexpr const char* kDefaultCacheDirectory = "/dev/shm";
 
 struct EtcdConfig {

@@ -18,7 +18,6 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxNameLength = 63;
-constexpr uint32_t kMaxThreadCount = 256;
 constexpr uint64_t kMaxShardSize = kMaxPoolShardCapacity;
 constexpr Duration kMinFailureTimeout = std::chrono::milliseconds(100);
 

@@ -122,16 +122,17 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
   });
 }
 
-Result<void> serve_agent(const ClusterConfig& config, const AgentConfig& agent,
-                         const ReadyCallback& on_ready) {
+Result<void> serve_agent(
+    uint64_t cluster_id, const AgentConfig& agent, const ReadyCallback& on_ready,
+    const std::function<Result<std::unique_ptr<NbdService>>(MapStore&)>& start_nbd) {
   if (auto initialized = initialize_process(agent.name, agent.nbd.endpoint.port); !initialized) {
     return initialized;
   }
   MapStore store;
-  const auto nbd = NbdService::start(config, agent.nbd, agent.name, /*incarnation=*/0, store);
+  const auto nbd = start_nbd(store);
   if (!nbd) return tl::unexpected(nbd.error());
   const auto metrics_server = start_metrics_server(
-      agent.metrics_endpoint, {config.cluster_id, agent.name, &store, (*nbd)->list_metrics()});
+      agent.metrics_endpoint, {cluster_id, agent.name, &store, (*nbd)->list_metrics()});
   if (!metrics_server) return tl::unexpected(metrics_server.error());
   if (on_ready) on_ready();
   return wait_for_termination();
@@ -175,8 +176,17 @@ Result<void> run_pool(const ClusterConfig& config, std::string_view name,
 Result<void> run_agent(const ClusterConfig& config, std::string_view name,
                        const ReadyCallback& on_ready) {
   return get_config(config.agents, "agent", name).and_then([&](const auto* agent) {
-    return serve_agent(config, *agent, on_ready);
+    return serve_agent(config.cluster_id, *agent, on_ready, [&](MapStore& store) {
+      return NbdService::start(config, agent->nbd, agent->name, /*incarnation=*/0, store);
+    });
   });
+}
+
+Result<void> run_host_agent(const ClientConfig& config, const NbdConfig& nbd,
+                            const std::optional<Endpoint>& metrics_endpoint,
+                            const ReadyCallback& on_ready) {
+  return serve_agent(config.cluster_id, {config.host_name, nbd, metrics_endpoint}, on_ready,
+                     [&](MapStore& store) { return NbdService::start(config, nbd, store); });
 }
 
 Result<void> run_etcd(const ClusterConfig& config, std::string_view name, bool is_bootstrap) {

@@ -21,6 +21,10 @@ Result<void> run_pool(const ClusterConfig& config, std::string_view name,
                       const ReadyCallback& on_ready);
 Result<void> run_agent(const ClusterConfig& config, std::string_view name,
                        const ReadyCallback& on_ready);
+// An agent that needs no cluster file, and has only the access of the client file's credential.
+Result<void> run_host_agent(const ClientConfig& config, const NbdConfig& nbd,
+                            const std::optional<Endpoint>& metrics_endpoint,
+                            const ReadyCallback& on_ready);
 
 // Replaces the process with etcd, so it returns only an error. Set `is_bootstrap` for every member
 // of a new etcd cluster. Without it, a member that has no data waits until the others have a

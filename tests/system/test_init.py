@@ -5,11 +5,15 @@ import os
 import random
 import stat
 import subprocess
+import tempfile
 import tomllib
+from pathlib import Path
 
+import nbd
 import pytest
 
 from harness import Cluster, find_binary, wait_until
+from harness.disk import Disk
 
 SIZES = ("--cache-size", "64M", "--pool-capacity", "1G", "--shards", 1, "--pool-shards", 1)
 MACHINES = ("--storage", "a=10.0.0.1", "b=10.0.0.2", "c=10.0.0.3")
@@ -97,6 +101,10 @@ def test_refused_changes_leave_the_files_unchanged(deployment):
         assert read_all_files(deployment) == files
 
 
+def start_node(stack, *arguments):
+    stack.callback(stack.enter_context(subprocess.Popen([find_binary(), "run", *arguments])).kill)
+
+
 def start_machine(stack, deployment, name, is_first_start):
     """Runs the bundle's units, with the data directories inside the bundle."""
     bundle = deployment.directory / "bundles" / name
@@ -108,10 +116,22 @@ def start_machine(stack, deployment, name, is_first_start):
     for unit in (bundle / "units").read_text().split():
         role = unit.removeprefix("symblock-").partition("@")[0]
         options = ["--bootstrap"] if role == "etcd" and is_first_start else []
-        process = stack.enter_context(subprocess.Popen(
-            [find_binary(), "run", role, "--cluster-file", cluster_path, f"{name}-{role}",
-             *options]))
-        stack.callback(process.kill)
+        start_node(stack, role, "--cluster-file", cluster_path, f"{name}-{role}", *options)
+
+
+def attach_host(stack, deployment):
+    """Returns a disk that a new host's agent serves."""
+    host_path = deployment.directory / "host.toml"
+    socket_path = Path(stack.enter_context(tempfile.TemporaryDirectory()), "nbd.sock")
+    deployment.run_command("volume", "create", "disk", "other", "--size", "16M")
+    deployment.run_command("host", "create", "database", "--output", host_path)
+    deployment.run_command("host", "grant", "database", "disk")
+    start_node(stack, "agent", "--config", host_path, "--socket", socket_path)
+    wait_until(socket_path.exists, "the agent's socket")
+    disk = Disk(f"nbd+unix:///disk?socket={socket_path}")
+    with pytest.raises(nbd.Error):
+        Disk(f"nbd+unix:///other?socket={socket_path}")
+    return disk
 
 
 def is_ready(deployment, node_count):
@@ -127,15 +147,13 @@ def test_bundles_form_a_cluster_that_a_new_machine_joins(deployment):
     network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
     machines = [f"{name}={network}.{index}" for index, name in enumerate("abcd", 1)]
     run_init(deployment, *SIZES, "--slices", 64, "--storage", *machines[:3])
-    state_path = deployment.directory / "state"
     with contextlib.ExitStack() as stack:
         for name in "abc":
             start_machine(stack, deployment, name, is_first_start=True)
         wait_until(lambda: is_ready(deployment, 3), "3 machines to serve")
-        deployment.run_command("bench", "--workload", "uniform", "--hosts", 2, "--volumes", 2,
-                               "--threads", 1, "--rate", 500, "--warmup", 0, "--duration", 1,
-                               "--keep", state_path)
+        disk = attach_host(stack, deployment)
+        disk.write(data := os.urandom(disk.size))
         run_init(deployment, "--update", "--storage", machines[3])
         start_machine(stack, deployment, "d", is_first_start=False)
         wait_until(lambda: is_ready(deployment, 4), "4 machines to serve")
-        deployment.run_command("bench", "--verify", state_path)
+        assert disk.read(disk.size) == data

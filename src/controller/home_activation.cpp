@@ -5,6 +5,7 @@
 #include "controller/intent.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/pool_placement.hpp"
 
 namespace symblock {
 namespace {
@@ -205,6 +206,13 @@ void SliceHome::handle_activation_reply(const PeerLink& link, const Activation& 
 void SliceHome::load_from_pool() {
   // The pool has the whole slice only if it is clean.
   if (is_loading_ || is_pool_backing_off_ || slice_.may_be_dirty) return;
+  if (const BaseSlice& base = context_.get_map().get_base_slice(slice_.first_key);
+      needs_sole_replica_mark(base)) {
+    if (std::exchange(marked_pool_epoch_, base.pool_epoch) != base.pool_epoch) {
+      context_.control.propose(make_sole_replica_transition(slice_.first_key));
+    }
+    return;
+  }
   const auto handle_reply = [this](PoolStatus status, ByteSpan records) {
     is_loading_ = false;
     if (status != PoolStatus::kOk) return;

@@ -342,6 +342,28 @@ Result<void> check_pool_replicas(const ClusterMap& map) {
   return {};
 }
 
+bool needs_sole_replica_mark(const BaseSlice& base) {
+  return count_active_replicas(base) == 1 && base.destroyed_replica_count == 0 &&
+         is_rule_enabled("pool.mark_sole_replica");
+}
+
+Transition make_sole_replica_transition(RoutingKey key) {
+  return [key](MapEditor& editor) -> Result<void> {
+    const ClusterMap& map = editor.get_map();
+    const BaseSlice& base = map.get_base_slice(key);
+    const auto is_catching_up = [&](const PoolReplica& replica) {
+      const Node& node = *map.find_node(replica.shard.node);
+      return node.is_up && !is_domain_in_use(map, base, node);
+    };
+    if (!needs_sole_replica_mark(base) || std::ranges::any_of(base.pool_replicas, is_catching_up)) {
+      return make_error(ESTALE, "slice {:016x} has or will soon have a second pool replica", key);
+    }
+    record_probe("pool.sole_replica_marked");
+    editor.edit_pool_placement(map.get_base_index(key)).destroyed_replica_count = 1;
+    return {};
+  };
+}
+
 Transition make_caught_up_transition(ShardId shard, std::vector<CaughtUpReplica> replicas) {
   return [shard, replicas = std::move(replicas)](MapEditor& editor) -> Result<void> {
     const ClusterMap& map = editor.get_map();

@@ -36,6 +36,12 @@ struct CaughtUpReplica {
 // it is syncing or no replica is in sync. Fails with ESTALE if there is none.
 Transition make_caught_up_transition(ShardId shard, std::vector<CaughtUpReplica> replicas);
 
+// A new home may find an interrupted write on the only replica that takes writes, and show it to
+// hosts. It must first make the destruction of that replica count as a loss.
+bool needs_sole_replica_mark(const BaseSlice& base);
+// Fails while a second replica is catching up, which the home then waits for.
+Transition make_sole_replica_transition(RoutingKey key);
+
 // Each returns null if there is no such replica.
 const PoolReplica* find_pool_replica(const BaseSlice& base, ShardId shard);
 // While no replica is in sync, this one merges the others and then becomes in sync.

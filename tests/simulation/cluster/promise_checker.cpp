@@ -36,6 +36,18 @@ std::pair<std::string, uint64_t> get_incarnation(const ClusterMap& map, ShardId 
   return {node.name, node.incarnation};
 }
 
+// Whether `map` counts more destroyed replicas than it has found.
+bool has_sole_replica_mark(const ClusterMap& previous, const ClusterMap& map, size_t base_index) {
+  const BaseSlice& base = *previous.base_slices[base_index];
+  const auto found_count =
+      std::ranges::count_if(base.pool_replicas, [&](const PoolReplica& replica) {
+        const Node* node = map.find_node(replica.shard.node);
+        return node == nullptr || node->storage_id != previous.find_node(node->id)->storage_id;
+      });
+  return map.base_slices[base_index]->destroyed_replica_count >
+         base.destroyed_replica_count + found_count;
+}
+
 }  // namespace
 
 bool is_block_lost(const ClusterMap& map, VolumeId volume_id, uint64_t block_index) {
@@ -99,15 +111,20 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
   for (size_t index = 0; index < map.base_slices.size(); ++index) {
     const BaseSlice& base = *map.base_slices[index];
     Incarnations& holders = pool_holders_[index];
+    if (map.version > 1 && has_sole_replica_mark(*maps_[map.version - 2], map, index))
+      sole_replica_bases_.insert(index);
     if (base.pool_loss_version == map.version) {
       record_probe("simulation.pool_loss");
-      if (count_destroyed(holders) < 2) {
+      if (count_destroyed(holders) < (sole_replica_bases_.contains(index) ? 1 : 2)) {
         environment_.report_failure(
             "false loss: version {} declares base slice {} lost, with {} replicas destroyed",
             map.version, index, count_destroyed(holders));
       }
     }
-    if (count_pool_replicas(base, ReplicaState::kInSync) >= 2) holders.clear();
+    if (count_pool_replicas(base, ReplicaState::kInSync) >= 2) {
+      holders.clear();
+      sole_replica_bases_.erase(index);
+    }
     for (const PoolReplica& replica : base.pool_replicas) {
       holders.insert(get_incarnation(map, replica.shard));
     }

@@ -82,6 +82,8 @@ class PromiseChecker {
   std::map<RoutingKey, Incarnations> cache_holders_;
   // By base slice: the replicas that it has had since it last had two in sync.
   std::vector<Incarnations> pool_holders_;
+  // The base slices in which a home has since loaded its state from a single replica.
+  std::set<size_t> sole_replica_bases_;
 
   history::History history_;
   history::EventTime event_time_ = 0;

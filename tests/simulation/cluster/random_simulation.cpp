@@ -23,8 +23,8 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   if (options.controller_count <= 4 && random.draw_chance(0.04)) {
     options.shard_cache_size = size_t{20} << 20;
   }
-  options.disk_size = random.draw_value<uint64_t>({1, 4}) * kMinPoolShardCapacity;
-  if (options.shard_cache_size > options.disk_size) options.disk_size *= 8;
+  options.disk_size = random.draw_value<uint64_t>({24, 64}) << 20;
+  if (options.shard_cache_size > kMinPoolShardCapacity) options.disk_size = uint64_t{128} << 20;
 
   options.control.base_slice_count = 2U << random.draw_value({0, 1, 1, 2, 2, 3, 4});
   options.map_history_length = random.draw_value<size_t>({8, 1024});

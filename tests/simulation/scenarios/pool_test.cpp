@@ -208,5 +208,29 @@ TEST(Pool, LostRangeRefusesWritesAndCachedReads) {
   });
 }
 
+TEST(Pool, InterruptedWriteThatANewHomeHasShownDoesNotVanishSilently) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    scenario.write(0);
+    SimulatedNode& failed = scenario.get_replica(0);
+    SimulatedNode& survivor = scenario.get_replica(1);
+    failed.get_process().set_paused(true);
+    scenario.submit(0, kWrite);
+    scenario.run_for(kShortDelay);
+    scenario.get_host(0).kill();
+    failed.kill();
+    scenario.wait_for_eviction(failed);
+    scenario.destroy_node(scenario.get_home());
+    scenario.read(1);
+    scenario.destroy_node(survivor);
+    scenario.destroy_node(scenario.get_home());
+    scenario.start_all();
+    scenario.submit(1, kRead);
+    scenario.wait_for_requests();
+    scenario.check_history();
+  };
+  run_scenario("pool.mark_sole_replica", script, make_two_replica_options());
+}
+
 }  // namespace
 }  // namespace symblock::simulation

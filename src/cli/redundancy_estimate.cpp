@@ -29,7 +29,7 @@ std::string find_precondition(const ClusterStatus& status) {
   if (status.summary.health == Health::kOffline) return "the offline slices are recovered";
   if (map.settings.is_stopping) return "the cluster is resumed";
   for (const auto& [id, node] : *map.nodes) {
-    if (is_restart_awaited(node) && count_node_copies(map, node) != 0) {
+    if (is_restart_awaited(node) && !node.is_up && count_node_copies(map, node) != 0) {
       return fmt::format("{} has restarted, or its delayed rebuild has run", node.name);
     }
   }

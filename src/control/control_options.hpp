@@ -23,7 +23,7 @@ struct ShutdownOptions {
   Duration total_timeout = std::chrono::minutes(10);
   // Lets nodes that got their signals at about the same time see each other's shutdown.
   Duration min_eviction_delay = std::chrono::milliseconds(500);
-  // How long the rebuild of a pool node that has shut down waits for its restart.
+  // How long the rebuild of a pool node that has shut down waits for it to restart and catch up.
   Duration pool_restart_timeout = std::chrono::minutes(5);
 };
 

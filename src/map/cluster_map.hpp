@@ -39,9 +39,10 @@ struct Node {
   // If not 0, the node was evicted because of its broken link to this one.
   NodeId unreachable_peer = 0;
   DrainReason drain_reason = DrainReason::kAdministrator;  // If is_draining.
-  // The process is about to exit. For a pool node that is down: its restart is awaited.
-  bool is_shutting_down = false;
+  bool is_shutting_down = false;  // The process is about to exit, or has exited, on purpose.
   uint32_t slow_drain_count = 0;  // Recent drains of this incarnation with DrainReason::kSlow.
+  // From a pool node's shutdown until a timeout, or a failure of its next process.
+  bool is_restarting = false;
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;

@@ -86,6 +86,7 @@ void begin_shutdown(MapEditor& editor, Node node) {
   if (node.role == NodeRole::kPool) {
     // This node waits for second replicas, so their rebuild must not wait for another node.
     cancel_awaited_restarts(editor);
+    node.is_restarting = true;
   } else if (!node.is_draining || node.drain_reason == DrainReason::kSlow) {
     node.is_draining = true;
     node.drain_reason = DrainReason::kShutdown;
@@ -191,12 +192,22 @@ Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction ac
 }
 
 bool is_restart_awaited(const Node& node) {
-  return node.role == NodeRole::kPool && !node.is_up && node.is_shutting_down;
+  return node.is_restarting && !(node.is_up && node.is_shutting_down);
 }
 
-bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base) {
+bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base, const PoolReplica& own) {
+  // With a fourth or a destroyed replica, the awaited one may itself be an unfinished replacement.
+  if (own.state != ReplicaState::kSyncing || base.pool_replicas.size() != 3 ||
+      base.destroyed_replica_count != 0) {
+    return false;
+  }
+  const std::string& own_domain = map.find_node(own.shard.node)->failure_domain;
   return std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
-    return is_restart_awaited(*map.find_node(replica.shard.node));
+    const Node& node = *map.find_node(replica.shard.node);
+    // A replica cannot return while its replacement occupies its failure domain.
+    return is_restart_awaited(node) && replica.state != ReplicaState::kInSync &&
+           replica.since_epoch < own.since_epoch &&
+           (!node.is_up || node.failure_domain != own_domain);
   });
 }
 
@@ -208,10 +219,14 @@ bool cancel_awaited_restarts(MapEditor& editor) {
   if (nodes.empty()) return false;
   // A new pool epoch makes the replacements examine their base slice again.
   for (size_t index = 0; index < map.base_slices.size(); ++index) {
-    if (is_rebuild_postponed(map, *map.base_slices[index])) editor.edit_pool_placement(index);
+    const BaseSlice& base = *map.base_slices[index];
+    const auto is_postponed = [&](const PoolReplica& replica) {
+      return is_rebuild_postponed(map, base, replica);
+    };
+    if (std::ranges::any_of(base.pool_replicas, is_postponed)) editor.edit_pool_placement(index);
   }
   for (Node& node : nodes) {
-    node.is_shutting_down = false;
+    node.is_restarting = false;
     editor.put_node(node);
   }
   return true;

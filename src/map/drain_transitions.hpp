@@ -49,10 +49,10 @@ ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node);
 // Makes the map change of `action`. Fails with ESTALE unless that is the node's next step.
 Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction action);
 
-// Whether the node is a pool node that has shut down and is expected back.
+// Whether the node is a pool node that has shut down, and has time left to return and catch up.
 bool is_restart_awaited(const Node& node);
-// Whether the replacement of a retained replica takes writes only, and copies no old data yet.
-bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base);
+// Whether `own` replaces the replica of such a node, and so takes writes but copies no old data.
+bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base, const PoolReplica& own);
 // Starts the postponed rebuilds. Returns false, without edits, if no restart is awaited.
 bool cancel_awaited_restarts(MapEditor& editor);
 

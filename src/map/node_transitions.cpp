@@ -128,6 +128,7 @@ Result<void> admit_node(MapEditor& editor, Node node) {
   node.is_draining = known != nullptr && known->is_draining &&
                      (is_same_process || known->drain_reason == DrainReason::kAdministrator);
   node.is_shutting_down = is_same_process && known->is_shutting_down;
+  node.is_restarting = !is_storage_new && known->is_restarting && known->is_shutting_down;
   node.slow_drain_count = is_same_process ? known->slow_drain_count : 0;
   node.start_version = is_same_process ? known->start_version : map.version;
   node.unreachable_peer = 0;
@@ -153,6 +154,7 @@ void evict_node(MapEditor& editor, NodeId id, NodeId unreachable_peer) {
   SYMBLOCK_CHECK(node.is_up);
   node.is_up = false;
   node.unreachable_peer = unreachable_peer;
+  node.is_restarting = node.is_restarting && node.is_shutting_down;
   editor.put_node(node);
   close_node_sessions(editor, id);
   if (node.role == NodeRole::kPool) {

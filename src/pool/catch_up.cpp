@@ -121,8 +121,8 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
   const bool has_in_sync =
       count_pool_replicas(context_.get_base(base_index), ReplicaState::kInSync) != 0;
   const bool is_retained = context_.find_own_replica(base_index)->state == ReplicaState::kRetained;
-  if (has_in_sync && !is_retained &&
-      is_rebuild_postponed(context_.get_map(), context_.get_base(base_index))) {
+  if (has_in_sync && is_rebuild_postponed(context_.get_map(), context_.get_base(base_index),
+                                          *context_.find_own_replica(base_index))) {
     record_probe("pool.rebuild_postponed");
     co_return PoolStatus::kStale;
   }

@@ -205,6 +205,7 @@ def test_sigterm_without_etcd_exits_and_keeps_the_cache(start_cluster):
 def test_a_pool_nodes_planned_restart_postpones_the_rebuild(start_cluster):
     cluster = start_cluster(failure_timeout=GENEROUS_FAILURE_TIMEOUT)
     create_filled_volume(cluster, "disk", policy="write-through")
+    replica_count = cluster.get_node_status("pool-1")["replica_slices"]
     terminate_nodes(cluster, "pool-1")
     data = overwrite_volume(cluster, "disk")
     status = cluster.get_status()
@@ -213,6 +214,9 @@ def test_a_pool_nodes_planned_restart_postpones_the_rebuild(start_cluster):
     assert "Redundancy returns after pool-1 has restarted" in "".join(status["risks"])
     cluster.start_node("pool-1")
     cluster.wait_for_health()
+    restarted_node, *other_nodes = cluster.get_status()["pool_nodes"]
+    assert restarted_node["replica_slices"] == replica_count
+    assert [node["copied_bytes_total"] for node in other_nodes] == [0, 0]
     cluster.destroy_nodes("pool-2")
     empty_caches(cluster)
     assert_contents(cluster, "disk", data)

@@ -115,6 +115,17 @@ TEST_F(DrainTest, PoolRestartIsAwaitedUntilItsTimeout) {
   EXPECT_FALSE(is_restart_awaited(get_node("p1")));
 }
 
+TEST_F(DrainTest, CrashAfterAPoolRestartIsNotAwaited) {
+  start_cluster();
+  shut_down_nodes({"p1"});
+  start_node("p1");
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_TRUE(is_restart_awaited(get_node("p1")));
+  kill_node("p1");
+  ASSERT_TRUE(wait_until([&] { return !is_up("p1"); }));
+  EXPECT_FALSE(is_restart_awaited(get_node("p1")));
+}
+
 TEST_F(DrainTest, SlowControllerIsResumedWithBackoff) {
   start_cluster();
   for (const Duration resume_delay : {30s, 60s}) {

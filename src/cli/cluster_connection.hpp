@@ -37,6 +37,9 @@ class ClusterConnection {
   [[nodiscard]] const ClientConfig& get_config() const { return config_; }
   // Returns the host whose client file is in use, or "" for an administrator's.
   [[nodiscard]] std::string get_host_name() const;
+  // For a Client that shares this connection's event loop and map.
+  [[nodiscard]] UringReactor& get_reactor() const { return *reactor_; }
+  [[nodiscard]] MapStore& get_store() { return store_; }
 
  private:
   ClientConfig config_;

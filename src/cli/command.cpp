@@ -46,6 +46,10 @@ CLI::App& add_client_command(CLI::App& parent, const std::string& name,
   return command;
 }
 
+void print_map_version(const ClusterConnection& connection, const ClientOptions& client) {
+  if (client.is_json) print_json({{"map_version", connection.get_map()->version}});
+}
+
 std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std::string& name,
                                                        const std::string& description,
                                                        ClientOptions& client,
@@ -53,8 +57,8 @@ std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std
   const auto request = std::make_shared<AdminRequest>();
   request->operation = operation;
   const auto apply_change = [request, &client](ClusterConnection& connection) {
-    const MapPointer map = connection.apply_change(*request);
-    if (client.is_json) print_json({{"map_version", map->version}});
+    connection.apply_change(*request);
+    print_map_version(connection, client);
   };
   return {add_client_command(noun, name, description, client, apply_change), *request};
 }

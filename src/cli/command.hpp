@@ -51,6 +51,9 @@ std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std
                                                        ClientOptions& client,
                                                        AdminOperation operation);
 
+// Prints the result of a change, if it was asked for with --json.
+void print_map_version(const ClusterConnection& connection, const ClientOptions& client);
+
 // Each makes a numeric option accept a unit, and returns it: "10G" as bytes, "5s" as nanoseconds.
 CLI::Option* accept_size(CLI::Option* option);
 CLI::Option* accept_duration(CLI::Option* option);

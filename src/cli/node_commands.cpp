@@ -74,10 +74,6 @@ Json describe_node(const ClusterStatus& status, const Node& node, const CopyCoun
   return row;
 }
 
-void print_map_version(const ClusterConnection& connection, const ClientOptions& client) {
-  if (client.is_json) print_json({{"map_version", connection.get_map()->version}});
-}
-
 void add_drain_commands(CLI::App& noun, NodeRole role, ClientOptions& client) {
   struct Arguments {
     std::vector<std::string> names;

@@ -3,6 +3,7 @@
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/slice_description.hpp"
+#include "cli/volume_allocation.hpp"
 #include "map/map_health.hpp"
 #include "map/volume_access.hpp"
 
@@ -72,11 +73,34 @@ void add_rename_command(CLI::App& noun, ClientOptions& client) {
   command.add_option("NEW_NAME", request.new_name, "Its new name")->required();
 }
 
+void require_empty_volumes(ClusterConnection& connection, const std::vector<std::string>& names) {
+  const MapPointer map = connection.fetch_map();
+  std::vector<const Volume*> volumes;
+  volumes.reserve(names.size());
+  for (const std::string& name : names) {
+    volumes.push_back(&require_volume(*map, name));
+  }
+  if (const Result<void> result = check_volumes_empty(connection, volumes); !result) {
+    throw CommandError("{}; to delete it anyway, add --accept-data-loss", result.error().message);
+  }
+}
+
 void add_delete_command(CLI::App& noun, ClientOptions& client) {
-  const auto [command, request] =
-      add_change_command(noun, "delete", "Delete volumes and their data, all or none", client,
-                         AdminOperation::kDeleteVolumes);
-  command.add_option("NAME", request.names, "The volumes")->required();
+  const auto request = std::make_shared<AdminRequest>();
+  request->operation = AdminOperation::kDeleteVolumes;
+  const auto delete_volumes = [request, &client](ClusterConnection& connection) {
+    // The cluster refuses a host's request by itself.
+    if (!request->accept_data_loss && connection.get_host_name().empty()) {
+      require_empty_volumes(connection, request->names);
+    }
+    connection.apply_change(*request);
+    print_map_version(connection, client);
+  };
+  CLI::App& command =
+      add_client_command(noun, "delete", "Delete volumes, all or none", client, delete_volumes);
+  command.add_option("NAME", request->names, "The volumes")->required();
+  command.add_flag("--accept-data-loss", request->accept_data_loss,
+                   "Delete the volumes even if they hold data");
 }
 
 void add_show_command(CLI::App& noun, ClientOptions& client) {

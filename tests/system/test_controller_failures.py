@@ -160,7 +160,7 @@ def test_the_loss_of_all_caches_is_accepted_per_volume(start_cluster):
     cluster.stop()
     cluster.start()
     assert_read_fails(cluster, "second")
-    cluster.run_command("volume", "delete", "second")
+    cluster.run_command("volume", "delete", "second", "--accept-data-loss")
     cluster.wait_for_health()
 
 

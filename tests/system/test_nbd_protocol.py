@@ -112,7 +112,7 @@ def test_longest_write_zeroes_and_block_status(disk_cluster):
 
 def test_deleted_volume_fails_instead_of_reaching_its_successor(disk_cluster):
     handle = connect(disk_cluster, "agent")
-    disk_cluster.run_command("volume", "delete", "disk")
+    disk_cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
     disk_cluster.create_volume("disk", VOLUME_SIZE)
     successor = connect(disk_cluster, "agent")
     with expect_error("EIO"):

@@ -25,7 +25,7 @@ def test_writing_several_pool_capacities_keeps_memory_flat(start_cluster, tmp_pa
         """Repeats the workload until each pool node has written that many times its capacity."""
         for _ in range(MAX_RUN_COUNT):
             for volume in cluster.run_query("volume", "list"):
-                cluster.run_command("volume", "delete", volume["name"])
+                cluster.run_command("volume", "delete", volume["name"], "--accept-data-loss")
             report = cluster.run_query(
                 "bench", "--workload=vireo-sustained", "--hosts=8", "--volumes=8", "--threads=1",
                 "--queue-depth=256", "--warmup=0", "--duration=5", "--keep", state_path)

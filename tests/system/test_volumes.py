@@ -73,13 +73,30 @@ def test_a_petabyte_of_volumes_uses_no_space(cluster):
     assert sum(map(measure_disk_usage, pool_directories)) - disk_usage <= 64 * MIB
 
 
+def test_deleting_a_volume_with_data_needs_a_flag(cluster):
+    cluster.run_command("volume", "create", "empty", "sparse", "--size", "600M")
+    cluster.create_volume("huge", "1024T")
+    open_disk(cluster, "sparse").write(b"x" * 512, 600 * MIB - 512)
+    for _ in ("in the cache", "in the pool"):
+        result = cluster.run_command("volume", "delete", "empty", "sparse", expected_status=1)
+        assert "'sparse' holds data; to delete it anyway, add --accept-data-loss" in result.stderr
+        cluster.stop()
+        cluster.start()
+    result = cluster.run_command("volume", "delete", "huge", expected_status=1)
+    assert "'huge' may hold data (only" in result.stderr
+    assert list_volume_names(cluster) == ["empty", "huge", "sparse"]
+    cluster.run_command("volume", "delete", "empty")
+    cluster.run_command("volume", "delete", "huge", "sparse", "--accept-data-loss")
+    assert list_volume_names(cluster) == []
+
+
 def test_a_reused_name_has_none_of_the_old_data(cluster):
     """A paused pool node delays the deletion of the old blocks until after the new write."""
     create_filled_volume(cluster, "disk")
     old_disk = open_disk(cluster, "disk")
     block = os.urandom(BLOCK_SIZE)
     with cluster.pause_node(cluster.locate_offset("disk", 0)["pool_nodes"][0]):
-        cluster.run_command("volume", "delete", "disk")
+        cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
         cluster.create_volume("disk", 16 * MIB)
         open_disk(cluster, "disk").write(block)
     with pytest.raises(nbd.Error):
@@ -99,7 +116,7 @@ def test_a_paused_controller_does_not_destage_a_deleted_volume(start_cluster):
     data = create_filled_volume(cluster, "disk", 96 * MIB)
     assert cluster.get_node_status("controller-1")["dirty_bytes"] > 0
     with cluster.pause_node("controller-1"):
-        cluster.run_command("volume", "delete", "disk")
+        cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
         cluster.wait_for_state("controller-1", "down")
     cluster.wait_for_state("controller-1", "up")
     cluster.run_command("cluster", "stop")

@@ -30,10 +30,26 @@ write-through for good if a controller was merely evicted at that moment.
 
 Draining a pool node copies its disk twice per restart, once away and once back. Naming no
 replacements at all is cheapest, but writes need two replicas and would wait. So the replacements are
-named and take new writes, and only their copy of old data is postponed. With 16 MiB on 3 pool nodes,
-they copy 0 bytes while the node is away (`test_a_pool_nodes_planned_restart_postpones_the_rebuild`).
-They do start copying when it returns, and race with its catch-up. Postponing them further would need
-a second timeout for a node that returns but cannot catch up.
+named and take new writes, and only their copy of old data is postponed.
+
+The first version postponed it only until the node's admission. The guess was that its short catch-up
+would win the race against the replacements. It lost, because a retained replica needs two map
+changes and a replacement one. Its test missed that by looking only at the time away. One restart of
+one of 3 pool nodes under `vireo`, one run each:
+
+| Postponed until | Stored on the node | It copied | The others copied | It kept |
+|---|---|---|---|---|
+| Its admission (50,000 requests/s) | about 310 MB | 3 MB | 298 MB | 88 MB |
+| It has caught up (5,000 requests/s) | 345 MB | 9 MB | 0 | all |
+
+One timeout covers both the absence and the catch-up, and a crash of the new process ends it early.
+
+## Result for controllers
+
+Four of 8 controllers were restarted in turn under `vireo` at 50,000 requests/s, each with 36 to
+49 MiB dirty, on a busy shared machine and before the load balancer existed. Each exited 2.2 to 4.1 s
+after its SIGTERM, and had 400 of its 512 homes back 3.7 to 3.9 s later. No write went through to the
+pool, no request failed, and the longest stall, a pool node's restart included, was 49 ms.
 
 ## Deleting a volume
 

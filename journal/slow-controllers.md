@@ -22,6 +22,10 @@ cures a single slow link.
 
 The share of such drains and the backoff count are in the map, so they hold whoever proposes.
 
+With `log-hot-spot` at saturation for 35 s, no controller of 8 was drained, neither on 32 shared cores
+(432,000 requests/s) nor with the whole cluster and the load on 2 cores (32,000 requests/s, median
+latency 133 ms). One that is paused for 400 ms at a time is drained after about 10 s.
+
 ## Not detected
 
 A controller whose loops run promptly but whose requests are slow, for example behind a link with

@@ -36,7 +36,8 @@ typedef struct symblock_error {
 
 typedef struct symblock_completion {
   void* user_data;
-  /* 0, or -ENODEV (volume deleted), -ESHUTDOWN (session closed), -ENOSPC or -EIO. */
+  /* 0, or -ENODEV (volume deleted), -ESHUTDOWN (session closed), -EACCES (no grant), -ENOSPC or
+   * -EIO. */
   int result;
 } symblock_completion;
 
@@ -52,8 +53,9 @@ SYMBLOCK_API int symblock_open_cluster(const char* config_path, symblock_cluster
 /* Close the cluster's queues and volumes first. NULL is ignored by all three close functions. */
 SYMBLOCK_API void symblock_close_cluster(symblock_cluster* cluster);
 
-/* Fails with -ENOENT if there is no volume `name`. The handle follows the volume through renames,
- * and never refers to a later volume of the same name. */
+/* Fails with -ENOENT if there is no volume `name`, and with -EACCES if the client file is a host's
+ * that has no such grant. The handle follows the volume through renames, and never refers to a later
+ * volume of the same name. */
 SYMBLOCK_API int symblock_open_volume(symblock_cluster* cluster, const char* name,
                                       symblock_volume** volume, symblock_error* error);
 /* Asks the cluster for the current size in bytes. Requests may use the new range afterward. */

@@ -1,11 +1,34 @@
 #include "cli/cluster_destage.hpp"
 #include "cli/command.hpp"
+#include "cli/command_error.hpp"
 #include "cli/output.hpp"
+#include "config/cluster_config.hpp"
+#include "config/key_file.hpp"
 
 namespace symblock {
+namespace {
+
+void add_rekey_command(CLI::App& noun) {
+  const auto path = std::make_shared<std::filesystem::path>();
+  CLI::App& command = *noun.add_subcommand("rekey", "Replace the key file of a stopped cluster");
+  command.add_option("--cluster-file", *path, "The cluster file")->type_name("FILE")->required();
+  command.add_flag("--revoke-all-keys")
+      ->description("Confirm that all client files become invalid")
+      ->required();
+  command.callback([path] {
+    const ClusterConfig config = require_success(load_cluster_config(*path));
+    require_success(save_cluster_key(config.key_path, config.cluster_id, generate_key()));
+    fmt::print(
+        "Wrote {}. Every node needs it before it starts, and every administrator and host needs a "
+        "new client file.\n",
+        config.key_path.string());
+  });
+}
+
+}  // namespace
 
 void add_cluster_commands(CLI::App& root, ClientOptions& client) {
-  CLI::App& noun = add_noun(root, "cluster", "Stop or resume the whole cluster");
+  CLI::App& noun = add_noun(root, "cluster", "Stop, resume or rekey the whole cluster");
   add_client_command(noun, "stop", "Destage everything, so that all machines can be powered off",
                      client, [](ClusterConnection& connection) {
                        destage_cluster(connection);
@@ -15,6 +38,7 @@ void add_cluster_commands(CLI::App& root, ClientOptions& client) {
                      [](ClusterConnection& connection) {
                        connection.apply_change({.operation = AdminOperation::kResumeCluster});
                      });
+  add_rekey_command(noun);
 }
 
 }  // namespace symblock

@@ -69,6 +69,10 @@ void recover_volumes(ClusterConnection& connection, const RecoverOptions& option
   if (options.accept_data_loss && options.volume_names.empty()) {
     throw UsageError("--accept-data-loss requires the names of the volumes");
   }
+  if (const std::string host_name = connection.get_host_name(); !host_name.empty()) {
+    throw CommandError("the command needs an administrator's client file, not that of host '{}'",
+                       host_name);
+  }
   const Json volumes = describe_affected_volumes(*connection.fetch_map(), options);
   if (options.accept_data_loss) {
     connection.apply_change(

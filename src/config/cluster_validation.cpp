@@ -1,7 +1,9 @@
 #include <absl/strings/ascii.h>
+#include <arpa/inet.h>
 #include <sys/un.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cerrno>
 #include <map>
@@ -30,6 +32,15 @@ bool is_valid_name(std::string_view name) {
          std::ranges::all_of(name, is_name_character);
 }
 
+// A client's address is compared as text.
+bool is_canonical_address(const std::string& address) {
+  const int family = address.find(':') == std::string::npos ? AF_INET : AF_INET6;
+  in6_addr binary{};
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return inet_pton(family, address.c_str(), &binary) == 1 &&
+         address == inet_ntop(family, &binary, text.data(), text.size());
+}
+
 // Keeps the first violation.
 class ClusterValidator {
  public:
@@ -48,6 +59,7 @@ class ClusterValidator {
       check_nbd(agent.nbd);
       check_metrics_endpoint(agent.metrics_endpoint);
     }
+    for (const auto& [address, host_name] : config.nbd_hosts) check_nbd_client(address, host_name);
     context_.clear();
     check_value(pool_domains.size() >= 2, "number of [[pool]] failure domains", pool_domains.size(),
                 "expected at least 2, since two copies never share a failure_domain");
@@ -167,6 +179,13 @@ class ClusterValidator {
     check_value(nbd.endpoint.host.size() <= kMaxPathLength, "nbd_listen",
                 format_endpoint_text(nbd.endpoint),
                 fmt::format("a socket path has at most {} bytes", kMaxPathLength));
+  }
+
+  void check_nbd_client(const std::string& address, const std::string& host_name) {
+    context_ = "nbd_client: ";
+    check_value(is_canonical_address(address), "address", address,
+                "expected a numeric IP address, with IPv6 in its shortest lowercase form");
+    check_value(is_valid_name(host_name), "host", host_name, "expected a host's name");
   }
 
   void check_controller(const ControllerConfig& controller) {

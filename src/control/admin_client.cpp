@@ -119,6 +119,7 @@ bool AdminClient::handle_message(Channel& /*channel*/, const Message& message) {
   is_channel_ready_ = true;
   failure_count_ = 0;
   last_failure_.clear();
+  denial_.clear();
   if (reply->token != 0) handle_reply(std::move(*reply));
   send_requests();
   return true;
@@ -166,22 +167,24 @@ void AdminClient::handle_close(Channel& channel, int error) {
     last_failure_ =
         fmt::format(" ({}:{}: {})", endpoint_.host, endpoint_.port, channel.get_close_reason());
   }
-  // A key that one controller refuses is refused by all.
-  if (error == EACCES || error == EKEYREVOKED) {
-    std::list<PendingRequest> refused_requests;
-    for (auto next = requests_.begin(); next != requests_.end();) {
-      const auto request = next++;
-      if (request->send_count == 0)
-        refused_requests.splice(refused_requests.end(), requests_, request);
-    }
-    for (const PendingRequest& request : refused_requests) {
-      request.callback(make_error(EACCES, "access denied{}", last_failure_));
-    }
-    return;
-  }
+  if (error == EACCES || error == EKEYREVOKED) denial_ = last_failure_;
+  if (requests_.empty()) return;
   // After a whole round of failures, the timer starts the next attempt.
-  if (!requests_.empty() && ++failure_count_ % std::max<size_t>(list_endpoints().size(), 1) != 0) {
+  if (++failure_count_ % std::max<size_t>(list_endpoints().size(), 1) != 0) {
     connect_next_controller();
+  } else if (!denial_.empty()) {
+    deny_unsent_requests();
+  }
+}
+
+// One controller may have the wrong key itself, so only a whole round of failures is a denial.
+void AdminClient::deny_unsent_requests() {
+  const auto error = make_error(EACCES, "access denied{}", std::exchange(denial_, {}));
+  std::list<PendingRequest> requests = std::exchange(requests_, {});
+  const auto is_unsent = [](const PendingRequest& request) { return request.send_count == 0; };
+  std::ranges::remove_copy_if(requests, std::back_inserter(requests_), is_unsent);
+  for (const PendingRequest& request : requests) {
+    if (is_unsent(request)) request.callback(error);
   }
 }
 

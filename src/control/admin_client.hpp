@@ -37,6 +37,7 @@ class AdminClient final : private MessageHandler {
 
   // `callback` runs once, from the event loop, and may submit requests but not destroy the client.
   // By then `store` has a map that includes the change. After ETIMEDOUT the outcome is unknown.
+  // EACCES means a refused key or a fenced host.
   // Concurrent requests take effect in any order.
   void submit(AdminRequest request, Duration timeout, Callback callback);
 
@@ -61,6 +62,7 @@ class AdminClient final : private MessageHandler {
   void check_timeouts();
   void complete_request(std::list<PendingRequest>::iterator request, Result<AdminReply> result);
   void handle_reply(AdminReply reply);
+  void deny_unsent_requests();
   void renew_sessions();
   [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
 
@@ -75,6 +77,7 @@ class AdminClient final : private MessageHandler {
   Endpoint endpoint_;         // Of the newest attempt.
   size_t failure_count_ = 0;  // Consecutive attempts without a reply.
   std::string last_failure_;
+  std::string denial_;  // The last failure of this round that was a refused key.
   std::unique_ptr<Registration> timeout_timer_;
   std::unique_ptr<Registration> renewal_timer_;
 };

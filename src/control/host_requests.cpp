@@ -20,7 +20,8 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
   const AdminOperation operation = request.operation;
   if (operation != AdminOperation::kFetchMap && operation != AdminOperation::kOpenSessions &&
       operation != AdminOperation::kCloseSessions && operation != AdminOperation::kRenewSessions) {
-    return make_error(EPERM, "the command needs an administrator's client file, not host {:?}'s",
+    return make_error(EPERM,
+                      "the command needs an administrator's client file, not that of host {:?}",
                       host.name);
   }
   std::erase_if(request.ids, [&](SessionId id) {

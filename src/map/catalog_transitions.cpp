@@ -124,7 +124,9 @@ Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name
     const size_t open_count =
         std::ranges::count(std::views::values(*map.sessions), *host_id, &Session::host_id);
     if (open_count + count > kMaxHostSessionCount) {
-      return make_error(ENOSPC, "cannot open {} sessions: host {:?} has {}, and its limit is {}",
+      return make_error(ENOSPC,
+                        "cannot open {} sessions: host {:?} has {}, and its limit is {}; "
+                        "fencing and unfencing it closes those of crashed processes",
                         count, host_name, open_count, kMaxHostSessionCount);
     }
   }

@@ -70,7 +70,8 @@ ClusterSettings make_settings() {
           .next_node_id = 6,
           .is_stopping = true,
           .stop_version = 16,
-          .dropped_receipt_version = 15};
+          .dropped_receipt_version = 15,
+          .next_host_id = 4};
 }
 
 }  // namespace
@@ -88,13 +89,23 @@ ClusterMap make_sample_map() {
                                .policy = WritePolicy::kWriteThrough,
                                .accepted_loss_version = 17},
                               {.id = 4, .name = "erased", .size = 512}}},
-      .sessions = {.entries = {{.id = kSampleSessionId, .owner_name = "host", .owner_node = 2}}},
+      .sessions = {.entries = {{.id = kSampleSessionId,
+                                .owner_name = "host",
+                                .owner_node = 2,
+                                .host_id = 3}}},
       .receipts = {.entries = {{.id = 77,
                                 .version = 37,
                                 .first_id = 4,
                                 .error = {.code = 17, .message = "the volume exists"}}}},
       .base_slices = {{.base_index = 0, .base_slice = make_first_base_slice()},
-                      {.base_index = 1, .base_slice = make_second_base_slice()}}};
+                      {.base_index = 1, .base_slice = make_second_base_slice()}},
+      .hosts = {.entries = {{.id = 3,
+                             .name = "host",
+                             .key_version = 14,
+                             .is_fenced = true,
+                             .grants = {{.volume_id = kSampleVolumeId,
+                                         .is_writable = true,
+                                         .since_version = 13}}}}}};
   ClusterMap map{.version = 40, .hash = 0x4a54, .settings = change.settings};
   const auto make_table = []<typename Entry>(const TableChange<Entry>& table_change) {
     auto table = std::make_shared<std::map<decltype(Entry::id), Entry>>();

@@ -9,7 +9,8 @@ import tomllib
 HEADER = struct.Struct("<IHHI")
 HELLO, HELLO_REPLY, CHALLENGE, PROOF, IO_REQUEST, IO_REPLY = 1, 2, 7, 8, 16, 17
 HOST_ROLE = 2
-READ, WRITE = 1, 2
+READ = 1
+PING_BODY = struct.pack("<52xB3x", 5)
 SESSION_CLOSED = 5
 TIMEOUT_SECONDS = 30
 

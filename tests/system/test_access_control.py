@@ -56,6 +56,22 @@ def test_wrong_and_revoked_credentials_are_refused(cluster):
     assert "was deleted" in run_refused(cluster, "volume", "list", "--config", new_path)
 
 
+def test_new_cluster_key_revokes_all_keys_and_keeps_the_data(start_cluster):
+    cluster = start_cluster(etcd_members=3)
+    data = create_filled_volume(cluster, "disk", MIB)
+    old_paths = [copy_config(cluster.config_path, "old.toml"), create_host(cluster, "db-1", "disk")]
+    cluster.stop()
+    cluster.run_command("cluster", "rekey", "--cluster-file", cluster.directory / "cluster.toml",
+                        "--revoke-all-keys")
+    cluster.start()
+    for path in old_paths:
+        assert "authentication failed" in run_refused(cluster, "volume", "list", "--config", path)
+    new_path = cluster.directory / "new.toml"
+    cluster.run_command("host", "rekey", "db-1", "-o", new_path)
+    cluster.run_command("volume", "show", "disk", "--config", new_path)
+    assert_contents(cluster, "disk", data)
+
+
 def test_key_files_are_private(cluster):
     key_path = cluster.directory / "cluster.key"
     cluster_path = cluster.directory / "cluster.toml"

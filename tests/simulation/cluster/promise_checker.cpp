@@ -201,6 +201,8 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
   switch (request.error) {
     case ENODEV:
       return deleted_volumes_.contains(request.volume.id);
+    case EACCES:
+      return request.may_be_denied;
     case ESHUTDOWN:
       return closed_sessions_.contains(request.session_id);
     case ENOSPC:

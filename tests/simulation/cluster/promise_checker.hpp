@@ -19,6 +19,7 @@ struct HostRequest : BlockRequest {
   MapVersion host_map_version = 0;  // At the invocation.
   // For a read of blocks whose loss was accepted: it must succeed, with any contents.
   bool is_unconstrained = false;
+  bool may_be_denied = false;  // Whether the host may lack a grant for it.
   std::function<void(const HostRequest&)> callback;
 
   history::EventTime invocation_time = 0;

@@ -65,7 +65,10 @@ class SimulatedHost::Instance final : public CompletionHandler {
 
  private:
   static Identity make_identity(const SimulatedHost& host) {
-    return {.cluster_id = kClusterId, .kind = PeerKind::kHost, .name = host.name_};
+    return {.cluster_id = kClusterId,
+            .kind = PeerKind::kHost,
+            .name = host.name_,
+            .credential = host.credential_};
   }
 
   void submit_admin_request(AdminRequest request, std::function<void(const AdminReply&)> callback) {

@@ -25,6 +25,8 @@ class SimulatedHost {
   // Each does nothing if the host is already in that state.
   void start();
   void kill();
+  // For the next start. The default reaches every volume.
+  void set_credential(const Credential& credential) { credential_ = credential; }
 
   [[nodiscard]] bool is_running() const { return instance_ != nullptr; }
   // Whether it has opened its session.
@@ -55,6 +57,7 @@ class SimulatedHost {
   Environment& environment_;
   PromiseChecker& checker_;
   std::string name_;
+  Credential credential_;
   std::vector<SessionId> unclosed_sessions_;
   std::vector<RequestPointer> pending_requests_;
   std::unique_ptr<Instance> instance_;

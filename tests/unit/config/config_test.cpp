@@ -133,6 +133,10 @@ TEST_F(ConfigTest, ErrorsNameTheKeyAndTheValue) {
        "failure domains = 1: expected at least 2"},
       {"data_dir = \"controller-1\"", "data_dir = \"./etcd-1/\"", "'etcd-1' already uses it"},
       {"\"/srv/pool\"", "\"~/pool\"", "pool.data_dir = \"~/pool\": expected an absolute path"},
+      {"[[agent]]", "[[nbd_client]]\naddress = 'FD00::1'\nhost = 'db'\n[[agent]]",
+       "address = FD00::1: expected a numeric"},
+      {"[[agent]]", "[[nbd_client]]\naddress = 'fd00::1'\nhost = ''\n[[agent]]",
+       "host = : expected a host's name"},
       {"[[agent]]", "[agent]", "agent = {...}: expected [[agent]] tables"},
       {"[[agent]]", "[[agent", "cluster.toml:35: invalid TOML"},
   };

@@ -13,7 +13,10 @@ namespace symblock {
 PeerProbe::PeerProbe(ControlContext& context)
     : context_(context),
       messenger_(context.reactor, context.store,
-                 {.cluster_id = context.options.cluster_id, .name = context.node.name}, *this) {}
+                 {.cluster_id = context.options.cluster_id,
+                  .name = context.node.name,
+                  .credential = context.options.credential},
+                 *this) {}
 
 PeerProbe::Outcome PeerProbe::poll_nodes(std::span<const NodeId> nodes) {
   if (messenger_.get_map() != context_.get_map()) return Outcome::kPending;

@@ -35,6 +35,13 @@ def test_workloads_repeat_on_one_cluster_and_leave_other_volumes_alone(cluster):
     assert Disk(cluster.get_volume_uri("bench-0")).read(4096) == b"x" * 4096
 
 
+def test_rate_changes_at_the_given_time(cluster):
+    report = run_bench(cluster, "uniform", "--rate", 100, "--rate-change", 0.25, 2000,
+                       "--rate-change", 0.5, 100)
+    # 575 requests are expected. 1,500 more would arrive at a constant 2,000 per second.
+    assert 200 < report["count"] < 800
+
+
 @pytest.mark.parametrize("role", [None, "agent", "controller"])
 def test_saturation_history_passes_the_checker(cluster, scratch_directory, role):
     history_path = scratch_directory / "history"
@@ -83,6 +90,8 @@ def test_bad_input_is_refused_and_leaves_no_volume(cluster, scratch_directory):
     missing_path = scratch_directory / "missing" / "file"
     for arguments, status, message in (
             (["--rate", "nan"], 2, "nan"),
+            (["--rate", "5", "--rate-change", "1", "5", "--rate-change", "2", "0"], 2, "expected 1"),
+            (["--rate-change", "1", "5"], 2, "requires --rate"),
             (["--threads", "0"], 2, "--threads"),
             (["--set", "write_fraction=2"], 1, "write_fraction = 2"),
             (["--set", "data_size=1T"], 1, "exceed the pool"),

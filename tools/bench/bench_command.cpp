@@ -64,8 +64,14 @@ void add_load_options(CLI::App& command, BenchOptions& options, CLI::Option* wor
   const auto add_option = [&](const char* name, auto& value, const char* type, const char* help) {
     return command.add_option(name, value, help)->type_name(type)->needs(workload);
   };
-  add_option("--rate", options.rate, "OPS", "Offered requests per second (default: saturation)")
-      ->check(make_range_validator(1, 1e9));
+  CLI::Option* rate =
+      add_option("--rate", options.rate, "OPS", "Offered requests per second (default: saturation)")
+          ->check(make_range_validator(1, 1e9));
+  add_option("--rate-change", options.rate_changes, "SECONDS OPS",
+             "Offer another rate from that measured time on")
+      ->needs(rate)
+      ->check(make_range_validator(0, kMaxSeconds).application_index(0))
+      ->check(make_range_validator(1, 1e9).application_index(1));
   add_option("--duration", options.duration_seconds, "SECONDS", "Measured time (default: 60)")
       ->check(make_range_validator(0.1, kMaxSeconds));
   add_option("--warmup", options.warmup_seconds, "SECONDS", "Unmeasured time before that")

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace symblock::bench {
@@ -20,7 +21,8 @@ struct BenchOptions {
   std::optional<uint32_t> volume_count;
   std::optional<uint32_t> thread_count;
   std::optional<uint64_t> seed;
-  double rate = 0;  // 0 measures saturation.
+  double rate = 0;                                      // 0 measures saturation.
+  std::vector<std::pair<double, double>> rate_changes;  // Measured seconds, and the new rate.
   double duration_seconds = 60;
   std::optional<uint32_t> warmup_seconds;
   double timeout_seconds = 60;

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
+#include <numeric>
 
 #include "base/types.hpp"
 
@@ -14,9 +15,7 @@ namespace symblock::bench {
 class LatencyHistogram {
  public:
   void add_sample(Duration latency) {
-    const auto value = static_cast<uint64_t>(std::max(latency, Duration{}).count());
-    const auto shift = static_cast<unsigned>(std::bit_width(value >> (kPrecisionBits + 1)));
-    ++buckets_[(size_t{shift} << kPrecisionBits) + (value >> shift)];
+    ++buckets_[get_bucket_index(latency)];
     ++count_;
     maximum_ = std::max(maximum_, latency);
   }
@@ -32,6 +31,11 @@ class LatencyHistogram {
   [[nodiscard]] uint64_t get_count() const { return count_; }
   [[nodiscard]] Duration get_maximum() const { return maximum_; }
 
+  // Includes samples that are up to 1/64 below `limit`.
+  [[nodiscard]] uint64_t count_samples_above(Duration limit) const {
+    return std::reduce(buckets_.begin() + get_bucket_index(limit), buckets_.end());
+  }
+
   // Returns 0 without samples.
   [[nodiscard]] Duration get_quantile(double quantile) const {
     const auto rank = static_cast<uint64_t>(std::ceil(quantile * static_cast<double>(count_)));
@@ -44,6 +48,12 @@ class LatencyHistogram {
 
  private:
   static constexpr unsigned kPrecisionBits = 6;
+
+  static size_t get_bucket_index(Duration latency) {
+    const auto value = static_cast<uint64_t>(std::max(latency, Duration{}).count());
+    const auto shift = static_cast<unsigned>(std::bit_width(value >> (kPrecisionBits + 1)));
+    return (size_t{shift} << kPrecisionBits) + (value >> shift);
+  }
 
   std::array<uint64_t, (64 - kPrecisionBits) << kPrecisionBits> buckets_{};
   uint64_t count_ = 0;

@@ -103,9 +103,12 @@ Result<Json> LoadDriver::measure_traffic(const Workload& workload) {
     sources.push_back(&generators.emplace_back(workload, layout_, log_position, seed));
   }
 
-  Phase phase{.start_time = read_clock(),
-              .rate = options_.rate / static_cast<double>(workers_.size()),
-              .max_in_flight_bytes = kMaxTrafficBytes};
+  Phase phase{.start_time = read_clock(), .max_in_flight_bytes = kMaxTrafficBytes};
+  const auto thread_count = static_cast<double>(workers_.size());
+  if (options_.rate > 0) phase.rates[Duration{}] = options_.rate / thread_count;
+  for (const auto& [seconds, rate] : options_.rate_changes) {
+    phase.rates[workload.warmup + convert_seconds(seconds)] = rate / thread_count;
+  }
   const Timestamp measure_time = phase.start_time + workload.warmup;
   phase.end_time = measure_time + convert_seconds(options_.duration_seconds);
 

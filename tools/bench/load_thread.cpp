@@ -64,17 +64,23 @@ bool LoadThread::send_due_requests(RequestSource& source, Timestamp now) {
   // The count bounds the loop when every submission fails at once.
   for (uint32_t count = 0; count < phase_->max_in_flight_count && can_send(); ++count) {
     Timestamp intended_time = now;
-    if (phase_->rate > 0) {
+    if (!phase_->rates.empty()) {
       intended_time = phase_->start_time + std::chrono::ceil<Duration>(next_send_offset_);
       if (intended_time > now) break;
-      next_send_offset_ +=
-          std::chrono::duration<double>(std::exponential_distribution(phase_->rate)(random_));
+      schedule_next_request();
     }
     const auto plan = source.generate_request(intended_time - phase_->start_time);
     if (!plan) return false;
     send_request(*plan, intended_time, now);
   }
   return true;
+}
+
+void LoadThread::schedule_next_request() {
+  const auto next_change =
+      phase_->rates.upper_bound(std::chrono::ceil<Duration>(next_send_offset_));
+  const double rate = std::prev(next_change)->second;
+  next_send_offset_ += std::chrono::duration<double>(std::exponential_distribution(rate)(random_));
 }
 
 std::vector<LoadThread::Request*>& LoadThread::get_free_list(uint32_t length) {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <random>
 #include <string>
@@ -29,7 +30,9 @@ struct Phase {
   Duration timeout{};
 
   // Per thread.
-  double rate = 0;  // Poisson arrivals per second. With 0, only the limits below apply.
+  // Poisson arrivals per second, by the time since start_time at which each rate begins. The first
+  // begins at 0. Without any, only the limits below apply.
+  std::map<Duration, double> rates;
   uint32_t max_in_flight_count = 0;
   uint64_t max_in_flight_bytes = 0;  // The last request may exceed it.
 };
@@ -72,6 +75,7 @@ class LoadThread final : private CompletionHandler {
   [[nodiscard]] bool can_send() const;
   // Returns false once `source` has ended.
   bool send_due_requests(RequestSource& source, Timestamp now);
+  void schedule_next_request();
   void send_request(const RequestPlan& plan, Timestamp intended_time, Timestamp now);
   std::vector<Request*>& get_free_list(uint32_t length);
   void publish_window(WindowCollector& collector, bool is_last);

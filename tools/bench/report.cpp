@@ -47,7 +47,9 @@ Json describe_window(const Window& window, Duration length) {
   };
   Json fields{{"ops_per_second", compute_rate(window.operation_count)},
               {"bytes_per_second", compute_rate(window.byte_count)}};
-  fields.update(describe_latency(window.merge_latencies()));
+  const LatencyHistogram latencies = window.merge_latencies();
+  fields.update(describe_latency(latencies));
+  fields["count_above_1ms"] = latencies.count_samples_above(std::chrono::milliseconds(1));
   fields["longest_stall_us"] = convert_to_microseconds(window.longest_stall);
   fields["io_errors"] = window.error_count;
   fields["wrong_answers"] = window.wrong_answer_count;

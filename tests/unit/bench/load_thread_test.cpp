@@ -130,6 +130,8 @@ TEST(LatencyHistogramTest, BoundsQuantilesFromAbove) {
     EXPECT_GE(actual, expected);
     EXPECT_LE(actual, expected + (expected / 64));
   }
+  EXPECT_GE(histogram.count_samples_above(Duration(90'000)), 10'000);
+  EXPECT_LE(histogram.count_samples_above(Duration(90'000)), 10'000 + (90'000 / 64));
   histogram.add_sample(Duration::max());
   EXPECT_EQ(histogram.get_quantile(1), Duration::max());
 }

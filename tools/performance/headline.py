@@ -1,0 +1,86 @@
+"""Finds the highest offered rate of `vireo` at which p99 stays within 1 ms.
+
+A trial starts a cluster, offers one rate, and destroys the home of the log in the middle of the
+run. It passes if p99 is within the limit both before the crash and from 5 s after it. The transport
+ceiling is searched by the same rule, without a crash. Prints one line of JSON per trial, and one
+with the result of each search.
+
+Usage: PYTHONPATH=tools python3 -m performance.headline
+"""
+
+import argparse
+import functools
+import math
+from collections.abc import Callable
+from typing import Any
+
+from performance.measurement import (create_parser, format_host_options, plan_crash, print_json,
+                                     run_bench, run_ceiling, select_fields, start_cluster)
+
+MAX_P99_MICROSECONDS = 1000
+RECOVERY_SECONDS = 5
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = create_parser(__doc__)
+    parser.add_argument("--duration", type=int, default=30,
+                        help="the seconds that count before the crash, and again after it")
+    parser.add_argument("--min-rate", type=int, default=25_000)
+    parser.add_argument("--max-rate", type=int, default=800_000)
+    parser.add_argument("--trials", type=int, default=6, help="per search")
+    parser.add_argument("--systems", nargs="+", choices=["symblock", "ceiling"],
+                        default=["symblock", "ceiling"])
+    return parser.parse_args()
+
+
+def compute_percent_above_limit(windows: list[Any]) -> float:
+    slow_count: int = sum(window["count_above_1ms"] for window in windows)
+    count: int = sum(window["count"] for window in windows)
+    return 100 * slow_count / count if count else 100
+
+
+def try_cluster(arguments: argparse.Namespace, rate: int) -> dict[str, Any]:
+    duration = arguments.duration
+    with start_cluster(arguments) as cluster:
+        report = run_bench(cluster, ["--workload=vireo", f"--rate={rate}",
+                                     f"--duration={2 * duration + RECOVERY_SECONDS}",
+                                     *format_host_options(arguments)],
+                           plan_crash(cluster, duration)[1])
+    percents = [compute_percent_above_limit(windows) for windows in
+                (report["windows"][:duration], report["windows"][duration + RECOVERY_SECONDS:])]
+    return {"passed": max(percents) <= 1 and report["io_errors"] == 0,
+            "percent_above_1ms": [round(percent, 2) for percent in percents],
+            **select_fields(report, "p50_us", "longest_stall_us", "io_errors", "steal_fraction")}
+
+
+def try_ceiling(arguments: argparse.Namespace, rate: int) -> dict[str, Any]:
+    report = run_ceiling(arguments, rate, is_polling=True)
+    return {"passed": report["p99_us"] <= MAX_P99_MICROSECONDS,
+            **select_fields(report, "p50_us", "p99_us")}
+
+
+def search_rate(system: str, try_rate: Callable[[int], dict[str, Any]],
+                arguments: argparse.Namespace) -> int | None:
+    """Bisects on a logarithmic scale. Returns the highest rate that passed, if any did."""
+    low, high = arguments.min_rate, arguments.max_rate
+    highest_rate = None
+    for _ in range(arguments.trials):
+        rate = int(round(math.sqrt(low * high), -3))
+        trial = try_rate(rate)
+        print_json({"system": system, "rate": rate, **trial})
+        if trial["passed"]:
+            low = highest_rate = rate
+        else:
+            high = rate
+    return highest_rate
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    for system in arguments.systems:
+        try_rate = functools.partial(try_ceiling if system == "ceiling" else try_cluster, arguments)
+        print_json({"system": system, "highest_rate": search_rate(system, try_rate, arguments)})
+
+
+if __name__ == "__main__":
+    main()

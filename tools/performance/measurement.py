@@ -1,0 +1,83 @@
+"""What the drivers share: the cluster's shape, and runs of `symblock bench` and of the ceiling."""
+
+import argparse
+import contextlib
+import json
+import subprocess
+import tempfile
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from fault_campaign.target import Target
+from harness import Cluster, ClusterOptions, find_binary
+
+CEILING_SECONDS = 10
+
+
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, allow_abbrev=False)
+    parser.add_argument("--controllers", type=int, default=8)
+    parser.add_argument("--shards", type=int, default=1, help="per controller")
+    parser.add_argument("--cache-size", default="1G", help="per controller")
+    parser.add_argument("--hosts", type=int, default=600)
+    parser.add_argument("--threads", type=int, default=8, help="that run the hosts")
+    return parser
+
+
+@contextlib.contextmanager
+def start_cluster(arguments: argparse.Namespace) -> Iterator[Target]:
+    """The pool's files are in $TMPDIR."""
+    options = ClusterOptions(controllers=arguments.controllers, shards=arguments.shards,
+                             cache_size=arguments.cache_size, pool_shards=None, pool_capacity=None,
+                             etcd_members=None, slices=None)
+    with (tempfile.TemporaryDirectory() as directory,
+          Target(Path(directory), options, None) as cluster):
+        yield cluster
+
+
+def format_host_options(arguments: argparse.Namespace) -> list[str]:
+    return [f"--hosts={arguments.hosts}", f"--threads={arguments.threads}"]
+
+
+def run_bench(cluster: Cluster, options: Sequence[object],
+              actions: Mapping[int, Callable[[], object]] | None = None) -> Any:
+    """Returns the report. Calls actions[N] once N seconds have been measured."""
+    command = [str(word) for word in (find_binary(), "bench", "--json", "--progress=json", *options)]
+    pending_actions = dict(actions or {})
+    messages = []
+    with tempfile.TemporaryFile() as report_file:
+        with subprocess.Popen(command, env=cluster.get_environment(), stdout=report_file,
+                              stderr=subprocess.PIPE, text=True) as bench:
+            for line in bench.stderr or ():
+                if '"measure"' not in line:
+                    messages.append(line)
+                elif action := pending_actions.pop(round(json.loads(line)["elapsed_seconds"]), None):
+                    action()
+        if bench.returncode != 0:
+            raise SystemExit(f"bench exited with status {bench.returncode}:\n"
+                             + "".join(messages[-10:]))
+        report_file.seek(0)
+        return json.load(report_file)
+
+
+def run_ceiling(arguments: argparse.Namespace, rate: int, is_polling: bool) -> Any:
+    command = [find_binary().with_name("transport_ceiling"),
+               arguments.controllers * arguments.shards, arguments.threads, arguments.hosts,
+               rate, CEILING_SECONDS, 1, int(is_polling)]
+    return json.loads(subprocess.check_output([str(word) for word in command]))
+
+
+def plan_crash(cluster: Target, second: int) -> tuple[list[str], dict[int, Callable[[], object]]]:
+    """Returns a list that will name the home of the log, and the actions that destroy that node."""
+    victims: list[str] = []
+    return victims, {second - 1: lambda: victims.append(cluster.find_log_copies()[0]),
+                     second: lambda: cluster.destroy_nodes(*victims)}
+
+
+def select_fields(report: Any, *names: str) -> dict[str, Any]:
+    return {name: report[name] for name in names}
+
+
+def print_json(value: object) -> None:
+    print(json.dumps(value, separators=(",", ":")), flush=True)

@@ -90,7 +90,7 @@ def test_bad_input_is_refused_and_leaves_no_volume(cluster, scratch_directory):
     missing_path = scratch_directory / "missing" / "file"
     for arguments, status, message in (
             (["--rate", "nan"], 2, "nan"),
-            (["--rate", "5", "--rate-change", "1", "5", "--rate-change", "2", "0"], 2, "expected 1"),
+            (["--rate=5", "--rate-change", "1", "5", "--rate-change", "2", "0"], 2, "expected 1"),
             (["--rate-change", "1", "5"], 2, "requires --rate"),
             (["--threads", "0"], 2, "--threads"),
             (["--set", "write_fraction=2"], 1, "write_fraction = 2"),

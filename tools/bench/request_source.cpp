@@ -113,7 +113,7 @@ void TrafficGenerator::choose_range(uint64_t region_offset, uint64_t region_size
   if (length < workload_.max_request_size) {
     length <<= generate_below(std::bit_width(workload_.max_request_size / length));
   }
-  uint64_t alignment = std::min<uint64_t>(length, kBlockSize);
+  uint64_t alignment = std::min(length, workload_.max_alignment);
   if (workload_.unaligned_fraction > 0 && generate_fraction() < workload_.unaligned_fraction) {
     alignment = kSectorSize;
     if (length > workload_.min_request_size) {

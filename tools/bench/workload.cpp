@@ -106,6 +106,8 @@ void read_keys(TableReader& reader, Workload& workload) {
   keys.read_number("write_fraction", workload.write_fraction);
   keys.read_size("min_request_size", workload.min_request_size, kMaxRequestSize);
   keys.read_size("max_request_size", workload.max_request_size, kMaxRequestSize);
+  keys.read_size("max_alignment", workload.max_alignment, kMaxRequestSize);
+  keys.check_key("max_alignment", workload.max_alignment >= kBlockSize, "expected at least 4 KiB");
   keys.read_number("unaligned_fraction", workload.unaligned_fraction);
   keys.read_number("volume_zipf_exponent", workload.volume_zipf_exponent, 0, 10);
   keys.read_number("hot_data_fraction", workload.hot_data_fraction);

@@ -26,6 +26,7 @@ struct Workload {
   double write_fraction = 0.7;  // Of all requests, the log's included.
   uint64_t min_request_size = kBlockSize;
   uint64_t max_request_size = kBlockSize;
+  uint64_t max_alignment = kBlockSize;  // A request is aligned to its size, up to this.
   double unaligned_fraction = 0;
 
   double volume_zipf_exponent = 0;

@@ -43,7 +43,7 @@ def format_host_options(arguments: argparse.Namespace) -> list[str]:
 def run_bench(cluster: Cluster, options: Sequence[object],
               actions: Mapping[int, Callable[[], object]] | None = None) -> Any:
     """Returns the report. Calls actions[N] once N seconds have been measured."""
-    command = [str(word) for word in (find_binary(), "bench", "--json", "--progress=json", *options)]
+    command = [str(find_binary()), "bench", "--json", "--progress=json", *map(str, options)]
     pending_actions = dict(actions or {})
     messages = []
     with tempfile.TemporaryFile() as report_file:
@@ -52,8 +52,8 @@ def run_bench(cluster: Cluster, options: Sequence[object],
             for line in bench.stderr or ():
                 if '"measure"' not in line:
                     messages.append(line)
-                elif action := pending_actions.pop(round(json.loads(line)["elapsed_seconds"]), None):
-                    action()
+                elif (second := round(json.loads(line)["elapsed_seconds"])) in pending_actions:
+                    pending_actions.pop(second)()
         if bench.returncode != 0:
             raise SystemExit(f"bench exited with status {bench.returncode}:\n"
                              + "".join(messages[-10:]))

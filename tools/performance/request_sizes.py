@@ -1,12 +1,13 @@
 """Measures the library, the agent and the controllers' NBD ports from 512 B to 1 MiB.
 
-Each of --threads hosts runs `uniform` with a deep queue. Prints one line of JSON per access path,
-for performance.plot. Unknown options go to `symblock bench`.
+The hosts run `uniform` with deep queues, and align each request to its size. Prints one line of
+JSON per access path, for performance.plot. Unknown options go to `symblock bench`.
 
 Usage: PYTHONPATH=tools python3 -m performance.request_sizes
 """
 
-from performance.measurement import create_parser, print_json, run_bench, start_cluster
+from performance.measurement import (create_parser, format_host_options, print_json, run_bench,
+                                     start_cluster)
 
 ACCESS_PATHS = ["library", "agent", "controller"]
 # Per thread.
@@ -25,8 +26,8 @@ def main() -> None:
     with start_cluster(arguments) as cluster:
         for path in arguments.paths:
             reports = [run_bench(cluster, [
-                "--workload=uniform", f"--hosts={arguments.hosts}", f"--threads={arguments.threads}",
-                "--volumes=4", "--warmup=1", f"--duration={arguments.duration}",
+                "--workload=uniform", *format_host_options(arguments), "--volumes=4", "--warmup=1",
+                f"--duration={arguments.duration}", "--set=max_alignment=1M",
                 f"--set=min_request_size={size}", f"--set=max_request_size={size}",
                 f"--queue-depth={min(MAX_QUEUE_DEPTH, MAX_QUEUE_BYTES // size)}",
                 *(f"--nbd={node.nbd_uri}" for node in cluster.get_nodes(path)), *bench_options])

@@ -51,7 +51,7 @@ class Client {
   // past the end of the volume, ENODEV, or ESHUTDOWN. Unfinished requests have no mutual order.
   Result<void> submit(BlockRequest& request);
 
-  // Opens a connection to every controller shard, so that no request waits for a handshake.
+  // Opens a connection to every controller shard, so that no small request waits for a handshake.
   void connect_all();
 
   [[nodiscard]] SessionId get_session_id() const;

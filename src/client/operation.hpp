@@ -11,6 +11,10 @@
 
 namespace symblock {
 
+// An operation that costs more credits uses a second connection to its shard, so that small ones
+// wait neither for its credits nor for its bytes (journal/large-requests.md).
+inline constexpr uint32_t kMaxSmallCost = 16 * kBlockSize;
+
 using OperationHook =
     boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
 
@@ -31,6 +35,7 @@ struct Operation : OperationHook {
   [[nodiscard]] bool is_mutation() const {
     return type == IoOperation::kWrite || type == IoOperation::kTrim;
   }
+  [[nodiscard]] bool is_bulk() const { return get_request_cost(type, length) > kMaxSmallCost; }
 };
 
 using OperationList =

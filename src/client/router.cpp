@@ -33,7 +33,9 @@ void Router::connect_all() {
   if (is_connect_all_pending_) return;
   for (const auto& [id, node] : *map_->nodes) {
     if (node.role != NodeRole::kController || !node.is_up) continue;
-    for (uint32_t index = 0; index < node.shard_count; ++index) send_ping(get_link({id, index}));
+    for (uint32_t index = 0; index < node.shard_count; ++index) {
+      send_ping(get_link({id, index}, false));
+    }
   }
 }
 
@@ -52,7 +54,7 @@ void Router::route(Operation& operation) {
     operation.home = slice.home->shard;
   }
 
-  Link* link = &get_link(operation.home);
+  Link* link = &get_link(operation.home, operation.is_bulk());
   if (link->failure_count != 0) link = choose_forwarder(operation);
   if (link == nullptr) return defer(operation, silence_ticks_);
   if (link->waiting.empty() && has_credits(*link, operation)) {
@@ -70,8 +72,9 @@ void Router::split_at_slice(Operation& operation, uint32_t block_count) {
   route(handler_.split_operation(operation, length));
 }
 
-Router::Link& Router::get_link(ShardId shard) {
-  Link*& link = links_by_shard_[uint64_t{shard.node} << 32 | shard.index];
+Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
+  Link*& link =
+      links_by_shard_[uint64_t{shard.node} << 32 | shard.index << 1 | (is_bulk ? 1U : 0U)];
   if (link == nullptr) {
     link = &links_.emplace_back();
     link->shard = shard;

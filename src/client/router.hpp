@@ -45,7 +45,7 @@ class Router final : private MessageHandler {
   ClientMetrics& get_metrics() { return metrics_; }
 
  private:
-  // The state of the connection to one controller shard.
+  // The state of one connection to a controller shard: for small or for bulk operations.
   struct Link {
     Channel* channel = nullptr;
     uint32_t outstanding_count = 0;
@@ -75,7 +75,7 @@ class Router final : private MessageHandler {
   void route(Operation& operation);
   // Routes the part of `operation` after its first `block_count` blocks separately.
   void split_at_slice(Operation& operation, uint32_t block_count);
-  Link& get_link(ShardId shard);
+  Link& get_link(ShardId shard, bool is_bulk);
   Channel& get_channel(Link& link);
   [[nodiscard]] bool has_credits(const Link& link, const Operation& operation) const;
   void send_operation(Link& link, Operation& operation);

@@ -148,7 +148,8 @@ bool Router::is_route_current(const Attempt& attempt) {
   const Slice& slice =
       map_->get_slice(get_routing_key(operation.request->volume.id, operation.offset / kBlockSize));
   if (!slice.home || slice.home->shard != operation.home) return false;
-  return attempt.link->shard == operation.home || get_link(operation.home).failure_count != 0;
+  return attempt.link->shard == operation.home ||
+         get_link(operation.home, operation.is_bulk()).failure_count != 0;
 }
 
 // Each attempt of an operation prefers another controller. Returns null if none is reachable.
@@ -156,7 +157,8 @@ Router::Link* Router::choose_forwarder(const Operation& operation) {
   const uint64_t rotation = IntegerHash{}(session_id_) / 2 + operation.attempt_count;
   for (const Node* node : list_controllers(*map_, rotation)) {
     if (!node->is_up || node->id == operation.home.node) continue;
-    Link& link = get_link({node->id, operation.home.index % node->shard_count});
+    Link& link =
+        get_link({node->id, operation.home.index % node->shard_count}, operation.is_bulk());
     if (link.failure_count != 0) continue;
     record_probe("client.sent_through_forwarder");
     return &link;

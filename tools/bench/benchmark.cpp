@@ -12,6 +12,7 @@
 
 #include "base/units.hpp"
 #include "bench/state_file.hpp"
+#include "client/operation.hpp"
 
 namespace symblock::bench {
 namespace {
@@ -52,7 +53,12 @@ Result<void> Benchmark::run_workload(const Workload& workload) {
   set_host_count(workload.host_count);
   const auto layout = plan_data(workload);
   if (!layout) return tl::unexpected(layout.error());
-  if (auto checked = check_open_file_limit(layout->volume_sizes.size()); !checked) return checked;
+  const bool has_bulk_requests =
+      std::max(workload.max_request_size, workload.log_write_size) > kMaxSmallCost;
+  if (auto checked = check_open_file_limit(layout->volume_sizes.size(), has_bulk_requests);
+      !checked) {
+    return checked;
+  }
   const auto volume_ids = create_volumes(workload, *layout);
   if (!volume_ids) return combine_results(tl::unexpected(volume_ids.error()), delete_volumes());
 
@@ -115,7 +121,7 @@ Result<void> Benchmark::verify_kept_volumes() {
     volume_names_.push_back(volume->name);
   }
   set_host_count(options_.thread_count.value_or(choose_thread_count()));
-  if (auto checked = check_open_file_limit(volume_names_.size()); !checked) return checked;
+  if (auto checked = check_open_file_limit(volume_names_.size(), false); !checked) return checked;
 
   Verifier verifier(std::move(*state));
   uint64_t verified_size = 0;
@@ -165,14 +171,15 @@ Result<DataLayout> Benchmark::plan_data(const Workload& workload) {
   return layout;
 }
 
-Result<void> Benchmark::check_open_file_limit(size_t volume_count) {
+Result<void> Benchmark::check_open_file_limit(size_t volume_count, bool has_bulk_requests) {
   uint64_t shard_count = 0;
   for (const auto& [id, node] : *admin_.get_store().get_map()->nodes) {
     if (node.role == NodeRole::kController) shard_count += node.shard_count;
   }
   const bool uses_nbd = !options_.nbd_uris.empty();
-  const uint64_t connection_count =
-      uses_nbd ? uint64_t{thread_count_} * volume_count : host_count_ * shard_count;
+  const uint64_t connection_count = uses_nbd
+                                        ? uint64_t{thread_count_} * volume_count
+                                        : host_count_ * shard_count * (has_bulk_requests ? 2 : 1);
   const uint64_t other_file_count = 32 + (uint64_t{4} * thread_count_);
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

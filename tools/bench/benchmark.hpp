@@ -23,7 +23,7 @@ class Benchmark {
   using Stages = std::function<Result<void>(LoadDriver&)>;
 
   Result<DataLayout> plan_data(const Workload& workload);
-  Result<void> check_open_file_limit(size_t volume_count);
+  Result<void> check_open_file_limit(size_t volume_count, bool has_bulk_requests);
   Result<std::vector<VolumeId>> create_volumes(const Workload& workload, const DataLayout& layout);
   Result<void> delete_volumes();
   Result<std::vector<std::unique_ptr<Transport>>> create_transports();

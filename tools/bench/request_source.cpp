@@ -5,9 +5,13 @@
 #include <cmath>
 
 #include "base/hash.hpp"
+#include "client/operation.hpp"
 
 namespace symblock::bench {
 namespace {
+
+// Longer requests would make every host open a second connection to each shard.
+constexpr uint32_t kScanLength = kMaxSmallCost;
 
 double convert_to_fraction(uint64_t bits) { return static_cast<double>(bits >> 11) * 0x1p-53; }
 
@@ -28,19 +32,19 @@ uint64_t compute_hot_data_size(const Workload& workload, uint64_t volume_size) {
 }  // namespace
 
 VolumeScan::VolumeScan(const DataLayout& layout, RequestClass request_class)
-    : layout_(layout), request_class_(request_class), first_extents_{0} {
+    : layout_(layout), request_class_(request_class), first_indexes_{0} {
   for (const uint64_t size : layout.volume_sizes) {
-    first_extents_.push_back(first_extents_.back() + ((size + kExtentSize - 1) / kExtentSize));
+    first_indexes_.push_back(first_indexes_.back() + ((size + kScanLength - 1) / kScanLength));
   }
 }
 
 std::optional<RequestPlan> VolumeScan::generate_request(Duration /*elapsed*/) {
-  const uint64_t extent = next_extent_++;
-  if (extent >= first_extents_.back()) return std::nullopt;
-  const auto volume_index = static_cast<uint32_t>(std::ranges::upper_bound(first_extents_, extent) -
-                                                  first_extents_.begin() - 1);
-  const uint64_t offset = (extent - first_extents_[volume_index]) * kExtentSize;
-  const auto length = std::min<uint64_t>(kExtentSize, layout_.volume_sizes[volume_index] - offset);
+  const uint64_t index = next_index_++;
+  if (index >= first_indexes_.back()) return std::nullopt;
+  const auto volume_index = static_cast<uint32_t>(std::ranges::upper_bound(first_indexes_, index) -
+                                                  first_indexes_.begin() - 1);
+  const uint64_t offset = (index - first_indexes_[volume_index]) * kScanLength;
+  const auto length = std::min<uint64_t>(kScanLength, layout_.volume_sizes[volume_index] - offset);
   return RequestPlan{request_class_, volume_index, offset, static_cast<uint32_t>(length)};
 }
 

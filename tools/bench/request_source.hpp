@@ -30,7 +30,7 @@ class RequestSource {
   virtual std::optional<RequestPlan> generate_request(Duration elapsed) = 0;
 };
 
-// Reads or writes every extent of every volume once. Threads share one scan.
+// Reads or writes every volume once, in order. Threads share one scan.
 class VolumeScan final : public RequestSource {
  public:
   VolumeScan(const DataLayout& layout, RequestClass request_class);
@@ -39,8 +39,8 @@ class VolumeScan final : public RequestSource {
  private:
   const DataLayout& layout_;
   RequestClass request_class_;
-  std::vector<uint64_t> first_extents_;  // Of each volume, and then the total.
-  std::atomic<uint64_t> next_extent_{0};
+  std::vector<uint64_t> first_indexes_;  // Of each volume's requests, and then the total.
+  std::atomic<uint64_t> next_index_{0};
 };
 
 // One thread's endless traffic. Threads share `log_position`, which keeps the log sequential.

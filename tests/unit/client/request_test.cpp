@@ -61,10 +61,10 @@ TEST_F(RequestTest, WriteIsSentWholeAndReadIsSplitAtExtents) {
   ASSERT_EQ(wait_for_completion(read), 0);
   EXPECT_EQ(read.data, write.data);
   EXPECT_THAT(list_received_ranges(),
-              ElementsAre(Range{IoOperation::kWrite, kOffset, kLength},
-                          Range{IoOperation::kRead, kOffset, 1536},
-                          Range{IoOperation::kRead, kExtentSize, kExtentSize},
-                          Range{IoOperation::kRead, 2 * kExtentSize, 512}));
+              testing::UnorderedElementsAre(Range{IoOperation::kWrite, kOffset, kLength},
+                                            Range{IoOperation::kRead, kOffset, 1536},
+                                            Range{IoOperation::kRead, kExtentSize, kExtentSize},
+                                            Range{IoOperation::kRead, 2 * kExtentSize, 512}));
 }
 
 TEST_F(RequestTest, ReadIsSplitAgainWhenItsSliceSplitsBeforeARetry) {
@@ -161,6 +161,22 @@ TEST_F(RequestTest, CreditsLimitRequestsAndBytesButAdmitOneOfAnySize) {
   EXPECT_EQ(cluster.requests.size(), 4U);
   cluster.answer_all();
   EXPECT_EQ(wait_for_completion(requests.back()), 0);
+}
+
+TEST_F(RequestTest, SmallRequestsShareNeitherCreditsNorConnectionWithLargeOnes) {
+  cluster.choose_status = [](const fake::ReceivedRequest& request) {
+    return request.header.length == kExtentSize ? std::nullopt : std::optional(IoStatus::kOk);
+  };
+  for (int index = 0; index < 3; ++index) {
+    submit(kWrite, 0, kExtentSize);
+    submit(kRead, 0, kExtentSize);
+  }
+  ASSERT_TRUE(wait_for_request_count(kMaxOutstandingBytes / kExtentSize));
+  EXPECT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize)), 0);
+  EXPECT_EQ(wait_for_completion(submit(kRead, 0, kBlockSize)), 0);
+  EXPECT_NE(cluster.requests.back().channel_id, cluster.requests.front().channel_id);
+  cluster.answer_all();
+  for (const TestRequest& request : requests) EXPECT_EQ(wait_for_completion(request), 0);
 }
 
 TEST_F(RequestTest, UnansweredWriteHoldsTheWatermarkAndTheWindow) {

@@ -206,16 +206,17 @@ void SliceHome::handle_activation_reply(const PeerLink& link, const Activation& 
 void SliceHome::load_from_pool() {
   // The pool has the whole slice only if it is clean.
   if (is_loading_ || is_pool_backing_off_ || slice_.may_be_dirty) return;
-  if (const BaseSlice& base = context_.get_map().get_base_slice(slice_.first_key);
-      needs_sole_replica_mark(base)) {
-    if (std::exchange(marked_pool_epoch_, base.pool_epoch) != base.pool_epoch) {
-      context_.control.propose(make_sole_replica_transition(slice_.first_key));
-    }
-    return;
-  }
-  const auto handle_reply = [this](PoolStatus status, ByteSpan records) {
+  const auto get_base = [this] { return &context_.get_map().get_base_slice(slice_.first_key); };
+  if (get_base()->pool_epoch == marked_pool_epoch_) return;
+  const auto handle_reply = [this, get_base](PoolStatus status, ByteSpan records) {
     is_loading_ = false;
     if (status != PoolStatus::kOk) return;
+    // The reply shows that the replica's disk still exists. The mark starts a new pool epoch.
+    if (needs_sole_replica_mark(*get_base())) {
+      marked_pool_epoch_ = get_base()->pool_epoch;
+      context_.control.propose(make_sole_replica_transition(slice_.first_key));
+      return;
+    }
     if (!add_loaded_records(records)) {
       is_pool_backing_off_ = true;
       return;

@@ -343,8 +343,9 @@ Result<void> check_pool_replicas(const ClusterMap& map) {
 }
 
 bool needs_sole_replica_mark(const BaseSlice& base) {
-  return count_active_replicas(base) == 1 && base.destroyed_replica_count == 0 &&
-         is_rule_enabled("pool.mark_sole_replica");
+  return count_active_replicas(base) == 1 &&
+         count_pool_replicas(base, ReplicaState::kInSync) == 1 &&
+         base.destroyed_replica_count == 0 && is_rule_enabled("pool.mark_sole_replica");
 }
 
 Transition make_sole_replica_transition(RoutingKey key) {

@@ -152,7 +152,10 @@ void CachedSlice::mark_clean(Slot& slot) {
 }
 
 void CachedSlice::mark_clean_through(WriteVersion version) {
-  while (!dirty_.empty() && dirty_.front().version <= version) mark_clean(dirty_.front());
+  while (!dirty_.empty() && dirty_.front().version <= version) {
+    dirty_.front().use_count = 0;
+    mark_clean(dirty_.front());
+  }
 }
 
 std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {

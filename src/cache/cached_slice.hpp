@@ -72,6 +72,7 @@ class CachedSlice {
   // Caches a block that is not cached and was read from the pool.
   void add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum);
   void mark_clean(Slot& slot);
+  // For a mirror. Nothing reads its clean blocks, so they are the first to be evicted.
   void mark_clean_through(WriteVersion version);
 
   // Moves the keys from `key` on to a new copy. No record may have blocks on both sides.

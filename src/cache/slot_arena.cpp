@@ -25,7 +25,8 @@ SlotArena::SlotArena(MutableByteSpan region)
     Slot& slot = slots_[index];
     std::construct_at(&slot.list_hook);
     std::construct_at(&slot.index_hook);
-    slot.is_referenced = false;
+    slot.use_count = 0;
+    slot.is_on_probation = false;
     if (slot.state == SlotState::kPending || slot.state == SlotState::kCells) continue;
     if (slot.state == SlotState::kDirty) {
       // A crash inside publish leaves two versions.
@@ -44,20 +45,33 @@ Slot& SlotArena::allocate() {
   if (free_slots_.empty()) evict_slot();
   Slot& slot = *free_slots_.back();
   free_slots_.pop_back();
-  slot.is_referenced = false;
+  slot.use_count = 0;
   return slot;
 }
 
+// Blocks that were used only once go first, so a scan displaces at most 1/32 of the cache. The
+// others are evicted by a clock that decays their use counts. journal/destage.md compares policies.
 void SlotArena::evict_slot() {
   SYMBLOCK_CHECK(clean_count_ > 0);
+  while (probation_count_ > slots_.size() / 32) {
+    Slot& slot = *std::exchange(first_on_probation_, first_on_probation_->next_on_probation);
+    --probation_count_;
+    slot.is_on_probation = false;
+    if (slot.state == SlotState::kClean && slot.use_count == 0) return release(slot);
+  }
   for (;;) {
     Slot& slot = slots_[clock_hand_];
     if (++clock_hand_ == slots_.size()) clock_hand_ = 0;
-    if (slot.state == SlotState::kClean && !std::exchange(slot.is_referenced, false)) {
-      release(slot);
-      return;
-    }
+    if (slot.state != SlotState::kClean) continue;
+    if (slot.use_count == 0) return release(slot);
+    --slot.use_count;
   }
+}
+
+void SlotArena::add_to_probation(Slot& slot) {
+  if (std::exchange(slot.is_on_probation, true)) return;
+  (probation_count_++ == 0 ? first_on_probation_ : last_on_probation_->next_on_probation) = &slot;
+  last_on_probation_ = &slot;
 }
 
 SlotState SlotArena::publish(Slot& slot, SlotState state) {
@@ -69,7 +83,8 @@ SlotState SlotArena::publish(Slot& slot, SlotState state) {
   SlotState previous_state = SlotState::kFree;
   if (Slot* previous = find(slot.address)) {
     previous_state = previous->state;
-    slot.is_referenced = previous->is_referenced;
+    slot.use_count = previous->use_count;
+    slot.record_use();
     release(*previous);
   }
   index_.insert(slot);
@@ -80,6 +95,7 @@ SlotState SlotArena::publish(Slot& slot, SlotState state) {
 void SlotArena::mark_clean(Slot& slot) {
   slot.state = SlotState::kClean;
   ++clean_count_;
+  if (slot.use_count == 0) add_to_probation(slot);
 }
 
 void SlotArena::release(Slot& slot) {

@@ -37,10 +37,16 @@ struct Slot {
   SlotState state;
 
   // Rebuilt at each start.
-  bool is_referenced;
+  uint8_t use_count;  // Reads and overwrites since the block was cached, less its decay.
+  bool is_on_probation;
   ListHook list_hook;
   IndexHook index_hook;
-  uint64_t reserved;
+  Slot* next_on_probation;
+
+  void record_use() {
+    constexpr uint8_t kMaxUseCount = 3;
+    if (use_count < kMaxUseCount) ++use_count;
+  }
 };
 static_assert(sizeof(Slot) == 64);
 
@@ -95,6 +101,7 @@ class SlotArena {
       boost::intrusive::power_2_buckets<true>, boost::intrusive::constant_time_size<false>>;
 
   void evict_slot();
+  void add_to_probation(Slot& slot);
 
   std::span<Slot> slots_;
   std::byte* data_;
@@ -103,6 +110,11 @@ class SlotArena {
   std::vector<Slot*> free_slots_;
   size_t clean_count_ = 0;
   size_t clock_hand_ = 0;
+  // The slots whose blocks became clean without having been used again, oldest first. A slot keeps
+  // its position when its block changes, so that a write never has to unlink it.
+  Slot* first_on_probation_ = nullptr;
+  Slot* last_on_probation_ = nullptr;
+  size_t probation_count_ = 0;
 };
 
 }  // namespace symblock

@@ -1,6 +1,7 @@
 #include "controller/destage_scheduler.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
@@ -12,6 +13,9 @@ constexpr size_t kMaxInFlightBlockCount = 2048;
 // Without pressure, a small limit keeps destage from delaying host requests.
 constexpr size_t kMaxBackgroundBlockCount = 256;
 constexpr double kPressureHysteresis = 0.02;
+// A pass under pressure takes 1/16 of the dirty blocks of 1/8 of the homes.
+constexpr size_t kHomeDivisor = 8;
+constexpr size_t kBlockDivisor = 16;
 
 }  // namespace
 
@@ -83,17 +87,31 @@ void DestageScheduler::run() {
   }
 }
 
-// Takes the homes in turn, and from each the quarter of its dirty blocks that was written longest
-// ago, so blocks that are being rewritten stay in the cache.
+// Approximates least recently written across the shard, so blocks that are being rewritten stay in
+// the cache: the homes with the oldest dirty blocks each destage their oldest ones.
 bool DestageScheduler::start_pressure_pass() {
-  const auto& homes = context_.slices.get_homes();
-  for (size_t count = 0; count < homes.size(); ++count) {
-    SliceHome& home = *homes[next_pressure_index_++ % homes.size()];
-    const size_t block_count = std::min<size_t>(home.get_dirty_count() / 4 + 1, kBlocksPerExtent);
-    if (home.is_destage_pressing() && home.start_destage_pass(block_count)) return true;
+  const auto needs_destage = [](const auto& entry) { return entry.second->needs_destage(); };
+  should_check_pressure_ =
+      is_under_pressure_ || std::ranges::any_of(context_.peer_links, needs_destage);
+  if (!should_check_pressure_) return false;
+  candidates_.clear();
+  for (SliceHome* home : context_.slices.get_homes()) {
+    if (home->can_start_destage_pass() && home->is_destage_pressing()) {
+      candidates_.emplace_back(home->get_clean_version(), home);
+    }
   }
-  should_check_pressure_ = false;
-  return false;
+  const auto get_rank = [](const Candidate& candidate) {
+    return std::pair{candidate.first, candidate.second->get_first_key()};
+  };
+  const auto chosen =
+      std::span(candidates_).first((candidates_.size() + kHomeDivisor - 1) / kHomeDivisor);
+  std::ranges::partial_sort(candidates_, candidates_.begin() + std::ssize(chosen), {}, get_rank);
+  for (const auto& [version, home] : chosen) {
+    home->start_destage_pass(
+        std::min<size_t>(home->get_dirty_count() / kBlockDivisor + 1, kBlocksPerExtent));
+  }
+  should_check_pressure_ = !chosen.empty();
+  return should_check_pressure_;
 }
 
 }  // namespace symblock

@@ -3,6 +3,8 @@
 
 #include <cstddef>
 #include <deque>
+#include <utility>
+#include <vector>
 
 #include "base/types.hpp"
 #include "controller/peer_link.hpp"
@@ -26,13 +28,15 @@ class DestageScheduler {
   void run();
 
  private:
+  using Candidate = std::pair<WriteVersion, SliceHome*>;
+
   void start_age_passes();
   bool start_pressure_pass();
 
   ShardContext& context_;
   std::deque<HomePointer> queue_;
+  std::vector<Candidate> candidates_;  // Only to reuse its memory.
   size_t in_flight_block_count_ = 0;
-  size_t next_pressure_index_ = 0;
   RoutingKey age_cursor_ = 0;
   Timestamp age_cursor_time_;
   bool is_under_pressure_ = false;

@@ -27,9 +27,13 @@ bool SliceHome::is_destage_pressing() const {
          needs_destage(syncing_) || should_clean();
 }
 
-bool SliceHome::start_destage_pass(size_t block_count) {
-  const bool is_idle = destage_blocks_.empty() && !is_destaging_ && !is_destage_queued_;
-  if (cache_.get_dirty_count() == 0 || (!is_idle && block_count != SIZE_MAX)) return false;
+bool SliceHome::can_start_destage_pass() const {
+  return destage_blocks_.empty() && !is_destaging_ && !is_destage_queued_ &&
+         !is_pool_backing_off_ && cache_.get_dirty_count() != 0;
+}
+
+void SliceHome::start_destage_pass(size_t block_count) {
+  if (cache_.get_dirty_count() == 0) return;
   destage_blocks_.clear();
   for (const Slot& slot : cache_.get_dirty_slots()) {
     if (destage_blocks_.size() == block_count) break;
@@ -38,7 +42,6 @@ bool SliceHome::start_destage_pass(size_t block_count) {
   std::ranges::reverse(destage_blocks_);
   has_slow_work_ = true;
   queue_destage();
-  return is_destage_queued_;
 }
 
 void SliceHome::start_age_pass() {

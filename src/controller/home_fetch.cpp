@@ -55,7 +55,7 @@ SliceHome::BlockView SliceHome::view_slot(const Slot& slot) const {
 std::optional<SliceHome::BlockView> SliceHome::find_committed_block(const Request& request,
                                                                     uint64_t block_index) {
   if (Slot* slot = context_.cache.arena.find({request.header.volume_id, block_index})) {
-    slot->is_referenced = true;
+    if (request.fetch.state != Fetch::State::kDone) slot->record_use();
     return view_slot(*slot);
   }
   const Fetch& fetch = request.fetch;

@@ -65,8 +65,11 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   // home_destage.cpp
   // Whether the cache or a mirror is short of space, or the slice is to be marked clean.
   [[nodiscard]] bool is_destage_pressing() const;
-  // Queues the `block_count` oldest dirty blocks. Returns false if there is nothing new to send.
-  bool start_destage_pass(size_t block_count);
+  // Whether there are dirty blocks, and none is queued, being sent or waiting for a retry.
+  [[nodiscard]] bool can_start_destage_pass() const;
+  [[nodiscard]] WriteVersion get_clean_version() const { return cache_.get_clean_version(); }
+  // Queues the `block_count` oldest dirty blocks, instead of those that are still queued.
+  void start_destage_pass(size_t block_count);
   // Queues every dirty block, and lets the pool collect the tombstones that it no longer needs.
   void start_age_pass();
   // Returns the number of blocks sent.

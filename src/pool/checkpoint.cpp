@@ -14,10 +14,10 @@ struct Cursor {
 
 void append_extent(LogWriter& log, uint32_t base_index, const ExtentKey& key,
                    const Extent& extent) {
-  if (!extent.get_blocks().empty()) {
+  if (const std::vector<BlockEntry> blocks = extent.list_blocks(); !blocks.empty()) {
     std::array<std::byte, sizeof(BlockBitmap) + sizeof(ExpandedExtent)> payload;
     const std::byte* end = store_bytes(store_value(payload.data(), extent.get_bitmap()),
-                                       std::as_bytes(std::span(extent.get_blocks())));
+                                       std::as_bytes(std::span(blocks)));
     log.append_operation({OperationType::kRestoreExtent, base_index, key.get_address(0)},
                          {payload.data(), end});
   }

@@ -1,5 +1,7 @@
 #include "pool/disk_access.hpp"
 
+#include <sys/mman.h>
+
 #include <array>
 
 #include "base/checksum.hpp"
@@ -18,9 +20,39 @@ void for_each_slot_run(std::span<const StoredBlock> blocks, auto&& visit) {
 
 }  // namespace
 
-AlignedBuffer::AlignedBuffer(size_t size)
-    : data_(static_cast<std::byte*>(std::aligned_alloc(kBlockSize, size))), size_(size) {
-  SYMBLOCK_CHECK(data_ != nullptr);
+// The kernel pins and maps a huge page for direct I/O at about the cost of a small one.
+AlignedBuffer::AlignedBuffer(size_t size) : size_(size) {
+  constexpr size_t kHugePageSize = size_t{2} << 20;
+  const size_t alignment = size < kHugePageSize ? kBlockSize : kHugePageSize;
+  void* data = nullptr;
+  SYMBLOCK_CHECK(posix_memalign(&data, alignment, size) == 0);
+  data_.reset(static_cast<std::byte*>(data));
+  if (alignment == kHugePageSize) madvise(data, size, MADV_HUGEPAGE);
+}
+
+MutableByteSpan BufferPool::acquire_buffer() {
+  if (free_buffers_.empty()) {
+    const size_t count = std::max<size_t>(kSlabSize / buffer_size_, 1);
+    const MutableByteSpan slab = slabs_.emplace_back(std::max(kSlabSize, buffer_size_)).get_bytes();
+    for (size_t index = count; index-- > 0;) {
+      free_buffers_.push_back(slab.subspan(index * buffer_size_, buffer_size_));
+    }
+  }
+  ++used_count_;
+  const MutableByteSpan buffer = free_buffers_.back();
+  free_buffers_.pop_back();
+  return buffer;
+}
+
+void BufferPool::release_buffer(MutableByteSpan buffer) {
+  --used_count_;
+  free_buffers_.push_back(buffer);
+}
+
+void BufferPool::free_idle_memory() {
+  if (used_count_ != 0) return;
+  free_buffers_.clear();
+  slabs_.clear();
 }
 
 Task<int> read_bytes(File& file, uint64_t offset, MutableByteSpan buffer) {

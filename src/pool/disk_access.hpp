@@ -28,6 +28,25 @@ class AlignedBuffer {
   size_t size_ = 0;
 };
 
+// Reuses aligned buffers of one size, which are cut from huge pages.
+class BufferPool {
+ public:
+  explicit BufferPool(size_t buffer_size) : buffer_size_(buffer_size) {}
+
+  MutableByteSpan acquire_buffer();
+  void release_buffer(MutableByteSpan buffer);
+  // Does nothing while a buffer is in use.
+  void free_idle_memory();
+
+ private:
+  static constexpr size_t kSlabSize = size_t{4} << 20;
+
+  size_t buffer_size_;
+  size_t used_count_ = 0;
+  std::vector<AlignedBuffer> slabs_;
+  std::vector<MutableByteSpan> free_buffers_;
+};
+
 // Each returns 0 or an errno value.
 Task<int> read_bytes(File& file, uint64_t offset, MutableByteSpan buffer);
 Task<int> write_bytes(File& file, uint64_t offset, ByteSpan buffer);

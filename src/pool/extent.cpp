@@ -33,7 +33,7 @@ void expand_run(const BlockRun& run, ExpandedExtent& entries) {
 }
 
 BlockEntry Extent::get_entry(uint32_t index) const {
-  if (bitmap_.test(index)) return blocks_[count_blocks_before(index)];
+  if (bitmap_.test(index)) return blocks_.get_entry(count_blocks_before(index));
   for (const BlockRun& run : tombstones_) {
     if (index - run.first_index < run.block_count) return {run.version, kNoSlot};
   }
@@ -42,9 +42,8 @@ BlockEntry Extent::get_entry(uint32_t index) const {
 
 ExpandedExtent Extent::expand_entries() const {
   ExpandedExtent entries;
-  auto block = blocks_.begin();
-  for (uint32_t index = 0; block != blocks_.end(); ++index) {
-    if (bitmap_.test(index)) entries[index] = *block++;
+  for (uint32_t index = 0, position = 0; position < blocks_.size(); ++index) {
+    if (bitmap_.test(index)) entries[index] = blocks_.get_entry(position++);
   }
   for (const BlockRun& run : tombstones_) expand_run(run, entries);
   return entries;
@@ -54,32 +53,30 @@ void Extent::set_block(uint32_t index, BlockEntry entry) {
   const size_t position = count_blocks_before(index);
   digest_ += hash_entry(index, entry);
   if (bitmap_.test(index)) {
-    digest_ -= hash_entry(index, blocks_[position]);
-    blocks_[position] = entry;
+    digest_ -= hash_entry(index, blocks_.get_entry(position));
+    blocks_.set_entry(position, entry);
     return;
   }
-  // Growing by a quarter bounds the unused capacity of a partly written extent.
-  if (blocks_.size() == blocks_.capacity()) {
-    blocks_.reserve(std::min<size_t>(blocks_.size() * 5 / 4 + 2, kBlocksPerExtent));
-  }
   bitmap_.set(index);
-  blocks_.insert(blocks_.begin() + static_cast<ptrdiff_t>(position), entry);
+  blocks_.insert_entry(position, entry);
 }
 
 void Extent::assign_entries(const ExpandedExtent& entries) {
   *this = {};
-  blocks_.reserve(std::ranges::count_if(entries, &BlockEntry::has_data));
+  ExpandedExtent blocks;
+  size_t block_count = 0;
   for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
     const BlockEntry entry = entries[index];
     if (entry.version == 0) continue;
     digest_ += hash_entry(index, entry);
     if (entry.has_data()) {
       bitmap_.set(index);
-      blocks_.push_back(entry);
+      blocks[block_count++] = entry;
     } else {
       append_to_runs(tombstones_, index, entry);
     }
   }
+  blocks_.assign_entries(std::span(blocks).first(block_count), block_count);
 }
 
 size_t Extent::count_blocks_before(uint32_t index) const {

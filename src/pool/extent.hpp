@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-#include "pool/log_format.hpp"
+#include "pool/packed_entries.hpp"
 #include "wire/io_messages.hpp"
 
 namespace symblock::pool {
@@ -30,10 +30,12 @@ class Extent {
   [[nodiscard]] ExpandedExtent expand_entries() const;
   // A hash of the versions of the blocks and tombstones, equal on replicas with equal contents.
   [[nodiscard]] uint64_t get_digest() const { return digest_; }
-  [[nodiscard]] bool is_empty() const { return blocks_.empty() && tombstones_.empty(); }
+  [[nodiscard]] bool is_empty() const { return blocks_.size() == 0 && tombstones_.empty(); }
 
   [[nodiscard]] const BlockBitmap& get_bitmap() const { return bitmap_; }
-  [[nodiscard]] const std::vector<BlockEntry>& get_blocks() const { return blocks_; }
+  [[nodiscard]] size_t get_block_count() const { return blocks_.size(); }
+  // One per set bit.
+  [[nodiscard]] std::vector<BlockEntry> list_blocks() const { return blocks_.list_entries(); }
   [[nodiscard]] const std::vector<BlockRun>& get_tombstones() const { return tombstones_; }
 
   // `entry` has data, and the block has no tombstone.
@@ -44,7 +46,7 @@ class Extent {
   [[nodiscard]] size_t count_blocks_before(uint32_t index) const;
 
   BlockBitmap bitmap_;
-  std::vector<BlockEntry> blocks_;  // One per set bit.
+  PackedEntries blocks_;  // One per set bit.
   std::vector<BlockRun> tombstones_;
   uint64_t digest_ = 0;
 };

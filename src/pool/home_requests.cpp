@@ -1,12 +1,13 @@
 #include "pool/home_requests.hpp"
 
 #include "base/test_hooks.hpp"
-#include "pool/verified_read.hpp"
 
 namespace symblock::pool {
 namespace {
 
 constexpr size_t kMaxWaitingSize = size_t{128} << 20;
+// More would fill the device's queue, where they delay commits and block the submitting thread.
+constexpr size_t kMaxActiveReadCount = 32;
 
 }  // namespace
 
@@ -45,7 +46,6 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
   const auto request = consume_value<PoolWriteRequest>(body);
   if (!request || body.size() > kMaxPoolWriteSize) return false;
   Write write{origin, *request, get_base_index(request->slice_key)};
-  uint64_t block_count = 0;
   uint64_t operation_count = kStateOperationCount;
   for (ByteSpan rest = body; !rest.empty();) {
     const auto record = consume_record(rest);
@@ -57,10 +57,11 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
              write.base_index)) {
       return false;
     }
-    block_count += header.get_data_block_count();
+    write.block_count += header.get_data_block_count();
     operation_count += (header.is_deletion() ? 1 : 0) + (header.session_id != 0 ? 1 : 0);
   }
-  write.slot_count = estimate_slot_count(block_count, operation_count);
+  write.slot_count = estimate_slot_count(write.block_count, operation_count);
+  if (write.is_urgent()) context_.store.record_urgent_write();
 
   auto& queue = write.is_urgent() ? waiting_urgent_writes_ : waiting_destage_writes_;
   if (queue.empty() && waiting_urgent_writes_.empty() &&
@@ -74,6 +75,16 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
     waiting_size_ += sizeof(WaitingWrite) + body.size();
   }
   return true;
+}
+
+void HomeRequests::start_waiting_requests() {
+  start_waiting_writes();
+  for (; !waiting_reads_.empty() && active_read_count_ < kMaxActiveReadCount;
+       waiting_reads_.pop_front()) {
+    const auto& [origin, request] = waiting_reads_.front();
+    if (context_.messenger.find_channel(origin.channel_id) == nullptr) continue;
+    context_.scheduler.add_task(read_blocks(origin, request));
+  }
 }
 
 void HomeRequests::start_waiting_writes() {
@@ -100,7 +111,10 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
   const WriteVersion floor = write.request.version_floor;
   store.raise_state(write.base_index, {.write_floor = floor,
                                        .complete_floor = is_in_sync(write.base_index) ? floor : 0});
-  const uint64_t new_count = count_new_blocks(write.base_index, records);
+  // The exact count costs a lookup per record, and matters only when the shard is nearly full.
+  const uint64_t new_count = store.can_grow(pending_new_block_count_ + write.block_count, false)
+                                 ? write.block_count
+                                 : count_new_blocks(write.base_index, records);
   if (new_count != 0 && !store.can_grow(pending_new_block_count_ + new_count, write.is_urgent())) {
     record_probe("pool.no_space");
     context_.send_reply(write.origin, PoolStatus::kNoSpace);
@@ -169,7 +183,7 @@ bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {
       request->first_block % kBlocksPerExtent + request->block_count > kBlocksPerExtent) {
     return false;
   }
-  context_.scheduler.add_task(read_blocks(origin, *request));
+  waiting_reads_.push_back({origin, *request});
   return true;
 }
 
@@ -196,8 +210,14 @@ PoolStatus HomeRequests::list_read_blocks(const RequestOrigin& origin,
 
 Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) {
   const bool has_data = (request.flags & kPoolReadBitmapOnly) == 0;
-  std::vector<StoredBlock> blocks;
-  VerifiedRead read(context_, resources_.peers);
+  ++active_read_count_;
+  if (free_read_states_.empty()) {
+    free_read_states_.emplace_back(new ReadState{{}, {context_, resources_.peers}});
+  }
+  std::unique_ptr<ReadState> state = std::move(free_read_states_.back());
+  free_read_states_.pop_back();
+  std::vector<StoredBlock>& blocks = state->blocks;
+  VerifiedRead& read = state->read;
   PoolStatus status = PoolStatus::kStale;
   while (status == PoolStatus::kStale) {
     blocks.clear();
@@ -223,7 +243,9 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
     }
     context_.metrics.pool_read_bytes += data_count * kBlockSize;
   }
+  --active_read_count_;
   co_await read.store_repairs();
+  free_read_states_.push_back(std::move(state));
 }
 
 bool HomeRequests::handle_recover(const RequestOrigin& origin, ByteSpan body) {

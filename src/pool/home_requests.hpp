@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "pool/catch_up.hpp"
+#include "pool/verified_read.hpp"
 
 namespace symblock::pool {
 
@@ -15,8 +16,8 @@ class HomeRequests {
   bool handle_write(const RequestOrigin& origin, ByteSpan body);
   bool handle_read(const RequestOrigin& origin, ByteSpan body);
   bool handle_recover(const RequestOrigin& origin, ByteSpan body);
-  // Starts the writes for which there is now space.
-  void start_waiting_writes();
+  // Starts the writes for which there is now space, and the reads whose turn has come.
+  void start_waiting_requests();
 
  private:
   struct Write {
@@ -24,12 +25,23 @@ class HomeRequests {
     PoolWriteRequest request;
     uint32_t base_index = 0;
     uint64_t slot_count = 0;
+    uint64_t block_count = 0;
 
     [[nodiscard]] bool is_urgent() const { return (request.flags & kPoolWriteIsUrgent) != 0; }
   };
   struct WaitingWrite {
     Write write;
     ByteVector records;
+  };
+
+  struct WaitingRead {
+    RequestOrigin origin;
+    PoolReadRequest request;
+  };
+  // The memory of a read, which later reads reuse.
+  struct ReadState {
+    std::vector<StoredBlock> blocks;
+    VerifiedRead read;
   };
 
   // The fence: kOk if the sender is the home of `key`, and this replica takes its requests.
@@ -39,6 +51,7 @@ class HomeRequests {
   // Returns null if the stored replica is a leftover from before the map added this one.
   [[nodiscard]] const Replica* find_stored_replica(uint32_t base_index) const;
 
+  void start_waiting_writes();
   void start_write(const Write& write, ByteSpan records);
   [[nodiscard]] uint64_t count_new_blocks(uint32_t base_index, ByteSpan records) const;
   void append_records(uint32_t base_index, ByteSpan records);
@@ -59,7 +72,10 @@ class HomeRequests {
   std::deque<WaitingWrite> waiting_urgent_writes_;
   std::deque<WaitingWrite> waiting_destage_writes_;
   size_t waiting_size_ = 0;
-  uint64_t pending_new_block_count_ = 0;
+  uint64_t pending_new_block_count_ = 0;  // An upper bound.
+  std::deque<WaitingRead> waiting_reads_;
+  size_t active_read_count_ = 0;
+  std::vector<std::unique_ptr<ReadState>> free_read_states_;
 };
 
 }  // namespace symblock::pool

@@ -11,7 +11,6 @@
 namespace symblock::pool {
 namespace {
 
-constexpr size_t kMaxFreeBufferCount = 48;
 constexpr int kTicksPerSuperblock = 10;
 
 }  // namespace
@@ -31,39 +30,51 @@ void LogWriter::open(const Superblock& superblock, const LogPosition& end) {
   superblock_ = superblock;
   durable_position_ = end;
   open_sequence_ = end.sequence + 1;
-  next_slot_ = end.next_slot;
+  main_head_ = {end.next_slot};
 }
 
 uint64_t LogWriter::get_free_slot_count() const {
   const uint32_t segment_size = segments_.get_slots_per_segment();
-  return segments_.get_free_slot_count() + segment_size - 1 - next_slot_ % segment_size;
+  return segments_.get_free_slot_count() + segment_size - 1 - main_head_.next_slot % segment_size;
 }
 
-void LogWriter::advance_slot() {
+void LogWriter::open_segment(Head& head) {
+  head.next_slot = segments_.allocate_segment();
+  segments_.pin_slot(head.next_slot, open_sequence_);
+  open_group_.allocated_segments.push_back(head.next_slot);
+}
+
+// The main head always has a slot, because each group names the first slot of its successor.
+void LogWriter::advance_slot(Head& head) {
   ++open_group_.slot_count;
-  if (++next_slot_ % segments_.get_slots_per_segment() != 0) return;
-  next_slot_ = segments_.allocate_segment();
-  segments_.pin_slot(next_slot_, open_sequence_);
-  open_group_.allocated_segments.push_back(next_slot_);
+  if (++head.next_slot % kSlotsPerStripe == 0) head.stripe_index = Head::kNoStripe;
+  if (head.next_slot % segments_.get_slots_per_segment() != 0) return;
+  head.next_slot = kNoSlot;
+  if (&head == &main_head_) open_segment(head);
 }
 
-std::byte* LogWriter::allocate_slot() {
+std::byte* LogWriter::allocate_slot(Head& head) {
   std::vector<Stripe>& stripes = open_group_.stripes;
-  if (stripes.empty() || next_slot_ % kSlotsPerStripe == 0) {
-    if (free_buffers_.empty()) free_buffers_.emplace_back(kStripeSize);
-    stripes.push_back({std::move(free_buffers_.back()), next_slot_, next_slot_});
-    free_buffers_.pop_back();
+  if (head.stripe_index == Head::kNoStripe) {
+    head.stripe_index = stripes.size();
+    stripes.push_back({stripe_buffers_.acquire_buffer(), head.next_slot, head.next_slot});
   }
-  Stripe& stripe = stripes.back();
-  advance_slot();
-  return stripe.buffer.get_bytes().data() + stripe.end_slot++ % kSlotsPerStripe * kSlotSize;
+  Stripe& stripe = stripes[head.stripe_index];
+  advance_slot(head);
+  return stripe.buffer.data() + stripe.end_slot++ % kSlotsPerStripe * kSlotSize;
+}
+
+// The next group must not rewrite the last disk block of this one, which the next slot overlaps.
+void LogWriter::close_stripe(Head& head) {
+  if (head.stripe_index != Head::kNoStripe) advance_slot(head);
+  head.stripe_index = Head::kNoStripe;
 }
 
 void LogWriter::reserve_metadata(size_t size) {
   std::vector<MetadataSlot>& slots = open_group_.metadata_slots;
   if (!slots.empty() && slots.back().operations_size + size <= kMaxOperationsSize) return;
-  const uint32_t slot = next_slot_;
-  slots.push_back({slot, allocate_slot()});
+  const uint32_t slot = main_head_.next_slot;
+  slots.push_back({slot, allocate_slot(main_head_)});
 }
 
 void LogWriter::append_operation(Operation operation, ByteSpan payload) {
@@ -79,25 +90,31 @@ void LogWriter::append_operation(Operation operation, ByteSpan payload) {
                              operation.type == OperationType::kEraseCompletions;
 }
 
-void LogWriter::append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
-                             BlockData data) {
+void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data) {
+  if (head.next_slot == kNoSlot) open_segment(head);
   Operation put;
   if (open_group_.last_put != nullptr) put = load_value<Operation>(open_group_.last_put);
-  if (put.version == version && put.slot + put.block_count == next_slot_ &&
-      get_extent_key(put.address) == get_extent_key(address) &&
-      put.address.block_index + put.block_count == address.block_index) {
+  if (put.version == block.version && put.slot + put.block_count == head.next_slot &&
+      get_extent_key(put.address) == get_extent_key(block.address) &&
+      put.address.block_index + put.block_count == block.address.block_index) {
     ++put.block_count;
     store_value(open_group_.last_put, put);
   } else {
     reserve_metadata(sizeof put);
-    append_operation({OperationType::kPut, base_index, address, version, next_slot_, 1});
+    append_operation(
+        {OperationType::kPut, block.base_index, block.address, block.version, head.next_slot, 1});
   }
-  const SlotHeader header{address, version, base_index, data.checksum};
-  store_bytes(store_value(allocate_slot(), header), data.get_bytes());
+  const SlotHeader header{block.address, block.version, block.base_index, data.checksum};
+  store_bytes(store_value(allocate_slot(head), header), data.get_bytes());
 }
 
-void LogWriter::append_relocation(const StoredBlock& block, BlockData data) {
-  append_block(block.base_index, block.address, block.version, data);
+void LogWriter::append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
+                             BlockData data) {
+  append_put(main_head_, {address, version, kNoSlot, base_index}, data);
+}
+
+void LogWriter::append_relocation(const StoredBlock& block, BlockData data, bool is_cold) {
+  append_put(is_cold ? relocation_head_ : main_head_, block, data);
   open_group_.has_relocation = true;
 }
 
@@ -163,10 +180,12 @@ void LogWriter::handle_tick() {
 }
 
 LogPosition LogWriter::seal_group() {
-  // The next group must not rewrite the last disk block of this one, which that slot overlaps.
-  if (next_slot_ % kSlotsPerStripe != 0) advance_slot();
-  const LogPosition end{open_sequence_++, scheduler_.generate_random(), next_slot_};
-  segments_.pin_slot(next_slot_, open_sequence_);
+  close_stripe(main_head_);
+  close_stripe(relocation_head_);
+  const LogPosition end{open_sequence_++, scheduler_.generate_random(), main_head_.next_slot};
+  for (const Head* head : {&main_head_, &relocation_head_}) {
+    if (head->next_slot != kNoSlot) segments_.pin_slot(head->next_slot, open_sequence_);
+  }
   const std::vector<MetadataSlot>& slots = open_group_.metadata_slots;
   for (size_t index = 0; index < slots.size(); ++index) {
     const MetadataSlot& slot = slots[index];
@@ -190,8 +209,7 @@ Task<int> LogWriter::write_stripe(const Stripe& stripe) {
   const uint64_t stripe_offset =
       get_slot_offset(stripe.first_slot / kSlotsPerStripe * kSlotsPerStripe);
   const SlotRange range(stripe.first_slot, stripe.end_slot);
-  const MutableByteSpan bytes =
-      stripe.buffer.get_bytes().subspan(range.offset - stripe_offset, range.size);
+  const MutableByteSpan bytes = stripe.buffer.subspan(range.offset - stripe_offset, range.size);
   std::ranges::fill(bytes.first(get_slot_offset(stripe.first_slot) - range.offset), std::byte{0});
   std::ranges::fill(bytes.subspan(get_slot_offset(stripe.end_slot) - range.offset), std::byte{0});
   return write_bytes(file_, range.offset, bytes);
@@ -250,17 +268,14 @@ void LogWriter::abandon_groups(int error) {
   for (const Group* group : {&open_group_, &sealed_group_}) {
     for (const uint32_t slot : group->allocated_segments) segments_.abandon_segment(slot);
   }
-  next_slot_ = durable_position_.next_slot;
+  main_head_ = {durable_position_.next_slot};
+  relocation_head_ = {};
   open_sequence_ = durable_position_.sequence + 1;
   index_.discard_pending_states();
 }
 
 void LogWriter::recycle_group(Group& group, std::vector<CommitCallback>& callbacks) {
-  for (Stripe& stripe : group.stripes) {
-    if (free_buffers_.size() < kMaxFreeBufferCount) {
-      free_buffers_.push_back(std::move(stripe.buffer));
-    }
-  }
+  for (const Stripe& stripe : group.stripes) stripe_buffers_.release_buffer(stripe.buffer);
   std::ranges::move(group.callbacks, std::back_inserter(callbacks));
   group = {};
 }

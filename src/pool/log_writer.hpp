@@ -32,7 +32,8 @@ class LogWriter {
   void append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
                     BlockData data);
   // Stores a block that the index has in a new slot. No erasure may be pending.
-  void append_relocation(const StoredBlock& block, BlockData data);
+  // With `is_cold`, it may take one more segment than get_free_slot_count suggests.
+  void append_relocation(const StoredBlock& block, BlockData data, bool is_cold = false);
   void append_state(OperationType type, uint32_t base_index, const StoredReplicaState& state);
   void append_completion(const RecordHeader& header);
 
@@ -45,6 +46,7 @@ class LogWriter {
   // Starts writing the open group, unless another is being written.
   void flush();
   void handle_tick();
+  void free_idle_memory() { stripe_buffers_.free_idle_memory(); }
 
   [[nodiscard]] const LogPosition& get_durable_position() const { return durable_position_; }
   [[nodiscard]] uint64_t get_free_slot_count() const;
@@ -68,9 +70,16 @@ class LogWriter {
  private:
   // The slots [first_slot, end_slot) of one stripe.
   struct Stripe {
-    AlignedBuffer buffer;
+    MutableByteSpan buffer;
     uint32_t first_slot = 0;
     uint32_t end_slot = 0;
+  };
+  // Where slots are appended.
+  struct Head {
+    static constexpr size_t kNoStripe = SIZE_MAX;
+
+    uint32_t next_slot = kNoSlot;
+    size_t stripe_index = kNoStripe;  // In the open group.
   };
   struct MetadataSlot {
     uint32_t slot = 0;
@@ -92,9 +101,12 @@ class LogWriter {
     bool has_relocation = false;
   };
 
-  // Returns the memory of the slot at next_slot_, and advances it.
-  std::byte* allocate_slot();
-  void advance_slot();
+  void append_put(Head& head, const StoredBlock& block, BlockData data);
+  // Returns the memory of the head's next slot, and advances it.
+  std::byte* allocate_slot(Head& head);
+  void advance_slot(Head& head);
+  void open_segment(Head& head);
+  void close_stripe(Head& head);
   // Ensures that the open group's last metadata slot has `size` free bytes.
   void reserve_metadata(size_t size);
   LogPosition seal_group();
@@ -111,11 +123,14 @@ class LogWriter {
 
   LogPosition durable_position_;
   uint64_t open_sequence_ = 0;
-  uint32_t next_slot_ = 0;
+  Head main_head_;
+  // Blocks that have outlived a segment tend to stay, so they get segments of their own. These have
+  // no metadata slots. It has no slot until a relocation needs one.
+  Head relocation_head_;
   Group open_group_;
   Group sealed_group_;
   bool is_writing_ = false;
-  std::vector<AlignedBuffer> free_buffers_;
+  BufferPool stripe_buffers_{kStripeSize};
   uint64_t committed_slot_count_ = 0;
 
   // A failed sync may lose any earlier write, so superblocks are written with the groups.

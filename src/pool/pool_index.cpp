@@ -12,7 +12,7 @@ uint64_t hash_extent(const ExtentKey& key, const Extent& extent) {
 }
 
 uint64_t get_extent_checkpoint_size(const Extent& extent) {
-  const size_t block_count = extent.get_blocks().size();
+  const size_t block_count = extent.get_block_count();
   return (block_count == 0 ? 0 : sizeof(Operation) + sizeof(BlockBitmap)) +
          block_count * sizeof(BlockEntry) + extent.get_tombstones().size() * sizeof(Operation);
 }
@@ -84,7 +84,7 @@ void PoolIndex::replace_slot(BlockEntry previous, BlockEntry next) {
 
 void PoolIndex::erase_extent(Replica& replica, const ExtentKey& key) {
   edit_extent(replica, key, [&](Extent& extent) {
-    for (const BlockEntry entry : extent.get_blocks()) segments_.remove_live_slot(entry.slot);
+    for (const BlockEntry entry : extent.list_blocks()) segments_.remove_live_slot(entry.slot);
     extent = {};
   });
 }

@@ -104,7 +104,7 @@ class PoolShard::Implementation final : public MessageHandler {
   // Tasks go first, so that a saturating stream of writes cannot starve them.
   void resume_waiting_work() {
     scheduler_.resume_waiters();
-    home_requests_.start_waiting_writes();
+    home_requests_.start_waiting_requests();
   }
 
   PoolOptions options_;

@@ -18,13 +18,22 @@ constexpr uint32_t kMaxVictimPercent = 94;
 
 constexpr uint64_t kMinHeadroomSlotCount = 1280;  // Holds any write of kMaxPoolWriteSize.
 constexpr uint64_t kMaxAppendSlotCount = 8192;
-// Bounds the time for which an urgent write waits behind destage.
+// Limit the destage and the relocations in a group, for which an urgent write has to wait.
 constexpr uint64_t kMaxGroupSlotCount = 2048;
-constexpr uint32_t kMaxCollectionCount = 4;
+constexpr uint64_t kMaxUrgentGroupSlotCount = 128;
+constexpr Duration kUrgentPeriod = std::chrono::milliseconds(50);
+constexpr uint32_t kMaxCollectionCount = 16;
+constexpr uint32_t kMaxReadingCollectionCount = 2;
 constexpr size_t kSweptExtentsPerTick = 4096;
+constexpr size_t kSweptReplicasPerTick = 128;
+constexpr uint64_t kTicksPerMemoryRelease = 256;
 
+// A small segment is read without delaying other requests much. Only a file of more than 2 TiB
+// gets larger ones, which bounds the segment table.
 uint32_t choose_slots_per_segment(uint64_t file_size) {
-  return kSlotsPerStripe * std::clamp<uint64_t>(file_size / kStripeSize / 256, 1, 16);
+  const uint64_t stripe_count = file_size / kStripeSize;
+  return kSlotsPerStripe *
+         std::max(std::clamp<uint64_t>(stripe_count / 256, 1, 3), stripe_count >> 20);
 }
 
 }  // namespace
@@ -54,6 +63,7 @@ Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index
   const Result<OpenedLog> opened = co_await open_log(file_, initial, segments_, index_);
   if (!opened) co_return tl::unexpected(opened.error());
   log_.open(opened->superblock, opened->end);
+  segment_buffers_.emplace(size_t{segments_.get_slots_per_segment()} * kSlotSize);
   checkpointed_slot_count_ = -static_cast<int64_t>(opened->replayed_slot_count);
   co_return opened->superblock.disk_id;
 }
@@ -79,6 +89,10 @@ void PoolStore::handle_tick() {
   is_maintenance_due_ = true;
   if (is_started_) sweep_replicas();
   if (!is_deallocating_) scheduler_.add_task(deallocate_idle_segments());
+  if (++tick_count_ % kTicksPerMemoryRelease == 0) {
+    log_.free_idle_memory();
+    segment_buffers_->free_idle_memory();
+  }
   metrics_.capacity_bytes = get_usable_slot_count() * kFullPercent / 100 * kBlockSize;
   metrics_.used_bytes = segments_.get_live_slot_count() * kBlockSize;
   metrics_.pool_disk_error_count += log_.get_failure_count() - counted_failure_count_;
@@ -97,7 +111,8 @@ uint64_t PoolStore::get_checkpoint_interval() const {
 
 // Only garbage collection and checkpoints may use these, so both can always run.
 uint64_t PoolStore::get_reserved_slot_count() const {
-  return estimate_slot_count(segments_.get_slots_per_segment(), 0) + get_checkpoint_slot_count();
+  const uint32_t segment_size = segments_.get_slots_per_segment();
+  return estimate_slot_count(segment_size, 0) + segment_size + get_checkpoint_slot_count();
 }
 
 // Garbage collection keeps this many slots free beyond the reserve.
@@ -115,9 +130,19 @@ uint64_t PoolStore::get_max_append_slot_count() const {
   return std::min(get_headroom_slot_count(), kMaxAppendSlotCount);
 }
 
+bool PoolStore::has_background_room() const {
+  const bool has_urgent_writes = last_urgent_time_ > scheduler_.get_time() - kUrgentPeriod;
+  return log_.get_open_slot_count() <
+         (has_urgent_writes ? kMaxUrgentGroupSlotCount : kMaxGroupSlotCount);
+}
+
+// When garbage collection falls behind, destage waits first, and leaves room for urgent writes.
 bool PoolStore::has_space(uint64_t slot_count, bool is_urgent) const {
-  return log_.get_open_slot_count() < (is_urgent ? kMaxAppendSlotCount : kMaxGroupSlotCount) &&
-         log_.get_free_slot_count() >= slot_count + get_reserved_slot_count();
+  const uint64_t urgent_count =
+      std::min(get_headroom_slot_count() - get_max_append_slot_count(), kMaxAppendSlotCount);
+  return (is_urgent ? log_.get_open_slot_count() < kMaxAppendSlotCount : has_background_room()) &&
+         log_.get_free_slot_count() >=
+             slot_count + get_reserved_slot_count() + (is_urgent ? 0 : urgent_count);
 }
 
 Task<> PoolStore::wait_for_space(uint64_t slot_count) {
@@ -158,9 +183,10 @@ void PoolStore::start_maintenance() {
   const bool is_mostly_garbage =
       get_slot_count() - free_count >
       2 * (segments_.get_live_slot_count() + get_checkpoint_interval() + 4 * segment_size);
-  while ((is_space_short || is_mostly_garbage) && collection_count_ < kMaxCollectionCount) {
+  while ((is_space_short || is_mostly_garbage) && collection_count_ < kMaxCollectionCount &&
+         reading_collection_count_ < kMaxReadingCollectionCount) {
     const auto victim = segments_.choose_victim(
-        is_space_short ? segment_size * kMaxVictimPercent / 100 : segment_size / 3);
+        is_space_short ? segment_size * kMaxVictimPercent / 100 : segment_size / 3, is_space_short);
     if (!victim) break;
     scheduler_.add_task(run_collection(*victim));
   }
@@ -195,8 +221,12 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   record_probe("pool.collect_segment");
   ++collection_count_;
   segments_.begin_collection(segment);
-  SegmentCollection collection(segments_, index_, segment);
+  const MutableByteSpan buffer = segment_buffers_->acquire_buffer();
+  SegmentCollection collection(segments_, index_, segment, buffer);
+  ++reading_collection_count_;
   const int error = co_await collection.read_segment(file_);
+  --reading_collection_count_;
+  is_maintenance_due_ = true;
   if (error != 0) {
     ++metrics_.pool_disk_error_count;
     co_await scheduler_.wait_for_tick();
@@ -204,13 +234,17 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   while (error == 0 && segments_.get_live_count(segment) != 0) {
     const uint64_t slot_count = estimate_slot_count(segments_.get_live_count(segment), 0);
     if (log_.has_pending_erasure() || log_.get_free_slot_count() < slot_count ||
-        log_.get_error() != 0) {
+        !has_background_room() || log_.get_error() != 0) {
       co_await scheduler_.wait_for_change();
       continue;
     }
-    metrics_.pool_relocated_bytes += collection.relocate_blocks(log_) * kBlockSize;
+    const bool is_cold = log_.get_free_slot_count() >= slot_count +
+                                                           segments_.get_slots_per_segment() +
+                                                           get_checkpoint_slot_count();
+    metrics_.pool_relocated_bytes += collection.relocate_blocks(log_, is_cold) * kBlockSize;
     co_await log_.commit();
   }
+  segment_buffers_->release_buffer(buffer);
   segments_.end_collection(segment, error != 0);
   --collection_count_;
   is_maintenance_due_ = true;
@@ -239,7 +273,8 @@ void PoolStore::sweep_replicas() {
   auto& replicas = index_.get_replicas();
   auto entry = replicas.lower_bound(next_swept_base_index_);
   for (size_t count = 0; entry != replicas.end() && count < kSweptExtentsPerTick; ++entry) {
-    count += index_.sweep_replica(entry->second, can_collect_tombstones);
+    count += kSweptExtentsPerTick / kSweptReplicasPerTick +
+             index_.sweep_replica(entry->second, can_collect_tombstones);
   }
   next_swept_base_index_ = entry == replicas.end() ? 0 : entry->first;
 }

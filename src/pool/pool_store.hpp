@@ -32,6 +32,8 @@ class PoolStore {
   Task<> wait_for_space(uint64_t slot_count);
   // Afterward a restart reads no metadata that was written before the call.
   Task<> wait_for_new_checkpoint();
+  // Keeps the next groups small, so that further urgent writes commit soon.
+  void record_urgent_write() { last_urgent_time_ = scheduler_.get_time(); }
   // Whether the number of live blocks may grow by `block_count`. Urgent writes have a reserve.
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
   [[nodiscard]] bool is_full() const;
@@ -48,6 +50,8 @@ class PoolStore {
   [[nodiscard]] uint64_t get_headroom_slot_count() const;
   [[nodiscard]] uint64_t get_usable_slot_count() const;
   [[nodiscard]] bool is_usage_above(uint64_t percent, uint64_t added_block_count) const;
+
+  [[nodiscard]] bool has_background_room() const;
 
   void start_maintenance();
   Task<> run_checkpoint();
@@ -68,7 +72,11 @@ class PoolStore {
   bool is_checkpoint_requested_ = false;
   bool is_deallocating_ = false;
   uint32_t collection_count_ = 0;
-  // Victims are chosen only after a commit or a tick, because that scans all segments.
+  uint32_t reading_collection_count_ = 0;
+  std::optional<BufferPool> segment_buffers_;  // Once the log is open.
+  Timestamp last_urgent_time_ = Timestamp::min();
+  uint64_t tick_count_ = 0;
+  // Victims are chosen only after a commit or a tick, because that scans many segments.
   bool is_maintenance_due_ = false;
   uint64_t maintained_slot_count_ = 0;
   // LogWriter::get_committed_slot_count at the last checkpoint; negative after a replay.

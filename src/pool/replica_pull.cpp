@@ -97,7 +97,8 @@ class ReplicaPull {
       is_complete_ = false;
       co_return co_await commit_changes(Changes(), nullptr);
     }
-    if (page.is_last()) co_return co_await apply_page(page, true);
+    Changes changes;
+    if (page.is_last()) co_return co_await apply_page(page, true, changes);
 
     while (resources_.copying_count == kMaxCopyingCount) {
       co_await context_.scheduler.wait_for_change();
@@ -111,7 +112,7 @@ class ReplicaPull {
          key = page.header.next_key) {
       status = co_await request_page(key, page);
       if (status != PoolStatus::kOk) break;
-      status = co_await apply_page(page, key == ExtentKey() && page.is_last());
+      status = co_await apply_page(page, key == ExtentKey() && page.is_last(), changes);
     }
     co_return status;
   }
@@ -143,28 +144,32 @@ class ReplicaPull {
         : PoolStatus::kUnavailable;
   }
 
-  // `is_whole` states that the page lists all differences.
-  Task<PoolStatus> apply_page(const Page& page, bool is_whole) {
-    const uint64_t max_slot_count = store_.get_max_append_slot_count();
-    Changes changes;
+  // `is_whole` states that the page lists all differences. `changes` carries those that are not
+  // committed yet to the next page.
+  Task<PoolStatus> apply_page(const Page& page, bool is_whole, Changes& changes) {
+    const uint64_t max_slot_count =
+        store_.get_max_append_slot_count() - estimate_slot_count(0, kCompletionsPerAppend);
     for (size_t index = 0; is_whole && index < page.extents.size(); ++index) {
       plan_extent(page.extents[index], page.header.complete_floor, changes);
-      is_whole =
-          changes.count_slots() + estimate_slot_count(0, kCompletionsPerAppend) <= max_slot_count;
+      is_whole = changes.count_slots() <= max_slot_count;
+      if (!is_whole) changes = Changes();
     }
-    if (!is_whole) {
+    // An interrupted write must be committed together with its completion record, which is on the
+    // last page, even if extents that differ only in their tombstones fill the pages in between.
+    const uint64_t batch_slot_count =
+        options_.is_throttled
+            ? kBlocksPerExtent
+            : max_slot_count - estimate_slot_count(kBlocksPerExtent, 2 * kBlocksPerExtent);
+    for (size_t index = 0; !is_whole && index < page.extents.size(); ++index) {
+      plan_extent(page.extents[index], page.header.complete_floor, changes);
+      if (!changes.blocks.empty() || !changes.removals.empty()) is_atomic_ = false;
+      if (changes.count_slots() < batch_slot_count) continue;
+      const PoolStatus status = co_await commit_changes(std::move(changes), nullptr);
+      if (status != PoolStatus::kOk) co_return status;
       changes = Changes();
-      for (const ListedExtent& extent : page.extents) {
-        plan_extent(extent, page.header.complete_floor, changes);
-        if (!changes.blocks.empty() || !changes.removals.empty()) is_atomic_ = false;
-        if (changes.count_slots() < kBlocksPerExtent) continue;
-        const PoolStatus status = co_await commit_changes(std::move(changes), nullptr);
-        if (status != PoolStatus::kOk) co_return status;
-        changes = Changes();
-      }
     }
-    const Page* last_page = page.is_last() ? &page : nullptr;
-    co_return co_await commit_changes(std::move(changes), last_page);
+    if (!page.is_last()) co_return PoolStatus::kOk;
+    co_return co_await commit_changes(std::move(changes), &page);
   }
 
   void plan_extent(const ListedExtent& listed, WriteVersion source_floor, Changes& changes) const {

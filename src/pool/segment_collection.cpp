@@ -5,19 +5,19 @@
 namespace symblock::pool {
 
 SegmentCollection::SegmentCollection(const SegmentTable& segments, PoolIndex& index,
-                                     uint32_t segment)
+                                     uint32_t segment, MutableByteSpan buffer)
     : segments_(segments),
       index_(index),
       segment_(segment),
       first_slot_(segment * segments.get_slots_per_segment()),
       end_slot_(first_slot_ + segments.get_slots_per_segment()),
-      buffer_(SlotRange(first_slot_, end_slot_).size) {}
+      buffer_(buffer) {}
 
 Task<int> SegmentCollection::read_segment(File& file) {
-  return read_bytes(file, get_slot_offset(first_slot_), buffer_.get_bytes());
+  return read_bytes(file, get_slot_offset(first_slot_), buffer_);
 }
 
-size_t SegmentCollection::relocate_blocks(LogWriter& log) {
+size_t SegmentCollection::relocate_blocks(LogWriter& log, bool is_cold) {
   std::vector<StoredBlock> blocks = list_blocks_by_header();
   if (blocks.size() != segments_.get_live_count(segment_)) blocks = list_blocks_by_index();
   size_t count = 0;
@@ -25,14 +25,14 @@ size_t SegmentCollection::relocate_blocks(LogWriter& log) {
     // The index ignores the relocation of a deleted volume's block.
     index_.sweep_replica(index_.get_replica(block.base_index), false);
     if (!index_.is_current(block)) continue;
-    log.append_relocation(block, get_slot_contents(get_slot_bytes(block.slot), block));
+    log.append_relocation(block, get_slot_contents(get_slot_bytes(block.slot), block), is_cold);
     ++count;
   }
   return count;
 }
 
 const std::byte* SegmentCollection::get_slot_bytes(uint32_t slot) const {
-  return buffer_.get_bytes().data() + size_t{slot - first_slot_} * kSlotSize;
+  return buffer_.data() + size_t{slot - first_slot_} * kSlotSize;
 }
 
 std::vector<StoredBlock> SegmentCollection::list_blocks_by_header() const {
@@ -54,7 +54,7 @@ std::vector<StoredBlock> SegmentCollection::list_blocks_by_index() const {
   std::vector<StoredBlock> blocks;
   for (const auto& [base_index, replica] : index_.get_replicas()) {
     for (const auto& [key, extent] : replica.extents) {
-      if (std::ranges::any_of(extent.get_blocks(), is_in_segment)) {
+      if (std::ranges::any_of(extent.list_blocks(), is_in_segment)) {
         list_stored_blocks(base_index, key, extent, blocks);
       }
     }

@@ -7,11 +7,13 @@ namespace symblock::pool {
 
 class SegmentCollection {
  public:
-  SegmentCollection(const SegmentTable& segments, PoolIndex& index, uint32_t segment);
+  // `buffer` has the size of a segment.
+  SegmentCollection(const SegmentTable& segments, PoolIndex& index, uint32_t segment,
+                    MutableByteSpan buffer);
 
   Task<int> read_segment(File& file);
   // Appends every live block, a corrupt one included, and returns their number.
-  size_t relocate_blocks(LogWriter& log);
+  size_t relocate_blocks(LogWriter& log, bool is_cold);
 
  private:
   [[nodiscard]] const std::byte* get_slot_bytes(uint32_t slot) const;
@@ -23,7 +25,7 @@ class SegmentCollection {
   uint32_t segment_;
   uint32_t first_slot_;
   uint32_t end_slot_;
-  AlignedBuffer buffer_;
+  MutableByteSpan buffer_;
 };
 
 }  // namespace symblock::pool

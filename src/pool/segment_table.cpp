@@ -34,12 +34,16 @@ uint32_t SegmentTable::allocate_segment() {
     segment = freed_segments_.back().segment;
     freed_segments_.pop_back();
   }
-  segments_[segment] = {};
+  segments_[segment] = {.allocation_number = ++allocation_count_};
+  used_segment_end_ = std::max(used_segment_end_, segment + 1);
   return segment * slots_per_segment_;
 }
 
 void SegmentTable::pin_slot(uint32_t slot, uint64_t sequence) {
   uint64_t& last_sequence = segments_[slot / slots_per_segment_].last_sequence;
+  if (sequence > last_sequence && last_sequence <= checkpoint_sequence_.value_or(0)) {
+    pinned_segments_.push_back(slot / slots_per_segment_);
+  }
   last_sequence = std::max(last_sequence, sequence);
 }
 
@@ -51,24 +55,44 @@ void SegmentTable::abandon_segment(uint32_t first_slot) {
 void SegmentTable::release_log(uint64_t checkpoint_sequence) {
   const bool is_opening = !checkpoint_sequence_;
   checkpoint_sequence_ = checkpoint_sequence;
+  if (!is_opening) {
+    std::erase_if(pinned_segments_, [&](uint32_t segment) {
+      free_if_unused(segment);
+      return segments_[segment].last_sequence <= checkpoint_sequence;
+    });
+    return;
+  }
   for (auto segment = static_cast<uint32_t>(segments_.size()); segment-- > 0;) {
     free_if_unused(segment);
+    if (!segments_[segment].is_free) used_segment_end_ = std::max(used_segment_end_, segment + 1);
   }
-  if (!is_opening) return;
   // Those that still hold disk space have the lowest numbers, and are reused first.
   for (const FreedSegment& freed : freed_segments_) deallocated_segments_.push_back(freed.segment);
   freed_segments_ = {};
 }
 
-std::optional<uint32_t> SegmentTable::choose_victim(uint32_t max_live_count) const {
+// The space gained per block read and written, times the square root of the age, all squared. An
+// old segment is worth more, because its blocks will not die by themselves.
+double SegmentTable::rate_victim(const Segment& segment) const {
+  const double live_ratio = static_cast<double>(segment.live_count) / slots_per_segment_;
+  const double gain = (1 - live_ratio) / (1 + live_ratio);
+  const double age = allocation_count_ - segment.allocation_number + 1.0;
+  return gain * gain * age / static_cast<double>(uint64_t{1} << segment.read_failure_count);
+}
+
+// In a large file, the best of the next few thousand is nearly as good as the best of all.
+std::optional<uint32_t> SegmentTable::choose_victim(uint32_t max_live_count, bool is_exhaustive) {
+  constexpr uint32_t kWindowSize = 4096;
   std::optional<uint32_t> victim;
-  uint64_t min_cost = UINT64_MAX;
-  for (uint32_t index = 0; index < segments_.size(); ++index) {
-    const Segment& segment = segments_[index];
-    const uint64_t cost = segment.live_count + segment.read_failure_count * slots_per_segment_ / 4;
-    if (cost < min_cost && segment.live_count <= max_live_count && is_collectable(segment)) {
-      min_cost = cost;
-      victim = index;
+  double max_rating = -1;
+  for (uint32_t count = 0; count < used_segment_end_; ++count) {
+    if (count >= kWindowSize && (victim || !is_exhaustive)) break;
+    if (++next_candidate_ == used_segment_end_) next_candidate_ = 0;
+    const Segment& segment = segments_[next_candidate_];
+    if (segment.live_count > max_live_count || !is_collectable(segment)) continue;
+    if (const double rating = rate_victim(segment); rating > max_rating) {
+      max_rating = rating;
+      victim = next_candidate_;
     }
   }
   return victim;
@@ -83,7 +107,10 @@ std::optional<uint32_t> SegmentTable::take_idle_segment(Timestamp time) {
 
 void SegmentTable::end_collection(uint32_t segment, bool has_read_failed) {
   segments_[segment].is_collecting = false;
-  if (has_read_failed) ++segments_[segment].read_failure_count;
+  constexpr uint32_t kMaxReadFailureCount = 63;
+  if (has_read_failed && segments_[segment].read_failure_count < kMaxReadFailureCount) {
+    ++segments_[segment].read_failure_count;
+  }
   free_if_unused(segment);
 }
 

@@ -36,8 +36,9 @@ class SegmentTable {
   void abandon_segment(uint32_t first_slot);
   void release_log(uint64_t checkpoint_sequence);
 
-  // Returns the segment that is cheapest to collect, if it has at most `max_live_count` blocks.
-  [[nodiscard]] std::optional<uint32_t> choose_victim(uint32_t max_live_count) const;
+  // Returns a segment of at most `max_live_count` blocks that is worth much to collect. Without
+  // `is_exhaustive` it may miss one, which a later call finds.
+  std::optional<uint32_t> choose_victim(uint32_t max_live_count, bool is_exhaustive);
   // Removes and returns a segment that has been free, and has held disk space, since `time`.
   std::optional<uint32_t> take_idle_segment(Timestamp time);
   void return_deallocated_segment(uint32_t segment) { deallocated_segments_.push_back(segment); }
@@ -48,10 +49,11 @@ class SegmentTable {
  private:
   struct Segment {
     uint64_t last_sequence = 0;
-    uint32_t live_count = 0;
-    uint16_t read_failure_count = 0;
-    bool is_free = false;
-    bool is_collecting = false;
+    uint32_t allocation_number = 0;  // 0 if it was written before the restart.
+    uint32_t live_count : 24 = 0;
+    uint32_t read_failure_count : 6 = 0;
+    bool is_free : 1 = false;
+    bool is_collecting : 1 = false;
   };
   struct FreedSegment {
     uint32_t segment;
@@ -59,12 +61,17 @@ class SegmentTable {
   };
 
   [[nodiscard]] bool is_collectable(const Segment& segment) const;
+  [[nodiscard]] double rate_victim(const Segment& segment) const;
   void free_if_unused(uint32_t segment);
 
   const Scheduler& scheduler_;
   uint32_t slots_per_segment_ = 0;
   std::vector<Segment> segments_;
   uint64_t live_slot_count_ = 0;
+  uint32_t allocation_count_ = 0;
+  uint32_t next_candidate_ = 0;
+  uint32_t used_segment_end_ = 0;          // All segments from here on are free.
+  std::vector<uint32_t> pinned_segments_;  // Includes all that the checkpoint has not passed.
   std::optional<uint64_t> checkpoint_sequence_;
   // Reused newest first, because overwriting allocated space needs no file system metadata.
   std::deque<FreedSegment> freed_segments_;

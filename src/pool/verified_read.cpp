@@ -94,6 +94,7 @@ Task<> VerifiedRead::store_repairs() {
     spdlog::warn("repaired block {} of volume {} from another replica", block.address.block_index,
                  block.address.volume_id);
   }
+  corrupt_blocks_.clear();
 }
 
 }  // namespace symblock::pool

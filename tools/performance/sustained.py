@@ -10,7 +10,9 @@ import argparse
 import json
 import subprocess
 import tempfile
+import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -29,8 +31,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--pool-shards", type=int, default=2, help="per pool node")
     parser.add_argument("--pool-capacity", default="9G", help="per pool node")
     parser.add_argument("--duration", type=int, default=60, help="in seconds")
-    parser.add_argument("--destroy", metavar="NODE",
-                        help="kill this node and erase its storage after a quarter of the duration")
+    parser.add_argument("--kill", metavar="NODE", help="after a quarter of the duration")
+    parser.add_argument("--restart", action="store_true", help="start the killed node at once")
     return parser.parse_known_args()
 
 
@@ -47,16 +49,30 @@ def sample_counters(cluster: Cluster) -> dict[str, Counter[str]]:
     return samples
 
 
+def inject_fault(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, float]:
+    """Returns the seconds from the kill until the node listens, and until health is ok."""
+    cluster.kill_nodes(arguments.kill)
+    start_time = time.monotonic()
+    seconds = {}
+    if arguments.restart:
+        cluster.start_node(arguments.kill)
+        seconds["restart_seconds"] = round(time.monotonic() - start_time, 2)
+    else:
+        cluster.wait_for_state(arguments.kill, "down")
+    cluster.wait_for_health(timeout_seconds=arguments.duration)
+    return {**seconds, "redundancy_seconds": round(time.monotonic() - start_time, 2)}
+
+
 def run_benchmark(cluster: Cluster, arguments: argparse.Namespace,
-                  bench_options: list[str]) -> tuple[Any, Counter[str]]:
-    """Returns the report, and the increase of the counters during the measured interval."""
+                  bench_options: list[str]) -> dict[str, Any]:
     command = [str(find_binary()), "bench", "--json", "--progress=json", "--workload",
                arguments.workload, f"--duration={arguments.duration}", *bench_options]
     samples = []
-    with tempfile.TemporaryFile() as report_file:
+    messages = []
+    fault = None
+    with tempfile.TemporaryFile() as report_file, ThreadPoolExecutor() as executor:
         with subprocess.Popen(command, env=cluster.get_environment(), stdout=report_file,
                               stderr=subprocess.PIPE, text=True) as bench:
-            messages = []
             for line in bench.stderr or ():
                 if '"measure"' not in line:
                     messages.append(line)
@@ -64,15 +80,16 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace,
                 second = round(json.loads(line)["elapsed_seconds"])
                 if second in (1, arguments.duration - 1):
                     samples.append(sample_counters(cluster))
-                if arguments.destroy and second == arguments.duration // 4:
-                    cluster.destroy_nodes(arguments.destroy)
+                if arguments.kill and second == arguments.duration // 4:
+                    fault = executor.submit(inject_fault, cluster, arguments)
         if bench.returncode != 0:
             raise SystemExit(f"bench exited with status {bench.returncode}:\n"
                              + "".join(messages[-10:]))
         report_file.seek(0)
         report = json.load(report_file)
     first, last = samples
-    return report, sum((last[name] - first[name] for name in last), Counter())
+    counters: Counter[str] = sum((last[name] - first[name] for name in last), Counter())
+    return {**summarize_run(report, counters), **(fault.result() if fault else {})}
 
 
 def summarize_run(report: Any, counters: Counter[str]) -> dict[str, Any]:
@@ -103,7 +120,7 @@ def main() -> None:
                              pool_capacity=arguments.pool_capacity, slices=None)
     with (tempfile.TemporaryDirectory(dir=arguments.dir) as directory,
           Cluster(Path(directory), options) as cluster):
-        print(json.dumps(summarize_run(*run_benchmark(cluster, arguments, bench_options))))
+        print(json.dumps(run_benchmark(cluster, arguments, bench_options)))
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 #include <malloc.h>
 
 #include <CLI/CLI.hpp>
+#include <ctime>
 #include <filesystem>
 #include <random>
 
@@ -16,7 +17,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 constexpr uint32_t kBaseSliceCount = 512;
-constexpr uint32_t kWriterCount = 16;
+constexpr uint32_t kWriterCount = 128;
+constexpr uint32_t kDestageBatchSize = 32;
 
 double get_elapsed_seconds(Clock::time_point start) {
   return std::chrono::duration<double>(Clock::now() - start).count();
@@ -58,24 +60,40 @@ class StoreBenchmark {
       scheduler_.resume_waiters();
     });
     std::ranges::generate(block_, [this] { return static_cast<std::byte>(random_()); });
+    checksum_ = compute_checksum(block_);
   }
   ~StoreBenchmark() {
     file_.reset();
     scheduler_.destroy_tasks();
   }
 
-  // Writes `total_count` blocks, `commit_size` at a time, among the first `range_count`.
-  void measure_writes(const char* name, uint64_t total_count, uint64_t range_count, bool is_random,
-                      uint32_t commit_size, uint32_t writer_count) {
+  // Writes `total_count` blocks among the first `range_count`.
+  void measure_writes(const char* name, uint64_t total_count, uint64_t range_count,
+                      bool is_random) {
     remaining_count_ = static_cast<int64_t>(total_count);
     const uint64_t relocated_size = metrics_.pool_relocated_bytes;
-    const double seconds = run_writers(
-        writer_count, [&] { return write_blocks(range_count, is_random, commit_size); });
+    const std::clock_t cpu_time = std::clock();
+    const double seconds =
+        run_writers(kWriterCount, [&] { return write_blocks(range_count, is_random); });
     const auto size = static_cast<double>(total_count * kBlockSize);
-    fmt::print(
-        "{}: {:.0f} MB/s, {:.0f} us per commit, write amplification {:.2f}, heap {:.0f} MB\n", name,
-        size / seconds / 1e6, seconds * 1e6 * writer_count * commit_size / total_count,
-        1 + (metrics_.pool_relocated_bytes - relocated_size) / size, get_heap_size() / 1e6);
+    fmt::print("{}: {:.0f} MB/s, {:.2f} us of CPU per block, write amplification {:.2f}\n", name,
+               size / seconds / 1e6,
+               static_cast<double>(std::clock() - cpu_time) * 1e6 / CLOCKS_PER_SEC / total_count,
+               1 + (metrics_.pool_relocated_bytes - relocated_size) / size);
+  }
+
+  // Commits single urgent blocks, one after the other, beside `writer_count` saturating writers.
+  void measure_latency(const char* name, uint64_t range_count, uint32_t writer_count) {
+    remaining_count_ = INT64_MAX;
+    const uint64_t written_count = version_;
+    std::vector<double> latencies;
+    const Task<> urgent_writer = write_urgent_blocks(range_count, latencies);
+    const double seconds =
+        run_writers(writer_count, [&] { return write_blocks(range_count, true); }, &urgent_writer);
+    std::ranges::sort(latencies);
+    fmt::print("{}: p50 {:.0f} us, p99 {:.0f} us, at {:.0f} MB/s\n", name,
+               latencies[latencies.size() / 2] * 1e6, latencies[latencies.size() * 99 / 100] * 1e6,
+               static_cast<double>((version_ - written_count) * kBlockSize) / seconds / 1e6);
   }
 
   void measure_discard(uint64_t extent_count) {
@@ -86,29 +104,58 @@ class StoreBenchmark {
   }
 
  private:
-  double run_writers(uint32_t count, const std::function<Task<>()>& start_writer) {
+  double run_writers(uint32_t count, const std::function<Task<>()>& start_writer,
+                     const Task<>* other_task = nullptr) {
     const auto start = Clock::now();
     std::vector<Task<>> writers;
     std::generate_n(std::back_inserter(writers), count, start_writer);
-    while (!std::ranges::all_of(writers, &Task<>::await_ready)) {
+    while (!std::ranges::all_of(writers, &Task<>::await_ready) ||
+           (other_task != nullptr && !other_task->await_ready())) {
       reactor_.run_once(std::chrono::milliseconds(1));
     }
     return get_elapsed_seconds(start);
   }
 
-  Task<> write_blocks(uint64_t range_count, bool is_random, uint32_t commit_size) {
-    const BlockData data{compute_checksum(block_), block_.data()};
+  // As in vireo-sustained, 80% of the writes go to the first 20% of each extent.
+  uint64_t draw_block(uint64_t range_count) {
+    constexpr uint32_t kHotCount = kBlocksPerExtent / 5;
+    const uint64_t index = random_() % 5 != 0
+                               ? random_() % kHotCount
+                               : kHotCount + random_() % (kBlocksPerExtent - kHotCount);
+    return random_() % (range_count / kBlocksPerExtent) * kBlocksPerExtent + index;
+  }
+
+  Task<> write_blocks(uint64_t range_count, bool is_random) {
     while (remaining_count_ > 0) {
-      remaining_count_ -= commit_size;
-      co_await store_.wait_for_space(estimate_slot_count(commit_size, 0));
-      for (uint32_t count = 0; count < commit_size; ++count) {
-        const uint64_t block = (is_random ? random_() : version_) % range_count;
-        store_.get_log().append_block(block / kBlocksPerExtent % kBaseSliceCount, {1, block},
-                                      ++version_, data);
+      remaining_count_ -= kDestageBatchSize;
+      co_await store_.wait_for_space(estimate_slot_count(kDestageBatchSize, 0));
+      for (uint32_t count = 0; count < kDestageBatchSize; ++count) {
+        append_block(is_random ? draw_block(range_count) : next_block_++ % range_count);
       }
       const int error = co_await store_.get_log().commit();
       SYMBLOCK_CHECK(error == 0);
     }
+  }
+
+  Task<> write_urgent_blocks(uint64_t range_count, std::vector<double>& latencies) {
+    constexpr double kSeconds = 2;
+    for (const auto first_start = Clock::now(); get_elapsed_seconds(first_start) < kSeconds;) {
+      const auto start = Clock::now();
+      store_.record_urgent_write();
+      while (!store_.has_space(estimate_slot_count(1, 0), true)) {
+        co_await scheduler_.wait_for_change();
+      }
+      append_block(draw_block(range_count));
+      const int error = co_await store_.get_log().commit();
+      SYMBLOCK_CHECK(error == 0);
+      latencies.push_back(get_elapsed_seconds(start));
+    }
+    remaining_count_ = 0;
+  }
+
+  void append_block(uint64_t block) {
+    store_.get_log().append_block(block / kBlocksPerExtent % kBaseSliceCount, {1, block},
+                                  ++version_, {checksum_, block_.data()});
   }
 
   Task<> delete_extents(uint64_t extent_count) {
@@ -138,22 +185,25 @@ class StoreBenchmark {
   std::unique_ptr<Registration> hook_;
   std::mt19937_64 random_{std::random_device()()};
   std::array<std::byte, kBlockSize> block_{};
-  WriteVersion version_ = 0;
+  // The index is smaller for low versions, so these are of an old cluster under heavy load.
+  WriteVersion version_ = get_first_write_version(1'000'000) + 500'000'000;
+  uint32_t checksum_ = 0;
+  uint64_t next_block_ = 0;
   int64_t remaining_count_ = 0;
 };
 
-void run_benchmarks(const std::string& path, uint64_t capacity, double fill_ratio) {
-  const auto reactor = UringReactor::create().value();
+void run_benchmarks(const std::string& path, uint64_t capacity, double fill_ratio,
+                    uint32_t round_count) {
+  const auto reactor = UringReactor::create({.max_poll_time = {}}).value();
   const auto block_count = static_cast<uint64_t>(capacity * fill_ratio) / kBlockSize;
   {
     StoreBenchmark benchmark(*reactor, path, capacity);
-    benchmark.measure_writes("fill", block_count, block_count, false, 256, kWriterCount);
-    benchmark.measure_writes("lone write, new space", 2000, block_count, true, 1, 1);
-    for (int round = 0; round < 3; ++round) {
-      benchmark.measure_writes("random overwrite", capacity / kBlockSize, block_count, true, 256,
-                               kWriterCount);
+    benchmark.measure_writes("fill", block_count, block_count, false);
+    benchmark.measure_latency("urgent write, new space", block_count, 0);
+    for (uint32_t round = 0; round < round_count; ++round) {
+      benchmark.measure_writes("skewed overwrite", capacity / kBlockSize, block_count, true);
     }
-    benchmark.measure_writes("lone write, reused space", 2000, block_count, true, 1, 1);
+    benchmark.measure_latency("urgent write beside destage", block_count, kWriterCount);
   }
   StoreBenchmark(*reactor, path, capacity).measure_discard(1 << 20);
 }
@@ -166,6 +216,8 @@ int main(int argc, char** argv) {
   std::string path;
   uint64_t capacity_gib = 4;
   double fill_ratio = 0.4;
+  uint32_t round_count = 3;
+  app.add_option("--rounds", round_count, "How often to overwrite as much as the capacity");
   app.add_option("file", path, "The file to create")->required()->check(CLI::NonexistentPath);
   app.add_option("--capacity-gib", capacity_gib)->check(CLI::Range(1, 1 << 14));
   app.add_option("--fill-ratio", fill_ratio, "Live data as a share of the capacity")
@@ -173,7 +225,7 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   int status = 0;
   try {
-    symblock::pool::run_benchmarks(path, capacity_gib << 30, fill_ratio);
+    symblock::pool::run_benchmarks(path, capacity_gib << 30, fill_ratio, round_count);
   } catch (const tl::bad_expected_access<symblock::Error>& failure) {
     fmt::print(stderr, "{}\n", failure.error().message);
     status = 1;

@@ -123,5 +123,20 @@ TEST(CacheFileTest, KeepsItsIdentityAndRefusesAnotherClusterOrVersion) {
   EXPECT_THAT(open_cache_memory(memory, {1, 10, 2}).error().message, HasSubstr("version 99"));
 }
 
+TEST(SlotArena, ScanDoesNotEvictBlocksThatWereUsedAgain) {
+  ByteVector region(size_t{256} * kBlockSize);
+  ShardCache cache(region);
+  CachedSlice slice(cache, 0, UINT64_MAX);
+  const ByteVector block(kBlockSize);
+  constexpr uint64_t kHotBlockCount = 200;
+  for (uint64_t index = 0; index < 5000; ++index) {
+    slice.add_clean({kVolume, index}, block, 0);
+    if (index < kHotBlockCount) cache.arena.find({kVolume, index})->record_use();
+  }
+  for (uint64_t index = 0; index < kHotBlockCount; ++index) {
+    EXPECT_NE(cache.arena.find({kVolume, index}), nullptr) << index;
+  }
+}
+
 }  // namespace
 }  // namespace symblock

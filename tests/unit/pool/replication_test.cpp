@@ -77,6 +77,30 @@ TEST_F(PoolReplication, RecoverCompletesAnInterruptedWrite) {
   });
 }
 
+TEST_F(PoolReplication, RecoverCommitsAWriteWithItsCompletionRecordAcrossPages) {
+  start_cluster({.pool = {.failure_timeout = 50ms, .max_compared_extent_count = 1}});
+  const auto get_base_index = [&](uint64_t block) {
+    return cluster->get_map()->get_base_index(get_routing_key(TestHome::kVolume, block));
+  };
+  uint64_t other_block = kBlocksPerExtent;
+  while (get_base_index(other_block) != get_base_index(0)) other_block += kBlocksPerExtent;
+  RecordHeader record = TestHome::make_put(0, 1, 2);
+  record.session_id = home->get_session();
+  record.request_id = record.watermark = 1;
+  home->write_to(1, {{TestHome::make_trim(other_block, 1, 1)}});
+  home->write_to(1, {{record}});
+  home->take_over();
+  home->send_recover(2, 0);
+  ASSERT_TRUE(
+      cluster->get_world().run_until([&] { return get_metrics(2).pool_copied_bytes != 0; }));
+  cluster->cut_power(1);
+  cluster->get_node(1).disk.erase();
+  cluster->start_node(1);
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  expect_versions(0, {2});
+  EXPECT_NE(std::ranges::count(home->recover_all(0), 1, &RecordHeader::request_id), 0);
+}
+
 TEST_F(PoolReplication, UnacknowledgedWriteOnAnEvictedReplicaNeverReappears) {
   check_scenario(2, {"pool.revert"}, 1, [&] {
     write_blocks(0, 1, 1);

@@ -33,6 +33,9 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
+# Debian 12's libspdlog exports an older copy of fmt, in which {:?} aborts on invalid UTF-8. The
+# first library on the link line provides those symbols.
+add_link_options(-lfmt)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
 # Defines the static library symblock_NAME from the current directory's sources.

@@ -10,11 +10,14 @@ JOBS ?= $(call count_jobs,1,2)
 # Each system test runs a whole cluster.
 SYSTEM_TEST_JOBS ?= $(call count_jobs,4,6)
 
+FUZZ_TARGETS ?= cache map native nbd pool
+FUZZ_SECONDS ?= 600
+
 CONFIGURE := cmake -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 SOURCE_DIRECTORIES := $(wildcard examples include src tests tools)
 find_sources = $(sort $(foreach extension,$(1),$(shell find $(2) -name '*.$(extension)')))
 
-.PHONY: build package demo test unit-test system-test lint format format-fixture configure-tests clean
+.PHONY: build package demo test unit-test system-test fuzz lint format format-fixture configure-tests clean
 
 build: packages-build
 	$(CONFIGURE) -B build
@@ -37,6 +40,20 @@ unit-test: configure-tests
 
 build/guest-kernel: | build packages-test
 	tools/download-guest-kernel $@
+
+# Writes this release's fixture of the stored formats.
+format-fixture: configure-tests
+	cmake --build build/test -j $(JOBS) --target format-fixture
+
+# Runs the fuzz targets side by side, each on one core.
+fuzz: packages-build packages-test packages-fuzz
+	CC=clang-19 CXX=clang++-19 $(CONFIGURE) -B build/fuzz -DSYMBLOCK_TESTS=ON \
+		-DSYMBLOCK_SANITIZERS=address,undefined,fuzzer-no-link \
+		-DCMAKE_CXX_FLAGS=-Wno-deprecated-declarations
+	cmake --build build/fuzz -j $(JOBS) --target $(FUZZ_TARGETS:=_fuzzer)
+	mkdir -p $(FUZZ_TARGETS:%=build/fuzz/corpus/%)
+	cd build/fuzz && printf '%s\n' $(FUZZ_TARGETS) | xargs -P $(JOBS) -I NAME bin/NAME_fuzzer \
+		-max_total_time=$(FUZZ_SECONDS) -max_len=16384 -timeout=60 -artifact_prefix=NAME- corpus/NAME
 
 system-test: package packages-test build/guest-kernel
 	$(PYTHON) -m pytest -n $(SYSTEM_TEST_JOBS) tests/system

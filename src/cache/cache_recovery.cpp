@@ -92,16 +92,23 @@ class CacheRecovery {
   }
 
   void recover_record(CachedSlice& slice, const RecordHeader& header, CellTable::Handle handle) {
+    std::vector<Slot*>& candidates = pending_slots_[{slice.get_first_key(), header.version}];
     std::vector<Slot*> slots;
-    if (auto entry = pending_slots_.extract({slice.get_first_key(), header.version})) {
-      slots = std::move(entry.mapped());
+    for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
+      const BlockAddress address{header.volume_id, header.first_block + index};
+      const auto slot = std::ranges::find(candidates, address, &Slot::address);
+      if (slot == candidates.end()) continue;
+      slots.push_back(*slot);
+      candidates.erase(slot);
     }
-    std::ranges::sort(slots, {}, &Slot::address);
+    if (candidates.empty()) pending_slots_.erase({slice.get_first_key(), header.version});
     LogRecord& record = cache_.records.acquire();
     for (Slot* slot : slots) record.slots.push_back(*slot);
     slice.link_record(record, header, handle);
     // Only a commit takes slots from a record that still has its cell, so this is the oldest one.
-    if (slots.size() < header.get_data_block_count()) slice.commit_front(false);
+    while (slots.size() < header.get_data_block_count() && !slice.log_.empty()) {
+      slice.commit_front(false);
+    }
   }
 
   ShardCache& cache_;

@@ -6,14 +6,10 @@
 #include "base/result.hpp"
 
 namespace symblock {
-namespace {
 
-// The slot headers come first and the blocks last.
 std::span<Slot> locate_slots(MutableByteSpan region) {
   return {reinterpret_cast<Slot*>(region.data()), region.size() / (sizeof(Slot) + kBlockSize)};
 }
-
-}  // namespace
 
 SlotArena::SlotArena(MutableByteSpan region)
     : slots_(locate_slots(region)),

@@ -52,6 +52,9 @@ static_assert(sizeof(Slot) == 64);
 
 using SlotList = IntrusiveList<Slot, &Slot::list_hook>;
 
+// The slot headers come first in a region, and the blocks last.
+std::span<Slot> locate_slots(MutableByteSpan region);
+
 class SlotArena {
  public:
   // Keeps the dirty, pending and cell slots of `region`, and indexes the newest dirty ones.

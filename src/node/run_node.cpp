@@ -8,6 +8,7 @@
 #include <future>
 
 #include "base/files.hpp"
+#include "cache/cache_check.hpp"
 #include "cache/cache_file.hpp"
 #include "controller/controller_shard.hpp"
 #include "etcd/etcd_member.hpp"
@@ -55,11 +56,15 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
                                   .destage_threshold = config.destage_threshold,
                                   .failure_timeout = config.failure_timeout};
   PerThread<ControllerShard> shards(runtime.get_shard_threads());
-  const auto start_shard = [&](UringReactor& reactor, uint32_t index) {
+  const auto start_shard = [&](UringReactor& reactor, uint32_t index) -> Result<void> {
+    const MutableByteSpan region = get_shard_region(memory, controller.shard_count, index);
+    if (const auto checked = check_cache_region(region); !checked) {
+      return make_error(checked.error().code, "cannot use shard {} of cache_path {}: {}", index,
+                        controller.cache_path.string(), checked.error().message);
+    }
     shards[index] = std::make_unique<ControllerShard>(
         reactor, runtime.get_map_store(), runtime.get_control_port(), runtime.get_metrics(index),
-        runtime.get_identity(index), get_shard_region(memory, controller.shard_count, index),
-        options);
+        runtime.get_identity(index), region, options);
     return shards[index]->listen(runtime.get_endpoint(index));
   };
   if (auto started = run_on_threads(runtime.get_shard_threads(), start_shard); !started) {

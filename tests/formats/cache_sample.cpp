@@ -8,7 +8,8 @@ namespace {
 
 constexpr CacheIdentity kIdentity{
     .cluster_id = kSampleClusterId, .cache_id = 0xcac4e, .shard_count = kSampleCacheShardCount};
-constexpr uint64_t kLockBlock = make_auxiliary_block(8, kLockIndex);
+constexpr uint32_t kLockNumber = 2;
+constexpr uint64_t kLockBlock = make_auxiliary_block(8, kLockNumber);
 constexpr uint64_t kIntentBlock = make_auxiliary_block(8, kIntentIndex);
 
 void append_record(CachedSlice& slice, RecordHeader header, ByteSpan value = {}) {
@@ -42,7 +43,8 @@ void write_shard(ShardCache& cache) {
                     .volume_id = kSampleVolumeId,
                     .anchor_block = 8,
                     .map_version = 6};
-  const LockValue lock{.intent = id, .first_block = 9, .block_count = 247};
+  const LockValue lock{
+      .intent = id, .first_block = 9, .block_count = 247, .auxiliary_index = kLockNumber};
   commit_record(slice, {.version = 12, .first_block = kLockBlock, .block_count = 1},
                 std::as_bytes(std::span(&lock, 1)));
   const IntentValue intent{.id = id, .offset = 32768, .length = 1 << 20, .is_trim = 1};
@@ -67,8 +69,8 @@ std::string describe_slot(const SlotArena& arena, const Slot& slot) {
   const ByteSpan data = arena.get_data(slot);
   if (slot.address.block_index == kLockBlock) {
     const auto lock = load_value<LockValue>(data.data());
-    return fmt::format("lock {} of {:x}+{}", describe_intent_id(lock.intent), lock.first_block,
-                       lock.block_count);
+    return fmt::format("lock {}: {} of {:x}+{}", lock.auxiliary_index,
+                       describe_intent_id(lock.intent), lock.first_block, lock.block_count);
   }
   if (slot.address.block_index == kIntentBlock) {
     const auto intent = load_value<IntentValue>(data.data());
@@ -129,7 +131,7 @@ std::vector<std::string> list_cache_sample_contents() {
           "slice 6e2fe159ca45ea00 to 6e2fe159ca45eaff shared 13",
           "block 3/0 version 10",
           "block 3/1 version 11",
-          "lock 900000001/22 from 3/8 at map 6 of 9+247",
+          "lock 2: 900000001/22 from 3/8 at map 6 of 9+247",
           "intent 900000001/22 from 3/8 at map 6 of 32768+1048576 trim 1",
           "record 14 of 3/2+2 flags 0 request 900000001/23 watermark 20",
           "pending block 3/2 version 14",

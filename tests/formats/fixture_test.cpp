@@ -4,6 +4,9 @@
 #include "base/byte_string.hpp"
 #include "base/files.hpp"
 #include "base/serialization.hpp"
+#include "cache/cache_check.hpp"
+#include "cache/cache_file.hpp"
+#include "cache/slot_arena.hpp"
 #include "etcd/compression.hpp"
 #include "formats/samples.hpp"
 #include "formats/simulated_store.hpp"
@@ -101,6 +104,14 @@ TEST_P(FormatFixture, UnknownCacheVersionIsRefusedUnmodified) {
   ByteVector memory = file;
   EXPECT_THAT(read_cache_sample(memory).error().message, HasSubstr("format version 99"));
   EXPECT_TRUE(memory == file);
+}
+
+TEST_P(FormatFixture, UnknownSlotStateIsRefused) {
+  ByteVector memory = load_file("cache");
+  const MutableByteSpan region = get_shard_region(memory, kSampleCacheShardCount, 1);
+  ASSERT_TRUE(check_cache_region(region));
+  locate_slots(region)[2].state = SlotState{9};
+  EXPECT_THAT(check_cache_region(region).error().message, HasSubstr("slot 2 has the state 9"));
 }
 
 TEST_P(FormatFixture, UnknownMapVersionIsRefusedUnmodified) {

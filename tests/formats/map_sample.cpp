@@ -17,7 +17,10 @@ Node make_node(NodeId id, NodeRole role) {
           .is_up = id != 3,
           .is_draining = id == 2,
           .start_version = 10 + id,
-          .unreachable_peer = id == 3 ? 1U : 0U};
+          .unreachable_peer = id == 3 ? 1U : 0U,
+          .drain_reason = id == 2 ? DrainReason::kSlow : DrainReason::kShutdown,
+          .is_shutting_down = id == 3,
+          .slow_drain_count = 20 + id};
 }
 
 BaseSlice make_first_base_slice() {
@@ -38,7 +41,8 @@ BaseSlice make_first_base_slice() {
                       .epoch = 33,
                       .home = CacheCopy{.shard = {1, 3}, .since_epoch = 25},
                       .syncing = CacheCopy{.shard = {2, 5}, .since_epoch = 26},
-                      .merges_with_next = true},
+                      .merges_with_next = true,
+                      .target = Placement{.home = {2, 5}, .mirror = {1, 6}}},
                      {.first_key = 0x2000,
                       .last_key = kMiddleKey - 1,
                       .epoch = 34,
@@ -71,7 +75,8 @@ ClusterSettings make_settings() {
           .is_stopping = true,
           .stop_version = 16,
           .dropped_receipt_version = 15,
-          .next_host_id = 4};
+          .is_balancer_paused = true,
+          .next_host_id = 12};
 }
 
 }  // namespace
@@ -92,20 +97,20 @@ ClusterMap make_sample_map() {
       .sessions = {.entries = {{.id = kSampleSessionId,
                                 .owner_name = "host",
                                 .owner_node = 2,
-                                .host_id = 3}}},
+                                .host_id = 11}}},
       .receipts = {.entries = {{.id = 77,
                                 .version = 37,
                                 .first_id = 4,
                                 .error = {.code = 17, .message = "the volume exists"}}}},
       .base_slices = {{.base_index = 0, .base_slice = make_first_base_slice()},
                       {.base_index = 1, .base_slice = make_second_base_slice()}},
-      .hosts = {.entries = {{.id = 3,
+      .hosts = {.entries = {{.id = 11,
                              .name = "host",
-                             .key_version = 14,
+                             .key_version = 13,
                              .is_fenced = true,
                              .grants = {{.volume_id = kSampleVolumeId,
                                          .is_writable = true,
-                                         .since_version = 13}}}}}};
+                                         .since_version = 14}}}}}};
   ClusterMap map{.version = 40, .hash = 0x4a54, .settings = change.settings};
   const auto make_table = []<typename Entry>(const TableChange<Entry>& table_change) {
     auto table = std::make_shared<std::map<decltype(Entry::id), Entry>>();

@@ -128,5 +128,12 @@ TEST_F(CatalogTest, LossIsAcceptedVolumeByVolume) {
   EXPECT_EQ(summarize_health(get_map()).health, Health::kOk);
 }
 
+TEST(CatalogNames, InvalidUtf8IsEscapedInTheMessage) {
+  const Result<void> result = check_name("node-\xea", "volume");
+  ASSERT_FALSE(result);
+  EXPECT_TRUE(result.error().message.starts_with(R"(volume name "node-\xea" is invalid)"))
+      << result.error().message;
+}
+
 }  // namespace
 }  // namespace symblock

@@ -33,6 +33,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--duration", type=int, default=60, help="in seconds")
     parser.add_argument("--kill", metavar="NODE", help="after a quarter of the duration")
     parser.add_argument("--restart", action="store_true", help="start the killed node at once")
+    parser.add_argument("--roofline", action="store_true",
+                        help="measure the disk with fio, and the rate at which it limits the run")
     return parser.parse_known_args()
 
 
@@ -113,14 +115,45 @@ def summarize_run(report: Any, counters: Counter[str]) -> dict[str, Any]:
     }
 
 
+def measure_disk(directory: Path) -> dict[str, float]:
+    """Returns the blocks per second of sequential writes and reads, and of random reads."""
+    def run_fio(direction: str, *options: str) -> Any:
+        command = ["fio", "--name=disk", "--filename=fio", "--size=4G", "--direct=1",
+                   "--ioengine=io_uring", "--group_reporting", "--output-format=json", *options]
+        return json.loads(subprocess.check_output(command, cwd=directory))["jobs"][0][direction]
+
+    sequential = ["--bs=512k", "--iodepth=16"]
+    timed = ["--runtime=3", "--time_based"]
+    run_fio("write", "--rw=write", "--end_fsync=1", *sequential)
+    writes = run_fio("write", "--rw=write", "--fdatasync=16", *sequential, *timed)
+    reads = run_fio("read", "--rw=read", *sequential, *timed)
+    random_reads = run_fio("read", "--rw=randread", "--bs=4k", "--iodepth=64", "--numjobs=4",
+                           *timed)
+    return {"writes": writes["bw_bytes"] // BLOCK_SIZE, "reads": reads["bw_bytes"] // BLOCK_SIZE,
+            "random_reads": round(random_reads["iops"])}
+
+
+def compute_roofline(disk: dict[str, float], per_operation: dict[str, float]) -> int:
+    """Returns the operations per second whose traffic would take all of the disk's time."""
+    misses = per_operation["read_misses"]
+    # A miss transfers two disk blocks. The other reads are garbage collection's.
+    collected_blocks = max(per_operation["disk_read_blocks"] - 2 * misses, 0)
+    return round(1 / (per_operation["disk_written_blocks"] / disk["writes"]
+                      + collected_blocks / disk["reads"] + misses / disk["random_reads"]))
+
+
 def main() -> None:
     arguments, bench_options = parse_arguments()
     options = ClusterOptions(controllers=arguments.controllers, cache_size=arguments.cache_size,
                              pool_nodes=arguments.pool_nodes, pool_shards=arguments.pool_shards,
                              pool_capacity=arguments.pool_capacity, slices=None)
-    with (tempfile.TemporaryDirectory(dir=arguments.dir) as directory,
-          Cluster(Path(directory), options) as cluster):
-        print(json.dumps(run_benchmark(cluster, arguments, bench_options)))
+    with tempfile.TemporaryDirectory(dir=arguments.dir) as directory:
+        with Cluster(Path(directory), options) as cluster:
+            result = run_benchmark(cluster, arguments, bench_options)
+        if arguments.roofline:
+            result["disk_blocks_per_second"] = disk = measure_disk(Path(directory))
+            result["disk_roofline"] = compute_roofline(disk, result["per_operation"])
+    print(json.dumps(result))
 
 
 if __name__ == "__main__":

@@ -23,7 +23,7 @@ void create_cluster(MapEditor& editor) {
   }
   const std::vector<std::string> names{"volume", "other"};
   SYMBLOCK_CHECK(create_volumes(editor, names, kVolumeSize, WritePolicy::kWriteBack));
-  SYMBLOCK_CHECK(create_host(editor, "host"));
+  SYMBLOCK_CHECK(create_host(editor, "host") && create_host(editor, "other-host"));
   SYMBLOCK_CHECK(grant_volumes(editor, "host", std::span(names).first(1), GrantMode::kExclusive));
   SYMBLOCK_CHECK(open_sessions(editor, "host", 0, 1, "host").value() == kSessionId);
   const MapVersion version = editor.get_map().version;

@@ -193,7 +193,7 @@ void add_control_seeds(std::vector<ByteVector>& seeds) {
                                  .ids = {kSessionId},
                                  .size = 2 * kVolumeSize,
                                  .count = 1,
-                                 .host_name = "host"};
+                                 .host_name = "other-host"};
       seeds.push_back(
           Seed(ComponentKind::kControlLoop)
               .send(peer, kMetricsRequest, encode_value(MetricsRequest{1}))

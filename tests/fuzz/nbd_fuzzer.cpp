@@ -49,7 +49,7 @@ bool run_input(ByteSpan input) {
   const auto worker = server.add_worker(agent.add_reactor());
   const Endpoint endpoint{"agent", 1};
   SYMBLOCK_CHECK(worker->listen(endpoint));
-  simulation::Process guest(world, "guest");
+  simulation::Process guest(world, "127.0.0.1");
   Reactor& reactor = guest.add_reactor();
   RawStream client(reactor, endpoint);
   client.send(input);

@@ -65,7 +65,10 @@ TEST_F(PoolReplication, HomeOnAnOldMapCannotWriteBehindARebuild) {
   cluster->evict(nodes[0]);
   ASSERT_TRUE(cluster->wait_until_healthy());
   EXPECT_EQ(home->write_to(nodes[1], {{TestHome::make_put(0, 1, 2)}}).status, PoolStatus::kStale);
-  EXPECT_EQ(home->read_from(nodes[1], 0, 1).versions, BlockVersions{1});
+  // The refusal may come from a map that is not the last one yet, so the read may be stale once.
+  TestRead read = home->read_from(nodes[1], 0, 1);
+  if (read.status == PoolStatus::kStale) read = home->read_from(nodes[1], 0, 1);
+  EXPECT_EQ(read.versions, BlockVersions{1});
 }
 
 TEST_F(PoolReplication, RecoverCompletesAnInterruptedWrite) {

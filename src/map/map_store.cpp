@@ -61,8 +61,12 @@ ByteVector MapStore::encode_update(MapVersion known_version) const {
     }
   }
   if (known_version != 0) record_probe("map.snapshot_fallback");
-  const std::scoped_lock lock(update_mutex_);
-  if (snapshot_.empty()) snapshot_ = encode_map_snapshot(*get_map());
+  // Encoding takes milliseconds, for which a shard that applies a delta must not wait.
+  const std::scoped_lock lock(snapshot_mutex_);
+  if (const MapPointer map = get_map(); map->version != snapshot_version_) {
+    snapshot_ = encode_map_snapshot(*map);
+    snapshot_version_ = map->version;
+  }
   return snapshot_;
 }
 
@@ -74,10 +78,7 @@ Result<void> MapStore::apply_update(ByteSpan update) {
     result = consume_map_change(update).and_then(
         [this](const EncodedMapChange& change) { return apply_change(change); });
   }
-  if (get_map() != initial_map) {
-    snapshot_ = {};
-    notify_subscribers();
-  }
+  if (get_map() != initial_map) notify_subscribers();
   return result;
 }
 

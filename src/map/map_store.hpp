@@ -57,9 +57,11 @@ class MapStore {
   void notify_subscribers();
 
   const size_t history_length_;
-  // Serializes decoding and snapshot encoding, which readers of the map do not wait for.
-  mutable std::mutex update_mutex_;
-  mutable ByteVector snapshot_;  // Of map_, or empty.
+  std::mutex update_mutex_;  // Serializes decoding, which readers of the map do not wait for.
+
+  mutable std::mutex snapshot_mutex_;
+  mutable ByteVector snapshot_;
+  mutable MapVersion snapshot_version_ = 0;
 
   mutable std::mutex mutex_;
   MapPointer map_;

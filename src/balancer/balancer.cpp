@@ -24,7 +24,8 @@ void move_clean_homes(SliceLayout& layout) {
 }
 
 std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model,
-                                     uint32_t max_moves_per_shard) {
+                                     uint32_t max_moves_per_shard,
+                                     std::span<const Decision> previous_decisions) {
   MapEditor& editor = layout.get_editor();
   const bool follows_load = model != nullptr && !editor.get_map().settings.is_balancer_paused;
   const bool has_drain = std::ranges::any_of(layout.get_shards(), [](const ShardUsage& shard) {
@@ -44,7 +45,8 @@ std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model
   // Until a drain has been planned in full, every other shard is below its share.
   const bool is_drain_advancing = decisions.size() != started_count;
   if (follows_load && !is_drain_advancing) {
-    plan_load_moves(table, model->get_options(), max_moves_per_shard, decisions);
+    plan_load_moves(table, model->get_options(), max_moves_per_shard, previous_decisions,
+                    decisions);
   }
   for (const Decision& decision : decisions | std::views::drop(started_count)) {
     SYMBLOCK_CHECK(start_move(editor, decision.first_key, decision.target));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "balancer/load_model.hpp"
@@ -16,6 +17,7 @@ void move_clean_homes(SliceLayout& layout);
 // paused, also starts the splits, merges and moves that even out the load. A pure function of its
 // arguments. It leaves the counts of `layout` outdated.
 std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model,
-                                     uint32_t max_moves_per_shard);
+                                     uint32_t max_moves_per_shard,
+                                     std::span<const Decision> previous_decisions);
 
 }  // namespace symblock

@@ -38,6 +38,15 @@ Observations sum_reports(const ClusterMap& map, std::span<const LoadReport> repo
   return sum;
 }
 
+// A piece that is still hot has been so for as long as the slice that it was split from.
+SliceEstimate start_estimate(const Slice& slice, std::span<const SliceEstimate> old_estimates) {
+  const auto parent =
+      std::ranges::lower_bound(old_estimates, slice.last_key, {}, &SliceEstimate::last_key);
+  return {.first_key = slice.first_key,
+          .last_key = slice.last_key,
+          .hot_round_count = parent == old_estimates.end() ? 0 : parent->hot_round_count};
+}
+
 }  // namespace
 
 void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> reports) {
@@ -73,8 +82,7 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
           std::ranges::lower_bound(old_estimates, slice.first_key, {}, &SliceEstimate::first_key);
       const bool is_known = old != old_estimates.end() && old->first_key == slice.first_key &&
                             old->last_key == slice.last_key;
-      estimates.push_back(is_known ? std::move(*old)
-                                   : SliceEstimate{slice.first_key, slice.last_key});
+      estimates.push_back(is_known ? std::move(*old) : start_estimate(slice, old_estimates));
       if (slice.home && observations.nodes.contains(slice.home->shard.node)) {
         update_estimate(estimates.back(), observations.slices[slice.first_key], history_scale);
       }

@@ -99,13 +99,17 @@ void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const 
     const bool has_mirror = placement.mirror.node != 0;
     const size_t home = layout_.get_index(placement.home);
     const size_t mirror = has_mirror ? layout_.get_index(placement.mirror) : home;
+    const bool is_piece = map.get_base_slice(slice.first_key).slices.size() > 1;
+    const bool is_cold =
+        estimate != nullptr && estimate->cold_round_count >= model.get_options().cold_round_count;
     const MovableSlice entry{
         .first_key = slice.first_key,
         .shards = {home, mirror},
         .home_load = {load.operations * scale[kOperations], load.home_work * scale[kWork]},
         .mirror_work = load.mirror_work * scale[kWork],
         .operations = measured.operations,
-        .is_piece = map.get_base_slice(slice.first_key).slices.size() > 1};
+        .is_piece = is_piece,
+        .is_pinned = is_piece && is_cold};
     add_load(home, entry.home_load);
     add_load(mirror, {0, entry.mirror_work});
     shards_[home].deviation[kOperations] += variance.operations;
@@ -189,7 +193,7 @@ void LoadTable::move_slice(MovableSlice& slice, ShardPair target) {
     ++shards_[index].move_count;
   }
   slice.shards = target;
-  slice.is_moved = true;
+  slice.is_pinned = true;
 }
 
 }  // namespace symblock

@@ -43,7 +43,8 @@ struct MovableSlice {
   double mirror_work = 0;
   float operations = 0;   // Per second.
   bool is_piece = false;  // Its base slice is split.
-  bool is_moved = false;  // By this plan.
+  // Moved by this plan, or a cold piece, which stays where its merge needs it.
+  bool is_pinned = false;
 };
 
 class LoadTable {

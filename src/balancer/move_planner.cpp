@@ -12,6 +12,10 @@ namespace {
 
 // A slice of this many shares moves before any other, wherever it fits best.
 constexpr double kHeavyShare = 1.0 / 8;
+// Rebalancing a shard ends at this fraction of its tolerance.
+constexpr double kSettledFraction = 1.0 / 3;
+// The slices per pass whose copies are evaluated, which bounds how long the control loop is busy.
+constexpr size_t kMaxEvaluationCount = 4096;
 // Bounds the search for a shard outside a slice's partners.
 constexpr size_t kMaxRankCount = 16;
 
@@ -117,25 +121,43 @@ class LoadPlanner {
  public:
   enum class Pass : uint8_t { kHeavySlices, kSwaps, kCopies };
 
-  LoadPlanner(LoadTable& table, const BalancerOptions& options, MoveGenerator generator)
+  LoadPlanner(LoadTable& table, const BalancerOptions& options, MoveGenerator generator,
+              std::span<const Decision> previous_decisions)
       : table_(table), options_(options), generator_(generator) {
-    for (size_t index = 0; index < table.get_layout().get_shards().size(); ++index) {
-      is_outlier_.push_back(is_eligible(index) && find_excess_dimension(index, 1).has_value());
+    std::set<ShardId> previous_outliers;
+    for (const Decision& decision : previous_decisions) previous_outliers.insert(decision.shard);
+    const std::vector<ShardUsage>& shards = table.get_layout().get_shards();
+    for (size_t index = 0; index < shards.size(); ++index) {
+      const bool is_under_way =
+          previous_outliers.contains(shards[index].id) || table.get_shard(index).move_count != 0;
+      is_outlier_.push_back(is_eligible(index) &&
+                            find_excess_dimension(index, is_under_way ? kSettledFraction : 1));
       outlier_count_ += is_outlier_.back() ? 1 : 0;
+    }
+    for (const ShardUsage& shard : shards) {
+      has_outlier_partner_.push_back(std::ranges::any_of(shard.partners, [&](const auto& partner) {
+        return is_outlier_[partner.usage - shards.data()];
+      }));
     }
   }
 
   [[nodiscard]] bool has_outliers() const { return outlier_count_ != 0; }
 
   void run_pass(Pass pass) {
+    const auto is_affected = [&](size_t index) {
+      return is_outlier_[index] || (pass != Pass::kSwaps && has_outlier_partner_[index]);
+    };
+    size_t evaluation_count = 0;
     for (MovableSlice& slice : table_.get_slices()) {
-      if (!has_outliers()) return;
+      if (!has_outliers() || evaluation_count == kMaxEvaluationCount) return;
       const auto [home, mirror] = slice.shards;
       const bool is_heavy = slice.is_piece || get_weight(slice) >= 2 * kHeavyShare;
-      if (slice.is_moved || (pass == Pass::kHeavySlices && !is_heavy) || !is_eligible(home) ||
-          !is_eligible(mirror) || !generator_.has_budget(home)) {
+      if (slice.is_pinned || (pass == Pass::kHeavySlices && !is_heavy) || !is_eligible(home) ||
+          !is_eligible(mirror) || !generator_.has_budget(home) ||
+          !(is_affected(home) || is_affected(mirror))) {
         continue;
       }
+      evaluation_count += pass == Pass::kSwaps ? 0 : 1;
       if (const auto target = choose_target(slice, pass)) move_slice(slice, *target);
     }
   }
@@ -205,14 +227,14 @@ class LoadPlanner {
   void move_slice(MovableSlice& slice, ShardPair target) {
     const ShardPair source = slice.shards;
     const size_t outlier = *find_outlier(source, target);
-    const size_t dimension = find_excess_dimension(outlier, 1.0 / 3).value_or(kOperations);
+    const size_t dimension = find_excess_dimension(outlier, kSettledFraction).value_or(kOperations);
     generator_.move_slice(
         slice, target,
         {.reason = dimension == kWork ? DecisionReason::kWork : DecisionReason::kOperations,
          .shard = table_.get_layout().get_shards()[outlier].id,
          .share = static_cast<float>(1 + table_.get_shard(outlier).excess[dimension])});
     for (const size_t index : {source.home, source.mirror, target.home, target.mirror}) {
-      if (!is_outlier_[index] || find_excess_dimension(index, 1.0 / 3)) continue;
+      if (!is_outlier_[index] || find_excess_dimension(index, kSettledFraction)) continue;
       is_outlier_[index] = false;
       --outlier_count_;
     }
@@ -222,6 +244,7 @@ class LoadPlanner {
   const BalancerOptions& options_;
   MoveGenerator generator_;
   std::vector<bool> is_outlier_;
+  std::vector<bool> has_outlier_partner_;  // At the start of the plan.
   size_t outlier_count_ = 0;
 };
 
@@ -246,8 +269,9 @@ void plan_drain_moves(LoadTable& table, uint32_t max_moves_per_shard,
 // Spreading the pieces of a hot spot also gives all shards the same mix of requests, which keeps
 // their busy times equal whatever those requests cost.
 void plan_load_moves(LoadTable& table, const BalancerOptions& options, uint32_t max_moves_per_shard,
+                     std::span<const Decision> previous_decisions,
                      std::vector<Decision>& decisions) {
-  LoadPlanner planner(table, options, {table, max_moves_per_shard, decisions});
+  LoadPlanner planner(table, options, {table, max_moves_per_shard, decisions}, previous_decisions);
   if (!planner.has_outliers()) return;
   std::ranges::stable_sort(table.get_slices(), std::greater(), get_weight);
   planner.run_pass(LoadPlanner::Pass::kHeavySlices);

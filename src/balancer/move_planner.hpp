@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "balancer/load_table.hpp"
@@ -14,9 +15,12 @@ namespace symblock {
 void plan_drain_moves(LoadTable& table, uint32_t max_moves_per_shard,
                       std::vector<Decision>& decisions);
 
-// Brings the shards that are outside the tolerance to within a third of it. Every move lowers the
-// table's imbalance by more than noise could, so repeated calls reach a fixed point.
+// Brings the shards that are outside the tolerance to within a third of it. That may take several
+// plans, so it also continues with the shards that `previous_decisions` were made for, and those
+// with moves in progress. Every move lowers the table's imbalance by more than noise could, so
+// repeated calls reach a fixed point.
 void plan_load_moves(LoadTable& table, const BalancerOptions& options, uint32_t max_moves_per_shard,
+                     std::span<const Decision> previous_decisions,
                      std::vector<Decision>& decisions);
 
 }  // namespace symblock

@@ -73,7 +73,8 @@ Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
   decisions_ = plan_placement(editor, context_.options,
                               {.has_recent_admission = had_recent_admission_,
                                .should_balance = true,
-                               .load_model = loads_.find_model()});
+                               .load_model = loads_.find_model(),
+                               .previous_decisions = decisions_});
   if (context_.is_planner()) close_expired_sessions(editor);
   const bool is_map_old =
       context_.get_running_time() - map_time_ >= context_.options.max_map_age / 2;

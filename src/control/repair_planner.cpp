@@ -97,7 +97,7 @@ std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& op
   if (conditions.should_balance) advance_moves(editor);
   if (!should_balance) return {};
   return balance_slices(layout, conditions.has_recent_admission ? nullptr : conditions.load_model,
-                        options.planner.max_moves_per_shard);
+                        options.planner.max_moves_per_shard, conditions.previous_decisions);
 }
 
 }  // namespace symblock

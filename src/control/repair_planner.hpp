@@ -1,6 +1,7 @@
 // Decides where slices and pool replicas go. A pure function of the map and its arguments.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "balancer/load_model.hpp"
@@ -16,6 +17,7 @@ struct PlanningConditions {
   bool should_balance = false;
   // If set, also even out this load. Only the planner has one.
   const LoadModel* load_model = nullptr;
+  std::span<const Decision> previous_decisions;  // What the previous call returned.
 };
 
 // Gives slices their missing homes, mirrors and pool replicas, and ends a planned stop once every

@@ -1,3 +1,6 @@
+#include <cstdio>
+#include <ctime>
+
 #include "unit/balancer/traffic_simulation.hpp"
 
 namespace symblock {
@@ -69,6 +72,21 @@ TEST(PolicyTest, JumpingHotSpotLeavesNoSlicesBehind) {
   simulation.rate = 0;
   simulation.run_rounds(25);
   EXPECT_EQ(simulation.count_slices(), 128);
+}
+
+TEST(PolicyTest, CountsDoNotSeparateThePiecesOfAMerge) {
+  TrafficSimulation simulation(3, 3, 16);
+  simulation.commit([](MapEditor& editor) {
+    for (RoutingKey index = 0; index < 64; ++index) {
+      if (index % 4 != 0) editor.split_slice(index << 58);
+    }
+  });
+  simulation.rate = 0;
+  simulation.run_rounds(25);
+  EXPECT_EQ(simulation.count_slices(), 16);
+  simulation.take_move_count();
+  simulation.run_rounds(5);
+  EXPECT_EQ(simulation.take_move_count(), 0);
 }
 
 TEST(PolicyTest, SplitsDoNotCutLogWrites) {
@@ -172,7 +190,8 @@ TEST(PolicyComparison, DISABLED_PrintsEachAlternative) {
   for (const uint32_t controller_count : {8, 32, 256}) {
     for (const TrafficSource& source : {kLog, kHotSpot}) {
       fmt::print("{} controllers, {} on one extent\n", controller_count, source.fraction);
-      for (const Policy& policy : std::span(policies).first(controller_count > 32 ? 2 : 9)) {
+      const size_t policy_count = controller_count > 32 ? 1 : policies.size();
+      for (const Policy& policy : std::span(policies).first(policy_count)) {
         TrafficSimulation simulation(controller_count, 1, controller_count > 32 ? 8192 : 4096);
         simulation.load_model = LoadModel(policy.options);
         simulation.is_mirror_work_ignored = policy.is_mirror_work_ignored;
@@ -188,8 +207,27 @@ TEST(PolicyComparison, DISABLED_PrintsEachAlternative) {
         fmt::print("| {} | {:.2f}, {:.2f} | {:.2f}, {:.2f} | {} | {} | {} |\n", policy.name,
                    early.operations_ratio, early.work_ratio, late.operations_ratio, late.work_ratio,
                    move_count, copy_count, simulation.take_move_count());
+        std::fflush(stdout);
       }
     }
+  }
+}
+
+TEST(PolicyComparison, DISABLED_PrintsThePlanningTimeOfALargeCluster) {
+  TrafficSimulation simulation(256, 8, 32768);
+  simulation.rate = 1'000'000;
+  simulation.set_traffic({kLog});
+  for (int round = 1; round <= 15; ++round) {
+    simulation.run_rounds(1);
+    simulation.add_round();
+    MapEditor editor(simulation.store.get_map());
+    const std::clock_t start_time = std::clock();
+    plan_placement(editor, simulation.options, {false, true, &simulation.load_model});
+    const std::clock_t milliseconds = (std::clock() - start_time) * 1000 / CLOCKS_PER_SEC;
+    fmt::print("round {}: a plan takes {} ms, the busiest controller has {:.2f}, {} moves\n",
+               2 * round, milliseconds, simulation.compute_balance().operations_ratio,
+               simulation.take_move_count());
+    std::fflush(stdout);
   }
 }
 

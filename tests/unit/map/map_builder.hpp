@@ -134,6 +134,7 @@ class MapBuilder {
 
   bool plan(PlanningConditions conditions = {.should_balance = true}) {
     conditions.load_model = &load_model;
+    conditions.previous_decisions = decisions;
     return commit(
         [&](MapEditor& editor) { decisions = plan_placement(editor, options, conditions); });
   }

@@ -43,6 +43,7 @@ def run_campaign(directory, kinds, *arguments):
     pytest.param(["controller_crash", "controller_crash_cache_kept", "controller_pause",
                   "pool_empty_disk", "pool_old_disk", "controller_and_etcd_leader_crash"],
                  id="signals"),
+    pytest.param(["controllers_crash_in_turn", "all_nodes_crash"], id="all_controllers"),
     pytest.param(["controller_cutoff_from_nodes", "controller_cutoff_inbound", "controller_link",
                   "pool_cutoff"], id="partitions", marks=needs_root),
 ])

@@ -102,6 +102,7 @@ class Campaign:
             hold_seconds = self.generator.uniform(self.options.min_hold_seconds,
                                                   self.options.max_hold_seconds)
             if not any(set(victims) & set(other_victims)
+                       or FAULT_KINDS[kind].is_exclusive or FAULT_KINDS[other].is_exclusive
                        or (FAULT_KINDS[kind].destroys_data and FAULT_KINDS[other].destroys_data)
                        for other, other_victims in fault_round.faults):
                 fault_round.faults.append((kind, victims))

@@ -13,11 +13,16 @@ from pathlib import Path
 
 from fault_campaign.network import Peer
 from fault_campaign.target import Target
+from harness import wait_until
 
 # Selectors of victims, besides the roles of nodes.json.
 ETCD_LEADER = "etcd leader"
 ALL_ETCD_MEMBERS = "all etcd members"
 ALL_CONTROLLERS = "all controllers"
+ALL_POOL_NODES = "all pool nodes"
+GROUP_ROLES = {ALL_ETCD_MEMBERS: "etcd", ALL_CONTROLLERS: "controller", ALL_POOL_NODES: "pool"}
+# How long the last controller acknowledges writes that only the pool can return afterwards.
+WRITE_THROUGH_SECONDS = 1
 
 
 @dataclasses.dataclass(frozen=True)
@@ -26,6 +31,8 @@ class FaultKind:
     inject: Callable[[Target, list[str]], AbstractContextManager[None]]
     destroys_data: bool = False
     needs_network: bool = False
+    # Waits for recoveries, which another fault could prevent.
+    is_exclusive: bool = False
     # Runs on a healthy cluster, before any fault of the round.
     prepare: Callable[[Target, list[str]], None] | None = None
 
@@ -44,6 +51,21 @@ def crash_and_erase(target: Target, names: list[str]) -> Iterator[None]:
     with crash_nodes(target, names):
         target.erase_storage(names[0])
         yield
+
+
+@contextlib.contextmanager
+def crash_and_erase_in_turn(target: Target, names: list[str]) -> Iterator[None]:
+    """Destroys each cache once no slice depends on it alone. The last one has written through."""
+    for name in names[:-1]:
+        target.wait_for_health()
+        target.destroy_nodes(name)
+        target.wait_for_state(name, "down")
+    wait_until(lambda: not target.get_status()["slices"]["may_be_dirty"], "every slice to be clean")
+    time.sleep(WRITE_THROUGH_SECONDS)
+    target.destroy_nodes(names[-1])
+    yield
+    for name in names:
+        target.start_node(name)
 
 
 def get_storage_paths(target: Target, name: str) -> tuple[Path, Path]:
@@ -111,6 +133,9 @@ FAULT_KINDS = {
     "controller_link_one_way": define_partition("controller", "controller", inbound=False),
     "controller_pool_link": define_partition("controller", "pool"),
     "all_controllers_crash": FaultKind((ALL_CONTROLLERS,), crash_nodes),
+    "controllers_crash_in_turn": FaultKind((ALL_CONTROLLERS,), crash_and_erase_in_turn,
+                                           destroys_data=True, is_exclusive=True),
+    "all_nodes_crash": FaultKind((ALL_ETCD_MEMBERS, ALL_POOL_NODES, ALL_CONTROLLERS), crash_nodes),
     "pool_crash": FaultKind(("pool",), crash_nodes),
     "pool_empty_disk": FaultKind(("pool",), crash_and_erase, destroys_data=True),
     "pool_old_disk": FaultKind(("pool",), crash_and_roll_back, destroys_data=True,
@@ -133,9 +158,9 @@ def choose_victims(target: Target, kind: FaultKind, generator: random.Random) ->
     for selector in kind.selectors:
         # The same number of draws on every path keeps later faults a function of the seed.
         prefers_log, position = generator.random() < 0.5, generator.random()
-        if selector in (ALL_CONTROLLERS, ALL_ETCD_MEMBERS):
-            victims += target.get_node_names(
-                "controller" if selector == ALL_CONTROLLERS else "etcd")
+        if selector in GROUP_ROLES:
+            names = target.get_node_names(GROUP_ROLES[selector])
+            victims += random.Random(position).sample(names, len(names))
             continue
         if selector == ETCD_LEADER:
             candidates = [name for name, role in target.get_etcd_roles().items()

@@ -85,6 +85,7 @@ class Router final : private MessageHandler {
   // Failover: router_failover.cpp.
   void handle_close(Channel& channel, int error) override;
   void handle_map(const ClusterMap* previous) override;
+  [[nodiscard]] bool is_independent_of_map(const Message& message) const override;
   void handle_tick();
   void defer(Operation& operation, uint64_t delay_ticks);
   void disconnect(Link& link);

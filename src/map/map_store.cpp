@@ -99,7 +99,7 @@ Result<void> MapStore::apply_change(const EncodedMapChange& change) {
 void MapStore::publish_map(MapPointer map, const EncodedMapChange& change) {
   const std::scoped_lock lock(mutex_);
   map_ = std::move(map);
-  is_fetch_claimed_ = false;
+  fetch_claim_time_.reset();
   if (change.header.base_version == 0) {
     history_.clear();
     history_size_ = 0;
@@ -145,9 +145,11 @@ Result<void> MapStore::check_history(MapHead head) const {
   return {};
 }
 
-bool MapStore::claim_fetch() {
+bool MapStore::claim_fetch(Timestamp now, Duration timeout) {
   const std::scoped_lock lock(mutex_);
-  return !std::exchange(is_fetch_claimed_, true);
+  if (fetch_claim_time_ && now - *fetch_claim_time_ < timeout) return false;
+  fetch_claim_time_ = now;
+  return true;
 }
 
 std::unique_ptr<Registration> MapStore::subscribe(Reactor& reactor, Reactor::Task task) {

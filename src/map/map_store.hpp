@@ -35,8 +35,9 @@ class MapStore {
   [[nodiscard]] std::optional<uint64_t> find_hash(MapVersion version) const;
   // Fails with EPROTO if the store has another hash for head.version.
   [[nodiscard]] Result<void> check_history(MapHead head) const;
-  // Returns true for the first caller at each version, so that one of many users fetches a delta.
-  bool claim_fetch();
+  // Returns true for the first caller at each version and then once per `timeout`, so that one of
+  // many users fetches a delta.
+  bool claim_fetch(Timestamp now, Duration timeout);
 
   // Posts `task` to `reactor` after each new version, until the registration is destroyed, which
   // must happen on the reactor's thread and before the store is. Versions that arrive before the
@@ -67,7 +68,7 @@ class MapStore {
   MapPointer map_;
   std::deque<HistoryEntry> history_;  // Consecutive versions, ending with map_.
   size_t history_size_ = 0;           // In bytes.
-  bool is_fetch_claimed_ = false;
+  std::optional<Timestamp> fetch_claim_time_;
   std::vector<std::shared_ptr<Subscriber>> subscribers_;
 };
 

@@ -149,14 +149,18 @@ class MessageHandler {
   virtual void handle_map(const ClusterMap* previous) = 0;
   // Returns the memory of the channel's unanswered requests and of their future replies.
   [[nodiscard]] virtual size_t get_held_bytes(const Channel& /*channel*/) const { return 0; }
+  // Whether `message` may be handled before its map version is adopted, and before deferred frames.
+  [[nodiscard]] virtual bool is_independent_of_map(const Message& /*message*/) const {
+    return false;
+  }
 };
 
 struct MessengerOptions {
   Duration handshake_timeout = std::chrono::seconds(5);
   // A channel closes if its next frame waits this long for its map version.
   Duration catch_up_timeout = std::chrono::seconds(5);
-  // One channel per MapStore fetches a missing version at once. Each other one that needs it asks
-  // its own peer after 1 to 3 times this delay.
+  // One channel per MapStore fetches a missing version at once. Each time that this delay passes
+  // without the version, one more channel may ask its own peer.
   Duration fetch_delay = std::chrono::milliseconds(15);
   // A channel closes if a frame arrives while this many bytes wait for a map version.
   size_t max_deferred_size = size_t{2} * kMaxFrameBodySize;

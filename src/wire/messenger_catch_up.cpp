@@ -62,6 +62,21 @@ void MessengerCore::deliver_or_defer(ChannelState& channel, const FrameHeader& h
     if (channel.is_closed_) return;
     if (header.map_version <= adopted_stamp_.version) return deliver_frame(channel, header, body);
   }
+  if (!channel.is_established() ||
+      !handler_->is_independent_of_map({header.type, header.map_version, body})) {
+    return defer_frame(channel, header, body);
+  }
+  record_probe("messenger.frame_delivered_early");
+  if (is_first) {
+    FrameHeader notice = header;
+    notice.type = MessageType::kMapNotice;
+    defer_frame(channel, notice, {});
+  }
+  deliver_message(channel, header, body);
+}
+
+void MessengerCore::defer_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
+  const bool is_first = channel.deferred_frames.empty();
   // The input cannot pause for a node, because the kMapUpdate is further down the same stream.
   if (channel.deferred_frames.size() >= options_.max_deferred_size) {
     record_probe("messenger.deferral_overflow");
@@ -92,7 +107,7 @@ void MessengerCore::resume_channel(ChannelState& channel) {
     frames = frames.subspan(sizeof header + header.body_size);
   }
   if (channel.is_closed_) return;
-  if (frames.size() == channel.deferred_frames.size()) return request_map(channel, true);
+  if (frames.size() == channel.deferred_frames.size()) return request_map(channel);
 
   ByteBuffer remaining_frames;
   remaining_frames.append(frames);
@@ -106,22 +121,24 @@ void MessengerCore::resume_channel(ChannelState& channel) {
 void MessengerCore::start_catch_up(ChannelState& channel) {
   channel.catch_up_timer = add_timeout(channel, options_.catch_up_timeout, "the map update");
   if (!is_map_source(channel)) return;
-  request_map(channel, true);
-  // The peer that was asked first may be paused. The jitter lets one more fetch succeed before
-  // most channels ask.
+  request_map(channel);
+  // The peer that was asked first may be paused. The jitter varies which channel asks next.
   const auto jitter = reactor_.generate_random() % (2 * options_.fetch_delay.count() + 1);
   channel.fetch_timer = reactor_.add_timer(options_.fetch_delay + Duration(jitter),
-                                           [this, &channel] { request_map(channel, false); });
+                                           [this, &channel] { request_map(channel); });
 }
 
-void MessengerCore::request_map(ChannelState& channel, bool needs_claim) {
+void MessengerCore::request_map(ChannelState& channel) {
   if (channel.is_closed_ || channel.requested_version != 0 || !is_map_source(channel)) return;
   const MapVersion needed_version =
       load_value<FrameHeader>(channel.deferred_frames.get_bytes().data()).map_version;
   const MapVersion known_version = get_store_version(store_);
   // In the first case, the store's notification is on its way.
-  if (known_version >= needed_version || (needs_claim && !store_.claim_fetch())) return;
-  record_probe(needs_claim ? "messenger.map_requested" : "messenger.map_requested_after_delay");
+  if (known_version >= needed_version ||
+      !store_.claim_fetch(reactor_.get_time(), options_.fetch_delay)) {
+    return;
+  }
+  record_probe("messenger.map_requested");
   channel.requested_version = needed_version;
   store_value(append_internal_frame(channel, MessageType::kMapRequest, sizeof(MapRequest)),
               MapRequest{known_version});

@@ -110,9 +110,10 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
   // messenger_catch_up.cpp
   void adopt_newest_map();
   void deliver_or_defer(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  void defer_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body);
   void resume_channel(ChannelState& channel);
   void start_catch_up(ChannelState& channel);
-  void request_map(ChannelState& channel, bool needs_claim);
+  void request_map(ChannelState& channel);
   bool handle_map_request(ChannelState& channel, ByteSpan body);
   bool handle_map_update(ChannelState& channel, ByteSpan body);
   // Returns nothing for a version that the store no longer remembers.

@@ -120,8 +120,8 @@ void MessengerCore::deliver_frame(ChannelState& channel, const FrameHeader& head
   }
 }
 
-inline void MessengerCore::deliver_message(ChannelState& channel, const FrameHeader& header,
-                                           ByteSpan body) {
+void MessengerCore::deliver_message(ChannelState& channel, const FrameHeader& header,
+                                    ByteSpan body) {
   if (!handler_->handle_message(channel, {header.type, header.map_version, body})) [[unlikely]] {
     close_for_violation(channel, fmt::format("unexpected or malformed message of type {}",
                                              static_cast<int>(header.type)));

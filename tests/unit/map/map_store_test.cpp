@@ -130,12 +130,15 @@ TEST(MapStoreTest, NotifiesSubscribersUntilTheyCancel) {
   EXPECT_EQ(call_count, 1);
 }
 
-TEST(MapStoreTest, GrantsOneFetchPerVersion) {
+TEST(MapStoreTest, GrantsOneFetchPerVersionAndTimeout) {
   MapBuilder builder;
-  EXPECT_TRUE(builder.store.claim_fetch());
-  EXPECT_FALSE(builder.store.claim_fetch());
+  const Duration timeout(10);
+  EXPECT_TRUE(builder.store.claim_fetch(Timestamp(0), timeout));
+  EXPECT_FALSE(builder.store.claim_fetch(Timestamp(9), timeout));
+  EXPECT_TRUE(builder.store.claim_fetch(Timestamp(10), timeout));
+  EXPECT_FALSE(builder.store.claim_fetch(Timestamp(19), timeout));
   add_volume(builder, "a");
-  EXPECT_TRUE(builder.store.claim_fetch());
+  EXPECT_TRUE(builder.store.claim_fetch(Timestamp(19), timeout));
 }
 
 TEST(SerializationTest, ToleratesAppendedFieldsOnly) {

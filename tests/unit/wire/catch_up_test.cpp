@@ -63,6 +63,23 @@ TEST_F(CatchUpTest, MessengersThatShareAStoreFetchOnce) {
   EXPECT_EQ(std::ranges::count_if(scripted_peers, is_asked), 1);
 }
 
+TEST_F(CatchUpTest, DeliversAnIndependentFrameAtOnceAndStillFetchesItsVersion) {
+  Peer& host = add_host();
+  host.independent_number = 1;
+  const ScriptedPeer& node = connect_to_scripted_node(host, 1);
+  advance_map(history);
+  const MapPointer map = history.get_map();
+  node.send_value(kTestMessage, *map, 1U);
+  wait_for_frame(node, MessageType::kMapRequest);
+  node.send_value(kTestMessage, *map, 2U);
+  node.send_value(kTestMessage, *map, 1U);
+  wait_for_messages(host, 2);
+  EXPECT_EQ(host.map_version, 2);
+  node.send_frame(MessageType::kMapUpdate, *map, history.encode_update(2));
+  wait_for_messages(host, 3);
+  EXPECT_EQ(host.get_numbers(), std::vector<uint32_t>({1, 1, 2}));
+}
+
 TEST_F(CatchUpTest, AsksAnotherPeerIfTheFirstIsSilent) {
   Peer& host = add_host();
   const ScriptedPeer& silent_node = connect_to_scripted_node(host, 1);

@@ -33,13 +33,16 @@ struct Peer final : MessageHandler {
 
   bool handle_message(Channel& channel, const Message& message) override {
     EXPECT_TRUE(channel.is_established());
-    EXPECT_LE(message.map_version, map_version);
+    EXPECT_TRUE(message.map_version <= map_version || is_independent_of_map(message));
     messages.push_back(
         {channel.get_id(), message.map_version, {message.body.begin(), message.body.end()}});
     is_in_callback = true;
     if (message_callback) message_callback(channel);
     is_in_callback = false;
     return message.type == kTestMessage;
+  }
+  [[nodiscard]] bool is_independent_of_map(const Message& message) const override {
+    return independent_number && load_value<uint32_t>(message.body.data()) == independent_number;
   }
   void handle_close(Channel& channel, int error) override {
     EXPECT_FALSE(is_in_callback);
@@ -66,6 +69,7 @@ struct Peer final : MessageHandler {
   std::vector<ReceivedMessage> messages;
   std::vector<CloseEvent> closes;
   std::function<void(Channel&)> message_callback;
+  std::optional<uint32_t> independent_number;
   bool is_in_callback = false;
 };
 

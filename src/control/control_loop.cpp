@@ -33,8 +33,8 @@ class ControlLoop::Implementation final : private MessageHandler {
         });
   }
 
-  void propose(Transition transition) {
-    context_.proposer.propose(std::move(transition), Urgency::kBatched);
+  void propose(Transition transition, Urgency urgency) {
+    context_.proposer.propose(std::move(transition), urgency);
   }
 
   void report_unresponsive(NodeId node) { monitor_.report_unresponsive(node); }
@@ -190,9 +190,18 @@ void ControlLoop::shut_down(std::function<void()> callback) {
 NodeMetrics ControlLoop::read_metrics() const { return implementation_->read_metrics(); }
 
 void ControlLoop::propose(Transition transition) {
-  reactor_.post([target = std::weak_ptr(implementation_), transition = std::move(transition)] {
-    if (const auto implementation = target.lock()) implementation->propose(transition);
-  });
+  post_proposal(std::move(transition), Urgency::kBatched);
+}
+
+void ControlLoop::propose_urgently(Transition transition) {
+  post_proposal(std::move(transition), Urgency::kImmediate);
+}
+
+void ControlLoop::post_proposal(Transition transition, Urgency urgency) {
+  reactor_.post(
+      [target = std::weak_ptr(implementation_), transition = std::move(transition), urgency] {
+        if (const auto implementation = target.lock()) implementation->propose(transition, urgency);
+      });
 }
 
 void ControlLoop::report_unresponsive(NodeId node) {

@@ -10,6 +10,7 @@
 #include "control/control_options.hpp"
 #include "control/control_port.hpp"
 #include "control/map_database.hpp"
+#include "control/map_proposer.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
 
@@ -50,10 +51,14 @@ class ControlLoop final : public ControlPort {
   [[nodiscard]] NodeMetrics read_metrics() const;
 
   void propose(Transition transition) override;
+  void propose_urgently(Transition transition) override;
   void report_unresponsive(NodeId node) override;
 
  private:
   class Implementation;
+
+  void post_proposal(Transition transition, Urgency urgency);
+
   Reactor& reactor_;
   std::shared_ptr<Implementation> implementation_;
 };

@@ -58,6 +58,8 @@ class ControlPort {
   // Retries until `transition` is committed or returns an error. The shard sees the outcome as a
   // new map version. A transition that succeeds without an edit still creates a version.
   virtual void propose(Transition transition) = 0;
+  // The same for a transition that hosts wait for: it is neither batched nor backed off.
+  virtual void propose_urgently(Transition transition) { propose(std::move(transition)); }
   // A shard has waited for `node` for longer than the failure timeout, or cannot connect to it.
   // Repeated while that lasts.
   virtual void report_unresponsive(NodeId node) = 0;

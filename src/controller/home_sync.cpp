@@ -9,6 +9,9 @@ namespace {
 
 // Writes wait for a copy's window, so a copy whose window stays closed is abandoned.
 constexpr uint32_t kAbortTickCount = 20;
+// A slice with this many records waiting for the pool may be writing faster than one pool write
+// per round trip can take.
+constexpr size_t kUrgentRecordCount = 64;
 
 }  // namespace
 
@@ -83,7 +86,12 @@ void SliceHome::finish_copy() {
   }
   is_copy_complete_ = true;
   record_probe("controller.copy_completed");
-  context_.control.propose(make_in_sync_transition(slice_.first_key, slice_.epoch));
+  Transition transition = make_in_sync_transition(slice_.first_key, slice_.epoch);
+  if (!has_mirror() && cache_.get_log().size() >= kUrgentRecordCount) {
+    context_.control.propose_urgently(std::move(transition));
+  } else {
+    context_.control.propose(std::move(transition));
+  }
 }
 
 void SliceHome::check_copy_progress() {

@@ -109,7 +109,7 @@ bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
   if (!reserve_space(channel, record->header)) return true;
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
-  ++copy->mirrored_record_count;
+  ++copy->activity;
   ++context_.counters.mirrored_record_count;
   return true;
 }

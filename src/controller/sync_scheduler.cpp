@@ -8,8 +8,13 @@
 namespace symblock {
 namespace {
 
-// Host requests share the connections, so this bounds the delay that copies add to them.
-constexpr uint32_t kMaxInFlightBlockCount = 512;
+// Host requests share the connections and the event loop, so the blocks in flight bound the delay
+// that copies add to them (journal/takeover-stall.md).
+constexpr int64_t kMoveBlockLimit = 512;
+// The limit starts low after a takeover, while the requests that waited for it catch up.
+constexpr int64_t kInitialRepairBlockLimit = 256;
+constexpr int64_t kMaxRepairBlockLimit = 1024;
+constexpr Duration kRepairRampTimePerBlock = std::chrono::microseconds(400);
 constexpr uint32_t kChunkBlockCount = 32;
 constexpr size_t kMaxCopyCount = 4;
 
@@ -19,10 +24,20 @@ SyncScheduler::SyncScheduler(ShardContext& context) : context_(context) {}
 
 SyncScheduler::~SyncScheduler() = default;
 
-void SyncScheduler::enqueue(SliceHome& home) { waiting_homes_.emplace_back(&home); }
+void SyncScheduler::enqueue(SliceHome& home) {
+  waiting_homes_.emplace_back(&home);
+  if (!home.has_mirror()) repair_start_time_ = context_.reactor.get_time();
+}
+
+int64_t SyncScheduler::get_block_limit() const {
+  if (!is_repairing_) return kMoveBlockLimit;
+  const Duration elapsed = context_.reactor.get_time() - repair_start_time_;
+  return std::min(kInitialRepairBlockLimit + elapsed / kRepairRampTimePerBlock,
+                  kMaxRepairBlockLimit);
+}
 
 void SyncScheduler::run() {
-  for (bool has_progress = true; has_progress && in_flight_block_count_ < kMaxInFlightBlockCount;) {
+  for (bool has_progress = true; has_progress && in_flight_block_count_ < get_block_limit();) {
     std::erase_if(copying_homes_,
                   [](const HomePointer& home) { return home->is_closed() || !home->is_copying(); });
     has_progress = copying_homes_.size() < kMaxCopyCount && start_next_copy();
@@ -43,6 +58,7 @@ bool SyncScheduler::start_next_copy() {
     }
   }
   if (best == waiting_homes_.end()) return false;
+  is_repairing_ = !(*best)->has_mirror();
   (*best)->start_copy();
   copying_homes_.push_back(*best);
   waiting_homes_.erase(best);

@@ -20,12 +20,15 @@ class SyncScheduler {
   void run();
 
  private:
+  [[nodiscard]] int64_t get_block_limit() const;
   bool start_next_copy();
 
   ShardContext& context_;
   std::vector<HomePointer> waiting_homes_;
   std::vector<HomePointer> copying_homes_;
   uint32_t in_flight_block_count_ = 0;
+  bool is_repairing_ = false;      // The newest copy is of a slice without a mirror.
+  Timestamp repair_start_time_{};  // When a slice without a mirror was last enqueued.
 };
 
 }  // namespace symblock

@@ -1,0 +1,74 @@
+# The stall of a takeover under load
+
+## Problem
+
+A crash may stall a request for 100 ms, and re-mirroring should reach 2 GB/s, both at 70% of
+saturation. The first run of `performance.failover` (8 controllers of one shard and 4 GiB, `vireo`,
+a quiet 32-vCPU VM) missed both by an order of magnitude:
+
+| Offered ops/s | Longest wait before the fault | Crash stall | Re-mirroring |
+|---|---|---|---|
+| 306,000 (70%), first three crashes | 99 to 390 ms | 1,124 to 3,274 ms | 0.09 to 0.21 GB/s |
+| 200,000 | 10 to 23 ms | 100 to 248 ms | 0.47 to 1.13 GB/s |
+
+In the first run the rejoined cluster then kept a backlog of 10 s. Slices were still balanced by
+count, so the probable cause is one overloaded controller.
+
+## Where the time goes
+
+Temporary log lines gave these times after SIGKILL, in 8 crashes:
+
+| Step | Time |
+|---|---|
+| The reconnect is refused and a second observer agrees | 2 to 3 ms |
+| The delta of 73 KB is encoded | 6 to 9 ms |
+| etcd has committed it | 13 to 26 ms |
+| The last shard has adopted it | 25 to 50 ms |
+
+The guesses were process teardown and etcd, and both were wrong. The cost is in the event loop: one
+batch of a shard took up to 24 to 67 ms at 70% of saturation before any fault, because replies from
+mirrors and pool nodes wait behind the input of 600 hosts. Activation takes two batches and a
+write-through about three, and a write may wait for the previous write-through first.
+
+Saturation depends on those long batches: with 32,768 requests in flight, a connection carries
+several per system call. 70% of it therefore needs a standing queue, and seven controllers need a
+longer one.
+
+## Options
+
+Each row is two crashes, of the log's home and of its mirror, at 250,000 ops/s with 3 GiB caches, on
+a machine that was compiling too. Differences below a factor of two are noise.
+
+| Variant | Stall, ms | Re-mirroring, GB/s |
+|---|---|---|
+| Hosts wait for the map, 512 copied blocks in flight per shard | 152, 634 | 0.93, 0.40 |
+| Hosts do not wait, 256 blocks | 299, 451 | 0.39, 0.22 |
+| Hosts do not wait, 512 blocks | 243, 337 | 0.52, 0.60 |
+| Hosts do not wait, 1,024 blocks (chosen) | 185, 203 | 1.12, 0.88 |
+| Hosts do not wait, 2,048 blocks | 213, 332 | 1.69, 0.88 |
+| Hosts do not wait, 6,000 blocks | 712, 810 | 1.02, 0.79 |
+
+A small limit prolongs write-through, and a large one takes the CPU that the backlog needs.
+
+- **Hosts do not wait for the map.** Re-mirroring commits 50 to 85 map versions in 2 s, and each one
+  held every reply at the host for another round trip. A success is final under any map, so it is
+  now delivered at once. All rows also have a related change: channels that waited 15 ms for a
+  version used to fetch it all at once, thousands per process. Now one does per 15 ms.
+- **The limit ramps** from 256 to 1,024 blocks in the first 300 ms, when the slowest requests are
+  those that waited for the takeover itself.
+- **A slice with a write-through backlog proposes "in sync" at once.** One pool write of 2 MiB per
+  40 ms takes 12,800 blocks a second, and the log gets 19,000. Its writes waited up to 202 ms while
+  the proposal was batched and backed off behind six other proposers.
+- **A home that loses its mirror keeps its request count**, which ranks slices for re-mirroring. It
+  was reset at the new epoch.
+
+The last three were not measured separately. [Failures](../docs/failures.md#stalls) has the result
+of all of them.
+
+## What failed
+
+A working set twice as large, to fill the caches, made destage the bottleneck: requests waited up to
+3 s without any fault. The benchmark now leaves the saturation run's data in the caches instead.
+
+Not built: bounding the host input per batch, so that peers' replies overtake it, and spreading the
+600 map notices of a shard over several batches.

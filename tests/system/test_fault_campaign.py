@@ -59,6 +59,12 @@ def test_overlapping_faults_cause_no_violation(tmp_path):
     assert any(len(entry["faults"]) > 1 for entry in report["rounds"])
 
 
+def test_faults_during_slice_moves_cause_no_error_and_no_violation(tmp_path):
+    kinds = ["controller_crash", "controller_pause", "controller_crash_cache_kept"]
+    report = run_campaign(tmp_path / "cluster", kinds, "--moves")
+    assert report["slice_changes"]["moves"] > 0
+
+
 PARTITION_SCRIPT = """
 import socket
 from fault_campaign.network import Network, Peer

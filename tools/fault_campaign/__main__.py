@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
         help="the kinds of fault")
     add("--no-partitions", action="store_true", help="omit the kinds that need root")
     add("--overlap", action="store_true", help="inject up to 3 faults at once; allow I/O errors")
+    add("--moves", action="store_true", help="move, split and merge slices all the time")
     add("--hold", type=float, nargs=2, default=[0.05, 3.0], metavar=("MIN", "MAX"),
         help="the seconds from a fault to its repair")
     add("--loads", type=parse_load, nargs="+", default=DEFAULT_LOADS,
@@ -72,9 +73,9 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = CampaignOptions(
         seed=arguments.seed, fault_count=arguments.faults, kinds=arguments.kinds,
-        allows_overlap=arguments.overlap, min_hold_seconds=arguments.hold[0],
-        max_hold_seconds=arguments.hold[1], loads=arguments.loads,
-        bench_arguments=arguments.bench_arguments)
+        allows_overlap=arguments.overlap, moves_slices=arguments.moves,
+        min_hold_seconds=arguments.hold[0], max_hold_seconds=arguments.hold[1],
+        loads=arguments.loads, bench_arguments=arguments.bench_arguments)
     cluster_options = ClusterOptions(
         **{name: getattr(arguments, name) for name in dataclasses.asdict(DEFAULT_CLUSTER)})
     print(f"Seed {options.seed}", file=sys.stderr)

@@ -11,6 +11,7 @@ from typing import Any
 
 from fault_campaign.faults import FAULT_KINDS, choose_victims
 from fault_campaign.load import Load, LoadExitError, LoadOptions
+from fault_campaign.slice_mover import SliceMover, create_hot_spot_load
 from fault_campaign.target import SETTLE_SECONDS, NodeExitError, Target
 from harness import CommandError
 
@@ -23,6 +24,7 @@ class CampaignOptions:
     fault_count: int
     kinds: list[str]
     allows_overlap: bool
+    moves_slices: bool
     min_hold_seconds: float
     max_hold_seconds: float
     loads: list[LoadOptions]
@@ -56,8 +58,14 @@ class Campaign:
 
     def run(self) -> dict[str, Any]:
         """Returns the report, whose list of failures is empty if the campaign passed."""
+        mover = SliceMover(self.target, self.options.seed)
+        load_options = list(self.options.loads)
         with contextlib.ExitStack() as stack:
-            for index, options in enumerate(self.options.loads):
+            if self.options.moves_slices:
+                load_options.append(create_hot_spot_load(self.target.directory))
+                mover.start()
+                stack.callback(mover.stop)
+            for index, options in enumerate(load_options):
                 arguments = [f"--seed={self.options.seed + index}", *self.options.bench_arguments]
                 self.loads.append(Load(self.target, f"load-{index + 1}", options, arguments))
                 stack.callback(self.loads[-1].kill)
@@ -72,6 +80,7 @@ class Campaign:
         rounds = [self.describe_round(fault_round) for fault_round in self.rounds]
         return {"seed": self.options.seed, "failures": failures,
                 "fault_count": self.count_faults(), "kinds": summarize_kinds(rounds),
+                "slice_changes": mover.counts if self.options.moves_slices else None,
                 "loads": results, "rounds": rounds}
 
     def count_faults(self) -> int:

@@ -30,8 +30,8 @@ DEFAULT_KINDS = ["controller_crash", "controller_pause", "controller_cutoff",
 BASELINE_SECONDS = 3
 # Faults that evict no controller are held for this long.
 HOLD_SECONDS = 5
-# The next fault waits until every controller has this fraction of the mean number of copies.
-MIN_COPY_FRACTION = 0.85
+# The next fault waits until every controller has this fraction of the mean host operations.
+MIN_LOAD_FRACTION = 0.85
 
 
 @dataclasses.dataclass
@@ -90,11 +90,17 @@ def measure_saturation(target: Target, arguments: argparse.Namespace) -> int:
     return int(report["ops_per_second"])
 
 
-def has_balanced_copies(target: Target) -> bool:
-    controllers = target.get_status()["controllers"]
-    counts = [node["home_slices"] + node["mirror_slices"] for node in controllers]
-    return (min(counts) >= MIN_COPY_FRACTION * statistics.mean(counts)
-            and all(node["home_slices"] for node in controllers))
+def wait_for_balance(target: Target) -> None:
+    def count_operations() -> list[int]:
+        return [node["host_ops_total"] for node in target.get_status()["controllers"]]
+
+    def is_balanced() -> bool:
+        first_counts = count_operations()
+        time.sleep(1)
+        counts = [last - first for first, last in zip(first_counts, count_operations())]
+        return min(counts) >= MIN_LOAD_FRACTION * statistics.mean(counts)
+
+    wait_until(is_balanced, "every controller to have its share of the load")
 
 
 def plan_fault(target: Target, kind: str, index: int) -> Fault:
@@ -137,7 +143,7 @@ def run_fault(target: Target, fault: Fault) -> None:
         time.sleep(2 if name in before else HOLD_SECONDS)
         fault.repair_ns = time.monotonic_ns()
     target.wait_for_recovery()
-    wait_until(lambda: has_balanced_copies(target), "an even number of copies per controller")
+    wait_for_balance(target)
     fault.end_ns = time.monotonic_ns()
 
 
@@ -173,6 +179,7 @@ def measure_faults(target: Target, arguments: argparse.Namespace, rate: int) -> 
     with contextlib.ExitStack() as stack:
         stack.callback(load.kill)
         load.wait_for_traffic()
+        wait_for_balance(target)
         for index in range(arguments.faults):
             round_index, kind_index = divmod(index, len(arguments.kinds))
             faults.append(plan_fault(target, arguments.kinds[kind_index], round_index + kind_index))

@@ -155,7 +155,9 @@ class ControlCluster {
   simulation::World world;
   simulation::Network& network = world.get_network();
   simulation::MemoryDatabase database{world};
-  ControlOptions options{.cluster_id = kTestClusterId, .base_slice_count = 64};
+  // Not the default key, so that a connection that omits the credential fails.
+  ControlOptions options{
+      .cluster_id = kTestClusterId, .base_slice_count = 64, .credential = {.key = {std::byte{1}}}};
   std::map<std::string, std::string> failure_domains;  // By node name, if not that name.
   MapStore history;                                    // Of the database's commits.
   std::vector<std::string> evicted_names;
@@ -170,7 +172,8 @@ class ControlCluster {
   std::map<std::string, std::unique_ptr<TestNode>> nodes;  // By host.
   MapStore client_store;
   std::unique_ptr<AdminClient> client = std::make_unique<AdminClient>(
-      client_reactor_, client_store, Identity{.cluster_id = kTestClusterId, .name = "client"},
+      client_reactor_, client_store,
+      Identity{.cluster_id = kTestClusterId, .name = "client", .credential = options.credential},
       AdminClientOptions{.endpoints = {{"c1", 1000}, {"c2", 1000}},
                          .session_renewal_interval = 1s});
 };

@@ -100,14 +100,17 @@ const LockValue* SliceHome::find_foreign_lock(const Request& request) const {
     if (!request.is_part()) return &lock;
     if (lock.intent == request.get_intent_id()) continue;
     // A part cannot fail, and must not keep its other locks until an operator accepts the loss.
-    if (get_intent_fate(context_.get_map(), lock.intent) != IntentFate::kLost) return &lock;
+    if (get_intent_fate(context_.get_map(), lock.intent) != IntentFate::kLost ||
+        !is_rule_enabled("pass_lost_locks")) {
+      return &lock;
+    }
     record_probe("controller.part_under_lost_lock");
   }
   return nullptr;
 }
 
 SliceHome::Outcome SliceHome::wait_for_lock(Request& request, const LockValue& lock) {
-  if (get_intent_fate(context_.get_map(), lock.intent) == IntentFate::kLost) {
+  if (!request.is_part() && get_intent_fate(context_.get_map(), lock.intent) == IntentFate::kLost) {
     return finish(request, IoStatus::kDataLost);
   }
   record_probe("controller.request_awaits_lock");

@@ -31,6 +31,10 @@ void retain_copy(Slice& slice, std::optional<CacheCopy>& copy) {
     slice.retained.push_back(*copy);
   }
   copy.reset();
+  if (is_last_copy && !is_rule_enabled("map.await_last_copy")) {
+    slice.may_be_dirty = false;
+    slice.retained.clear();
+  }
 }
 
 void evict_cached_copy(MapEditor& editor, RoutingKey first_key, NodeId id) {

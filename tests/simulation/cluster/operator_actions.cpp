@@ -135,10 +135,12 @@ FaultInjector::Undo FaultInjector::roll_back_one_of_all_caches() {
 // Every node has the newest version, so none can fork the history from the older one.
 FaultInjector::Undo FaultInjector::roll_back_database() {
   MemoryDatabase::Contents& contents = cluster_.get_environment().database.get_contents();
-  const bool is_head_known = std::ranges::all_of(cluster_.get_nodes(), [&](const auto& node) {
-    return node.get_map()->version == contents.head.version;
-  });
-  if (!is_head_known) return nullptr;
+  const auto is_head_known = [&] {
+    return std::ranges::all_of(cluster_.get_nodes(), [&](const auto& node) {
+      return node.is_running() && node.get_map()->version == contents.head.version;
+    });
+  };
+  if (!cluster_.run_until(is_head_known, 5 * kFailureTimeout)) return nullptr;
   spdlog::info("roll the database back to version {}", database_snapshot_.head.version);
   contents = database_snapshot_;
   move_slices();

@@ -11,6 +11,8 @@
 namespace symblock::simulation {
 namespace {
 
+constexpr uint64_t kProgressInterval = 1000;
+
 struct Totals {
   struct Probe {
     uint64_t seed_count = 0;
@@ -68,6 +70,8 @@ int run_command(int argument_count, char** arguments) {
   const auto handle_result = [&](uint64_t seed, const SeedResult& result) {
     totals.add_result(seed, result);
     if (!result.failure.empty()) fmt::print("seed {}: {}\n", seed, result.failure);
+    if (totals.seed_count % kProgressInterval == 0)
+      fmt::print("{} seeds so far, {} failed\n", totals.seed_count, totals.failure_count);
     return totals.failure_count < max_failure_count;
   };
   const auto start_time = std::chrono::steady_clock::now();

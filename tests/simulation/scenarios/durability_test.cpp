@@ -151,5 +151,33 @@ TEST(Durability, RecreatedVolumeHasNoneOfItsPredecessorsData) {
   });
 }
 
+TEST(Durability, WriteThatSpansSlicesPassesTheLockOfALostIntent) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 6;
+  const auto script = [](Scenario& scenario) {
+    scenario.split_slice();
+    SimulatedNode& lost_home = scenario.get_uninvolved_node();
+    SimulatedNode& lost_mirror = scenario.get_uninvolved_node(&lost_home);
+    scenario.move_slice(lost_home);
+    scenario.start_copy(lost_mirror);
+    scenario.wait_for_quiescence();
+    FrameTrap& trap = scenario.add_trap(match_frames(
+        MessageType::kIoReply, scenario.get_home(kNextBlock).get_host(), lost_home.get_host()));
+    scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    const RequestPointer write = scenario.submit(1, kWrite, kBlock - 1, 3);
+    scenario.run_for(kShortDelay);
+    scenario.destroy_node(lost_mirror);
+    lose_last_copy(scenario, lost_home);
+    scenario.wait_for_requests();
+    Scenario::require(write->error == 0, "that the second write succeeds");
+    scenario.read(2, kBlock - 1);
+    scenario.wait_for(scenario.submit(2, kRead, kNextBlock), EIO);
+    scenario.restore_volume(scenario.volume);
+    scenario.finish();
+  };
+  run_scenario("pass_lost_locks", script, options);
+}
+
 }  // namespace
 }  // namespace symblock::simulation

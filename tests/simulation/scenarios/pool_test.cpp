@@ -88,7 +88,7 @@ TEST(Pool, TrimmedBlockDoesNotReturnWithAnOldDisk) {
     destroy_other_replica(scenario, replica);
     scenario.finish();
   };
-  run_scenario({}, script, make_two_replica_options());
+  run_scenario("pool.catch_up", script, make_two_replica_options());
 }
 
 TEST(Pool, VersionFloorStaysBelowOlderDirtyBlocks) {

@@ -1,4 +1,5 @@
 // The quick set of random simulations.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/seed_runner.hpp"
@@ -20,6 +21,87 @@ TEST_P(SeedBatch, KeepsThePromises) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Random, SeedBatch, testing::Range(0, 10));
+
+// Each of these ran in at least 2% of the seeds when it was listed.
+TEST(Random, ReachesTheRareBranches) {
+  std::set<std::string> missing_probes{"balancer.drain_without_target",
+                                       "balancer.merge_requested",
+                                       "balancer.split_requested",
+                                       "client.forwarder_timeout",
+                                       "client.shard_silent",
+                                       "client.split_at_slice",
+                                       "control.append_unknown",
+                                       "control.link_eviction",
+                                       "control.readmission",
+                                       "controller.control_block_loaded",
+                                       "controller.duplicate",
+                                       "controller.duplicate_rewritten",
+                                       "controller.fetch_invalidated",
+                                       "controller.fetch_repeated",
+                                       "controller.home_restarted",
+                                       "controller.intent_dropped",
+                                       "controller.intent_resumed",
+                                       "controller.intent_started",
+                                       "controller.intent_undone",
+                                       "controller.lock_abandoned",
+                                       "controller.lock_replaced",
+                                       "controller.miss_awaits_write",
+                                       "controller.part_superseded",
+                                       "controller.record_resent",
+                                       "controller.recovering_home",
+                                       "controller.request_needs_space",
+                                       "controller.rewritten_during_destage",
+                                       "map.slice_lost",
+                                       "map.slice_split",
+                                       "map.slices_merged",
+                                       "map.snapshot_fallback",
+                                       "mirror.cache_overflow",
+                                       "mirror.log_truncated",
+                                       "mirror.stale_message",
+                                       "pool.collect_segment",
+                                       "pool.collect_tombstones",
+                                       "pool.commit_failed",
+                                       "pool.infer_deletion",
+                                       "pool.merge",
+                                       "pool.read_corrupt_block",
+                                       "pool.revert_block",
+                                       "pool.sole_replica_marked",
+                                       "pool.write_below_floor",
+                                       "simulation.written_through_block_checked"};
+  run_seeds({.first = {.seed = 1001}, .seed_count = 2000, .job_count = 2},
+            [&](uint64_t seed, const SeedResult& result) {
+              EXPECT_EQ(result.failure, "") << "seed " << seed;
+              for (const auto& [name, count] : result.probe_counts) {
+                if (count != 0) missing_probes.erase(name);
+              }
+              return !missing_probes.empty();
+            });
+  EXPECT_THAT(missing_probes, testing::IsEmpty());
+}
+
+class BrokenInvariant : public testing::TestWithParam<const char*> {};
+
+TEST_P(BrokenInvariant, IsCaught) {
+  SeedOptions options{.disabled_rule = GetParam()};
+  // Each rule fails in 10% of the seeds or more.
+  for (; options.seed <= 300; ++options.seed) {
+    bool is_caught = false;
+    run_seeds({.first = options}, [&](uint64_t, const SeedResult& result) {
+      const std::string& failure = result.failure;
+      is_caught =
+          !failure.empty() && !failure.starts_with("timeout") && !failure.starts_with("crash");
+      return true;
+    });
+    if (is_caught) return;
+  }
+  FAIL() << "no wrong answer and no false loss without the rule " << GetParam();
+}
+
+// I1 to I5. Map.HomeOfAForkedHistoryServesNothing covers I6, since no random fault forks the map.
+INSTANTIATE_TEST_SUITE_P(Random, BrokenInvariant,
+                         testing::Values("commit_after_mirror", "await_inherited",
+                                         "clean_only_destaged_version", "refuse_duplicates",
+                                         "map.retain_dropped_copies"));
 
 TEST(Random, SeedReproducesItsRunExactly) {
   std::set<uint64_t> hashes;

@@ -72,6 +72,20 @@ SimulatedNode& Scenario::get_spare_node(NodeRole role) {
   throw SimulationFailure("script: every node has a copy of the slice");
 }
 
+SimulatedNode& Scenario::get_uninvolved_node(const SimulatedNode* excluded) {
+  for (SimulatedNode& node : get_nodes()) {
+    if (node.is_controller() && &node != excluded && &node != &get_home(kNextBlock) &&
+        !has_copy_on_node(get_slice(), get_shard(node).node)) {
+      return node;
+    }
+  }
+  throw SimulationFailure("script: every controller is involved");
+}
+
+ShardId Scenario::get_shard(const SimulatedNode& node) const {
+  return {get_map()->find_node(node.get_name())->id, 0};
+}
+
 bool Scenario::is_mirrored_or_clean() const {
   return std::ranges::all_of(get_map()->get_slices(), [](const Slice& slice) {
     return slice.mirror || !slice.may_be_dirty;
@@ -185,8 +199,7 @@ void Scenario::swap_slice() {
 }
 
 void Scenario::start_copy(SimulatedNode& target) {
-  const ShardId shard{get_map()->find_node(target.get_name())->id, 0};
-  propose(make_forced_copy(get_key(), shard));
+  propose(make_forced_copy(get_key(), get_shard(target)));
   wait_until("the slice has a syncing copy", [&] { return get_slice().syncing.has_value(); });
 }
 

@@ -46,6 +46,10 @@ class Scenario : public SimulatedCluster {
   SimulatedNode& get_mirror() { return get_node(get_slice().mirror->shard); }
   // Returns a controller, or a pool node, that has no copy of kBlock.
   SimulatedNode& get_spare_node(NodeRole role = NodeRole::kController);
+  // Returns a controller that has no copy of kBlock and is not the home of kNextBlock or
+  // `excluded`.
+  SimulatedNode& get_uninvolved_node(const SimulatedNode* excluded = nullptr);
+  [[nodiscard]] ShardId get_shard(const SimulatedNode& node) const;
   [[nodiscard]] bool is_mirrored_or_clean() const;
   SimulatedNode& get_replica(size_t index);
 

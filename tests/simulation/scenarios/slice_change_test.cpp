@@ -44,8 +44,7 @@ std::function<bool()> start_change(Scenario& scenario, Change change) {
   const RoutingKey key = scenario.get_key();
   const Slice initial = scenario.get_slice();
   if (change == Change::kSwap || change == Change::kMove) {
-    const ShardId target{scenario.get_map()->find_node(scenario.get_spare_node().get_name())->id,
-                         0};
+    const ShardId target = scenario.get_shard(scenario.get_spare_node());
     scenario.propose(change == Change::kSwap ? make_forced_swap(key)
                                              : make_forced_copy(key, target));
     return [&scenario, initial] { return scenario.get_slice().mirror != initial.mirror; };
@@ -159,6 +158,45 @@ TEST(SliceChange, DelayedRequestsOfAStaleHostFollowTheSlice) {
     scenario.finish();
   };
   run_scenario({}, script, options);
+}
+
+TEST(SliceChange, LockThatGrowsAfterAMergeIsDeletedFromThePool) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 4;
+  const auto script = [](Scenario& scenario) {
+    const RoutingKey key = scenario.get_key();
+    scenario.propose(make_forced_split({key - 1, key}));
+    scenario.wait_for_quiescence();
+    // While the children copy to a new mirror, their records go through to the pool.
+    scenario.get_home().set_proposals_held(true);
+    scenario.propose([key, target = scenario.get_shard(scenario.get_uninvolved_node())](
+                         MapEditor& editor) -> Result<void> {
+      for (const RoutingKey child_key : {key - 2, key - 1, key}) {
+        Slice& slice = editor.edit_slice(child_key);
+        slice.retained.push_back(*std::exchange(slice.mirror, std::nullopt));
+        slice.syncing = CacheCopy{target, slice.epoch};
+      }
+      return {};
+    });
+    scenario.wait_for_probe("controller.copy_completed");
+    FrameTrap& trap = scenario.add_trap(
+        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    scenario.submit(0, kWrite, kBlock - 2, 4);
+    scenario.wait_for_trap(trap);
+    scenario.get_home().set_proposals_held(false);
+    scenario.wait_for_redundancy();
+    scenario.propose(make_forced_merge(key));
+    scenario.wait_until("the slices are merged",
+                        [&] { return scenario.get_slice().first_key != key; });
+    // The anchor's new home repeats the parts.
+    scenario.propose(make_forced_swap(key - 2));
+    scenario.run_for(3 * kShortDelay);
+    scenario.release_trap(trap);
+    scenario.run_for(kShortDelay);
+    scenario.empty_caches();
+    scenario.finish();
+  };
+  run_scenario("expose_replaced_lock", script, options);
 }
 
 }  // namespace

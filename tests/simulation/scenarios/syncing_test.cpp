@@ -147,5 +147,32 @@ TEST(Syncing, SliceMovesWhileItsBlocksAreDestaged) {
   run_scenario({}, script, make_prompt_destage_options());
 }
 
+TEST(Syncing, HomeThatSkippedTheVersionThatDroppedItDiscardsItsBlocks) {
+  run_scenario("discard_on_new_since_epoch", [](Scenario& scenario) {
+    const auto assign_home = [&](const SimulatedNode& node) {
+      scenario.propose([key = scenario.get_key(),
+                        shard = scenario.get_shard(node)](MapEditor& editor) -> Result<void> {
+        editor.edit_slice(key).home = CacheCopy{shard, editor.get_map().version};
+        return {};
+      });
+      scenario.wait_for_home(node);
+    };
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedReactor& shard = *home.get_process().get_reactors().front();
+    shard.set_paused(true);
+    assign_home(scenario.get_spare_node());
+    scenario.refresh_host_maps();
+    scenario.write(1);
+    assign_home(home);
+    scenario.run_for(5ms);
+    shard.set_paused(false);
+    scenario.read(1);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.finish();
+  });
+}
+
 }  // namespace
 }  // namespace symblock::simulation

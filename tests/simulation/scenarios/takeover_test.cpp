@@ -37,11 +37,11 @@ TEST(Takeover, IsolatedHomeAndMirrorKeepTheSlice) {
     scenario.wait_for_eviction(mirror);
     const RequestPointer write = scenario.submit(1, kWrite);
     scenario.run_for(5 * kFailureTimeout);
-    Scenario::require(!write->is_complete, "that the write waits for a cached copy");
     scenario.read(0);
+    Scenario::require(!write->is_complete, "that the write waits for a cached copy");
     scenario.finish();
   };
-  run_scenario({}, script, options);
+  run_scenario("map.await_last_copy", script, options);
 }
 
 TEST(Takeover, WriteIsAcknowledgedOnlyOnceTheMirrorHasIt) {

@@ -7,6 +7,7 @@ namespace symblock::simulation {
 ControlOptions make_control_options() {
   return {.cluster_id = kClusterId,
           .base_slice_count = 8,
+          .credential = kNodeCredential,
           .startup_timeout = 3 * kFailureTimeout,
           .tick_interval = 10ms,
           .heartbeat_interval = 25ms,

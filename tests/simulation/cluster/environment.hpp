@@ -22,6 +22,8 @@ using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
 inline constexpr uint64_t kClusterId = 0x51b10c;
+// Not the default key, so that a Messenger without a credential is refused as in a real cluster.
+inline constexpr Credential kNodeCredential{.key = {std::byte{0x51}}};
 inline constexpr Duration kFailureTimeout = 100ms;
 // A condition that must become true and is still false after this long is a liveness failure.
 inline constexpr Duration kLivenessTimeout = 30s;

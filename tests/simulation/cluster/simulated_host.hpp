@@ -25,7 +25,7 @@ class SimulatedHost {
   // Each does nothing if the host is already in that state.
   void start();
   void kill();
-  // For the next start. The default reaches every volume.
+  // For the next start. The default is the administrator's.
   void set_credential(const Credential& credential) { credential_ = credential; }
 
   [[nodiscard]] bool is_running() const { return instance_ != nullptr; }
@@ -57,7 +57,7 @@ class SimulatedHost {
   Environment& environment_;
   PromiseChecker& checker_;
   std::string name_;
-  Credential credential_;
+  Credential credential_ = derive_administrator_credential(kNodeCredential);
   std::vector<SessionId> unclosed_sessions_;
   std::vector<RequestPointer> pending_requests_;
   std::unique_ptr<Instance> instance_;

@@ -76,7 +76,8 @@ class SimulatedNode::Instance final : public ControlPort {
             .kind = PeerKind::kNode,
             .name = node_.get_name(),
             .shard = {0, shard_index},
-            .incarnation = node_.description_.incarnation};
+            .incarnation = node_.description_.incarnation,
+            .credential = kNodeCredential};
   }
 
   void open_cache() {

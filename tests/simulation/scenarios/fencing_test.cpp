@@ -31,7 +31,8 @@ void change_host(Scenario& scenario, AdminOperation operation,
 void restart_with_key(Scenario& scenario, AdminOperation key_operation) {
   const uint64_t key_version =
       scenario.run_admin_request(make_host_request(scenario, key_operation)).first_id;
-  scenario.get_host(0).set_credential(derive_host_credential({}, kHostName, key_version));
+  scenario.get_host(0).set_credential(
+      derive_host_credential(kNodeCredential, kHostName, key_version));
   scenario.restart_host(0);
   scenario.open_volume(scenario.get_host(0), scenario.volume);
 }
@@ -62,7 +63,7 @@ void wait_for_fence(Scenario& scenario, const std::shared_ptr<bool>& has_returne
 
 // Any host may read the volume back, so host 0 becomes an administrator again.
 void finish_scenario(Scenario& scenario) {
-  scenario.get_host(0).set_credential({});
+  scenario.get_host(0).set_credential(derive_administrator_credential(kNodeCredential));
   scenario.restart_host(0);
   scenario.finish();
 }

@@ -29,7 +29,9 @@ def attach_volume(uri, directory):
     mount_point = directory / "fuse"
     mount_point.mkdir(exist_ok=True)
     with contextlib.ExitStack() as stack:
-        stack.enter_context(subprocess.Popen(["nbdfuse", mount_point / "disk", uri]))
+        process = subprocess.Popen(["nbdfuse", mount_point / "disk", uri])
+        stack.callback(process.kill)
+        stack.callback(process.wait, TOOL_TIMEOUT_SECONDS)
         wait_until((mount_point / "disk").exists, "nbdfuse to mount")
         stack.callback(run_tool, "umount", "--lazy", mount_point)
         device = run_tool("losetup", "--find", "--show", "--direct-io=on", mount_point / "disk")
@@ -44,7 +46,8 @@ def mount_file_system(device, mount_point):
     try:
         yield
     finally:
-        run_tool("umount", mount_point)
+        # pg_ctl returns before the server's processes have exited.
+        wait_until(lambda: subprocess.run(["umount", mount_point]).returncode == 0, "the unmount")
 
 
 class Database:

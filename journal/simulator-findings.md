@@ -1,0 +1,55 @@
+# What the simulator found
+
+## Problem
+
+The protocol had been reviewed and had passed its scripted races. The question was what random
+interleavings of the real code would add, and how to fix each finding.
+
+## Findings
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 in 200 | Hang | The controller ignored the loss of both pool replicas. A resumed intent could also have written a lost payload's zeros into intact slices. | A pool loss counts like a cache loss, for every write policy. |
+| Scripted | A reseed was refused | It answered from the last poll's verdict. | It reads etcd first. |
+| 1 in 600 | Stale read after a cache rollback | The holder of the newer copy was not admitted for 570 ms. Nobody announces versions to such a node, so each retry after a back-off used a stale base. | Read etcd after the back-off. |
+| 4 in 3,000 | A host hung | Its map listed only controllers that were down. | It also asks the configured endpoints. |
+| 5 in 2,500 | Hang until a loss was accepted | A part waited for a lost intent's lock, and kept intact blocks locked. | Parts pass such locks. |
+| 1 in 2,500 | A block hung after a restart | A lock grew after a merge. Its new version had never been in the pool, so the unlock skipped the pool, where the old version stayed. | A replaced lock counts as exposed. |
+| 3 in 2,500 | A pool loss after one erased disk | Corrupt log metadata on the other replica survived a scrub, and showed at the restart. | A scrub ends with a checkpoint. |
+| 1 in 8,000 | An acknowledged write was lost | See below. | |
+| 1 in 2,000 | 1,800 map versions on an idle cluster | Count balancing separated the pieces of a merge. | In the balancer. |
+
+Splits and merges had never run before. Their own logic had no fault; the two lock bugs needed them.
+
+## An interrupted write on a sole replica
+
+A write-through reached one of two pool nodes while the other lost power. With no third node, a new
+home loaded the completion record from that replica alone. Its disk was then destroyed. The map
+declared no loss, because every acknowledged write is on two replicas, and the host's retry was
+acknowledged as a duplicate. A read could have seen the write and later missed it, too.
+
+| Option | Result |
+|---|---|
+| Load only from two replicas | Not built. A cluster with one of two pool nodes could not be read after a restart. |
+| Return the unconfirmed blocks to the home | Not built. Split slices raise no version floor, so the set is unbounded. |
+| Mark the base slice before loading, so that one destroyed disk is a loss | First attempt: 34 of 1,600 seeds reported a loss after one disk, partly because the checker did not recognize the mark. |
+| The same, but wait while a second replica is catching up | 3 of 2,000 seeds still lost data needlessly: the mark was set while no replica was in sync. |
+| The same, but only after the in-sync replica has answered | Chosen. |
+
+The price is an `EIO` that an operator must accept, although the retained replica has every write
+that was acknowledged by both.
+
+## Wrong tests
+
+- "One fault never stalls I/O" ran with background delays above the failure timeout, which were a
+  second fault. Those seeds now have short delays.
+- Two seeds in 5,000 filled the 16 MiB pool, and `ENOSPC` was correct. The smallest pool is now
+  24 MiB, and the workload's range is narrower.
+- Nine of 53 scripts failed or did not need their rule, because a held stream also carried the
+  confirmation, or the failure detector acted first. A script that passes without its rule tests nothing.
+
+## Speed
+
+The profile is flat: 26% in the kernel, mostly page faults, about 15% in the allocator, and no
+function above 5%. Running up to 32 seeds per process cut the kernel's share from 28% to 17% of the
+CPU time, which is about 0.18 s per seed.

@@ -5,13 +5,15 @@ import os
 import re
 import socket
 import ssl
+import subprocess
 import tomllib
 import urllib.parse
 
 import nbd
 import pytest
 
-from harness import wait_until
+from harness import find_binary, wait_until
+from harness.disk import Disk
 from harness.etcd import post_etcd_request, read_etcd_members
 from native_client import SESSION_CLOSED, NativeClient, create_host, get_shard_address
 from test_c_api import Host, expect_error, library  # noqa: F401
@@ -157,6 +159,30 @@ def test_fenced_host_does_no_io_until_it_is_unfenced(cluster, library):  # noqa:
     host = Host(library, config_path)
     host.write(0, bytes(BLOCK_SIZE))
     host.close()
+
+
+def test_agent_of_a_host_serves_its_grants_on_a_private_socket(cluster):
+    data = create_filled_volume(cluster, "disk", MIB)
+    cluster.create_volume("other", MIB)
+    config_path = create_host(cluster, "db-1", "disk")
+    socket_path = cluster.directory / "s"
+    uri = f"nbd+unix:///disk?socket={socket_path}"
+    agent = subprocess.Popen([find_binary(), "run", "agent", "--config", config_path,
+                              "--socket", socket_path], stderr=subprocess.PIPE, text=True)
+    try:
+        assert any("serving NBD" in line for line in agent.stderr)
+        assert socket_path.stat().st_mode & 0o777 == 0o600
+        with pytest.raises(nbd.Error, match="policy"):
+            Disk(uri.replace("///disk", "///other"))
+        disk = Disk(uri)
+        cluster.run_command("host", "fence", "db-1")
+        with pytest.raises(nbd.Error):
+            disk.write(bytes(BLOCK_SIZE))
+        cluster.run_command("host", "unfence", "db-1")
+        assert Disk(uri).read(MIB) == data
+    finally:
+        agent.kill()
+        agent.wait()
 
 
 def connect_nbd(cluster, node_name, source_address, volume_name):

@@ -66,12 +66,12 @@ class Target(Cluster):
         return {name: query_etcd_role(self.directory, name)
                 for name in read_etcd_members(self.directory)}
 
-    def find_log_copies(self) -> list[str]:
+    def find_log_copies(self, offset: int = 0) -> list[str]:
         """Returns the home and the mirror of a load's log volume, if there is one."""
         names = [volume["name"] for volume in self.run_query("volume", "list")]
         for name in names:
             if name.endswith("-log"):
-                location = self.locate_offset(name, 0)
+                location = self.locate_offset(name, offset)
                 return [location["home"], *location["mirrors"]]
         return []
 

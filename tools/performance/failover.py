@@ -24,7 +24,7 @@ from fault_campaign.network import Network
 from fault_campaign.target import Target
 from harness import ClusterOptions, wait_until
 
-DEFAULT_KINDS = ["controller_crash", "controller_pause", "controller_cutoff",
+DEFAULT_KINDS = ["controller_crash", "controller_pause", "controller_crash", "controller_cutoff",
                  "controller_and_etcd_leader_crash"]
 # The load before a fault is the reference for its stall and its throughput.
 BASELINE_SECONDS = 3
@@ -32,13 +32,15 @@ BASELINE_SECONDS = 3
 HOLD_SECONDS = 5
 # The next fault waits until every controller has this fraction of the mean host operations.
 MIN_LOAD_FRACTION = 0.85
+BALANCE_TIMEOUT_SECONDS = 30
+LOG_OFFSETS = range(0, 1 << 20, 1 << 18)
 
 
 @dataclasses.dataclass
 class Fault:
     kind: str
     victims: list[str]
-    log_role: str  # Of the first victim: "home", "mirror" or "none".
+    log_role: str  # Of the first victim: "home", "mirror", "any", or "none" for other nodes.
     used_bytes: int = 0  # Of the first victim's cache: dirty blocks, as home and as mirror.
     synced_bytes: int = 0
     injection_ns: int = 0
@@ -100,19 +102,26 @@ def wait_for_balance(target: Target) -> None:
         counts = [last - first for first, last in zip(first_counts, count_operations())]
         return min(counts) >= MIN_LOAD_FRACTION * statistics.mean(counts)
 
-    wait_until(is_balanced, "every controller to have its share of the load")
+    try:
+        wait_until(is_balanced, "an even load on the controllers", BALANCE_TIMEOUT_SECONDS)
+    except TimeoutError as error:
+        print(f"failover: {error}; continuing", file=sys.stderr)
 
 
 def plan_fault(target: Target, kind: str, index: int) -> Fault:
-    """The victims of a kind are the log's home, its mirror and another controller, in turn."""
+    """The victims are a home of the log, a mirror of it and any controller, in turn.
+
+    The balancer splits the log, so each is the candidate with the most dirty data.
+    """
     victims = choose_victims(target, FAULT_KINDS[kind], random.Random(index))
     if FAULT_KINDS[kind].selectors[0] != "controller":
         return Fault(kind, victims, "none")
-    log_copies = target.find_log_copies()
-    others = [name for name in target.get_node_names("controller")
-              if name not in log_copies + victims[1:]]
-    victims[0] = [*log_copies[:2], others[index % len(others)]][index % 3]
-    return Fault(kind, victims, ("home", "mirror", "none")[index % 3])
+    log_copies = [target.find_log_copies(offset) for offset in LOG_OFFSETS]
+    role = ("home", "mirror", "any")[index % 3]
+    used_bytes = {node["name"]: node["used_bytes"] for node in target.get_status()["controllers"]}
+    names = list(used_bytes) if role == "any" else [copies[index % 3] for copies in log_copies]
+    victims[0] = max(set(names) - set(victims[1:]), key=used_bytes.__getitem__)
+    return Fault(kind, victims, role)
 
 
 def run_fault(target: Target, fault: Fault) -> None:

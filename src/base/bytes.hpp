@@ -36,10 +36,7 @@ std::byte* store_value(std::byte* destination, const Value& value) {
 }
 
 // Returns the address after the stored bytes.
-inline std::byte* store_bytes(std::byte* destination, ByteSpan bytes) {
-  if (!bytes.empty()) std::memcpy(destination, bytes.data(), bytes.size());
-  return destination + bytes.size();
-}
+std::byte* store_bytes(std::byte* destination, ByteSpan bytes);
 
 // Removes a value from the front of `input`. Returns nothing if `input` is too short.
 template <PackedValue Value>

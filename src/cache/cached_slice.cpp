@@ -68,6 +68,23 @@ void CachedSlice::raise_shared_version(WriteVersion version) {
   last_version_ = std::max(last_version_, version);
 }
 
+void CachedSlice::prefetch_record() const {
+  prefetch_object(&log_.front());
+  if (!dirty_.empty()) prefetch_object(&dirty_.back());
+}
+
+void CachedSlice::prefetch_record_parts() const {
+  const LogRecord& record = log_.front();
+  if (!record.slots.empty()) prefetch_object(&record.slots.front());
+  prefetch_object(&cache_.cells.get_cell(record.cell));
+  cache_.arena.prefetch_bucket({record.header.volume_id, record.header.first_block});
+}
+
+void CachedSlice::prefetch_replaced_slot() const {
+  const RecordHeader& header = log_.front().header;
+  cache_.arena.prefetch_slot({header.volume_id, header.first_block});
+}
+
 void CachedSlice::commit_front(bool is_in_pool) {
   LogRecord& record = log_.front();
   if (record.header.is_deletion()) delete_blocks(record.header);

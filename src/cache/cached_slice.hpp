@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -62,6 +63,17 @@ class CachedSlice {
 
   // Also raises the last version, for a copy that is complete without any record.
   void raise_shared_version(WriteVersion version);
+  // Loads what commit_front needs into the CPU's cache, for the slice that `get_slice` returns for
+  // each element. The slices' misses overlap, because each stage runs on all of them in turn.
+  static void prefetch_commits(const auto& elements, auto get_slice) {
+    for (const auto stage : {&CachedSlice::prefetch_record, &CachedSlice::prefetch_record_parts,
+                             &CachedSlice::prefetch_replaced_slot}) {
+      for (const auto& element : elements) {
+        const CachedSlice* slice = std::invoke(get_slice, element);
+        if (slice != nullptr && !slice->log_.empty()) (slice->*stage)();
+      }
+    }
+  }
   // Commits the oldest record. Its blocks are clean if the pool has them.
   void commit_front(bool is_in_pool);
   void truncate_log(WriteVersion last_version);
@@ -91,6 +103,9 @@ class CachedSlice {
 
   Slot& allocate_slot(const BlockAddress& address, WriteVersion version);
   void link_record(LogRecord& record, const RecordHeader& header, CellTable::Handle cell);
+  void prefetch_record() const;
+  void prefetch_record_parts() const;
+  void prefetch_replaced_slot() const;
   void release_record(LogRecord& record);
   void publish_slot(Slot& slot, bool is_clean);
   void delete_blocks(const RecordHeader& header);

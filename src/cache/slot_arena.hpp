@@ -10,6 +10,7 @@
 #include "base/bytes.hpp"
 #include "base/hash.hpp"
 #include "base/intrusive_list.hpp"
+#include "base/prefetch.hpp"
 #include "map/routing.hpp"
 
 namespace symblock {
@@ -74,6 +75,15 @@ class SlotArena {
   Slot* find(const BlockAddress& address) {
     const auto entry = index_.find(address);
     return entry == index_.end() ? nullptr : &*entry;
+  }
+
+  // The two steps of find's memory accesses, the second of which waits for the first.
+  void prefetch_bucket(const BlockAddress& address) const {
+    prefetch_object(&buckets_[index_.bucket(address)]);
+  }
+  void prefetch_slot(const BlockAddress& address) const {
+    const size_t bucket = index_.bucket(address);
+    if (const auto slot = index_.begin(bucket); slot != index_.end(bucket)) prefetch_object(&*slot);
   }
 
   // Returns a slot that is still marked free, evicting a clean one if necessary. Requires

@@ -62,6 +62,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       is_admitted_ = true;
       previous = nullptr;
     }
+    context_.mirror_server.commit_records();
     context_.last_write_version = get_first_write_version(map.version);
     context_.router.handle_map(previous);
     const bool has_other_homes = context_.slices.adopt_map(previous);
@@ -111,8 +112,10 @@ class ControllerShard::Implementation final : public MessageHandler {
 
   void finish_batch() {
     if (!is_admitted_) return;
+    context_.mirror_server.commit_records();
     context_.router.finish_batch();
     if (std::exchange(context_.has_new_space, false)) wake_blocked_homes();
+    CachedSlice::prefetch_commits(context_.runnable_homes, &SliceHome::find_cache);
     // NOLINTNEXTLINE(modernize-loop-convert): running a home may append to the vector.
     for (size_t index = 0; index < context_.runnable_homes.size(); ++index) {
       const HomePointer home = std::move(context_.runnable_homes[index]);

@@ -18,10 +18,12 @@ bool MirrorServer::handle_message(Channel& channel, const Message& message) {
     case MessageType::kMirrorBarrier:
       return handle_barrier(channel, message.body);
     case MessageType::kActivate:
+      commit_records();
       return handle_activation(channel, message);
     case MessageType::kSyncBegin:
     case MessageType::kSyncRecords:
     case MessageType::kSyncEnd:
+      commit_records();
       return handle_sync(channel, message);
     default:
       return false;
@@ -87,6 +89,17 @@ bool MirrorServer::handle_activation(Channel& channel, const Message& message) {
   return true;
 }
 
+void MirrorServer::commit_records() {
+  CachedSlice::prefetch_commits(pending_commits_, &PendingCommit::cache);
+  for (const auto& [cache, version] : pending_commits_) {
+    for (RecordList& log = cache->get_log();
+         !log.empty() && log.front().header.version <= version;) {
+      cache->commit_front((log.front().header.flags & kRecordNeedsPool) != 0);
+    }
+  }
+  pending_commits_.clear();
+}
+
 bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
   ByteSpan body = message.body;
   const auto progress = consume_value<SliceProgress>(body);
@@ -94,11 +107,9 @@ bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
   LocalCopy* copy = find_current_copy(channel, message, progress->slice_key);
   if (copy == nullptr) return true;
   CachedSlice& cache = *copy->cache;
-  for (RecordList& log = cache.get_log();
-       !log.empty() && log.front().header.version <= progress->commit_version;) {
-    cache.commit_front((log.front().header.flags & kRecordNeedsPool) != 0);
-  }
+  pending_commits_.push_back({&cache, progress->commit_version});
   if (progress->clean_version != 0) {
+    commit_records();
     cache.mark_clean_through(progress->clean_version);
     context_.has_new_space = true;
   }

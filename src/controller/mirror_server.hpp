@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "controller/peer_messages.hpp"
 #include "controller/slice_table.hpp"
@@ -17,11 +18,18 @@ class MirrorServer {
   void handle_close(Channel& channel) { streams_.erase(channel.get_id()); }
   // Tells every home if the window has opened or closed, or the need for destage has changed.
   void announce_space();
+  // Commits the records that their homes have committed. Must run before the slice table changes.
+  void commit_records();
 
  private:
   struct Stream {
     Channel* channel = nullptr;
     uint64_t barrier_number = 0;
+  };
+
+  struct PendingCommit {
+    CachedSlice* cache = nullptr;
+    WriteVersion version = 0;
   };
 
   // Returns the copy that a message of the slice's current home is for, or null.
@@ -36,6 +44,7 @@ class MirrorServer {
 
   ShardContext& context_;
   std::map<ChannelId, Stream> streams_;
+  std::vector<PendingCommit> pending_commits_;
   bool was_window_closed_ = false;
   uint32_t announced_flags_ = 0;
 };

@@ -108,6 +108,12 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
 }
 
 void RequestRouter::start(Request& request) {
+  // These misses overlap with each other and with the checksum.
+  context_.cache.arena.prefetch_bucket({request.header.volume_id, request.first_block});
+  if (const LocalCopy* copy = context_.slices.find_copy(request.key)) {
+    prefetch_object(copy->home.get());
+    prefetch_object(copy->cache.get());
+  }
   if (const IoStatus status = validate(request); status != IoStatus::kOk) {
     finish(request, status);
   } else {

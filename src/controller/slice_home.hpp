@@ -34,6 +34,8 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   [[nodiscard]] RoutingKey get_first_key() const { return slice_.first_key; }
   [[nodiscard]] WriteVersion get_last_version() const { return cache_.get_last_version(); }
   [[nodiscard]] size_t get_dirty_count() const { return cache_.get_dirty_count(); }
+  // Returns null once the home is closed.
+  [[nodiscard]] const CachedSlice* find_cache() const { return is_closed_ ? nullptr : &cache_; }
   [[nodiscard]] bool has_mirror() const { return mirror_.link != nullptr; }
   [[nodiscard]] bool is_active() const { return is_active_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }

@@ -1,6 +1,8 @@
 // The copies that a shard holds, kept equal to what the adopted map lists for it.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <vector>
 
@@ -50,7 +52,7 @@ class SliceTable {
   void restart_homes_using(const PeerLink& link);
 
  private:
-  using Bucket = std::vector<LocalCopy>;
+  using Bucket = absl::InlinedVector<LocalCopy, 1>;
 
   void distribute_recovered_copies();
   void adopt_base_slice(const BaseSlice& base, Bucket& bucket, MapVersion previous_version);

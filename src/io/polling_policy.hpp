@@ -25,9 +25,11 @@ class PollingPolicy {
   }
 
   // Another thread held the core for `lost_time` while this one was polling. A sleeping thread
-  // would have preempted it, so polling stops for a multiple of that time.
+  // would have preempted it, so polling stops for a multiple of that time. The allowance covers
+  // the short and rare interruptions that any core has.
   void record_contention(Timestamp time, Duration lost_time) {
-    resume_time_ = time + std::min(kSuspensionFactor * lost_time, kMaxSuspension);
+    resume_time_ = std::max(resume_time_, time - kAllowance) +
+                   std::min(kSuspensionFactor * lost_time, kMaxSuspension);
   }
 
   // Returns the time until which to poll. It is not after `time` if the loop should sleep.
@@ -42,6 +44,7 @@ class PollingPolicy {
   static constexpr int kMissPenalty = 4;
   static constexpr int kResetFactor = 10;
   static constexpr int kSuspensionFactor = 50;
+  static constexpr Duration kAllowance = std::chrono::milliseconds(50);
   static constexpr Duration kMaxSuspension = std::chrono::milliseconds(250);
 
   Duration max_poll_time_;

@@ -102,6 +102,7 @@ void Ring::provide_buffer(uint32_t buffer_id) {
   io_uring_buf& entry = buffer_entries_[buffer_tail_ & (buffer_count_ - 1)];
   entry.addr = reinterpret_cast<uint64_t>(buffers_ + size_t{buffer_id} * buffer_size_);
   entry.len = buffer_size_;
+  ++free_buffer_count_;
   entry.bid = static_cast<uint16_t>(buffer_id);
   std::atomic_ref(buffer_entries_[0].resv).store(++buffer_tail_, std::memory_order_release);
 }
@@ -124,8 +125,8 @@ io_uring_sqe* Ring::add_operation(CompletionTarget* target, unsigned tag) {
   return entry;
 }
 
-void Ring::add_receive(CompletionTarget& target, unsigned tag, int descriptor) {
-  io_uring_sqe* entry = add_operation(&target, tag);
+void Ring::add_receive(CompletionTarget& target, int descriptor) {
+  io_uring_sqe* entry = add_operation(&target, kReceiveTag);
   io_uring_prep_recv_multishot(entry, descriptor, nullptr, 0, 0);
   entry->flags |= IOSQE_BUFFER_SELECT;
   entry->buf_group = 0;
@@ -181,20 +182,26 @@ void Ring::copy_completions() {
     __builtin_prefetch(decode_target(entry->user_data));
     completions_.push_back({entry->user_data, entry->res, entry->flags});
     ++count;
+    if ((entry->flags & IORING_CQE_F_BUFFER) != 0) --free_buffer_count_;
   }
   io_uring_cq_advance(&ring_, count);
 }
 
 void Ring::dispatch_completions() {
-  while (has_completions()) {
+  while (next_index_ < completions_.size()) {
     const Completion completion = completions_[next_index_++];
-    if (CompletionTarget* target = decode_target(completion.user_data)) {
-      target->handle_completion(completion.user_data & kTagMask, completion.result,
-                                completion.flags);
+    CompletionTarget* target = decode_target(completion.user_data);
+    if (target == nullptr) continue;
+    if (const unsigned tag = completion.user_data & kTagMask; tag == kReceiveTag) {
+      receive_scheduler_.add_completion(*target, completion.result, completion.flags);
+    } else {
+      target->handle_completion(tag, completion.result, completion.flags);
     }
   }
   completions_.clear();
   next_index_ = 0;
+  receive_scheduler_.dispatch_deferred();
+  receive_scheduler_.dispatch_starved(free_buffer_count_);
 }
 
 void Ring::discard_completion(const CompletionTarget& target) {

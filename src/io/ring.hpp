@@ -8,17 +8,10 @@
 #include <span>
 #include <vector>
 
+#include "io/receive_scheduler.hpp"
 #include "io/uring_reactor.hpp"
 
 namespace symblock {
-
-// Stays alive until all of its operations have completed or the ring has been destroyed.
-class CompletionTarget {
- public:
-  virtual ~CompletionTarget() = default;
-  // `tag` is the value given to Ring::add_operation. `result` and `flags` are the CQE's.
-  virtual void handle_completion(unsigned tag, int result, uint32_t flags) = 0;
-};
 
 class Ring {
  public:
@@ -27,10 +20,10 @@ class Ring {
   Ring& operator=(const Ring&) = delete;
   ~Ring();
 
-  // Returns an entry for an io_uring_prep_* call. `tag` is less than 8. With a null `target`, the
-  // completion is dropped.
+  // Returns an entry for an io_uring_prep_* call. `tag` is below kReceiveTag. With a null `target`,
+  // the completion is dropped.
   io_uring_sqe* add_operation(CompletionTarget* target, unsigned tag = 0);
-  void add_receive(CompletionTarget& target, unsigned tag, int descriptor);
+  void add_receive(CompletionTarget& target, int descriptor);
   void cancel_operation(CompletionTarget& target, unsigned tag);
   static uint64_t encode_user_data(const CompletionTarget* target, unsigned tag);
 
@@ -38,7 +31,9 @@ class Ring {
   void submit_operations();
   // Submits, and collects completions, waiting up to `timeout` if there are none.
   void collect_completions(Duration timeout);
-  [[nodiscard]] bool has_completions() const { return next_index_ < completions_.size(); }
+  [[nodiscard]] bool has_completions() const {
+    return next_index_ < completions_.size() || receive_scheduler_.has_completions();
+  }
   // Whether collect_completions would find something. Makes no system call.
   [[nodiscard]] bool has_kernel_events() const;
   void dispatch_completions();
@@ -70,6 +65,7 @@ class Ring {
   // Copied out of the ring, so that a callback can wait for further completions.
   std::vector<Completion> completions_;
   size_t next_index_ = 0;
+  ReceiveScheduler receive_scheduler_;
 
   uint32_t buffer_count_;
   uint32_t buffer_size_;
@@ -77,6 +73,7 @@ class Ring {
   io_uring_buf* buffer_entries_ = nullptr;
   std::byte* buffers_ = nullptr;
   uint16_t buffer_tail_ = 0;
+  uint32_t free_buffer_count_ = 0;
 };
 
 }  // namespace symblock

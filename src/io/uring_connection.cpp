@@ -47,7 +47,7 @@ class StreamSocket final : public UringSocket {
   void handle_completion(unsigned tag, int result, uint32_t flags) override;
 
  private:
-  enum OperationTag : unsigned { kConnectTag, kReceiveTag, kSendTag, kPollTag };
+  enum OperationTag : unsigned { kConnectTag, kSendTag, kPollTag };
 
   struct ConnectionAttempt {
     Endpoint endpoint;
@@ -57,6 +57,11 @@ class StreamSocket final : public UringSocket {
 
   void finish_resolving(Result<std::vector<SocketAddress>> addresses);
   void open_next_socket(int last_error);
+  // On a broken socket, the receive runs to the end of the stream, which reports the close.
+  [[nodiscard]] bool needs_input() const {
+    return handler_ != nullptr && (!is_input_paused_ || is_broken_);
+  }
+  void start_receiving();
   void complete_connect(int result);
   void complete_receive(int result, uint32_t flags);
   void complete_send(int result);
@@ -127,12 +132,16 @@ void StreamSocket::shut_down() {
   if (socket_.is_open()) shutdown(socket_.get(), SHUT_RDWR);
 }
 
+void StreamSocket::start_receiving() {
+  if (needs_input() && !std::exchange(is_receiving_, true)) {
+    loop_.get_ring().add_receive(*this, socket_.get());
+  }
+}
+
 void StreamSocket::add_operations() {
   Ring& ring = loop_.get_ring();
-  // On a broken socket, the receive runs to the end of the stream, which reports the close.
-  const bool needs_input = handler_ != nullptr && (!is_input_paused_ || is_broken_);
-  const bool needs_poll = handler_ != nullptr && !needs_input;
-  if (is_receiving_ && !needs_input) ring.cancel_operation(*this, kReceiveTag);
+  const bool needs_poll = handler_ != nullptr && !needs_input();
+  if (is_receiving_ && !needs_input()) ring.cancel_operation(*this, kReceiveTag);
   if (is_polling_ && !needs_poll) ring.cancel_operation(*this, kPollTag);
   if (is_retired_) {
     if (is_connecting_) ring.cancel_operation(*this, kConnectTag);
@@ -147,9 +156,7 @@ void StreamSocket::add_operations() {
                           address.size);
     return;
   }
-  if (needs_input && !std::exchange(is_receiving_, true)) {
-    ring.add_receive(*this, kReceiveTag, socket_.get());
-  }
+  start_receiving();
   if (needs_poll && !std::exchange(is_polling_, true)) {
     // Multishot, because io_uring also reports a half-close, which must not end the poll.
     io_uring_prep_poll_multishot(ring.add_operation(this, kPollTag), socket_.get(), POLLHUP);
@@ -189,7 +196,9 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
   if (result > 0) {
     loop_.record_input();
     if (handler_ != nullptr) handler_->handle_input(ring.get_received_bytes(flags, result));
-  } else if (result != -ENOBUFS && result != -ECANCELED) {
+  } else if (result == -ENOBUFS) {
+    start_receiving();  // At once, which keeps the order that the ReceiveScheduler chose.
+  } else if (result != -ECANCELED) {
     const int end_error = is_broken_ && !output_.empty() ? EPIPE : output_error_;
     report_close(result < 0 ? -result : end_error);
   }
@@ -235,6 +244,7 @@ class UringConnection final : public Connection {
   std::byte* append_output(size_t size) override { return socket_->append_output(size); }
   [[nodiscard]] size_t get_unsent_size() const override { return socket_->get_unsent_size(); }
   void set_input_paused(bool is_paused) override { socket_->set_input_paused(is_paused); }
+  void lower_priority() override { socket_->has_low_priority = true; }
   void set_handler(StreamHandler& handler) override { socket_->set_handler(handler); }
   [[nodiscard]] Endpoint get_remote_endpoint() const override {
     return socket_->get_remote_endpoint();

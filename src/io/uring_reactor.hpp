@@ -21,7 +21,7 @@ struct UringOptions {
   uint32_t receive_buffer_size = 32 * 1024;
   // While events keep arriving within this time, the thread polls instead of sleeping. It stops
   // polling when other threads compete for its core. 0 always sleeps.
-  Duration max_poll_time = std::chrono::microseconds(500);
+  Duration max_poll_time = std::chrono::milliseconds(1);
   // SO_SNDBUF and SO_RCVBUF. 0 keeps the kernel's automatic sizing.
   int socket_buffer_size = 0;
   // If false, different threads may take turns running the reactor, at some cost in speed. The

@@ -98,6 +98,21 @@ class ConnectionTest : public ReactorFixture {
   std::deque<Stream> clients;
 };
 
+TEST_F(ConnectionTest, LowPriorityConnectionsTakeTurnsWithTheBuffers) {
+  constexpr size_t kConnectionCount = 40;
+  const ByteVector bytes = make_random_bytes(400'000, 0);
+  ASSERT_TRUE(start_listener(endpoint));
+  for (size_t index = 0; index < kConnectionCount; ++index) open_client(endpoint);
+  ASSERT_TRUE(run_until([&] { return servers.size() == kConnectionCount; }));
+  for (const Stream& server : servers) server.connection->lower_priority();
+  for (const Stream& client : clients) client.send_bytes(bytes);
+
+  const auto is_complete = [&](const Stream& server) { return server.input == bytes; };
+  ASSERT_TRUE(run_until([&] { return std::ranges::any_of(servers, is_complete); }));
+  for (const Stream& server : servers) EXPECT_GT(server.input.size(), 0);
+  EXPECT_TRUE(run_until([&] { return std::ranges::all_of(servers, is_complete); }));
+}
+
 TEST_F(ConnectionTest, KeepsConcurrentStreamsIntactWhenReceiveBuffersRunOut) {
   ASSERT_TRUE(start_listener(endpoint));
   for (int index = 0; index < 50; ++index) open_client(endpoint).send_bytes(data);

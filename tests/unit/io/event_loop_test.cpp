@@ -146,8 +146,10 @@ TEST_F(PollingPolicyTest, DoesNotPollForBurstsOfHeartbeats) {
   }
 }
 
-TEST_F(PollingPolicyTest, SuspendsPollingAfterContention) {
+TEST_F(PollingPolicyTest, SuspendsPollingAfterRepeatedContention) {
   record_events(100, 100us);
+  policy.record_contention(time, 500us);
+  EXPECT_TRUE(is_polling());
   policy.record_contention(time, 1ms);
   record_events(100, 100us);
   EXPECT_FALSE(is_polling());

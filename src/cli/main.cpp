@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -74,6 +75,11 @@ int run_command_line(int argument_count, char** arguments) {
 }  // namespace symblock
 
 int main(int argument_count, char** arguments) {
+  // By default glibc returns the buffer of almost every large request to the kernel, and the next
+  // one faults its pages in again (journal/large-requests.md). These are its highest automatic
+  // values.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
   // stdout is for results. `run` installs the logger of its role.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("command"));
   spdlog::set_level(spdlog::level::err);

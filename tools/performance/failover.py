@@ -88,7 +88,6 @@ def measure_saturation(target: Target, arguments: argparse.Namespace) -> int:
     fields = ("duration_seconds", "ops_per_second", "steal_fraction", "io_errors", "wrong_answers")
     print_json({"phase": "saturation", **{field: report[field] for field in fields},
                 "evictions": count_evictions(target) - eviction_count})
-    target.wait_for_destage()
     return int(report["ops_per_second"])
 
 
@@ -182,6 +181,7 @@ def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
 
 def measure_faults(target: Target, arguments: argparse.Namespace, rate: int) -> int:
     """Returns the load's exit status."""
+    target.wait_for_destage()
     options = LoadOptions("vireo", "library", rate, records_history=False)
     load = Load(target, "load", options, arguments.bench_arguments)
     faults = []

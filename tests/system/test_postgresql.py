@@ -166,4 +166,6 @@ def test_pgbench_commits_every_transaction_through_controller_faults(start_clust
                 assert database.count_transactions() == transaction_count
                 assert len(set(database.run_query(BALANCE_QUERY).split("|"))) == 1
     server_log = (database.directory / "server.log").read_text()
-    assert not re.search("WARNING|ERROR|FATAL|PANIC", server_log), server_log
+    # A shutdown ends a running autovacuum with a FATAL message.
+    assert [line for line in re.findall("(?:WARNING|ERROR|FATAL|PANIC):.*", server_log)
+            if "due to administrator command" not in line] == []

@@ -126,8 +126,8 @@ def measure_case(cluster: Cluster, case: str, arguments: argparse.Namespace) -> 
 def main() -> None:
     arguments = parse_arguments()
     options = ClusterOptions(controllers=arguments.controllers, shards=arguments.shards,
-                             cache_size=arguments.cache_size, pool_shards=None, pool_capacity=arguments.pool_capacity,
-                             slices=None)
+                             cache_size=arguments.cache_size, pool_shards=None,
+                             pool_capacity=arguments.pool_capacity, slices=None)
     with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory), options) as cluster:
         cluster.wait_for_health()
         if arguments.paused:

@@ -49,6 +49,7 @@ class TrafficSimulation : public MapBuilder {
       sources_.push_back({rank, remainder * std::pow(rank, -zipf_exponent) / total_weight});
     }
     std::vector<double> weights;
+    weights.reserve(sources_.size());
     for (const TrafficSource& source : sources_) weights.push_back(source.fraction);
     source_distribution_ = {weights.begin(), weights.end()};
   }

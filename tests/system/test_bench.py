@@ -3,11 +3,14 @@
 import json
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import find_binary
 from harness.disk import Disk
+from performance.merge_parts import merge_reports
 
 SHORT_RUN = ("--hosts", 8, "--volumes", 6, "--threads", 2, "--warmup", 0, "--duration", 1)
 
@@ -109,3 +112,41 @@ def test_too_many_connections_are_refused(cluster):
     result = subprocess.run(command, env=cluster.get_environment(), capture_output=True, text=True)
     assert result.returncode == 1
     assert "need 1800 connections, but the open-file limit is 256" in result.stderr
+
+
+def test_parts_share_one_log_and_start_together(cluster, scratch_directory):
+    cluster.create_volume("log", "1M")
+    start_time = time.time() + 20
+
+    def run_part(index):
+        history_path = scratch_directory / f"history-{index}"
+        report = run_bench(cluster, "vireo", "--part", index, 2, "--log-volume", "log", "--rate",
+                           1000, "--set", "data_size=1M", "--start-time", start_time, "--history",
+                           history_path, "--read-back")
+        assert cluster.run_query("bench", "--check-history", history_path)["violations"] == []
+        return report
+
+    with ThreadPoolExecutor() as executor:
+        reports = list(executor.map(run_part, range(2)))
+    assert time.time() > start_time
+    assert all(report["log_writes"]["count"] > 0 for report in reports)
+    merged = merge_reports(reports)
+    assert (merged["hosts"], merged["volumes"], merged["wrong_answers"]) == (8, 6, 0)
+    assert 700 < merged["count"] < 1300
+    assert list_volume_names(cluster) == ["log"]
+    log = Disk(cluster.get_volume_uri("log")).read(1 << 20)
+    assert all(any(log[offset:offset + 4096]) for offset in range(0, len(log), 4096))
+
+
+@pytest.mark.parametrize("arguments, message", [
+    (("--part", 2, 2), "must be below the count"),
+    (("--part", 0, 7), "for 6 parts, not 7"),
+    (("--log-volume", "missing"), "not an existing volume"),
+    (("--start-time", 1), "after --start-time"),
+])
+def test_invalid_part_is_refused_and_leaves_no_volumes(cluster, arguments, message):
+    command = [find_binary(), "bench", "--workload", "vireo", "--set", "data_size=1M",
+               *map(str, SHORT_RUN + arguments)]
+    result = subprocess.run(command, env=cluster.get_environment(), capture_output=True, text=True)
+    assert result.returncode != 0 and message in result.stderr
+    assert list_volume_names(cluster) == []

@@ -57,7 +57,8 @@ Result<Workload> load_selected_workload(const BenchOptions& options) {
   workload->host_count = options.host_count.value_or(workload->host_count);
   workload->volume_count = options.volume_count.value_or(workload->volume_count);
   if (options.warmup_seconds) workload->warmup = std::chrono::seconds(*options.warmup_seconds);
-  return workload;
+  return select_part(*workload, options.part.first, options.part.second,
+                     !options.log_volume_name.empty());
 }
 
 void add_load_options(CLI::App& command, BenchOptions& options, CLI::Option* workload) {
@@ -84,8 +85,17 @@ void add_load_options(CLI::App& command, BenchOptions& options, CLI::Option* wor
   add_option("--seed", options.seed, "N", "Seed of the traffic (default: random)")
       ->check(make_range_validator(0, 0x1p64));
   add_option("--history", options.history_path, "FILE", "Record every request for --check-history");
-  add_option("--keep", options.keep_path, "FILE",
-             "Keep the volumes, and write a file for --verify");
+  CLI::Option* keep = add_option("--keep", options.keep_path, "FILE",
+                                 "Keep the volumes, and write a file for --verify");
+  add_option("--part", options.part, "INDEX COUNT",
+             "Run one process's share of the hosts, volumes, data and rate")
+      ->check(make_range_validator(0, kMaxWorkloadCount));
+  add_option("--log-volume", options.log_volume_name, "NAME",
+             "Overwrite this existing volume as the log that all parts share")
+      ->excludes(keep);
+  add_option("--start-time", options.start_unix_seconds, "UNIX_SECONDS",
+             "Start the warm-up at this time")
+      ->check(make_range_validator(0, 4e9));
   command.add_flag("--read-back", options.reads_back, "Read and verify all data at the end")
       ->needs(workload);
 }
@@ -120,7 +130,8 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
       ->type_name("N")
       ->check(make_range_validator(1, BenchOptions{}.queue_depth));
   command.add_option("--nbd", options.nbd_uris, "Use these NBD servers instead of the library")
-      ->type_name("URI");
+      ->type_name("URI")
+      ->excludes("--log-volume");
   command
       .add_option("--timeout", options.timeout_seconds,
                   "Longest wait for a response outside the traffic (default: 60)")

@@ -24,6 +24,9 @@ struct BenchOptions {
   double rate = 0;                                      // 0 measures saturation.
   std::vector<std::pair<double, double>> rate_changes;  // Measured seconds, and the new rate.
   double duration_seconds = 60;
+  std::pair<uint32_t, uint32_t> part{0, 1};  // This process's index, and the process count.
+  std::string log_volume_name;
+  std::optional<double> start_unix_seconds;
   std::optional<uint32_t> warmup_seconds;
   double timeout_seconds = 60;
   uint32_t queue_depth = 4096;

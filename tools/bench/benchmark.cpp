@@ -202,8 +202,15 @@ Result<std::vector<VolumeId>> Benchmark::create_volumes(const Workload& workload
   std::vector<VolumeId> ids;
   const std::vector<uint64_t>& sizes = layout.volume_sizes;
   while (ids.size() < sizes.size()) {
+    if (ids.size() == layout.data_volume_count && !options_.log_volume_name.empty()) {
+      const auto id = find_log_volume(workload);
+      if (!id) return tl::unexpected(id.error());
+      ids.push_back(*id);
+      continue;
+    }
     AdminRequest request{.operation = AdminOperation::kCreateVolumes, .size = sizes[ids.size()]};
-    for (size_t index = ids.size(); index < sizes.size() && sizes[index] == request.size; ++index) {
+    for (size_t index = ids.size();
+         index < std::max<size_t>(ids.size() + 1, layout.data_volume_count); ++index) {
       request.names.push_back(fmt::format("{}-{}", run_name_, get_suffix(index)));
     }
     const auto reply = admin_.send_request(request);
@@ -214,6 +221,15 @@ Result<std::vector<VolumeId>> Benchmark::create_volumes(const Workload& workload
     }
   }
   return ids;
+}
+
+Result<VolumeId> Benchmark::find_log_volume(const Workload& workload) {
+  const MapPointer map = admin_.get_store().get_map();
+  const Volume* volume = map->find_volume(std::string_view(options_.log_volume_name));
+  const uint64_t min_size = workload.log_offset + workload.log_size;
+  if (volume != nullptr && volume->size >= min_size) return volume->id;
+  return make_error(ENODEV, "--log-volume {:?} is not an existing volume of at least {}",
+                    options_.log_volume_name, format_size(min_size));
 }
 
 Result<void> Benchmark::delete_volumes() {

@@ -25,6 +25,7 @@ class Benchmark {
   Result<DataLayout> plan_data(const Workload& workload);
   Result<void> check_open_file_limit(size_t volume_count, bool has_bulk_requests);
   Result<std::vector<VolumeId>> create_volumes(const Workload& workload, const DataLayout& layout);
+  Result<VolumeId> find_log_volume(const Workload& workload);
   Result<void> delete_volumes();
   Result<std::vector<std::unique_ptr<Transport>>> create_transports();
   // Opens the sessions and the history, runs `stages`, and closes both.

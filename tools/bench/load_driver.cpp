@@ -94,6 +94,26 @@ bool LoadDriver::scan_volumes(RequestClass request_class) {
   return byte_count == layout_.get_total_size();
 }
 
+Result<Timestamp> LoadDriver::wait_for_start() {
+  if (!options_.start_unix_seconds) return read_clock();
+  const Duration delay = convert_seconds(*options_.start_unix_seconds) -
+                         std::chrono::system_clock::now().time_since_epoch();
+  if (delay < Duration{}) {
+    return make_error(ETIMEDOUT, "the prefill ended {:.1f} s after --start-time",
+                      -std::chrono::duration<double>(delay).count());
+  }
+  // The hosts send nothing but keep running, so that they complete their handshakes and follow the
+  // map.
+  VolumeScan source(layout_, RequestClass::kRead);
+  Phase phase{.start_time = read_clock(), .max_in_flight_bytes = 0};
+  phase.end_time = phase.start_time + delay;
+  run_phase(phase, {workers_.size(), &source}, [](const Window&, Duration, Duration) {}, [] {});
+  if (phase.end_time.load() < phase.start_time + delay) {
+    return make_error(EINTR, "interrupted before --start-time");
+  }
+  return read_clock();
+}
+
 Result<Json> LoadDriver::measure_traffic(const Workload& workload) {
   std::atomic<uint64_t> log_position{0};
   std::deque<TrafficGenerator> generators;
@@ -103,8 +123,10 @@ Result<Json> LoadDriver::measure_traffic(const Workload& workload) {
     sources.push_back(&generators.emplace_back(workload, layout_, log_position, seed));
   }
 
-  Phase phase{.start_time = read_clock(), .max_in_flight_bytes = kMaxTrafficBytes};
-  const auto thread_count = static_cast<double>(workers_.size());
+  const auto start_time = wait_for_start();
+  if (!start_time) return tl::unexpected(start_time.error());
+  Phase phase{.start_time = *start_time, .max_in_flight_bytes = kMaxTrafficBytes};
+  const auto thread_count = static_cast<double>(workers_.size() * options_.part.second);
   if (options_.rate > 0) phase.rates[Duration{}] = options_.rate / thread_count;
   for (const auto& [seconds, rate] : options_.rate_changes) {
     phase.rates[workload.warmup + convert_seconds(seconds)] = rate / thread_count;
@@ -124,7 +146,8 @@ Result<Json> LoadDriver::measure_traffic(const Workload& workload) {
     measured.add_window(window);
     windows.push_back(std::move(fields));
   };
-  ResourceMonitor monitor(admin_);
+  // The cluster's metrics are the same for all parts, and each request for them reaches every node.
+  ResourceMonitor monitor(admin_, options_.part.first == 0);
   Timestamp sample_time = measure_time;
   const auto sample_resources = [&] {
     const Timestamp end_time = phase.end_time;

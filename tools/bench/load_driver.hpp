@@ -47,6 +47,8 @@ class LoadDriver {
   // `elapsed` is the time from the phase's start to the window's end.
   using WindowHandler = std::function<void(const Window&, Duration length, Duration elapsed)>;
 
+  // Returns the time at which the traffic starts.
+  Result<Timestamp> wait_for_start();
   // `sources` has one entry per thread. Calls `handle_tick` every few milliseconds.
   void run_phase(Phase& phase, const std::vector<RequestSource*>& sources,
                  const WindowHandler& handle_window, const std::function<void()>& handle_tick);

@@ -101,9 +101,11 @@ void LoadThread::send_request(const RequestPlan& plan, Timestamp intended_time, 
 
   const VerifierState& state = verifier_.get_state();
   request.plan = plan;
+  const uint64_t base_offset =
+      plan.volume_index == state.layout.data_volume_count ? state.layout.log_offset : 0;
   request.volume = {state.volume_ids[plan.volume_index],
-                    state.layout.volume_sizes[plan.volume_index]};
-  request.offset = plan.offset;
+                    base_offset + state.layout.volume_sizes[plan.volume_index]};
+  request.offset = base_offset + plan.offset;
   request.length = plan.length;
   request.intended_time = intended_time;
   request.invocation_time = now;
@@ -118,7 +120,7 @@ void LoadThread::send_request(const RequestPlan& plan, Timestamp intended_time, 
   } else {
     request.type = RequestType::kWrite;
     request.write_id = make_write_id(thread_index_, write_count_++);
-    history::generate_payload(request.write_id, request.volume.id, plan.offset,
+    history::generate_payload(request.write_id, request.volume.id, request.offset,
                               {request.buffer, plan.length});
   }
 

@@ -82,6 +82,7 @@ Json describe_balance(const ResourceSample& first, const ResourceSample& last) {
 
 void ResourceMonitor::request_sample() {
   const auto sample = samples_.emplace_back(std::make_shared<ResourceSample>(sample_machine()));
+  if (!samples_cluster_) return;
   const auto store_metrics = [sample,
                               &store = admin_.get_store()](const Result<AdminReply>& reply) {
     // A late reply would attribute later counters to this sample's time.

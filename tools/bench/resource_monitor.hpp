@@ -24,7 +24,9 @@ struct ResourceSample {
 
 class ResourceMonitor {
  public:
-  explicit ResourceMonitor(ClusterAdmin& admin) : admin_(admin) {}
+  // Without `samples_cluster`, only this machine is sampled.
+  ResourceMonitor(ClusterAdmin& admin, bool samples_cluster)
+      : admin_(admin), samples_cluster_(samples_cluster) {}
 
   // The nodes' part arrives while the admin client is polled.
   void request_sample();
@@ -33,6 +35,7 @@ class ResourceMonitor {
 
  private:
   ClusterAdmin& admin_;
+  bool samples_cluster_;
   // Each is shared with its request until the reply.
   std::vector<std::shared_ptr<ResourceSample>> samples_;
 };

@@ -178,6 +178,37 @@ std::vector<std::string> list_workload_names() {
   return names;
 }
 
+Result<Workload> select_part(Workload workload, uint32_t index, uint32_t count, bool shares_log) {
+  if (index >= count) {
+    return make_error(EINVAL, "the part's index ({}) must be below the count ({})", index, count);
+  }
+  if (shares_log && workload.log_fraction == 0) {
+    return make_error(EINVAL, "workload {} has no log to share", workload.name);
+  }
+  // The parts of a log must not share a block, or the verifier would see it torn.
+  const uint64_t log_unit = std::max<uint64_t>(workload.log_write_size, kBlockSize);
+  const uint64_t log_unit_count = workload.log_size / log_unit;
+  const uint64_t max_count = std::min<uint64_t>(
+      {workload.host_count, workload.volume_count, shares_log ? log_unit_count : UINT64_MAX});
+  if (count > max_count) {
+    return make_error(EINVAL, "workload {} has hosts, volumes and log blocks for {} parts, not {}",
+                      workload.name, max_count, count);
+  }
+  const auto get_start = [&](uint64_t total) { return total * index / count; };
+  const auto get_share = [&](uint64_t total) {
+    return (total * (index + 1) / count) - get_start(total);
+  };
+  workload.host_count = static_cast<uint32_t>(get_share(workload.host_count));
+  workload.volume_count = static_cast<uint32_t>(get_share(workload.volume_count));
+  workload.data_size = (workload.data_size + count - 1) / count;
+  workload.data_cache_ratio /= count;
+  if (shares_log) {
+    workload.log_offset = get_start(log_unit_count) * log_unit;
+    workload.log_size = get_share(log_unit_count) * log_unit;
+  }
+  return workload;
+}
+
 uint64_t DataLayout::get_total_size() const {
   return std::accumulate(volume_sizes.begin(), volume_sizes.end(), uint64_t{0});
 }
@@ -205,6 +236,7 @@ Result<DataLayout> plan_layout(const Workload& workload, uint64_t cache_capacity
   uint64_t min_size = workload.unaligned_fraction > 0 ? kSectorSize : workload.min_request_size;
   if (workload.log_fraction > 0) {
     layout.volume_sizes.push_back(workload.log_size);
+    layout.log_offset = workload.log_offset;
     min_size = std::min(min_size, workload.log_write_size);
   }
   if (workload.hot_spot_fraction > 0) {

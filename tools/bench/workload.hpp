@@ -39,6 +39,7 @@ struct Workload {
   double log_fraction = 0;
   uint64_t log_size = kExtentSize;
   uint64_t log_write_size = kBlockSize;
+  uint64_t log_offset = 0;  // Of this part's range in a log volume that several processes share.
 
   double hot_spot_fraction = 0;
   uint64_t hot_spot_size = kExtentSize;
@@ -52,11 +53,16 @@ Result<Workload> load_workload(const std::string& source,
 
 std::vector<std::string> list_workload_names();
 
+// Returns the share of process `index` of `count`. The parts' data is disjoint, so each process can
+// verify its reads alone. With `shares_log`, each part has one range of the log.
+Result<Workload> select_part(Workload workload, uint32_t index, uint32_t count, bool shares_log);
+
 struct DataLayout {
   // The data volumes, which are equal in size, then the log's and the hot spot's, if any.
   std::vector<uint64_t> volume_sizes;
   uint32_t data_volume_count = 0;
   uint32_t alignment = kBlockSize;  // Of the offset and length of every request.
+  uint64_t log_offset = 0;          // Added to the offsets of the log's requests.
 
   [[nodiscard]] uint64_t get_total_size() const;
 };

@@ -1,2 +1,6 @@
-add_executable(transport_ceiling main.cpp transport.cpp)
-target_link_libraries(transport_ceiling PRIVATE symblock_io)
+add_library(ceiling_workers STATIC transport.cpp workers.cpp)
+target_link_libraries(ceiling_workers PUBLIC symblock_io)
+add_executable(transport_ceiling main.cpp)
+target_link_libraries(transport_ceiling PRIVATE ceiling_workers)
+add_executable(network_ceiling network_main.cpp)
+target_link_libraries(network_ceiling PRIVATE ceiling_workers)

@@ -17,6 +17,8 @@ interleavings of the real code would add, and how to fix each finding.
 | 1 in 2,500 | A block hung after a restart | A lock grew after a merge. Its new version had never been in the pool, so the unlock skipped the pool, where the old version stayed. | A replaced lock counts as exposed. |
 | 3 in 2,500 | A pool loss after one erased disk | Corrupt log metadata on the other replica survived a scrub, and showed at the restart. | A scrub ends with a checkpoint. |
 | 1 in 8,000 | An acknowledged write was lost | See below. | |
+| 1 in 12,000 | A block was partly zeros | A replica copied an interrupted write page by page, and was left with an intent but not its payload. | The pages are committed together. |
+| 1 in 5,000 | Two slices never got a mirror | Records of a broken copy stream filled the target's cache. Only the next copy cleared them, and that waited for room. | A home whose copy cannot start clears the target. |
 | 1 in 2,000 | 1,800 map versions on an idle cluster | Count balancing separated the pieces of a merge. | In the balancer. |
 
 Splits and merges had never run before. Their own logic had no fault; the two lock bugs needed them.

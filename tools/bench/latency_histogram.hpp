@@ -21,7 +21,8 @@ class LatencyHistogram {
   }
 
   void add_histogram(const LatencyHistogram& other) {
-    for (size_t index = 0; index < buckets_.size(); ++index) {
+    const size_t last_index = get_bucket_index(other.maximum_);
+    for (size_t index = 0; index <= last_index; ++index) {
       buckets_[index] += other.buckets_[index];
     }
     count_ += other.count_;

@@ -25,6 +25,12 @@ class LibraryTransport final : public Transport {
 
   void poll(Duration timeout) override { reactor_->run_once(timeout); }
 
+  [[nodiscard]] uint64_t count_retries() const override {
+    uint64_t count = 0;
+    for (const Client& client : clients_) count += client.get_metrics().retry_count;
+    return count;
+  }
+
  private:
   std::unique_ptr<UringReactor> reactor_;
   std::deque<Client> clients_;

@@ -224,6 +224,8 @@ void LoadThread::publish_window(WindowCollector& collector, bool is_last) {
     window_.longest_stall = std::max(window_.longest_stall, now - request.intended_time);
   }
   window_.in_flight_count = in_flight_count_;
+  window_.retry_count = transport_->count_retries() - published_retry_count_;
+  published_retry_count_ += window_.retry_count;
   collector.add_window(thread_index_, window_, is_last);
   window_ = {};
 }

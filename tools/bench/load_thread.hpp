@@ -86,6 +86,7 @@ class LoadThread final : private CompletionHandler {
   Timestamp origin_;
   std::mt19937_64 random_;
   uint64_t write_count_ = 0;
+  uint64_t published_retry_count_ = 0;
 
   const Phase* phase_ = nullptr;
   std::chrono::duration<double, std::nano> next_send_offset_{};  // From the phase's start.

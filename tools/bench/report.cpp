@@ -53,6 +53,7 @@ Json describe_window(const Window& window, Duration length) {
   fields["longest_stall_us"] = convert_to_microseconds(window.longest_stall);
   fields["io_errors"] = window.error_count;
   fields["wrong_answers"] = window.wrong_answer_count;
+  fields["retries"] = window.retry_count;
   fields["in_flight"] = window.in_flight_count;
   for (size_t index = 0; index < kRequestClassCount; ++index) {
     fields[kClassNames[index]] = describe_latency(window.latencies[index]);

@@ -23,6 +23,8 @@ class Transport {
   virtual Result<SessionId> submit(BlockRequest& request, uint32_t volume_index) = 0;
   // Sends what was submitted, waits up to `timeout` for responses and runs their handlers.
   virtual void poll(Duration timeout) = 0;
+  // Returns the number of operations that the hosts have sent again.
+  [[nodiscard]] virtual uint64_t count_retries() const { return 0; }
 };
 
 // Each session is a host with its own connection to every shard.

@@ -11,6 +11,7 @@ void Window::add_window(const Window& other) {
   operation_count += other.operation_count;
   byte_count += other.byte_count;
   error_count += other.error_count;
+  retry_count += other.retry_count;
   wrong_answer_count += other.wrong_answer_count;
   in_flight_count += other.in_flight_count;
   longest_stall = std::max(longest_stall, other.longest_stall);

@@ -22,6 +22,7 @@ struct Window {
   uint64_t operation_count = 0;  // Successful, and within the interval.
   uint64_t byte_count = 0;
   uint64_t error_count = 0;
+  uint64_t retry_count = 0;
   uint64_t wrong_answer_count = 0;
   uint64_t in_flight_count = 0;  // At the end of the interval.
   Duration longest_stall{};      // Includes failed and outstanding requests.

@@ -16,7 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from harness.cluster import Cluster, ClusterOptions, find_binary
+from harness.cluster import Cluster, ClusterOptions
+from performance.measurement import run_bench
 
 BLOCK_SIZE = 4096
 
@@ -67,31 +68,19 @@ def inject_fault(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, f
 
 def run_benchmark(cluster: Cluster, arguments: argparse.Namespace,
                   bench_options: list[str]) -> dict[str, Any]:
-    command = [str(find_binary()), "bench", "--json", "--progress=json", "--workload",
-               arguments.workload, f"--duration={arguments.duration}", *bench_options]
     samples = []
-    messages = []
-    fault = None
-    with tempfile.TemporaryFile() as report_file, ThreadPoolExecutor() as executor:
-        with subprocess.Popen(command, env=cluster.get_environment(), stdout=report_file,
-                              stderr=subprocess.PIPE, text=True) as bench:
-            for line in bench.stderr or ():
-                if '"measure"' not in line:
-                    messages.append(line)
-                    continue
-                second = round(json.loads(line)["elapsed_seconds"])
-                if second in (1, arguments.duration - 1):
-                    samples.append(sample_counters(cluster))
-                if arguments.kill and second == arguments.duration // 4:
-                    fault = executor.submit(inject_fault, cluster, arguments)
-        if bench.returncode != 0:
-            raise SystemExit(f"bench exited with status {bench.returncode}:\n"
-                             + "".join(messages[-10:]))
-        report_file.seek(0)
-        report = json.load(report_file)
+    faults = []
+    with ThreadPoolExecutor() as executor:
+        actions = {second: lambda: samples.append(sample_counters(cluster))
+                   for second in (1, arguments.duration - 1)}
+        if arguments.kill:
+            actions[max(2, arguments.duration // 4)] = lambda: faults.append(
+                executor.submit(inject_fault, cluster, arguments))
+        report = run_bench(cluster, ["--workload", arguments.workload,
+                                     f"--duration={arguments.duration}", *bench_options], actions)
     first, last = samples
     counters: Counter[str] = sum((last[name] - first[name] for name in last), Counter())
-    return {**summarize_run(report, counters), **(fault.result() if fault else {})}
+    return {**summarize_run(report, counters), **(faults[0].result() if faults else {})}
 
 
 def summarize_run(report: Any, counters: Counter[str]) -> dict[str, Any]:

@@ -112,3 +112,12 @@ copies. The syncing copy may now be on another shard of the mirror's node.
 A swap raised the slowest request of its second by 2 to 4 ms, far more than its round trips. Reading
 the code showed one cause: the control loop encodes a snapshot after most versions, and held the lock
 that a shard needs to apply a delta. They now have separate locks.
+
+| The slowest request of a second: medians of three runs | No move | Swap | Both copies |
+|---|---|---|---|
+| Before | 1.7 to 1.9 ms | 3.9 to 5.8 ms | 5.4 to 7.0 ms |
+| After | 1.5 to 1.6 ms | 1.9 to 2.8 ms | 1.6 to 2.4 ms |
+
+The lock's gain was not measured by itself: in between, hosts also stopped waiting for the map before
+they take a reply, and the event loop got faster. Single seconds still reach 8 to 9 ms, against 4.7 ms
+without a move. The cause of those is not known.

@@ -1,0 +1,126 @@
+"""The independent check of docs/promises.md: it catches planted violations, and finds none."""
+
+import errno
+import json
+import math
+import random
+
+import pytest
+
+from promise_check.checker import Violation, check_history
+from promise_check.history import CORRUPT, ZEROS, Request, Restriction
+from promise_check.workload import Volume, decode_sectors, encode_sectors, generate_requests
+from test_fault_campaign import run_python
+
+
+def make_write(write_id, sectors, start_time, end_time=math.inf, kind="write", result=0):
+    return Request(write_id, kind, "disk", *sectors, "host", start_time, end_time,
+                   None if end_time == math.inf else result)
+
+
+def make_read(start_time, end_time, *runs):
+    return Request(0, "read", "disk", runs[0][0], runs[-1][1], "reader", start_time, end_time, 0,
+                   runs=runs)
+
+
+FENCE = Restriction("host", True, start_time=2, effective_time=3, release_time=8)
+REVOCATION = Restriction("host", False, start_time=2, effective_time=3, release_time=8)
+VIOLATIONS = {
+    "lost write": [make_write(1, (0, 8), 0, 1), make_read(2, 3, (0, 8, ZEROS))],
+    "stale read": [make_write(1, (0, 8), 0, 1), make_write(2, (0, 8), 2, 3),
+                   make_read(4, 5, (0, 8, 1))],
+    "lost trim": [make_write(1, (0, 8), 0, 1), make_write(2, (0, 8), 2, 3, "trim"),
+                  make_read(4, 5, (0, 8, 1))],
+    "repeated trim": [make_write(1, (0, 8), 0, 1, "trim"), make_write(2, (0, 8), 2, 3),
+                      make_read(4, 5, (0, 8, ZEROS))],
+    "write that disappears": [make_write(1, (0, 8), 0, 1), make_write(2, (0, 8), 2),
+                              make_read(3, 4, (0, 8, 2)), make_read(5, 6, (0, 8, 1))],
+    "write applied twice": [make_write(1, (0, 8), 0, 9), make_read(1, 2, (0, 8, 1)),
+                            make_write(2, (0, 8), 3, 4), make_read(5, 6, (0, 8, 1))],
+    "torn block": [make_write(1, (0, 8), 0, 9), make_read(1, 2, (0, 3, 1), (3, 8, ZEROS))],
+    "mixed writes in a block": [make_write(1, (0, 8), 0, 9), make_write(2, (0, 8), 0, 9),
+                                make_write(3, (0, 4), 20, 21),
+                                make_read(1, 2, (0, 4, 1), (4, 8, 2))],
+    "lost neighbor in a block": [make_write(1, (0, 4), 0, 2), make_write(2, (4, 8), 1, 3),
+                                 make_read(4, 5, (0, 4, ZEROS), (4, 8, 2))],
+    "partial write": [make_write(1, (0, 4096), 0), make_read(1, 2, (0, 8, 1)),
+                      make_read(3, 4, (4088, 4096, ZEROS))],
+    "partial failed write": [make_write(1, (0, 16), 0, 1, result=errno.EIO),
+                             make_read(2, 3, (0, 8, 1)), make_read(4, 5, (8, 16, ZEROS))],
+    "interleaved writes": [make_write(1, (0, 16), 0, 1), make_write(2, (0, 16), 0, 1),
+                           make_read(2, 3, (0, 8, 1), (8, 16, 2))],
+    "read of a later write": [make_read(0, 1, (0, 8, 1)), make_write(1, (0, 8), 2, 3)],
+    "misplaced data": [make_write(1, (0, 8), 0, 1), make_read(2, 3, (8, 16, 1))],
+    "corrupt data": [make_read(0, 1, (0, 8, CORRUPT))],
+}
+
+
+@pytest.mark.parametrize("name", VIOLATIONS)
+def test_checker_catches_planted_violation(name):
+    with pytest.raises(Violation):
+        check_history(VIOLATIONS[name], [])
+
+
+@pytest.mark.parametrize("restriction, history", [
+    (FENCE, [make_write(1, (0, 8), 1), make_read(4, 5, (0, 8, ZEROS)),
+             make_read(9, 10, (0, 8, 1))]),
+    (REVOCATION, [make_write(1, (0, 8), 4, 5)]),
+    (REVOCATION, [make_write(1, (0, 8), 4, 5, result=errno.EACCES), make_read(6, 7, (0, 8, 1))]),
+])
+def test_checker_catches_write_after_restriction(restriction, history):
+    check_history(history, [])
+    with pytest.raises(Violation):
+        check_history(history, [restriction])
+
+
+def test_decoder_catches_changed_and_shifted_sectors():
+    data = encode_sectors(8, 10, 5) + encode_sectors(10, 11, ZEROS)
+    assert decode_sectors(8, data) == ((8, 10, 5), (10, 11, ZEROS))
+    assert decode_sectors(9, data)[0] == (9, 11, CORRUPT)
+    data[700] ^= 1
+    assert decode_sectors(8, data)[0] == (8, 10, CORRUPT)
+
+
+def simulate_disk(seed, loss_probability):
+    """Returns the history of a disk that executes request N at time N, and may skip sectors."""
+    generator = random.Random(seed)
+    volume = Volume("disk", "write-back", [0, 3, 8, 9, 16, 21, 24, 32], 4, 1)
+    sectors = [ZEROS] * 32
+    history = []
+    for _, request in zip(range(2000), generate_requests([volume], generator, 1)):
+        request.start_time = request.request_id - generator.expovariate(0.5)
+        if request.kind == "read" or generator.random() < 0.95:
+            request.end_time, request.result = request.request_id + generator.expovariate(0.5), 0
+        first, end = request.first_sector, request.end_sector
+        if request.kind == "read":
+            request.runs = decode_sectors(first, bytearray().join(
+                encode_sectors(index, index + 1, sectors[index]) for index in range(first, end)))
+        elif request.result == 0 or generator.random() < 0.5:
+            if generator.random() < loss_probability:
+                first = generator.choice([entry for entry in volume.boundaries
+                                          if first < entry <= end])
+            write_id = request.request_id if request.kind == "write" else ZEROS
+            sectors[first:end] = [write_id] * (end - first)
+        history.append(request)
+    return history
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_checker_separates_correct_from_lossy_disk(seed):
+    check_history(simulate_disk(seed, loss_probability=0), [])
+    with pytest.raises(Violation):
+        check_history(simulate_disk(seed, loss_probability=0.05), [])
+
+
+@pytest.mark.parametrize("kinds", [
+    ["controller_rollback", "controller_pause", "pool_rollback"],
+    ["last_copy_destroyed", "agent_crash", "cluster_stop"],
+], ids=lambda kinds: kinds[0])
+def test_hosts_observe_no_violation(tmp_path, kinds):
+    result = run_python("-m", "promise_check", f"--dir={tmp_path / 'cluster'}", "--controllers=3",
+                        "--etcd-members=1", "--rate=100", f"--rounds={len(kinds)}",
+                        "--kinds", *kinds)
+    assert result.returncode == 0
+    summary = json.loads(result.stdout)
+    assert set(summary["faults"]) == set(kinds)
+    assert len(summary["requests_by_host"]) == 6

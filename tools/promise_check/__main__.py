@@ -1,0 +1,70 @@
+"""Checks the promises on a new local cluster under faults, and prints a summary as JSON."""
+
+import argparse
+import dataclasses
+import json
+import pickle
+import signal
+import sys
+from pathlib import Path
+
+from fault_campaign.network import Network
+from fault_campaign.target import Target
+from harness import ClusterOptions
+from promise_check.checker import Violation
+from promise_check.faults import FAULT_KINDS
+from promise_check.run import Run, RunOptions
+
+DEFAULT_CLUSTER = ClusterOptions(controllers=4, etcd_members=3, slices=64, destage_age="5s",
+                                 failure_timeout="500ms")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="promise_check", description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("--dir", type=Path, required=True, help="a new directory for data and logs")
+    add("--seed", type=int, default=1, help="of the requests and the faults")
+    add("--rounds", type=int, default=len(FAULT_KINDS), help="the number of rounds of faults")
+    add("--overlap", type=int, default=3, help="the most faults in one round")
+    add("--kinds", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS), metavar="KIND",
+        help="the kinds of fault; partitions need root")
+    add("--rate", type=float, default=400, help="requests per second of each host")
+    for name, value in dataclasses.asdict(DEFAULT_CLUSTER).items():
+        add(f"--{name.replace('_', '-')}", type=type(value), default=value,
+            help="as for `symblock up`")
+    arguments = parser.parse_args()
+    if arguments.dir.exists():
+        parser.error(f"--dir {arguments.dir} exists; the check erases its cluster's data")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cluster_options = ClusterOptions(
+        **{name: getattr(arguments, name) for name in dataclasses.asdict(DEFAULT_CLUSTER)})
+    needs_network = any(FAULT_KINDS[kind].needs_network for kind in arguments.kinds)
+    with Target(arguments.dir, cluster_options, Network() if needs_network else None) as target:
+        target.identify_nodes()
+        run = Run(target, RunOptions(arguments.seed, arguments.rounds, arguments.kinds,
+                                     arguments.overlap, arguments.rate))
+        try:
+            run.record_history()
+        except TimeoutError:
+            for command in (["status"], ["slice", "list"]):
+                print(target.run_command(*command, expected_status=None).stdout, file=sys.stderr)
+            raise
+    print(json.dumps(run.summarize_run()))
+    try:
+        run.check_promises()
+    except Violation as violation:
+        path = arguments.dir / "history.pickle"
+        path.write_bytes(pickle.dumps((run.history, run.restrictions)))
+        print(f"VIOLATION: {violation}\nThe history is in {path}.", file=sys.stderr)
+        return 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

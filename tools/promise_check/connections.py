@@ -1,0 +1,129 @@
+"""A host's connection to all volumes, through the C library or through libnbd."""
+
+import ctypes
+import select
+from pathlib import Path
+from typing import Any, Protocol
+
+import nbd
+
+from harness import find_binary
+from promise_check.history import Request
+
+QUEUE_DEPTH = 24
+ERROR_SIZE = 512
+
+# (request, 0 or an errno value, the data of a read)
+Reply = tuple[Request, int, bytearray]
+
+
+class Connection(Protocol):
+    """Methods raise ConnectionError if the connection cannot be opened or is lost."""
+
+    def submit_request(self, request: Request, data: bytearray) -> None: ...
+
+    def poll_replies(self, timeout_ms: int) -> list[Reply]: ...
+
+    def close(self) -> bool:
+        """Returns whether unanswered writes can no longer take effect."""
+
+
+class Completion(ctypes.Structure):
+    _fields_ = [("user_data", ctypes.c_void_p), ("result", ctypes.c_int)]
+
+
+class LibraryConnection:
+    def __init__(self, config_path: Path, volume_names: list[str]) -> None:
+        self.library = ctypes.CDLL(str(find_binary().parents[1] / "lib" / "libsymblock.so"))
+        self.cluster, self.queue = ctypes.c_void_p(), ctypes.c_void_p()
+        self.volumes = {name: ctypes.c_void_p() for name in volume_names}
+        self.pending: dict[int, tuple[Request, bytearray]] = {}
+        try:
+            self.call_function("open_cluster", bytes(config_path), ctypes.byref(self.cluster))
+            for name, volume in self.volumes.items():
+                self.call_function("open_volume", self.cluster, name.encode(), ctypes.byref(volume))
+            self.call_function("open_queue", self.cluster, QUEUE_DEPTH, ctypes.byref(self.queue))
+        except ConnectionError:
+            self.close()
+            raise
+
+    def call_function(self, name: str, *arguments: Any) -> None:
+        error = ctypes.create_string_buffer(ERROR_SIZE)
+        if getattr(self.library, f"symblock_{name}")(*arguments, error) < 0:
+            raise ConnectionError(f"symblock_{name}: {ctypes.string_at(ctypes.byref(error, 4))!r}")
+
+    def submit_request(self, request: Request, data: bytearray) -> None:
+        buffers = [ctypes.byref(ctypes.c_char.from_buffer(data))] if data else []
+        self.call_function(f"submit_{request.kind}", self.queue, self.volumes[request.volume_name],
+                           ctypes.c_uint64(request.get_offset()),
+                           ctypes.c_uint64(request.get_length()), *buffers,
+                           ctypes.c_void_p(id(request)))
+        self.pending[id(request)] = request, data
+
+    def poll_replies(self, timeout_ms: int) -> list[Reply]:
+        select.select([self.library.symblock_get_queue_fd(self.queue)], [], [], timeout_ms / 1000)
+        completions = (Completion * QUEUE_DEPTH)()
+        count = self.library.symblock_poll_completions(self.queue, completions, QUEUE_DEPTH, 0)
+        replies = []
+        for completion in completions[:count]:
+            request, data = self.pending.pop(completion.user_data)
+            replies.append((request, -completion.result, data))
+        return replies
+
+    def close(self) -> bool:
+        result: int = self.library.symblock_close_queue(self.queue, None)
+        for volume in self.volumes.values():
+            self.library.symblock_close_volume(volume)
+        self.library.symblock_close_cluster(self.cluster)
+        return result == 0
+
+
+class NbdConnection:
+    def __init__(self, server_uri: str, volume_names: list[str]) -> None:
+        self.handles = {name: nbd.NBD() for name in volume_names}
+        self.replies: list[Reply] = []
+        try:
+            for name, handle in self.handles.items():
+                # Allows requests above the advertised maximum, which docs/nbd.md says are served.
+                handle.set_strict_mode(0)
+                handle.connect_uri(f"{server_uri}/{name}")
+        except nbd.Error as error:
+            raise ConnectionError(str(error)) from error
+
+    def submit_request(self, request: Request, data: bytearray) -> None:
+        handle = self.handles[request.volume_name]
+        buffer = nbd.Buffer.from_bytearray(data) if data else None
+        replies = self.replies
+
+        def complete_request(error: ctypes.c_int) -> int:
+            is_read = buffer is not None and request.kind == "read"
+            replies.append((request, error.value, buffer.to_bytearray() if is_read else data))
+            return 1
+
+        submit = {"read": handle.aio_pread, "write": handle.aio_pwrite, "trim": handle.aio_trim}
+        try:
+            submit[request.kind](request.get_length() if buffer is None else buffer,
+                                 request.get_offset(), completion=complete_request)
+        except nbd.Error as error:
+            raise ConnectionError(str(error)) from error
+
+    def poll_replies(self, timeout_ms: int) -> list[Reply]:
+        try:
+            handles = {handle.aio_get_fd(): handle for handle in self.handles.values()}
+            writers = [descriptor for descriptor, handle in handles.items()
+                       if handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE]
+            readable, writable, _ = select.select(handles, writers, [], timeout_ms / 1000)
+            for descriptor in {*readable, *writable}:
+                handles[descriptor].poll(0)
+            if any(handle.aio_is_dead() or handle.aio_is_closed() for handle in handles.values()):
+                raise ConnectionError("the NBD server closed the connection")
+        except nbd.Error as error:
+            raise ConnectionError(str(error)) from error
+        replies = self.replies.copy()
+        self.replies.clear()
+        return replies
+
+    def close(self) -> bool:
+        """Drops the sockets without NBD_CMD_DISC, as a crashed client does."""
+        self.handles.clear()
+        return False

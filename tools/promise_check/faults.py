@@ -1,0 +1,114 @@
+"""The fault campaign's kinds of fault, and further ones."""
+
+import contextlib
+import signal
+import time
+from collections.abc import Iterator
+
+from fault_campaign import faults
+from fault_campaign.faults import ALL_CONTROLLERS, ALL_POOL_NODES, FaultKind
+from fault_campaign.target import Target
+from harness import wait_until
+
+# Lets a paused process's disk writes finish.
+QUIESCE_SECONDS = 0.05
+# Longer than any delay after which the planner stops waiting for a node.
+LATE_START_SECONDS = 4
+
+
+def copy_running_storage(target: Target, names: list[str]) -> None:
+    """Without a restart, the old copy has the same epochs as the current one."""
+    path, old_path = faults.get_storage_paths(target, names[0])
+    old_path.parent.mkdir(exist_ok=True)
+    with target.pause_node(names[0]):
+        time.sleep(QUIESCE_SECONDS)
+        faults.copy_storage(path, old_path)
+    time.sleep(1)
+
+
+@contextlib.contextmanager
+def restart_at_once(target: Target, names: list[str]) -> Iterator[None]:
+    with faults.crash_nodes(target, names):
+        pass
+    yield
+
+
+@contextlib.contextmanager
+def shut_down_node(target: Target, names: list[str]) -> Iterator[None]:
+    """Kills the node if the repair finds its handover unfinished."""
+    target.send_signal(names[0], signal.SIGTERM)
+    yield
+    target.kill_nodes(names[0])
+    target.start_node(names[0])
+
+
+@contextlib.contextmanager
+def destroy_last_copy(target: Target, names: list[str]) -> Iterator[None]:
+    """P4: what the first node acknowledged while the others were down must be in the pool."""
+    with faults.crash_nodes(target, names[1:]):
+        time.sleep(2)
+        target.destroy_nodes(names[0])
+        yield
+    target.start_node(names[0])
+
+
+@contextlib.contextmanager
+def roll_back_and_start_first(target: Target, names: list[str]) -> Iterator[None]:
+    """The node with the old storage runs for a while before the current copies return."""
+    target.kill_nodes(*names)
+    with faults.crash_and_roll_back(target, names[:1]):
+        yield
+    time.sleep(LATE_START_SECONDS)
+    for name in names[1:]:
+        target.start_node(name)
+
+
+def repeat_command(target: Target, *arguments: str) -> None:
+    """A command may time out during a fault."""
+    wait_until(lambda: target.run_command(*arguments, expected_status=None).returncode == 0,
+               f"the success of {arguments}")
+
+
+@contextlib.contextmanager
+def stop_and_destroy_caches(target: Target, names: list[str]) -> Iterator[None]:
+    repeat_command(target, "cluster", "stop")
+    target.destroy_nodes(*names)
+    with faults.crash_nodes(target, target.get_node_names("pool") + names):
+        yield
+
+
+@contextlib.contextmanager
+def destroy_machine(target: Target, names: list[str]) -> Iterator[None]:
+    with faults.crash_and_erase(target, names):
+        target.erase_storage(names[1])
+        yield
+
+
+FAULT_KINDS = faults.FAULT_KINDS | {
+    "agent_crash": FaultKind(("agent",), faults.crash_nodes),
+    "agent_pause": FaultKind(("agent",), faults.pause_node),
+    "controller_restart": FaultKind(("controller",), restart_at_once),
+    "controller_shutdown": FaultKind(("controller",), shut_down_node),
+    "controller_rollback": FaultKind(("controller",), faults.crash_and_roll_back,
+                                     destroys_data=True, prepare=copy_running_storage),
+    "all_controllers_crash_one_rollback": FaultKind(
+        (ALL_CONTROLLERS,), faults.crash_and_roll_back, destroys_data=True,
+        prepare=copy_running_storage),
+    "all_controllers_crash_rollback_first": FaultKind(
+        (ALL_CONTROLLERS,), roll_back_and_start_first, destroys_data=True,
+        prepare=copy_running_storage),
+    "last_copy_destroyed": FaultKind((ALL_CONTROLLERS,), destroy_last_copy, destroys_data=True),
+    "machine_loss": FaultKind(("controller", "pool"), destroy_machine, destroys_data=True),
+    "cluster_stop": FaultKind((ALL_CONTROLLERS,), stop_and_destroy_caches, destroys_data=True,
+                              is_exclusive=True),
+    "pool_restart": FaultKind(("pool",), restart_at_once),
+    "pool_shutdown": FaultKind(("pool",), shut_down_node),
+    "pool_rollback": FaultKind(("pool",), faults.crash_and_roll_back, destroys_data=True,
+                               prepare=copy_running_storage),
+    "all_pool_nodes_crash_one_rollback": FaultKind(
+        (ALL_POOL_NODES,), faults.crash_and_roll_back, destroys_data=True,
+        prepare=copy_running_storage),
+    "all_pool_nodes_crash_rollback_first": FaultKind(
+        (ALL_POOL_NODES,), roll_back_and_start_first, destroys_data=True,
+        prepare=copy_running_storage),
+}

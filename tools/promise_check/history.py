@@ -1,0 +1,60 @@
+"""The record of a run. Times are seconds of the system's monotonic clock."""
+
+import dataclasses
+import math
+from typing import Literal
+
+SECTOR_SIZE = 512
+SECTORS_PER_BLOCK = 8
+# The write IDs that a read reports for sectors that no write produced.
+ZEROS = 0
+CORRUPT = -1
+
+Kind = Literal["read", "write", "trim"]
+# (first_sector, end_sector, write_id)
+Run = tuple[int, int, int]
+
+
+@dataclasses.dataclass(slots=True)
+class Request:
+    request_id: int
+    kind: Kind
+    volume_name: str
+    first_sector: int
+    end_sector: int
+    host_name: str = ""
+    start_time: float = 0
+    # When the host learned that the request can no longer take effect.
+    end_time: float = math.inf
+    # 0, an errno value, or None without a reply.
+    result: int | None = None
+    session_start_time: float = 0
+    runs: tuple[Run, ...] = ()
+
+    def get_offset(self) -> int:
+        return self.first_sector * SECTOR_SIZE
+
+    def get_length(self) -> int:
+        return (self.end_sector - self.first_sector) * SECTOR_SIZE
+
+
+@dataclasses.dataclass
+class Restriction:
+    """A fence or a revocation of all of a host's write access."""
+
+    host_name: str
+    closes_sessions: bool
+    start_time: float
+    # When the command succeeded.
+    effective_time: float = math.inf
+    # When the command that restores the access started, and when it succeeded.
+    release_time: float = math.inf
+    end_time: float = math.inf
+
+    def forbids_request(self, request: Request) -> bool:
+        """A request that is unfinished at release_time may use the restored grant."""
+        if request.host_name != self.host_name:
+            return False
+        if self.closes_sessions and request.session_start_time < self.start_time:
+            return True
+        return request.end_time < self.release_time

@@ -1,0 +1,195 @@
+"""One run: hosts and operators work while faults are injected, and then data is destroyed."""
+
+import collections
+import contextlib
+import dataclasses
+import errno
+import functools
+import math
+import random
+import sys
+import time
+from typing import Any
+
+from fault_campaign.faults import FaultKind, choose_victims
+from fault_campaign.slice_mover import SliceMover
+from fault_campaign.target import Target
+from harness import wait_until
+from harness.waiting import DEFAULT_TIMEOUT_SECONDS
+from promise_check.checker import Violation, check_history
+from promise_check.connections import LibraryConnection, NbdConnection
+from promise_check.faults import FAULT_KINDS
+from promise_check.history import SECTOR_SIZE, Request, Restriction
+from promise_check.operators import drain_node, repeat_in_background, restrict_host
+from promise_check.recorder import HostProcess, Recorder
+from promise_check.workload import create_volumes, generate_full_read
+
+LIBRARY_HOST_NAMES = ("host-1", "host-2", "host-3")
+MAX_HOLD_SECONDS = 2.5
+
+
+@dataclasses.dataclass(frozen=True)
+class RunOptions:
+    seed: int
+    round_count: int
+    kinds: list[str]
+    max_overlap_count: int
+    rate: float
+
+
+def log_event(text: str) -> None:
+    print(f"{time.monotonic():.3f} ({time.strftime('%T')}) {text}", file=sys.stderr, flush=True)
+
+
+class Run:
+    def __init__(self, target: Target, options: RunOptions) -> None:
+        self.target = target
+        self.options = options
+        self.generator = random.Random(options.seed)
+        self.volumes = create_volumes(self.generator)
+        self.volume_names = [volume.name for volume in self.volumes]
+        self.reader = Recorder("reader", functools.partial(
+            LibraryConnection, target.config_path, self.volume_names))
+        self.hosts: list[HostProcess] = []
+        self.history: list[Request] = []
+        self.restrictions: list[Restriction] = []
+        self.mover = SliceMover(target, options.seed)
+        self.remaining_kinds: list[str] = []
+        self.fault_counts: collections.Counter[str] = collections.Counter()
+        # By volume policy: when every copy of some of its data was destroyed.
+        self.loss_times = {"write-back": math.inf, "write-through": math.inf}
+
+    def record_history(self) -> None:
+        with contextlib.ExitStack() as stack:
+            self.start_hosts(stack)
+            with contextlib.ExitStack() as operators:
+                self.start_operators(operators)
+                for _ in range(self.options.round_count):
+                    self.run_round()
+            self.destroy_copies()
+            for host in self.hosts:
+                self.history += host.collect_history()
+        self.history += self.reader.history
+
+    def start_hosts(self, stack: contextlib.ExitStack) -> None:
+        for volume in self.volumes:
+            self.target.create_volume(volume.name, volume.boundaries[-1] * SECTOR_SIZE,
+                                      volume.policy)
+        recorders = []
+        for name in LIBRARY_HOST_NAMES:
+            path = self.target.directory / f"{name}.toml"
+            self.target.run_command("host", "create", name, "--output", path)
+            self.target.run_command("host", "grant", name, *self.volume_names, "--shared")
+            recorders.append(Recorder(name, functools.partial(LibraryConnection, path,
+                                                              self.volume_names)))
+        for name in ("agent", "controller-2"):
+            connect = functools.partial(NbdConnection, self.target.get_node(name).nbd_uri,
+                                        self.volume_names)
+            recorders.append(Recorder(f"nbd-{name}", connect, is_nbd=True))
+        for index, recorder in enumerate(recorders, 1):
+            self.hosts.append(HostProcess(recorder, self.volumes, self.options.seed, index,
+                                          self.options.rate, self.target.directory))
+            stack.callback(self.hosts[-1].process.kill)
+
+    def start_operators(self, stack: contextlib.ExitStack) -> None:
+        self.mover.start()
+        stack.callback(self.mover.stop)
+        drain_generator, host_generator = (random.Random(self.generator.random()) for _ in range(2))
+
+        def restrict_first_host() -> None:
+            self.restrictions.append(
+                restrict_host(self.target, self.hosts[0], self.volume_names, host_generator))
+
+        stack.enter_context(repeat_in_background(
+            functools.partial(drain_node, self.target, drain_generator), drain_generator))
+        stack.enter_context(repeat_in_background(restrict_first_host, host_generator))
+
+    def plan_round(self) -> dict[str, list[str]]:
+        """Returns the victims by kind. A copy of all data survives the round."""
+        plan: dict[str, list[str]] = {}
+        self.remaining_kinds = self.remaining_kinds or self.generator.sample(
+            self.options.kinds, len(self.options.kinds))
+        count = self.generator.randint(1, self.options.max_overlap_count)
+        for name in [self.remaining_kinds.pop(),
+                     *self.generator.choices(self.options.kinds, k=count - 1)]:
+            victims = choose_victims(self.target, FAULT_KINDS[name], self.generator)
+            if name not in plan and all(
+                    can_overlap(FAULT_KINDS[name], FAULT_KINDS[other])
+                    and set(victims).isdisjoint(plan[other]) for other in plan):
+                plan[name] = victims
+        return dict(self.generator.sample(list(plan.items()), len(plan)))
+
+    def run_round(self) -> None:
+        plan = self.plan_round()
+        for name, victims in plan.items():
+            if prepare := FAULT_KINDS[name].prepare:
+                prepare(self.target, victims)
+        faults = {name: contextlib.ExitStack() for name in plan}
+        for name, victims in plan.items():
+            log_event(f"{name} of {', '.join(victims)}")
+            faults[name].enter_context(FAULT_KINDS[name].inject(self.target, victims))
+            self.fault_counts[name] += 1
+            self.hold_state()
+        for name in self.generator.sample(list(faults), len(faults)):
+            log_event(f"repair of {name}")
+            faults[name].close()
+            self.hold_state()
+        self.target.wait_for_recovery()
+        self.read_volumes()
+
+    def hold_state(self) -> None:
+        """Favors short times, which end before the cluster has reacted."""
+        time.sleep(MAX_HOLD_SECONDS * self.generator.random() ** 2)
+
+    def read_volumes(self) -> None:
+        def read_once() -> bool:
+            with contextlib.suppress(ConnectionError):
+                return self.reader.run_session(generate_full_read(self.volumes), 0, deadline)
+            return False
+
+        deadline = time.monotonic() + DEFAULT_TIMEOUT_SECONDS
+        wait_until(read_once, "replies to reads of all volumes")
+
+    def destroy_copies(self) -> None:
+        """P6: destroys two or more caches at once, and then two pool disks."""
+        for role, policy in (("controller", "write-back"), ("pool", "write-through")):
+            names = self.target.get_node_names(role)
+            count = self.generator.choice([2, len(names)]) if role == "controller" else 2
+            victims = self.generator.sample(names, count)
+            log_event(f"destruction of {', '.join(victims)}")
+            self.loss_times[policy] = time.monotonic()
+            self.target.destroy_nodes(*victims)
+            for name in victims:
+                self.target.start_node(name)
+            self.read_volumes()
+
+    def check_promises(self) -> None:
+        check_history(self.history, self.restrictions)
+        policies = {volume.name: volume.policy for volume in self.volumes}
+        for request in self.history:
+            if request.result and not self.is_error_allowed(request, policies[request.volume_name]):
+                raise Violation(f"unexpected {errno.errorcode[request.result]}", request)
+
+    def is_error_allowed(self, request: Request, policy: str) -> bool:
+        if request.result == errno.EIO:
+            return request.end_time > self.loss_times[policy]
+        if request.result == errno.ENOTCONN:
+            return request.host_name.startswith("nbd-")
+        return request.result in (errno.EACCES, errno.ESHUTDOWN) and any(
+            entry.host_name == request.host_name and entry.start_time < request.end_time
+            and request.session_start_time < entry.end_time + 1 for entry in self.restrictions)
+
+    def summarize_run(self) -> dict[str, Any]:
+        outcomes = collections.Counter(
+            "unanswered" if request.result is None
+            else errno.errorcode[request.result] if request.result else request.kind
+            for request in self.history)
+        return {"seed": self.options.seed, "faults": self.fault_counts, "outcomes": outcomes,
+                "requests_by_host": collections.Counter(
+                    request.host_name for request in self.history if request.result == 0),
+                "restrictions": len(self.restrictions), "slice_changes": self.mover.counts}
+
+
+def can_overlap(first: FaultKind, second: FaultKind) -> bool:
+    return not (first.is_exclusive or second.is_exclusive
+                or (first.destroys_data and second.destroys_data))

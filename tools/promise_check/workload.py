@@ -1,0 +1,97 @@
+"""Volumes, requests, and sector contents that name the write that produced them."""
+
+import array
+import dataclasses
+import functools
+import itertools
+import random
+from collections.abc import Iterator
+
+from promise_check.history import (CORRUPT, SECTOR_SIZE, SECTORS_PER_BLOCK, ZEROS, Kind, Request,
+                                   Run)
+
+SECTORS_PER_MIB = 2048
+MAX_REQUEST_SECTORS = 32 * SECTORS_PER_MIB
+WORDS_PER_SECTOR = SECTOR_SIZE // 8
+KINDS: tuple[Kind, ...] = ("read", "write", "trim")
+KIND_WEIGHTS = (55, 42, 3)
+
+
+@dataclasses.dataclass
+class Volume:
+    """Every request starts and ends at one of boundaries, which keeps the checker's state small."""
+
+    name: str
+    policy: str
+    boundaries: list[int]
+    max_ranges_per_request: int
+    weight: float
+
+
+def create_volumes(generator: random.Random) -> list[Volume]:
+    def draw_boundaries(first_sector: int, end_sector: int, count: int) -> list[int]:
+        steps = generator.choices((1, SECTORS_PER_BLOCK), k=count)
+        return sorted({first_sector, end_sector,
+                       *(generator.randrange(first_sector, end_sector, step) for step in steps)})
+
+    # Six blocks on each side of an extent boundary, so that many writes span two slices.
+    hot_range = (SECTORS_PER_MIB - 48, SECTORS_PER_MIB + 48)
+    return [
+        Volume("hot", "write-back", draw_boundaries(*hot_range, 30), 12, 40),
+        Volume("hot-through", "write-through", draw_boundaries(*hot_range, 30), 12, 8),
+        # Cold enough that a lost write is read before it is overwritten.
+        Volume("wide", "write-back", draw_boundaries(0, 64 * SECTORS_PER_MIB, 4000), 3, 42),
+        Volume("wide-through", "write-through", draw_boundaries(0, 8 * SECTORS_PER_MIB, 800), 3, 9),
+        Volume("large", "write-back", draw_boundaries(0, 40 * SECTORS_PER_MIB, 120), 120, 0.4),
+    ]
+
+
+def generate_requests(volumes: list[Volume], generator: random.Random,
+                      first_request_id: int) -> Iterator[Request]:
+    weights = [volume.weight for volume in volumes]
+    for request_id in itertools.count(first_request_id):
+        [volume] = generator.choices(volumes, weights)
+        [kind] = generator.choices(KINDS, KIND_WEIGHTS)
+        range_count = round(volume.max_ranges_per_request ** generator.random())
+        first_index = generator.randrange(max(1, len(volume.boundaries) - range_count))
+        first, *ends = volume.boundaries[first_index:first_index + range_count + 1]
+        end = max(sector for sector in ends if sector - first <= MAX_REQUEST_SECTORS)
+        yield Request(request_id, kind, volume.name, first, end)
+
+
+def generate_full_read(volumes: list[Volume]) -> Iterator[Request]:
+    for volume in volumes:
+        sectors = [*volume.boundaries[:-1:min(32, len(volume.boundaries) // 20 + 1)],
+                   volume.boundaries[-1]]
+        for first, end in itertools.pairwise(sectors):
+            yield Request(0, "read", volume.name, first, end)
+
+
+@functools.cache
+def get_background() -> bytes:
+    """Makes each sector's contents depend on its position."""
+    return random.Random(0).randbytes(64 * SECTORS_PER_MIB * SECTOR_SIZE)
+
+
+def encode_sectors(first_sector: int, end_sector: int, write_id: int) -> bytearray:
+    """The first and the last word of each sector are write_id."""
+    if write_id == ZEROS:
+        return bytearray((end_sector - first_sector) * SECTOR_SIZE)
+    background = memoryview(get_background())
+    data = bytearray(background[first_sector * SECTOR_SIZE:end_sector * SECTOR_SIZE])
+    stamps = memoryview(array.array("q", [write_id]) * (end_sector - first_sector))
+    with memoryview(data).cast("q") as words:
+        words[::WORDS_PER_SECTOR] = words[WORDS_PER_SECTOR - 1::WORDS_PER_SECTOR] = stamps
+    return data
+
+
+def decode_sectors(first_sector: int, data: bytearray) -> tuple[Run, ...]:
+    runs = []
+    start = first_sector
+    for write_id, group in itertools.groupby(memoryview(data).cast("q")[::WORDS_PER_SECTOR]):
+        end = start + len(list(group))
+        is_intact = data.startswith(encode_sectors(start, end, write_id),
+                                    (start - first_sector) * SECTOR_SIZE)
+        runs.append((start, end, write_id if is_intact else CORRUPT))
+        start = end
+    return tuple(runs)

@@ -26,11 +26,12 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
 
 
 @contextlib.contextmanager
-def start_cluster(arguments: argparse.Namespace) -> Iterator[Target]:
+def start_cluster(arguments: argparse.Namespace,
+                  destage_age: str | None = None) -> Iterator[Target]:
     """The pool's files are in $TMPDIR."""
     options = ClusterOptions(controllers=arguments.controllers, shards=arguments.shards,
                              cache_size=arguments.cache_size, pool_shards=None, pool_capacity=None,
-                             etcd_members=None, slices=None)
+                             etcd_members=None, slices=None, destage_age=destage_age)
     with (tempfile.TemporaryDirectory() as directory,
           Target(Path(directory), options, None) as cluster):
         yield cluster

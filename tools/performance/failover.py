@@ -23,6 +23,7 @@ from fault_campaign.load import PREFILL_TIMEOUT_SECONDS, Load, LoadOptions
 from fault_campaign.network import Network
 from fault_campaign.target import Target
 from harness import ClusterOptions, wait_until
+from performance.measurement import print_json
 
 DEFAULT_KINDS = ["controller_crash", "controller_pause", "controller_crash", "controller_cutoff",
                  "controller_and_etcd_leader_crash"]
@@ -68,10 +69,6 @@ def parse_arguments() -> argparse.Namespace:
     if arguments.dir.exists():
         parser.error(f"--dir {arguments.dir} exists; the benchmark erases its cluster's data")
     return arguments
-
-
-def print_json(value: dict[str, Any]) -> None:
-    print(json.dumps(value), flush=True)
 
 
 def count_evictions(target: Target) -> int:

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import itertools
 import json
 import subprocess
 import tempfile
@@ -11,6 +12,7 @@ from typing import Any
 
 from fault_campaign.target import Target
 from harness import Cluster, ClusterOptions, find_binary
+from performance.observed_bench import run_observed_bench
 
 CEILING_SECONDS = 10
 
@@ -44,22 +46,13 @@ def format_host_options(arguments: argparse.Namespace) -> list[str]:
 def run_bench(cluster: Cluster, options: Sequence[object],
               actions: Mapping[int, Callable[[], object]] | None = None) -> Any:
     """Returns the report. Calls actions[N] once N seconds have been measured."""
-    command = [str(find_binary()), "bench", "--json", "--progress=json", *map(str, options)]
-    pending_actions = dict(actions or {})
-    messages = []
-    with tempfile.TemporaryFile() as report_file:
-        with subprocess.Popen(command, env=cluster.get_environment(), stdout=report_file,
-                              stderr=subprocess.PIPE, text=True) as bench:
-            for line in bench.stderr or ():
-                if '"measure"' not in line:
-                    messages.append(line)
-                elif (second := round(json.loads(line)["elapsed_seconds"])) in pending_actions:
-                    pending_actions.pop(second)()
-        if bench.returncode != 0:
-            raise SystemExit(f"bench exited with status {bench.returncode}:\n"
-                             + "".join(messages[-10:]))
-        report_file.seek(0)
-        return json.load(report_file)
+    seconds = itertools.count(1)
+
+    def handle_second() -> None:
+        if actions and (action := actions.get(next(seconds))):
+            action()
+
+    return run_observed_bench(cluster, options, handle_second)
 
 
 def run_ceiling(arguments: argparse.Namespace, rate: int, is_polling: bool) -> Any:

@@ -40,14 +40,15 @@ def main() -> None:
     arguments = parser.parse_args()
     # Text stays text, and the same results give the same file.
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "symblock"})
-    figure = Figure(figsize=(7, 2.8), layout="constrained")
+    figure = Figure(figsize=(7, 2.8))
     axes = figure.subplots()
     for result in map(json.loads, arguments.results.read_text().splitlines()):
         (draw_tail_latency if "per_second" in result else draw_request_sizes)(axes, result)
     axes.yaxis.set_major_formatter("{x:g}")
     axes.minorticks_off()
     axes.grid(alpha=0.3)
-    axes.legend()
+    figure.legend(loc="center right")
+    figure.tight_layout(rect=(0, 0, 0.84, 1))
     figure.savefig(arguments.plot, metadata={"Date": None, "Creator": None})
 
 

@@ -51,7 +51,7 @@ Moves include swaps. One seed.
 | no smoothing | 1.06, 1.04 | 1.05, 1.04 | 554 | 591 | 0 |
 
 The default splits above 1/4 share into pieces of 1/16. The other piece sizes split above twice
-their size. These runs predate the last two fixes under "What failed".
+their size. These runs predate the fixes under "What failed" from "Every slice was evaluated" on.
 
 - **Splits** are what makes the promise reachable: without them a hot extent above one share stays
   where it is. Below one share they are still worth it, because moving a few hot pieces replaces
@@ -106,6 +106,13 @@ copies. The syncing copy may now be on another shard of the mirror's node.
 - **Merges fought the counts.** On an idle cluster the merge moved a cold piece to its neighbor, and
   count balancing moved it back: 1,800 map versions in 30 s in a simulator seed. Cold pieces are now
   exempt from load moves.
+- **A restarted controller stayed empty** for a minute under `pgbench`. The offline model showed three
+  defects, each now a test. Slices that were hot for a second or two kept all other shards waiting
+  for splits that never came (0% of the keys, others at 1.44); that wait now ends after 6 rounds.
+  Taking the busiest slices first gave the newcomer its load with 7% of its share of the keys; it now
+  fills up in key order first. And a hot spot that paused every other second was never split (2.8).
+  The variance now also ignores changes of the total, and the tolerance is at most 20%; the gains of
+  those two were not measured by themselves.
 
 ## The cost of a move
 

@@ -11,6 +11,11 @@ Load square_load(const Load& load) {
           load.mirror_work * load.mirror_work};
 }
 
+Load select_minimum(const Load& left, const Load& right) {
+  return {std::min(left.operations, right.operations), std::min(left.home_work, right.home_work),
+          std::min(left.mirror_work, right.mirror_work)};
+}
+
 // The sum of one round's reports.
 struct Observations {
   std::map<RoutingKey, SliceLoad> slices;
@@ -55,6 +60,7 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
   for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
     if (!node->is_draining) shard_count += node->shard_count;
   }
+  const double previous_total = latest_total_.home_work + 1;
   latest_total_ = observations.total;
   latest_share_ = latest_total_ * (1.0 / std::max(shard_count, 1U)) +
                   Load{options_.idle_rate, options_.idle_rate, 0};
@@ -63,7 +69,10 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
   // After a drop of the total, the history would outweigh the new traffic for many rounds.
   double previous_work = 1;
   for (const SliceEstimate& estimate : estimates_) previous_work += estimate.mean.home_work;
-  const double history_scale = std::clamp(2 * latest_total_.home_work / previous_work, 0.5, 1.0);
+  const double total = latest_total_.home_work + 1;
+  const RoundScales scales{.history = std::clamp(2 * total / previous_work, 0.5, 1.0),
+                           .latest = std::min(previous_total / total, 1.0),
+                           .previous = std::min(total / previous_total, 1.0)};
 
   std::vector<SliceEstimate> estimates;
   estimates.reserve(estimates_.size());
@@ -84,12 +93,15 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
                             old->last_key == slice.last_key;
       estimates.push_back(is_known ? std::move(*old) : start_estimate(slice, old_estimates));
       if (slice.home && observations.nodes.contains(slice.home->shard.node)) {
-        update_estimate(estimates.back(), observations.slices[slice.first_key], history_scale);
+        update_estimate(estimates.back(), observations.slices[slice.first_key], scales);
       }
     }
     count_cold_rounds(std::span(estimates).last(slices.size()));
   }
   estimates_ = std::move(estimates);
+  const bool is_waiting = std::ranges::any_of(
+      estimates_, [this](const SliceEstimate& estimate) { return is_becoming_hot(estimate); });
+  waiting_round_count_ = is_waiting ? waiting_round_count_ + 1 : 0;
 
   std::map<ShardId, float> forwarding_work;
   for (const LoadReport& report : reports) {
@@ -103,29 +115,40 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
 }
 
 // The variance comes from the differences between successive rounds. So it covers sampling noise
-// and bursts, while a lasting change raises it only once.
+// and bursts, while a lasting change raises it only once. A change of the total does not raise it.
 void LoadModel::update_estimate(SliceEstimate& estimate, SliceLoad& observation,
-                                double history_scale) const {
+                                const RoundScales& scales) const {
   const Load& load = observation.load;
   const double factor = options_.smoothing_factor;
   const double inverse_count = 1.0 / ++estimate.round_count;
   const double weight = std::max(inverse_count, factor);
-  // The first round is assumed to be a Poisson count.
-  const Load variance = estimate.round_count == 1
-                            ? square_load(load) * (1 / std::max(load.operations, 1.0F))
-                            : square_load(load - estimate.latest) * 0.5;
-  estimate.mean = estimate.mean * (history_scale * (1 - weight)) + load * weight;
+  // What has no counterpart in the previous round is assumed to be a Poisson count.
+  const Load poisson_variance = square_load(load) * (1 / std::max(load.operations, 1.0F));
+  const Load variance =
+      estimate.round_count == 1
+          ? poisson_variance
+          : square_load(load * scales.latest - estimate.latest * scales.previous) * 0.5 +
+                poisson_variance * (1 - scales.latest);
+  estimate.mean = estimate.mean * (scales.history * (1 - weight)) + load * weight;
   estimate.round_variance =
-      estimate.round_variance * (history_scale * history_scale * (1 - weight)) + variance * weight;
+      estimate.round_variance * (scales.history * scales.history * (1 - weight)) +
+      variance * weight;
   // Denormal numbers are slow.
   if (estimate.mean.home_work < 1e-6F) estimate.mean = {};
   if (estimate.round_variance.home_work < 1e-12F) estimate.round_variance = {};
-  estimate.mean_variance = estimate.round_variance * std::max(inverse_count, factor / (2 - factor));
+  // After a burst the deviation decays more slowly than the mean, and must not outlast it.
+  estimate.mean_variance =
+      select_minimum(estimate.round_variance * std::max(inverse_count, factor / (2 - factor)),
+                     square_load(estimate.mean));
   estimate.latest = load;
 
   const bool is_hot =
       load.operations >= options_.min_split_rate && count_shares(load) >= options_.split_share;
-  estimate.hot_round_count = is_hot ? estimate.hot_round_count + 1 : 0;
+  if (is_hot) {
+    ++estimate.hot_round_count;
+  } else if (count_shares(estimate.mean) < options_.split_share) {
+    estimate.hot_round_count = 0;
+  }
   estimate.ranges = is_hot ? std::move(observation.ranges) : std::vector<RangeLoad>();
   std::ranges::stable_sort(estimate.ranges, {}, &RangeLoad::key);
 }
@@ -145,6 +168,15 @@ const SliceEstimate* LoadModel::find_estimate(const Slice& slice) const {
       std::ranges::lower_bound(estimates_, slice.first_key, {}, &SliceEstimate::first_key);
   return estimate != estimates_.end() && estimate->first_key == slice.first_key ? &*estimate
                                                                                 : nullptr;
+}
+
+bool LoadModel::is_becoming_hot(const SliceEstimate& estimate) const {
+  return estimate.hot_round_count > 0 && estimate.hot_round_count < options_.hot_round_count;
+}
+
+// A succession of briefly hot slices must not stop all moves.
+bool LoadModel::is_split_expected(const SliceEstimate& estimate) const {
+  return is_becoming_hot(estimate) && waiting_round_count_ <= 2 * options_.hot_round_count;
 }
 
 float LoadModel::get_forwarding_work(ShardId shard) const {

@@ -21,9 +21,8 @@ struct SliceEstimate {
   Load round_variance;
   std::vector<RangeLoad> ranges;  // Of the latest round, if it was hot.
   uint32_t round_count = 0;
-  // Consecutive, up to the latest round.
-  uint32_t hot_round_count = 0;
-  uint32_t cold_round_count = 0;
+  uint32_t hot_round_count = 0;   // Since neither the latest round nor the mean was hot.
+  uint32_t cold_round_count = 0;  // Consecutive, up to the latest round.
 };
 
 // A model without any round describes an idle cluster.
@@ -37,6 +36,8 @@ class LoadModel {
   // Returns null for a slice that was not the start of one in the latest round. After a split, the
   // first piece has its parent's estimate, with another last_key.
   [[nodiscard]] const SliceEstimate* find_estimate(const Slice& slice) const;
+  // Whether the slice is likely to be split within a few rounds, so that moves should wait for it.
+  [[nodiscard]] bool is_split_expected(const SliceEstimate& estimate) const;
   [[nodiscard]] float get_forwarding_work(ShardId shard) const;
   // Returns `load` in shares of the latest round, by operations or by work, whichever is more.
   [[nodiscard]] double count_shares(const Load& load) const;
@@ -47,7 +48,16 @@ class LoadModel {
   [[nodiscard]] uint32_t get_round_count() const { return round_count_; }
 
  private:
-  void update_estimate(SliceEstimate& estimate, SliceLoad& observation, double history_scale) const;
+  struct RoundScales {
+    double history = 1;  // Of the estimates so far.
+    // Bring this round's and the previous round's totals to the lower of the two.
+    double latest = 1;
+    double previous = 1;
+  };
+
+  void update_estimate(SliceEstimate& estimate, SliceLoad& observation,
+                       const RoundScales& scales) const;
+  [[nodiscard]] bool is_becoming_hot(const SliceEstimate& estimate) const;
   void count_cold_rounds(std::span<SliceEstimate> siblings) const;
 
   BalancerOptions options_;
@@ -56,6 +66,7 @@ class LoadModel {
   Load latest_total_;
   Load latest_share_{options_.idle_rate, options_.idle_rate, 0};
   uint32_t round_count_ = 0;
+  uint32_t waiting_round_count_ = 0;  // Consecutive rounds in which some slice was becoming hot.
 };
 
 }  // namespace symblock

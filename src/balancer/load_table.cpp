@@ -41,12 +41,10 @@ double compute_square_increase(const LoadVector& value, const LoadVector& change
          change[kWork] * (2 * value[kWork] + change[kWork]);
 }
 
-bool is_awaiting_split(const Slice& slice, const SliceEstimate* estimate,
-                       const BalancerOptions& options) {
+bool is_awaiting_split(const Slice& slice, const SliceEstimate* estimate, const LoadModel& model) {
   if (!slice.split_keys.empty()) return true;
   return estimate != nullptr &&
-         (estimate->last_key > slice.last_key ||
-          (estimate->hot_round_count > 0 && estimate->hot_round_count < options.hot_round_count));
+         (estimate->last_key > slice.last_key || model.is_split_expected(*estimate));
 }
 
 }  // namespace
@@ -72,7 +70,7 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
   total += idle_load;
   const LoadVector scale{serving_count / total.operations,
                          serving_count / (total.home_work + total.mirror_work + forwarding_work)};
-  add_slices(model, idle_load, scale);
+  add_slices(model, idle_load, scale, serving_count);
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardLoad& shard = shards_[index];
     const double share = shard.is_draining ? 0 : 1;
@@ -86,7 +84,8 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
 }
 
 // Leaves the variances, per second squared, in ShardLoad::deviation.
-void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale) {
+void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale,
+                           double serving_count) {
   const ClusterMap& map = layout_.get_editor().get_map();
   for (const Slice& slice : map.get_slices()) {
     if (!slice.home) continue;
@@ -107,16 +106,18 @@ void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const 
         .shards = {home, mirror},
         .home_load = {load.operations * scale[kOperations], load.home_work * scale[kWork]},
         .mirror_work = load.mirror_work * scale[kWork],
+        .key_share = key_fraction * serving_count / 2,
         .operations = measured.operations,
         .is_piece = is_piece,
         .is_pinned = is_piece && is_cold};
+    for (const size_t index : {home, mirror}) shards_[index].key_share += entry.key_share;
     add_load(home, entry.home_load);
     add_load(mirror, {0, entry.mirror_work});
     shards_[home].deviation[kOperations] += variance.operations;
     shards_[home].deviation[kWork] += variance.home_work;
     shards_[mirror].deviation[kWork] += variance.mirror_work;
 
-    if (is_awaiting_split(slice, estimate, model.get_options())) {
+    if (is_awaiting_split(slice, estimate, model)) {
       shards_[home].is_awaiting_split = shards_[mirror].is_awaiting_split = true;
     }
     if (!slice.mirror) {
@@ -192,6 +193,10 @@ void LoadTable::move_slice(MovableSlice& slice, ShardPair target) {
     if (is_ranked) ranks_.insert(get_rank(index));
     ++shards_[index].move_count;
   }
+  for (const size_t index : {slice.shards.home, slice.shards.mirror})
+    shards_[index].key_share -= slice.key_share;
+  for (const size_t index : {target.home, target.mirror})
+    shards_[index].key_share += slice.key_share;
   slice.shards = target;
   slice.is_pinned = true;
 }

@@ -28,6 +28,7 @@ struct ShardPair {
 struct ShardLoad {
   LoadVector excess{};     // The load minus the shard's share, which is 0 if it is draining.
   LoadVector deviation{};  // The standard deviation of the estimate.
+  double key_share = 0;    // The keys of its homes and mirrors, over the mean.
   size_t controller_index = 0;
   uint32_t move_count = 0;  // Those in progress that involve the shard, and those of this plan.
   bool is_draining = false;
@@ -41,6 +42,7 @@ struct MovableSlice {
   ShardPair shards;
   LoadVector home_load{};
   double mirror_work = 0;
+  double key_share = 0;   // What one copy adds to ShardLoad::key_share.
   float operations = 0;   // Per second.
   bool is_piece = false;  // Its base slice is split.
   // Moved by this plan, or a cold piece, which stays where its merge needs it.
@@ -78,7 +80,8 @@ class LoadTable {
     double shard_count = 0;
   };
 
-  void add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale);
+  void add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale,
+                  double serving_count);
   void add_load(size_t index, const LoadVector& load);
   [[nodiscard]] std::pair<double, size_t> get_rank(size_t index) const;
 

@@ -12,6 +12,10 @@ namespace {
 
 // A slice of this many shares moves before any other, wherever it fits best.
 constexpr double kHeavyShare = 1.0 / 8;
+// An outlier with fewer keys than this, over the mean, gets slices of any load before busy ones.
+constexpr double kMinKeyShare = 0.9;
+// However noisy the traffic is, the tolerance stays below the promised 25%.
+constexpr double kMaxTolerance = 0.2;
 // Rebalancing a shard ends at this fraction of its tolerance.
 constexpr double kSettledFraction = 1.0 / 3;
 // The slices per pass whose copies are evaluated, which bounds how long the control loop is busy.
@@ -119,7 +123,7 @@ std::optional<ShardPair> choose_drain_target(const LoadTable& table, const MoveG
 
 class LoadPlanner {
  public:
-  enum class Pass : uint8_t { kHeavySlices, kSwaps, kCopies };
+  enum class Pass : uint8_t { kFill, kHeavySlices, kSwaps, kCopies };
 
   LoadPlanner(LoadTable& table, const BalancerOptions& options, MoveGenerator generator,
               std::span<const Decision> previous_decisions)
@@ -143,6 +147,11 @@ class LoadPlanner {
 
   [[nodiscard]] bool has_outliers() const { return outlier_count_ != 0; }
 
+  [[nodiscard]] bool lacks_keys(size_t index) const {
+    const ShardLoad& shard = table_.get_shard(index);
+    return is_outlier_[index] && shard.key_share < kMinKeyShare && shard.excess[kWork] < 0;
+  }
+
   void run_pass(Pass pass) {
     const auto is_affected = [&](size_t index) {
       return is_outlier_[index] || (pass != Pass::kSwaps && has_outlier_partner_[index]);
@@ -152,8 +161,8 @@ class LoadPlanner {
       if (!has_outliers() || evaluation_count == kMaxEvaluationCount) return;
       const auto [home, mirror] = slice.shards;
       const bool is_heavy = slice.is_piece || get_weight(slice) >= 2 * kHeavyShare;
-      if (slice.is_pinned || (pass == Pass::kHeavySlices && !is_heavy) || !is_eligible(home) ||
-          !is_eligible(mirror) || !generator_.has_budget(home) ||
+      if (slice.is_pinned || pass == (is_heavy ? Pass::kFill : Pass::kHeavySlices) ||
+          !is_eligible(home) || !is_eligible(mirror) || !generator_.has_budget(home) ||
           !(is_affected(home) || is_affected(mirror))) {
         continue;
       }
@@ -171,11 +180,19 @@ class LoadPlanner {
   [[nodiscard]] std::optional<size_t> find_excess_dimension(size_t index, double fraction) const {
     const ShardLoad& shard = table_.get_shard(index);
     const auto get_overrun = [&](size_t dimension) {
-      return std::abs(shard.excess[dimension]) -
-             fraction * (options_.tolerance + options_.noise_factor * shard.deviation[dimension]);
+      const double tolerance =
+          options_.tolerance + options_.noise_factor * shard.deviation[dimension];
+      return std::abs(shard.excess[dimension]) - fraction * std::min(tolerance, kMaxTolerance);
     };
     const size_t dimension = get_overrun(kWork) > get_overrun(kOperations) ? kWork : kOperations;
     return get_overrun(dimension) > 0 ? std::optional(dimension) : std::nullopt;
+  }
+
+  // Whether the move makes one new copy, on a shard that lacks keys.
+  [[nodiscard]] bool is_filling(ShardPair source, ShardPair target) const {
+    const bool is_home_kept = target.home == source.home || target.home == source.mirror;
+    return count_new_copies(source, target) == 1 &&
+           lacks_keys(is_home_kept ? target.mirror : target.home);
   }
 
   // Returns the outlier whose load the move changes that is furthest from its share.
@@ -205,6 +222,7 @@ class LoadPlanner {
           !is_eligible(target.mirror)) {
         return;
       }
+      if (pass == Pass::kFill && !is_filling(slice.shards, target)) return;
       const double gain = table_.compute_gain(slice, target);
       if (gain <= best_score) return;
       double score = gain - table_.compute_false_gain(slice, target, options_.tolerance / 4,
@@ -273,6 +291,12 @@ void plan_load_moves(LoadTable& table, const BalancerOptions& options, uint32_t 
                      std::vector<Decision>& decisions) {
   LoadPlanner planner(table, options, {table, max_moves_per_shard, decisions}, previous_decisions);
   if (!planner.has_outliers()) return;
+  // A new controller that took only the busiest slices would leave most of its cache unused.
+  const auto indexes = std::views::iota(size_t{0}, table.get_layout().get_shards().size());
+  if (!table.is_repairing() &&
+      std::ranges::any_of(indexes, [&](size_t index) { return planner.lacks_keys(index); })) {
+    planner.run_pass(LoadPlanner::Pass::kFill);
+  }
   std::ranges::stable_sort(table.get_slices(), std::greater(), get_weight);
   planner.run_pass(LoadPlanner::Pass::kHeavySlices);
   planner.run_pass(LoadPlanner::Pass::kSwaps);

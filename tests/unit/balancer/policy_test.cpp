@@ -156,6 +156,65 @@ TEST(PolicyTest, ColdCopiesWaitForRemirroringAndBalanceReturns) {
   expect_balance(simulation);
 }
 
+// Restarts "c2" with an empty cache, and expects it to get its share of the keys within 20 rounds.
+void expect_share_after_restart(TrafficSimulation& simulation,
+                                const std::function<void()>& vary_traffic) {
+  const auto run_rounds = [&](int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      vary_traffic();
+      simulation.run_rounds(1);
+    }
+  };
+  simulation.evict("c2");
+  run_rounds(6);
+  simulation.restart("c2", true);
+  run_rounds(20);
+  const NodeId id = simulation.get_node("c2").id;
+  double key_fraction = 0;
+  for (const Slice& slice : simulation.get_map().get_slices()) {
+    if (has_copy_on_node(slice, id)) key_fraction += (slice.last_key - slice.first_key) * 0x1p-64;
+  }
+  // Each of 4 controllers has a copy of half of the keys.
+  EXPECT_GE(key_fraction, 0.4);
+}
+
+TEST(PolicyTest, RestartedControllerGetsItsShareOfSkewedTraffic) {
+  TrafficSimulation simulation(4, 1, 256);
+  simulation.set_traffic({kHotSpot}, 0.9);
+  expect_share_after_restart(simulation, [] {});
+  expect_balance(simulation);
+}
+
+TEST(PolicyTest, RestartedControllerGetsItsShareAfterABulkLoad) {
+  TrafficSimulation simulation(4, 1, 128);
+  simulation.set_traffic({}, 0.9);
+  simulation.rate = 500'000;
+  simulation.run_rounds(3);
+  expect_share_after_restart(simulation, [&] { simulation.rate = 400; });
+  expect_balance(simulation, 1.25);
+}
+
+TEST(PolicyTest, RestartedControllerGetsItsShareWhileSlicesAreBrieflyHot) {
+  TrafficSimulation simulation(4, 1, 128);
+  simulation.rate = 1000;
+  VolumeId id = kHot;
+  expect_share_after_restart(
+      simulation, [&] { simulation.set_traffic({{++id, 0.15}, {++id, 0.15}, {++id, 0.15}}); });
+  // The next round's hot slices are unknown to any policy.
+  simulation.set_traffic({});
+  expect_balance(simulation, 1.25);
+}
+
+TEST(PolicyTest, IntermittentHotSpotIsSplit) {
+  TrafficSimulation simulation(4, 1, 128);
+  simulation.set_traffic({{.volume_id = kHot, .fraction = 0.6}});
+  for (int round = 0; round < 20; ++round) {
+    simulation.rate = round % 2 == 0 ? 4000 : 0;
+    simulation.run_rounds(1);
+  }
+  expect_balance(simulation, 1.25);
+}
+
 TEST(PolicyTest, DrainProceedsWhilePaused) {
   TrafficSimulation simulation(4, 2, 256);
   simulation.set_traffic({kHotSpot});

@@ -157,6 +157,12 @@ Result<void> check_volume(const Volume& volume) {
 
 Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checked_map) {
   if (auto result = check_base_slice_count(map.base_slices.size()); !result) return result;
+  if (checked_map != nullptr &&
+      (map.settings.next_node_id < checked_map->settings.next_node_id ||
+       map.settings.next_volume_id < checked_map->settings.next_volume_id ||
+       map.settings.next_host_id < checked_map->settings.next_host_id)) {
+    return make_error(EBADMSG, "map version {} would reuse IDs", map.version);
+  }
   const bool has_same_nodes = checked_map != nullptr && checked_map->nodes == map.nodes;
   if (!has_same_nodes) {
     if (auto result = check_entries(map.nodes, map.settings.next_node_id, check_node); !result) {

@@ -11,6 +11,7 @@ namespace symblock::pool {
 namespace {
 
 // Live blocks as a share of the usable slots. The rest keeps garbage collection efficient.
+constexpr uint64_t kAlmostFullPercent = 74;
 constexpr uint64_t kFullPercent = 78;
 constexpr uint64_t kDestagePercent = 85;
 constexpr uint64_t kUrgentPercent = 90;
@@ -157,6 +158,8 @@ bool PoolStore::is_usage_above(uint64_t percent, uint64_t added_block_count) con
 bool PoolStore::can_grow(uint64_t block_count, bool is_urgent) const {
   return !is_usage_above(is_urgent ? kUrgentPercent : kDestagePercent, block_count);
 }
+
+bool PoolStore::is_almost_full() const { return is_usage_above(kAlmostFullPercent, 0); }
 
 bool PoolStore::is_full() const {
   return is_usage_above(kFullPercent, 0) || log_.get_error() == ENOSPC;

@@ -36,6 +36,7 @@ class PoolStore {
   void record_urgent_write() { last_urgent_time_ = scheduler_.get_time(); }
   // Whether the number of live blocks may grow by `block_count`. Urgent writes have a reserve.
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
+  [[nodiscard]] bool is_almost_full() const;
   [[nodiscard]] bool is_full() const;
   // Whether the disk has been failing for so long that the node should be evicted.
   [[nodiscard]] bool has_failed() const;

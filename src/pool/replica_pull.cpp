@@ -251,10 +251,7 @@ class ReplicaPull {
   // With `last_page`, a complete pass also stores the completion records and the floor.
   Task<PoolStatus> commit_changes(Changes changes, const Page* last_page) {
     if (!is_current()) co_return PoolStatus::kStale;
-    // An in-sync replica lacks only writes that were in flight, and must not block a recovery.
-    if (context_.find_own_replica(options_.base_index)->state != ReplicaState::kInSync &&
-        changes.new_block_count != 0 &&
-        !store_.can_grow(changes.new_block_count, !options_.is_throttled)) {
+    if (changes.new_block_count != 0 && !can_grow(changes.new_block_count)) {
       co_return PoolStatus::kNoSpace;
     }
     std::vector<PeerReply> replies;
@@ -265,6 +262,8 @@ class ReplicaPull {
       is_complete_ = false;
       co_return status;
     }
+    // Concurrent pulls have used space during the fetch.
+    if (changes.new_block_count != 0 && !can_grow(0)) co_return PoolStatus::kNoSpace;
     std::vector<RecordHeader> completions;
     const bool is_final = last_page != nullptr && is_complete_;
     if (is_final) completions = list_missing_completions(*last_page);
@@ -310,6 +309,22 @@ class ReplicaPull {
       }
     }
     return missing;
+  }
+
+  [[nodiscard]] bool can_grow(uint64_t block_count) const {
+    const PoolReplica* own = context_.find_own_replica(options_.base_index);
+    // An in-sync replica lacks only writes that were in flight, and must not block a recovery.
+    if (own == nullptr || own->state == ReplicaState::kInSync) return true;
+    // Replacing a replica that may return must not fill the shard, which would fail hosts' writes.
+    const bool is_replacing_retained =
+        options_.is_throttled && own->state == ReplicaState::kSyncing &&
+        std::ranges::any_of(context_.get_base(options_.base_index).pool_replicas,
+                            [&](const PoolReplica& replica) {
+                              return replica.state == ReplicaState::kRetained &&
+                                     replica.since_epoch < own->since_epoch;
+                            });
+    return !(is_replacing_retained && store_.is_almost_full()) &&
+           store_.can_grow(block_count, !options_.is_throttled);
   }
 
   [[nodiscard]] bool is_current() const {

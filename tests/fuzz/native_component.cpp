@@ -92,7 +92,7 @@ class ClientComponent final : public ComponentProcess, private CompletionHandler
   explicit ClientComponent(simulation::World& world) : ComponentProcess(world, PeerId::kHost) {
     reactor.post([this] {
       client_.connect_all();
-      for (uint8_t index = 0; index < requests_.size(); ++index) {
+      for (const uint8_t index : {0, 1, 2, 3}) {
         buffers_[index].resize(RequestType{index} == RequestType::kQueryAllocation ? 1 : kLength);
         requests_[index] = {.type = RequestType{index},
                             .volume = {kVolumeId, kVolumeSize},

@@ -104,6 +104,27 @@ TEST_F(PoolReplication, RecoverCommitsAWriteWithItsCompletionRecordAcrossPages) 
   EXPECT_NE(std::ranges::count(home->recover_all(0), 1, &RecordHeader::request_id), 0);
 }
 
+TEST_F(PoolReplication, ReplacingAnEvictedNodeDoesNotFillTheOthers) {
+  start_cluster({.node_count = 3, .base_slice_count = 512, .capacity = 4 * kMinPoolShardCapacity});
+  run_for(50ms);
+  const uint64_t capacity = get_metrics(1).capacity_bytes;
+  constexpr uint32_t kCount = 16;
+  // Each node is then 75% full, and two cannot hold everything.
+  const uint64_t extent_count = capacity * 9 / 8 / kBlockSize / kCount;
+  for (uint64_t extent = 0; extent < extent_count; ++extent) {
+    write_blocks(extent * kBlocksPerExtent, kCount, 1);
+  }
+  cluster->kill_node(3);
+  cluster->evict(3);
+  run_for(300ms);
+  for (const NodeId node : {1, 2}) {
+    EXPECT_GT(get_metrics(node).pool_copied_bytes, 0);
+    EXPECT_EQ(home->write_to(node, {{TestHome::make_put(0, 1, 2)}}).flags, 0) << "node " << node;
+  }
+  cluster->start_node(3);
+  EXPECT_TRUE(cluster->wait_until_healthy());
+}
+
 TEST_F(PoolReplication, UnacknowledgedWriteOnAnEvictedReplicaNeverReappears) {
   check_scenario(2, {"pool.revert"}, 1, [&] {
     write_blocks(0, 1, 1);

@@ -70,6 +70,29 @@ Collection still reads whole segments, which is its largest cost. Reading only t
 bitmap of them, and on this disk a random read costs as much as 5 or 6 sequential blocks, so it would
 gain only below about 20% live.
 
+## All changes together
+
+`vireo-sustained` on a machine without other work, alternately, with the command in `docs/pool.md`:
+
+| | Before | After |
+|---|---|---|
+| ops/s | 220,000, 207,000, 342,000 | 302,000, 207,000, 262,000 |
+| Steal time | 13%, 5%, 0% | 9%, 9%, 0% |
+| Pool CPU per operation | 8.8, 8.8, 6.9 µs | 4.9, 5.6, 5.4 µs |
+| Misses per operation | 0.082, 0.084, 0.082 | 0.059, 0.060, 0.054 |
+| Disk blocks per operation, written and read | 1.92, 2.07, 1.73 | 1.53, 1.67, 1.81 |
+
+The CPU time and the misses are clearly lower. A gain in throughput is not shown: the ranges overlap,
+and the one pair without steal time favors the old code. The disk's own speed varied by 50% between
+runs. Thirty seconds are also too few for cold data to settle in its own segments, so relocations fell
+less than in the model.
+
+The suspicion was that the new limits on reads in flight held the pool back. With 128 MiB caches, one
+run each, they did not: 357,000 ops/s with 2 segment reads and 32 misses, 388,000 with 8 and 32, 350,000
+with 8 and 128 and groups of 512 slots, and 326,000 with 16 and 256.
+
+The controllers' share of the CPU time for destage was not measured by itself.
+
 ## Write-through latency
 
 A single urgent block beside saturating destage and collection, in the same runs:
@@ -100,3 +123,9 @@ each page's blocks at once, but the completion records with the last page. If th
 between, an interrupted write survived without its record, and a retry would have applied it again.
 Extents that differ only in collected tombstones are enough to fill pages. A recovery now carries its
 changes across pages.
+
+## A rebuild that failed hosts' writes
+
+Killing one of 3 pool nodes whose disks were 65% full gave 1,384 I/O errors in the restart benchmark. The
+two others began to replace its replicas and passed the 78% at which homes refuse writes. Replacing a
+replica that may return now stops at 74%. The replacements still take new writes.

@@ -18,7 +18,7 @@ measured tuning.
 | A block's address, version and checksum | In a summary at the end of the segment: a read needs the checksum in memory (4 more bytes per block, which exceeds the budget) or a second disk read. | In a 32-byte header before the block. One read verifies it, and detects a lost or misdirected write. The price: a 4 KiB read transfers 8 KiB, and each group skips a slot so that its successor never rewrites its last disk block. |
 | Finding the log's end | Scanning all slots reads the data too. | A chain of metadata slots with random group IDs. A replay reads only those. |
 | Checkpoints | A separate file needs its own space accounting and atomic replacement, and either a pause or a copy of the index. | The index is appended to the log as ordinary operations, in steps. Versions make them commute with concurrent writes. |
-| Index | A hash table entry per block: 28 bytes and more. | Per 1 MiB extent a bitmap, and 12 bytes per stored block. |
+| Index | A hash table entry per block: 28 bytes and more. | Per 1 MiB extent a bitmap, and up to 12 bytes per stored block. |
 | Catch-up | By log position, as first planned. Garbage collection reorders the log, and a position means nothing on a disk that was rolled back. | Digests per base slice and per extent. One procedure serves rebuild, catch-up and reconciliation. |
 
 ## What the review before the first release changed
@@ -38,4 +38,5 @@ measured tuning.
 - A shard's capacity is fixed when it is formatted. The format would allow growing it.
 - A damaged metadata slot after the last checkpoint makes the whole shard unusable, and it is rebuilt
   from the other replicas. Skipping the slot could bring back old data.
-- With 12 bytes per block the index is exactly at its budget before any per-extent overhead.
+- A background rebuild commits blocks before their completion records. If its source is then destroyed
+  while the other replica is down, an unacknowledged write can survive without its record.

@@ -20,7 +20,8 @@ Node make_node(NodeId id, NodeRole role) {
           .unreachable_peer = id == 3 ? 1U : 0U,
           .drain_reason = id == 2 ? DrainReason::kSlow : DrainReason::kShutdown,
           .is_shutting_down = id == 3,
-          .slow_drain_count = 20 + id};
+          .slow_drain_count = 20 + id,
+          .is_restarting = id == 5};
 }
 
 BaseSlice make_first_base_slice() {

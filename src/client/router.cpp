@@ -175,6 +175,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
     return false;
   }
   link.has_replied = true;
+  congestion_.record_reply(tick_ - attempt.sent_tick);
   release_attempt(attempt);
   while (!link.waiting.empty() && has_credits(link, link.waiting.front())) {
     Operation& next = link.waiting.front();

@@ -10,6 +10,7 @@
 
 #include "base/hash.hpp"
 #include "client/client.hpp"
+#include "client/congestion_estimate.hpp"
 #include "client/operation.hpp"
 #include "client/request_id_window.hpp"
 #include "wire/messenger.hpp"
@@ -95,6 +96,7 @@ class Router final : private MessageHandler {
   [[nodiscard]] bool is_route_current(const Attempt& attempt);
   void supersede(Attempt& attempt);
   Link* choose_forwarder(const Operation& operation);
+  [[nodiscard]] uint64_t get_timeout_ticks(uint32_t failure_count) const;
   void check_link(Link& link);
   // Returns whether any operation has waited for longer than the silence timeout.
   bool check_attempts();
@@ -126,6 +128,7 @@ class Router final : private MessageHandler {
   Reactor& reactor_;
   const Duration retry_interval_;
   const uint64_t silence_ticks_;
+  CongestionEstimate congestion_{silence_ticks_};
   const std::vector<Endpoint> control_endpoints_;
   std::deque<Link> links_;
   OperationList deferred_;  // Waiting for a map change, a link's recovery or a back-off.

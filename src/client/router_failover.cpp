@@ -177,6 +177,7 @@ Router::Link* Router::choose_forwarder(const Operation& operation) {
 
 void Router::handle_tick() {
   ++tick_;
+  congestion_.handle_tick();
   const bool is_idle = used_attempt_count_ == 0 && deferred_.empty();
   if (is_idle) {
     stalled_tick_count_ = 0;
@@ -196,6 +197,10 @@ void Router::handle_tick() {
   close_map_channel();
 }
 
+uint64_t Router::get_timeout_ticks(uint32_t failure_count) const {
+  return std::max(silence_ticks_ * get_backoff_factor(failure_count), congestion_.get_ticks());
+}
+
 void Router::check_link(Link& link) {
   if (link.channel == nullptr) {
     const bool is_reconnect_due =
@@ -211,8 +216,9 @@ void Router::check_link(Link& link) {
   if (unsent_size < std::exchange(link.unsent_size, unsent_size)) link.progress_tick = tick_;
 
   const uint64_t silent_ticks = tick_ - link.progress_tick;
-  if (silent_ticks >= 2 * silence_ticks_ * get_backoff_factor(link.failure_count)) {
+  if (silent_ticks >= 2 * get_timeout_ticks(link.failure_count)) {
     record_probe("client.shard_silent");
+    if (link.outstanding_count != 0) congestion_.record_timeout();
     fail_link(link);
   } else if (silent_ticks >= silence_ticks_) {
     send_ping(link);
@@ -229,7 +235,7 @@ bool Router::check_attempts() {
     // to reach the home.
     if (operation == nullptr || attempt.link->shard == operation->home) continue;
     if (tick_ - attempt.sent_tick >=
-        kForwardingTimeoutFactor * silence_ticks_ * get_backoff_factor(operation->attempt_count)) {
+        kForwardingTimeoutFactor * get_timeout_ticks(operation->attempt_count)) {
       record_probe("client.forwarder_timeout");
       supersede(attempt);
     }

@@ -68,6 +68,30 @@ TEST_F(FailoverTest, SilentHomeIsBypassedUntilItRepliesAgain) {
   EXPECT_EQ(cluster.requests.back().node, 1U);
 }
 
+TEST_F(FailoverTest, CongestedHostExtendsItsTimeoutAndThenRestoresIt) {
+  EXPECT_EQ(wait_for_completion(submit(kRead, 0, 512)), 0);
+  // A round trip is now longer than the initial timeout of 400 ms.
+  world.get_network().set_link_speed("host", 300ms, 0);
+  EXPECT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize)), 0);
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize)), 0);
+  }
+  const uint64_t retry_count = client->get_metrics().retry_count;
+  for (int index = 0; index < 30; ++index) {
+    EXPECT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize), 700ms), 0);
+  }
+  EXPECT_EQ(client->get_metrics().retry_count, retry_count);
+
+  world.get_network().heal();
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_EQ(wait_for_completion(submit(kRead, 0, 512)), 0);
+    world.run_for(500ms);
+  }
+  const TestRequest& write = submit_held_write();
+  world.get_network().block("controller-1", "host");
+  EXPECT_EQ(wait_for_completion(write, 500ms), 0);
+}
+
 TEST_F(FailoverTest, ForwarderThatNeverAnswersIsReplaced) {
   cluster.get_process(1).kill();
   cluster.choose_status = [&](const fake::ReceivedRequest& request) {

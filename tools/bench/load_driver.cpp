@@ -171,8 +171,8 @@ Result<Json> LoadDriver::measure_traffic(const Workload& workload) {
   Json report{{"start_monotonic_ns", measure_time.count()}, {"duration_seconds", seconds}};
   report.update(describe_window(measured, duration));
   report.erase("in_flight");
-  report.update(
-      summarize_resources(samples, static_cast<double>(measured.operation_count) / seconds));
+  report.update(summarize_resources(
+      samples, static_cast<double>(measured.operation_count) / seconds, options_.part.second));
   report["windows"] = std::move(windows);
   return report;
 }

@@ -108,7 +108,8 @@ std::vector<ResourceSample> ResourceMonitor::collect_samples() {
   return samples;
 }
 
-Json summarize_resources(const std::vector<ResourceSample>& samples, double operations_per_second) {
+Json summarize_resources(const std::vector<ResourceSample>& samples, double operations_per_second,
+                         uint32_t part_count) {
   const ResourceSample& first = samples.front();
   const ResourceSample& last = samples.back();
   const auto compute_cost = [&](double cores) {
@@ -128,8 +129,10 @@ Json summarize_resources(const std::vector<ResourceSample>& samples, double oper
   return {
       {"cpu_us_per_op",
        {{"hosts", compute_cost(host_cores)},
-        {"controllers", compute_cost(compute_busy_cores(samples, &ResourceSample::controllers))},
-        {"pool_nodes", compute_cost(compute_busy_cores(samples, &ResourceSample::pool_nodes))}}},
+        {"controllers",
+         compute_cost(compute_busy_cores(samples, &ResourceSample::controllers) / part_count)},
+        {"pool_nodes",
+         compute_cost(compute_busy_cores(samples, &ResourceSample::pool_nodes) / part_count)}}},
       {"steal_fraction", compute_ratio(static_cast<double>(last.steal_ticks - first.steal_ticks),
                                        static_cast<double>(last.total_ticks - first.total_ticks))},
       {"balance", std::move(balance)}};

@@ -41,9 +41,10 @@ class ResourceMonitor {
 };
 
 // Returns the report's fields cpu_us_per_op, steal_fraction and balance. `samples` are one window
-// apart, except for the last, and there are at least two.
+// apart, except for the last, and there are at least two. The nodes serve `part_count` times
+// `operations_per_second`.
 nlohmann::ordered_json summarize_resources(const std::vector<ResourceSample>& samples,
-                                           double operations_per_second);
+                                           double operations_per_second, uint32_t part_count);
 
 // Returns the sum of a gauge over the controllers, or null if none answered.
 nlohmann::ordered_json sum_controller_gauge(const ResourceSample& sample,

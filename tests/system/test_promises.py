@@ -84,7 +84,7 @@ def test_decoder_catches_changed_and_shifted_sectors():
 def simulate_disk(seed, loss_probability):
     """Returns the history of a disk that executes request N at time N, and may skip sectors."""
     generator = random.Random(seed)
-    volume = Volume("disk", "write-back", [0, 3, 8, 9, 16, 21, 24, 32], 4, 1)
+    volume = Volume("disk", "write-back", [0, 3, 8, 9, 16, 21, 24, 32], 4, (1, 1))
     sectors = [ZEROS] * 32
     history = []
     for _, request in zip(range(2000), generate_requests([volume], generator, 1)):

@@ -26,6 +26,7 @@ from promise_check.workload import create_volumes, generate_full_read
 
 LIBRARY_HOST_NAMES = ("host-1", "host-2", "host-3")
 MAX_HOLD_SECONDS = 2.5
+RECOVERY_PROBABILITY = 0.25
 
 
 @dataclasses.dataclass(frozen=True)
@@ -66,7 +67,8 @@ class Run:
                 self.start_operators(operators)
                 for _ in range(self.options.round_count):
                     self.run_round()
-            self.destroy_copies()
+                self.check_recovery()
+                self.destroy_copies()
             for host in self.hosts:
                 self.history += host.collect_history()
         self.history += self.reader.history
@@ -121,6 +123,10 @@ class Run:
 
     def run_round(self) -> None:
         plan = self.plan_round()
+        # Other rounds interrupt the recovery from the previous one.
+        if self.generator.random() < RECOVERY_PROBABILITY or any(
+                FAULT_KINDS[name].destroys_data for name in plan):
+            self.check_recovery()
         for name, victims in plan.items():
             if prepare := FAULT_KINDS[name].prepare:
                 prepare(self.target, victims)
@@ -134,6 +140,8 @@ class Run:
             log_event(f"repair of {name}")
             faults[name].close()
             self.hold_state()
+
+    def check_recovery(self) -> None:
         self.target.wait_for_recovery()
         self.read_volumes()
 
@@ -151,14 +159,17 @@ class Run:
         wait_until(read_once, "replies to reads of all volumes")
 
     def destroy_copies(self) -> None:
-        """P6: destroys two or more caches at once, and then two pool disks."""
+        """P6: destroys two or more caches, and then two pool disks, at once or in turn."""
         for role, policy in (("controller", "write-back"), ("pool", "write-through")):
             names = self.target.get_node_names(role)
             count = self.generator.choice([2, len(names)]) if role == "controller" else 2
             victims = self.generator.sample(names, count)
             log_event(f"destruction of {', '.join(victims)}")
             self.loss_times[policy] = time.monotonic()
-            self.target.destroy_nodes(*victims)
+            first_count = self.generator.choice([1, count])
+            for group in (victims[:first_count], victims[first_count:]):
+                self.target.destroy_nodes(*group)
+                self.hold_state()
             for name in victims:
                 self.target.start_node(name)
             self.read_volumes()

@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import itertools
 import random
+import time
 from collections.abc import Iterator
 
 from promise_check.history import (CORRUPT, SECTOR_SIZE, SECTORS_PER_BLOCK, ZEROS, Kind, Request,
@@ -15,6 +16,8 @@ MAX_REQUEST_SECTORS = 32 * SECTORS_PER_MIB
 WORDS_PER_SECTOR = SECTOR_SIZE // 8
 KINDS: tuple[Kind, ...] = ("read", "write", "trim")
 KIND_WEIGHTS = (55, 42, 3)
+# Long enough for the balancer to split a hot slice, and to merge one that has cooled.
+PHASE_SECONDS = 30
 
 
 @dataclasses.dataclass
@@ -25,7 +28,8 @@ class Volume:
     policy: str
     boundaries: list[int]
     max_ranges_per_request: int
-    weight: float
+    # Its share of the requests in even and in odd phases.
+    weights: tuple[float, float]
 
 
 def create_volumes(generator: random.Random) -> list[Volume]:
@@ -37,20 +41,22 @@ def create_volumes(generator: random.Random) -> list[Volume]:
     # Six blocks on each side of an extent boundary, so that many writes span two slices.
     hot_range = (SECTORS_PER_MIB - 48, SECTORS_PER_MIB + 48)
     return [
-        Volume("hot", "write-back", draw_boundaries(*hot_range, 30), 12, 40),
-        Volume("hot-through", "write-through", draw_boundaries(*hot_range, 30), 12, 8),
+        Volume("hot", "write-back", draw_boundaries(*hot_range, 30), 12, (46, 2)),
+        Volume("hot-through", "write-through", draw_boundaries(*hot_range, 30), 12, (2, 46)),
         # Cold enough that a lost write is read before it is overwritten.
-        Volume("wide", "write-back", draw_boundaries(0, 64 * SECTORS_PER_MIB, 4000), 3, 42),
-        Volume("wide-through", "write-through", draw_boundaries(0, 8 * SECTORS_PER_MIB, 800), 3, 9),
-        Volume("large", "write-back", draw_boundaries(0, 40 * SECTORS_PER_MIB, 120), 120, 0.4),
+        Volume("wide", "write-back", draw_boundaries(0, 64 * SECTORS_PER_MIB, 4000), 3, (42, 42)),
+        Volume("wide-through", "write-through", draw_boundaries(0, 8 * SECTORS_PER_MIB, 800), 3,
+               (9, 9)),
+        Volume("large", "write-back", draw_boundaries(0, 40 * SECTORS_PER_MIB, 120), 120,
+               (0.2, 1)),
     ]
 
 
 def generate_requests(volumes: list[Volume], generator: random.Random,
                       first_request_id: int) -> Iterator[Request]:
-    weights = [volume.weight for volume in volumes]
     for request_id in itertools.count(first_request_id):
-        [volume] = generator.choices(volumes, weights)
+        phase = int(time.monotonic() / PHASE_SECONDS) % 2
+        [volume] = generator.choices(volumes, [volume.weights[phase] for volume in volumes])
         [kind] = generator.choices(KINDS, KIND_WEIGHTS)
         range_count = round(volume.max_ranges_per_request ** generator.random())
         first_index = generator.randrange(max(1, len(volume.boundaries) - range_count))

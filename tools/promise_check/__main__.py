@@ -60,7 +60,7 @@ def main() -> int:
         run.check_promises()
     except Violation as violation:
         path = arguments.dir / "history.pickle"
-        path.write_bytes(pickle.dumps((run.history, run.restrictions)))
+        path.write_bytes(pickle.dumps((run.history, run.restrictions, run.losses)))
         print(f"VIOLATION: {violation}\nThe history is in {path}.", file=sys.stderr)
         return 1
     return 0

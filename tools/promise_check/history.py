@@ -58,3 +58,22 @@ class Restriction:
         if self.closes_sessions and request.session_start_time < self.start_time:
             return True
         return request.end_time < self.release_time
+
+
+@dataclasses.dataclass
+class Loss:
+    """The destruction of every copy of some data of volume_names."""
+
+    volume_names: list[str]
+    start_time: float
+    accept_time: float
+    # When the volumes had been trimmed, so that their contents are defined again.
+    end_time: float
+
+    def allows_error(self, request: Request) -> bool:
+        return (request.volume_name in self.volume_names and self.start_time < request.end_time
+                and request.start_time < self.end_time)
+
+    def allows_old_data(self, request: Request) -> bool:
+        return (request.kind == "read" and self.allows_error(request)
+                and self.accept_time < request.end_time)

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import errno
 import functools
-import math
+import itertools
 import random
 import sys
 import time
@@ -19,10 +19,10 @@ from harness.waiting import DEFAULT_TIMEOUT_SECONDS
 from promise_check.checker import Violation, check_history
 from promise_check.connections import LibraryConnection, NbdConnection
 from promise_check.faults import FAULT_KINDS
-from promise_check.history import SECTOR_SIZE, Request, Restriction
+from promise_check.history import SECTOR_SIZE, Kind, Loss, Request, Restriction
 from promise_check.operators import drain_node, repeat_in_background, restrict_host
 from promise_check.recorder import HostProcess, Recorder
-from promise_check.workload import create_volumes, generate_full_read
+from promise_check.workload import create_volumes, generate_scan
 
 LIBRARY_HOST_NAMES = ("host-1", "host-2", "host-3")
 MAX_HOLD_SECONDS = 2.5
@@ -49,7 +49,8 @@ class Run:
         self.generator = random.Random(options.seed)
         self.volumes = create_volumes(self.generator)
         self.volume_names = [volume.name for volume in self.volumes]
-        self.reader = Recorder("reader", functools.partial(
+        self.scan_request_ids = itertools.count(1)
+        self.scanner = Recorder("scanner", functools.partial(
             LibraryConnection, target.config_path, self.volume_names))
         self.hosts: list[HostProcess] = []
         self.history: list[Request] = []
@@ -57,8 +58,7 @@ class Run:
         self.mover = SliceMover(target, options.seed)
         self.remaining_kinds: list[str] = []
         self.fault_counts: collections.Counter[str] = collections.Counter()
-        # By volume policy: when every copy of some of its data was destroyed.
-        self.loss_times = {"write-back": math.inf, "write-through": math.inf}
+        self.losses: list[Loss] = []
 
     def record_history(self) -> None:
         with contextlib.ExitStack() as stack:
@@ -67,11 +67,13 @@ class Run:
                 self.start_operators(operators)
                 for _ in range(self.options.round_count):
                     self.run_round()
-                self.check_recovery()
-                self.destroy_copies()
+                for role in ("controller", "pool"):
+                    self.check_recovery()
+                    self.destroy_copies(role)
+            self.check_recovery()
             for host in self.hosts:
                 self.history += host.collect_history()
-        self.history += self.reader.history
+        self.history += self.scanner.history
 
     def start_hosts(self, stack: contextlib.ExitStack) -> None:
         for volume in self.volumes:
@@ -143,47 +145,60 @@ class Run:
 
     def check_recovery(self) -> None:
         self.target.wait_for_recovery()
-        self.read_volumes()
+        self.scan_volumes("read")
 
     def hold_state(self) -> None:
         """Favors short times, which end before the cluster has reacted."""
         time.sleep(MAX_HOLD_SECONDS * self.generator.random() ** 2)
 
-    def read_volumes(self) -> None:
-        def read_once() -> bool:
+    def scan_volumes(self, kind: Kind) -> None:
+        def scan_once() -> bool:
+            requests = generate_scan(self.volumes, kind, self.scan_request_ids)
             with contextlib.suppress(ConnectionError):
-                return self.reader.run_session(generate_full_read(self.volumes), 0, deadline)
+                return self.scanner.run_session(requests, 0, deadline)
             return False
 
         deadline = time.monotonic() + DEFAULT_TIMEOUT_SECONDS
-        wait_until(read_once, "replies to reads of all volumes")
+        wait_until(scan_once, f"replies to a {kind} of all volumes")
 
-    def destroy_copies(self) -> None:
-        """P6: destroys two or more caches, and then two pool disks, at once or in turn."""
-        for role, policy in (("controller", "write-back"), ("pool", "write-through")):
-            names = self.target.get_node_names(role)
-            count = self.generator.choice([2, len(names)]) if role == "controller" else 2
-            victims = self.generator.sample(names, count)
-            log_event(f"destruction of {', '.join(victims)}")
-            self.loss_times[policy] = time.monotonic()
-            first_count = self.generator.choice([1, count])
-            for group in (victims[:first_count], victims[first_count:]):
-                self.target.destroy_nodes(*group)
-                self.hold_state()
-            for name in victims:
-                self.target.start_node(name)
-            self.read_volumes()
+    def destroy_copies(self, role: str) -> None:
+        """P6: destroys two or more caches or disks, at once or in turn, and accepts the loss."""
+        names = self.target.get_node_names(role)
+        victims = self.generator.sample(names, self.generator.choice([2, 2, len(names)]))
+        log_event(f"destruction of {', '.join(victims)}")
+        start_time = time.monotonic()
+        first_count = self.generator.choice([1, len(victims)])
+        for group in (victims[:first_count], victims[first_count:]):
+            self.target.destroy_nodes(*group)
+            self.hold_state()
+        for name in victims:
+            self.target.start_node(name)
+        self.scan_volumes("read")
+        volume_names = [volume.name for volume in self.volumes
+                        if role == "pool" or volume.policy == "write-back"]
+
+        def accept_loss() -> bool:
+            self.target.run_command("recover", *volume_names, "--accept-data-loss",
+                                    expected_status=None)
+            return self.target.is_healthy()
+
+        log_event("acceptance of the loss")
+        accept_time = time.monotonic()
+        wait_until(accept_loss, "health ok after the loss was accepted")
+        self.scan_volumes("trim")
+        self.losses.append(Loss(volume_names, start_time, accept_time, time.monotonic()))
 
     def check_promises(self) -> None:
-        check_history(self.history, self.restrictions)
-        policies = {volume.name: volume.policy for volume in self.volumes}
+        check_history([request for request in self.history
+                       if not any(loss.allows_old_data(request) for loss in self.losses)],
+                      self.restrictions)
         for request in self.history:
-            if request.result and not self.is_error_allowed(request, policies[request.volume_name]):
+            if request.result and not self.is_error_allowed(request):
                 raise Violation(f"unexpected {errno.errorcode[request.result]}", request)
 
-    def is_error_allowed(self, request: Request, policy: str) -> bool:
+    def is_error_allowed(self, request: Request) -> bool:
         if request.result == errno.EIO:
-            return request.end_time > self.loss_times[policy]
+            return any(loss.allows_error(request) for loss in self.losses)
         if request.result == errno.ENOTCONN:
             return request.host_name.startswith("nbd-")
         return request.result in (errno.EACCES, errno.ESHUTDOWN) and any(

@@ -65,12 +65,13 @@ def generate_requests(volumes: list[Volume], generator: random.Random,
         yield Request(request_id, kind, volume.name, first, end)
 
 
-def generate_full_read(volumes: list[Volume]) -> Iterator[Request]:
+def generate_scan(volumes: list[Volume], kind: Kind,
+                  request_ids: Iterator[int]) -> Iterator[Request]:
     for volume in volumes:
         sectors = [*volume.boundaries[:-1:min(32, len(volume.boundaries) // 20 + 1)],
                    volume.boundaries[-1]]
         for first, end in itertools.pairwise(sectors):
-            yield Request(0, "read", volume.name, first, end)
+            yield Request(next(request_ids), kind, volume.name, first, end)
 
 
 @functools.cache

@@ -41,3 +41,12 @@ destages everything, and the slice starts again from the pool.
 This leaves one recovery path for a power failure, a double crash and a wrong verdict. It costs
 time after a crash of all controllers: a slice serves only once its dirty blocks are in the pool.
 Slices with waiting requests go first.
+
+## An older cache file
+
+An independent check found that this trusted a restored cache file: with the other holder down for
+more than 2 s, the old copy was destaged and the good one dropped. Always waiting for every holder
+would fix that, but after a crash of both controllers one dead machine would keep the slice offline
+until an operator removes it. The file's change time tells the two cases apart: the kernel sets it,
+no call can, and the controller's own stores to mapped pages leave it alone. The map keeps it per
+node, and only the copies in a file with another time wait.

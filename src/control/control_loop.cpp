@@ -21,8 +21,9 @@ class ControlLoop::Implementation final : private MessageHandler {
       : context_(reactor, store, database, std::move(node), metrics, options, std::move(hooks),
                  *this) {}
 
-  Result<void> start(uint64_t storage_id) {
+  Result<void> start(uint64_t storage_id, CacheStamps cache_stamps) {
     context_.node.storage_id = storage_id;
+    context_.node.cache_stamps = cache_stamps;
     return check_node(context_.node)
         .and_then([&] { return check_base_slice_count(context_.options.base_slice_count); })
         .and_then([&] { return context_.messenger.listen(context_.node.control_endpoint); })
@@ -181,7 +182,9 @@ ControlLoop::ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& databas
 
 ControlLoop::~ControlLoop() = default;
 
-Result<void> ControlLoop::start(uint64_t storage_id) { return implementation_->start(storage_id); }
+Result<void> ControlLoop::start(uint64_t storage_id, CacheStamps cache_stamps) {
+  return implementation_->start(storage_id, cache_stamps);
+}
 
 void ControlLoop::shut_down(std::function<void()> callback) {
   implementation_->shut_down(std::move(callback));

@@ -37,17 +37,23 @@ const CacheCopy* choose_recovering_home(const SliceLayout& layout, const Slice& 
     return std::pair(is_rule_enabled("control.newest_retained_copy") ? copy.shared_version : 0,
                      -home_count);
   };
+  const ClusterMap& map = layout.get_editor().get_map();
   const CacheCopy* best = nullptr;
+  bool is_holder_down = false;
   for (const CacheCopy& copy : slice.retained) {
-    if (!layout.get_editor().get_map().is_node_up(copy.shard.node)) {
-      if (conditions.has_recent_admission) return nullptr;
+    if (!map.is_node_up(copy.shard.node)) {
+      is_holder_down = true;
     } else if (copy.shared_version == 0) {
       return nullptr;
     } else if (best == nullptr || get_rank(copy) > get_rank(*best)) {
       best = &copy;
     }
   }
-  return best;
+  if (best == nullptr || !is_holder_down) return best;
+  const bool may_be_rolled_back =
+      best->since_epoch < map.find_node(best->shard.node)->cache_modified_version &&
+      is_rule_enabled("control.modified_cache_waits");
+  return may_be_rolled_back || conditions.has_recent_admission ? nullptr : best;
 }
 
 void assign_homes(SliceLayout& layout, const PlanningConditions& conditions) {

@@ -24,6 +24,12 @@ enum class NodeRole : uint8_t { kController, kPool };
 // Only an administrator's drain outlasts a restart of the node.
 enum class DrainReason : uint8_t { kAdministrator, kShutdown, kSlow };
 
+// A cache file's stamp changes when anything but the running controller writes or replaces it.
+struct CacheStamps {
+  uint64_t found = 0;   // When the process started.
+  uint64_t opened = 0;  // Once it had opened the file.
+};
+
 struct Node {
   NodeId id = 0;
   std::string name;
@@ -43,6 +49,10 @@ struct Node {
   uint32_t slow_drain_count = 0;  // Recent drains of this incarnation with DrainReason::kSlow.
   // From a pool node's shutdown until a timeout, or a failure of its next process.
   bool is_restarting = false;
+  CacheStamps cache_stamps;
+  // The last admission that found another stamp than the previous process left. Copies that were
+  // added before it may have been rolled back.
+  MapVersion cache_modified_version = 0;
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;

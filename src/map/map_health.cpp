@@ -29,10 +29,9 @@ std::vector<NodeId> list_awaited_nodes(const ClusterMap& map) {
       }
     }
     for (const Slice& slice : base->slices) {
-      if (has_copy_if(slice, [&](const auto& copy) { return map.is_node_up(copy.shard.node); })) {
-        continue;
+      for (const CacheCopy& copy : slice.retained) {
+        if (!slice.home && !map.is_node_up(copy.shard.node)) nodes.insert(copy.shard.node);
       }
-      for (const CacheCopy& copy : slice.retained) nodes.insert(copy.shard.node);
     }
   }
   return {nodes.begin(), nodes.end()};

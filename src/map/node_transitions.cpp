@@ -135,6 +135,11 @@ Result<void> admit_node(MapEditor& editor, Node node) {
   node.is_restarting = !is_storage_new && known->is_restarting && known->is_shutting_down;
   node.slow_drain_count = is_same_process ? known->slow_drain_count : 0;
   node.start_version = is_same_process ? known->start_version : map.version;
+  node.cache_modified_version = is_storage_new ? 0 : known->cache_modified_version;
+  if (!is_storage_new && !is_same_process &&
+      known->cache_stamps.opened != node.cache_stamps.found) {
+    node.cache_modified_version = map.version;
+  }
   node.unreachable_peer = 0;
   if (known != nullptr && known->is_up && is_rule_enabled("map.evict_on_restart")) {
     evict_node(editor, node.id);

@@ -30,6 +30,11 @@ uint64_t round_up_to_huge_page(uint64_t value) {
   return (value + kHugePageSize - 1) / kHugePageSize * kHugePageSize;
 }
 
+// No call can set the change time, and stores to pages that are mapped already do not update it.
+uint64_t get_stamp(const struct stat& status) {
+  return (std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec)).count();
+}
+
 uint64_t get_available_memory() {
   std::ifstream memory_information("/proc/meminfo");
   uint64_t kibibyte_count = 0;
@@ -116,6 +121,9 @@ Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::
     if (is_new) unlink(path.c_str());
     return tl::unexpected(mapped.error());
   }
+  mapping->stamps_.found = get_stamp(status);
+  if (fstat(mapping->lock_.get(), &status) != 0) return make_file_error("inspect", path);
+  mapping->stamps_.opened = get_stamp(status);
   return mapping;
 }
 

@@ -8,6 +8,7 @@
 #include "base/bytes.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/result.hpp"
+#include "map/cluster_map.hpp"
 
 namespace symblock {
 
@@ -23,6 +24,7 @@ class CacheMapping {
   ~CacheMapping();
 
   [[nodiscard]] MutableByteSpan get_memory() const { return memory_; }
+  [[nodiscard]] CacheStamps get_stamps() const { return stamps_; }
 
  private:
   CacheMapping() = default;
@@ -32,6 +34,7 @@ class CacheMapping {
   FileDescriptor lock_;
   MutableByteSpan reservation_;  // Contains memory_, which is aligned for huge pages.
   MutableByteSpan memory_;
+  CacheStamps stamps_;
 };
 
 }  // namespace symblock

@@ -96,14 +96,15 @@ MetricSources NodeRuntime::make_metric_sources() {
   return sources;
 }
 
-Result<void> NodeRuntime::serve_until_terminated(uint64_t storage_id, const ReadyCallback& on_ready,
+Result<void> NodeRuntime::serve_until_terminated(uint64_t storage_id, CacheStamps cache_stamps,
+                                                 const ReadyCallback& on_ready,
                                                  std::function<void()> start_scrub) {
   const auto metrics_server = start_metrics_server(metrics_endpoint_, make_metric_sources());
   if (!metrics_server) return tl::unexpected(metrics_server.error());
   Result<void> result;
   control_thread_->run_and_wait([&] {
     start_scrub_ = std::move(start_scrub);
-    result = control_loop_->start(storage_id);
+    result = control_loop_->start(storage_id, cache_stamps);
   });
   if (result) {
     spdlog::info("symblock {} listens at {}, shards = {}, storage ID {:016x}", SYMBLOCK_VERSION,

@@ -78,7 +78,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     if (!nbd) return tl::unexpected(nbd.error());
     runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
-  return runtime.serve_until_terminated(identity->cache_id, on_ready);
+  return runtime.serve_until_terminated(identity->cache_id, (*cache)->get_stamps(), on_ready);
 }
 
 Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
@@ -123,7 +123,7 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
     }
   };
   return run_on_threads(runtime.get_shard_threads(), listen).and_then([&] {
-    return runtime.serve_until_terminated(storage_id, on_ready, start_scrub);
+    return runtime.serve_until_terminated(storage_id, {}, on_ready, start_scrub);
   });
 }
 

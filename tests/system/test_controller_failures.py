@@ -128,6 +128,14 @@ def test_requests_wait_while_both_copies_are_unreachable(start_cluster):
     assert_contents(cluster, "disk", data)
 
 
+def test_one_restarted_holder_serves_without_the_other(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk", 8 * MIB)
+    cluster.kill_nodes("controller-1", "controller-2")
+    cluster.start_node("controller-1")
+    assert_contents(cluster, "disk", data)
+
+
 def test_the_loss_of_all_caches_is_accepted_per_volume(start_cluster):
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     destaged_data = create_filled_volume(cluster, "first", 4 * MIB)

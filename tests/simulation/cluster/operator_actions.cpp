@@ -127,6 +127,8 @@ FaultInjector::Undo FaultInjector::roll_back_one_of_all_caches() {
   crash_all_controllers();
   node.roll_back_storage(snapshot);
   cluster_.run_for(random_.draw_duration(10us, 2 * kFailureTimeout));
+  node.start();
+  cluster_.run_for(random_.draw_duration(10us, 20 * kFailureTimeout));
   cluster_.start_all();
   cluster_.wait_for_redundancy();
   return nullptr;

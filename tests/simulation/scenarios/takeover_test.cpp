@@ -107,6 +107,24 @@ TEST(Takeover, HomeThatRestartsWithAnOlderCacheIsReplaced) {
   });
 }
 
+TEST(Takeover, OlderCacheWaitsForTheOtherHolder) {
+  run_scenario("control.modified_cache_waits", [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    const auto snapshot = home.take_storage_snapshot();
+    scenario.write(0);
+    home.kill();
+    mirror.kill();
+    home.roll_back_storage(snapshot);
+    home.start();
+    scenario.run_for(20 * kFailureTimeout);
+    mirror.start();
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
 TEST(Takeover, HomeThatRestartsWithAnEmptyCacheIsReplaced) {
   run_scenario({}, [](Scenario& scenario) {
     scenario.write(0);

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
+#include <thread>
 
 #include "support/temporary_directory.hpp"
 
@@ -32,6 +34,24 @@ TEST_F(CacheMappingTest, CreatesAPrivateAllocatedFileThatKeepsItsContents) {
     memory.back() = std::byte{7};
   }
   EXPECT_EQ(CacheMapping::open(path, kSize).value()->get_memory().back(), std::byte{7});
+}
+
+TEST_F(CacheMappingTest, OnlyAnotherWriterChangesTheStamp) {
+  // Longer than the granularity of the kernel's file times.
+  constexpr std::chrono::milliseconds kClockTick(20);
+  auto mapping = CacheMapping::open(path, kSize).value();
+  const auto reopen = [&] {
+    const uint64_t stamp = mapping->get_stamps().opened;
+    mapping.reset();
+    mapping = CacheMapping::open(path, kSize).value();
+    return mapping->get_stamps().found == stamp;
+  };
+  std::this_thread::sleep_for(kClockTick);
+  std::ranges::fill(mapping->get_memory(), std::byte{7});
+  EXPECT_TRUE(reopen());
+  std::this_thread::sleep_for(kClockTick);
+  std::ofstream(path, std::ios::in) << "old";
+  EXPECT_FALSE(reopen());
 }
 
 TEST_F(CacheMappingTest, RefusesASecondUser) {

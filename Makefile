@@ -52,7 +52,7 @@ fuzz: packages-build packages-test packages-fuzz
 		-DCMAKE_CXX_FLAGS=-Wno-deprecated-declarations
 	cmake --build build/fuzz -j $(JOBS) --target $(FUZZ_TARGETS:=_fuzzer)
 	mkdir -p $(FUZZ_TARGETS:%=build/fuzz/corpus/%)
-	cd build/fuzz && printf '%s\n' $(FUZZ_TARGETS) | xargs -P $(JOBS) -I NAME bin/NAME_fuzzer \
+	cd build/fuzz && printf '%s\n' $(FUZZ_TARGETS) | xargs -P $(JOBS) -I NAME env bin/NAME_fuzzer \
 		-max_total_time=$(FUZZ_SECONDS) -max_len=16384 -timeout=60 -artifact_prefix=NAME- corpus/NAME
 
 system-test: package packages-test build/guest-kernel

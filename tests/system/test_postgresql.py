@@ -111,13 +111,7 @@ class Load:
         return int(re.search(r"actually processed: (\d+)", report)[1])
 
 
-def rebalance_onto(cluster, name):
-    """A drain moves slices at once, whereas the balancer waits for a significant imbalance."""
-    cluster.wait_for_state(name, "up")
-    other_name = max((node for node in cluster.get_status()["controllers"] if node["name"] != name),
-                     key=lambda node: node["home_slices"])["name"]
-    cluster.run_command("controller", "drain", other_name)
-    cluster.run_command("controller", "resume", other_name)
+def wait_for_rebalance(cluster, name):
     wait_until(lambda: cluster.get_node_status(name)["home_slices"] > 0, f"slices on {name}")
     cluster.wait_for_health()
 
@@ -130,11 +124,11 @@ def inject_faults(cluster, load):
         cluster.wait_for_state(name, "down")
         load.wait_for_transactions()
         cluster.start_node(name)
-        rebalance_onto(cluster, name)
+        wait_for_rebalance(cluster, name)
     with cluster.pause_node("controller-3"):
         cluster.wait_for_state("controller-3", "down")
         load.wait_for_transactions()
-    rebalance_onto(cluster, "controller-3")
+    wait_for_rebalance(cluster, "controller-3")
     load.wait_for_transactions()
 
 

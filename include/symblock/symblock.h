@@ -54,8 +54,8 @@ SYMBLOCK_API int symblock_open_cluster(const char* config_path, symblock_cluster
 SYMBLOCK_API void symblock_close_cluster(symblock_cluster* cluster);
 
 /* Fails with -ENOENT if there is no volume `name`, and with -EACCES if the client file is a host's
- * that has no such grant. The handle follows the volume through renames, and never refers to a later
- * volume of the same name. */
+ * that has no such grant. The handle follows the volume through renames, and never refers to a
+ * later volume of the same name. */
 SYMBLOCK_API int symblock_open_volume(symblock_cluster* cluster, const char* name,
                                       symblock_volume** volume, symblock_error* error);
 /* Asks the cluster for the current size in bytes. Requests may use the new range afterward. */

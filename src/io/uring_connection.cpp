@@ -198,7 +198,8 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
     if (handler_ != nullptr) handler_->handle_input(ring.get_received_bytes(flags, result));
   } else if (result == -ENOBUFS) {
     start_receiving();  // At once, which keeps the order that the ReceiveScheduler chose.
-  } else if (result != -ECANCELED) {
+  } else if (result != -ECANCELED && (result < 0 || needs_input())) {
+    // A paused connection finds the end of the stream again with its next receive.
     const int end_error = is_broken_ && !output_.empty() ? EPIPE : output_error_;
     report_close(result < 0 ? -result : end_error);
   }

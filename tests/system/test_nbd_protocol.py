@@ -110,6 +110,19 @@ def test_longest_write_zeroes_and_block_status(disk_cluster):
         allocated_length, 0, VOLUME_SIZE - allocated_length, 3]
 
 
+def test_writes_before_a_disconnect_request_are_executed_and_answered(disk_cluster):
+    """libnbd half-closes its socket right after NBD_CMD_DISC."""
+    for server in SERVERS:
+        reader = connect(disk_cluster, server)
+        for value in range(1, 21):
+            handle = connect(disk_cluster, server)
+            data = bytes([value]) * 4 * KIB
+            cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), 0)
+            handle.shutdown()
+            assert handle.aio_command_completed(cookie)
+            assert reader.pread(len(data), 0) == data
+
+
 def test_deleted_volume_fails_instead_of_reaching_its_successor(disk_cluster):
     handle = connect(disk_cluster, "agent")
     disk_cluster.run_command("volume", "delete", "disk", "--accept-data-loss")

@@ -175,6 +175,22 @@ TEST_F(ConnectionTest, PausedConnectionSeesAHangUpButNotAHalfClose) {
   EXPECT_EQ(servers[0].input.size(), 3);
 }
 
+// libnbd sends its last requests and NBD_CMD_DISC, half-closes, and then reads the replies.
+TEST_F(ConnectionTest, HalfCloseInTheBatchThatPausesIsReportedAfterResuming) {
+  ASSERT_TRUE(start_listener(socket_path));
+  const FileDescriptor client = connect_socket(socket_path);
+  ASSERT_TRUE(run_until([&] { return servers.size() == 1; }));
+  servers[0].input_callback = [&] { servers[0].connection->set_input_paused(true); };
+  ASSERT_EQ(write(client.get(), "abc", 3), 3);
+  ASSERT_EQ(shutdown(client.get(), SHUT_WR), 0);
+  ASSERT_TRUE(run_until([&] { return servers[0].input.size() == 3; }));
+  run_for(10ms);
+  EXPECT_FALSE(servers[0].close_error);
+  servers[0].connection->set_input_paused(false);
+  ASSERT_TRUE(run_until([&] { return servers[0].close_error.has_value(); }));
+  EXPECT_EQ(servers[0].close_error, 0);
+}
+
 TEST_F(ConnectionTest, MayBeDestroyedInItsCallbackWithASendInFlight) {
   connect_pair();
   int callback_count = 0;

@@ -17,6 +17,21 @@ std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
 }
 
+// Syncs each new directory in its parent, because a power loss could otherwise remove it with all
+// its synced files.
+Result<void> create_durable_directory(const std::filesystem::path& path, mode_t mode) {
+  if (!path.has_filename() && path.has_relative_path()) {
+    return create_durable_directory(path.parent_path(), mode);
+  }
+  const std::filesystem::path parent = get_parent_directory(path);
+  if (parent != path && ::access(parent.c_str(), F_OK) != 0 && errno == ENOENT) {
+    if (auto created = create_durable_directory(parent, 0777); !created) return created;
+  }
+  if (::mkdir(path.c_str(), mode) == 0) return sync_directory(parent);
+  if (errno != EEXIST) return make_file_error("create the directory", path);
+  return {};
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_file_error(std::string_view operation,
@@ -56,14 +71,7 @@ Result<void> replace_file(const std::filesystem::path& path, std::string_view co
 }
 
 Result<void> create_private_directory(const std::filesystem::path& path) {
-  if (!path.has_filename() && path.has_relative_path()) {
-    return create_private_directory(path.parent_path());
-  }
-  std::error_code error;  // mkdir reports the cause if this fails.
-  std::filesystem::create_directories(get_parent_directory(path), error);
-  if (::mkdir(path.c_str(), 0700) == 0) return sync_directory(get_parent_directory(path));
-  if (errno != EEXIST) return make_file_error("create the directory", path);
-  return {};
+  return create_durable_directory(path, 0700);
 }
 
 Result<void> sync_directory(const std::filesystem::path& path) {

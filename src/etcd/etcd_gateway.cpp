@@ -67,7 +67,7 @@ EtcdGateway::EtcdGateway(const Credential& node_credential, std::stop_token stop
                curl_slist_free_all) {
   CURL* handle = handle_.get();
   SYMBLOCK_CHECK(handle != nullptr);
-  curl_easy_setopt(handle, CURLOPT_PROXY, "");  // Ignores http_proxy.
+  curl_easy_setopt(handle, CURLOPT_PROXY, "");  // Ignores https_proxy.
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_.get());
@@ -108,6 +108,8 @@ Result<Json> EtcdGateway::post_request(const std::string& member_url, std::strin
   }
   return response;
 }
+
+Json make_linearizable_read() { return {{"key", encode_base64("/symblock")}}; }
 
 std::string encode_base64(std::string_view bytes) {
   return absl::Base64Escape({bytes.data(), bytes.size()});

@@ -39,6 +39,9 @@ class EtcdGateway {
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_;
 };
 
+// Returns a small request for kv/range, which only a member of a quorum answers.
+Json make_linearizable_read();
+
 // The gateway encodes keys and values in base64, and 64-bit integers as strings. It omits fields
 // that have their default value.
 std::string encode_base64(std::string_view bytes);

@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "etcd/compression.hpp"
-#include "etcd/etcd_gateway.hpp"
+#include "etcd/member_connections.hpp"
 
 namespace symblock {
 namespace {
@@ -43,16 +43,25 @@ std::string get_range_value(const Json& response, size_t operation_index) {
                          fmt::format("/responses/{}/response_range/kvs/0/value", operation_index));
 }
 
+// Returns the revision that last changed the key of the first range operation. Empty without a key.
+std::string get_range_revision(const Json& response) {
+  return get_string_field(response, "/responses/0/response_range/kvs/0/mod_revision");
+}
+
 bool has_succeeded(const Json& response) { return get_field(response, "/succeeded") == true; }
 
+Duration get_timeout(const EtcdCluster& cluster) {
+  return cluster.connections->get_timeout(cluster.request_timeout);
+}
+
 // A member that refuses the connection has received nothing, so the next one is tried at once.
-Result<Json> post_to_cluster(EtcdCluster& cluster, EtcdGateway& gateway, std::string_view method,
-                             const Json& request, Duration timeout) {
-  const size_t member_count = cluster.member_urls.size();
+Result<Json> post_to_cluster(EtcdCluster& cluster, std::string_view method, const Json& request,
+                             Duration timeout) {
+  const size_t member_count = cluster.connections->get_member_count();
   const size_t first_index = cluster.member_index;
   for (size_t attempt_index = 0;; ++attempt_index) {
     size_t index = (first_index + attempt_index) % member_count;
-    auto response = gateway.post_request(cluster.member_urls[index], method, request, timeout);
+    auto response = cluster.connections->post_request(index, method, request, timeout);
     if (response) return response;
     cluster.member_index.compare_exchange_strong(index, (index + 1) % member_count);
     if (response.error().code != ECONNREFUSED || attempt_index + 1 == member_count) return response;
@@ -72,6 +81,14 @@ class Transaction {
       comparison.update({{"target", "VALUE"}, {"value", encode_base64(format_head(head))}});
     }
     request_["compare"].push_back(std::move(comparison));
+  }
+
+  // `revision` is the head's mod_revision, or empty if there is no head.
+  void require_head_revision(const std::string& revision) {
+    request_["compare"].push_back({{"key", encode_key(kHeadKey)},
+                                   {"result", "EQUAL"},
+                                   {"target", "MOD"},
+                                   {"mod_revision", revision.empty() ? "0" : revision}});
   }
 
   // `range` holds further fields of etcd's RangeRequest.
@@ -98,10 +115,10 @@ class Transaction {
                    {"range_end", encode_key(format_delta_key(first_kept_version))}});
   }
 
-  Result<Json> commit(EtcdGateway& gateway, uint32_t timeout_factor = 1) const {
-    const Duration timeout = (cluster_.request_timeout * timeout_factor) +
+  [[nodiscard]] Result<Json> commit(uint32_t timeout_factor = 1) const {
+    const Duration timeout = (get_timeout(cluster_) * timeout_factor) +
                              (kTimeoutPerByte * static_cast<int64_t>(upload_size_));
-    return post_to_cluster(cluster_, gateway, "kv/txn", request_, timeout);
+    return post_to_cluster(cluster_, "kv/txn", request_, timeout);
   }
 
  private:
@@ -122,24 +139,16 @@ class Transaction {
 
 EtcdCluster::EtcdCluster(const ClusterConfig& config)
     : key_prefix(fmt::format("/symblock/{:016x}/", config.cluster_id)),
-      credential(config.credential) {
-  for (const EtcdConfig& member : config.etcd_members) {
-    member_urls.push_back(get_client_url(member));
-  }
-}
+      connections(std::make_unique<MemberConnections>(config)) {}
 
-EtcdMapClient::EtcdMapClient(EtcdCluster& cluster, std::stop_token stop_token)
-    : cluster_(cluster),
-      gateway_(std::make_unique<EtcdGateway>(cluster.credential, std::move(stop_token))) {}
-
-EtcdMapClient::~EtcdMapClient() = default;
+EtcdCluster::~EtcdCluster() = default;
 
 AppendOutcome EtcdMapClient::append_delta(MapHead expected, MapHead next, ByteSpan delta) {
   Transaction transaction(cluster_);
   transaction.require_head(expected);
   transaction.put_value(format_delta_key(next.version), compress_value(delta));
   transaction.put_value(kHeadKey, format_head(next));
-  const auto response = transaction.commit(*gateway_);
+  const auto response = transaction.commit();
   if (!response) {
     spdlog::debug("map version {} has an unknown outcome: {}", next.version,
                   response.error().message);
@@ -154,7 +163,7 @@ Result<MapHistory> EtcdMapClient::read_history(MapVersion known_version) {
   transaction.get_value(kHeadKey);
   transaction.get_value(kSnapshotVersionKey);
   transaction.get_value(format_delta_key(known_version + uint64_t{1}), {{"count_only", true}});
-  const auto response = transaction.commit(*gateway_);
+  const auto response = transaction.commit();
   if (!response) return tl::unexpected(response.error());
   const auto head = parse_head(get_range_value(*response, 0));
   if (!head) return tl::unexpected(head.error());
@@ -179,7 +188,7 @@ Result<void> EtcdMapClient::download_history(const std::string& revision, MapVer
   transaction.get_deltas(base_version + uint64_t{1}, history.head.version + uint64_t{1}, range);
   if (needs_snapshot) transaction.get_value(kSnapshotKey, range);
   const uint32_t doublings = std::min(cluster_.download_timeout_count.load(), kMaxTimeoutDoublings);
-  const auto response = transaction.commit(*gateway_, 1U << doublings);
+  const auto response = transaction.commit(1U << doublings);
   if (!response) {
     if (response.error().code == ETIMEDOUT) ++cluster_.download_timeout_count;
     return tl::unexpected(response.error());
@@ -203,31 +212,50 @@ Result<void> EtcdMapClient::download_history(const std::string& revision, MapVer
   return {};
 }
 
+// On a slow disk every attempt may commit after its timeout. So an attempt first looks for the
+// previous one's result, and compacts whatever its own outcome is.
 Result<void> EtcdMapClient::store_snapshot(MapHead head, ByteSpan snapshot,
                                            MapVersion first_kept_version) {
+  const auto check_head = [head](const Json& response) -> Result<Json> {
+    if (has_succeeded(response)) return response;
+    return make_error(ESTALE, "map version {} is no longer the newest", head.version);
+  };
+  Transaction version_read(cluster_);
+  version_read.require_head(head);
+  version_read.get_value(kSnapshotVersionKey);
+  const auto previous = version_read.commit().and_then(check_head);
+  if (!previous) return tl::unexpected(previous.error());
+  if (get_range_value(*previous, 0) == std::to_string(head.version)) return {};
+
   Transaction transaction(cluster_);
   transaction.require_head(head);
-  transaction.get_value(kSnapshotVersionKey);
   transaction.replace_snapshot(head.version, snapshot, first_kept_version);
-  const auto response = transaction.commit(*gateway_);
-  if (!response) return tl::unexpected(response.error());
-  if (!has_succeeded(*response)) {
-    return make_error(ESTALE, "map version {} is no longer the newest", head.version);
-  }
+  const auto response = transaction.commit().and_then(check_head);
   // Reads in progress use later revisions. After a failure, the next snapshot compacts this range.
-  const Json& revision = get_field(*response, "/responses/0/response_range/kvs/0/mod_revision");
-  if (revision.is_null()) return {};
-  const auto compacted = post_to_cluster(cluster_, *gateway_, "kv/compaction",
-                                         {{"revision", revision}}, cluster_.request_timeout);
-  if (!compacted) spdlog::debug("compaction failed: {}", compacted.error().message);
-  return {};
+  if (const std::string revision = get_range_revision(*previous); !revision.empty()) {
+    const auto compacted =
+        post_to_cluster(cluster_, "kv/compaction", {{"revision", revision}}, get_timeout(cluster_));
+    if (!compacted) spdlog::debug("compaction failed: {}", compacted.error().message);
+  }
+  return response.map([](const Json& /*response*/) {});
 }
 
+// etcd may execute a request long after its timeout. Without the comparison, such a reseed would
+// discard the versions that followed its retry.
 Result<void> EtcdMapClient::reseed_history(MapHead head, ByteSpan snapshot) {
+  Transaction head_read(cluster_);
+  head_read.get_value(kHeadKey);
+  const auto previous = head_read.commit();
+  if (!previous) return tl::unexpected(previous.error());
   Transaction transaction(cluster_);
+  transaction.require_head_revision(get_range_revision(*previous));
   transaction.replace_snapshot(head.version, snapshot, uint64_t{UINT32_MAX} + 1);
   transaction.put_value(kHeadKey, format_head(head));
-  return transaction.commit(*gateway_).map([](const Json& /*response*/) {});
+  const auto response = transaction.commit();
+  if (!response) return tl::unexpected(response.error());
+  if (has_succeeded(*response)) return {};
+  return make_error(ESTALE, "the map in etcd changed during the reseed with version {}; retry it",
+                    head.version);
 }
 
 }  // namespace symblock

@@ -9,24 +9,24 @@
 
 #include <atomic>
 #include <cstdint>
-#include <stop_token>
+#include <memory>
 #include <string>
-#include <vector>
 
 #include "config/cluster_config.hpp"
 #include "control/map_database.hpp"
 
 namespace symblock {
 
-class EtcdGateway;
+class MemberConnections;
 
 // What the clients of one process share. Thread-safe.
 struct EtcdCluster {
   explicit EtcdCluster(const ClusterConfig& config);
+  ~EtcdCluster();
 
   const std::string key_prefix;
-  const Credential credential;
-  std::vector<std::string> member_urls;
+  const std::unique_ptr<MemberConnections> connections;
+  // The minimum. MemberConnections::get_timeout lengthens it for slow members.
   Duration request_timeout = std::chrono::milliseconds(300);
   // The member that gets the next request. It advances when a request to that member fails.
   std::atomic<size_t> member_index{0};
@@ -34,11 +34,10 @@ struct EtcdCluster {
   std::atomic<uint32_t> download_timeout_count{0};
 };
 
-// For one thread at a time. MapDatabase describes the operations.
+// Thread-safe. MapDatabase describes the operations.
 class EtcdMapClient {
  public:
-  explicit EtcdMapClient(EtcdCluster& cluster, std::stop_token stop_token = {});
-  ~EtcdMapClient();
+  explicit EtcdMapClient(EtcdCluster& cluster) : cluster_(cluster) {}
 
   AppendOutcome append_delta(MapHead expected, MapHead next, ByteSpan delta);
   Result<MapHistory> read_history(MapVersion known_version);
@@ -51,7 +50,6 @@ class EtcdMapClient {
                                 bool needs_snapshot, MapHistory& history);
 
   EtcdCluster& cluster_;
-  std::unique_ptr<EtcdGateway> gateway_;
 };
 
 }  // namespace symblock

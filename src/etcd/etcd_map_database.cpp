@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "etcd/member_connections.hpp"
+
 namespace symblock {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr size_t kWorkerCount = 4;
 EtcdMapDatabase::EtcdMapDatabase(Reactor& reactor, const ClusterConfig& config)
     : reactor_(reactor), cluster_(config) {
   // Nodes start on different members, so that one unresponsive member does not delay them all.
-  cluster_.member_index = reactor.generate_random() % cluster_.member_urls.size();
+  cluster_.member_index = reactor.generate_random() % config.etcd_members.size();
   for (size_t index = 0; index < kWorkerCount; ++index) {
     workers_.emplace_back([this](const std::stop_token& stop_token) { run_worker(stop_token); });
   }
@@ -22,11 +24,12 @@ EtcdMapDatabase::EtcdMapDatabase(Reactor& reactor, const ClusterConfig& config)
 EtcdMapDatabase::~EtcdMapDatabase() {
   *is_alive_ = false;
   for (std::jthread& worker : workers_) worker.request_stop();
+  cluster_.connections->abort_requests();
 }
 
 void EtcdMapDatabase::run_worker(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "etcd-client");
-  EtcdMapClient client(cluster_, stop_token);
+  EtcdMapClient client(cluster_);
   while (true) {
     std::unique_lock lock(mutex_);
     job_condition_.wait(lock, stop_token, [this] { return !jobs_.empty(); });

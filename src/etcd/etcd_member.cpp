@@ -17,7 +17,8 @@ namespace {
 // A new leader takes 1 to 2 election timeouts, which leaves a takeover half of its 2 s.
 constexpr std::chrono::milliseconds kElectionTimeout{500};
 constexpr std::chrono::milliseconds kHeartbeatInterval{50};
-constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+constexpr Duration kMinRequestTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxRequestTimeout = std::chrono::seconds(8);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 // How long a member with data waits for running members to elect a leader without it.
 constexpr Duration kQuorumTimeout = std::chrono::seconds(5);
@@ -66,6 +67,8 @@ class MemberStarter {
         spdlog::info("starting from the stored data: {}", error.message);
         return make_command("existing", config_.etcd_members);
       }
+      // The other members may be slow rather than down.
+      if (is_late) request_timeout_ = std::min(2 * request_timeout_, kMaxRequestTimeout);
       if (is_late && !std::exchange(has_logged, true)) {
         spdlog::warn(
             "{} has no data and waits for the other members: {}. If a majority has lost its data, "
@@ -88,12 +91,12 @@ class MemberStarter {
 
   Result<Json> post_request(const EtcdConfig& peer, std::string_view method,
                             const Json& request = Json::object()) {
-    return gateway_.post_request(get_client_url(peer), method, request, kRequestTimeout);
+    return gateway_.post_request(get_client_url(peer), method, request, request_timeout_);
   }
 
   // Returns the member list of `peer` if it is part of a quorum.
   Result<Json> list_members(const EtcdConfig& peer) {
-    auto list = post_request(peer, "kv/range", {{"key", encode_base64("/symblock")}})
+    auto list = post_request(peer, "kv/range", make_linearizable_read())
                     .and_then([&](const Json& /*linearizable_read*/) {
                       return post_request(peer, "cluster/member/list");
                     });
@@ -188,6 +191,9 @@ class MemberStarter {
         // The check refuses member changes for 5 s after any member has connected.
         "--strict-reconfig-check=false",
         fmt::format("--max-request-bytes={}", kMaxMapValueSize + (size_t{2} << 20)),
+        // Compaction bounds the size. The quota's alarm would refuse every map change, and the
+        // snapshot that frees the space, until an operator clears it.
+        "--quota-backend-bytes=-1",
         // The default keeps 100,000 deltas in memory.
         "--snapshot-count=1000",
         "--logger=zap",
@@ -198,6 +204,7 @@ class MemberStarter {
   const ClusterConfig& config_;
   const EtcdConfig& member_;
   EtcdGateway gateway_;
+  Duration request_timeout_ = kMinRequestTimeout;
 };
 
 }  // namespace

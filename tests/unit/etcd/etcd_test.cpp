@@ -83,6 +83,32 @@ TEST_F(EtcdTest, SnapshotsCompactOldRevisions) {
   EXPECT_THAT(etcd.post_request(0, "kv/range", old_read).error().message, HasSubstr("compacted"));
 }
 
+TEST_F(EtcdTest, SnapshotCompactsEvenIfItFails) {
+  const Json old_read{{"key", encode_base64(cluster.key_prefix + "head")}, {"revision", "2"}};
+  append_versions(1, 2);
+  ASSERT_TRUE(client.store_snapshot(make_head(2), copy_bytes("first"), 2));
+  append_versions(3, 4);
+  // The reply has no header, which the gateway reports as an error.
+  (void)etcd.post_request(0, "maintenance/alarm",
+                          {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", "1"}});
+  EXPECT_FALSE(client.store_snapshot(make_head(4), copy_bytes("second"), 4));
+  const auto response = etcd.post_request(0, "kv/range", old_read);
+  ASSERT_FALSE(response);
+  EXPECT_THAT(response.error().message, HasSubstr("compacted"));
+}
+
+TEST_F(EtcdTest, RepeatedSnapshotAddsNoRevision) {
+  const auto get_revision = [this] {
+    return get_string_field(etcd.post_request(0, "kv/range", make_linearizable_read()).value(),
+                            "/header/revision");
+  };
+  append_versions(1, 2);
+  ASSERT_TRUE(client.store_snapshot(make_head(2), copy_bytes("snapshot"), 2));
+  const std::string revision = get_revision();
+  EXPECT_TRUE(client.store_snapshot(make_head(2), copy_bytes("snapshot"), 2));
+  EXPECT_EQ(get_revision(), revision);
+}
+
 TEST_F(EtcdTest, StoresValuesOfTheMaximumSize) {
   ByteVector value(kMaxMapValueSize);
   std::ranges::generate(value, [generator = std::mt19937()]() mutable {
@@ -107,6 +133,11 @@ TEST_F(EtcdTest, ReseedReplacesALongerHistory) {
   EXPECT_EQ(append_version(4), AppendOutcome::kCommitted);
 }
 
+TEST_F(EtcdTest, ReseedFillsAnEmptyDatabase) {
+  ASSERT_TRUE(client.reseed_history(make_head(3), copy_bytes("reseeded")));
+  EXPECT_EQ(client.read_history(0).value().snapshot, copy_bytes("reseeded"));
+}
+
 TEST_F(EtcdTest, RefusesAnUnknownFormatVersion) {
   ASSERT_TRUE(etcd.post_request(
       0, "kv/put",
@@ -123,11 +154,13 @@ TEST_F(EtcdTest, RefusesAMalformedDelta) {
   EXPECT_EQ(client.read_history(0).error().code, EBADMSG);
 }
 
-TEST_F(EtcdTest, IgnoresProxyVariables) {
+// Without an EtcdCluster, whose threads would read the environment meanwhile.
+TEST(EtcdGatewayTest, IgnoresProxyVariables) {
+  LocalEtcd etcd(1);
   const EtcdConfig& member = etcd.get_config().etcd_members[0];
-  ASSERT_EQ(setenv("http_proxy", fmt::format("http://{}:2369", member.address).c_str(), 1), 0);
-  EXPECT_TRUE(EtcdMapClient(cluster).read_history(0));
-  unsetenv("http_proxy");
+  ASSERT_EQ(setenv("https_proxy", fmt::format("http://{}:2369", member.address).c_str(), 1), 0);
+  EXPECT_TRUE(etcd.post_request(0, "kv/range", make_linearizable_read()));
+  unsetenv("https_proxy");
 }
 
 TEST_F(EtcdTest, KeepsItsDataAcrossARestart) {

@@ -73,7 +73,7 @@ class LocalEtcd {
   std::string wait_for_member(size_t index) {
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
-      const auto response = post_request(index, "kv/range", {{"key", encode_base64("key")}});
+      const auto response = post_request(index, "kv/range", make_linearizable_read());
       if (response) return get_string_field(*response, "/header/member_id");
       SYMBLOCK_CHECK(std::chrono::steady_clock::now() < deadline);
     }

@@ -40,3 +40,4 @@ runs each). etcd's default election timeout of 1 s would double the election's s
   age of the history, but not its size.
 - Four worker threads take requests from one queue, so a poll that waits for a silent member, or a
   snapshot upload, does not hold up an append.
+- [Slow members](external-specifications.md#timeouts-for-slow-etcd-members) lengthen the timeout.

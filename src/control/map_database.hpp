@@ -32,7 +32,7 @@ struct MapHistory {
 };
 
 // Belongs to one reactor. Every callback runs exactly once, from the event loop and within a
-// bounded time: a request times out after 300 ms and the next one goes to another member. Several
+// bounded time: after a timeout of 300 ms or more, the next request goes to another member. Several
 // requests may be in flight. Destroying the database cancels its callbacks.
 class MapDatabase {
  public:
@@ -51,7 +51,7 @@ class MapDatabase {
   // below `first_kept_version`. Fails with ESTALE for another head.
   virtual void store_snapshot(MapHead head, ByteVector snapshot, MapVersion first_kept_version,
                               Callback callback) = 0;
-  // Atomically and unconditionally sets the head and the snapshot, and discards all deltas.
+  // Atomically sets the head and the snapshot, and discards all deltas, whatever the head was.
   virtual void reseed(MapHead head, ByteVector snapshot, Callback callback) = 0;
 };
 

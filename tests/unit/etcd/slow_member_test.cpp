@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <future>
 #include <random>
 
@@ -93,6 +94,24 @@ TEST_F(SlowMemberTest, DelayedReseedKeepsLaterVersions) {
   proxy.min_held_size = SSIZE_MAX;
   EXPECT_FALSE(delayed_reseed.get());
   EXPECT_EQ(client.read_history(1).value().head.version, 2);
+}
+
+TEST(SlowClusterTest, MemberWithAnEmptyDiskJoins) {
+  LocalEtcd etcd(3);
+  etcd.kill_member(2);
+  etcd.wait_for_member(0);
+  ClusterConfig config = etcd.get_config();
+  std::filesystem::remove_all(config.etcd_members[2].data_directory);
+  std::deque<DelayingProxy> proxies;
+  for (const uint16_t index : {0, 1}) {
+    EtcdConfig& member = config.etcd_members[index];
+    const Endpoint server{member.address, member.client_port};
+    member.client_port = kProxyPort + index;
+    // Above the first timeout of a starting member.
+    proxies.emplace_back(Endpoint{member.address, member.client_port}, server).connect_delay =
+        std::chrono::milliseconds(1100);
+  }
+  EXPECT_TRUE(prepare_etcd_member(config, config.etcd_members[2], false));
 }
 
 }  // namespace

@@ -1,0 +1,82 @@
+# Assumptions about NBD, etcd, io_uring and file systems
+
+## Problem
+
+The simulator replaces etcd, the kernel and the disks with models, so it cannot find a wrong
+assumption about them. The code was therefore read against these sources.
+
+| Subject | Source |
+|---|---|
+| NBD | `doc/proto.md` of NetworkBlockDevice/nbd at `d420410` |
+| etcd | The v3.4 documentation: system limits, API guarantees, maintenance, runtime reconfiguration. The source at `v3.4.23`: `etcdserver/{v3_server,apply,quota}.go`, `embed/serve.go`. |
+| io_uring | liburing 2.3's `io_uring_setup(2)`, `io_uring_enter(2)`, `io_uring_prep_{recv,accept,cancel}(3)`, `io_uring_register_buf_ring(3)`, `io_uring_queue_exit(3)`, and its issue tracker |
+| Files | Debian 12's `fsync(2)`, `open(2)`, `write(2)`, `fallocate(2)`, `rename(2)` |
+
+## Faults that were fixed
+
+| Source says | The code did | Now | Test |
+|---|---|---|---|
+| etcd gives no bound on a request's latency. | It dropped the connection after 300 ms, handshake included. With 400 ms added to the handshake, or to each request, nothing committed in 40 s. | See below. | `SlowMemberTest.CommitsIf*` |
+| The same. | A member without data gave the others 1 s per request, for ever. | After 5 s the timeout doubles, up to 8 s. | `SlowClusterTest.*` |
+| A request that timed out may still execute. | A reseed was unconditional, so a delayed one could discard newer versions. | It compares the head's revision. | `SlowMemberTest.DelayedReseed*` |
+| The same. | A snapshot that committed after its timeout was stored again every second, and never followed by a compaction. | An attempt detects its predecessor, and compacts whatever its outcome. | `EtcdTest.RepeatedSnapshot*`, `EtcdTest.SnapshotCompactsEven*` |
+| At 2 GiB, etcd raises an alarm and refuses puts until an operator clears it. | Reads would have succeeded, so `status` would have shown nothing while no takeover could commit. | The quota is off. | None: it would need 2 GiB. |
+| After `NBD_CMD_DISC` the server must finish outstanding requests. | A multishot receive delivered libnbd's half-close in the same batch, which closed the connection. A write before it failed with `ENOTCONN`. | A paused connection reports the end of the stream after it resumes. | `ConnectionTest.HalfCloseInTheBatch*`, `test_writes_before_a_disconnect_request_*` |
+| `fsync` does not cover a directory's entry in its parent. | Only the last component of a new `data_dir` was synced. | Every new component is. | `DirectorySyncTest.*` |
+
+## Timeouts for slow etcd members
+
+| Option | Result |
+|---|---|
+| A longer timeout, or a separate one for the handshake | Not tried. A paused member accepts TCP connections, so every failover from it would wait that long. |
+| Doubling after each timeout | Not tried. An election or an outage causes timeouts too, and the next request to the dead member would wait longer. |
+| Letting the request continue in the background | Not tried. An eviction could be sent long after its node had recovered. |
+| A background probe on a new connection, and a timeout that follows replies | Chosen. Both slow cases commit, in tests of 1.1 s and 3.9 s. |
+
+The timeout is three times the fastest of the last N + 1 replies from N members, and at least
+300 ms. Silence adds no reply, and one outage delays at most N probes. The probes also keep a
+connection to each member open, which all workers share.
+
+Failover did not become slower. These are the durations of `volume create` right after SIGSTOP to
+one of three members, 12 runs each, on loopback on a busy 32-vCPU VM:
+
+| Paused | Before: median (range) | After |
+|---|---|---|
+| The leader | 683 ms (499 to 934) | 635 ms (480 to 1,077) |
+| A follower | 42 ms (29 to 547) | 28 ms (23 to 559) |
+
+## What agrees
+
+- **NBD.** Magic numbers, flags and option replies; the limits on strings; block sizes; `FUA` on every
+  command; structured replies to every read, errors included; block status and `REQ_ONE`; error values.
+- **etcd.** `--max-request-bytes` exceeds the largest value. A read-only transaction is linearizable
+  unless all its ranges are serializable, and the serializable download names a revision, so a member
+  that is behind or has compacted it returns an error. An append is never resent. etcd reuses
+  compacted space without defragmentation. A member is removed before it is added, while the others
+  have a quorum. No watch or lease is used.
+- **io_uring.** Each multishot operation is restarted when `IORING_CQE_F_MORE` is missing, also after
+  `ENOBUFS`. A socket has one send in flight, and continues a short one. Targets outlive their
+  operations whatever a cancellation returns. `EBUSY` leads to reaping, and `EBADR`, a lost completion,
+  ends the process. Closing a ring waits for nothing, so files first wait for their operations, sockets
+  are shut down, and the buffer ring is unregistered. `io_test` passed three times in an emulated guest
+  with Debian's kernel 6.1.0-61; its files were in memory there, so that run does not cover `O_DIRECT`.
+- **Files.** A replaced file is synced, renamed, and its directory synced. The pool calls `fdatasync`
+  after its direct writes have completed, never retries a failed one, treats a short transfer as an
+  error, and starts each group in a new 4 KiB block. It does not rely on the success or the durability
+  of a hole punch.
+
+## Remaining differences
+
+- NBD requires non-volatile storage after `FLUSH` and `FUA`. That holds only for `write-through`
+  volumes. For the others, two copies in RAM count as saved, which is the product's design.
+- NBD requires that `NO_HOLE` reserves space, and that a write to an allocated block cannot fail with
+  `ENOSPC`. A log needs new space for every write.
+- A client that closes a Unix socket completely after `NBD_CMD_DISC` loses requests that had not
+  started. They were never acknowledged, and running them could break the
+  [order after a reconnection](nbd-write-order.md).
+- A snapshot is stored only while its version is the newest. A map that never stops changing for the
+  duration of one upload would let etcd grow. This was not observed.
+- liburing's tracker reports three kernel faults, none of which was reproduced here. After an overflow
+  of the completion queue, a multishot accept could return an invalid descriptor (1062; the stable
+  kernels have had a fix for that overflow since February 2024). A multishot receive on a Unix socket
+  can miss the end of the stream (1549), and its cancellation can miss it (1375).

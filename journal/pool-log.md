@@ -38,5 +38,3 @@ measured tuning.
 - A shard's capacity is fixed when it is formatted. The format would allow growing it.
 - A damaged metadata slot after the last checkpoint makes the whole shard unusable, and it is rebuilt
   from the other replicas. Skipping the slot could bring back old data.
-- A background rebuild commits blocks before their completion records. If its source is then destroyed
-  while the other replica is down, an unacknowledged write can survive without its record.

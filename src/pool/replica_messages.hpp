@@ -33,9 +33,11 @@ struct ExtentDigest {
   uint64_t digest = 0;
 };
 
-// Followed by the source's version of each differing extent before `next_key`: an ExtentListing and
-// its BlockRuns. If `next_key` is kEndExtentKey, the rest is one RecordHeader for each watermark
-// and for each completion record of the base slice.
+// Followed by the source's version of the group (pool/extent_group.hpp) of each differing extent
+// before `next_key`: an ExtentListing and its BlockRuns per extent. The rest is one RecordHeader
+// for each completion record of those groups. If `next_key` is kEndExtentKey, it has every
+// watermark and completion record of the base slice instead, and a later page than the first also
+// lists the groups of those records.
 struct CompareReply {
   WriteVersion complete_floor = 0;
   ExtentKey next_key;

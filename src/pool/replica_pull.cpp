@@ -2,7 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <map>
+#include <set>
+
 #include "base/test_hooks.hpp"
+#include "pool/extent_group.hpp"
 #include "pool/verified_read.hpp"
 
 namespace symblock::pool {
@@ -18,21 +22,48 @@ constexpr size_t kCompletionsPerAppend = 16384;
 struct Changes {
   std::vector<Operation> removals;
   std::vector<StoredBlock> blocks;  // With the source's slots.
+  std::vector<KeyRange> erased_completion_ranges;
+  std::vector<RecordHeader> completions;
   uint64_t new_block_count = 0;
 
+  // Without `completions`.
   [[nodiscard]] uint64_t count_slots() const {
-    return estimate_slot_count(blocks.size(), removals.size() + kStateOperationCount);
+    return estimate_slot_count(
+        blocks.size(), removals.size() + erased_completion_ranges.size() + kStateOperationCount);
+  }
+
+  void append_changes(const Changes& other) {
+    std::ranges::copy(other.removals, std::back_inserter(removals));
+    std::ranges::copy(other.blocks, std::back_inserter(blocks));
+    std::ranges::copy(other.erased_completion_ranges, std::back_inserter(erased_completion_ranges));
+    std::ranges::copy(other.completions, std::back_inserter(completions));
+    new_block_count += other.new_block_count;
+  }
+
+  Changes take_first_blocks(size_t max_count) {
+    const size_t count = std::min(max_count, blocks.size());
+    const auto end = blocks.begin() + static_cast<ptrdiff_t>(count);
+    Changes first{.blocks = {blocks.begin(), end},
+                  .new_block_count = std::min<uint64_t>(count, new_block_count)};
+    blocks.erase(blocks.begin(), end);
+    new_block_count -= first.new_block_count;
+    return first;
   }
 };
 
 struct ListedExtent {
   ExtentKey key;
-  std::vector<BlockRun> runs;
+  std::span<const BlockRun> runs;
+};
+
+struct ListedGroup {
+  std::map<ExtentKey, std::vector<BlockRun>> runs_by_extent;
+  std::vector<RecordHeader> completions;
 };
 
 struct Page {
   CompareReply header;
-  std::vector<ListedExtent> extents;
+  std::map<ExtentKey, ListedGroup> groups;
   std::vector<RecordHeader> completions;
 
   [[nodiscard]] bool is_last() const { return header.next_key == kEndExtentKey; }
@@ -42,19 +73,25 @@ bool decode_page(ByteSpan input, Page& page) {
   const auto header = consume_value<CompareReply>(input);
   if (!header) return false;
   page = {.header = *header};
-  while (page.extents.size() < header->extent_count) {
+  for (uint64_t index = 0; index < header->extent_count; ++index) {
     const auto listing = consume_value<ExtentListing>(input);
     if (!listing || listing->key.first_block % kBlocksPerExtent != 0) return false;
-    page.extents.push_back({listing->key});
-    while (page.extents.back().runs.size() < listing->run_count) {
+    std::vector<BlockRun>& runs =
+        page.groups[get_group_key(listing->key.get_address(0))].runs_by_extent[listing->key];
+    while (runs.size() < listing->run_count) {
       const auto run = consume_value<BlockRun>(input);
       if (!run || uint32_t{run->first_index} + run->block_count > kBlocksPerExtent) return false;
-      page.extents.back().runs.push_back(*run);
+      runs.push_back(*run);
     }
   }
   auto completions = load_values<RecordHeader>(input);
-  if (completions) page.completions = std::move(*completions);
-  return completions.has_value();
+  if (!completions) return false;
+  page.completions = std::move(*completions);
+  for (const RecordHeader& record : page.completions) {
+    const auto group = page.groups.find(get_group_key({record.volume_id, record.first_block}));
+    if (group != page.groups.end()) group->second.completions.push_back(record);
+  }
+  return true;
 }
 
 class ReplicaPull {
@@ -149,27 +186,83 @@ class ReplicaPull {
   Task<PoolStatus> apply_page(const Page& page, bool is_whole, Changes& changes) {
     const uint64_t max_slot_count =
         store_.get_max_append_slot_count() - estimate_slot_count(0, kCompletionsPerAppend);
-    for (size_t index = 0; is_whole && index < page.extents.size(); ++index) {
-      plan_extent(page.extents[index], page.header.complete_floor, changes);
+    const WriteVersion floor = page.header.complete_floor;
+    for (auto group = page.groups.begin(); is_whole && group != page.groups.end(); ++group) {
+      for (const ListedExtent& extent : list_extents(group->first, group->second)) {
+        plan_extent(extent, floor, changes);
+      }
       is_whole = changes.count_slots() <= max_slot_count;
       if (!is_whole) changes = Changes();
     }
-    // An interrupted write must be committed together with its completion record, which is on the
-    // last page, even if extents that differ only in their tombstones fill the pages in between.
-    const uint64_t batch_slot_count =
-        options_.is_throttled
-            ? kBlocksPerExtent
-            : max_slot_count - estimate_slot_count(kBlocksPerExtent, 2 * kBlocksPerExtent);
-    for (size_t index = 0; !is_whole && index < page.extents.size(); ++index) {
-      plan_extent(page.extents[index], page.header.complete_floor, changes);
-      if (!changes.blocks.empty() || !changes.removals.empty()) is_atomic_ = false;
-      if (changes.count_slots() < batch_slot_count) continue;
-      const PoolStatus status = co_await commit_changes(std::move(changes), nullptr);
+    const std::set<ExtentKey> reverted_keys = list_groups_with_reverted_completions();
+    for (auto group = page.groups.begin(); !is_whole && group != page.groups.end(); ++group) {
+      Changes group_changes;
+      plan_completions(group->first, group->second, reverted_keys, group_changes);
+      for (const ListedExtent& extent : list_extents(group->first, group->second)) {
+        plan_extent(extent, floor, group_changes);
+      }
+      if (!group_changes.blocks.empty() || !group_changes.removals.empty()) is_atomic_ = false;
+      const PoolStatus status =
+          co_await add_group(std::move(group_changes), max_slot_count, changes);
       if (status != PoolStatus::kOk) co_return status;
-      changes = Changes();
     }
     if (!page.is_last()) co_return PoolStatus::kOk;
-    co_return co_await commit_changes(std::move(changes), &page);
+    co_return co_await commit_changes(std::exchange(changes, {}), &page);
+  }
+
+  // Adds `group` to `changes`, and commits full batches of at most `max_slot_count` slots.
+  Task<PoolStatus> add_group(Changes group, uint64_t max_slot_count, Changes& changes) {
+    PoolStatus status = PoolStatus::kOk;
+    if (changes.count_slots() + group.count_slots() > max_slot_count) {
+      status = co_await commit_changes(std::exchange(changes, {}), nullptr);
+    }
+    // Only payloads exceed one append. They come first, and have no effect without their intents.
+    while (status == PoolStatus::kOk && group.count_slots() > max_slot_count &&
+           !group.blocks.empty()) {
+      record_probe("pool.pull_divides_group");
+      status = co_await commit_changes(group.take_first_blocks(kBlocksPerExtent), nullptr);
+      if (!is_complete_) co_return status;
+    }
+    if (status != PoolStatus::kOk) co_return status;
+    changes.append_changes(group);
+    if (!options_.is_throttled || changes.count_slots() < kBlocksPerExtent) co_return status;
+    co_return co_await commit_changes(std::exchange(changes, {}), nullptr);
+  }
+
+  // Returns the group's extents, payloads first, with those that only this replica has.
+  [[nodiscard]] std::vector<ListedExtent> list_extents(const ExtentKey& group_key,
+                                                       const ListedGroup& group) const {
+    std::vector<ListedExtent> extents;
+    for (const auto& [key, runs] : group.runs_by_extent) extents.push_back({key, runs});
+    for (const ExtentKey& key : list_group_extents(replica_, group_key)) {
+      if (!group.runs_by_extent.contains(key)) extents.push_back({key});
+    }
+    std::ranges::stable_partition(extents, [](const ListedExtent& extent) {
+      return is_auxiliary_block(extent.key.first_block) &&
+             !is_control_block(extent.key.first_block);
+    });
+    return extents;
+  }
+
+  [[nodiscard]] std::set<ExtentKey> list_groups_with_reverted_completions() const {
+    std::set<ExtentKey> group_keys;
+    if (!options_.is_reverting) return group_keys;
+    const KeyRange range = context_.get_key_range(options_.base_index);
+    store_.get_index().get_completions().for_each_record(
+        range.first_key, range.last_key, [&](const RecordHeader& header) {
+          group_keys.insert(get_group_key({header.volume_id, header.first_block}));
+        });
+    return group_keys;
+  }
+
+  void plan_completions(const ExtentKey& group_key, const ListedGroup& group,
+                        const std::set<ExtentKey>& reverted_keys, Changes& changes) const {
+    if (!is_rule_enabled("pool.copy_group_completions")) return;
+    if (reverted_keys.contains(group_key)) {
+      const RoutingKey first_key = get_routing_key(group_key.volume_id, group_key.first_block);
+      changes.erased_completion_ranges.push_back({first_key, first_key + kBlocksPerExtent - 1});
+    }
+    changes.completions = list_missing_completions(group.completions);
   }
 
   void plan_extent(const ListedExtent& listed, WriteVersion source_floor, Changes& changes) const {
@@ -248,7 +341,7 @@ class ReplicaPull {
     co_return PoolStatus::kOk;
   }
 
-  // With `last_page`, a complete pass also stores the completion records and the floor.
+  // With `last_page`, a complete pass also stores all completion records and the floor.
   Task<PoolStatus> commit_changes(Changes changes, const Page* last_page) {
     if (!is_current()) co_return PoolStatus::kStale;
     if (changes.new_block_count != 0 && !can_grow(changes.new_block_count)) {
@@ -264,10 +357,14 @@ class ReplicaPull {
     }
     // Concurrent pulls have used space during the fetch.
     if (changes.new_block_count != 0 && !can_grow(0)) co_return PoolStatus::kNoSpace;
-    std::vector<RecordHeader> completions;
     const bool is_final = last_page != nullptr && is_complete_;
-    if (is_final) completions = list_missing_completions(*last_page);
-    std::span<const RecordHeader> rest(completions);
+    if (is_final) {
+      changes.completions = list_missing_completions(last_page->completions);
+      if (options_.is_reverting) {
+        changes.erased_completion_ranges = {context_.get_key_range(options_.base_index)};
+      }
+    }
+    std::span<const RecordHeader> rest(changes.completions);
     for (bool is_first = true; status == PoolStatus::kOk && (is_first || !rest.empty());
          is_first = false) {
       const auto part = rest.first(std::min(rest.size(), kCompletionsPerAppend));
@@ -292,16 +389,16 @@ class ReplicaPull {
       log.append_block(block.base_index, block.address, block.version, data[index]);
     }
     context_.metrics.pool_copied_bytes += data.size() * kBlockSize;
-    if (is_final && options_.is_reverting) {
-      log.append_operation({.type = OperationType::kEraseCompletions},
-                           get_value_bytes(context_.get_key_range(options_.base_index)));
+    for (const KeyRange& range : changes.erased_completion_ranges) {
+      log.append_operation({.type = OperationType::kEraseCompletions}, get_value_bytes(range));
     }
   }
 
-  [[nodiscard]] std::vector<RecordHeader> list_missing_completions(const Page& page) const {
+  [[nodiscard]] std::vector<RecordHeader> list_missing_completions(
+      std::span<const RecordHeader> headers) const {
     const CompletionTable& table = store_.get_index().get_completions();
     std::vector<RecordHeader> missing;
-    for (const RecordHeader& header : page.completions) {
+    for (const RecordHeader& header : headers) {
       if (header.request_id == 0
               ? header.watermark > table.get_watermark(header.session_id)
               : options_.is_reverting || !table.contains(header.session_id, header.request_id)) {

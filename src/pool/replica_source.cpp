@@ -1,6 +1,9 @@
 #include "pool/replica_source.hpp"
 
+#include <set>
+
 #include "base/test_hooks.hpp"
+#include "pool/extent_group.hpp"
 #include "pool/replica_messages.hpp"
 
 namespace symblock::pool {
@@ -18,10 +21,11 @@ void encode_extent(const ExtentKey& key, const Extent* extent, ByteVector& outpu
   append_values<BlockRun>(output, runs);
 }
 
-// Appends up to `max_count` extents, and sets reply.extent_count and reply.next_key.
-void encode_differences(const Replica& replica, const CompareRequest& request,
-                        std::span<const ExtentDigest> digests, size_t max_count,
-                        CompareReply& reply, ByteVector& output) {
+// Returns the keys of up to `max_count` groups, and sets reply.next_key.
+std::set<ExtentKey> list_differing_groups(const Replica& replica, const CompareRequest& request,
+                                          std::span<const ExtentDigest> digests, size_t max_count,
+                                          CompareReply& reply) {
+  std::set<ExtentKey> group_keys;
   const bool lists_absent = (request.flags & kCompareListsAbsent) != 0 || reply.complete_floor != 0;
   auto own = replica.extents.lower_bound(request.first_key);
   auto other = digests.begin();
@@ -29,17 +33,54 @@ void encode_differences(const Replica& replica, const CompareRequest& request,
     const ExtentKey own_key = own == replica.extents.end() ? kEndExtentKey : own->first;
     const ExtentKey other_key = other == digests.end() ? kEndExtentKey : other->key;
     reply.next_key = std::min({own_key, other_key, request.end_key});
-    if (reply.next_key == request.end_key) return;
+    if (reply.next_key == request.end_key) return group_keys;
     const Extent* extent = own_key == reply.next_key ? &(own++)->second : nullptr;
     const ExtentDigest* digest = other_key == reply.next_key ? &*other++ : nullptr;
     if (extent == nullptr ? !lists_absent
                           : digest != nullptr && digest->digest == extent->get_digest()) {
       continue;
     }
-    if (reply.extent_count == max_count) return;
-    encode_extent(reply.next_key, extent, output);
-    ++reply.extent_count;
+    const ExtentKey group_key = get_group_key(reply.next_key.get_address(0));
+    if (group_keys.size() == max_count && !group_keys.contains(group_key)) return group_keys;
+    group_keys.insert(group_key);
   }
+}
+
+ByteVector encode_reply(ShardContext& context, const CompareRequest& request,
+                        std::span<const ExtentDigest> digests) {
+  PoolIndex& index = context.store.get_index();
+  Replica& replica = index.get_replica(request.base_index);
+  index.sweep_replica(replica, false);
+  CompareReply reply{.complete_floor = replica.state.complete_floor};
+  std::set<ExtentKey> group_keys;
+  if ((request.flags & kCompareDigestOnly) == 0) {
+    group_keys = list_differing_groups(replica, request, digests,
+                                       context.options.max_compared_extent_count, reply);
+  } else if (request.digest == replica.digest) {
+    reply.next_key = kEndExtentKey;
+  }
+  const bool is_last = reply.next_key == kEndExtentKey;
+  ByteVector completions;
+  const KeyRange range = context.get_key_range(request.base_index);
+  index.get_completions().for_each_record(
+      range.first_key, range.last_key, [&](const RecordHeader& header) {
+        const ExtentKey group_key = get_group_key({header.volume_id, header.first_block});
+        // The write may have arrived after an earlier page compared its group.
+        if (is_last && header.request_id != 0 && request.first_key != ExtentKey()) {
+          group_keys.insert(group_key);
+        }
+        if (is_last || group_keys.contains(group_key)) append_value(completions, header);
+      });
+  ByteVector output(sizeof reply);
+  for (const ExtentKey& group_key : group_keys) {
+    for (const ExtentKey& key : list_group_extents(replica, group_key)) {
+      encode_extent(key, replica.find_extent(key), output);
+      ++reply.extent_count;
+    }
+  }
+  append_values<std::byte>(output, completions);
+  store_value(output.data(), reply);
+  return output;
 }
 
 Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareRequest request,
@@ -52,22 +93,7 @@ Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareReque
       co_return;
     }
   }
-  PoolIndex& index = context.store.get_index();
-  Replica& replica = index.get_replica(request.base_index);
-  index.sweep_replica(replica, false);
-  CompareReply reply{.complete_floor = replica.state.complete_floor};
-  ByteVector output(sizeof reply);
-  if ((request.flags & kCompareDigestOnly) == 0) {
-    encode_differences(replica, request, digests, context.options.max_compared_extent_count, reply,
-                       output);
-  } else if (request.digest == replica.digest) {
-    reply.next_key = kEndExtentKey;
-  }
-  if (reply.next_key == kEndExtentKey) {
-    context.encode_completions(context.get_key_range(request.base_index), output);
-  }
-  store_value(output.data(), reply);
-  context.send_reply(origin, PoolStatus::kOk, output);
+  context.send_reply(origin, PoolStatus::kOk, encode_reply(context, request, digests));
 }
 
 FetchOutcome get_failed_outcome(PoolIndex& index, const StoredBlock& block) {

@@ -19,6 +19,8 @@ interleavings of the real code would add, and how to fix each finding.
 | 1 in 8,000 | An acknowledged write was lost | See below. | |
 | 1 in 12,000 | A block was partly zeros | A replica copied an interrupted write page by page, and was left with an intent but not its payload. | The pages are committed together. |
 | 1 in 5,000 | Two slices never got a mirror | Records of a broken copy stream filled the target's cache. Only the next copy cleared them, and that waited for room. | A home whose copy cannot start clears the target. |
+| 1 in 50,000 | An acknowledged write was overwritten after a loss had been accepted | A duplicate from before the loss arrived late, and its completion record was gone. | Writes older than the accepted loss are refused. |
+| Scripted | A repeated write; zeros in intact blocks | See "Half of a write in an unfinished copy". | |
 | 1 in 2,000 | 1,800 map versions on an idle cluster | Count balancing separated the pieces of a merge. | In the balancer. |
 
 Splits and merges had never run before. Their own logic had no fault; the two lock bugs needed them.
@@ -41,12 +43,28 @@ acknowledged as a duplicate. A read could have seen the write and later missed i
 The price is an `EIO` that an operator must accept, although the retained replica has every write
 that was acknowledged by both.
 
+## Half of a write in an unfinished copy
+
+A rebuild committed batches in block order, and the completion records last. If its source held an
+interrupted write and was then destroyed, the merge kept data without its completion record, or an
+intent without its payload. No random seed found this in 100,000, since their copies are small.
+
+| Option | Result |
+|---|---|
+| Declare a loss when the source of a copy is destroyed | Not built. The retained replica has every acknowledged write. |
+| Keep copied blocks provisional until the last commit | Not built. It needs a flag per block in the log and the index. |
+| Copy the newest write of each slice atomically | Not built. A restarted replica does not know where that write begins. |
+| Copy an extent with its auxiliary extents and completion records | Chosen. Every dependency of an uncommitted record lies within that group. |
+
+Independently, a payload block that the pool lacks now declares a loss. The first attempt still
+returned zeros, because the read had cached the absent block as a clean one.
+
 ## Wrong tests
 
 - "One fault never stalls I/O" ran with background delays above the failure timeout, which were a
   second fault. Those seeds now have short delays.
-- Two seeds in 5,000 filled the 16 MiB pool, and `ENOSPC` was correct. The smallest pool is now
-  24 MiB, and the workload's range is narrower.
+- Two seeds in 5,000 filled the 16 MiB pool, and `ENOSPC` was correct. The workload's range now
+  follows the pool's size.
 - Nine of 53 scripts failed or did not need their rule, because a held stream also carried the
   confirmation, or the failure detector acted first. A script that passes without its rule tests nothing.
 
@@ -55,3 +73,11 @@ that was acknowledged by both.
 The profile is flat: 26% in the kernel, mostly page faults, about 15% in the allocator, and no
 function above 5%. Running up to 32 seeds per process cut the kernel's share from 28% to 17% of the
 CPU time, which is about 0.18 s per seed.
+
+| Allocator, on a busy machine | CPU time of the same seeds |
+|---|---|
+| glibc | 100% |
+| glibc with huge pages and a larger thread cache | 95% |
+| tcmalloc | 96% |
+| jemalloc | 67% |
+| jemalloc with huge pages, never returning memory | 57% |

@@ -65,7 +65,7 @@ std::optional<SliceHome::BlockView> SliceHome::find_committed_block(const Reques
   const auto index = static_cast<uint32_t>(block_index - fetch.first_block);
   if (!fetch.valid_blocks.test(index)) return std::nullopt;
   const auto bitmap = load_value<BlockBitmap>(fetch.reply.data());
-  if (!bitmap.test(index)) return BlockView{kZeroBlock, get_zero_checksum()};
+  if (!bitmap.test(index)) return BlockView{kZeroBlock, get_zero_checksum(), false};
   const RecordView blocks{{.block_count = count_bits_below(bitmap, fetch.block_count)},
                           fetch.reply.data() + sizeof bitmap};
   const uint32_t position = count_bits_below(bitmap, index);
@@ -76,7 +76,7 @@ std::optional<SliceHome::BlockView> SliceHome::find_newest_block(const Request& 
                                                                  uint64_t block_index) {
   const LogRecord* record = find_logged_record(request.header.volume_id, block_index, 1);
   if (record == nullptr) return find_committed_block(request, block_index);
-  if (record->header.is_deletion()) return BlockView{kZeroBlock, get_zero_checksum()};
+  if (record->header.is_deletion()) return BlockView{kZeroBlock, get_zero_checksum(), false};
   const auto index = static_cast<ptrdiff_t>(block_index - record->header.first_block);
   return view_slot(*std::next(record->slots.begin(), index));
 }
@@ -170,7 +170,9 @@ void SliceHome::finish_fetch(Request& request, PoolStatus status, ByteSpan body)
   if (status == PoolStatus::kOk && is_complete_reply(request, body)) {
     fetch.state = Fetch::State::kDone;
     fetch.reply.assign(body.begin(), body.end());
-    if (request.header.operation == IoOperation::kRead) cache_fetched_blocks(request);
+    if (request.header.operation == IoOperation::kRead && !request.is_part()) {
+      cache_fetched_blocks(request);
+    }
   } else {
     fetch.state = Fetch::State::kNone;
     is_pool_backing_off_ = true;

@@ -98,7 +98,8 @@ IoStatus SliceHome::check_access(const Request& request) const {
                             context_.get_map().get_slice(anchor_key).epoch <= request.map_version &&
                             context_.router.is_connected(request.reply);
     // A loss in the pool ends an intent without a new epoch.
-    if (get_intent_fate(context_.get_map(), request.get_intent_id()) != IntentFate::kCompletes) {
+    if (get_intent_fate(context_.get_map(), request.get_intent_id()) != IntentFate::kCompletes &&
+        is_rule_enabled("refuse_lost_parts")) {
       return IoStatus::kRetry;
     }
     if (!is_current && is_rule_enabled("refuse_stale_parts")) return IoStatus::kRetry;
@@ -112,6 +113,7 @@ IoStatus SliceHome::check_access(const Request& request) const {
   if (volume == nullptr) return IoStatus::kNoVolume;
   if (header.offset + header.length > volume->size) return IoStatus::kOutOfRange;
   if (request.is_read_only() && !is_within_slice) return IoStatus::kRetry;
+  if (RequestRouter::is_write_before_loss(request, *volume)) return IoStatus::kRetry;
   const MapVersion loss_version =
       std::max(pool_loss_version_, volume->is_write_through ? 0 : slice_.loss_version);
   if (loss_version > volume->accepted_loss_version && is_rule_enabled("fail_lost_ranges")) {
@@ -153,6 +155,10 @@ SliceHome::Outcome SliceHome::try_read(Request& request) {
   uint32_t last_missing = 0;
   for (uint32_t index = 0; index < request.block_count; ++index) {
     if (const auto block = find_committed_block(request, request.first_block + index)) {
+      // Unlike a data block, a payload block that was never written does not stand for zeros.
+      if (request.is_part() && !block->is_stored && is_rule_enabled("require_payload")) {
+        return finish(request, IoStatus::kDataLost);
+      }
       blocks.push_back(*block);
       continue;
     }

@@ -107,7 +107,8 @@ void SliceHome::check_copy_progress() {
     syncing_.state = FollowerState::kIdle;
     copy_blocks_.clear();
     context_.sync_scheduler.enqueue(*this);
-  } else if (copy_stall_tick_count_ % kAbortTickCount == 0) {
+  } else if (copy_stall_tick_count_ % kAbortTickCount == 0 &&
+             is_rule_enabled("clear_stalled_copy")) {
     // What a broken stream left on the copy may be what keeps its window closed.
     if (Channel* channel = syncing_.link->get_channel()) {
       channel->send(MessageType::kSyncBegin, SyncHeader{slice_.first_key});

@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/pool_placement.hpp"
 
 namespace symblock {
 
@@ -94,6 +95,7 @@ bool Intent::take_step() {
 
 bool Intent::store_payload() {
   const IntentId& id = value_.id;
+  if (!is_rule_enabled("store_payload")) position_ = get_payload_size();
   const uint32_t size = std::min(get_payload_size() - position_, kExtentSize);
   const uint32_t block_count = size == 0 ? 1 : count_touched_blocks(0, size);
   if (!home_.has_space(block_count)) {
@@ -130,6 +132,13 @@ bool Intent::store_payload() {
 bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phase) {
   if (attempt_) {
     const ShardContext& context = home_.context_;
+    if (operation == PartOperation::kReadPayload && attempt_->status == IoStatus::kDataLost) {
+      // Some parts may have been written, so the intent can neither complete nor be undone.
+      record_probe("controller.payload_missing");
+      context.control.propose(
+          make_pool_loss_transition(attempt_->key, home_.slice_.epoch, value_.id.map_version));
+      attempt_->status = std::nullopt;
+    }
     if (attempt_->status == IoStatus::kOk &&
         (operation != PartOperation::kReadPayload || append_loaded_payload(*attempt_))) {
       position_ += attempt_->length;

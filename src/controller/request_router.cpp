@@ -186,6 +186,11 @@ void RequestRouter::forward(Request& request) {
     finish(request, status);
     return;
   }
+  if (const auto* volume = find_volume(request.header.volume_id);
+      volume != nullptr && is_write_before_loss(request, *volume)) {
+    finish(request, IoStatus::kRetry);
+    return;
+  }
   PeerLink& link = context_.get_peer_link(home->shard);
   ++request.header.hop_count;
   const auto relay_reply = [this, target = request.reply](IoStatus status, ByteSpan body) {

@@ -50,6 +50,12 @@ class RequestRouter {
     return access_.check_request(request.header.session_id, request.header.volume_id,
                                  !request.is_read_only(), request.map_version);
   }
+  // A loss destroys completion records, so such a write may be a duplicate that nothing recognizes.
+  [[nodiscard]] static bool is_write_before_loss(const Request& request,
+                                                 const VolumeEntry& volume) {
+    return request.map_version < volume.accepted_loss_version && !request.is_read_only() &&
+           is_rule_enabled("refuse_before_loss");
+  }
   [[nodiscard]] size_t get_held_bytes(const Channel& channel) const;
   [[nodiscard]] bool is_connected(const ReplyTarget& target) const {
     return requesters_.contains(target.channel_id);

@@ -119,6 +119,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   struct BlockView {
     ByteSpan data;
     uint32_t checksum = 0;
+    bool is_stored = true;  // Otherwise it was never written or is deleted, and `data` is zeros.
   };
 
   void schedule();

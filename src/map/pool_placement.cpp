@@ -365,6 +365,18 @@ Transition make_sole_replica_transition(RoutingKey key) {
   };
 }
 
+Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t write_map_version) {
+  return [=](MapEditor& editor) -> Result<void> {
+    const ClusterMap& map = editor.get_map();
+    if (map.get_slice(key).epoch != epoch ||
+        map.get_base_slice(key).pool_loss_version > write_map_version) {
+      return make_error(ESTALE, "the slice of key {:016x} has changed since epoch {}", key, epoch);
+    }
+    editor.edit_pool_placement(map.get_base_index(key)).pool_loss_version = map.version;
+    return {};
+  };
+}
+
 Transition make_caught_up_transition(ShardId shard, std::vector<CaughtUpReplica> replicas) {
   return [shard, replicas = std::move(replicas)](MapEditor& editor) -> Result<void> {
     const ClusterMap& map = editor.get_map();

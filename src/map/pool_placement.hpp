@@ -42,6 +42,10 @@ bool needs_sole_replica_mark(const BaseSlice& base);
 // Fails while a second replica is catching up, which the home then waits for.
 Transition make_sole_replica_transition(RoutingKey key);
 
+// The home of `key` at `epoch` has found that data written at `write_map_version` is missing.
+// Declares its base slice lost, unless the slice has changed or a later loss covers that data.
+Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t write_map_version);
+
 // Each returns null if there is no such replica.
 const PoolReplica* find_pool_replica(const BaseSlice& base, ShardId shard);
 // While no replica is in sync, this one merges the others and then becomes in sync.

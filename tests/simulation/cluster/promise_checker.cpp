@@ -111,9 +111,15 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
   for (size_t index = 0; index < map.base_slices.size(); ++index) {
     const BaseSlice& base = *map.base_slices[index];
     Incarnations& holders = pool_holders_[index];
-    if (map.version > 1 && has_sole_replica_mark(*maps_[map.version - 2], map, index))
+    if (map.version > 1 && has_sole_replica_mark(*maps_[map.version - 2], map, index)) {
       sole_replica_bases_.insert(index);
-    if (base.pool_loss_version == map.version) {
+      if (count_pool_replicas(base, ReplicaState::kInSync) > 1) {
+        environment_.report_failure(
+            "false mark: version {} marks a sole replica of base slice {}, which has two in sync",
+            map.version, index);
+      }
+    }
+    if (base.pool_loss_version == map.version && !damaged_bases_.contains(index)) {
       record_probe("simulation.pool_loss");
       if (count_destroyed(holders) < (sole_replica_bases_.contains(index) ? 1 : 2)) {
         environment_.report_failure(

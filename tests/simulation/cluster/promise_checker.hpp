@@ -52,6 +52,8 @@ class PromiseChecker {
   size_t begin_session_close(SessionId session_id);
   void end_session_close(size_t history_index);
   void begin_volume_deletion(VolumeId volume_id) { deleted_volumes_.insert(volume_id); }
+  // For a script that removes stored data of the base slice of `key` without destroying a disk.
+  void allow_pool_loss(RoutingKey key) { damaged_bases_.insert(get_map()->get_base_index(key)); }
 
   // Reports the first violation of linearizability, atomicity or exactly-once.
   void check_history();
@@ -85,6 +87,7 @@ class PromiseChecker {
   std::vector<Incarnations> pool_holders_;
   // The base slices in which a home has since loaded its state from a single replica.
   std::set<size_t> sole_replica_bases_;
+  std::set<size_t> damaged_bases_;
 
   history::History history_;
   history::EventTime event_time_ = 0;

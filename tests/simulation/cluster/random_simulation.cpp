@@ -23,7 +23,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   if (options.controller_count <= 4 && random.draw_chance(0.04)) {
     options.shard_cache_size = size_t{20} << 20;
   }
-  options.disk_size = random.draw_value<uint64_t>({24, 64}) << 20;
+  options.disk_size = random.draw_value<uint64_t>({16, 24, 64}) << 20;
   if (options.shard_cache_size > kMinPoolShardCapacity) options.disk_size = uint64_t{128} << 20;
 
   options.control.base_slice_count = 2U << random.draw_value({0, 1, 1, 2, 2, 3, 4});
@@ -81,6 +81,7 @@ void run_simulation(SimulatedCluster& cluster, bool has_faults) {
   NetworkOptions& network = cluster.get_network().get_options();
   network.max_delay = random.draw_value<Duration>({50us, 300us, 2ms});
   network.cut_probability = random.draw_value({0.0, 0.05, 0.3});
+  network.does_reset_drop_held_input = false;
   network.socket_buffer_size = random.draw_value<size_t>({32, 256, 4096}) << 10;
   if (options.shard_cache_size > kExtentSize) network.socket_buffer_size *= 8;
   spdlog::info("{} controllers with {} KiB per shard, {} pool nodes, {} base slices",

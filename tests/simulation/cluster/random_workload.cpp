@@ -23,6 +23,13 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster)
   schedule_next_request();
 }
 
+// Small enough that the written blocks never fill the pool.
+uint64_t RandomWorkload::draw_cold_radius() {
+  const uint64_t disk_size = cluster_.get_environment().options.disk_size;
+  if (disk_size <= kMinPoolShardCapacity) return random_.draw_logarithmic(8U, 24U);
+  return random_.draw_logarithmic(8U, disk_size < 2 * kMinPoolShardCapacity ? 80U : 127U);
+}
+
 WritePolicy RandomWorkload::draw_policy() {
   return random_.draw_chance(write_through_probability_) ? WritePolicy::kWriteThrough
                                                          : WritePolicy::kWriteBack;

@@ -35,6 +35,7 @@ class RandomWorkload {
   void submit_follow_up(const Volume& volume, const HostRequest& request);
   RequestType draw_type();
   Range draw_range(RequestType type, const Volume& volume);
+  uint64_t draw_cold_radius();
   WritePolicy draw_policy();
   void create_replacement(size_t volume_index);
 
@@ -48,8 +49,7 @@ class RandomWorkload {
   uint32_t max_block_count_;
   // Requests start within this many blocks of a boundary between extents.
   const uint64_t hot_radius_ = random_.draw_logarithmic(1U, 6U);
-  // Small enough that the written blocks never fill the smallest pool.
-  const uint64_t cold_radius_ = random_.draw_logarithmic(8U, 80U);
+  const uint64_t cold_radius_ = draw_cold_radius();
   const double cold_probability_ = random_.draw_value({0.0, 0.1, 0.3, 0.7});
   const double write_probability_ = random_.draw_value({0.3, 0.5, 0.8});
   const double trim_probability_ = random_.draw_value({0.0, 0.02, 0.15});

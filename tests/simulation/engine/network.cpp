@@ -295,8 +295,9 @@ void Network::enqueue_end(const SocketPointer& receiver, int error, bool loses_s
   if (error != 0 && receiver->peer->machine->is_powered) receiver->is_reset = true;
   if (receiver->has_input_end) return schedule_delivery(receiver);
   if (loses_suffix) {
+    const bool loses_all = receiver->is_held && options_.does_reset_drop_held_input;
     size_t kept_size =
-        receiver->is_held ? 0 : world_.get_random().draw_between(size_t{0}, receiver->input_size);
+        loses_all ? 0 : world_.get_random().draw_between(size_t{0}, receiver->input_size);
     receiver->input_size = kept_size;
     for (Segment& segment : receiver->input) {
       const size_t size = std::min(kept_size, segment.bytes.size() - segment.delivered_size);

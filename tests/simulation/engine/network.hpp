@@ -14,6 +14,8 @@
 namespace symblock::simulation {
 
 struct NetworkOptions {
+  // For scripts. Otherwise a held stream that is reset loses a random suffix, like any other.
+  bool does_reset_drop_held_input = true;
   Duration min_delay = std::chrono::microseconds(10);
   Duration max_delay = std::chrono::microseconds(200);
   // Of each send. Later data of the same stream waits behind it.
@@ -62,7 +64,7 @@ class Network {
   [[nodiscard]] std::vector<StreamInfo> list_streams() const;
   // A held stream delivers nothing, also after its sender has closed it or died.
   void set_held(StreamId id, bool is_held);
-  // Each direction loses a random suffix, or all if it is held. Both ends then get ECONNRESET.
+  // Each direction loses a random suffix. Both ends then get ECONNRESET.
   void reset_connection(StreamId id);
   // `observer` sees the bytes of every stream when they are sent, and may hold the stream.
   void set_send_observer(SendObserver observer) { send_observer_ = std::move(observer); }

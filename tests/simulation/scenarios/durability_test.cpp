@@ -176,7 +176,7 @@ TEST(Durability, WriteThatSpansSlicesPassesTheLockOfALostIntent) {
     scenario.restore_volume(scenario.volume);
     scenario.finish();
   };
-  run_scenario("pass_lost_locks", script, options);
+  run_scenario("pass_lost_locks", script, options, RuleKind::kLiveness);
 }
 
 }  // namespace

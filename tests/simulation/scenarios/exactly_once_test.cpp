@@ -3,7 +3,9 @@
 
 #include <cerrno>
 
+#include "base/test_hooks.hpp"
 #include "controller/peer_messages.hpp"
+#include "map/pool_placement.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -40,6 +42,26 @@ TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
     scenario.get_network().unblock("host-1", scenario.get_home().get_host());
     scenario.wait_for(write);
     scenario.write(0);
+    scenario.release_trap(trap);
+    scenario.finish();
+  });
+}
+
+TEST(ExactlyOnce, DuplicateFromBeforeALossIsRefusedOnceTheLossIsAccepted) {
+  run_scenario("refuse_before_loss", [](Scenario& scenario) {
+    const std::array holders{&scenario.get_home(), &scenario.get_mirror()};
+    scenario.get_network().block("host-1", scenario.get_mirror().get_host());
+    RequestPointer write;
+    FrameTrap& trap = trap_forwarded_write(scenario, write);
+    for (const SimulatedNode* holder : holders) {
+      scenario.get_network().unblock("host-1", holder->get_host());
+    }
+    scenario.wait_for(write);
+    for (SimulatedNode* holder : holders) scenario.destroy_node(*holder);
+    scenario.start_all();
+    scenario.wait_for(scenario.submit(1, kRead), EIO);
+    scenario.accept_loss(scenario.volume);
+    scenario.write(1);
     scenario.release_trap(trap);
     scenario.finish();
   });
@@ -144,18 +166,20 @@ TEST(SpanningWrite, CompletesBeforeTheCloseOfItsSessionReturns) {
     scenario.wait_for_trap(trap);
     scenario.restart_host(0);
     scenario.run_for(3 * kShortDelay);
-    if (scenario.get_host(0).is_ready()) scenario.write(0, kNextBlock);
+    const bool was_closed_early = scenario.get_host(0).is_ready();
+    if (was_closed_early) scenario.write(0, kNextBlock);
     scenario.release_trap(trap);
     scenario.wait_for_hosts();
     scenario.read(1, kBlock);
     scenario.read(1, kNextBlock);
     scenario.write(0, kNextBlock);
     scenario.finish();
+    Scenario::require(!was_closed_early, "that the close waits for the intent");
   });
 }
 
 TEST(SpanningWrite, DelayedPartOfAReplacedCoordinatorIsRefused) {
-  run_scenario("refuse_stale_parts", [](Scenario& scenario) {
+  const auto script = [](Scenario& scenario) {
     FrameTrap& trap =
         scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
     const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
@@ -168,7 +192,8 @@ TEST(SpanningWrite, DelayedPartOfAReplacedCoordinatorIsRefused) {
     scenario.run_for(kShortDelay);
     scenario.wait_for(write);
     scenario.finish();
-  });
+  };
+  run_scenario("refuse_stale_parts", script, make_scenario_options(), RuleKind::kLiveness);
 }
 
 TEST(SpanningWrite, ResumedIntentDoesNotRewriteAnUnlockedPart) {
@@ -184,6 +209,54 @@ TEST(SpanningWrite, ResumedIntentDoesNotRewriteAnUnlockedPart) {
     scenario.run_for(kShortDelay);
     scenario.destroy_node(coordinator);
     scenario.restart_host(0);
+    scenario.finish();
+  });
+}
+
+TEST(SpanningWrite, DelayedPartOfAnIntentThatThePoolLostIsRefused) {
+  const auto script = [](Scenario& scenario) {
+    // Without mirrors the held stream carries only the part, and no slice gets a new epoch.
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    FrameTrap& trap =
+        scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    for (const size_t index : {0, 1}) scenario.destroy_node(scenario.get_replica(index));
+    scenario.start_all();
+    scenario.wait_for(write, EIO);
+    scenario.restore_volume(scenario.volume);
+    const RequestPointer rewrite = scenario.submit(1, kWrite, kNextBlock);
+    scenario.wait_for(rewrite);
+    scenario.release_trap(trap);
+    scenario.run_for(kShortDelay);
+    const RequestPointer read = scenario.submit(1, kRead, kNextBlock);
+    scenario.wait_for(read);
+    // The history checker lets a failed write take effect at any time.
+    if (read->data != rewrite->data) throw SimulationFailure("a lost write replaced a later one");
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.finish();
+  };
+  run_scenario("refuse_lost_parts", script);
+}
+
+TEST(SpanningWrite, MissingPayloadIsALossInsteadOfZeros) {
+  run_scenario("require_payload", [](Scenario& scenario) {
+    scenario.write(0, kNextBlock);
+    scenario.get_checker().allow_pool_loss(scenario.get_key());
+    FrameTrap& trap =
+        scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
+    const std::string_view rule = std::exchange(test_hooks.disabled_rule, "store_payload");
+    scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    test_hooks.disabled_rule = rule;
+    scenario.destroy_node(scenario.get_home());
+    scenario.wait_for_requests();
+    scenario.submit(1, kRead, kNextBlock);
+    scenario.wait_for_requests();
+    scenario.check_history();
+    scenario.wait_for(scenario.submit(1, kRead), EIO);
+    scenario.start_all();
+    scenario.restore_volume(scenario.volume);
     scenario.finish();
   });
 }

@@ -211,7 +211,7 @@ TEST(Pool, LostRangeRefusesWritesAndCachedReads) {
 TEST(Pool, InterruptedWriteThatANewHomeHasShownDoesNotVanishSilently) {
   const auto script = [](Scenario& scenario) {
     scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
-    scenario.write(0);
+    scenario.write(0, kBlock - 1, 2);
     SimulatedNode& failed = scenario.get_replica(0);
     SimulatedNode& survivor = scenario.get_replica(1);
     failed.get_process().set_paused(true);
@@ -228,6 +228,9 @@ TEST(Pool, InterruptedWriteThatANewHomeHasShownDoesNotVanishSilently) {
     scenario.submit(1, kRead);
     scenario.wait_for_requests();
     scenario.check_history();
+    // Only the interrupted write is gone.
+    scenario.accept_loss(scenario.volume);
+    scenario.read(1, kBlock - 1);
   };
   run_scenario("pool.mark_sole_replica", script, make_two_replica_options());
 }

@@ -235,8 +235,13 @@ void Scenario::finish() {
   run_for(kShortDelay);
   read_back(volume);
   check_history();
-  require(std::ranges::count(summarize_health(*get_map()).lost_volumes, volume.id) == 0,
-          "that the volume has no lost range");
+  // A lost slice also covers the volumes that use_new_volume has left unused.
+  for (const VolumeId id : summarize_health(*get_map()).lost_volumes) {
+    require(id != volume.id && get_checker().list_written_blocks(id).empty(),
+            fmt::format("that volume {} has no lost range", id));
+    accept_loss(Volume(*get_map()->find_volume(id)));
+  }
+  require(summarize_health(*get_map()).health == Health::kOk, "a healthy cluster");
 }
 
 void Scenario::require(bool condition, std::string_view description) {
@@ -259,7 +264,7 @@ std::string run_script(const std::function<void(Scenario&)>& script, ClusterOpti
 }
 
 void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& script,
-                  const ClusterOptions& options) {
+                  const ClusterOptions& options, RuleKind rule_kind) {
   for (uint64_t seed = 1; seed <= get_seed_count(); ++seed) {
     ASSERT_EQ(run_script(script, options, seed, {}), "") << "seed " << seed;
   }
@@ -267,10 +272,8 @@ void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& s
   std::string failure;
   for (uint64_t seed = 1; seed <= kMaxSeedCountWithoutRule; ++seed) {
     failure = run_script(script, options, seed, rule);
-    const bool is_inconclusive =
-        failure.starts_with("script") ||
-        (failure.starts_with("timeout") && !failure.starts_with("timeout: the pending requests"));
-    if (!failure.empty() && !is_inconclusive) return;
+    if (failure.empty() || failure.starts_with("script")) continue;
+    if (failure.starts_with("timeout") == (rule_kind == RuleKind::kLiveness)) return;
   }
   ADD_FAILURE() << "no promise was broken without the rule " << rule << ". " << failure;
 }

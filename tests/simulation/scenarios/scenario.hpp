@@ -103,9 +103,16 @@ class Scenario : public SimulatedCluster {
 std::string run_script(const std::function<void(Scenario&)>& script, ClusterOptions options,
                        uint64_t seed, std::string_view disabled_rule = {});
 
-// Expects that `script` keeps the promises with several seeds. If `rule` is not empty, also expects
-// a wrong answer, a false loss or a request that never completes once that rule is disabled.
+// What a script must show once its rule is disabled.
+enum class RuleKind : uint8_t {
+  kSafety,    // A wrong answer or a false loss.
+  kLiveness,  // A timeout.
+};
+
+// Expects that `script` keeps the promises with several seeds and, if `rule` is not empty, that it
+// fails once that rule is disabled.
 void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& script,
-                  const ClusterOptions& options = make_scenario_options());
+                  const ClusterOptions& options = make_scenario_options(),
+                  RuleKind rule_kind = RuleKind::kSafety);
 
 }  // namespace symblock::simulation

@@ -196,7 +196,7 @@ TEST(SliceChange, LockThatGrowsAfterAMergeIsDeletedFromThePool) {
     scenario.empty_caches();
     scenario.finish();
   };
-  run_scenario("expose_replaced_lock", script, options);
+  run_scenario("expose_replaced_lock", script, options, RuleKind::kLiveness);
 }
 
 }  // namespace

@@ -22,6 +22,23 @@ void promote_copy(Scenario& scenario, const SimulatedNode& target) {
   scenario.wait_for_home(target);
 }
 
+// Resets the connection once `target` has the whole copy. Returns the trap of the next connection.
+FrameTrap& break_copy_stream(Scenario& scenario, SimulatedNode& target) {
+  const std::string home = scenario.get_home().get_host();
+  FrameTrap& copy_end = scenario.add_trap(match_frames(MessageType::kSyncEnd));
+  scenario.start_copy(target);
+  scenario.wait_for_trap(copy_end);
+  FrameTrap& acknowledgement =
+      scenario.add_trap(match_frames(MessageType::kMirrorAck, target.get_host(), home));
+  scenario.release_trap(copy_end);
+  scenario.wait_for_trap(acknowledgement);
+  FrameTrap& reconnection =
+      scenario.add_trap(match_frames(MessageType::kHello, home, target.get_host()));
+  scenario.get_network().reset_connection(*acknowledgement.held_streams.begin());
+  scenario.release_trap(acknowledgement);
+  return reconnection;
+}
+
 TEST(Syncing, FinishedCopyWitnessesWritesBeforeItIsInSync) {
   run_scenario("syncing_copy_is_witness", [](Scenario& scenario) {
     scenario.write(0);
@@ -61,25 +78,29 @@ TEST(Syncing, DelayedCopyOfABlockDoesNotHideItsSuccessor) {
 TEST(Syncing, RestartedCopyDropsWhatTheBrokenStreamDelivered) {
   run_scenario("clear_at_sync_begin", [](Scenario& scenario) {
     scenario.write(0);
-    const std::string home = scenario.get_home().get_host();
     SimulatedNode& target = scenario.get_spare_node();
-    FrameTrap& copy_end = scenario.add_trap(match_frames(MessageType::kSyncEnd));
-    scenario.start_copy(target);
-    scenario.wait_for_trap(copy_end);
-    FrameTrap& acknowledgement =
-        scenario.add_trap(match_frames(MessageType::kMirrorAck, target.get_host(), home));
-    scenario.release_trap(copy_end);
-    scenario.wait_for_trap(acknowledgement);
-    FrameTrap& reconnection =
-        scenario.add_trap(match_frames(MessageType::kHello, home, target.get_host()));
-    scenario.get_network().reset_connection(*acknowledgement.held_streams.begin());
-    scenario.release_trap(acknowledgement);
+    FrameTrap& reconnection = break_copy_stream(scenario, target);
     scenario.trim(0);
     scenario.release_trap(reconnection);
     promote_copy(scenario, target);
     scenario.read(1);
     scenario.finish();
   });
+}
+
+TEST(Syncing, RecordsOfABrokenStreamDoNotKeepTheCopyFromRestarting) {
+  ClusterOptions options = make_scenario_options();
+  options.controller.destage_threshold = 1;
+  const auto script = [](Scenario& scenario) {
+    // The last write takes the cache from below the limit of a home to above that of a mirror.
+    for (uint64_t block = 0; block < 88; block += 8) scenario.write(0, block, 8);
+    scenario.write(0, 88, 22);
+    SimulatedNode& target = scenario.get_spare_node();
+    scenario.release_trap(break_copy_stream(scenario, target));
+    promote_copy(scenario, target);
+    scenario.finish();
+  };
+  run_scenario("clear_stalled_copy", script, options, RuleKind::kLiveness);
 }
 
 TEST(Syncing, PartialCopyIsNeverPromoted) {

@@ -28,6 +28,21 @@ uint32_t count_bits_below(const BlockBitmap& bitmap, uint32_t index) {
   return count;
 }
 
+// Returns the reply to a read of one block, with a checksum that does not match.
+ByteVector encode_damaged_block_reply() {
+  ByteVector reply(sizeof(BlockBitmap) + sizeof(uint32_t) + kBlockSize);
+  BlockBitmap bitmap;
+  bitmap.set(0);
+  store_value(store_value(reply.data(), bitmap), ~get_zero_checksum());
+  return reply;
+}
+
+bool are_replicas_in_sync(const ClusterMap& map, RoutingKey key) {
+  return std::ranges::all_of(map.get_base_slice(key).pool_replicas, [&](const auto& replica) {
+    return replica.state == ReplicaState::kInSync && map.is_node_up(replica.shard.node);
+  });
+}
+
 bool is_complete_reply(const Request& request, ByteSpan body) {
   const auto bitmap = consume_value<BlockBitmap>(body);
   if (!bitmap || request.header.operation == IoOperation::kQueryAllocation) {
@@ -166,6 +181,14 @@ void SliceHome::finish_fetch(Request& request, PoolStatus status, ByteSpan body)
     record_probe("controller.part_in_lost_range");
     status = PoolStatus::kOk;
     body = std::as_bytes(std::span(&no_blocks, 1));
+  }
+  // A block that is damaged on every replica stays damaged, and the rest of the part is written.
+  static const ByteVector damaged_block_reply = encode_damaged_block_reply();
+  if (status == PoolStatus::kCorrupt && request.part.operation == PartOperation::kLockAndApply &&
+      fetch.block_count == 1 && are_replicas_in_sync(context_.get_map(), request.key)) {
+    record_probe("controller.part_in_damaged_block");
+    status = PoolStatus::kOk;
+    body = damaged_block_reply;
   }
   if (status == PoolStatus::kOk && is_complete_reply(request, body)) {
     fetch.state = Fetch::State::kDone;

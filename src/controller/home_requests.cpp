@@ -262,6 +262,7 @@ SliceHome::Outcome SliceHome::append_request(Request& request) {
     return get_block_fragment(request.get_data(), header.offset, index);
   };
   std::array<std::array<std::byte, kBlockSize>, 2> edge_blocks;  // NOLINT(*-member-init)
+  std::array<bool, 2> is_damaged{};
   if (!is_trim && (header.offset | header.length) % kBlockSize != 0) {
     const std::array edge_indexes{0U, last_index};
     std::array<bool, 2> is_missing{};
@@ -270,9 +271,8 @@ SliceHome::Outcome SliceHome::append_request(Request& request) {
       const auto block = find_newest_block(request, request.first_block + edge_indexes[edge]);
       is_missing[edge] = !block;
       if (!block) continue;
-      if (compute_checksum(block->data) != block->checksum) {
-        return finish(request, IoStatus::kDataLost);
-      }
+      is_damaged[edge] = compute_checksum(block->data) != block->checksum;
+      if (is_damaged[edge] && !request.is_part()) return finish(request, IoStatus::kDataLost);
       store_bytes(edge_blocks[edge].data(), block->data);
     }
     if (is_missing[0] || is_missing[1]) {
@@ -295,9 +295,10 @@ SliceHome::Outcome SliceHome::append_request(Request& request) {
       store_bytes(block.data(), fragment);
       return request.get_checksum(index);
     }
-    store_bytes(block.data(), edge_blocks[index == 0 ? 0 : 1]);
+    const size_t edge = index == 0 ? 0 : 1;
+    store_bytes(block.data(), edge_blocks[edge]);
     store_bytes(block.data() + (index == 0 ? header.offset % kBlockSize : 0), fragment);
-    return compute_checksum(block);
+    return is_damaged[edge] ? ~compute_checksum(block) : compute_checksum(block);
   };
   append_record(record, fill_block).reply = request.reply;
   context_.router.release(request);

@@ -172,8 +172,13 @@ void Intent::send_part(PartOperation operation) {
   if (!slice.home) return;
   const auto slice_size = static_cast<uint32_t>(count_blocks_in_record(slice, key) * kBlockSize -
                                                 header.offset % kBlockSize);
-  const uint32_t length =
-      std::min(value_.length - position_, is_payload_read ? kExtentSize : slice_size);
+  uint32_t length = std::min(value_.length - position_, is_payload_read ? kExtentSize : slice_size);
+  // With at most one partly written block, a part can tell which block the pool found damaged.
+  if (const uint32_t tail_size = (header.offset + length) % kBlockSize;
+      operation == PartOperation::kLockAndApply && header.offset % kBlockSize != 0 &&
+      tail_size < length) {
+    length -= tail_size;
+  }
   header.length = length;
   uint32_t block_count = count_touched_blocks(header.offset, length);
   if (is_payload_read) {

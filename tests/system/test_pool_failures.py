@@ -95,6 +95,25 @@ def test_a_corrupted_block_is_read_from_the_other_replica(start_cluster):
     assert_contents(cluster, "disk", data)
 
 
+def test_a_write_across_slices_completes_over_a_damaged_block(start_cluster):
+    cluster = start_cluster(**SMALL_POOL)
+    data = bytearray(create_filled_volume(cluster, "disk", 2 * MIB, "write-through"))
+    empty_caches(cluster)
+    damaged_offset = MIB - BLOCK_SIZE
+    for pool_name in ("pool-1", "pool-2"):
+        corrupt_block(cluster, pool_name, get_block(data, damaged_offset))
+
+    disk = open_disk(cluster, "disk")
+    data[MIB - 512:MIB + 512] = payload = os.urandom(1024)
+    disk.write(payload, MIB - 512)
+    for _ in range(2):
+        assert_read_fails(cluster, "disk", damaged_offset)
+        assert open_disk(cluster, "disk").read(BLOCK_SIZE, MIB) == get_block(data, MIB)
+        empty_caches(cluster)
+    open_disk(cluster, "disk").write(get_block(data, damaged_offset), damaged_offset)
+    assert_contents(cluster, "disk", data)
+
+
 def test_scrub_repairs_a_corrupted_block(start_cluster):
     cluster = start_cluster(**SMALL_POOL)
     data = create_filled_volume(cluster, "disk", 4 * MIB, "write-through")

@@ -56,6 +56,11 @@ intent without its payload. No random seed found this in 100,000, since their co
 | Copy the newest write of each slice atomically | Not built. A restarted replica does not know where that write begins. |
 | Copy an extent with its auxiliary extents and completion records | Chosen. Every dependency of an uncommitted record lies within that group. |
 
+The retained replica can hold the interrupted write instead. A new home loaded from the source and the
+finished copy, and showed the write as absent. The source was destroyed before the map listed the copy
+as in sync, and the merge revived the write after its session had closed. The home now waits for that
+map change, which the copy proposes at once.
+
 Independently, a payload block that the pool lacks now declares a loss. The first attempt still
 returned zeros, because the read had cached the absent block as a clean one.
 

@@ -207,13 +207,18 @@ void SliceHome::load_from_pool() {
   // The pool has the whole slice only if it is clean.
   if (is_loading_ || is_pool_backing_off_ || slice_.may_be_dirty) return;
   const auto get_base = [this] { return &context_.get_map().get_base_slice(slice_.first_key); };
-  if (get_base()->pool_epoch == marked_pool_epoch_) return;
+  if (get_base()->pool_epoch == deferred_pool_epoch_) return;
   const auto handle_reply = [this, get_base](PoolStatus status, ByteSpan records) {
     is_loading_ = false;
     if (status != PoolStatus::kOk) return;
+    if (is_awaiting_replacement(*get_base())) {
+      record_probe("controller.load_awaits_replacement");
+      deferred_pool_epoch_ = get_base()->pool_epoch;
+      return;
+    }
     // The reply shows that the replica's disk still exists. The mark starts a new pool epoch.
     if (needs_sole_replica_mark(*get_base())) {
-      marked_pool_epoch_ = get_base()->pool_epoch;
+      deferred_pool_epoch_ = get_base()->pool_epoch;
       context_.control.propose(make_sole_replica_transition(slice_.first_key));
       return;
     }

@@ -241,7 +241,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   uint64_t pool_confirmed_ticket_ = 0;
   uint64_t activation_tag_;
   uint32_t sweep_count_ = 0;
-  MapVersion marked_pool_epoch_ = 0;  // At which it proposed the mark of a sole replica.
+  MapVersion deferred_pool_epoch_ = 0;  // Loading from the pool waits for a later one.
   bool is_loading_ = false;
   bool is_writing_through_ = false;
   bool is_confirming_ = false;

@@ -342,6 +342,13 @@ Result<void> check_pool_replicas(const ClusterMap& map) {
   return {};
 }
 
+bool is_awaiting_replacement(const BaseSlice& base) {
+  return count_pool_replicas(base, ReplicaState::kInSync) == 1 &&
+         count_pool_replicas(base, ReplicaState::kSyncing) != 0 &&
+         count_pool_replicas(base, ReplicaState::kRetained) != 0 &&
+         is_rule_enabled("pool.await_replacement");
+}
+
 bool needs_sole_replica_mark(const BaseSlice& base) {
   return count_active_replicas(base) == 1 &&
          count_pool_replicas(base, ReplicaState::kInSync) == 1 &&

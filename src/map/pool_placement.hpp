@@ -36,6 +36,11 @@ struct CaughtUpReplica {
 // it is syncing or no replica is in sync. Fails with ESTALE if there is none.
 Transition make_caught_up_transition(ShardId shard, std::vector<CaughtUpReplica> replicas);
 
+// Whether a merge with a retained replica would follow the destruction of the only in-sync one,
+// while a syncing replica can end that state. The merge could revive an interrupted write that a
+// new home has shown as absent, so the home waits for the syncing replica.
+bool is_awaiting_replacement(const BaseSlice& base);
+
 // A new home may find an interrupted write on the only replica that takes writes, and show it to
 // hosts. It must first make the destruction of that replica count as a loss.
 bool needs_sole_replica_mark(const BaseSlice& base);

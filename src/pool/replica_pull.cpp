@@ -233,6 +233,7 @@ class ReplicaPull {
   [[nodiscard]] std::vector<ListedExtent> list_extents(const ExtentKey& group_key,
                                                        const ListedGroup& group) const {
     std::vector<ListedExtent> extents;
+    extents.reserve(group.runs_by_extent.size());
     for (const auto& [key, runs] : group.runs_by_extent) extents.push_back({key, runs});
     for (const ExtentKey& key : list_group_extents(replica_, group_key)) {
       if (!group.runs_by_extent.contains(key)) extents.push_back({key});

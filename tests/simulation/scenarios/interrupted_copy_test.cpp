@@ -1,4 +1,4 @@
-// The only replica with an interrupted write is destroyed while another one copies from it.
+// One replica has an interrupted write, and the source of a rebuild is destroyed.
 #include <gtest/gtest.h>
 
 #include "pool/shard_context.hpp"
@@ -93,6 +93,36 @@ TEST(InterruptedCopy, KeepsNoIntentWithoutItsPayload) {
     overwrite_and_retry(scenario, interrupt_write_and_copy(scenario, 2));
   };
   run_scenario({}, script, make_paged_copy_options());
+}
+
+TEST(InterruptedCopy, RetainedReplicaDoesNotReviveAWriteThatAReadHasMissed) {
+  run_scenario("pool.await_replacement", [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    scenario.write(0);
+    SimulatedNode& source = scenario.get_replica(0);
+    SimulatedNode& failed = scenario.get_replica(1);
+    SimulatedNode& replacement = scenario.get_spare_node(NodeRole::kPool);
+    FrameTrap& trap =
+        scenario.add_trap(match_frames(MessageType::kPoolWrite, {}, source.get_host()));
+    scenario.submit(0, kWrite);
+    scenario.wait_for_trap(trap);
+    scenario.run_for(kShortDelay);
+    replacement.set_proposals_held(true);
+    failed.kill();
+    scenario.destroy_node(scenario.get_home());
+    scenario.restart_host(0);
+    scenario.run_for(5 * kFailureTimeout);
+    scenario.submit(1, kRead);
+    scenario.run_for(5 * kFailureTimeout);
+    scenario.destroy_node(source);
+    scenario.wait_for_eviction(source);
+    replacement.set_proposals_held(false);
+    scenario.destroy_node(scenario.get_home());
+    scenario.start_all();
+    scenario.read(1);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.finish();
+  });
 }
 
 }  // namespace

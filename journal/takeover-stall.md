@@ -70,5 +70,11 @@ of all of them.
 A working set twice as large, to fill the caches, made destage the bottleneck: requests waited up to
 3 s without any fault. The benchmark now leaves the saturation run's data in the caches instead.
 
-Not built: bounding the host input per batch, so that peers' replies overtake it, and spreading the
-600 map notices of a shard over several batches.
+The final run, which also had the load balancer and peers' input ahead of the hosts' backlog, was no
+better at 70% and worse at 200,000 ops/s: 197 to 666 ms, against 100 to 248 ms in the first run. The
+cause was not isolated. The probable one is that the limit on blocks in flight throttled copies only
+because their acknowledgements waited behind hosts. Now that they overtake hosts, copies take the CPU
+first. The options above were compared before that change, and need to be compared again.
+
+Not built: a limit on the share of a shard's time that copies may take while hosts have a backlog,
+and spreading the 600 map notices of a shard over several batches.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "config/endpoint_text.hpp"
@@ -56,6 +57,12 @@ std::string get_client_url(const EtcdConfig& member) {
 
 std::string get_peer_url(const EtcdConfig& member) {
   return "https://" + format_endpoint_text({member.address, member.peer_port});
+}
+
+std::chrono::milliseconds get_election_timeout(const ClusterConfig& config) {
+  using std::chrono::milliseconds;
+  return std::clamp(duration_cast<milliseconds>(config.failure_timeout), milliseconds(500),
+                    milliseconds(3000));
 }
 
 EtcdGateway::EtcdGateway(const Credential& node_credential, std::stop_token stop_token)

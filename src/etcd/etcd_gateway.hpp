@@ -21,6 +21,9 @@ using Json = nlohmann::json;
 
 std::string get_client_url(const EtcdConfig& member);
 std::string get_peer_url(const EtcdConfig& member);
+// A network that needs a long failure_timeout delays etcd's messages too. A new leader takes 1 to 2
+// election timeouts, which by default leaves a takeover half of its 2 s.
+std::chrono::milliseconds get_election_timeout(const ClusterConfig& config);
 
 // Keeps one connection per member alive. For one thread at a time.
 class EtcdGateway {

@@ -139,7 +139,8 @@ class Transaction {
 
 EtcdCluster::EtcdCluster(const ClusterConfig& config)
     : key_prefix(fmt::format("/symblock/{:016x}/", config.cluster_id)),
-      connections(std::make_unique<MemberConnections>(config)) {}
+      connections(std::make_unique<MemberConnections>(config)),
+      request_timeout(get_election_timeout(config) * 3 / 5) {}
 
 EtcdCluster::~EtcdCluster() = default;
 

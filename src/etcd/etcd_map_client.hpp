@@ -27,7 +27,7 @@ struct EtcdCluster {
   const std::string key_prefix;
   const std::unique_ptr<MemberConnections> connections;
   // The minimum. MemberConnections::get_timeout lengthens it for slow members.
-  Duration request_timeout = std::chrono::milliseconds(300);
+  Duration request_timeout;
   // The member that gets the next request. It advances when a request to that member fails.
   std::atomic<size_t> member_index{0};
   // Consecutive timeouts of reads of deltas and snapshots, whose size is not known beforehand.

@@ -14,9 +14,6 @@
 namespace symblock {
 namespace {
 
-// A new leader takes 1 to 2 election timeouts, which leaves a takeover half of its 2 s.
-constexpr std::chrono::milliseconds kElectionTimeout{500};
-constexpr std::chrono::milliseconds kHeartbeatInterval{50};
 constexpr Duration kMinRequestTimeout = std::chrono::seconds(1);
 constexpr Duration kMaxRequestTimeout = std::chrono::seconds(8);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
@@ -184,8 +181,8 @@ class MemberStarter {
         "--peer-key-file=" + get_tls_path(member_, "member.key"),
         // A machine with several addresses may connect from another one than it listens on.
         "--experimental-peer-skip-client-san-verification=true",
-        fmt::format("--heartbeat-interval={}", kHeartbeatInterval.count()),
-        fmt::format("--election-timeout={}", kElectionTimeout.count()),
+        fmt::format("--heartbeat-interval={}", get_election_timeout(config_).count() / 10),
+        fmt::format("--election-timeout={}", get_election_timeout(config_).count()),
         // A member that returns from a partition does not depose the leader.
         "--pre-vote=true",
         // The check refuses member changes for 5 s after any member has connected.

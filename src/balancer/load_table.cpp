@@ -11,6 +11,8 @@ namespace {
 
 // The weight of slice counts in a busy cluster, relative to the traffic.
 constexpr float kMinIdleFraction = 0.02F;
+// A shard with this many shares limits the whole cluster's throughput.
+constexpr double kBottleneckShare = 3;
 constexpr Load kIdleRequestLoad{1, 1, 1};
 
 struct LoadChange {
@@ -81,6 +83,25 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
     }
     if (!shard.is_draining) ranks_.insert(get_rank(index));
   }
+  focus_on_bottlenecks(model);
+}
+
+// A flooded home has a long round trip to the database, so it commits its splits and copies only
+// while no other home changes the map (journal/hot-spot-at-scale.md).
+void LoadTable::focus_on_bottlenecks(const LoadModel& model) {
+  const ClusterMap& map = layout_.get_editor().get_map();
+  std::vector<double> shares(shards_.size());
+  for (const Slice& slice : map.get_slices()) {
+    const SliceEstimate* estimate = model.find_estimate(slice);
+    if (!slice.home || estimate == nullptr || estimate->latest.operations == 0) continue;
+    // No move relieves the home of a hot slice that cannot be split.
+    const double share = model.count_shares(estimate->latest);
+    shares[layout_.get_index(slice.home->shard)] +=
+        is_awaiting_split(slice, estimate, model) ? share : std::min(share, 1.0);
+  }
+  if (shares.empty() || std::ranges::max(shares) < kBottleneckShare) return;
+  for (MovableSlice& slice : slices_)
+    slice.is_pinned |= shares[slice.shards.home] < kBottleneckShare;
 }
 
 // Leaves the variances, per second squared, in ShardLoad::deviation.

@@ -60,6 +60,22 @@ TEST(PolicyTest, HotSpotSpreadsBeyondItsPartnersWithinThePartnerBound) {
   for (const auto& [shard, shards] : partners) EXPECT_LE(shards.size(), 8);
 }
 
+TEST(PolicyTest, OnlyAFloodedHomeChangesTheMapUntilItIsRelieved) {
+  TrafficSimulation simulation(32, 1, 1024);
+  simulation.run_rounds(5);
+  simulation.set_traffic({kHotSpot});
+  const ShardId hot_home = simulation.get_map().get_slice(get_routing_key(kHot, 0)).home->shard;
+  // The home does not complete its split.
+  for (int round = 0; round < 8; ++round) {
+    simulation.add_round();
+    simulation.plan();
+    for (const Decision& decision : simulation.decisions) EXPECT_EQ(decision.source.home, hot_home);
+  }
+  EXPECT_FALSE(simulation.get_map().get_slice(get_routing_key(kHot, 0)).split_keys.empty());
+  simulation.run_rounds(10);
+  expect_balance(simulation);
+}
+
 TEST(PolicyTest, JumpingHotSpotLeavesNoSlicesBehind) {
   TrafficSimulation simulation(4, 1, 128);
   for (VolumeId id = kHot; id < kHot + 4; ++id) {

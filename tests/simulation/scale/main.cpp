@@ -1,0 +1,227 @@
+// Counts the control plane's work in a large simulated cluster with the product's default timeouts.
+// Prints one line of JSON per phase, and fails if a healthy node is evicted or a promise is broken.
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <map>
+
+#include "map/map_format.hpp"
+#include "simulation/cluster/simulated_cluster.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr uint64_t kVolumeSize = 4 * kExtentSize;
+constexpr double kWriteFraction = 0.7;
+constexpr double kLogFraction = 0.075;
+
+struct ScaleOptions {
+  uint32_t controller_count = 128;
+  uint32_t host_count = 600;
+  uint32_t volume_count = 3000;
+  uint32_t slice_count = 4096;
+  uint32_t rate = 120;
+  uint32_t load_seconds = 10;
+};
+
+ClusterOptions make_cluster_options(const ScaleOptions& options) {
+  return {.controller_count = options.controller_count,
+          .pool_count = options.controller_count,
+          .host_count = options.host_count,
+          .has_shared_machines = true,
+          .shard_cache_size = size_t{16} << 20,
+          .control = {.cluster_id = kClusterId, .base_slice_count = options.slice_count},
+          .controller = {},
+          .pool = {},
+          .client = {}};
+}
+
+class ScaleSimulation {
+ public:
+  explicit ScaleSimulation(const ScaleOptions& options)
+      : options_(options), cluster_(make_cluster_options(options)) {
+    cluster_.get_frame_tap().add_observer([this](const Frame& frame) { count_frame(frame); });
+  }
+
+  void run() {
+    measure_phase("admission", [&] {
+      for (SimulatedNode& node : cluster_.get_nodes()) node.start();
+      cluster_.wait_for_redundancy();
+    });
+    measure_phase("host_start", [&] {
+      cluster_.start_all();
+      cluster_.wait_for_hosts();
+      create_volumes();
+      cluster_.refresh_host_maps();
+    });
+    measure_phase("idle", [&] { cluster_.run_for(1s); });
+    schedule_request();
+    measure_phase("load", [&] { cluster_.run_for(options_.load_seconds * 1s); });
+    // The first controller is the planner.
+    SimulatedNode& victim = cluster_.get_nodes().front();
+    measure_phase("power_loss", [&] {
+      cluster_.cut_power(victim.get_host());
+      cluster_.poll_until("the survivors hold all slices", [&] { return is_repaired(victim); });
+      cluster_.wait_for_requests();
+    });
+    measure_phase("return", [&] {
+      cluster_.start_all();
+      cluster_.wait_for_redundancy();
+      cluster_.run_for(options_.load_seconds * 1s / 2);
+    });
+    is_loading_ = false;
+    cluster_.wait_for_requests();
+    cluster_.check_history();
+    if (eviction_count_ != 2) {
+      throw SimulationFailure(fmt::format("{} nodes were evicted, not 2", eviction_count_));
+    }
+  }
+
+ private:
+  struct Traffic {
+    uint64_t frame_count = 0;
+    uint64_t byte_count = 0;
+  };
+
+  void count_frame(const Frame& frame) {
+    if (frame.header.type == MessageType::kHeartbeat) ++heartbeat_count_;
+    if (frame.header.type == MessageType::kMapUpdate) {
+      Traffic& traffic = map_traffic_[frame.stream.source->get_host()];
+      ++traffic.frame_count;
+      traffic.byte_count += frame.body.size();
+    }
+    ++frame_count_;
+    const MapPointer map = cluster_.get_map();
+    if (map == counted_map_) return;
+    if (const MapPointer previous = std::exchange(counted_map_, map)) {
+      for (const auto& [id, node] : *previous->nodes) {
+        if (node.is_up && !map->is_node_up(id)) ++eviction_count_;
+      }
+    }
+  }
+
+  void measure_phase(const char* name, const std::function<void()>& run_phase) {
+    const Timestamp start_time = cluster_.get_world().get_time();
+    const MapVersion start_version = cluster_.get_map() ? cluster_.get_map()->version : 0;
+    frame_count_ = heartbeat_count_ = 0;
+    map_traffic_.clear();
+    run_phase();
+
+    const double seconds =
+        std::chrono::duration<double>(cluster_.get_world().get_time() - start_time).count();
+    const auto node_count = static_cast<double>(cluster_.get_nodes().size());
+    Traffic total;
+    uint64_t max_byte_count = 0;
+    for (const auto& [machine, traffic] : map_traffic_) {
+      total.frame_count += traffic.frame_count;
+      total.byte_count += traffic.byte_count;
+      max_byte_count = std::max(max_byte_count, traffic.byte_count);
+    }
+    const MapPointer map = cluster_.get_map();
+    const Json line{{"phase", name},
+                    {"seconds", seconds},
+                    {"map_versions", map->version - start_version},
+                    {"map_bytes", encode_map_snapshot(*map).size()},
+                    {"slices", std::ranges::distance(map->get_slices())},
+                    {"frames", frame_count_},
+                    {"heartbeats_per_node_second",
+                     std::lround(static_cast<double>(heartbeat_count_) / node_count / seconds)},
+                    {"map_updates", total.frame_count},
+                    {"map_update_bytes", total.byte_count},
+                    {"max_map_update_bytes_per_machine", max_byte_count},
+                    {"max_connections_per_machine", count_max_connections()},
+                    {"evictions", eviction_count_}};
+    fmt::print("{}\n", line.dump());
+    std::fflush(stdout);
+  }
+
+  uint64_t count_max_connections() {
+    std::map<std::string, uint64_t> counts;
+    uint64_t max_count = 0;
+    for (const StreamInfo& stream : cluster_.get_network().list_streams()) {
+      max_count = std::max(max_count, ++counts[*stream.destination_host]);
+    }
+    return max_count;
+  }
+
+  [[nodiscard]] bool is_repaired(const SimulatedNode& victim) const {
+    const MapPointer map = cluster_.get_map();
+    return std::ranges::none_of(std::views::values(*map->nodes),
+                                [&](const Node& node) {
+                                  return node.is_up && node.failure_domain == victim.get_host();
+                                }) &&
+           std::ranges::all_of(map->get_slices(),
+                               [](const Slice& slice) { return slice.mirror.has_value(); });
+  }
+
+  void create_volumes() {
+    AdminRequest request{.operation = AdminOperation::kCreateVolumes, .size = kVolumeSize};
+    for (uint32_t index = 0; index < options_.volume_count; ++index) {
+      request.names.push_back(fmt::format("volume-{}", index));
+    }
+    cluster_.run_admin_request(request);
+    const auto volumes = std::views::values(*cluster_.get_map()->volumes);
+    volumes_.assign(volumes.begin(), volumes.end());
+  }
+
+  // The first extent of the first volume is the log.
+  void schedule_request() {
+    const Duration interval = Duration(1s) / (options_.rate * options_.controller_count);
+    cluster_.get_world().schedule(interval, [this] {
+      if (!is_loading_) return;
+      Random& random = cluster_.get_world().get_random();
+      const bool is_log = random.draw_chance(kLogFraction);
+      const bool is_write = is_log || random.draw_chance(kWriteFraction);
+      const uint64_t block_index =
+          is_log ? log_position_++ % kBlocksPerExtent
+                 : random.draw_between(uint64_t{0}, (kVolumeSize / kBlockSize) - 1);
+      random.draw_element(cluster_.get_hosts())
+          .submit(make_request(is_write ? RequestType::kWrite : RequestType::kRead,
+                               is_log ? volumes_.front() : random.draw_element(volumes_),
+                               block_index * kBlockSize, kBlockSize));
+      schedule_request();
+    });
+  }
+
+  const ScaleOptions options_;
+  std::vector<Volume> volumes_;
+  uint64_t log_position_ = 0;
+  bool is_loading_ = true;
+  MapPointer counted_map_;
+  uint64_t eviction_count_ = 0;
+  // Of the current phase.
+  uint64_t frame_count_ = 0;
+  uint64_t heartbeat_count_ = 0;
+  std::map<std::string, Traffic> map_traffic_;  // By the sending machine.
+  SimulatedCluster cluster_;
+};
+
+}  // namespace
+}  // namespace symblock::simulation
+
+int main(int argument_count, char** arguments) try {
+  symblock::simulation::ScaleOptions options;
+  CLI::App parser("Counts the control plane's work in a large simulated cluster.");
+  const auto add_option = [&](const char* name, uint32_t& value, uint32_t minimum,
+                              const char* help) {
+    parser.add_option(name, value, help)
+        ->capture_default_str()
+        ->check(CLI::Range(minimum, 32'768U));
+  };
+  add_option("--controllers", options.controller_count, 3,
+             "Machines with a controller and a pool node");
+  add_option("--hosts", options.host_count, 1, "Hosts");
+  add_option("--volumes", options.volume_count, 1, "Volumes");
+  add_option("--slices", options.slice_count, 2, "Base slices");
+  add_option("--rate", options.rate, 1, "Requests per second and controller");
+  add_option("--seconds", options.load_seconds, 1, "Of load before the power loss");
+  CLI11_PARSE(parser, argument_count, arguments);
+  symblock::simulation::ScaleSimulation(options).run();
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}

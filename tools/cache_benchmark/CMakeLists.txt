@@ -1,0 +1,2 @@
+add_executable(cache_benchmark main.cpp)
+target_link_libraries(cache_benchmark PRIVATE symblock_cache)

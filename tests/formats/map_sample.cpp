@@ -21,7 +21,9 @@ Node make_node(NodeId id, NodeRole role) {
           .drain_reason = id == 2 ? DrainReason::kSlow : DrainReason::kShutdown,
           .is_shutting_down = id == 3,
           .slow_drain_count = 20 + id,
-          .is_restarting = id == 5};
+          .is_restarting = id == 5,
+          .cache_stamps = {.found = 3000 + id, .opened = 4000 + id},
+          .cache_modified_version = 5 + id};
 }
 
 BaseSlice make_first_base_slice() {

@@ -1,0 +1,44 @@
+# The comparison with Vitastor
+
+## Configuration
+
+Vitastor 3.2.3, built from source with its default `-O3`, and its fio engine for fio 3.33. One etcd
+member and the monitor; 8 OSDs, each pinned to one core, on preallocated 900 MiB files in tmpfs; one
+pool with 2 replicas, 128 placement groups and the OSD as the failure domain. Commit is immediate and
+`fsync` is off. Data and transport checksums, TLS and RDMA are off, which favors Vitastor: symblock
+ran with its defaults, checksums and a pool on disk included, and was not pinned.
+
+Each of 8 fio jobs has its own prefilled image of 256 MiB. Server CPU is the OSD processes' time, and
+for symblock that of the controllers' and pool nodes' shards. The rate at 1 ms is the best queue
+depth at which at most 1% of the requests take longer. Vitastor was tried with 1, 2, 3, 4 and 6, and
+symblock with 8, 16, 24 and 32. symblock usually passed at 8 and just missed at 16, so its figure is a
+lower bound; in the third run it missed at both.
+
+## Tuning it
+
+Single runs of 3 s with 8 jobs by 256, beside other work:
+
+| Options | k ops/s | OSD CPU per op, µs |
+|---|---|---|
+| Defaults, with `data_io` cached | 207, 253 | 37, 31 |
+| `data_io` direct | 238 | 33 |
+| The older store, `meta_format` 2 | 177 | 44 |
+| `max_write_iodepth` 1024 | 233 | 32 |
+| That, and `min_flusher_count` 32 | 311 | 25 |
+| That, and a journal of 128 MiB | 287 | 26 |
+| `max_write_iodepth` 4096, `min_flusher_count` 128 | 275 | 28 |
+
+The first run suggested an easy factor of 5. It was the busy machine: on the idle one the defaults
+gave 254, 271 and 310, and the tuned configuration with the larger journal 280, 299 and 287.
+[Performance](../docs/performance.md#vitastor) uses the better of the two in each round, and the tuned
+one for latency. Against the defaults alone, the ratios would be 4.3, 4.5 and 3.4.
+
+## What limits symblock
+
+- **Deep queues.** Shards and host threads are both busy, at about 7 µs per operation. The ceiling
+  needs 4.
+- **The rate at 1 ms.** Batches are small there, so an operation costs a shard about 25 µs.
+- **NBD.** fio is the limit with 8 jobs: 16 jobs get 1.6 to 1.9 times as much from the same ports.
+- **The headline** is lowered by the first 2 s of traffic, with a p99 of 3 to 6 ms. Rebalancing gives
+  8 to 10 ms. A guess that was not tested: both are slice moves, each of which its shards announce to
+  600 hosts.

@@ -28,6 +28,8 @@ class Request:
     end_time: float = math.inf
     # 0, an errno value, or None without a reply.
     result: int | None = None
+    # The request's session was opened between these times.
+    connect_time: float = 0
     session_start_time: float = 0
     runs: tuple[Run, ...] = ()
 

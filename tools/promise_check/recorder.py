@@ -40,11 +40,14 @@ class Recorder:
     def run_session(self, requests: Iterator[Request], interval_seconds: float,
                     abandon_time: float) -> bool:
         """Returns whether requests was exhausted, and all of them were answered."""
+        connect_time = time.monotonic()
         connection = self.connect()
         first_index = len(self.history)
         try:
             return self.send_requests(connection, requests, interval_seconds, abandon_time)
         finally:
+            for request in self.history[first_index:]:
+                request.connect_time = connect_time
             unanswered = [request for request in self.history[first_index:]
                           if request.result is None]
             if connection.close():

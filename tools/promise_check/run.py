@@ -203,7 +203,7 @@ class Run:
             return request.host_name.startswith("nbd-")
         return request.result in (errno.EACCES, errno.ESHUTDOWN) and any(
             entry.host_name == request.host_name and entry.start_time < request.end_time
-            and request.session_start_time < entry.end_time + 1 for entry in self.restrictions)
+            and request.connect_time < entry.end_time for entry in self.restrictions)
 
     def summarize_run(self) -> dict[str, Any]:
         outcomes = collections.Counter(

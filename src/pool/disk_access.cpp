@@ -85,6 +85,11 @@ Task<int> wait_for_all(std::vector<Task<int>>& tasks) {
 
 bool BlockData::is_intact() const { return compute_checksum(get_bytes()) == checksum; }
 
+uint32_t BlockData::compute_stored_checksum() const {
+  const uint32_t true_checksum = compute_checksum(get_bytes());
+  return checksum == true_checksum ? checksum : ~true_checksum;
+}
+
 BlockData get_corrupt_block() {
   static constexpr std::array<std::byte, kBlockSize> kZeros{};
   return {.checksum = 0, .bytes = kZeros.data()};  // The CRC32C of a block of zeros is not 0.

@@ -61,6 +61,10 @@ struct BlockData {
 
   [[nodiscard]] ByteSpan get_bytes() const { return {bytes, kBlockSize}; }
   [[nodiscard]] bool is_intact() const;
+  // The checksum that the log stores: the complement of the true one if the block is not intact.
+  // That tells a block that was damaged before it was written from a torn write.
+  [[nodiscard]] uint32_t compute_stored_checksum() const;
+  [[nodiscard]] bool is_torn() const { return compute_stored_checksum() != checksum; }
 };
 
 // Stands in for a block whose contents are lost, so that reading it fails.

@@ -182,7 +182,7 @@ class LogReplay {
       rest = rest.subspan(part.size());
       error_ = co_await reader.read_blocks(file_, part);
       for (size_t index = 0; index < part.size(); ++index) {
-        if (!reader.get_block(index).is_intact()) {
+        if (reader.get_block(index).is_torn()) {
           record_probe("pool.torn_group");
           co_return false;
         }

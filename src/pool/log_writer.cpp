@@ -104,7 +104,8 @@ void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data)
     append_operation(
         {OperationType::kPut, block.base_index, block.address, block.version, head.next_slot, 1});
   }
-  const SlotHeader header{block.address, block.version, block.base_index, data.checksum};
+  const SlotHeader header{block.address, block.version, block.base_index,
+                          data.compute_stored_checksum()};
   store_bytes(store_value(allocate_slot(head), header), data.get_bytes());
 }
 

@@ -204,6 +204,15 @@ TEST_F(PoolStorage, CorruptBlockSurvivesCollectionAsAnError) {
   expect_versions(78, {2});
 }
 
+TEST_F(PoolStorage, BlockThatArrivedDamagedDoesNotMakeItsGroupLookTorn) {
+  write_blocks(0, 3, 1);
+  ASSERT_EQ(home->write_all(0, {.records = {TestHome::make_put(0, 3, 2)}, .damaged_block = 2}),
+            PoolStatus::kOk);
+  restart_all();
+  expect_versions(0, {2, 2});
+  EXPECT_EQ(home->read_from(1, 2, 1).status, PoolStatus::kCorrupt);
+}
+
 TEST_F(PoolStorage, CorruptionAnywhereNeverGivesOldDataOrZeros) {
   start_cluster({.pool = {.failure_timeout = 50ms, .checkpoint_interval_bytes = 64 << 10}});
   for (WriteVersion version = 1; version <= 16; ++version) write_blocks(version % 4, 1, version);

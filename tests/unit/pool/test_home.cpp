@@ -121,6 +121,7 @@ uint64_t TestHome::send_write(NodeId node, uint64_t block, const TestWrite& writ
     for (uint32_t index = 0; index < record.get_data_block_count(); ++index) {
       blocks.push_back(make_block(record.first_block + index, record.version));
       append_value(body, compute_checksum(pool::get_value_bytes(blocks.back())));
+      if (write.damaged_block == record.first_block + index) blocks.back().back() ^= 1;
     }
     pool::append_values<Block>(body, blocks);
   }

@@ -24,6 +24,7 @@ struct TestWrite {
   std::vector<RecordHeader> records;
   WriteVersion version_floor = 0;
   uint32_t flags = 0;
+  uint64_t damaged_block = UINT64_MAX;  // Gets a flipped bit after its checksum is computed.
 };
 
 struct TestRead {

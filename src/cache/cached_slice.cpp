@@ -1,6 +1,7 @@
 #include "cache/cached_slice.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace symblock {
 namespace {
@@ -102,7 +103,7 @@ void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
   const SlotState state = is_clean ? SlotState::kClean : SlotState::kDirty;
   if (cache_.arena.publish(slot, state) == SlotState::kDirty) --dirty_count_;
   if (is_clean) {
-    clean_.push_back(slot);
+    keep_clean_slot(slot);
     return;
   }
   ++dirty_count_;
@@ -164,8 +165,22 @@ void CachedSlice::add_clean(const BlockAddress& address, ByteSpan block, uint32_
 void CachedSlice::mark_clean(Slot& slot) {
   cache_.arena.mark_clean(slot);
   slot.list_hook.unlink();
-  clean_.push_back(slot);
+  keep_clean_slot(slot);
   --dirty_count_;
+}
+
+// A block that was read from the pool has version 0.
+void CachedSlice::keep_clean_slot(Slot& slot) {
+  if (slot.version != 0 && slot.version < pool_loss_version_) {
+    cache_.arena.release(slot);
+  } else {
+    clean_.push_back(slot);
+  }
+}
+
+void CachedSlice::set_pool_loss_version(WriteVersion version) {
+  if (std::exchange(pool_loss_version_, version) == version) return;
+  clean_.clear_and_dispose([&](Slot* slot) { cache_.arena.release(*slot); });
 }
 
 void CachedSlice::mark_clean_through(WriteVersion version) {
@@ -181,6 +196,7 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
       cache_, cache_.cells.store_slice({key, cell_->last_key, cell_->shared_version})));
   cell_->last_key = key - 1;
   next->last_version_ = last_version_;
+  next->pool_loss_version_ = pool_loss_version_;
   next->dirty_count_ = move_from_key(dirty_, next->dirty_, key);
   dirty_count_ -= next->dirty_count_;
   move_from_key(clean_, next->clean_, key);

@@ -83,9 +83,12 @@ class CachedSlice {
   void add_committed(const RecordView& record);
   // Caches a block that is not cached and was read from the pool.
   void add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum);
+  // May release `slot`.
   void mark_clean(Slot& slot);
   // For a mirror. Nothing reads its clean blocks, so they are the first to be evicted.
   void mark_clean_through(WriteVersion version);
+  // The pool may have lost the blocks below `version`, so none of them stays cached as clean.
+  void set_pool_loss_version(WriteVersion version);
 
   // Moves the keys from `key` on to a new copy. No record may have blocks on both sides.
   std::unique_ptr<CachedSlice> split_at(RoutingKey key);
@@ -108,12 +111,14 @@ class CachedSlice {
   void prefetch_replaced_slot() const;
   void release_record(LogRecord& record);
   void publish_slot(Slot& slot, bool is_clean);
+  void keep_clean_slot(Slot& slot);
   void delete_blocks(const RecordHeader& header);
 
   ShardCache& cache_;
   SliceCell* cell_;
   RecordList log_;
   WriteVersion last_version_ = 0;
+  WriteVersion pool_loss_version_ = 0;
   size_t dirty_count_ = 0;
   SlotList dirty_;
   SlotList clean_;

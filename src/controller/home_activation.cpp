@@ -98,7 +98,12 @@ void SliceHome::handle_new_space() {
 }
 
 void SliceHome::handle_map() {
-  pool_loss_version_ = context_.get_map().get_base_slice(slice_.first_key).pool_loss_version;
+  const BaseSlice& base = context_.get_map().get_base_slice(slice_.first_key);
+  // The mirror keeps a lost block as dirty until every older block has been destaged.
+  if (std::exchange(pool_loss_version_, base.pool_loss_version) != base.pool_loss_version) {
+    start_age_pass();
+    send_progress();
+  }
   is_pool_backing_off_ = false;
   if (has_slow_work_) schedule();
 }

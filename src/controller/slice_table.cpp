@@ -78,6 +78,9 @@ void SliceTable::adopt_base_slice(const BaseSlice& base, Bucket& bucket,
     if (copy.home && slice.epoch != copy.epoch) close_home(copy);
   }
   for (const Slice& slice : base.slices) adopt_slice(slice, old_copies, bucket, previous_version);
+  for (const LocalCopy& copy : bucket) {
+    copy.cache->set_pool_loss_version(get_first_write_version(base.pool_loss_version));
+  }
   for (LocalCopy& copy : old_copies) {
     if (!copy.cache) continue;
     refuse_logged_requests(*copy.cache);

@@ -78,6 +78,23 @@ def get_block(data, offset):
     return data[offset:offset + BLOCK_SIZE]
 
 
+def test_cached_blocks_do_not_hide_an_accepted_pool_loss(start_cluster):
+    cluster = start_cluster(controllers=2, **SMALL_POOL)
+    create_filled_volume(cluster, "disk", 4 * MIB, "write-through")
+    cluster.destroy_nodes("pool-1", "pool-2")
+    for pool_name in ("pool-1", "pool-2"):
+        cluster.wait_for_state(pool_name, "down")
+    for pool_name in ("pool-1", "pool-2"):
+        cluster.start_node(pool_name)
+        cluster.wait_for_state(pool_name, "up")
+    assert_read_fails(cluster, "disk")
+    cluster.run_command("recover", "disk", "--accept-data-loss")
+    cluster.wait_for_health()
+    assert_contents(cluster, "disk", bytes(4 * MIB))
+    cluster.destroy_nodes("controller-1")
+    assert_contents(cluster, "disk", bytes(4 * MIB))
+
+
 def test_a_corrupted_block_is_read_from_the_other_replica(start_cluster):
     cluster = start_cluster(**SMALL_POOL)
     data = create_filled_volume(cluster, "disk", 4 * MIB, "write-through")

@@ -50,6 +50,10 @@ struct MovableSlice {
   bool is_pinned = false;
 };
 
+// Returns the shards whose homes have several shares that splits and moves can spread. Until they
+// are relieved, the balancer does nothing else (journal/hot-spot-at-scale.md).
+std::set<ShardId> list_bottlenecks(const SliceLayout& layout, const LoadModel& model);
+
 class LoadTable {
  public:
   LoadTable(const SliceLayout& layout, const LoadModel& model);

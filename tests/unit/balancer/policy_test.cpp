@@ -1,6 +1,7 @@
 #include <cstdio>
 #include <ctime>
 
+#include "map/resize_transitions.hpp"
 #include "unit/balancer/traffic_simulation.hpp"
 
 namespace symblock {
@@ -74,6 +75,29 @@ TEST(PolicyTest, OnlyAFloodedHomeChangesTheMapUntilItIsRelieved) {
   EXPECT_FALSE(simulation.get_map().get_slice(get_routing_key(kHot, 0)).split_keys.empty());
   simulation.run_rounds(10);
   expect_balance(simulation);
+}
+
+TEST(PolicyTest, PiecesLeaveAFloodedHomeAlthoughOneOfThemAwaitsASplit) {
+  TrafficSimulation simulation(32, 1, 1024);
+  simulation.run_rounds(5);
+  simulation.set_traffic({kHotSpot});
+  while (simulation.count_slices() == 1024) {
+    simulation.add_round();
+    simulation.plan();
+    simulation.finish_shard_work();
+  }
+  const Slice piece = simulation.get_map().get_slice(get_routing_key(kHot, 0));
+  simulation.commit([&](MapEditor& editor) {
+    ASSERT_TRUE(request_split(editor, piece.first_key, {get_routing_key(kHot, 0) + 1}));
+  });
+  simulation.add_round();
+  simulation.plan();
+  EXPECT_GE(std::ranges::count_if(simulation.decisions,
+                                  [&](const Decision& decision) {
+                                    return decision.source.home == piece.home->shard &&
+                                           decision.target.home != decision.source.home;
+                                  }),
+            16);
 }
 
 TEST(PolicyTest, JumpingHotSpotLeavesNoSlicesBehind) {

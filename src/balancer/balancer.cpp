@@ -34,14 +34,9 @@ std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model
   std::vector<Decision> decisions;
   if (!follows_load && !has_drain) return decisions;
   if (follows_load) {
-    // Behind a bottleneck, requests arrive in bursts that make its pieces look hot and cold in
-    // turn.
-    const bool has_bottleneck = !list_bottlenecks(layout, *model).empty();
-    request_splits(editor, *model, has_bottleneck ? 1 : 0, decisions);
+    request_splits(editor, *model, decisions);
     const bool is_repairing = has_repair_copies(editor.get_map());
-    if (!has_bottleneck) {
-      request_merges(editor, *model, is_repairing ? 0 : max_moves_per_shard, decisions);
-    }
+    request_merges(editor, *model, is_repairing ? 0 : max_moves_per_shard, decisions);
   }
 
   const size_t started_count = decisions.size();

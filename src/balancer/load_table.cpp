@@ -11,8 +11,6 @@ namespace {
 
 // The weight of slice counts in a busy cluster, relative to the traffic.
 constexpr float kMinIdleFraction = 0.02F;
-// A shard with this many shares limits the whole cluster's throughput.
-constexpr double kBottleneckShare = 3;
 constexpr Load kIdleRequestLoad{1, 1, 1};
 
 struct LoadChange {
@@ -51,21 +49,6 @@ bool is_awaiting_split(const Slice& slice, const SliceEstimate* estimate, const 
 
 }  // namespace
 
-std::set<ShardId> list_bottlenecks(const SliceLayout& layout, const LoadModel& model) {
-  std::vector<double> shares(layout.get_shards().size());
-  std::set<ShardId> bottlenecks;
-  for (const Slice& slice : layout.get_editor().get_map().get_slices()) {
-    const SliceEstimate* estimate = model.find_estimate(slice);
-    if (!slice.home || estimate == nullptr || estimate->latest.operations == 0) continue;
-    // No move relieves the home of a hot slice that cannot be split.
-    const double share = model.count_shares(estimate->latest);
-    double& sum = shares[layout.get_index(slice.home->shard)];
-    sum += is_awaiting_split(slice, estimate, model) ? share : std::min(share, 1.0);
-    if (sum >= kBottleneckShare) bottlenecks.insert(slice.home->shard);
-  }
-  return bottlenecks;
-}
-
 LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout_(layout) {
   Load total;
   for (const SliceEstimate& estimate : model.get_estimates()) total += estimate.mean;
@@ -97,22 +80,6 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
       shard.deviation[dimension] = std::sqrt(shard.deviation[dimension]) * scale[dimension];
     }
     if (!shard.is_draining) ranks_.insert(get_rank(index));
-  }
-  focus_on_bottlenecks(model);
-}
-
-// A bottleneck's bursty pieces are always about to be split, so its moves cannot wait for that.
-// Other moves do wait, because its commits are slow and would conflict with theirs.
-void LoadTable::focus_on_bottlenecks(const LoadModel& model) {
-  const std::set<ShardId> bottlenecks = list_bottlenecks(layout_, model);
-  if (bottlenecks.empty()) return;
-  const ClusterMap& map = layout_.get_editor().get_map();
-  for (ShardLoad& shard : shards_) shard.is_awaiting_split = false;
-  for (MovableSlice& entry : slices_) {
-    const Slice& slice = map.get_slice(entry.first_key);
-    const SliceEstimate* estimate = model.find_estimate(slice);
-    entry.is_pinned |= !bottlenecks.contains(slice.home->shard) || !slice.split_keys.empty() ||
-                       (is_awaiting_split(slice, estimate, model) && entry.home_load[kWork] > 0.5);
   }
 }
 

@@ -45,14 +45,9 @@ struct MovableSlice {
   double key_share = 0;   // What one copy adds to ShardLoad::key_share.
   float operations = 0;   // Per second.
   bool is_piece = false;  // Its base slice is split.
-  // Moved by this plan, waiting for a bottleneck's relief, or a cold piece, which stays where its
-  // merge needs it.
+  // Moved by this plan, or a cold piece, which stays where its merge needs it.
   bool is_pinned = false;
 };
-
-// Returns the shards whose homes have several shares that splits and moves can spread. Until they
-// are relieved, the balancer does nothing else (journal/hot-spot-at-scale.md).
-std::set<ShardId> list_bottlenecks(const SliceLayout& layout, const LoadModel& model);
 
 class LoadTable {
  public:
@@ -87,7 +82,6 @@ class LoadTable {
 
   void add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale,
                   double serving_count);
-  void focus_on_bottlenecks(const LoadModel& model);
   void add_load(size_t index, const LoadVector& load);
   [[nodiscard]] std::pair<double, size_t> get_rank(size_t index) const;
 

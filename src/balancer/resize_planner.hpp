@@ -16,9 +16,7 @@ std::vector<RoutingKey> choose_split_keys(std::span<const RangeLoad> ranges, dou
                                           double max_crossing_fraction);
 
 // Requests the splits that `model` calls for.
-// Skips the slices whose estimate is below `min_mean_share`.
-void request_splits(MapEditor& editor, const LoadModel& model, double min_mean_share,
-                    std::vector<Decision>& decisions);
+void request_splits(MapEditor& editor, const LoadModel& model, std::vector<Decision>& decisions);
 
 // Brings cold neighbors to the same shards, with at most `max_move_count` moves in progress per
 // base slice, and then requests their merge.

@@ -1,7 +1,6 @@
 #include <cstdio>
 #include <ctime>
 
-#include "map/resize_transitions.hpp"
 #include "unit/balancer/traffic_simulation.hpp"
 
 namespace symblock {
@@ -59,45 +58,6 @@ TEST(PolicyTest, HotSpotSpreadsBeyondItsPartnersWithinThePartnerBound) {
     partners[slice.mirror->shard].insert(slice.home->shard);
   }
   for (const auto& [shard, shards] : partners) EXPECT_LE(shards.size(), 8);
-}
-
-TEST(PolicyTest, OnlyAFloodedHomeChangesTheMapUntilItIsRelieved) {
-  TrafficSimulation simulation(32, 1, 1024);
-  simulation.run_rounds(5);
-  simulation.set_traffic({kHotSpot});
-  const ShardId hot_home = simulation.get_map().get_slice(get_routing_key(kHot, 0)).home->shard;
-  // The home does not complete its split.
-  for (int round = 0; round < 8; ++round) {
-    simulation.add_round();
-    simulation.plan();
-    for (const Decision& decision : simulation.decisions) EXPECT_EQ(decision.source.home, hot_home);
-  }
-  EXPECT_FALSE(simulation.get_map().get_slice(get_routing_key(kHot, 0)).split_keys.empty());
-  simulation.run_rounds(10);
-  expect_balance(simulation);
-}
-
-TEST(PolicyTest, PiecesLeaveAFloodedHomeAlthoughOneOfThemAwaitsASplit) {
-  TrafficSimulation simulation(32, 1, 1024);
-  simulation.run_rounds(5);
-  simulation.set_traffic({kHotSpot});
-  while (simulation.count_slices() == 1024) {
-    simulation.add_round();
-    simulation.plan();
-    simulation.finish_shard_work();
-  }
-  const Slice piece = simulation.get_map().get_slice(get_routing_key(kHot, 0));
-  simulation.commit([&](MapEditor& editor) {
-    ASSERT_TRUE(request_split(editor, piece.first_key, {get_routing_key(kHot, 0) + 1}));
-  });
-  simulation.add_round();
-  simulation.plan();
-  EXPECT_GE(std::ranges::count_if(simulation.decisions,
-                                  [&](const Decision& decision) {
-                                    return decision.source.home == piece.home->shard &&
-                                           decision.target.home != decision.source.home;
-                                  }),
-            16);
 }
 
 TEST(PolicyTest, JumpingHotSpotLeavesNoSlicesBehind) {

@@ -57,7 +57,7 @@ void CachedSlice::link_record(LogRecord& record, const RecordHeader& header,
 
 LogRecord& CachedSlice::append(const RecordView& record) {
   return append(record.header, [&](uint32_t index, MutableByteSpan block) {
-    store_block(block, record.get_block(index));
+    store_bytes(block.data(), record.get_block(index));
     return record.get_checksum(index);
   });
 }

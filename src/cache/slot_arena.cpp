@@ -1,21 +1,14 @@
 #include "cache/slot_arena.hpp"
 
-#include <immintrin.h>
 #include <bit>
 #include <memory>
 
 #include "base/result.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 
 std::span<Slot> locate_slots(MutableByteSpan region) {
   return {reinterpret_cast<Slot*>(region.data()), region.size() / (sizeof(Slot) + kBlockSize)};
-}
-
-void store_block(MutableByteSpan block, ByteSpan source) {
-  if (!X(NT)) return void(store_bytes(block.data(), source));
-  for (size_t offset = 0; offset < kBlockSize; offset += 16) _mm_stream_si128((__m128i*)(block.data() + offset), _mm_loadu_si128((const __m128i*)(source.data() + offset)));
 }
 
 SlotArena::SlotArena(MutableByteSpan region)

@@ -19,8 +19,6 @@ namespace symblock {
 // compiler from moving a store to the cache across the call.
 inline void order_stores() { std::atomic_signal_fence(std::memory_order_seq_cst); }
 
-void store_block(MutableByteSpan block, ByteSpan source);
-
 enum class SlotState : uint8_t {
   kFree = 0,
   kPending = 1,  // Part of an uncommitted record. Not in the index.

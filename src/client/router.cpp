@@ -5,7 +5,6 @@
 
 #include "base/test_hooks.hpp"
 #include "map/routing.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 
@@ -55,7 +54,6 @@ void Router::route(Operation& operation) {
     operation.home = slice.home->shard;
   }
 
-  if (X(HANDOFF)) operation.home.index = session_id_ % X(HANDOFF);
   Link* link = &get_link(operation.home, operation.is_bulk());
   if (link->failure_count != 0) link = choose_forwarder(operation);
   if (link == nullptr) return defer(operation, silence_ticks_);
@@ -170,9 +168,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   const auto index = static_cast<uint32_t>(reply->tag);
   if (index >= attempts_.size()) return false;
   Attempt& attempt = attempts_[index];
-  if (attempt.link == nullptr || attempt.tag != reply->tag) return false;
-  attempt.link->progress_tick = tick_;
-  Link& home_link = *attempt.link;
+  if (attempt.link != &link || attempt.tag != reply->tag) return false;
   Operation* operation = attempt.operation;
   if (operation != nullptr && reply->status == IoStatus::kOk &&
       payload.size() != get_reply_payload_size(*operation)) {
@@ -181,10 +177,10 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   link.has_replied = true;
   congestion_.record_reply(tick_ - attempt.sent_tick);
   release_attempt(attempt);
-  while (!home_link.waiting.empty() && has_credits(home_link, home_link.waiting.front())) {
-    Operation& next = home_link.waiting.front();
-    home_link.waiting.pop_front();
-    send_operation(home_link, next);
+  while (!link.waiting.empty() && has_credits(link, link.waiting.front())) {
+    Operation& next = link.waiting.front();
+    link.waiting.pop_front();
+    send_operation(link, next);
   }
   if (operation != nullptr) handler_.handle_reply(*operation, reply->status, payload.data());
   return true;

@@ -247,7 +247,7 @@ void Router::send_ping(Link& link) {
   if (link.is_ping_outstanding) return;
   if (link.outstanding_count == 0) link.progress_tick = tick_;
   link.is_ping_outstanding = true;
-  IoRequest ping = kPing; ping.session_id = session_id_; get_channel(link).send(MessageType::kIoRequest, ping);
+  get_channel(link).send(MessageType::kIoRequest, kPing);
 }
 
 // An announcement may be missing: the host's only peers may be cut off, or may all have restarted

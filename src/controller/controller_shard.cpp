@@ -4,7 +4,6 @@
 
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -30,14 +29,6 @@ class ControllerShard::Implementation final : public MessageHandler {
   Result<void> listen(const Endpoint& endpoint) { return messenger_.listen(endpoint); }
 
   bool handle_message(Channel& channel, const Message& message) override {
-    if (X(DUPLEX) && channel.get_peer().kind == PeerKind::kNode) {
-      if (channel.context == nullptr) context_.get_peer_link(channel.get_peer().shard).adopt(channel);
-      using enum MessageType;
-      const auto t = message.type;
-      if (t == kIoRequest || t == kPartRequest) return context_.router.handle_message(channel, message);
-      if (t == kMirrorRecord || t == kSliceProgress || t == kMirrorBarrier || t == kActivate || t == kSyncBegin || t == kSyncRecords || t == kSyncEnd) return context_.mirror_server.handle_message(channel, message);
-      return static_cast<Link*>(channel.context)->handle_message(message);
-    }
     if (channel.is_outgoing()) return static_cast<Link*>(channel.context)->handle_message(message);
     if (message.type == MessageType::kIoRequest) {
       return context_.router.handle_message(channel, message);
@@ -50,7 +41,10 @@ class ControllerShard::Implementation final : public MessageHandler {
   }
 
   void handle_close(Channel& channel, int /*error*/) override {
-    if (channel.context != nullptr) static_cast<Link*>(channel.context)->handle_close();
+    if (channel.is_outgoing()) {
+      static_cast<Link*>(channel.context)->handle_close();
+      return;
+    }
     context_.router.handle_close(channel);
     context_.mirror_server.handle_close(channel);
   }
@@ -75,7 +69,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.pool.handle_map();
     for_each_link([](Link& link) { link.handle_map(); });
     for (SliceHome* home : context_.slices.get_homes()) home->handle_map();
-    if ((has_other_homes && !X(LAZY)) || (previous != nullptr && previous->nodes != map.nodes)) {
+    if (has_other_homes || (previous != nullptr && previous->nodes != map.nodes)) {
       context_.router.announce_map_to_hosts();
     }
   }
@@ -96,11 +90,6 @@ class ControllerShard::Implementation final : public MessageHandler {
         context_.control.report_unresponsive(link.get_shard().node);
       }
     });
-    if (X(DUPLEX) && sweep_index_ == 0) {
-      for (const Node* node : context_.get_map().list_up_nodes(NodeRole::kController)) {
-        if (node->id > context_.get_shard_id().node) context_.get_peer_link({node->id, 0}).request_barrier();
-      }
-    }
     tick_homes();
     context_.destage_scheduler.handle_tick();
     context_.has_new_space = true;

@@ -4,7 +4,6 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 
@@ -41,11 +40,10 @@ void SliceHome::replicate(const LogRecord& record) {
 }
 
 void SliceHome::send_record(const Follower& follower, const LogRecord& record) {
-  const SliceProgress progress{slice_.first_key, cache_.get_commit_version(), 0, context_.reply_tag};
+  const SliceProgress progress{slice_.first_key, cache_.get_commit_version(), 0};
   std::byte* output = follower.link->get_channel()->append_frame(
       MessageType::kMirrorRecord, sizeof progress + record.header.get_encoded_size());
-  if (!context_.payload.empty()) store_bytes(store_value(store_value(output, progress), record.header), context_.payload);
-  else encode_record(store_value(output, progress), context_.cache.arena, record);
+  encode_record(store_value(output, progress), context_.cache.arena, record);
   follower.link->add_waiter({.home = this,
                              .version = record.header.version,
                              .block_count = record.header.get_data_block_count()});

@@ -6,7 +6,6 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -128,7 +127,7 @@ SliceHome::Outcome SliceHome::try_execute(Request& request) {
     return finish(request, status);
   }
   if (!is_active_) return Outcome::kNeedsEvent;
-  if (request.is_read_only() && request.ticket == 0 && !(X(LEASE) && has_mirror() && syncing_.link == nullptr)) {
+  if (request.is_read_only() && request.ticket == 0) {
     request.ticket = allocate_ticket();
     unconfirmed_reads_.push_back(request);
     prefetch_blocks(request);
@@ -139,7 +138,6 @@ SliceHome::Outcome SliceHome::try_execute(Request& request) {
     if (const LockValue* lock = find_foreign_lock(request)) return wait_for_lock(request, *lock);
   }
   if (!request.is_read_only()) return try_write(request);
-  if (X(DIRECT) && find_logged_record(request.header.volume_id, request.first_block, request.block_count)) return Outcome::kNeedsEvent;
   if (cache_.get_commit_version() < inherited_version_ && is_rule_enabled("await_inherited")) {
     const auto is_inherited_write = [&](const LogRecord& record) {
       return record.header.version <= inherited_version_ &&
@@ -210,11 +208,6 @@ SliceHome::Outcome SliceHome::try_write(Request& request) {
   if (context_.cache.is_duplicate(header.session_id, header.request_id) &&
       is_rule_enabled("refuse_duplicates")) {
     return try_duplicate(request);
-  }
-  if (X(DELAY) && !has_mirror() && syncing_.link != nullptr) {
-    if (request.first_wait_time == Timestamp{}) request.first_wait_time = context_.reactor.get_time();
-    activity_ |= 1U << 30;
-    if (context_.reactor.get_time() - request.first_wait_time < std::chrono::milliseconds(X(DELAY))) return Outcome::kNeedsEvent;
   }
   if (header.operation == IoOperation::kWrite && context_.pool.is_full(request.key)) {
     return finish(request, IoStatus::kNoSpace);
@@ -299,7 +292,7 @@ SliceHome::Outcome SliceHome::append_request(Request& request) {
   const auto fill_block = [&](uint32_t index, MutableByteSpan block) {
     const ByteSpan fragment = get_fragment(index);
     if (fragment.size() == kBlockSize) {
-      store_block(block, fragment);
+      store_bytes(block.data(), fragment);
       return request.get_checksum(index);
     }
     const size_t edge = index == 0 ? 0 : 1;
@@ -307,15 +300,7 @@ SliceHome::Outcome SliceHome::append_request(Request& request) {
     store_bytes(block.data() + (index == 0 ? header.offset % kBlockSize : 0), fragment);
     return is_damaged[edge] ? ~compute_checksum(block) : compute_checksum(block);
   };
-  if (X(NT) && !is_trim && (header.offset | header.length) % kBlockSize == 0) context_.payload = request.payload;
-  if (X(DIRECT) && request.block_count == 1 && has_mirror() && syncing_.link == nullptr && !is_trim && !request.is_part() && header.hop_count == 0) {
-    context_.reply_tag = request.reply.tag;
-    context_.router.refund(request.reply);
-    request.reply = {};
-  }
   append_record(record, fill_block).reply = request.reply;
-  context_.reply_tag = 0;
-  context_.payload = {};
   context_.router.release(request);
   return Outcome::kHandled;
 }

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -18,7 +17,6 @@ Channel* Link::open_channel() {
   if (!messenger_.get_map()->is_node_up(shard_.node)) return nullptr;
   was_needed_ = true;
   if (backoff_tick_count_ > 0) return nullptr;
-  if (X(DUPLEX) && shard_ < messenger_.get_identity().shard && messenger_.get_map()->find_node(shard_.node)->role == NodeRole::kController) return nullptr;
   channel_ = &messenger_.connect(shard_);
   channel_->context = this;
   return channel_;

@@ -27,7 +27,6 @@ class Link {
     failure_count_ = 0;
     return handle_reply(message);
   }
-  void adopt(Channel& c) { channel_ = &c; c.context = this; }
   void handle_close();
   void handle_map();
   // Returns whether the peer has been needed and silent for `timeout_tick_count` ticks.

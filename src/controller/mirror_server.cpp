@@ -2,7 +2,6 @@
 
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -122,7 +121,6 @@ bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
   ++copy->activity;
-  if (progress->reply_tag != 0) context_.router.send_reply({context_.session_channels[record->header.session_id], progress->reply_tag, 0}, IoStatus::kOk);
   ++context_.counters.mirrored_record_count;
   return true;
 }

@@ -21,7 +21,6 @@ struct SliceProgress {
   RoutingKey slice_key = 0;
   WriteVersion commit_version = 0;
   WriteVersion clean_version = 0;  // 0 if unchanged.
-  uint64_t reply_tag = 0;
 };
 
 // kSyncBegin, kSyncEnd, and the start of kSyncRecords, which continues with committed records.

@@ -38,7 +38,6 @@ struct Request {
   PartHeader part;             // The operation is 0 for a host request.
   ByteVector payload_storage;
   Fetch fetch;
-  Timestamp first_wait_time{};
 
   [[nodiscard]] bool is_part() const { return part.operation != PartOperation{}; }
   [[nodiscard]] bool is_read_only() const {

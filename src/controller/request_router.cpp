@@ -4,7 +4,6 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -82,7 +81,6 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
                           measure_microseconds(context_.reactor, 0), is_write ? 1U : 0U};
   if (!charge_credits(channel, reply.cost)) return false;
   if (header->operation == IoOperation::kPing) {
-    if (X(DIRECT) && header->session_id) context_.session_channels.emplace(header->session_id, channel.get_id());
     send_reply(reply, IoStatus::kOk);
     return true;
   }
@@ -95,7 +93,6 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
 
   Request& request = requests_.acquire();
   request.reply = reply;
-  request.first_wait_time = {};
   request.header = *header;
   request.part = *part;
   request.map_version = message.map_version;

@@ -37,7 +37,6 @@ class RequestRouter {
   // Returns the `body_size` bytes after the IoReply for the caller to fill, or null if the
   // requester is gone.
   std::byte* send_reply(const ReplyTarget& target, IoStatus status, size_t body_size = 0);
-  void refund(const ReplyTarget& target) { auto& requester = requesters_[target.channel_id]; --requester.request_count; requester.cost -= target.cost; }
   // Answers and releases `request`.
   void finish(Request& request, IoStatus status);
   void release(Request& request);

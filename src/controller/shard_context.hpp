@@ -76,9 +76,6 @@ struct ShardContext {
   uint64_t next_activation_tag = 1;
   size_t intent_count = 0;
   std::vector<ProposedMerge> proposed_merges;
-  ByteSpan payload;
-  uint64_t reply_tag = 0;
-  tsl::robin_map<SessionId, ChannelId, IntegerHash> session_channels;
   bool has_new_space = false;
   bool has_lost_requester = false;
 

@@ -4,7 +4,6 @@
 
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -31,8 +30,6 @@ void SyncScheduler::enqueue(SliceHome& home) {
 }
 
 int64_t SyncScheduler::get_block_limit() const {
-  if (X(BACKLOG) && context_.reactor.has_input_backlog()) return X(BACKLOG);
-  if (X(COPY)) return X(COPY);
   if (!is_repairing_) return kMoveBlockLimit;
   const Duration elapsed = context_.reactor.get_time() - repair_start_time_;
   return std::min(kInitialRepairBlockLimit + elapsed / kRepairRampTimePerBlock,
@@ -45,7 +42,6 @@ void SyncScheduler::run() {
                   [](const HomePointer& home) { return home->is_closed() || !home->is_copying(); });
     has_progress = copying_homes_.size() < kMaxCopyCount && start_next_copy();
     for (const HomePointer& home : copying_homes_) {
-      if ((X(BACKLOG) || X(COPY)) && in_flight_block_count_ >= get_block_limit()) break;
       if (home->send_copy_chunk(kChunkBlockCount)) has_progress = true;
     }
   }

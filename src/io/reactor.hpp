@@ -70,8 +70,6 @@ class Reactor {
 
   // Returns the time at which the current batch of events began.
   [[nodiscard]] virtual Timestamp get_time() const = 0;
-  // Whether input of low-priority connections is left over for later batches.
-  [[nodiscard]] virtual bool has_input_backlog() const { return false; }
   // Not for secrets.
   virtual uint64_t generate_random() = 0;
 

@@ -1,7 +1,6 @@
 #include "io/receive_scheduler.hpp"
 
 #include <cerrno>
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -12,7 +11,7 @@ constexpr size_t kMaxDeferredCountPerBatch = 96;
 }  // namespace
 
 void ReceiveScheduler::add_completion(CompletionTarget& target, int result, uint32_t flags) {
-  if (target.has_low_priority && !X(NO_PRIORITY)) {
+  if (target.has_low_priority) {
     deferred_.push_back({&target, result, flags});
   } else {
     dispatch_completion({&target, result, flags});

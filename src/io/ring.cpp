@@ -7,7 +7,6 @@
 #include <bit>
 #include <cerrno>
 #include <system_error>
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -76,7 +75,6 @@ Result<void> Ring::set_up_buffers() {
     return make_error(ENOMEM, "cannot allocate {} bytes of receive buffers", size);
   }
   mapping_ = {static_cast<std::byte*>(address), size};
-  if (X(HUGEBUF)) madvise(address, size, MADV_HUGEPAGE);
   buffer_entries_ = static_cast<io_uring_buf*>(address);
   buffers_ = mapping_.data() + entries_size;
   for (uint32_t buffer_id = 0; buffer_id < buffer_count_; ++buffer_id) provide_buffer(buffer_id);

@@ -12,7 +12,6 @@
 #include <system_error>
 
 #include "base/files.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -88,7 +87,7 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_si
     set_option(result, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
-    SYMBLOCK_CHECK(X(BBR) || setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+    SYMBLOCK_CHECK(setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
                               kCongestionControl.size()) == 0);
     set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);

@@ -7,7 +7,6 @@
 
 #include "io/sockets.hpp"
 #include "io/uring_loop.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -73,7 +72,6 @@ class StreamSocket final : public UringSocket {
   StreamHandler* handler_ = nullptr;  // Null after the last callback.
   FileDescriptor socket_;
   int output_error_ = 0;
-  int zc_result_ = 0;
   bool is_connected_;
   bool is_input_paused_ = false;
   bool is_broken_ = false;  // A send has failed, or the peer has hung up in both directions.
@@ -166,10 +164,7 @@ void StreamSocket::add_operations() {
   if (output_.empty() || output_error_ != 0 || std::exchange(is_sending_, true)) return;
   io_uring_sqe* entry = ring.add_operation(this, kSendTag);
   if (const ByteSpan bytes = output_.get_first_bytes(); bytes.size() == output_.size()) {
-    if (X(ZC) && bytes.size() >= size_t(X(ZC))) io_uring_prep_send_zc(entry, socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL, 0);
-    else io_uring_prep_send(entry, socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  } else if (X(ZC)) {
-    io_uring_prep_sendmsg_zc(entry, socket_.get(), &output_.prepare_message(), MSG_NOSIGNAL);
+    io_uring_prep_send(entry, socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   } else {
     io_uring_prep_sendmsg(entry, socket_.get(), &output_.prepare_message(), MSG_NOSIGNAL);
   }
@@ -177,8 +172,7 @@ void StreamSocket::add_operations() {
 
 void StreamSocket::handle_completion(unsigned tag, int result, uint32_t flags) {
   if (tag == kReceiveTag) return complete_receive(result, flags);
-  if (tag == kSendTag && (flags & IORING_CQE_F_MORE) != 0) { zc_result_ = result; return; }
-  if (tag == kSendTag) return complete_send((flags & IORING_CQE_F_NOTIF) != 0 ? zc_result_ : result);
+  if (tag == kSendTag) return complete_send(result);
   if (tag == kPollTag) return complete_poll(result, flags);
   complete_connect(result);
 }

@@ -1,10 +1,6 @@
 #include "io/uring_loop.hpp"
 
 #include <poll.h>
-#include <sys/resource.h>
-#include <fcntl.h>
-#include <sys/prctl.h>
-#include <fstream>
 #include <sched.h>
 #include <sys/eventfd.h>
 
@@ -13,7 +9,6 @@
 #include <ctime>
 
 #include "base/files.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -28,21 +23,6 @@ constexpr Duration kMaxYieldTime = std::chrono::microseconds(50);
 thread_local const UringLoop* running_loop = nullptr;
 
 Timestamp read_clock() { return std::chrono::steady_clock::now().time_since_epoch(); }
-
-struct Trace { Timestamp last{}; long sw=0, fl=0; };
-thread_local Trace trace;
-void mark(const char* what, size_t n = 0) {
-  if (!X(TRACE)) return;
-  timespec cpu; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu);
-  const Timestamp now = std::chrono::seconds(cpu.tv_sec) + Duration(cpu.tv_nsec);
-  if (what && now - trace.last > std::chrono::microseconds(X(TRACE))) {
-    static int fd = open("/tmp/x-trace.log", O_WRONLY|O_APPEND|O_CREAT, 0644);
-    rusage u; getrusage(RUSAGE_THREAD, &u); char name[17]; prctl(PR_GET_NAME, name);
-    dprintf(fd, "%.4f %s %d %s %ld us n=%zu sw=%ld fl=%ld\n", read_clock().count()*1e-9, name, gettid(), what, (now - trace.last).count()/1000, n, u.ru_nivcsw-trace.sw, u.ru_minflt-trace.fl);
-    trace.sw=u.ru_nivcsw; trace.fl=u.ru_minflt;
-  }
-  trace.last = now;
-}
 
 }  // namespace
 
@@ -65,9 +45,7 @@ class UringLoop::RunningScope {
   const UringLoop* outer_loop_;
 };
 
-Result<std::unique_ptr<UringReactor>> UringReactor::create(const UringOptions& given) {
-  UringOptions options = given;
-  if (X(POLL) && options.receive_buffer_count == 1024) options.max_poll_time = std::chrono::microseconds(X(POLL) - 1);
+Result<std::unique_ptr<UringReactor>> UringReactor::create(const UringOptions& options) {
   Result<std::unique_ptr<Ring>> ring = Ring::create(options);
   if (!ring) return tl::unexpected(ring.error());
   FileDescriptor event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
@@ -132,9 +110,7 @@ void UringLoop::wait_for_events(Duration timeout) {
   };
   const Timestamp poll_deadline = std::min(deadline, polling_policy_.get_poll_deadline(time));
   if (is_ready() || poll_deadline > time) {
-    mark("outside");
     ring_->collect_completions(Duration::zero());
-    mark("enter");
     if (is_ready()) return;
     time = poll_for_events(time, poll_deadline);
   }
@@ -143,10 +119,9 @@ void UringLoop::wait_for_events(Duration timeout) {
 
 Timestamp UringLoop::poll_for_events(Timestamp time, Timestamp deadline) {
   while (time < deadline && !ring_->has_kernel_events() && !posted_tasks_->has_tasks()) {
-    if (!X(NOYIELD)) sched_yield();
-    mark("yield");
+    sched_yield();
     const Timestamp previous_time = std::exchange(time, read_clock());
-    if (!X(NOYIELD) && time - previous_time > kMaxYieldTime) {
+    if (time - previous_time > kMaxYieldTime) {
       polling_policy_.record_contention(time, time - previous_time);
       break;
     }
@@ -156,29 +131,15 @@ Timestamp UringLoop::poll_for_events(Timestamp time, Timestamp deadline) {
 }
 
 void UringLoop::handle_batch() {
-  static thread_local bool is_pinned = false;
-  if (X(PIN) && !std::exchange(is_pinned, true) ) {
-    char name[17]; prctl(PR_GET_NAME, name);
-    if ((name[0] == 's' && name[1] == 'h' && std::ifstream("/proc/self/cmdline").good() && [] { std::ifstream f("/proc/self/cmdline"); std::string a; getline(f,a,'\0'); getline(f,a,'\0'); getline(f,a,'\0'); return a == "controller"; }()) || std::string(name) == "hosts") {
-      int fd = open(name[0] == 's' ? "/tmp/pin-s" : "/tmp/pin-h", O_WRONLY|O_APPEND|O_CREAT, 0644);
-      (void)!write(fd, "x", 1); int n = (lseek(fd, 0, SEEK_CUR) - 1) % 8 + (name[0] == 's' ? 0 : 8);
-      cpu_set_t set; CPU_ZERO(&set); CPU_SET(X(PIN) == 1 ? 16 + n : X(PIN) == 2 ? 2 * n : n, &set); sched_setaffinity(0, sizeof set, &set);
-    }
-  }
   batch_time_ = read_clock();
-  mark(nullptr);
   // Input comes before timers, so that a timeout never fires for a reply that has arrived.
   ring_->dispatch_completions();
-  mark("dispatch");
   if (posted_tasks_->has_tasks()) {
     has_input_ = true;
     for (Task& task : posted_tasks_->take_tasks()) std::exchange(task, nullptr)();
   }
-  mark("posted");
   timers_.run_due_timers(batch_time_);
-  mark("timers");
   finish_batch();
-  mark("hooks");
   if (std::exchange(has_input_, false)) polling_policy_.record_activity(batch_time_, read_clock());
   if (batch_time_ >= next_publication_time_) publish_busy_time();
 }

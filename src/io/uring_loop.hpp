@@ -36,7 +36,6 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   ~UringLoop() override;
 
   [[nodiscard]] Timestamp get_time() const override;
-  [[nodiscard]] bool has_input_backlog() const override { return ring_->has_completions(); }
   uint64_t generate_random() override { return random_(); }
   [[nodiscard]] std::unique_ptr<Registration> add_timer(Duration interval, Task task) override;
   [[nodiscard]] std::unique_ptr<Registration> add_batch_hook(Task task) override;

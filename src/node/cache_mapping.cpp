@@ -18,7 +18,6 @@
 #include "base/files.hpp"
 #include "base/units.hpp"
 #include "node/process.hpp"
-#include "base/x.hpp"
 
 namespace symblock {
 namespace {
@@ -80,7 +79,7 @@ std::optional<uint64_t> populate_memory(MutableByteSpan memory) {
       // MADV_COLLAPSE works where transparent huge pages are off for tmpfs. It needs one small page
       // to be present, and copies those that are, so it comes before the others are allocated.
       madvise(page, 1, MADV_POPULATE_WRITE);
-      if (!X(SMALL_PAGES) && madvise(page, kHugePageSize, MADV_COLLAPSE) == 0) ++huge_page_count;
+      if (madvise(page, kHugePageSize, MADV_COLLAPSE) == 0) ++huge_page_count;
       if (madvise(page, kHugePageSize, MADV_POPULATE_WRITE) != 0) has_failed = true;
     }
   };

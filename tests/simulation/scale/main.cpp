@@ -33,7 +33,9 @@ ClusterOptions make_cluster_options(const ScaleOptions& options) {
           .host_count = options.host_count,
           .has_shared_machines = true,
           .shard_cache_size = size_t{16} << 20,
-          .control = {.cluster_id = kClusterId, .base_slice_count = options.slice_count},
+          .control = {.cluster_id = kClusterId,
+                      .base_slice_count = options.slice_count,
+                      .credential = kNodeCredential},
           .controller = {},
           .pool = {},
           .client = {}};

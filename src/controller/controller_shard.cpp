@@ -65,11 +65,12 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.mirror_server.commit_records();
     context_.last_write_version = get_first_write_version(map.version);
     context_.router.handle_map(previous);
-    const bool has_other_homes = context_.slices.adopt_map(previous);
+    const bool has_resumed_slice = context_.slices.adopt_map(previous);
     context_.pool.handle_map();
     for_each_link([](Link& link) { link.handle_map(); });
     for (SliceHome* home : context_.slices.get_homes()) home->handle_map();
-    if (has_other_homes || (previous != nullptr && previous->nodes != map.nodes)) {
+    // Hosts learn of a planned move from the replies to their requests, which are forwarded.
+    if (has_resumed_slice || (previous != nullptr && previous->nodes != map.nodes)) {
       context_.router.announce_map_to_hosts();
     }
   }

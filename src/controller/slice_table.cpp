@@ -44,20 +44,19 @@ SliceTable::~SliceTable() = default;
 bool SliceTable::adopt_map(const ClusterMap* previous) {
   const ClusterMap& map = context_.get_map();
   if (previous == nullptr) distribute_recovered_copies();
-  const auto get_home_keys = [&] {
-    std::vector<RoutingKey> keys;
-    keys.reserve(homes_.size());
-    for (const SliceHome* home : homes_) keys.push_back(home->get_first_key());
-    return keys;
-  };
-  const auto previous_home_keys = get_home_keys();
+  bool has_resumed_slice = false;
   for (size_t index = 0; index < buckets_.size(); ++index) {
     if (previous != nullptr && previous->base_slices[index] == map.base_slices[index]) continue;
     adopt_base_slice(*map.base_slices[index], buckets_[index],
                      previous == nullptr ? 0 : previous->version);
+    for (const LocalCopy& copy : buckets_[index]) {
+      if (copy.home && (previous == nullptr || !previous->get_slice(copy.first_key).home)) {
+        has_resumed_slice = true;
+      }
+    }
   }
   finish_changes();
-  return previous_home_keys != get_home_keys();
+  return has_resumed_slice;
 }
 
 void SliceTable::distribute_recovered_copies() {

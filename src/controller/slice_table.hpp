@@ -46,7 +46,7 @@ class SliceTable {
   // In key order. Changes only inside adopt_map and restart_homes_using.
   [[nodiscard]] const std::vector<SliceHome*>& get_homes() const { return homes_; }
 
-  // Returns whether the shard gained or lost a home.
+  // Returns whether the shard became the home of a slice that had none.
   bool adopt_map(const ClusterMap* previous);
   // Activates again every home that had state on the link's broken connection.
   void restart_homes_using(const PeerLink& link);

@@ -1,6 +1,7 @@
 #include "controller/sync_scheduler.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
@@ -12,9 +13,11 @@ namespace {
 // that copies add to them (journal/takeover-stall.md).
 constexpr int64_t kMoveBlockLimit = 512;
 // The limit starts low after a takeover, while the requests that waited for it catch up.
-constexpr int64_t kInitialRepairBlockLimit = 256;
+constexpr int64_t kMinBlockLimit = 256;
 constexpr int64_t kMaxRepairBlockLimit = 1024;
 constexpr Duration kRepairRampTimePerBlock = std::chrono::microseconds(400);
+// After a batch with more host requests than this the shard is behind, and copies give way.
+constexpr uint64_t kMaxBatchRequestCount = 128;
 constexpr uint32_t kChunkBlockCount = 32;
 constexpr size_t kMaxCopyCount = 4;
 
@@ -32,12 +35,14 @@ void SyncScheduler::enqueue(SliceHome& home) {
 int64_t SyncScheduler::get_block_limit() const {
   if (!is_repairing_) return kMoveBlockLimit;
   const Duration elapsed = context_.reactor.get_time() - repair_start_time_;
-  return std::min(kInitialRepairBlockLimit + elapsed / kRepairRampTimePerBlock,
-                  kMaxRepairBlockLimit);
+  return std::min(kMinBlockLimit + elapsed / kRepairRampTimePerBlock, kMaxRepairBlockLimit);
 }
 
 void SyncScheduler::run() {
-  for (bool has_progress = true; has_progress && in_flight_block_count_ < get_block_limit();) {
+  const uint64_t total_count = context_.counters.host_operation_count;
+  const uint64_t request_count = total_count - std::exchange(host_operation_count_, total_count);
+  const int64_t limit = request_count > kMaxBatchRequestCount ? kMinBlockLimit : get_block_limit();
+  for (bool has_progress = true; has_progress && in_flight_block_count_ < limit;) {
     std::erase_if(copying_homes_,
                   [](const HomePointer& home) { return home->is_closed() || !home->is_copying(); });
     has_progress = copying_homes_.size() < kMaxCopyCount && start_next_copy();

@@ -27,8 +27,9 @@ class SyncScheduler {
   std::vector<HomePointer> waiting_homes_;
   std::vector<HomePointer> copying_homes_;
   uint32_t in_flight_block_count_ = 0;
-  bool is_repairing_ = false;      // The newest copy is of a slice without a mirror.
-  Timestamp repair_start_time_{};  // When a slice without a mirror was last enqueued.
+  uint64_t host_operation_count_ = 0;  // At the end of the previous batch.
+  bool is_repairing_ = false;          // The newest copy is of a slice without a mirror.
+  Timestamp repair_start_time_{};      // When a slice without a mirror was last enqueued.
 };
 
 }  // namespace symblock

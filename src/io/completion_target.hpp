@@ -14,8 +14,6 @@ class CompletionTarget {
   // `tag` is the value given to Ring::add_operation. `result` and `flags` are the CQE's.
   virtual void handle_completion(unsigned tag, int result, uint32_t flags) = 0;
 
-  bool has_low_priority = false;  // See Connection::lower_priority.
-
  private:
   friend class ReceiveScheduler;
 

@@ -102,7 +102,6 @@ void Ring::provide_buffer(uint32_t buffer_id) {
   io_uring_buf& entry = buffer_entries_[buffer_tail_ & (buffer_count_ - 1)];
   entry.addr = reinterpret_cast<uint64_t>(buffers_ + size_t{buffer_id} * buffer_size_);
   entry.len = buffer_size_;
-  ++free_buffer_count_;
   entry.bid = static_cast<uint16_t>(buffer_id);
   std::atomic_ref(buffer_entries_[0].resv).store(++buffer_tail_, std::memory_order_release);
 }
@@ -182,7 +181,6 @@ void Ring::copy_completions() {
     __builtin_prefetch(decode_target(entry->user_data));
     completions_.push_back({entry->user_data, entry->res, entry->flags});
     ++count;
-    if ((entry->flags & IORING_CQE_F_BUFFER) != 0) --free_buffer_count_;
   }
   io_uring_cq_advance(&ring_, count);
 }
@@ -193,15 +191,14 @@ void Ring::dispatch_completions() {
     CompletionTarget* target = decode_target(completion.user_data);
     if (target == nullptr) continue;
     if (const unsigned tag = completion.user_data & kTagMask; tag == kReceiveTag) {
-      receive_scheduler_.add_completion(*target, completion.result, completion.flags);
+      receive_scheduler_.dispatch_completion(*target, completion.result, completion.flags);
     } else {
       target->handle_completion(tag, completion.result, completion.flags);
     }
   }
   completions_.clear();
   next_index_ = 0;
-  receive_scheduler_.dispatch_deferred();
-  receive_scheduler_.dispatch_starved(free_buffer_count_);
+  receive_scheduler_.dispatch_starved();
 }
 
 void Ring::discard_completion(const CompletionTarget& target) {

@@ -31,9 +31,7 @@ class Ring {
   void submit_operations();
   // Submits, and collects completions, waiting up to `timeout` if there are none.
   void collect_completions(Duration timeout);
-  [[nodiscard]] bool has_completions() const {
-    return next_index_ < completions_.size() || receive_scheduler_.has_completions();
-  }
+  [[nodiscard]] bool has_completions() const { return next_index_ < completions_.size(); }
   // Whether collect_completions would find something. Makes no system call.
   [[nodiscard]] bool has_kernel_events() const;
   void dispatch_completions();
@@ -73,7 +71,6 @@ class Ring {
   io_uring_buf* buffer_entries_ = nullptr;
   std::byte* buffers_ = nullptr;
   uint16_t buffer_tail_ = 0;
-  uint32_t free_buffer_count_ = 0;
 };
 
 }  // namespace symblock

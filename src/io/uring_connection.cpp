@@ -245,7 +245,6 @@ class UringConnection final : public Connection {
   std::byte* append_output(size_t size) override { return socket_->append_output(size); }
   [[nodiscard]] size_t get_unsent_size() const override { return socket_->get_unsent_size(); }
   void set_input_paused(bool is_paused) override { socket_->set_input_paused(is_paused); }
-  void lower_priority() override { socket_->has_low_priority = true; }
   void set_handler(StreamHandler& handler) override { socket_->set_handler(handler); }
   [[nodiscard]] Endpoint get_remote_endpoint() const override {
     return socket_->get_remote_endpoint();

@@ -150,7 +150,6 @@ void UringLoop::finish_batch() {
     io_uring_prep_poll_multishot(ring_->add_operation(this, kWakeupTag),
                                  posted_tasks_->get_event_descriptor(), POLLIN);
   }
-  std::ranges::partition(scheduled_sockets_, std::logical_not(), &UringSocket::has_low_priority);
   for (UringSocket* socket : scheduled_sockets_) {
     socket->is_scheduled_ = false;
     socket->add_operations();

@@ -98,13 +98,12 @@ class ConnectionTest : public ReactorFixture {
   std::deque<Stream> clients;
 };
 
-TEST_F(ConnectionTest, LowPriorityConnectionsTakeTurnsWithTheBuffers) {
+TEST_F(ConnectionTest, BusyConnectionsTakeTurnsWithTheBuffers) {
   constexpr size_t kConnectionCount = 40;
   const ByteVector bytes = make_random_bytes(400'000, 0);
   ASSERT_TRUE(start_listener(endpoint));
   for (size_t index = 0; index < kConnectionCount; ++index) open_client(endpoint);
   ASSERT_TRUE(run_until([&] { return servers.size() == kConnectionCount; }));
-  for (const Stream& server : servers) server.connection->lower_priority();
   for (const Stream& client : clients) client.send_bytes(bytes);
 
   const auto is_complete = [&](const Stream& server) { return server.input == bytes; };

@@ -117,6 +117,12 @@ void FaultInjector::run_single_faults(int fault_count) {
     if (undo) undo();
     set_noise(false);
     cluster_.wait_for_redundancy();
+    if (requires_progress) {
+      // An eviction that this fault has caused may not be committed yet, and would overlap the
+      // next.
+      cluster_.run_for(kFailureTimeout);
+      cluster_.wait_for_redundancy();
+    }
     if (!summarize_health(*cluster_.get_map()).lost_volumes.empty()) {
       throw SimulationFailure(fmt::format("data loss after the single {}", kind.name));
     }

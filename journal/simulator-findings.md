@@ -20,6 +20,8 @@ interleavings of the real code would add, and how to fix each finding.
 | 1 in 12,000 | A block was partly zeros | A replica copied an interrupted write page by page, and was left with an intent but not its payload. | The pages are committed together. |
 | 1 in 5,000 | Two slices never got a mirror | Records of a broken copy stream filled the target's cache. Only the next copy cleared them, and that waited for room. | A home whose copy cannot start clears the target. |
 | 1 in 50,000 | An acknowledged write was overwritten after a loss had been accepted | A duplicate from before the loss arrived late, and its completion record was gone. | Writes older than the accepted loss are refused. |
+| 1 in 40,000 | A trim hung | It crossed 48 slices, and its locks took the 80% of a 63-block cache that a home may use. | A full home coalesces a write's locks once their slices have merged. Letting locks use the mirror's share would only have moved the limit. |
+| 1 in 100,000 | Blocks hung after a loss and a restart | The surviving replica had missed their unlocks. | A home ignores locks that are older than the loss. |
 | Scripted | A repeated write; zeros in intact blocks | See "Half of a write in an unfinished copy". | |
 | 1 in 2,000 | 1,800 map versions on an idle cluster | Count balancing separated the pieces of a merge. | In the balancer. |
 
@@ -68,6 +70,8 @@ returned zeros, because the read had cached the absent block as a clean one.
 
 - "One fault never stalls I/O" ran with background delays above the failure timeout, which were a
   second fault. Those seeds now have short delays.
+- In 1 of 30,000 seeds a single fault began while the eviction for the previous one was still being
+  committed, which left no replica in sync. The injector now waits a failure timeout between them.
 - Two seeds in 5,000 filled the 16 MiB pool, and `ENOSPC` was correct. The workload's range now
   follows the pool's size.
 - Nine of 53 scripts failed or did not need their rule, because a held stream also carried the

@@ -7,8 +7,13 @@
 
 #include "base/types.hpp"
 #include "map/cluster_map.hpp"
+#include "map/routing.hpp"
 
 namespace symblock {
+
+constexpr bool is_lock_block(uint64_t block_index) {
+  return is_control_block(block_index) && get_auxiliary_index(block_index) != kIntentIndex;
+}
 
 // Identifies the write.
 struct IntentId {

@@ -244,6 +244,13 @@ bool SliceHome::add_loaded_records(ByteSpan records) {
       cache_.clear();
       return false;
     }
+    // The replica that survived a loss may have missed an unlock, which nothing would repeat.
+    if (record->header.block_count != 0 && is_lock_block(record->header.first_block) &&
+        record->header.version < get_first_write_version(pool_loss_version_) &&
+        is_rule_enabled("skip_locks_before_loss")) {
+      record_probe("controller.lock_before_loss");
+      continue;
+    }
     if (record->header.block_count != 0) record_probe("controller.control_block_loaded");
     if (record->header.block_count != 0 || is_rule_enabled("load_completions")) {
       cache_.add_committed(*record);

@@ -30,10 +30,6 @@ bool erase_lock(std::vector<LockValue>& locks, VolumeId volume_id, uint64_t lock
          });
 }
 
-bool is_lock_block(uint64_t block_index) {
-  return is_control_block(block_index) && get_auxiliary_index(block_index) != kIntentIndex;
-}
-
 }  // namespace
 
 void SliceHome::load_locks() {
@@ -74,6 +70,7 @@ void SliceHome::advance_intents() {
     resume_intents();
   }
   release_abandoned_locks();
+  if (locks_.size() > 1 && !context_.has_home_room(1)) coalesce_locks();
   const size_t finished_count =
       std::erase_if(intents_, [](const auto& intent) { return intent->advance(); });
   context_.intent_count -= finished_count;
@@ -88,6 +85,39 @@ void SliceHome::release_abandoned_locks() {
       record_probe("controller.lock_abandoned");
       append_unlock(lock);
     }
+  }
+}
+
+// A write that crossed many small slices has a lock for each, and destage cannot free those. If
+// they fill the cache the write stops, until the idle slices have merged and their locks become
+// one.
+void SliceHome::coalesce_locks() {
+  if (!context_.cache.can_allocate(1) || !context_.has_write_version() ||
+      !is_rule_enabled("coalesce_locks")) {
+    return;
+  }
+  std::vector<LockValue> locks = locks_;
+  std::ranges::sort(locks, {}, &LockValue::first_block);
+  for (LockValue merged : locks) {
+    if (get_intent_fate(context_.get_map(), merged.intent) != IntentFate::kCompletes) continue;
+    // No lock may newly cross an extent or a requested split key.
+    const uint64_t max_block_count = count_blocks_in_record(
+        slice_, get_routing_key(merged.intent.volume_id, merged.first_block));
+    std::vector<LockValue> replaced_locks;
+    for (const LockValue& lock : locks) {
+      if (lock.intent != merged.intent || lock.first_block <= merged.first_block) continue;
+      const uint64_t offset = lock.first_block - merged.first_block;
+      if (offset > merged.block_count || offset + lock.block_count > max_block_count) continue;
+      merged.block_count = std::max(merged.block_count, offset + lock.block_count);
+      replaced_locks.push_back(lock);
+    }
+    if (replaced_locks.empty()) continue;
+    record_probe("controller.locks_coalesced");
+    append_lock(merged);
+    for (const LockValue& lock : replaced_locks) {
+      if (has_space(0)) append_unlock(lock);
+    }
+    return;
   }
 }
 

@@ -239,6 +239,45 @@ TEST(SpanningWrite, DelayedPartOfAnIntentThatThePoolLostIsRefused) {
   run_scenario("refuse_lost_parts", script);
 }
 
+TEST(SpanningWrite, LockOnTheReplicaThatSurvivedALossDoesNotReturn) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 6;
+  const auto script = [](Scenario& scenario) {
+    const auto list_replicas = [&](uint64_t block) {
+      return scenario.get_map()->get_base_slice(scenario.get_key(block)).pool_replicas;
+    };
+    // The anchor's base slice must survive.
+    while (find_pool_replica(scenario.get_map()->get_base_slice(scenario.get_key()),
+                             list_replicas(kNextBlock)[1].shard) != nullptr) {
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+    }
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    FrameTrap& unlock =
+        scenario.add_trap(match_parts(PartOperation::kUnlock, scenario.get_home(kNextBlock)));
+    scenario.write(0, kBlock, 2);
+    scenario.wait_for_trap(unlock);
+    for (SimulatedNode& node : scenario.get_nodes()) node.set_proposals_held(!node.is_controller());
+    SimulatedNode& survivor = scenario.get_node(list_replicas(kNextBlock)[0].shard);
+    survivor.kill();
+    scenario.wait_for_eviction(survivor);
+    scenario.release_trap(unlock);
+    scenario.run_for(kFailureTimeout);
+    for (const PoolReplica& replica : list_replicas(kNextBlock)) {
+      if (replica.state != ReplicaState::kRetained) {
+        scenario.destroy_node(scenario.get_node(replica.shard));
+      }
+    }
+    scenario.destroy_node(scenario.get_home(kNextBlock));
+    scenario.start_all();
+    for (SimulatedNode& node : scenario.get_nodes()) node.set_proposals_held(false);
+    scenario.wait_for(scenario.submit(1, kRead, kNextBlock), EIO);
+    scenario.restore_volume(scenario.volume);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.finish();
+  };
+  run_scenario("skip_locks_before_loss", script, options, RuleKind::kLiveness);
+}
+
 TEST(SpanningWrite, MissingPayloadIsALossInsteadOfZeros) {
   run_scenario("require_payload", [](Scenario& scenario) {
     scenario.write(0, kNextBlock);

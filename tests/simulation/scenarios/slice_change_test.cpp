@@ -199,5 +199,34 @@ TEST(SliceChange, LockThatGrowsAfterAMergeIsDeletedFromThePool) {
   run_scenario("expose_replaced_lock", script, options, RuleKind::kLiveness);
 }
 
+TEST(SliceChange, TrimWhoseLocksFillTheCacheCompletesOnceItsSlicesMerge) {
+  ClusterOptions options = make_scenario_options();
+  options.shard_cache_size = size_t{256} << 10;
+  const auto script = [](Scenario& scenario) {
+    // More than the cache has blocks.
+    constexpr uint64_t kSliceCount = 70;
+    scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+    for (uint64_t block = 1; block < kSliceCount; ++block) {
+      const RoutingKey key = scenario.get_key(block);
+      scenario.propose(make_forced_split({key}));
+      scenario.wait_until("the slice is split",
+                          [&] { return scenario.get_slice(block).first_key == key; });
+    }
+    scenario.write(0, 1);
+    const RequestPointer trim = scenario.submit(0, kTrim, 0, kSliceCount);
+    scenario.run_for(kFailureTimeout);
+    Scenario::require(!trim->is_complete, "that the locks fill the cache");
+    for (uint64_t block = 1; block < kSliceCount; ++block) {
+      scenario.propose(make_forced_merge(scenario.get_key(0)));
+      scenario.wait_until("the slices are merged", [&] {
+        return scenario.get_slice(block).first_key == scenario.get_slice(0).first_key;
+      });
+    }
+    scenario.wait_for(trim);
+    scenario.finish();
+  };
+  run_scenario("coalesce_locks", script, options, RuleKind::kLiveness);
+}
+
 }  // namespace
 }  // namespace symblock::simulation

@@ -16,7 +16,7 @@ constexpr uint64_t kMaxSeedCountWithoutRule = 24;
 
 uint64_t get_seed_count() {
   const char* count = std::getenv("SYMBLOCK_SEED_COUNT");
-  return count == nullptr ? 3 : std::stoul(count);
+  return count == nullptr ? 4 : std::stoul(count);
 }
 
 TraceLevel get_trace_level() {

@@ -31,9 +31,11 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
   map_time_ = context_.get_running_time();
   if (previous != nullptr && previous->nodes == map.nodes) return;
   for (const auto& [id, node] : *map.nodes) {
-    const bool was_up = previous != nullptr && previous->is_node_up(id) &&
-                        previous->find_node(id)->incarnation == node.incarnation;
-    if (node.is_up && !was_up) admission_time_ = map_time_;
+    // A readmission does not count: a flapping link could otherwise postpone recovery forever.
+    const Node* known = previous == nullptr ? nullptr : previous->find_node(id);
+    if (node.is_up && (known == nullptr || known->incarnation != node.incarnation)) {
+      admission_time_ = map_time_;
+    }
   }
   if (!context_.is_planner()) renewal_times_.clear();
 }

@@ -11,7 +11,7 @@
 namespace symblock {
 
 struct PlanningConditions {
-  // A node was admitted less than startup_timeout ago, so others may be about to follow.
+  // A process first joined less than startup_timeout ago, so others may be about to follow.
   bool has_recent_admission = false;
   // Also advance moves and drains. An eviction only repairs, to keep its map change small.
   bool should_balance = false;

@@ -62,7 +62,7 @@ A small limit prolongs write-through, and a large one takes the CPU that the bac
 - **A home that loses its mirror keeps its request count**, which ranks slices for re-mirroring. It
   was reset at the new epoch.
 
-The last three were not measured separately. [Failures](../docs/failures.md#stalls) has the result
+The last three were not measured separately. The last section has the result
 of all of them.
 
 ## What failed
@@ -78,3 +78,39 @@ first. The options above were compared before that change, and need to be compar
 
 Not built: a limit on the share of a shard's time that copies may take while hosts have a backlog,
 and spreading the 600 map notices of a shard over several batches.
+
+## Before and after the limit depended on the load
+
+The final run above had 20 faults at 293,000 ops/s, 70% of 419,000:
+
+| Fault | Count | Stall, median | Stall, worst | Redundancy returns after |
+|---|---|---|---|---|
+| None: the seconds before each fault | 20 | 0.11 s | 6.7 s | |
+| Crash | 8 | 1.5 s | 4.4 s | 1.5 to 3.5 s |
+| Pause or cutoff | 8 | 1.4 s | 7.0 s | 2.0 to 2.7 s |
+| Crash with the etcd leader | 4 | 2.4 s | 9.0 s | 2.0 to 3.0 s |
+
+The cluster did not keep up during the last three faults. The worst of the first 17 were 3.1 s, 1.7 s
+and 2.5 s. Re-mirroring ran at 0.3 to 0.9 GB/s, with 54 to 95% of the earlier throughput, and at 0.6
+to 1.4 GB/s at 200,000 ops/s.
+
+Then the priority of peers' input was removed, and the copy limit was made to depend on the load
+([the request path](request-path.md#a-crash-at-300000-opss)). Commit 72242a4 had five runs of four
+faults, by the command in [failures](../docs/failures.md#stalls). A sixth was left out for lack of time.
+
+| Offered ops/s | Steal time | Faults | Stall, ms | Redundancy returns after, s |
+|---|---|---|---|---|
+| 324,000 | 0.1% | Four crashes | 238, 1,085, 962, 230 | 5.4, 6.8, 9.6, 2.5 |
+| 317,000 | 0.0% | The same | 279, 202, 2,364, 247 | 6.2, 3.3, 18.2, 3.3 |
+| 332,000 | 0.0% | The same | 299, 437, 682, 275 | 4.9, 2.9, 10.2, 3.7 |
+| 292,000 | 0.6% | Pause, cutoff, crash, crash with the etcd leader | 760, 802, 461, 1,508 | 11.0, 6.6, 8.8, 14.8 |
+| 315,000 | 0.0% | The same | 836, 1,250, 493, 1,599 | 8.9, 6.5, 10.6, 4.7 |
+
+Each run's victims are a home of the log, a mirror of it, the controller with the most dirty data, and
+a home again. The median crash stall fell from 1.5 s to 368 ms, and hosts kept 98 to 100% of their
+throughput. The cost is re-mirroring at 0.03 to 0.34 GB/s, and a single copy for up to 18 s instead of
+3.5 s. Both targets are still missed.
+
+The comparison includes every change between the two commits, and a run of four faults cannot show
+the overload that began after 17. The third victim's crash had both the longest stalls and the slowest
+copies of the crashes, and was not investigated.

@@ -22,6 +22,7 @@ interleavings of the real code would add, and how to fix each finding.
 | 1 in 50,000 | An acknowledged write was overwritten after a loss had been accepted | A duplicate from before the loss arrived late, and its completion record was gone. | Writes older than the accepted loss are refused. |
 | 1 in 40,000 | A trim hung | It crossed 48 slices, and its locks took the 80% of a 63-block cache that a home may use. | A full home coalesces a write's locks once their slices have merged. Letting locks use the mirror's share would only have moved the limit. |
 | 1 in 100,000 | Blocks hung after a loss and a restart | The surviving replica had missed their unlocks. | A home ignores locks that are older than the loss. |
+| 2 in 48,000 | Slices stayed offline during one broken link | The newest retained copy could not reach a pool replica, and was evicted again and again. Each readmission restarted the wait for more copies. | Readmissions no longer restart it. |
 | Scripted | A repeated write; zeros in intact blocks | See "Half of a write in an unfinished copy". | |
 | 1 in 2,000 | 1,800 map versions on an idle cluster | Count balancing separated the pieces of a merge. | In the balancer. |
 
@@ -49,7 +50,7 @@ that was acknowledged by both.
 
 A rebuild committed batches in block order, and the completion records last. If its source held an
 interrupted write and was then destroyed, the merge kept data without its completion record, or an
-intent without its payload. No random seed found this in 100,000, since their copies are small.
+intent without its payload. No random seed had found this.
 
 | Option | Result |
 |---|---|

@@ -73,8 +73,10 @@ Transition make_merge_transition(RoutingKey first_key, MapVersion epoch, MapVers
     record_probe("map.slices_merged");
     const Slice next = map.get_slice(current.last_key + 1);
     Slice& slice = editor.merge_slices(first_key);
-    slice.home->since_epoch = std::max(slice.home->since_epoch, next.home->since_epoch);
-    slice.mirror->since_epoch = std::max(slice.mirror->since_epoch, next.mirror->since_epoch);
+    // A holder that was killed before it adopted this version still has two pieces, and the older
+    // one may not have been written since the newer one was added.
+    slice.home->since_epoch = std::min(slice.home->since_epoch, next.home->since_epoch);
+    slice.mirror->since_epoch = std::min(slice.mirror->since_epoch, next.mirror->since_epoch);
     slice.merges_with_next = next.merges_with_next;
     return {};
   };

@@ -91,3 +91,12 @@ CPU time, which is about 0.18 s per seed.
 | tcmalloc | 96% |
 | jemalloc | 67% |
 | jemalloc with huge pages, never returning memory | 57% |
+
+## A merge that lost a copy
+
+Seed 56608 at 475d4f7 declared a slice lost although one of its two caches was intact. A merge gave
+each copy the newer `since_epoch` of its two pieces. The holder was killed before it adopted the
+merge, and at its restart one piece had no write as new as that epoch, so the copy counted as stale
+and was discarded. It takes a crash within one map change and the destruction of the other cache, and
+about 300,000 earlier seeds had not met it. A merge now keeps the older epoch. That is safe, because
+the holder has adopted the newer one, or it would not be in sync for that piece.

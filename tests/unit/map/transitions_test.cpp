@@ -77,6 +77,24 @@ TEST_F(SliceTransitionTest, RecoveryWaitsBrieflyForAHolderThatIsDown) {
   EXPECT_TRUE(get_slice().is_recovering);
 }
 
+TEST_F(SliceTransitionTest, MergeKeepsTheOlderPieceOfACopyValid) {
+  constexpr RoutingKey kSplitKey = 0x100;
+  const Slice before = get_slice();
+  ASSERT_EQ(run_transition([](MapEditor& editor) { return request_split(editor, 0, {kSplitKey}); }),
+            0);
+  ASSERT_EQ(run_transition(make_split_transition(0, get_slice().epoch)), 0);
+  commit([](MapEditor& editor) {
+    Slice& slice = editor.edit_slice(kSplitKey);
+    slice.home->since_epoch = slice.mirror->since_epoch = slice.epoch;
+  });
+  ASSERT_EQ(run_transition([](MapEditor& editor) { return request_merge(editor, 0); }), 0);
+  const MapVersion next_epoch = get_map().get_slice(kSplitKey).epoch;
+  ASSERT_EQ(run_transition(make_merge_transition(0, get_slice().epoch, next_epoch)), 0);
+  EXPECT_EQ(get_slice().last_key, before.last_key);
+  EXPECT_EQ(get_slice().home, before.home);
+  EXPECT_EQ(get_slice().mirror, before.mirror);
+}
+
 TEST_F(SliceTransitionTest, RestartVoidsAReport) {
   restart("c1");
   restart("c2");

@@ -23,6 +23,10 @@ RecordHeader make_request_header(const Request& request, uint32_t block_count) {
   return record;
 }
 
+ByteSpan get_fragment(const Request& request, uint32_t index) {
+  return get_block_fragment(request.get_data(), request.header.offset, index);
+}
+
 }  // namespace
 
 void SliceHome::submit(Request& request) {
@@ -249,38 +253,54 @@ SliceHome::Outcome SliceHome::try_duplicate(Request& request) {
   return Outcome::kHandled;
 }
 
+// The previous contents of a write's first and last block, where it covers only a part of them.
+// They are copied before the record is appended, since appending may evict them.
+struct SliceHome::EdgeBlocks {  // NOLINT(*-member-init)
+  std::array<std::array<std::byte, kBlockSize>, 2> contents;
+  std::array<bool, 2> is_damaged{};
+
+  // Stores the write's index-th block in `block`, and returns its checksum.
+  uint32_t fill_block(const Request& request, uint32_t index, MutableByteSpan block) const {
+    const ByteSpan fragment = get_fragment(request, index);
+    if (fragment.size() == kBlockSize) {
+      store_bytes(block.data(), fragment);
+      return request.get_checksum(index);
+    }
+    const size_t edge = index == 0 ? 0 : 1;
+    store_bytes(block.data(), contents[edge]);
+    store_bytes(block.data() + (index == 0 ? request.header.offset % kBlockSize : 0), fragment);
+    return is_damaged[edge] ? ~compute_checksum(block) : compute_checksum(block);
+  }
+};
+
+// Returns the request's outcome if it has failed or must wait for the pool.
+std::optional<SliceHome::Outcome> SliceHome::load_edge_blocks(Request& request, EdgeBlocks& edges) {
+  const std::array indexes{0U, request.block_count - 1};
+  std::array<bool, 2> is_missing{};
+  for (size_t edge = 0; edge < indexes.size(); ++edge) {
+    if (get_fragment(request, indexes[edge]).size() == kBlockSize) continue;
+    const auto block = find_newest_block(request, request.first_block + indexes[edge]);
+    is_missing[edge] = !block;
+    if (!block) continue;
+    edges.is_damaged[edge] = compute_checksum(block->data) != block->checksum;
+    if (edges.is_damaged[edge] && !request.is_part()) return finish(request, IoStatus::kDataLost);
+    store_bytes(edges.contents[edge].data(), block->data);
+  }
+  if (!is_missing[0] && !is_missing[1]) return std::nullopt;
+  return start_fetch(request, request.first_block + indexes[is_missing[0] ? 0 : 1],
+                     is_missing[0] && is_missing[1] ? request.block_count : 1);
+}
+
 SliceHome::Outcome SliceHome::append_request(Request& request) {
   const IoRequest& header = request.header;
   const bool is_trim = header.operation == IoOperation::kTrim;
   if (!has_space((is_trim ? 0 : request.block_count) + (request.is_part() ? 1 : 0))) {
     return Outcome::kNeedsSpace;
   }
-  // The previous contents of partly written blocks are copied first, since appending may evict
-  // them.
-  const uint32_t last_index = request.block_count - 1;
-  const auto get_fragment = [&](uint32_t index) {
-    return get_block_fragment(request.get_data(), header.offset, index);
-  };
-  std::array<std::array<std::byte, kBlockSize>, 2> edge_blocks;  // NOLINT(*-member-init)
-  std::array<bool, 2> is_damaged{};
+  EdgeBlocks edges;
   if (!is_trim && (header.offset | header.length) % kBlockSize != 0) {
-    const std::array edge_indexes{0U, last_index};
-    std::array<bool, 2> is_missing{};
-    for (size_t edge = 0; edge < 2; ++edge) {
-      if (get_fragment(edge_indexes[edge]).size() == kBlockSize) continue;
-      const auto block = find_newest_block(request, request.first_block + edge_indexes[edge]);
-      is_missing[edge] = !block;
-      if (!block) continue;
-      is_damaged[edge] = compute_checksum(block->data) != block->checksum;
-      if (is_damaged[edge] && !request.is_part()) return finish(request, IoStatus::kDataLost);
-      store_bytes(edge_blocks[edge].data(), block->data);
-    }
-    if (is_missing[0] || is_missing[1]) {
-      return start_fetch(request, request.first_block + (is_missing[0] ? 0 : last_index),
-                         is_missing[0] && is_missing[1] ? request.block_count : 1);
-    }
+    if (const auto outcome = load_edge_blocks(request, edges)) return *outcome;
   }
-
   request.fetch_hook.unlink();
   if (request.is_part()) {
     append_lock({request.get_intent_id(), request.first_block, request.block_count});
@@ -289,18 +309,9 @@ SliceHome::Outcome SliceHome::append_request(Request& request) {
   }
   RecordHeader record = make_request_header(request, request.block_count);
   if (is_trim) record.flags = kRecordDeletes;
-  const auto fill_block = [&](uint32_t index, MutableByteSpan block) {
-    const ByteSpan fragment = get_fragment(index);
-    if (fragment.size() == kBlockSize) {
-      store_bytes(block.data(), fragment);
-      return request.get_checksum(index);
-    }
-    const size_t edge = index == 0 ? 0 : 1;
-    store_bytes(block.data(), edge_blocks[edge]);
-    store_bytes(block.data() + (index == 0 ? header.offset % kBlockSize : 0), fragment);
-    return is_damaged[edge] ? ~compute_checksum(block) : compute_checksum(block);
-  };
-  append_record(record, fill_block).reply = request.reply;
+  append_record(record, [&](uint32_t index, MutableByteSpan block) {
+    return edges.fill_block(request, index, block);
+  }).reply = request.reply;
   context_.router.release(request);
   return Outcome::kHandled;
 }

@@ -122,6 +122,8 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
     bool is_stored = true;  // Otherwise it was never written or is deleted, and `data` is zeros.
   };
 
+  struct EdgeBlocks;
+
   void schedule();
   void block_on_space();
 
@@ -162,6 +164,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   Outcome try_query(Request& request);
   Outcome try_write(Request& request);
   Outcome try_duplicate(Request& request);
+  std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
   Outcome append_request(Request& request);
 
   // home_fetch.cpp

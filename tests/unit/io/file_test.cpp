@@ -1,8 +1,10 @@
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
 #include <optional>
 
+#include "base/file_descriptor.hpp"
 #include "unit/io/reactor_fixture.hpp"
 
 namespace symblock {
@@ -81,6 +83,21 @@ TEST_P(FileTest, ReportsShortReadsAndASecondOpen) {
   EXPECT_EQ(wait_for_result(), EIO);
   EXPECT_EQ(reactor->open_file(path, kFileSize).error().code, EWOULDBLOCK);
   EXPECT_EQ(reactor->open_file(path / "child", kFileSize).error().code, ENOTDIR);
+}
+
+TEST_P(FileTest, ReportsTheKernelsErrorFromASync) {
+  // The kernel refuses to sync a pipe, which replaces the file under its descriptor.
+  std::array<int, 2> pipe_descriptors{};
+  ASSERT_EQ(pipe(pipe_descriptors.data()), 0);
+  const FileDescriptor read_end(pipe_descriptors[0]);
+  const FileDescriptor write_end(pipe_descriptors[1]);
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code error;
+    if (!std::filesystem::equivalent(entry, path, error)) continue;
+    ASSERT_GE(dup2(write_end.get(), std::stoi(entry.path().filename())), 0);
+  }
+  file->sync(record_result());
+  EXPECT_EQ(wait_for_result(), EINVAL);
 }
 
 TEST_P(FileTest, DestructionInACallbackFinishesTheOtherWritesSilently) {

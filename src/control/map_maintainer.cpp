@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/test_hooks.hpp"
 #include "control/node_messages.hpp"
 #include "control/repair_planner.hpp"
 #include "map/catalog_transitions.hpp"
@@ -33,7 +34,8 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
   for (const auto& [id, node] : *map.nodes) {
     // A readmission does not count: a flapping link could otherwise postpone recovery forever.
     const Node* known = previous == nullptr ? nullptr : previous->find_node(id);
-    if (node.is_up && (known == nullptr || known->incarnation != node.incarnation)) {
+    if (node.is_up && (known == nullptr || known->incarnation != node.incarnation ||
+                       (!known->is_up && !is_rule_enabled("control.ignore_readmission")))) {
       admission_time_ = map_time_;
     }
   }

@@ -22,12 +22,12 @@ TEST_P(SeedBatch, KeepsThePromises) {
 
 INSTANTIATE_TEST_SUITE_P(Random, SeedBatch, testing::Range(0, 10));
 
-// Each of these ran in at least 2% of the seeds when it was listed.
+// Each of these runs in at least 2% of the seeds (`simulate --probes`), so about 100 seeds reach
+// them all. A rarer branch needs a scripted scenario instead.
 TEST(Random, ReachesTheRareBranches) {
   std::set<std::string> missing_probes{"balancer.drain_without_target",
                                        "balancer.merge_requested",
                                        "balancer.split_requested",
-                                       "client.forwarder_timeout",
                                        "client.shard_silent",
                                        "client.split_at_slice",
                                        "control.append_unknown",

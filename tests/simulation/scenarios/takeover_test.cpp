@@ -3,6 +3,7 @@
 
 #include <cerrno>
 
+#include "map/node_transitions.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -193,6 +194,61 @@ TEST(Takeover, BrokenLinkEvictsOneEndAndReadmissionBacksOff) {
     scenario.finish();
   };
   run_scenario({}, script, options);
+}
+
+TEST(Takeover, RepeatedReadmissionsDoNotPostponeTheRecoveryFromARetainedCopy) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 4;
+  options.control.max_readmission_delay = options.control.min_readmission_delay;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    const std::array holders{&scenario.get_home(), &scenario.get_mirror()};
+    const SimulatedNode& flapping = scenario.get_spare_node();
+    SimulatedNode& proposer = scenario.get_spare_node(NodeRole::kPool);
+    for (SimulatedNode* holder : holders) holder->kill();
+    for (const SimulatedNode* holder : holders) scenario.wait_for_eviction(*holder);
+    holders[0]->start();
+    const RequestPointer read = scenario.submit(1, kRead);
+    const NodeId flapping_id = scenario.get_shard(flapping).node;
+    scenario.poll_until("the read completes", [&] {
+      if (flapping.is_admitted(*proposer.get_map())) {
+        proposer.get_control_port().propose([flapping_id](MapEditor& editor) -> Result<void> {
+          if (!editor.get_map().is_node_up(flapping_id)) return make_error(ESTALE, "it is down");
+          evict_node(editor, flapping_id);
+          return {};
+        });
+      }
+      return read->is_complete;
+    });
+    scenario.wait_for(read);
+    scenario.finish();
+  };
+  run_scenario("control.ignore_readmission", script, options, RuleKind::kLiveness);
+}
+
+TEST(Takeover, HostTriesAnotherForwarderWhenTheFirstCannotReachTheHome) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    const std::string home = scenario.get_home().get_host();
+    const MapVersion version = scenario.get_map()->version;
+    scenario.get_network().block("host-1", home);
+    FrameTrap& trap = scenario.add_trap([home](const Frame& frame) {
+      return match_frames(MessageType::kIoRequest, {}, home)(frame) &&
+             frame.stream.source->get_host().starts_with("controller");
+    });
+    const RequestPointer write = scenario.submit(0, kWrite);
+    scenario.wait_for_trap(trap);
+    scenario.wait_for_probe("client.forwarder_timeout");
+    scenario.wait_for(write);
+    Scenario::require(scenario.get_map()->version == version, "a retry without a map change");
+    scenario.write(1);
+    scenario.release_trap(trap);
+    scenario.finish();
+  };
+  // The first forwarder must not evict the home before the host's timeout.
+  ClusterOptions options = make_scenario_options();
+  options.client.silence_timeout = 20ms;
+  run_scenario("refuse_duplicates", script, options);
 }
 
 TEST(Takeover, PowerLossOfAMachineWithAControllerAndAReplicaStallsNoWrite) {

@@ -1,18 +1,13 @@
-// Request counters that one thread writes and any thread reads. An update is a plain load and
-// store, without a lock prefix.
+// Request counters that one thread writes and any thread reads.
 #pragma once
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
 #include <cstdint>
+#include "base/counter.hpp"
 
 namespace symblock {
-
-inline void add_to_counter(std::atomic<uint64_t>& counter, uint64_t amount) {
-  counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
-}
 
 // A histogram whose bounds double from 16 us to 8.4 s. The last bucket has no bound.
 struct LatencyCounters {
@@ -21,12 +16,12 @@ struct LatencyCounters {
 
   void record_latency(uint64_t microseconds) {
     const size_t index = std::bit_width(microseconds / kFirstBoundMicroseconds);
-    add_to_counter(bucket_counts[std::min(index, kBucketCount - 1)], 1);
-    add_to_counter(sum_microseconds, microseconds);
+    ++bucket_counts[std::min(index, kBucketCount - 1)];
+    sum_microseconds += microseconds;
   }
 
-  std::atomic<uint64_t> sum_microseconds{0};
-  std::array<std::atomic<uint64_t>, kBucketCount> bucket_counts{};
+  Counter sum_microseconds;
+  std::array<Counter, kBucketCount> bucket_counts{};
 };
 
 struct RequestMetrics {
@@ -36,7 +31,7 @@ struct RequestMetrics {
 
   LatencyCounters reads;
   LatencyCounters writes;  // Trims too.
-  std::atomic<uint64_t> error_count{0};
+  Counter error_count;
 };
 
 }  // namespace symblock

@@ -8,6 +8,7 @@
 
 #include "balancer/load_messages.hpp"
 #include "base/types.hpp"
+#include "control/shard_counters.hpp"
 #include "map/cluster_map.hpp"
 #include "map/host_transitions.hpp"
 
@@ -84,32 +85,6 @@ struct AdminEnvelope {
   uint64_t token = 0;           // Random.
   MapVersion base_version = 0;  // The sender's map version when it chose the token.
   AdminRequest request;
-};
-
-// A reading of ShardMetrics, which describes the fields.
-struct ShardSample {
-  uint64_t busy_nanoseconds = 0;  // CPU time without idle polling.
-  uint64_t host_operation_count = 0;
-  uint64_t mirrored_record_count = 0;
-  uint64_t forwarded_request_count = 0;
-  uint64_t read_miss_count = 0;
-  uint64_t write_through_count = 0;
-  uint64_t destaged_bytes = 0;
-  uint64_t synced_bytes = 0;
-  uint64_t dirty_bytes = 0;
-  uint64_t single_copy_bytes = 0;
-  uint64_t inactive_slice_count = 0;
-  uint64_t capacity_bytes = 0;
-  uint64_t used_bytes = 0;
-  uint64_t pool_written_bytes = 0;
-  uint64_t pool_read_bytes = 0;
-  uint64_t pool_copied_bytes = 0;
-  uint64_t pool_relocated_bytes = 0;
-  uint64_t pool_scrubbed_bytes = 0;
-  uint64_t pool_scrub_count = 0;
-  uint64_t pool_repaired_block_count = 0;
-  uint64_t pool_unrepairable_block_count = 0;
-  uint64_t pool_disk_error_count = 0;
 };
 
 struct NodeMetrics {

@@ -37,7 +37,7 @@ void ControlContext::handle_tick() {
   const Duration elapsed = reactor.get_time() - std::exchange(tick_time_, reactor.get_time());
   running_time_ += std::min(elapsed, kMaxCountedTicks * options.tick_interval);
   for (size_t index = 0; index < metrics.size(); ++index) {
-    const uint64_t count = metrics[index].progress_count.load(std::memory_order_relaxed);
+    const uint64_t count = metrics[index].progress_count;
     if (count != shard_progress_[index].count) shard_progress_[index] = {count, running_time_};
   }
 }

@@ -1,43 +1,24 @@
 #include "control/metrics_collector.hpp"
 
 #include <algorithm>
-#include <array>
+#include <utility>
+#include "base/serialization.hpp"
 
 namespace symblock {
 namespace {
 
-struct SampledField {
-  std::atomic<uint64_t> ShardMetrics::* source;
-  uint64_t ShardSample::* destination;
-};
-
-constexpr std::array kSampledFields{
-    SampledField{&ShardMetrics::host_operation_count, &ShardSample::host_operation_count},
-    SampledField{&ShardMetrics::mirrored_record_count, &ShardSample::mirrored_record_count},
-    SampledField{&ShardMetrics::forwarded_request_count, &ShardSample::forwarded_request_count},
-    SampledField{&ShardMetrics::read_miss_count, &ShardSample::read_miss_count},
-    SampledField{&ShardMetrics::write_through_count, &ShardSample::write_through_count},
-    SampledField{&ShardMetrics::destaged_bytes, &ShardSample::destaged_bytes},
-    SampledField{&ShardMetrics::synced_bytes, &ShardSample::synced_bytes},
-    SampledField{&ShardMetrics::dirty_bytes, &ShardSample::dirty_bytes},
-    SampledField{&ShardMetrics::single_copy_bytes, &ShardSample::single_copy_bytes},
-    SampledField{&ShardMetrics::inactive_slice_count, &ShardSample::inactive_slice_count},
-    SampledField{&ShardMetrics::pool_written_bytes, &ShardSample::pool_written_bytes},
-    SampledField{&ShardMetrics::pool_read_bytes, &ShardSample::pool_read_bytes},
-    SampledField{&ShardMetrics::pool_copied_bytes, &ShardSample::pool_copied_bytes},
-    SampledField{&ShardMetrics::pool_relocated_bytes, &ShardSample::pool_relocated_bytes},
-    SampledField{&ShardMetrics::pool_scrubbed_bytes, &ShardSample::pool_scrubbed_bytes},
-    SampledField{&ShardMetrics::pool_scrub_count, &ShardSample::pool_scrub_count},
-    SampledField{&ShardMetrics::pool_repaired_block_count, &ShardSample::pool_repaired_block_count},
-    SampledField{&ShardMetrics::pool_unrepairable_block_count,
-                 &ShardSample::pool_unrepairable_block_count},
-    SampledField{&ShardMetrics::pool_disk_error_count, &ShardSample::pool_disk_error_count},
-    SampledField{&ShardMetrics::capacity_bytes, &ShardSample::capacity_bytes},
-    SampledField{&ShardMetrics::used_bytes, &ShardSample::used_bytes},
-};
-
 constexpr Duration kCopySampleInterval = std::chrono::milliseconds(200);
 constexpr size_t kMaxCopySampleCount = 25;
+
+// Adds each counter of `source` to the same field of `sum`.
+template <typename Value>
+void add_counters(const ShardCounters<Value>& source, ShardSample& sum) {
+  const auto sources = tie_fields(source);
+  const auto sums = tie_fields(sum);
+  [&]<size_t... kIndex>(std::index_sequence<kIndex...>) {
+    ((std::get<kIndex>(sums) += std::get<kIndex>(sources)), ...);
+  }(std::make_index_sequence<count_fields<ShardSample>()>());
+}
 
 }  // namespace
 
@@ -64,14 +45,11 @@ NodeMetrics MetricsCollector::read_metrics() const {
   for (uint32_t index = 0; index < context_.metrics.size(); ++index) {
     const ShardMetrics& source = context_.metrics[index];
     ShardSample& sample = metrics.shards.emplace_back();
+    add_counters(source, sample);
     if (context_.hooks.get_busy_time) {
       sample.busy_nanoseconds = context_.hooks.get_busy_time(index).count();
     }
-    metrics.total.busy_nanoseconds += sample.busy_nanoseconds;
-    for (const SampledField& field : kSampledFields) {
-      sample.*field.destination = (source.*field.source).load(std::memory_order_relaxed);
-      metrics.total.*field.destination += sample.*field.destination;
-    }
+    add_counters(sample, metrics.total);
     // A shard that is ahead of the reply's map version may have given a slice to another home.
     const MapVersion settled_version = source.settled_map_version.load();
     metrics.is_ahead_of_reply |= settled_version > map_version;

@@ -17,13 +17,11 @@ class ControllerShard::Implementation final : public MessageHandler {
  public:
   Implementation(Reactor& reactor, MapStore& store, ControlPort& control, ShardMetrics& metrics,
                  Identity identity, MutableByteSpan cache_region, const ControllerOptions& options)
-      : metrics_(metrics),
-        messenger_(reactor, store, std::move(identity), *this),
-        context_(reactor, messenger_, control, metrics.sampler, cache_region, options),
+      : messenger_(reactor, store, std::move(identity), *this),
+        context_(reactor, messenger_, control, metrics, cache_region, options),
         timer_(reactor.add_timer(kTickInterval, [this] { handle_tick(); })),
         batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {
-    context_.request_metrics = &metrics_.requests;
-    metrics_.capacity_bytes = context_.cache.arena.get_capacity() * kBlockSize;
+    metrics.capacity_bytes = context_.cache.arena.get_capacity() * kBlockSize;
   }
 
   Result<void> listen(const Endpoint& endpoint) { return messenger_.listen(endpoint); }
@@ -82,7 +80,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   }
 
   void handle_tick() {
-    metrics_.progress_count.fetch_add(1, std::memory_order_relaxed);
+    ++context_.metrics.progress_count;
     if (!is_admitted_) return;
     const auto timeout_tick_count = static_cast<uint32_t>(
         std::max<int64_t>(context_.options.failure_timeout / kTickInterval, 1) + 4);
@@ -94,7 +92,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     tick_homes();
     context_.destage_scheduler.handle_tick();
     context_.has_new_space = true;
-    publish_metrics();
+    update_gauges();
   }
 
   void tick_homes() {
@@ -139,7 +137,8 @@ class ControllerShard::Implementation final : public MessageHandler {
     homes.clear();
   }
 
-  void publish_metrics() {
+  void update_gauges() {
+    ShardMetrics& metrics = context_.metrics;
     uint64_t single_copy_count = 0;
     uint64_t inactive_count = 0;
     for (const HomePointer& home : context_.ticking_homes) {
@@ -147,28 +146,16 @@ class ControllerShard::Implementation final : public MessageHandler {
       if (!home->is_active()) ++inactive_count;
     }
     const MapVersion map_version = context_.get_map().version;
-    if (metrics_.settled_map_version < map_version &&
+    if (metrics.settled_map_version < map_version &&
         std::ranges::all_of(context_.slices.get_homes(), &SliceHome::is_settled)) {
-      metrics_.settled_map_version = map_version;
+      metrics.settled_map_version = map_version;
     }
-    const auto store = [](std::atomic<uint64_t>& metric, uint64_t value) {
-      metric.store(value, std::memory_order_relaxed);
-    };
-    store(metrics_.dirty_bytes, context_.counters.dirty_block_count * kBlockSize);
-    store(metrics_.single_copy_bytes, single_copy_count * kBlockSize);
-    store(metrics_.inactive_slice_count, inactive_count);
-    store(metrics_.used_bytes, context_.cache.arena.get_used_count() * kBlockSize);
-    const ShardCounters& counters = context_.counters;
-    store(metrics_.host_operation_count, counters.host_operation_count);
-    store(metrics_.mirrored_record_count, counters.mirrored_record_count);
-    store(metrics_.forwarded_request_count, counters.forwarded_request_count);
-    store(metrics_.read_miss_count, counters.read_miss_count);
-    store(metrics_.write_through_count, counters.write_through_count);
-    store(metrics_.destaged_bytes, counters.destaged_bytes);
-    store(metrics_.synced_bytes, counters.synced_bytes);
+    metrics.dirty_bytes = context_.dirty_block_count * kBlockSize;
+    metrics.single_copy_bytes = single_copy_count * kBlockSize;
+    metrics.inactive_slice_count = inactive_count;
+    metrics.used_bytes = context_.cache.arena.get_used_count() * kBlockSize;
   }
 
-  ShardMetrics& metrics_;
   Messenger messenger_;
   ShardContext context_;
   bool is_admitted_ = false;

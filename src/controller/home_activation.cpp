@@ -69,7 +69,7 @@ bool SliceHome::is_settled() const {
 
 void SliceHome::close(RequestQueue& requests) {
   is_closed_ = true;
-  context_.counters.dirty_block_count -= reported_dirty_count_;
+  context_.dirty_block_count -= reported_dirty_count_;
   for (const auto& intent : intents_) {
     if (Request* request = intent->take_request()) requests.push_back(*request);
   }
@@ -124,8 +124,7 @@ void SliceHome::handle_sweep() {
 
 void SliceHome::update_shard_state() {
   const size_t dirty_count = cache_.get_dirty_count();
-  context_.counters.dirty_block_count +=
-      dirty_count - std::exchange(reported_dirty_count_, dirty_count);
+  context_.dirty_block_count += dirty_count - std::exchange(reported_dirty_count_, dirty_count);
   if ((has_slow_work_ || syncing_.link != nullptr) && !std::exchange(is_ticking_, true)) {
     context_.ticking_homes.emplace_back(this);
   }

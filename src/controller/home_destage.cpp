@@ -131,7 +131,7 @@ void SliceHome::finish_destage_batch(
     }
   }
   if (destage_blocks_.empty()) destage_blocks_.shrink_to_fit();
-  context_.counters.destaged_bytes += blocks.size() * kBlockSize;
+  context_.metrics.destaged_bytes += blocks.size() * kBlockSize;
   context_.has_new_space = true;
   send_progress();
 }

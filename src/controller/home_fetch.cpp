@@ -132,7 +132,7 @@ SliceHome::Outcome SliceHome::start_fetch(Request& request, uint64_t first_block
                                bind_pool_callback(handle_reply))) {
     return Outcome::kNeedsEvent;
   }
-  ++context_.counters.read_miss_count;
+  ++context_.metrics.read_miss_count;
   request.retain_payload();
   fetch.state = Fetch::State::kInFlight;
   fetch.first_block = first_block;

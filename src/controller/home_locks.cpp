@@ -178,7 +178,7 @@ SliceHome::Outcome SliceHome::try_start_intent(Request& request) {
   request.fetch_hook.unlink();
   intents_.push_back(Intent::start(*this, request));
   ++context_.intent_count;
-  ++context_.counters.host_operation_count;
+  ++context_.metrics.host_operation_count;
   has_slow_work_ = true;
   schedule();
   return Outcome::kHandled;

@@ -157,7 +157,7 @@ void SliceHome::write_through(WriteVersion witnessed_version) {
     is_writing_through_ = false;
     if (status != PoolStatus::kOk) return;
     for (LogRecord* record : records) record->is_in_pool = true;
-    context_.counters.write_through_count += records.size();
+    context_.metrics.write_through_count += records.size();
     // Commits at once, while the replicas that answered are still the listed ones.
     advance_log();
   };

@@ -184,7 +184,7 @@ SliceHome::Outcome SliceHome::try_read(Request& request) {
     for (const BlockView& block : blocks) output = store_value(output, block.checksum);
     for (const BlockView& block : blocks) output = store_bytes(output, block.data);
   }
-  if (!request.is_part()) ++context_.counters.host_operation_count;
+  if (!request.is_part()) ++context_.metrics.host_operation_count;
   context_.router.release(request);
   return Outcome::kHandled;
 }
@@ -201,7 +201,7 @@ SliceHome::Outcome SliceHome::try_query(Request& request) {
   if (std::byte* output = context_.router.send_reply(request.reply, IoStatus::kOk, sizeof bitmap)) {
     store_value(output, bitmap);
   }
-  ++context_.counters.host_operation_count;
+  ++context_.metrics.host_operation_count;
   context_.router.release(request);
   return Outcome::kHandled;
 }
@@ -305,7 +305,7 @@ SliceHome::Outcome SliceHome::append_request(Request& request) {
   if (request.is_part()) {
     append_lock({request.get_intent_id(), request.first_block, request.block_count});
   } else {
-    ++context_.counters.host_operation_count;
+    ++context_.metrics.host_operation_count;
   }
   RecordHeader record = make_request_header(request, request.block_count);
   if (is_trim) record.flags = kRecordDeletes;

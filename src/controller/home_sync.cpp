@@ -63,7 +63,7 @@ bool SliceHome::send_copy_chunk(uint32_t block_count) {
     for (const Slot* slot : slots) output = encode_slot(output, context_.cache.arena, *slot);
     syncing_.link->add_waiter(
         {.home = this, .block_count = static_cast<uint32_t>(slots.size()), .is_copy = true});
-    context_.counters.synced_bytes += slots.size() * kBlockSize;
+    context_.metrics.synced_bytes += slots.size() * kBlockSize;
   }
   if (!copy_blocks_.empty() || !has_space(0)) return !slots.empty();
 

@@ -121,7 +121,7 @@ bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
   ++copy->activity;
-  ++context_.counters.mirrored_record_count;
+  ++context_.metrics.mirrored_record_count;
   return true;
 }
 

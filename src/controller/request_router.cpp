@@ -163,8 +163,8 @@ void RequestRouter::route(Request& request) {
   request.ticket = 0;
   request.fetch.state = Fetch::State::kNone;
   SliceHome* home = context_.slices.find_home(request.key);
-  if (context_.sampler.count_request())
-    context_.sampler.push_sample(make_sample(request, home == nullptr));
+  RequestSampler& sampler = context_.metrics.sampler;
+  if (sampler.count_request()) sampler.push_sample(make_sample(request, home == nullptr));
   if (home != nullptr) {
     home->submit(request);
   } else {
@@ -204,7 +204,7 @@ void RequestRouter::forward(Request& request) {
   }
   record_probe("controller.request_forwarded");
   store_bytes(output, request.payload);
-  ++context_.counters.forwarded_request_count;
+  ++context_.metrics.forwarded_request_count;
   release(request);
 }
 
@@ -215,7 +215,7 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   if (requester.is_host && target.cost != 0) {
     --requester.request_count;
     requester.cost -= target.cost;
-    context_.request_metrics->record_request(
+    context_.metrics.requests.record_request(
         target.is_write != 0, measure_microseconds(context_.reactor, target.arrival_microseconds));
   }
   return store_value(

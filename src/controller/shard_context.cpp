@@ -5,12 +5,12 @@
 namespace symblock {
 
 ShardContext::ShardContext(Reactor& shard_reactor, Messenger& shard_messenger,
-                           ControlPort& control_port, RequestSampler& request_sampler,
+                           ControlPort& control_port, ShardMetrics& shard_metrics,
                            MutableByteSpan cache_region, const ControllerOptions& shard_options)
     : reactor(shard_reactor),
       messenger(shard_messenger),
       control(control_port),
-      sampler(request_sampler),
+      metrics(shard_metrics),
       options(shard_options),
       cache(cache_region) {}
 

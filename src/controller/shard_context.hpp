@@ -17,18 +17,6 @@
 
 namespace symblock {
 
-// Copied to ShardMetrics at each tick.
-struct ShardCounters {
-  uint64_t dirty_block_count = 0;  // Of the homes.
-  uint64_t host_operation_count = 0;
-  uint64_t mirrored_record_count = 0;
-  uint64_t forwarded_request_count = 0;
-  uint64_t read_miss_count = 0;
-  uint64_t write_through_count = 0;
-  uint64_t destaged_bytes = 0;
-  uint64_t synced_bytes = 0;
-};
-
 // A merge that was proposed. It is void once either epoch has changed.
 struct ProposedMerge {
   RoutingKey lower_key = 0;
@@ -39,7 +27,7 @@ struct ProposedMerge {
 
 struct ShardContext {
   ShardContext(Reactor& shard_reactor, Messenger& shard_messenger, ControlPort& control_port,
-               RequestSampler& request_sampler, MutableByteSpan cache_region,
+               ShardMetrics& shard_metrics, MutableByteSpan cache_region,
                const ControllerOptions& shard_options);
   ~ShardContext();
 
@@ -68,12 +56,11 @@ struct ShardContext {
   Reactor& reactor;
   Messenger& messenger;
   ControlPort& control;
-  RequestSampler& sampler;
+  ShardMetrics& metrics;
   ControllerOptions options;
-  ShardCounters counters;
-  RequestMetrics* request_metrics = nullptr;
   WriteVersion last_write_version = 0;
   uint64_t next_activation_tag = 1;
+  size_t dirty_block_count = 0;  // Of the homes.
   size_t intent_count = 0;
   std::vector<ProposedMerge> proposed_merges;
   bool has_new_space = false;

@@ -39,7 +39,7 @@ int64_t SyncScheduler::get_block_limit() const {
 }
 
 void SyncScheduler::run() {
-  const uint64_t total_count = context_.counters.host_operation_count;
+  const uint64_t total_count = context_.metrics.host_operation_count;
   const uint64_t request_count = total_count - std::exchange(host_operation_count_, total_count);
   const int64_t limit = request_count > kMaxBatchRequestCount ? kMinBlockLimit : get_block_limit();
   for (bool has_progress = true; has_progress && in_flight_block_count_ < limit;) {

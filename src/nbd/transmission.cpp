@@ -146,7 +146,7 @@ void Transmission::handle_completion(BlockRequest& block_request, int error) {
   metrics_.record_request(
       is_mutation(request.header.command),
       (reactor_.get_time() - request.start_time) / std::chrono::microseconds(1));
-  if (error != 0) add_to_counter(metrics_.error_count, 1);
+  if (error != 0) ++metrics_.error_count;
   // The write may still take effect, so the client must not take it as failed and go on.
   if (error == ESHUTDOWN) handle_session_close_();
   if (is_mutation(request.header.command)) order_->finish_write(request.write_epoch);

@@ -1,0 +1,46 @@
+// The counters and gauges of one shard. To add one, append a field here, and export it in
+// metrics/metric_families.cpp.
+#pragma once
+
+#include <cstdint>
+
+namespace symblock {
+
+// `Value` is Counter in the running shard, and uint64_t in a ShardSample.
+template <typename Value>
+struct ShardCounters {
+  // CPU time without idle polling. Only in a sample: the control loop reads the thread's clock.
+  Value busy_nanoseconds{};
+
+  // Controller shards.
+  Value host_operation_count{};  // Executed as home.
+  Value mirrored_record_count{};
+  Value forwarded_request_count{};
+  Value read_miss_count{};
+  Value write_through_count{};  // Records that waited for the pool.
+  Value destaged_bytes{};
+  Value synced_bytes{};
+  Value dirty_bytes{};           // As home.
+  Value single_copy_bytes{};     // Dirty, as home of a slice without a mirror.
+  Value inactive_slice_count{};  // Home of these, and not serving them yet.
+
+  // Both roles: cache or log space.
+  Value capacity_bytes{};
+  Value used_bytes{};
+
+  // Pool shards.
+  Value pool_written_bytes{};    // For homes.
+  Value pool_read_bytes{};       // For homes.
+  Value pool_copied_bytes{};     // From other replicas.
+  Value pool_relocated_bytes{};  // By garbage collection.
+  Value pool_scrubbed_bytes{};
+  Value pool_scrub_count{};  // Completed scrubs.
+  Value pool_repaired_block_count{};
+  Value pool_unrepairable_block_count{};
+  Value pool_disk_error_count{};
+};
+
+// A reading of one shard's counters, or the sum of several readings. Serialized in replies.
+using ShardSample = ShardCounters<uint64_t>;
+
+}  // namespace symblock

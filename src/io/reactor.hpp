@@ -47,6 +47,9 @@ class Connection {
   // Input that was already received may still be delivered after pausing. So is the rest of the
   // input once the connection is reset or fully closed, and then handle_close.
   virtual void set_input_paused(bool is_paused) = 0;
+  // While many connections with low priority are busy, they take turns, so that their backlog does
+  // not delay the other connections.
+  virtual void lower_priority() {}
   // An accepted connection must get its handler inside the accept callback.
   virtual void set_handler(StreamHandler& handler) = 0;
   [[nodiscard]] virtual Endpoint get_remote_endpoint() const = 0;

@@ -124,9 +124,10 @@ io_uring_sqe* Ring::add_operation(CompletionTarget* target, unsigned tag) {
   return entry;
 }
 
-void Ring::add_receive(CompletionTarget& target, int descriptor) {
+void Ring::add_receive(CompletionTarget& target, int descriptor, bool is_multishot) {
   io_uring_sqe* entry = add_operation(&target, kReceiveTag);
-  io_uring_prep_recv_multishot(entry, descriptor, nullptr, 0, 0);
+  io_uring_prep_recv(entry, descriptor, nullptr, 0, 0);
+  if (is_multishot) entry->ioprio |= IORING_RECV_MULTISHOT;
   entry->flags |= IOSQE_BUFFER_SELECT;
   entry->buf_group = 0;
 }

@@ -23,7 +23,7 @@ class Ring {
   // Returns an entry for an io_uring_prep_* call. `tag` is below kReceiveTag. With a null `target`,
   // the completion is dropped.
   io_uring_sqe* add_operation(CompletionTarget* target, unsigned tag = 0);
-  void add_receive(CompletionTarget& target, int descriptor);
+  void add_receive(CompletionTarget& target, int descriptor, bool is_multishot);
   void cancel_operation(CompletionTarget& target, unsigned tag);
   static uint64_t encode_user_data(const CompletionTarget* target, unsigned tag);
 

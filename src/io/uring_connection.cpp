@@ -11,7 +11,7 @@
 namespace symblock {
 namespace {
 
-class StreamSocket final : public UringSocket {
+class StreamSocket final : public UringSocket, private TurnQueue::Member {
  public:
   StreamSocket(UringLoop& loop, FileDescriptor socket)
       : loop_(loop),
@@ -31,6 +31,7 @@ class StreamSocket final : public UringSocket {
   void set_input_paused(bool is_paused) {
     if (std::exchange(is_input_paused_, is_paused) != is_paused) loop_.schedule_socket(*this);
   }
+  void lower_priority() { has_low_priority_ = true; }
   void set_handler(StreamHandler& handler) {
     handler_ = &handler;
     loop_.schedule_socket(*this);
@@ -55,6 +56,7 @@ class StreamSocket final : public UringSocket {
     size_t address_index = 0;
   };
 
+  void handle_turn() override { loop_.schedule_socket(*this); }
   void finish_resolving(Result<std::vector<SocketAddress>> addresses);
   void open_next_socket(int last_error);
   // On a broken socket, the receive runs to the end of the stream, which reports the close.
@@ -74,7 +76,9 @@ class StreamSocket final : public UringSocket {
   int output_error_ = 0;
   bool is_connected_;
   bool is_input_paused_ = false;
-  bool is_broken_ = false;  // A send has failed, or the peer has hung up in both directions.
+  bool has_low_priority_ = false;
+  bool has_unread_input_ = false;  // The last receive filled its buffer.
+  bool is_broken_ = false;         // A send has failed, or the peer has hung up in both directions.
   bool is_retired_ = false;
   bool is_resolving_ = false;
   bool is_connecting_ = false;
@@ -128,20 +132,22 @@ void StreamSocket::open_next_socket(int last_error) {
 void StreamSocket::shut_down() {
   handler_ = nullptr;
   is_retired_ = true;
+  leave_queue();
   // The descriptor closes once the operations have ended, but the peer is told now.
   if (socket_.is_open()) shutdown(socket_.get(), SHUT_RDWR);
 }
 
 void StreamSocket::start_receiving() {
-  if (needs_input() && !std::exchange(is_receiving_, true)) {
-    loop_.get_ring().add_receive(*this, socket_.get());
-  }
+  if (!needs_input() || is_waiting() || std::exchange(is_receiving_, true)) return;
+  const bool is_multishot =
+      !has_low_priority_ || has_unread_input_ || !loop_.get_turn_queue().is_backlogged();
+  loop_.get_ring().add_receive(*this, socket_.get(), is_multishot);
 }
 
 void StreamSocket::add_operations() {
   Ring& ring = loop_.get_ring();
   const bool needs_poll = handler_ != nullptr && !needs_input();
-  if (is_receiving_ && !needs_input()) ring.cancel_operation(*this, kReceiveTag);
+  if (is_receiving_ && (!needs_input() || is_waiting())) ring.cancel_operation(*this, kReceiveTag);
   if (is_polling_ && !needs_poll) ring.cancel_operation(*this, kPollTag);
   if (is_retired_) {
     if (is_connecting_) ring.cancel_operation(*this, kConnectTag);
@@ -161,7 +167,8 @@ void StreamSocket::add_operations() {
     // Multishot, because io_uring also reports a half-close, which must not end the poll.
     io_uring_prep_poll_multishot(ring.add_operation(this, kPollTag), socket_.get(), POLLHUP);
   }
-  if (output_.empty() || output_error_ != 0 || std::exchange(is_sending_, true)) return;
+  if (output_.empty() || output_error_ != 0 || is_corked()) return;
+  if (std::exchange(is_sending_, true)) return;
   io_uring_sqe* entry = ring.add_operation(this, kSendTag);
   if (const ByteSpan bytes = output_.get_first_bytes(); bytes.size() == output_.size()) {
     io_uring_prep_send(entry, socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
@@ -195,6 +202,11 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
   Ring& ring = loop_.get_ring();
   if (result > 0) {
     loop_.record_input();
+    has_unread_input_ = static_cast<uint32_t>(result) == loop_.get_options().receive_buffer_size;
+    if (has_low_priority_ && !has_unread_input_ && handler_ != nullptr) {
+      loop_.get_turn_queue().record_input(*this);
+      if (is_waiting()) loop_.schedule_socket(*this);
+    }
     if (handler_ != nullptr) handler_->handle_input(ring.get_received_bytes(flags, result));
   } else if (result == -ENOBUFS) {
     start_receiving();  // At once, which keeps the order that the ReceiveScheduler chose.
@@ -245,6 +257,7 @@ class UringConnection final : public Connection {
   std::byte* append_output(size_t size) override { return socket_->append_output(size); }
   [[nodiscard]] size_t get_unsent_size() const override { return socket_->get_unsent_size(); }
   void set_input_paused(bool is_paused) override { socket_->set_input_paused(is_paused); }
+  void lower_priority() override { socket_->lower_priority(); }
   void set_handler(StreamHandler& handler) override { socket_->set_handler(handler); }
   [[nodiscard]] Endpoint get_remote_endpoint() const override {
     return socket_->get_remote_endpoint();

@@ -102,12 +102,14 @@ void UringLoop::run_once(Duration timeout) {
   ring_->submit_operations();
 }
 
+bool UringLoop::has_pending_work() const {
+  return ring_->has_completions() || posted_tasks_->has_tasks() || turn_queue_.has_members();
+}
+
 void UringLoop::wait_for_events(Duration timeout) {
   Timestamp time = read_clock();
   const Timestamp deadline = std::min(time + timeout, timers_.get_next_deadline());
-  const auto is_ready = [&] {
-    return ring_->has_completions() || posted_tasks_->has_tasks() || time >= deadline;
-  };
+  const auto is_ready = [&] { return has_pending_work() || time >= deadline; };
   const Timestamp poll_deadline = std::min(deadline, polling_policy_.get_poll_deadline(time));
   if (is_ready() || poll_deadline > time) {
     ring_->collect_completions(Duration::zero());
@@ -146,6 +148,7 @@ void UringLoop::handle_batch() {
 
 void UringLoop::finish_batch() {
   hooks_.run_hooks();
+  turn_queue_.finish_batch();
   if (!std::exchange(is_event_polled_, true)) {
     io_uring_prep_poll_multishot(ring_->add_operation(this, kWakeupTag),
                                  posted_tasks_->get_event_descriptor(), POLLIN);
@@ -188,7 +191,7 @@ void UringLoop::arm_poll_descriptor() {
                                    Ring::encode_user_data(this, kTimeoutTag), IORING_TIMEOUT_ABS);
     }
   }
-  if (posted_tasks_->has_tasks() || ring_->has_completions()) posted_tasks_->signal_event();
+  if (has_pending_work()) posted_tasks_->signal_event();
 }
 
 void UringLoop::publish_busy_time() {

@@ -11,6 +11,7 @@
 #include "io/polling_policy.hpp"
 #include "io/ring.hpp"
 #include "io/task_queues.hpp"
+#include "io/turn_queue.hpp"
 #include "io/uring_reactor.hpp"
 
 namespace symblock {
@@ -63,6 +64,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   [[nodiscard]] Ring& get_ring() const { return *ring_; }
   [[nodiscard]] const UringOptions& get_options() const { return options_; }
   [[nodiscard]] ChunkPool& get_chunk_pool() { return chunk_pool_; }
+  [[nodiscard]] TurnQueue& get_turn_queue() { return turn_queue_; }
   // For a thread that may outlive the reactor.
   [[nodiscard]] std::weak_ptr<PostedTasks> get_posted_tasks() const { return posted_tasks_; }
   // Marks the batch as one with input, which polling would have received sooner.
@@ -78,6 +80,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   class RunningScope;
 
   void handle_completion(unsigned tag, int result, uint32_t flags) override;
+  [[nodiscard]] bool has_pending_work() const;
   void wait_for_events(Duration timeout);
   // Returns the time at which it found events or gave up.
   Timestamp poll_for_events(Timestamp time, Timestamp deadline);
@@ -90,6 +93,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   std::shared_ptr<PostedTasks> posted_tasks_;
   TimerQueue timers_;
   ChunkPool chunk_pool_;
+  TurnQueue turn_queue_;
   std::vector<UringSocket*> scheduled_sockets_;
   std::vector<std::unique_ptr<UringSocket>> retired_sockets_;
   std::unique_ptr<Ring> ring_;  // Destroyed before the sockets' buffers.

@@ -82,6 +82,10 @@ class Channel {
   [[nodiscard]] size_t get_unsent_size() const {
     return output_ != nullptr ? output_->get_unsent_size() : held_output_.size();
   }
+  // See Connection::lower_priority. Has no effect before the handshake.
+  void lower_priority() {
+    if (output_ != nullptr) output_->lower_priority();
+  }
   // Describes the error that handle_close reports, with the peer's reason if it refused.
   [[nodiscard]] const std::string& get_close_reason() const { return close_reason_; }
 

@@ -46,9 +46,10 @@ FileDescriptor connect_socket(const Endpoint& endpoint) {
 class ConnectionTest : public ReactorFixture {
  protected:
   // Four small receive buffers run out constantly, and the socket buffers force short sends.
-  ConnectionTest()
-      : ReactorFixture(
-            {.receive_buffer_count = 4, .receive_buffer_size = 1000, .socket_buffer_size = 8192}) {}
+  explicit ConnectionTest(const UringOptions& options = {.receive_buffer_count = 4,
+                                                         .receive_buffer_size = 1000,
+                                                         .socket_buffer_size = 8192})
+      : ReactorFixture(options) {}
   ~ConnectionTest() override { std::filesystem::remove(socket_path.host); }
 
   Result<void> start_listener(const Endpoint& local_endpoint) {
@@ -110,6 +111,54 @@ TEST_F(ConnectionTest, BusyConnectionsTakeTurnsWithTheBuffers) {
   ASSERT_TRUE(run_until([&] { return std::ranges::any_of(servers, is_complete); }));
   for (const Stream& server : servers) EXPECT_GT(server.input.size(), 0);
   EXPECT_TRUE(run_until([&] { return std::ranges::all_of(servers, is_complete); }));
+}
+
+class LowPriorityTest : public ConnectionTest {
+ protected:
+  static constexpr size_t kConnectionCount = 300;
+
+  LowPriorityTest() : ConnectionTest({.receive_buffer_count = 1024, .receive_buffer_size = 64}) {}
+
+  // Every connection has one byte in flight, which both ends echo. Only the last server keeps its
+  // priority.
+  void start_echoing() {
+    ASSERT_TRUE(start_listener(endpoint));
+    for (size_t count = 1; count <= kConnectionCount; ++count) {
+      Stream& client = open_client(endpoint);
+      ASSERT_TRUE(run_until([&] { return servers.size() == count; }));
+      if (count != kConnectionCount) servers.back().connection->lower_priority();
+      for (Stream* stream : {&client, &servers.back()}) {
+        stream->input_callback = [this, stream] { stream->send_bytes(std::span(data).first(1)); };
+      }
+    }
+    for (const Stream& client : clients) client.input_callback();
+  }
+};
+
+TEST_F(LowPriorityTest, BusyConnectionsTakeTurnsAndDoNotDelayOthers) {
+  start_echoing();
+  ASSERT_TRUE(run_until([&] { return servers.back().input.size() >= 100; }));
+  for (size_t index = 0; index + 1 < kConnectionCount; ++index) {
+    EXPECT_GT(servers[index].input.size(), 10);
+    EXPECT_LT(servers[index].input.size(), 70);
+  }
+}
+
+TEST_F(LowPriorityTest, WaitingConnectionsDeliverLongInputAndCloses) {
+  start_echoing();
+  ASSERT_TRUE(run_until([&] { return servers.back().input.size() >= 10; }));
+  servers[0].input_callback = clients[0].input_callback = nullptr;
+  clients[0].send_bytes(data);
+  for (size_t index = 1; index < 20; ++index) servers[index].connection.reset();
+  for (size_t index = 20; index < 40; ++index) clients[index].connection.reset();
+  ASSERT_TRUE(run_until([&] {
+    return servers[0].input.size() > data.size() &&
+           std::ranges::equal(std::span(servers[0].input).last(data.size()), data);
+  }));
+  for (size_t index = 1; index < 40; ++index) {
+    const Stream& peer = index < 20 ? clients[index] : servers[index];
+    EXPECT_TRUE(run_until([&] { return peer.close_error.has_value(); }));
+  }
 }
 
 TEST_F(ConnectionTest, KeepsConcurrentStreamsIntactWhenReceiveBuffersRunOut) {

@@ -1,0 +1,58 @@
+// Keeps batches short when many low-priority sockets are busy. Each then waits for its turn after a
+// receive, so their backlog stays in the kernel, where it coalesces, and other sockets are served
+// in every batch (journal/takeover-stall.md).
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/intrusive_list.hpp"
+
+namespace symblock {
+
+class TurnQueue {
+ public:
+  class Member {
+   public:
+    virtual ~Member() = default;
+    // Called when is_waiting or is_corked has become false.
+    virtual void handle_turn() = 0;
+
+    // The socket must not receive.
+    [[nodiscard]] bool is_waiting() const { return hook_.is_linked(); }
+    // The socket should not send yet, so that the replies to one receive share a send.
+    [[nodiscard]] bool is_corked() const { return is_corked_; }
+
+   protected:
+    void leave_queue();
+
+   private:
+    friend class TurnQueue;
+
+    ListHook hook_;
+    uint64_t input_batch_number_ = 0;
+    bool is_corked_ = false;
+  };
+
+  // Whether members should receive once at a time, because they are likely to wait after it.
+  [[nodiscard]] bool is_backlogged() const { return batch_number_ < backlog_end_number_; }
+  [[nodiscard]] bool has_members() const { return !corked_.empty() || !waiting_.empty(); }
+
+  // `member` has received all of its input. It may be waiting afterwards.
+  void record_input(Member& member);
+  // Gives the next members their turn.
+  void finish_batch();
+
+ private:
+  using MemberList = IntrusiveList<Member, &Member::hook_>;
+
+  void uncork_first();
+
+  MemberList waiting_;  // Ahead of corked_.
+  MemberList corked_;
+  size_t input_count_ = 0;  // The members that have received in this batch.
+  uint64_t batch_number_ = 1;
+  uint64_t backlog_end_number_ = 0;
+};
+
+}  // namespace symblock

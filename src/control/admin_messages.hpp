@@ -43,8 +43,6 @@ enum class AdminOperation : uint8_t {
   kResumeNode = 14,  // name.
   // name, accept_data_loss. The node must be down or drained.
   kRemoveNode = 15,
-  // Overwrites a database that is behind or has forked with the newest map of the running nodes.
-  kReseedDatabase = 16,
   // name of a pool node, or empty for all. Starts a scrub, and replies with those nodes' metrics.
   kScrubPool = 17,
   kPauseBalancer = 32,

@@ -50,9 +50,6 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
     case AdminOperation::kScrubPool:
       start_scrub(channel_id, envelope);
       break;
-    case AdminOperation::kReseedDatabase:
-      reseed_database(channel_id, envelope.token);
-      break;
     case AdminOperation::kRenewSessions:
       maintainer_.renew_sessions(std::move(envelope.request.ids));
       send_reply(channel_id, {.token = envelope.token});
@@ -116,16 +113,6 @@ void AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelo
   for (const NodeId node : nodes) {
     context_.get_channel(node).append_frame(MessageType::kScrubRequest, 0);
   }
-}
-
-void AdminService::reseed_database(ChannelId channel_id, uint64_t token) {
-  const auto reply = [=, this](const Result<void>& result) {
-    send_reply(channel_id, {.token = token, .error = result ? Error() : result.error()});
-  };
-  // Their replies bring this node up to the newest map that any of them has.
-  collector_.collect_metrics(
-      list_up_node_ids(*context_.get_map()),
-      [=, this](const std::vector<NodeMetrics>&) { context_.proposer.reseed_database(reply); });
 }
 
 // One transition executes all requests, so none is queued for a client that has disconnected.

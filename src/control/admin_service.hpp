@@ -34,7 +34,6 @@ class AdminService {
   void send_reply(ChannelId channel_id, const AdminReply& reply);
   void reply_with_metrics(ChannelId channel_id, uint64_t token, const std::vector<NodeId>& nodes);
   void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
-  void reseed_database(ChannelId channel_id, uint64_t token);
   void propose_requests();
   std::optional<AdminReply> find_outcome(const PendingRequest& request);
   void update_settled_version(const std::vector<NodeMetrics>& metrics);

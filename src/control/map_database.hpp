@@ -51,8 +51,6 @@ class MapDatabase {
   // below `first_kept_version`. Fails with ESTALE for another head.
   virtual void store_snapshot(MapHead head, ByteVector snapshot, MapVersion first_kept_version,
                               Callback callback) = 0;
-  // Atomically sets the head and the snapshot, and discards all deltas, whatever the head was.
-  virtual void reseed(MapHead head, ByteVector snapshot, Callback callback) = 0;
 };
 
 }  // namespace symblock

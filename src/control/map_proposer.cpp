@@ -41,7 +41,7 @@ void MapProposer::run_due_requests() {
   }
   const bool is_read_needed = !is_synchronized_ || requested_ticket_ > completed_ticket_;
   const bool is_read_due = now >= (is_read_needed ? next_retry_time_ : next_poll_time_);
-  if (!is_reading_ && (is_read_due || !reseed_callbacks_.empty())) read_database();
+  if (!is_reading_ && is_read_due) read_database();
   if (is_appending_ || !is_synchronized_) return;
 
   if (store_.get_map() == nullptr) {
@@ -61,18 +61,15 @@ void MapProposer::run_due_requests() {
 void MapProposer::read_database() {
   is_reading_ = true;
   const MapVersion known_version = get_version(store_);
-  database_.read(known_version, [this, known_version, ticket = requested_ticket_,
-                                 reseed_callbacks = std::exchange(reseed_callbacks_, {})](
-                                    const Result<MapHistory>& history) {
+  database_.read(known_version, [this, known_version,
+                                 ticket = requested_ticket_](const Result<MapHistory>& history) {
     is_reading_ = false;
     next_poll_time_ = reactor_.get_time() + options_.database_poll_interval;
     if (history) {
       read_failure_count_ = 0;
       handle_history(known_version, ticket, *history);
-      for (const Callback& callback : reseed_callbacks) reseed_if_refused(callback);
       return;
     }
-    for (const Callback& callback : reseed_callbacks) callback(tl::unexpected(history.error()));
     if (++read_failure_count_ < kReportedFailureCount) {
       next_poll_time_ = reactor_.get_time();
       return;
@@ -85,10 +82,9 @@ void MapProposer::read_database() {
 void MapProposer::handle_history(MapVersion known_version, uint64_t ticket,
                                  const MapHistory& history) {
   const Result<void> result = apply_history(known_version, history);
-  is_refused_ = !result;
   set_database_error(result ? "" : result.error().message);
   is_synchronized_ = result && get_version(store_) >= history.head.version;
-  if (is_refused_) {
+  if (!result) {
     record_probe("control.database_refused");
     next_retry_time_ = next_poll_time_;
   } else if (is_synchronized_) {
@@ -205,24 +201,6 @@ void MapProposer::store_snapshot() {
                            [this](const Result<void>& result) {
                              if (result) is_snapshot_due_ = false;
                            });
-}
-
-void MapProposer::reseed_database(Callback callback) {
-  reseed_callbacks_.push_back(std::move(callback));
-}
-
-void MapProposer::reseed_if_refused(const Callback& callback) {
-  if (!is_refused_) {
-    callback(make_error(EALREADY, "the map database is neither behind nor forked"));
-    return;
-  }
-  ByteVector snapshot = store_.encode_update(0);
-  const MapHead head = load_value<MapChangeHeader>(snapshot.data()).get_head();
-  spdlog::warn("reseeding the map database with version {}", head.version);
-  database_.reseed(head, std::move(snapshot), [this, callback](const Result<void>& result) {
-    next_retry_time_ = {};
-    callback(result);
-  });
 }
 
 }  // namespace symblock

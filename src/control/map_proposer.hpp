@@ -43,10 +43,6 @@ class MapProposer {
   // Why the database cannot be used. Empty if it can.
   [[nodiscard]] const std::string& get_database_error() const { return database_error_; }
 
-  // Overwrites the database with the store's map. Fails unless a new read finds it behind or
-  // forked.
-  void reseed_database(Callback callback);
-
  private:
   struct Proposal {
     Transition transition;
@@ -65,7 +61,6 @@ class MapProposer {
   void resolve_append();
   void complete_proposals(size_t count);
   void store_snapshot();
-  void reseed_if_refused(const Callback& callback);
 
   Reactor& reactor_;
   MapStore& store_;
@@ -75,11 +70,9 @@ class MapProposer {
   std::deque<Proposal> proposals_;
   size_t batch_size_ = 0;  // The leading proposals that the newest append includes.
   MapHead batch_head_;     // What that append would create; all zeros once it is resolved.
-  std::vector<Callback> reseed_callbacks_;  // Of the reseeds that wait for the next read.
   bool is_appending_ = false;
   bool is_reading_ = false;
   bool is_synchronized_ = false;  // The store is not known to be behind the database.
-  bool is_refused_ = false;       // The database is behind the store, or has forked.
   // Nobody announces versions to a node that is not admitted, so after a back-off its store is
   // stale and its append would conflict again.
   bool should_read_before_retry_ = false;

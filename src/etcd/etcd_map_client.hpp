@@ -43,6 +43,7 @@ class EtcdMapClient {
   Result<MapHistory> read_history(MapVersion known_version);
   // Also compacts etcd's own history up to the previous snapshot, which bounds its size.
   Result<void> store_snapshot(MapHead head, ByteSpan snapshot, MapVersion first_kept_version);
+  // Atomically sets the head and the snapshot, and discards all deltas. For `symblock etcd reseed`.
   Result<void> reseed_history(MapHead head, ByteSpan snapshot);
 
  private:

@@ -79,10 +79,4 @@ void EtcdMapDatabase::store_snapshot(MapHead head, ByteVector snapshot,
       std::move(callback));
 }
 
-void EtcdMapDatabase::reseed(MapHead head, ByteVector snapshot, Callback callback) {
-  submit_request([head, snapshot = std::move(snapshot)](
-                     EtcdMapClient& client) { return client.reseed_history(head, snapshot); },
-                 std::move(callback));
-}
-
 }  // namespace symblock

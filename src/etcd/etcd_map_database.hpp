@@ -25,7 +25,6 @@ class EtcdMapDatabase final : public MapDatabase {
   void read(MapVersion known_version, ReadCallback callback) override;
   void store_snapshot(MapHead head, ByteVector snapshot, MapVersion first_kept_version,
                       Callback callback) override;
-  void reseed(MapHead head, ByteVector snapshot, Callback callback) override;
 
  private:
   using Job = std::function<void(EtcdMapClient&)>;

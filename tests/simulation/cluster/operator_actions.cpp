@@ -148,13 +148,9 @@ FaultInjector::Undo FaultInjector::roll_back_database() {
   move_slices();
   cluster_.run_for(random_.draw_duration(10ms, 5 * kFailureTimeout));
   cluster_.wait_for_requests();
-  cluster_.poll_until("the database is reseeded", [&] {
-    if (contents.head.version >= cluster_.get_map()->version) return true;
-    if (pending_admin_request_count_ == 0) {
-      submit_in_background({.operation = AdminOperation::kReseedDatabase});
-    }
-    return false;
-  });
+  if (contents.head.version < cluster_.get_map()->version) {
+    cluster_.get_environment().database.reseed(*cluster_.get_map());
+  }
   return nullptr;
 }
 

@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "map/map_format.hpp"
 #include "simulation/engine/network.hpp"
 
 namespace symblock::simulation {
@@ -40,14 +41,6 @@ class MemoryDatabase::Client final : public MapDatabase {
                                 contents.deltas.lower_bound(first_kept_version));
           return {};
         });
-  }
-
-  void reseed(MapHead head, ByteVector snapshot, Callback callback) override {
-    send_request<Result<void>>(std::move(callback), make_timeout_error(),
-                               [=, snapshot = std::move(snapshot)](MemoryDatabase& database) {
-                                 database.contents_ = {head, snapshot, head.version, {}};
-                                 return Result<void>();
-                               });
   }
 
  private:
@@ -94,6 +87,10 @@ class MemoryDatabase::Client final : public MapDatabase {
 
 std::unique_ptr<MapDatabase> MemoryDatabase::connect(SimulatedReactor& reactor) {
   return std::make_unique<Client>(*this, reactor);
+}
+
+void MemoryDatabase::reseed(const ClusterMap& map) {
+  contents_ = {map.get_head(), encode_map_snapshot(map), map.version, {}};
 }
 
 AppendOutcome MemoryDatabase::append(MapHead expected, MapHead next, const ByteVector& delta) {

@@ -39,6 +39,8 @@ class MemoryDatabase {
   DatabaseOptions& get_options() { return options_; }
   // Assign an earlier copy to roll the database back.
   Contents& get_contents() { return contents_; }
+  // Replaces the contents with `map`, as `symblock etcd reseed` does.
+  void reseed(const ClusterMap& map);
   void set_commit_observer(CommitObserver observer) { commit_observer_ = std::move(observer); }
 
   // This object outlives the client.

@@ -59,7 +59,7 @@ TEST(Map, RolledBackDatabaseIsRefusedUntilItIsReseeded) {
     scenario.get_spare_node().kill();
     scenario.run_for(10 * kFailureTimeout);
     Scenario::require(database.head == snapshot.head, "no change to the old database");
-    scenario.run_admin_request({.operation = AdminOperation::kReseedDatabase});
+    scenario.get_environment().database.reseed(*scenario.get_map());
     scenario.finish();
   });
 }

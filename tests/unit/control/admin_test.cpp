@@ -40,7 +40,6 @@ TEST_F(AdminTest, RefusesBadRequests) {
   EXPECT_EQ(get_error_code(create_volume(std::string(kMaxAdminRequestSize, 'a'))), E2BIG);
   EXPECT_EQ(get_error_code(run_request({.operation = AdminOperation{200}})), ENOTSUP);
   EXPECT_EQ(get_error_code(run_request({.operation = kScrubPool, .name = "c1"})), ENOENT);
-  EXPECT_EQ(get_error_code(run_request({.operation = kReseedDatabase})), EALREADY);
 }
 
 TEST_F(AdminTest, RequestsTakeEffectOnceDespiteUnknownOutcomes) {
@@ -155,7 +154,7 @@ TEST_F(AdminTest, RolledBackDatabaseIsRefusedUntilItIsReseeded) {
   EXPECT_THAT(run_request({.operation = kGetMetrics})->metrics[0].database_error,
               HasSubstr("behind"));
 
-  ASSERT_TRUE(run_request({.operation = kReseedDatabase}));
+  database.reseed(get_map());
   EXPECT_TRUE(create_volume("accepted"));
   EXPECT_TRUE(wait_until_healthy());
   EXPECT_NE(get_map().find_volume("kept"), nullptr);

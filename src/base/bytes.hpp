@@ -21,6 +21,12 @@ using ByteVector = std::vector<std::byte>;
 template <typename Value>
 concept PackedValue = std::has_unique_object_representations_v<Value>;
 
+// The span refers to `value`.
+template <PackedValue Value>
+ByteSpan get_value_bytes(const Value& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
 template <PackedValue Value>
 Value load_value(const std::byte* source) {
   Value value;
@@ -37,6 +43,15 @@ std::byte* store_value(std::byte* destination, const Value& value) {
 
 // Returns the address after the stored bytes.
 std::byte* store_bytes(std::byte* destination, ByteSpan bytes);
+
+inline void append_bytes(ByteVector& output, ByteSpan bytes) {
+  output.insert(output.end(), bytes.begin(), bytes.end());
+}
+
+template <PackedValue Value>
+void append_value(ByteVector& output, const Value& value) {
+  append_bytes(output, get_value_bytes(value));
+}
 
 // Removes a value from the front of `input`. Returns nothing if `input` is too short.
 template <PackedValue Value>

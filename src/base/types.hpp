@@ -39,6 +39,9 @@ constexpr MapVersion get_map_version(WriteVersion version) {
   return static_cast<MapVersion>(version >> kWriteCounterBits);
 }
 
+// Returns the map version that opened the session. Older maps do not list it.
+constexpr MapVersion get_opening_version(SessionId id) { return static_cast<MapVersion>(id >> 32); }
+
 // One event loop of a controller or a pool node.
 struct ShardId {
   NodeId node = 0;

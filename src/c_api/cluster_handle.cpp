@@ -16,8 +16,7 @@ Result<std::unique_ptr<ClusterHandle>> ClusterHandle::open(
     const std::filesystem::path& config_path) {
   const auto config = load_client_config(config_path);
   if (!config) return tl::unexpected(config.error());
-  auto thread =
-      ReactorThread::start("symblock-admin", {.receive_buffer_count = 64, .max_poll_time = {}});
+  auto thread = ReactorThread::start("symblock-admin", kControlReactorOptions);
   if (!thread) return tl::unexpected(thread.error());
   auto cluster = std::make_unique<ClusterHandle>(*config, std::move(*thread));
   if (const auto map = cluster->fetch_map(); !map) return tl::unexpected(map.error());

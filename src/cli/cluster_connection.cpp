@@ -13,8 +13,7 @@ constexpr Duration kDatabaseTimeout = std::chrono::seconds(3);
 
 ClusterConnection::ClusterConnection(const ClientConfig& config)
     : config_(config),
-      reactor_(require_success(
-          UringReactor::create({.receive_buffer_count = 64, .max_poll_time = Duration::zero()}))),
+      reactor_(require_success(UringReactor::create(kControlReactorOptions))),
       client_(*reactor_, store_, make_client_identity(config),
               {.endpoints = config.controller_endpoints}) {}
 

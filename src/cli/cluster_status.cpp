@@ -31,9 +31,9 @@ void append_offline_risks(const ClusterStatus& status, std::vector<std::string>&
   for (const NodeId id : summary.awaited_nodes) {
     node_names.push_back(status.map->find_node(id)->name);
   }
-  if (summary.homeless_count > 0) {
+  if (summary.without_home_count > 0) {
     risks.push_back(fmt::format("{} slices are offline until a controller has recovered them.",
-                                summary.homeless_count));
+                                summary.without_home_count));
   }
   if (summary.pool_offline_count > 0) {
     risks.push_back(fmt::format("{} slices are offline without a pool replica in sync.",

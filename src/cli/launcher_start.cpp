@@ -95,7 +95,7 @@ class ClusterStart {
     const auto is_redundant = [&] {
       status = fetch_status(*connection_, kStatusTimeout).value_or(status);
       const HealthSummary& summary = status.summary;
-      const uint32_t pending_count = summary.homeless_count + summary.pool_offline_count +
+      const uint32_t pending_count = summary.without_home_count + summary.pool_offline_count +
                                      summary.pool_degraded_count +
                                      (can_mirror ? summary.unmirrored_count : 0);
       progress_.report_progress(fmt::format("Waiting for {} copies of slices", pending_count));
@@ -197,7 +197,7 @@ LocalCluster start_cluster(const fs::path& directory, const LocalSettings& setti
     throw;
   }
   print_summary(cluster, status);
-  if (status.summary.homeless_count + status.summary.pool_offline_count > 0) {
+  if (status.summary.without_home_count + status.summary.pool_offline_count > 0) {
     throw CommandError("all nodes keep running, but some slices are still offline after {}",
                        format_duration(kRedundancyTimeout));
   }

@@ -33,7 +33,7 @@ Json describe_status(const ClusterStatus& status) {
             {"syncing", summary.syncing_count},
             {"unmirrored", summary.unmirrored_count},
             {"pool_degraded", summary.pool_degraded_count},
-            {"without_home", summary.homeless_count},
+            {"without_home", summary.without_home_count},
             {"pool_offline", summary.pool_offline_count},
             {"lost", summary.lost_count}}},
           {"risks", status.list_risks()},

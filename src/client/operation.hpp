@@ -32,9 +32,7 @@ struct Operation : OperationHook {
   ShardId home;  // As of the last routing.
   uint64_t retry_tick = 0;
 
-  [[nodiscard]] bool is_mutation() const {
-    return type == IoOperation::kWrite || type == IoOperation::kTrim;
-  }
+  [[nodiscard]] bool is_mutation() const { return symblock::is_mutation(type); }
   [[nodiscard]] bool is_bulk() const { return get_request_cost(type, length) > kMaxSmallCost; }
 };
 

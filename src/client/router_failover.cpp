@@ -107,7 +107,7 @@ void Router::handle_close(Channel& channel, int error) {
 
 void Router::handle_map(const ClusterMap* previous) {
   const ClusterMap& map = *messenger_.get_map();
-  if (is_session_closed_ || map.version < session_id_ >> 32) return;
+  if (is_session_closed_ || map.version < get_opening_version(session_id_)) return;
   if (map.find_session(session_id_) == nullptr) return close_session();
   map_ = &map;
   if (previous != nullptr && previous->nodes != map.nodes) {

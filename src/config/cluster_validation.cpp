@@ -1,10 +1,8 @@
-#include <absl/strings/ascii.h>
 #include <arpa/inet.h>
 #include <sys/un.h>
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cerrno>
 #include <map>
 #include <set>
@@ -24,12 +22,7 @@ constexpr uint64_t kMaxShardSize = kMaxPoolShardCapacity;
 constexpr Duration kMinFailureTimeout = std::chrono::milliseconds(100);
 
 bool is_valid_name(std::string_view name) {
-  const auto is_name_character = [](char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
-           character == '.';
-  };
-  return !name.empty() && name.size() <= kMaxNameLength && absl::ascii_isalnum(name.front()) &&
-         std::ranges::all_of(name, is_name_character);
+  return name.size() <= kMaxNameLength && check_name(name, "node");
 }
 
 // A client's address is compared as text.
@@ -76,9 +69,8 @@ class ClusterValidator {
 
   void check_settings(const ClusterConfig& config) {
     check_value(config.cluster_id != 0, "cluster_id", config.cluster_id, "expected a random ID");
-    check_value(std::has_single_bit(config.slice_count) && config.slice_count >= 2 &&
-                    config.slice_count <= kMaxBaseSliceCount,
-                "slices", config.slice_count,
+    check_value(check_base_slice_count(config.slice_count).has_value(), "slices",
+                config.slice_count,
                 fmt::format("expected a power of two from 2 to {}", kMaxBaseSliceCount));
     check_value(config.failure_timeout >= kMinFailureTimeout, "failure_timeout",
                 format_duration(config.failure_timeout),

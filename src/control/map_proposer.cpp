@@ -16,11 +16,6 @@ constexpr uint32_t kMaxBackoffExponent = 5;
 // One request to each member of a three-member database.
 constexpr uint32_t kReportedFailureCount = 3;
 
-MapVersion get_version(const MapStore& store) {
-  const MapPointer map = store.get_map();
-  return map == nullptr ? 0 : map->version;
-}
-
 }  // namespace
 
 MapProposer::MapProposer(Reactor& reactor, MapStore& store, MapDatabase& database,
@@ -60,7 +55,7 @@ void MapProposer::run_due_requests() {
 
 void MapProposer::read_database() {
   is_reading_ = true;
-  const MapVersion known_version = get_version(store_);
+  const MapVersion known_version = store_.get_version();
   database_.read(known_version, [this, known_version,
                                  ticket = requested_ticket_](const Result<MapHistory>& history) {
     is_reading_ = false;
@@ -83,7 +78,7 @@ void MapProposer::handle_history(MapVersion known_version, uint64_t ticket,
                                  const MapHistory& history) {
   const Result<void> result = apply_history(known_version, history);
   set_database_error(result ? "" : result.error().message);
-  is_synchronized_ = result && get_version(store_) >= history.head.version;
+  is_synchronized_ = result && store_.get_version() >= history.head.version;
   if (!result) {
     record_probe("control.database_refused");
     next_retry_time_ = next_poll_time_;
@@ -105,7 +100,7 @@ Result<void> MapProposer::apply_history(MapVersion known_version, const MapHisto
   for (const ByteVector& delta : history.deltas) {
     if (auto result = store_.apply_update(delta); !result) return result;
   }
-  if (history.head.version > known_version && get_version(store_) == known_version) {
+  if (history.head.version > known_version && store_.get_version() == known_version) {
     return make_error(EBADMSG, "the map database is at version {} but lacks version {}",
                       history.head.version, known_version + 1);
   }
@@ -162,7 +157,7 @@ void MapProposer::handle_append(AppendOutcome outcome, const ByteVector& delta) 
     is_synchronized_ = store_.apply_update(delta).has_value();
   } else {
     // A winner that has announced its version saves the read.
-    is_synchronized_ = get_version(store_) >= batch_head_.version;
+    is_synchronized_ = store_.get_version() >= batch_head_.version;
     should_read_before_retry_ = !is_synchronized_;
     conflict_count_ = std::min(conflict_count_ + 1, kMaxBackoffExponent);
     const uint64_t window = (options_.tick_interval * (1 << conflict_count_) / 2).count();

@@ -163,7 +163,7 @@ void SliceHome::advance_cleaning() {
 
 std::vector<ByteVector> SliceHome::encode_metadata() const {
   std::vector<ByteVector> pieces;
-  const auto append_bytes = [&](size_t size) {
+  const auto reserve_bytes = [&](size_t size) {
     if (pieces.empty() || pieces.back().size() + size > kMaxPoolWriteSize) pieces.emplace_back();
     ByteVector& piece = pieces.back();
     piece.resize(piece.size() + size);
@@ -172,10 +172,10 @@ std::vector<ByteVector> SliceHome::encode_metadata() const {
   if (is_rule_enabled("copy_completions")) {
     context_.cache.completions.for_each_record(
         slice_.first_key, slice_.last_key,
-        [&](const RecordHeader& header) { store_value(append_bytes(sizeof header), header); });
+        [&](const RecordHeader& header) { store_value(reserve_bytes(sizeof header), header); });
   }
   for (const Slot& slot : cache_.get_control_slots()) {
-    encode_slot(append_bytes(kEncodedSlotSize), context_.cache.arena, slot);
+    encode_slot(reserve_bytes(kEncodedSlotSize), context_.cache.arena, slot);
   }
   return pieces;
 }

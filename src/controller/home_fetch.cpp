@@ -1,7 +1,6 @@
 // Finding a block's contents at its home: in the log, in the cache, or by a read from the pool.
 #include <algorithm>
 #include <array>
-#include <bit>
 
 #include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
@@ -16,16 +15,6 @@ constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
 uint32_t get_zero_checksum() {
   static const uint32_t checksum = compute_checksum(kZeroBlock);
   return checksum;
-}
-
-// Returns the number of set bits below `index`.
-uint32_t count_bits_below(const BlockBitmap& bitmap, uint32_t index) {
-  uint32_t count = 0;
-  for (uint32_t word = 0; word * 64 < index; ++word) {
-    const uint32_t bit_count = std::min(index - word * 64, 64U);
-    count += std::popcount(bitmap.words[word] << (64 - bit_count));
-  }
-  return count;
 }
 
 // Returns the reply to a read of one block, with a checksum that does not match.
@@ -49,7 +38,7 @@ bool is_complete_reply(const Request& request, ByteSpan body) {
     return bitmap.has_value();
   }
   return body.size() ==
-         count_bits_below(*bitmap, request.fetch.block_count) * (sizeof(uint32_t) + kBlockSize);
+         bitmap->count_below(request.fetch.block_count) * (sizeof(uint32_t) + kBlockSize);
 }
 
 }  // namespace
@@ -81,9 +70,9 @@ std::optional<SliceHome::BlockView> SliceHome::find_committed_block(const Reques
   if (!fetch.valid_blocks.test(index)) return std::nullopt;
   const auto bitmap = load_value<BlockBitmap>(fetch.reply.data());
   if (!bitmap.test(index)) return BlockView{kZeroBlock, get_zero_checksum(), false};
-  const RecordView blocks{{.block_count = count_bits_below(bitmap, fetch.block_count)},
+  const RecordView blocks{{.block_count = bitmap.count_below(fetch.block_count)},
                           fetch.reply.data() + sizeof bitmap};
-  const uint32_t position = count_bits_below(bitmap, index);
+  const uint32_t position = bitmap.count_below(index);
   return BlockView{blocks.get_block(position), blocks.get_checksum(position)};
 }
 
@@ -160,8 +149,7 @@ void SliceHome::invalidate_fetch(Request& request, const RecordHeader& header) {
       std::min(header.first_block + header.block_count, fetch.first_block + fetch.block_count);
   for (uint64_t block = std::max(header.first_block, fetch.first_block); block < end_block;
        ++block) {
-    const uint64_t index = block - fetch.first_block;
-    fetch.valid_blocks.words[index / 64] &= ~(uint64_t{1} << (index % 64));
+    fetch.valid_blocks.reset(static_cast<uint32_t>(block - fetch.first_block));
   }
 }
 
@@ -180,7 +168,7 @@ void SliceHome::finish_fetch(Request& request, PoolStatus status, ByteSpan body)
       volume != nullptr && pool_loss_version_ > volume->accepted_loss_version) {
     record_probe("controller.part_in_lost_range");
     status = PoolStatus::kOk;
-    body = std::as_bytes(std::span(&no_blocks, 1));
+    body = get_value_bytes(no_blocks);
   }
   // A block that is damaged on every replica stays damaged, and the rest of the part is written.
   static const ByteVector damaged_block_reply = encode_damaged_block_reply();

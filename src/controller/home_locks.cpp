@@ -245,7 +245,7 @@ void SliceHome::append_lock(LockValue lock) {
   locks_.push_back(lock);
   has_slow_work_ = true;
   append_control_block({.volume_id = lock.intent.volume_id, .first_block = get_lock_block(lock)},
-                       std::as_bytes(std::span(&lock, 1)));
+                       get_value_bytes(lock));
   // A lock grows after a merge. The pool may have the old one, so the unlock must go there too.
   if (is_replacement && is_rule_enabled("expose_replaced_lock")) {
     record_probe("controller.lock_replaced");

@@ -108,8 +108,7 @@ bool Intent::store_payload() {
                               .session_id = id.session_id,
                               .request_id = id.request_id,
                               .watermark = request_->header.watermark};
-    awaited_version_ =
-        home_.append_control_block(header, std::as_bytes(std::span(&value_, 1))).header.version;
+    awaited_version_ = home_.append_control_block(header, get_value_bytes(value_)).header.version;
     enter_phase(Phase::kAwaitingCommit);
     return true;
   }

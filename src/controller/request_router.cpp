@@ -74,11 +74,9 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   if (!header || !part) return false;
   const uint32_t cost =
       std::min(get_request_cost(header->operation, header->length), kMaxRequestSize);
-  const bool is_write =
-      header->operation == IoOperation::kWrite || header->operation == IoOperation::kTrim;
-  const ReplyTarget reply{channel.get_id(), header->tag,
-                          header->operation == IoOperation::kPing ? 0 : cost,
-                          measure_microseconds(context_.reactor, 0), is_write ? 1U : 0U};
+  const ReplyTarget reply{
+      channel.get_id(), header->tag, header->operation == IoOperation::kPing ? 0 : cost,
+      measure_microseconds(context_.reactor, 0), is_mutation(header->operation) ? 1U : 0U};
   if (!charge_credits(channel, reply.cost)) return false;
   if (header->operation == IoOperation::kPing) {
     send_reply(reply, IoStatus::kOk);
@@ -254,8 +252,9 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
   access_.handle_map(map, previous);
   if (previous == nullptr || previous->sessions != map.sessions) {
     // A recovered cache may know sessions that a map before its admission does not list yet.
-    context_.cache.completions.erase_sessions(
-        [&](SessionId id) { return id >> 32 <= map.version && !access_.is_session_open(id); });
+    context_.cache.completions.erase_sessions([&](SessionId id) {
+      return get_opening_version(id) <= map.version && !access_.is_session_open(id);
+    });
   }
 }
 

@@ -15,8 +15,7 @@ namespace symblock {
 // The defaults suit a shard. They take about 70 KiB of rings, which some kernels count as locked
 // memory, and up to 32 MiB for receive buffers.
 struct UringOptions {
-  // A power of two, at most 16384, which also limits a batch. 64 buffers are enough for a control
-  // loop or a command.
+  // A power of two, at most 16384, which also limits a batch.
   uint32_t receive_buffer_count = 1024;
   uint32_t receive_buffer_size = 32 * 1024;
   // While events keep arriving within this time, the thread polls instead of sleeping. It stops
@@ -28,6 +27,10 @@ struct UringOptions {
   // kernel may then interrupt those threads' other system calls with EINTR.
   bool is_thread_bound = true;
 };
+
+// For a control loop or a command, which handle few messages and should not occupy a core.
+inline constexpr UringOptions kControlReactorOptions{.receive_buffer_count = 64,
+                                                     .max_poll_time = Duration::zero()};
 
 // Any thread may create a reactor and set up its objects. The first call of run or run_once binds
 // it to the calling thread. Its objects are destroyed before it; once it has stopped, another

@@ -95,7 +95,7 @@ struct Slice {
   bool is_recovering = false;
   // The map version at which every cached copy of this dirty range was last found destroyed.
   MapVersion loss_version = 0;
-  // Requests that the home completes once no record or lock stands in the way.
+  // Requests that the home completes once no record or lock prevents it.
   std::vector<RoutingKey> split_keys;  // Ascending. Each is to start a new slice.
   bool merges_with_next = false;
   std::optional<Placement> target;  // Of a move that has steps left (map/move_transitions.hpp).

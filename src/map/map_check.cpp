@@ -1,5 +1,7 @@
 #include "map/map_check.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <set>
@@ -9,11 +11,6 @@
 
 namespace symblock {
 namespace {
-
-bool is_alphanumeric(char character) {
-  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
-         (character >= '0' && character <= '9');
-}
 
 bool has_shard(const ClusterMap& map, ShardId shard, NodeRole role) {
   const Node* node = map.find_node(shard.node);
@@ -115,9 +112,11 @@ Result<void> check_name(std::string_view name, std::string_view description) {
                       description, name.substr(0, 32), name.size(), kMaxNameSize);
   }
   const auto is_allowed = [](char character) {
-    return is_alphanumeric(character) || character == '.' || character == '_' || character == '-';
+    return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
+           character == '-';
   };
-  if (name.empty() || !is_alphanumeric(name.front()) || !std::ranges::all_of(name, is_allowed)) {
+  if (name.empty() || !absl::ascii_isalnum(name.front()) ||
+      !std::ranges::all_of(name, is_allowed)) {
     return make_error(EINVAL,
                       "{} name {:?} is invalid: it must start with a letter or a digit and contain "
                       "only letters, digits, '.', '_' and '-'",
@@ -199,8 +198,6 @@ Result<void> check_map(const ClusterMap& map) {
       return make_error(EBADMSG, "session {:x} belongs to node {}, which is down", id,
                         session.owner_node);
     }
-  }
-  for (const auto& [id, session] : *map.sessions) {
     const Host* host = map.find_host(session.host_id);
     if (session.host_id != 0 && (host == nullptr || host->is_fenced)) {
       return make_error(EBADMSG, "session {:x} belongs to host {}, which is deleted or fenced", id,

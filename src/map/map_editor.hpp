@@ -54,7 +54,6 @@ class MapEditor {
   // Returns the first of `count` consecutive IDs that no session has ever had.
   SessionId allocate_session_ids(uint32_t count);
 
-  [[nodiscard]] bool has_edits() const { return edit_count_ != 0; }
   // The number of calls that have edited the map.
   [[nodiscard]] uint64_t get_edit_count() const { return edit_count_; }
   // The delta is also an update for MapStore::apply_update.

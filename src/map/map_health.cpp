@@ -73,13 +73,13 @@ HealthSummary summarize_health(const ClusterMap& map) {
       summary.syncing_count += slice.syncing.has_value();
       summary.unmirrored_count += has_serving_home(slice) && !slice.mirror;
       summary.pool_degraded_count += replica_count == 1;
-      summary.homeless_count += !has_serving_home(slice);
+      summary.without_home_count += !has_serving_home(slice);
       summary.pool_offline_count += replica_count == 0;
       summary.lost_count += std::ranges::any_of(
           least_accepting, [&](const auto& entry) { return is_lost(*base, slice, *entry.second); });
     }
   }
-  if (summary.homeless_count + summary.pool_offline_count + summary.lost_count != 0) {
+  if (summary.without_home_count + summary.pool_offline_count + summary.lost_count != 0) {
     summary.health = Health::kOffline;
   } else if (summary.unmirrored_count + summary.pool_degraded_count != 0) {
     summary.health = Health::kDegraded;

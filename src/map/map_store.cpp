@@ -47,6 +47,11 @@ MapPointer MapStore::get_map() const {
   return map_;
 }
 
+MapVersion MapStore::get_version() const {
+  const std::scoped_lock lock(mutex_);
+  return map_ == nullptr ? 0 : map_->version;
+}
+
 ByteVector MapStore::encode_update(MapVersion known_version) const {
   {
     const std::scoped_lock lock(mutex_);
@@ -55,7 +60,7 @@ ByteVector MapStore::encode_update(MapVersion known_version) const {
     if (missing_count <= history_.size()) {
       ByteVector update;
       for (auto entry = history_.end() - missing_count; entry != history_.end(); ++entry) {
-        update.insert(update.end(), entry->delta.begin(), entry->delta.end());
+        append_bytes(update, entry->delta);
       }
       return update;
     }

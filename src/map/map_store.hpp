@@ -25,6 +25,8 @@ class MapStore {
 
   // Returns null until the first update.
   [[nodiscard]] MapPointer get_map() const;
+  // Returns 0 until the first update.
+  [[nodiscard]] MapVersion get_version() const;
 
   // Returns what takes a store from `known_version` to the newest version: deltas or a snapshot.
   [[nodiscard]] ByteVector encode_update(MapVersion known_version) const;

@@ -119,7 +119,7 @@ void add_cluster_metrics(FamilyBuilder& builder, const ClusterMap& map) {
        {std::pair("all", summary.slice_count), std::pair("syncing", summary.syncing_count),
         std::pair("unmirrored", summary.unmirrored_count),
         std::pair("pool_degraded", summary.pool_degraded_count),
-        std::pair("without_home", summary.homeless_count),
+        std::pair("without_home", summary.without_home_count),
         std::pair("pool_offline", summary.pool_offline_count),
         std::pair("lost", summary.lost_count)}) {
     builder.add_value("cluster_slices", "Slices by state. States overlap.", count,

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <vector>
 
+#include "base/byte_string.hpp"
 #include "wire/io_messages.hpp"
 
 namespace symblock::nbd {
@@ -170,7 +171,7 @@ void send_failure(Connection& output, const RequestHeader& header, const Export&
     append_simple_reply(output, header, code, 0);
     return;
   }
-  const ByteSpan message = std::as_bytes(std::span(error.message));
+  const ByteSpan message = as_byte_span(error.message);
   std::byte* payload =
       append_chunk(output, header, kChunkError, sizeof(ErrorChunk) + message.size());
   store_bytes(store_value(payload, ErrorChunk{code, static_cast<uint16_t>(message.size())}),

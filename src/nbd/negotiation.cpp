@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include "base/byte_string.hpp"
 
 namespace symblock::nbd {
 namespace {
@@ -11,17 +12,11 @@ constexpr uint32_t kMaxOptionLength = 64 * 1024;
 constexpr size_t kExportNamePadding = 124;
 constexpr std::string_view kAllocationContext = "base:allocation";
 
-ByteSpan view_bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
-
-std::string_view view_text(ByteSpan bytes) {
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
-
 // Removes a string with a 32-bit length prefix from the front of `input`.
 std::optional<std::string_view> consume_string(ByteSpan& input) {
   const auto length = consume_value<Uint32>(input);
   if (!length || *length > input.size()) return std::nullopt;
-  const std::string_view text = view_text(input.first(*length));
+  const std::string_view text = as_string_view(input.first(*length));
   input = input.subspan(*length);
   return text;
 }
@@ -85,7 +80,7 @@ Negotiation::Step Negotiation::handle_option(ByteSpan data, const VolumeView* vi
   }
   switch (option_) {
     case kOptionExportName:
-      return handle_export_name(view_text(data), *view);
+      return handle_export_name(as_string_view(data), *view);
     case kOptionAbort:
       send_ack();
       return Step::kClose;
@@ -116,7 +111,7 @@ Negotiation::Step Negotiation::handle_export_name(std::string_view name, const V
 
 Negotiation::Step Negotiation::handle_list(const VolumeView& view) {
   for (const Volume* volume : view.list_volumes()) {
-    send_reply(kReplyServer, Uint32(volume->name.size()), view_bytes(volume->name));
+    send_reply(kReplyServer, Uint32(volume->name.size()), as_byte_span(volume->name));
   }
   return send_ack();
 }
@@ -137,13 +132,13 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
 
   while (const auto request = consume_value<Uint16>(data)) {
     if (*request != kInfoName) continue;
-    send_reply(kReplyInfo, Uint16(kInfoName), view_bytes(volume->name));
+    send_reply(kReplyInfo, Uint16(kInfoName), as_byte_span(volume->name));
     break;
   }
   const BlockSizes sizes{kSectorSize, kBlockSize, kExtentSize};
-  send_reply(kReplyInfo, Uint16(kInfoBlockSize), std::as_bytes(std::span(&sizes, 1)));
+  send_reply(kReplyInfo, Uint16(kInfoBlockSize), get_value_bytes(sizes));
   const ExportDescription description = describe_export(*volume, view);
-  send_reply(kReplyInfo, Uint16(kInfoExport), std::as_bytes(std::span(&description, 1)));
+  send_reply(kReplyInfo, Uint16(kInfoExport), get_value_bytes(description));
   send_ack();
   return option_ == kOptionGo ? select_export(*volume, view) : Step::kContinue;
 }
@@ -170,7 +165,7 @@ Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
 
   if (is_selected) {
     send_reply(kReplyMetaContext, Uint32(is_listing ? 0 : kAllocationContextId),
-               view_bytes(kAllocationContext));
+               as_byte_span(kAllocationContext));
     if (!is_listing) context_export_name_ = *name;
   }
   return send_ack();
@@ -209,7 +204,7 @@ Negotiation::Step Negotiation::send_ack() {
 }
 
 Negotiation::Step Negotiation::send_error(uint32_t type, std::string_view message) {
-  store_bytes(append_reply(type, message.size()), view_bytes(message));
+  store_bytes(append_reply(type, message.size()), as_byte_span(message));
   return Step::kContinue;
 }
 

@@ -51,8 +51,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& co
 }
 
 Result<void> NodeRuntime::start_threads() {
-  const UringOptions control_options{.receive_buffer_count = 64, .max_poll_time = Duration::zero()};
-  return ReactorThread::start("control", control_options)
+  return ReactorThread::start("control", kControlReactorOptions)
       .and_then([this](std::unique_ptr<ReactorThread> thread) {
         control_thread_ = std::move(thread);
         return start_thread_group("shard", node_.shard_count);

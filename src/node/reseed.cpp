@@ -46,7 +46,7 @@ class MapFetcher final : private MessageHandler {
 
 // Leaves the newest of the nodes' maps in `newest`, and returns the nodes that provided none.
 Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapStore& newest) {
-  const auto reactor = UringReactor::create({.receive_buffer_count = 64});
+  const auto reactor = UringReactor::create(kControlReactorOptions);
   if (!reactor) return tl::unexpected(reactor.error());
   std::list<MapFetcher> fetchers;
   for (const auto& node : config.controllers) {
@@ -82,9 +82,7 @@ Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapSt
 // Whether etcd's head is the store's map or one of its successors, which the store then adopts.
 bool extends_history(const MapHistory& history, MapStore& store) {
   ByteVector update = history.snapshot;
-  for (const ByteVector& delta : history.deltas) {
-    update.insert(update.end(), delta.begin(), delta.end());
-  }
+  for (const ByteVector& delta : history.deltas) append_bytes(update, delta);
   return (update.empty() || store.apply_update(update)) &&
          store.get_map()->get_head() == history.head;
 }

@@ -1,7 +1,6 @@
 #include "pool/extent.hpp"
 
 #include <algorithm>
-#include <bit>
 
 namespace symblock::pool {
 namespace {
@@ -33,7 +32,7 @@ void expand_run(const BlockRun& run, ExpandedExtent& entries) {
 }
 
 BlockEntry Extent::get_entry(uint32_t index) const {
-  if (bitmap_.test(index)) return blocks_.get_entry(count_blocks_before(index));
+  if (bitmap_.test(index)) return blocks_.get_entry(bitmap_.count_below(index));
   for (const BlockRun& run : tombstones_) {
     if (index - run.first_index < run.block_count) return {run.version, kNoSlot};
   }
@@ -50,7 +49,7 @@ ExpandedExtent Extent::expand_entries() const {
 }
 
 void Extent::set_block(uint32_t index, BlockEntry entry) {
-  const size_t position = count_blocks_before(index);
+  const size_t position = bitmap_.count_below(index);
   digest_ += hash_entry(index, entry);
   if (bitmap_.test(index)) {
     digest_ -= hash_entry(index, blocks_.get_entry(position));
@@ -77,12 +76,6 @@ void Extent::assign_entries(const ExpandedExtent& entries) {
     }
   }
   blocks_.assign_entries(std::span(blocks).first(block_count), block_count);
-}
-
-size_t Extent::count_blocks_before(uint32_t index) const {
-  size_t count = std::popcount(bitmap_.words[index / 64] & ((uint64_t{1} << (index % 64)) - 1));
-  for (uint32_t word = 0; word < index / 64; ++word) count += std::popcount(bitmap_.words[word]);
-  return count;
 }
 
 }  // namespace symblock::pool

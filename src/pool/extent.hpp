@@ -43,8 +43,6 @@ class Extent {
   void assign_entries(const ExpandedExtent& entries);
 
  private:
-  [[nodiscard]] size_t count_blocks_before(uint32_t index) const;
-
   BlockBitmap bitmap_;
   PackedEntries blocks_;  // One per set bit.
   std::vector<BlockRun> tombstones_;

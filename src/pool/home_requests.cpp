@@ -323,7 +323,7 @@ Task<PoolStatus> HomeRequests::encode_recovered_state(RequestOrigin origin, Rout
                                       .first_block = block.address.block_index,
                                       .block_count = 1});
     append_value(output, read.get_block(position).checksum);
-    append_values(output, read.get_block(position).get_bytes());
+    append_bytes(output, read.get_block(position).get_bytes());
   }
   context_.encode_completions(range, output);
   co_await read.store_repairs();

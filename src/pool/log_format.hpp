@@ -146,11 +146,6 @@ struct KeyRange {
   RoutingKey last_key = 0;
 };
 
-template <PackedValue Value>
-ByteSpan get_value_bytes(const Value& value) {
-  return std::as_bytes(std::span(&value, 1));
-}
-
 // Calls `visit(const Operation&, ByteSpan payload)` for each operation. Returns false if one is
 // truncated or `visit` returns false.
 bool for_each_operation(ByteSpan operations, auto&& visit) {

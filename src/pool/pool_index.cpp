@@ -251,7 +251,8 @@ bool PoolIndex::is_volume_deleted(VolumeId id) const {
 }
 
 bool PoolIndex::is_session_closed(SessionId id) const {
-  return map_ != nullptr && id >> 32 <= map_->version && map_->find_session(id) == nullptr;
+  return map_ != nullptr && get_opening_version(id) <= map_->version &&
+         map_->find_session(id) == nullptr;
 }
 
 }  // namespace symblock::pool

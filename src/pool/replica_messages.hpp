@@ -69,17 +69,6 @@ struct FetchedBlock {
 
 inline constexpr size_t kFetchedBlockSize = sizeof(FetchedBlock) + kBlockSize;
 
-template <PackedValue Value>
-void append_values(ByteVector& output, std::span<const Value> values) {
-  const ByteSpan bytes = std::as_bytes(values);
-  output.insert(output.end(), bytes.begin(), bytes.end());
-}
-
-template <PackedValue Value>
-void append_value(ByteVector& output, const Value& value) {
-  append_values(output, std::span(&value, 1));
-}
-
 // Returns nothing unless `input` is a whole number of values.
 template <PackedValue Value>
 std::optional<std::vector<Value>> load_values(ByteSpan input) {

@@ -18,7 +18,7 @@ void encode_extent(const ExtentKey& key, const Extent* extent, ByteVector& outpu
     }
   }
   append_value(output, ExtentListing{key, runs.size()});
-  append_values<BlockRun>(output, runs);
+  append_bytes(output, std::as_bytes(std::span(runs)));
 }
 
 // Returns the keys of up to `max_count` groups, and sets reply.next_key.
@@ -78,7 +78,7 @@ ByteVector encode_reply(ShardContext& context, const CompareRequest& request,
       ++reply.extent_count;
     }
   }
-  append_values<std::byte>(output, completions);
+  append_bytes(output, completions);
   store_value(output.data(), reply);
   return output;
 }

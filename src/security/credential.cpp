@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/byte_string.hpp"
 #include "base/result.hpp"
 
 namespace symblock {
@@ -50,7 +51,7 @@ Secret compute_mac(const Secret& key, std::string_view label,
     SYMBLOCK_CHECK(EVP_MAC_update(context.get(), get_characters(bytes), bytes.size()) == 1);
   };
   SYMBLOCK_CHECK(EVP_MAC_init(context.get(), get_characters(key), key.size(), nullptr) == 1);
-  update(std::as_bytes(std::span(label)));
+  update(as_byte_span(label));
   update(std::array{std::byte{0}});
   std::ranges::for_each(parts, update);
   Secret mac{};
@@ -72,9 +73,8 @@ Credential derive_administrator_credential(const Credential& issuer) {
 
 Credential derive_host_credential(const Credential& issuer, std::string_view host_name,
                                   MapVersion key_version) {
-  const Secret key =
-      compute_mac(derive_administrator_credential(issuer).key, "symblock host key",
-                  {std::as_bytes(std::span(&key_version, 1)), std::as_bytes(std::span(host_name))});
+  const Secret key = compute_mac(derive_administrator_credential(issuer).key, "symblock host key",
+                                 {get_value_bytes(key_version), as_byte_span(host_name)});
   return {CredentialRole::kHost, key, key_version};
 }
 

@@ -45,15 +45,13 @@ struct Challenge {
 // Binds the proofs to the connecting side's key and to everything that its hello claims.
 inline Secret derive_connection_secret(const Secret& key, const FrameHeader& hello_header,
                                        ByteSpan hello_body) {
-  return compute_mac(key, "symblock hello",
-                     {std::as_bytes(std::span(&hello_header, 1)), hello_body});
+  return compute_mac(key, "symblock hello", {get_value_bytes(hello_header), hello_body});
 }
 
 // Returns the proof of a frame of `type`, which is kChallenge or kProof.
 inline Secret compute_proof(const Secret& connection_secret, MessageType type,
                             const Secret& challenge_nonce) {
-  return compute_mac(connection_secret, "symblock proof",
-                     {std::as_bytes(std::span(&type, 1)), challenge_nonce});
+  return compute_mac(connection_secret, "symblock proof", {get_value_bytes(type), challenge_nonce});
 }
 
 // kRefusal: followed by a reason in UTF-8. The layout is the same in every protocol version.

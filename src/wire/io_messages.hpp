@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 
 #include "base/types.hpp"
@@ -29,6 +30,10 @@ enum class IoOperation : uint8_t {
   // Answered at once by any shard. Only the tag is used.
   kPing = 5,
 };
+
+constexpr bool is_mutation(IoOperation operation) {
+  return operation == IoOperation::kWrite || operation == IoOperation::kTrim;
+}
 
 struct IoRequest {
   uint64_t tag = 0;  // Returned in the reply.
@@ -67,8 +72,16 @@ struct BlockBitmap {
   std::array<uint64_t, kBlocksPerExtent / 64> words{};
 
   void set(uint32_t index) { words[index / 64] |= uint64_t{1} << (index % 64); }
+  void reset(uint32_t index) { words[index / 64] &= ~(uint64_t{1} << (index % 64)); }
   [[nodiscard]] bool test(uint32_t index) const {
     return ((words[index / 64] >> (index % 64)) & 1) != 0;
+  }
+  // Returns the number of set bits below `index`, which is at most kBlocksPerExtent.
+  [[nodiscard]] uint32_t count_below(uint32_t index) const {
+    uint32_t count = 0;
+    for (uint32_t word = 0; word < index / 64; ++word) count += std::popcount(words[word]);
+    if (index % 64 != 0) count += std::popcount(words[index / 64] << (64 - index % 64));
+    return count;
   }
 };
 

@@ -19,8 +19,7 @@ void MessengerCore::send_hello(ChannelState& channel) {
   channel.hello.role = identity_.credential.role;
   channel.hello.key_version = identity_.credential.key_version;
   channel.hello.nonce = generate_nonce();
-  const ByteSpan body =
-      send_greeting(channel, MessageType::kHello, std::as_bytes(std::span(&channel.hello, 1)));
+  const ByteSpan body = send_greeting(channel, MessageType::kHello, get_value_bytes(channel.hello));
   channel.secret = derive_connection_secret(
       identity_.credential.key, adopted_stamp_.make_header(MessageType::kHello, body.size()), body);
 }

@@ -10,11 +10,6 @@ namespace {
 // Input from a host pauses once this fraction of max_deferred_size is deferred.
 constexpr size_t kHostDeferralDivisor = 64;
 
-MapVersion get_store_version(const MapStore& store) {
-  const MapPointer map = store.get_map();
-  return map ? map->version : 0;
-}
-
 // Only nodes listen. A host is never a source, so it cannot forge a map.
 bool is_map_source(const ChannelState& channel) {
   return channel.is_outgoing() || channel.get_peer().kind == PeerKind::kNode;
@@ -132,7 +127,7 @@ void MessengerCore::request_map(ChannelState& channel) {
   if (channel.is_closed_ || channel.requested_version != 0 || !is_map_source(channel)) return;
   const MapVersion needed_version =
       load_value<FrameHeader>(channel.deferred_frames.get_bytes().data()).map_version;
-  const MapVersion known_version = get_store_version(store_);
+  const MapVersion known_version = store_.get_version();
   // In the first case, the store's notification is on its way.
   if (known_version >= needed_version ||
       !store_.claim_fetch(reactor_.get_time(), options_.fetch_delay)) {
@@ -149,7 +144,7 @@ bool MessengerCore::handle_map_request(ChannelState& channel, ByteSpan body) {
                                channel.phase == ChannelPhase::kEstablished ||
                                channel.phase == ChannelPhase::kRefused;
   const auto request = consume_value<MapRequest>(body);
-  const MapVersion newest_version = get_store_version(store_);
+  const MapVersion newest_version = store_.get_version();
   // Each version is served once, so a peer cannot fill the output with snapshots.
   if (!is_peer_trusted || !request || request->known_version < channel.served_version ||
       request->known_version >= newest_version) {

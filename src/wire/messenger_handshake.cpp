@@ -3,19 +3,16 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/byte_string.hpp"
 #include "base/test_hooks.hpp"
 #include "wire/messenger_core.hpp"
 
 namespace symblock {
 namespace {
 
-ByteSpan get_text_bytes(std::string_view text, size_t max_size) {
-  return std::as_bytes(std::span(text.substr(0, max_size)));
-}
-
 // Keeps only printable ASCII, so that a peer cannot forge log lines or drive a terminal.
 std::string decode_text(ByteSpan bytes) {
-  std::string text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  std::string text(as_string_view(bytes));
   std::ranges::replace_if(text, [](unsigned char code) { return code < ' ' || code > '~'; }, '?');
   return text;
 }
@@ -45,7 +42,7 @@ int get_refusal_error(RefusalCode code) {
 ByteSpan MessengerCore::send_greeting(ChannelState& channel, MessageType type, ByteSpan request) {
   const Greeting greeting{kProtocolVersion, identity_.kind == PeerKind::kNode, identity_.cluster_id,
                           identity_.shard, identity_.incarnation};
-  const ByteSpan name = get_text_bytes(identity_.name, kMaxPeerNameSize);
+  const ByteSpan name = as_byte_span(std::string_view(identity_.name).substr(0, kMaxPeerNameSize));
   std::byte* body =
       append_internal_frame(channel, type, sizeof greeting + request.size() + name.size());
   return {body, store_bytes(store_bytes(store_value(body, greeting), request), name)};
@@ -209,8 +206,9 @@ void MessengerCore::refuse_channel(ChannelState& channel, RefusalCode code,
   channel.phase = code == RefusalCode::kIncompatible || code == RefusalCode::kRevokedKey
                       ? ChannelPhase::kRejected
                       : ChannelPhase::kRefused;
-  const std::string text = fmt::format("refused by {:?}: {}", identity_.name, reason);
-  const ByteSpan text_bytes = get_text_bytes(text, kMaxHandshakeBodySize - sizeof code);
+  const std::string text = fmt::format("refused by {:?}: {}", identity_.name, reason)
+                               .substr(0, kMaxHandshakeBodySize - sizeof code);
+  const ByteSpan text_bytes = as_byte_span(text);
   std::byte* body =
       append_internal_frame(channel, MessageType::kRefusal, sizeof code + text_bytes.size());
   store_bytes(store_value(body, code), text_bytes);

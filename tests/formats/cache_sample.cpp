@@ -46,10 +46,10 @@ void write_shard(ShardCache& cache) {
   const LockValue lock{
       .intent = id, .first_block = 9, .block_count = 247, .auxiliary_index = kLockNumber};
   commit_record(slice, {.version = 12, .first_block = kLockBlock, .block_count = 1},
-                std::as_bytes(std::span(&lock, 1)));
+                get_value_bytes(lock));
   const IntentValue intent{.id = id, .offset = 32768, .length = 1 << 20, .is_trim = 1};
   commit_record(slice, {.version = 13, .first_block = kIntentBlock, .block_count = 1},
-                std::as_bytes(std::span(&intent, 1)));
+                get_value_bytes(intent));
   append_record(slice, {.version = 14,
                         .first_block = 2,
                         .session_id = kSampleSessionId,

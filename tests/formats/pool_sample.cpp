@@ -47,7 +47,7 @@ void append_replayed_operations(LogWriter& log) {
   log.append_state(OperationType::kResetReplica, 2, {.since_epoch = 17});
   const RoutingKey key = get_routing_key(kSampleVolumeId, 1);
   log.append_operation({.type = OperationType::kEraseCompletions},
-                       pool::get_value_bytes(pool::KeyRange{key, key}));
+                       get_value_bytes(pool::KeyRange{key, key}));
   append_completion(log, 0x100, 23);
 }
 

@@ -17,10 +17,6 @@ bool run_input(ByteSpan input);
 // Seeds come from the product's own encoders, so they follow its formats.
 std::vector<ByteVector> generate_seeds();
 
-inline void append_bytes(ByteVector& output, ByteSpan bytes) {
-  output.insert(output.end(), bytes.begin(), bytes.end());
-}
-
 template <PackedValue... Values>
 ByteVector pack_values(const Values&... values) {
   ByteVector bytes;

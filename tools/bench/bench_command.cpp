@@ -155,7 +155,7 @@ Result<void> run_bench(const BenchOptions& options, const std::filesystem::path&
   if (!workload) return tl::unexpected(workload.error());
   const auto config = load_client_config(config_path);
   if (!config) return tl::unexpected(config.error());
-  auto reactor = UringReactor::create({.receive_buffer_count = 64, .max_poll_time = {}});
+  auto reactor = UringReactor::create(kControlReactorOptions);
   if (!reactor) return tl::unexpected(reactor.error());
   ClusterAdmin admin(std::move(*reactor), *config, convert_seconds(options.timeout_seconds));
   if (auto connected = admin.connect(); !connected) return connected;

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/byte_string.hpp"
 #include "base/files.hpp"
 #include "base/serialization.hpp"
 
@@ -38,7 +39,7 @@ Result<VerifierState> load_state_file(const std::filesystem::path& path, uint64_
     return make_error(EINVAL, "cannot verify with {}: {}", path.string(), reason);
   };
   const FileHeader expected;
-  ByteSpan body = std::as_bytes(std::span(*contents));
+  ByteSpan body = as_byte_span(*contents);
   const auto header = consume_value<FileHeader>(body);
   if (!header || header->magic != expected.magic) return refuse("--keep did not write it");
   if (header->format_version != expected.format_version) {

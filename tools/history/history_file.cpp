@@ -3,6 +3,7 @@
 #include <array>
 #include <cerrno>
 
+#include "base/byte_string.hpp"
 #include "base/files.hpp"
 
 namespace symblock::history {
@@ -12,10 +13,6 @@ struct FileHeader {
   std::array<char, 8> magic{'S', 'Y', 'M', 'B', 'H', 'I', 'S', 'T'};
   uint64_t format_version = kHistoryFormatVersion;
 };
-
-void append_bytes(ByteVector& output, ByteSpan bytes) {
-  output.insert(output.end(), bytes.begin(), bytes.end());
-}
 
 bool is_valid(const Operation& operation) {
   return operation.kind >= OperationKind::kRead && operation.kind <= OperationKind::kCloseSession &&
@@ -45,7 +42,7 @@ bool decode_operation(ByteSpan& input, std::vector<SectorRun>& runs, History& hi
 
 void encode_operation(const Operation& operation, std::span<const SectorRun> runs,
                       ByteVector& output) {
-  append_bytes(output, std::as_bytes(std::span(&operation, 1)));
+  append_value(output, operation);
   append_bytes(output, std::as_bytes(runs));
 }
 
@@ -54,7 +51,7 @@ Result<void> HistoryWriter::open(const std::filesystem::path& path) {
   stream_.open(path, std::ios::binary);
   if (!stream_) return make_file_error("create", path);
   const FileHeader header;
-  append(std::as_bytes(std::span(&header, 1)));
+  append(get_value_bytes(header));
   return {};
 }
 
@@ -73,7 +70,7 @@ Result<void> HistoryWriter::close() {
 Result<History> load_history(const std::filesystem::path& path) {
   const auto contents = read_file(path, SIZE_MAX);
   if (!contents) return tl::unexpected(contents.error());
-  ByteSpan input = std::as_bytes(std::span(*contents));
+  ByteSpan input = as_byte_span(*contents);
   const auto header = consume_value<FileHeader>(input);
   if (!header || header->magic != FileHeader{}.magic) {
     return make_error(EINVAL, "{} is not a history file", path.string());

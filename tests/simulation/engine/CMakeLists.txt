@@ -1,2 +1,2 @@
-add_symblock_library(simulation symblock_base)
+add_symblock_library(simulation symblock_map)
 target_include_directories(symblock_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

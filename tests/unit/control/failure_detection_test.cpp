@@ -29,7 +29,7 @@ TEST_F(FailureDetectionTest, CrashIsDetectedWithoutATimeoutAndAnnounced) {
   start_cluster();
   kill_node("c1");
   ASSERT_TRUE(wait_for_eviction("c1", 20ms));
-  EXPECT_EQ(summarize_health(get_map()).homeless_count, 0);
+  EXPECT_EQ(summarize_health(get_map()).without_home_count, 0);
   world.run_for(10ms);
   for (const auto& [host, node] : nodes)
     EXPECT_FALSE(node->store.get_map()->is_node_up(get_map().find_node("c1")->id));

@@ -67,7 +67,7 @@ TEST(PlannerTest, TakeoverSpreadsOverAllSurvivorsInOneVersion) {
     plan_placement(editor, builder.options, {.has_recent_admission = true});
   });
   const HealthSummary summary = summarize_health(builder.get_map());
-  EXPECT_EQ(summary.homeless_count, 0);
+  EXPECT_EQ(summary.without_home_count, 0);
   EXPECT_EQ(summary.syncing_count, summary.unmirrored_count);
   builder.finish_shard_work();
   expect_even_layout(builder.get_map(), 0.02);

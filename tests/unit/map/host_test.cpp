@@ -40,7 +40,7 @@ class HostTest : public testing::Test, public MapBuilder {
     int code = 0;
     commit([&](MapEditor& editor) {
       code = get_error_code(grant_volumes(editor, host_name, names, mode));
-      EXPECT_EQ(editor.has_edits(), code == 0);
+      EXPECT_EQ(editor.get_edit_count() != 0, code == 0);
     });
     return code;
   }

@@ -92,7 +92,7 @@ class MapBuilder {
   bool commit(Edit edit) {
     MapEditor editor(store.get_map());
     edit(editor);
-    if (!editor.has_edits()) return false;
+    if (editor.get_edit_count() == 0) return false;
     const auto result =
         store.apply_update(editor.encode_delta()).and_then([&] { return check_map(get_map()); });
     EXPECT_TRUE(result) << result.error().message;

@@ -34,7 +34,7 @@ class PoolPlacement : public testing::Test {
     return commit_transition(store,
                              [](MapEditor& editor) -> Result<void> {
                                plan_pool_replicas(editor);
-                               if (editor.has_edits()) return {};
+                               if (editor.get_edit_count() != 0) return {};
                                return make_error(EALREADY, "no edits");
                              })
         .has_value();

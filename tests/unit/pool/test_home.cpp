@@ -9,7 +9,6 @@ namespace symblock {
 namespace {
 
 using namespace std::chrono_literals;
-using pool::append_value;
 using Block = std::array<uint64_t, kBlockSize / sizeof(uint64_t)>;
 
 Block make_block(uint64_t block_index, WriteVersion version) {
@@ -120,10 +119,10 @@ uint64_t TestHome::send_write(NodeId node, uint64_t block, const TestWrite& writ
     std::vector<Block> blocks;
     for (uint32_t index = 0; index < record.get_data_block_count(); ++index) {
       blocks.push_back(make_block(record.first_block + index, record.version));
-      append_value(body, compute_checksum(pool::get_value_bytes(blocks.back())));
+      append_value(body, compute_checksum(get_value_bytes(blocks.back())));
       if (write.damaged_block == record.first_block + index) blocks.back().back() ^= 1;
     }
-    pool::append_values<Block>(body, blocks);
+    append_bytes(body, std::as_bytes(std::span(blocks)));
   }
   return send_request(node, MessageType::kPoolWrite, std::move(body));
 }
@@ -167,8 +166,7 @@ TestRead TestHome::read_from(NodeId node, uint64_t first_block, uint32_t block_c
     if (!bitmap.test(index)) continue;
     const Block block = consume_value<Block>(data).value();
     SYMBLOCK_CHECK(block == make_block(first_block + index, block.front()));
-    SYMBLOCK_CHECK(consume_value<uint32_t>(checksums) ==
-                   compute_checksum(pool::get_value_bytes(block)));
+    SYMBLOCK_CHECK(consume_value<uint32_t>(checksums) == compute_checksum(get_value_bytes(block)));
     read.versions[index] = block.front();
   }
   SYMBLOCK_CHECK(data.empty());

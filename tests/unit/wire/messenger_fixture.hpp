@@ -116,7 +116,7 @@ struct ScriptedPeer final : StreamHandler {
   }
   template <PackedValue Body>
   void send_value(MessageType type, const ClusterMap& map, const Body& body) const {
-    send_frame(type, map, std::as_bytes(std::span(&body, 1)));
+    send_frame(type, map, get_value_bytes(body));
   }
   void send_hello(const ClusterMap& map, const Greeting& greeting, uint64_t sequence = 1) {
     const HelloRequest request{.sequence = sequence,
@@ -125,8 +125,8 @@ struct ScriptedPeer final : StreamHandler {
                                .key_version = credential.key_version};
     ByteVector body;
     for (const ByteSpan part :
-         {ByteSpan(std::as_bytes(std::span(&greeting, 1))),
-          ByteSpan(std::as_bytes(std::span(&request, 1))), std::as_bytes(std::span(name))}) {
+         {ByteSpan(get_value_bytes(greeting)), ByteSpan(get_value_bytes(request)),
+          std::as_bytes(std::span(name))}) {
       std::ranges::copy(part, std::back_inserter(body));
     }
     send_frame(MessageType::kHello, map, body);

@@ -63,6 +63,10 @@ std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std
   return {add_client_command(noun, name, description, client, apply_change), *request};
 }
 
+CLI::Option* accept_count(CLI::Option* option, uint32_t max_count) {
+  return option->check(CLI::Range(1U, max_count).description(""));
+}
+
 CLI::Option* accept_size(CLI::Option* option) {
   return option->transform(make_number_transform(parse_size))->type_name("SIZE");
 }

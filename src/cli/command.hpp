@@ -54,6 +54,8 @@ std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std
 // Prints the result of a change, if it was asked for with --json.
 void print_map_version(const ClusterConnection& connection, const ClientOptions& client);
 
+// Restricts a numeric option to the range from 1 to `max_count`, and returns it.
+CLI::Option* accept_count(CLI::Option* option, uint32_t max_count);
 // Each makes a numeric option accept a unit, and returns it: "10G" as bytes, "5s" as nanoseconds.
 CLI::Option* accept_size(CLI::Option* option);
 CLI::Option* accept_duration(CLI::Option* option);

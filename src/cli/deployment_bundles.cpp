@@ -4,20 +4,14 @@
 
 #include "base/files.hpp"
 #include "cli/command_error.hpp"
-#include "cli/local_cluster.hpp"
 #include "config/deployment.hpp"
 #include "config/key_file.hpp"
 
 namespace symblock {
-namespace {
-
-constexpr const char* kClientFileName = "client.toml";
-
-}  // namespace
 
 Json write_bundles(const ClusterConfig& config, const std::filesystem::path& directory) {
   const ClientConfig client = make_client_config(config);
-  require_success(save_client_config(client, directory / kClientFileName));
+  require_success(save_client_config(client, get_client_file_path(directory)));
   require_success(create_private_directory(directory / "bundles"));
   Json rows = Json::array();
   for (const auto& [name, roles] : list_machine_roles(config)) {
@@ -30,7 +24,7 @@ Json write_bundles(const ClusterConfig& config, const std::filesystem::path& dir
       unit_names += fmt::format("symblock-{}@{}.service\n", role, name);
     }
     require_success(replace_file(bundle / "units", unit_names));
-    require_success(save_client_config(client, bundle / kClientFileName));
+    require_success(save_client_config(client, get_client_file_path(bundle)));
     require_success(save_cluster_key(bundle / config.key_path.filename(), config.cluster_id,
                                      config.credential.key));
     rows.push_back({{"name", name},

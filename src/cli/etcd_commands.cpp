@@ -1,6 +1,5 @@
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
-#include "cli/local_cluster.hpp"
 #include "cli/output.hpp"
 #include "node/reseed.hpp"
 

@@ -4,9 +4,9 @@
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/deployment_bundles.hpp"
-#include "cli/local_cluster.hpp"
 #include "cli/lock_file.hpp"
 #include "cli/output.hpp"
+#include "cli/size_options.hpp"
 #include "config/deployment.hpp"
 #include "config/key_file.hpp"
 #include "node/process.hpp"
@@ -105,16 +105,11 @@ void add_init_command(CLI::App& root) {
   add_machine_option(command, "--pool", "Machines with a pool node", {&request.pool_machines});
   add_machine_option(command, "--etcd", "Machines with an etcd member (default: 3 of the above)",
                      {&request.etcd_machines});
-  accept_size(command.add_option("--cache-size", request.cache_size, "Cache per controller"));
-  accept_size(
-      command.add_option("--pool-capacity", request.pool_capacity, "Capacity per pool node"));
-  command.add_option("--shards", request.shard_count, "Shards per controller (default: 4)")
-      ->check(CLI::Range(1U, kMaxThreadCount).description(""));
-  command
-      .add_option("--pool-shards", request.pool_shard_count, "Shards per pool node (default: 2)")
-      ->check(CLI::Range(1U, kMaxThreadCount).description(""));
-  command.add_option("--slices", request.slice_count,
-                     "Base slices (default: 4096, and at least 16 per shard)");
+  add_size_options(command, request,
+                   {.shard_count = "default: 4",
+                    .cache_size = "required for a new cluster",
+                    .pool_shard_count = "default: 2",
+                    .pool_capacity = "required for a new cluster"});
   command.callback([options] { run_init(*options); });
 }
 

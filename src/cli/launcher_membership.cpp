@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "base/units.hpp"
 #include "cli/command_error.hpp"
 #include "cli/launcher.hpp"
 #include "cli/local_cluster.hpp"
@@ -18,7 +17,7 @@ namespace fs = std::filesystem;
 // Returns the cluster that the new files describe.
 LocalCluster save_membership(const fs::path& directory, const ClusterConfig& config) {
   require_success(save_cluster_config(config, get_cluster_file_path(directory)));
-  require_success(save_client_config(make_client_config(config), directory / "client.toml"));
+  require_success(save_client_config(make_client_config(config), get_client_file_path(directory)));
   LocalCluster cluster(directory);
   cluster.write_node_list();
   return cluster;
@@ -27,21 +26,6 @@ LocalCluster save_membership(const fs::path& directory, const ClusterConfig& con
 LocalNodes select_named_nodes(LocalCluster& cluster, const std::vector<std::string>& names) {
   return cluster.select_nodes(
       [&names](const LocalNode& node) { return std::ranges::count(names, node.name) != 0; });
-}
-
-void wait_for_admission(ClusterConnection& connection, const LocalNodes& nodes) {
-  ProgressPrinter progress;
-  const auto have_joined = [&] {
-    for (const LocalNode* node : nodes) node->require_running();
-    progress.report_progress("Waiting for the nodes to join");
-    const Result<ClusterStatus> status = fetch_status(connection, kStatusTimeout);
-    return status && std::ranges::all_of(
-                         nodes, [&](const LocalNode* node) { return node->has_joined(*status); });
-  };
-  if (!wait_until(have_joined, kAdmissionTimeout)) {
-    throw CommandError("the new nodes run, but have not joined after {}",
-                       format_duration(kAdmissionTimeout));
-  }
 }
 
 }  // namespace
@@ -64,7 +48,8 @@ void add_local_nodes(const fs::path& directory, NodeRole role, uint32_t count) {
     if (std::ranges::none_of(nodes, is_running)) save_membership(directory, old_config);
     throw;
   }
-  wait_for_admission(connection, nodes);
+  ProgressPrinter progress;
+  wait_for_admission(connection, nodes, progress);
   fmt::print("{}\n", fmt::join(names, "\n"));
 }
 

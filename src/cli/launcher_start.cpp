@@ -11,6 +11,7 @@
 #include "cli/launcher.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/output.hpp"
+#include "cli/polling.hpp"
 #include "config/key_file.hpp"
 
 namespace symblock {
@@ -23,19 +24,6 @@ constexpr Duration kListenTimeout = std::chrono::minutes(10);
 // An etcd member without data listens only once the others have a quorum.
 constexpr Duration kEtcdListenTimeout = std::chrono::seconds(5);
 constexpr Duration kRedundancyTimeout = std::chrono::seconds(60);
-
-sigset_t get_termination_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, number);
-  return signals;
-}
-
-bool consume_termination_signal() {
-  const sigset_t signals = get_termination_signals();
-  const timespec no_wait{};
-  return sigtimedwait(&signals, nullptr, &no_wait) > 0;
-}
 
 // A failed creation deletes the data directories, so none may exist beforehand.
 void create_cluster_file(const fs::path& directory, const LocalSettings& settings) {
@@ -76,14 +64,14 @@ class ClusterStart {
     }
     cluster_.spawn_nodes(other_nodes, false);
     for (const LocalNode* node : other_nodes) {
-      if (!poll_until([node] { return node->is_listening(); }, kListenTimeout)) {
+      if (!wait_interruptibly([node] { return node->is_listening(); }, kListenTimeout)) {
         throw CommandError("{} does not listen after {}", node->name,
                            format_duration(kListenTimeout));
       }
     }
     cluster_.spawn_nodes(etcd_members, is_new_ || has_no_history());
     if (!is_new_) empty_cache_nodes_.clear();
-    return wait_for_admission();
+    return wait_for_admission(*connection_, cluster_.get_nodes(), progress_);
   }
 
   // Returns once all the redundancy that the nodes allow is restored, or after a timeout.
@@ -99,10 +87,11 @@ class ClusterStart {
                                      summary.pool_degraded_count +
                                      (can_mirror ? summary.unmirrored_count : 0);
       progress_.report_progress(fmt::format("Waiting for {} copies of slices", pending_count));
-      return pending_count == 0 && list_missing_nodes(status).empty() &&
+      const auto is_missing = [&](const LocalNode& node) { return !node.has_joined(status); };
+      return pending_count == 0 && cluster_.select_nodes(is_missing).empty() &&
              status.sum_metric(NodeRole::kController, &ShardSample::inactive_slice_count) == 0;
     };
-    poll_until(is_redundant, kRedundancyTimeout);
+    wait_interruptibly(is_redundant, kRedundancyTimeout);
     return status;
   }
 
@@ -117,15 +106,6 @@ class ClusterStart {
   }
 
  private:
-  static bool poll_until(const std::function<bool()>& condition, Duration timeout) {
-    return wait_until(
-        [&condition] {
-          if (consume_termination_signal()) throw CommandError("interrupted by a signal");
-          return condition();
-        },
-        timeout);
-  }
-
   // Whether no etcd member has data, as after a creation that was killed. If the nodes have stored
   // a map, they refuse the empty etcd until it is reseeded.
   bool has_no_history() {
@@ -133,25 +113,6 @@ class ClusterStart {
       return node.is_etcd() && fs::exists(node.data_directory / "member");
     };
     return cluster_.select_nodes(has_history).empty();
-  }
-
-  LocalNodes list_missing_nodes(const ClusterStatus& status) {
-    return cluster_.select_nodes([&](const LocalNode& node) { return !node.has_joined(status); });
-  }
-
-  ClusterStatus wait_for_admission() {
-    Result<ClusterStatus> status;
-    const auto is_admitted = [&] {
-      for (const LocalNode* node : cluster_.get_nodes()) node->require_running();
-      progress_.report_progress("Waiting for the nodes to join");
-      status = fetch_status(*connection_, kStatusTimeout);
-      return status && list_missing_nodes(*status).empty();
-    };
-    if (poll_until(is_admitted, kAdmissionTimeout)) return *status;
-    const LocalNode& node = *(status ? list_missing_nodes(*status) : cluster_.get_nodes()).front();
-    throw CommandError("{} has not joined after {}; {} ends with:{}", node.name,
-                       format_duration(kAdmissionTimeout), node.process.get_log_path().string(),
-                       node.process.read_log_tail());
   }
 
   LocalCluster& cluster_;
@@ -173,15 +134,14 @@ void print_summary(LocalCluster& cluster, const ClusterStatus& status) {
     fmt::print("Volumes are served at {}/VOLUME\n", agent->nbd_uri);
   }
   fmt::print("Client commands need --config or SYMBLOCK_CONFIG set to {}\n",
-             (cluster.get_directory() / "client.toml").string());
+             get_client_file_path(cluster.get_directory()).string());
   std::fflush(stdout);
 }
 
 LocalCluster start_cluster(const fs::path& directory, const LocalSettings& settings) {
   require_success(create_private_directory(directory));
   const FileDescriptor lock = lock_directory(directory);
-  const sigset_t signals = get_termination_signals();
-  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  block_termination_signals();
   const bool is_new = !fs::exists(get_cluster_file_path(directory));
   if (is_new) create_cluster_file(directory, settings);
   LocalCluster cluster(directory);
@@ -189,8 +149,8 @@ LocalCluster start_cluster(const fs::path& directory, const LocalSettings& setti
   ClusterStart start(cluster, is_new);
   ClusterStatus status;
   try {
-    require_success(
-        save_client_config(make_client_config(cluster.get_config()), directory / "client.toml"));
+    require_success(save_client_config(make_client_config(cluster.get_config()),
+                                       get_client_file_path(directory)));
     status = start.wait_for_redundancy(start.start_nodes());
   } catch (const std::exception&) {
     start.roll_back();

@@ -7,6 +7,7 @@
 #include "cli/launcher.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/output.hpp"
+#include "cli/polling.hpp"
 
 namespace symblock {
 namespace {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <csignal>
 #include <numeric>
-#include <thread>
 
 #include "base/files.hpp"
 #include "base/units.hpp"
@@ -12,12 +11,12 @@
 #include "cli/lock_file.hpp"
 #include "cli/loopback_ports.hpp"
 #include "cli/output.hpp"
+#include "cli/polling.hpp"
 #include "config/endpoint_text.hpp"
 
 namespace symblock {
 namespace {
 
-constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kExitTimeout = std::chrono::seconds(20);
 // io_uring closes a dead process's sockets asynchronously.
 constexpr Duration kPortReleaseTimeout = std::chrono::seconds(2);
@@ -89,10 +88,6 @@ bool LocalNode::has_joined(const ClusterStatus& status) const {
   // A process answers only once it is admitted.
   const Node* node = status.map->find_node(name);
   return node != nullptr && status.find_metrics(node->id) != nullptr;
-}
-
-std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory) {
-  return directory / "cluster.toml";
 }
 
 FileDescriptor lock_directory(const std::filesystem::path& directory) {
@@ -185,13 +180,23 @@ void stop_nodes(const LocalNodes& nodes, int signal_number) {
   }
 }
 
-bool wait_until(const std::function<bool()>& condition, Duration timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return true;
+ClusterStatus wait_for_admission(ClusterConnection& connection, const LocalNodes& nodes,
+                                 ProgressPrinter& progress) {
+  Result<ClusterStatus> status;
+  const auto has_joined = [&](const LocalNode* node) {
+    return status && node->has_joined(*status);
+  };
+  const auto have_all_joined = [&] {
+    for (const LocalNode* node : nodes) node->require_running();
+    progress.report_progress("Waiting for the nodes to join");
+    status = fetch_status(connection, kStatusTimeout);
+    return std::ranges::all_of(nodes, has_joined);
+  };
+  if (wait_interruptibly(have_all_joined, kAdmissionTimeout)) return *status;
+  const LocalNode& node = **std::ranges::find_if_not(nodes, has_joined);
+  throw CommandError("{} has not joined after {}; {} ends with:{}", node.name,
+                     format_duration(kAdmissionTimeout), node.process.get_log_path().string(),
+                     node.process.read_log_tail());
 }
 
 }  // namespace symblock

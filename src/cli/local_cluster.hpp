@@ -9,6 +9,7 @@
 #include "base/file_descriptor.hpp"
 #include "cli/cluster_status.hpp"
 #include "cli/node_process.hpp"
+#include "cli/output.hpp"
 #include "config/cluster_config.hpp"
 
 namespace symblock {
@@ -43,7 +44,6 @@ struct LocalNode {
 
 using LocalNodes = std::vector<LocalNode*>;
 
-std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory);
 // Serializes the commands that start and stop the processes of `directory`.
 FileDescriptor lock_directory(const std::filesystem::path& directory);
 
@@ -75,7 +75,9 @@ class LocalCluster {
 // Sends the signal, and SIGKILL after a timeout. Returns once the processes have exited.
 void stop_nodes(const LocalNodes& nodes, int signal_number);
 
-// Polls `condition`, and returns whether it became true within `timeout`.
-bool wait_until(const std::function<bool()>& condition, Duration timeout);
+// Returns a status in which all of `nodes` have joined. Throws CommandError, with the end of its
+// log, if one of them exits or has not joined within kAdmissionTimeout.
+ClusterStatus wait_for_admission(ClusterConnection& connection, const LocalNodes& nodes,
+                                 ProgressPrinter& progress);
 
 }  // namespace symblock

@@ -1,5 +1,6 @@
 #include "cli/command.hpp"
 #include "cli/launcher.hpp"
+#include "cli/size_options.hpp"
 
 namespace symblock {
 namespace {
@@ -39,24 +40,18 @@ void add_duration_option(CLI::App& command, const std::string& name, std::option
 }
 
 void add_settings_options(CLI::App& command, LocalSettings& settings) {
-  command.add_option("--controllers", settings.controller_count, "Controllers (default: 8)")
-      ->check(CLI::Range(1U, kMaxLocalNodeCount).description(""));
-  command.add_option("--shards", settings.shard_count, "Shards per controller (default: by cores)")
-      ->check(CLI::Range(1U, kMaxThreadCount).description(""));
-  accept_size(command.add_option("--cache-size", settings.cache_size,
-                                 "Cache per controller (default: by free memory, at most 512M)"));
+  accept_count(
+      command.add_option("--controllers", settings.controller_count, "Controllers (default: 8)"),
+      kMaxLocalNodeCount);
   command.add_option("--pool-nodes", settings.pool_node_count, "Pool nodes (default: 3)")
       ->check(CLI::Range(2U, kMaxLocalNodeCount).description(""));
-  command
-      .add_option("--pool-shards", settings.pool_shard_count,
-                  "Shards per pool node (default: by cores)")
-      ->check(CLI::Range(1U, kMaxThreadCount).description(""));
-  accept_size(
-      command.add_option("--pool-capacity", settings.pool_capacity,
-                         "Capacity per pool node (default: by free disk space, at most 64G)"));
   command.add_option("--etcd-members", settings.etcd_member_count, "etcd members (default: 3)")
       ->check(CLI::IsMember({1, 3, 5}));
-  command.add_option("--slices", settings.slice_count, "Base slices (default: 4096)");
+  add_size_options(command, settings,
+                   {.shard_count = "default: by cores",
+                    .cache_size = "default: by free memory, at most 512M",
+                    .pool_shard_count = "default: by cores",
+                    .pool_capacity = "default: by free disk space, at most 64G"});
   add_duration_option(command, "--destage-age", settings.destage_age,
                       "Age at which a dirty block is destaged (default: 30s)");
   add_duration_option(command, "--failure-timeout", settings.failure_timeout,
@@ -72,8 +67,8 @@ void add_membership_commands(CLI::App& root, const std::shared_ptr<LocalOptions>
   add.add_option("ROLE", options->role, "The role of the new nodes")
       ->check(CLI::IsMember({"controller", "pool"}))
       ->required();
-  add.add_option("--count", options->node_count, "The number of nodes (default: 1)")
-      ->check(CLI::Range(1U, kMaxLocalNodeCount).description(""));
+  accept_count(add.add_option("--count", options->node_count, "The number of nodes (default: 1)"),
+               kMaxLocalNodeCount);
 
   add_local_command(
       root, "remove", "Drain nodes of a running local cluster, and delete them", options,

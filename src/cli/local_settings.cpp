@@ -4,13 +4,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <fstream>
-#include <random>
 
 #include "base/units.hpp"
 #include "cache/cache_file.hpp"
 #include "cli/command_error.hpp"
 #include "cli/loopback_ports.hpp"
+#include "node/process.hpp"
 
 namespace symblock {
 namespace {
@@ -106,8 +105,7 @@ void check_setting(std::string_view option, const std::optional<Value>& given,
 
 ClusterConfig make_local_config(const LocalSettings& settings,
                                 const std::filesystem::path& directory) {
-  std::random_device random;
-  ClusterConfig config{.cluster_id = std::uniform_int_distribution<uint64_t>(1)(random)};
+  ClusterConfig config{.cluster_id = generate_identifier()};
   config.max_dirty_age = settings.destage_age.value_or(config.max_dirty_age);
   config.failure_timeout = settings.failure_timeout.value_or(config.failure_timeout);
   config.credential.key = generate_key();
@@ -160,13 +158,7 @@ void check_settings_match(const LocalSettings& settings, const ClusterConfig& co
 }
 
 uint64_t get_available_cache_memory() {
-  std::ifstream memory_info("/proc/meminfo");
-  std::string word;
-  while (memory_info >> word && word != "MemAvailable:") {
-  }
-  uint64_t kibibytes = 0;
-  memory_info >> kibibytes;
-  return std::min<uint64_t>(kibibytes * 1024,
+  return std::min<uint64_t>(get_available_memory(),
                             std::filesystem::space(kDefaultCacheDirectory).available);
 }
 

@@ -10,16 +10,11 @@
 
 namespace symblock {
 
-// An option that was not given is empty. Sizes are per node.
-struct LocalSettings {
+// An option that was not given is empty.
+struct LocalSettings : SizeSettings {
   std::optional<uint32_t> controller_count;
-  std::optional<uint32_t> shard_count;
-  std::optional<uint64_t> cache_size;
   std::optional<uint32_t> pool_node_count;
-  std::optional<uint32_t> pool_shard_count;
-  std::optional<uint64_t> pool_capacity;
   std::optional<uint32_t> etcd_member_count;
-  std::optional<uint32_t> slice_count;
   std::optional<Duration> destage_age;
   std::optional<Duration> failure_timeout;
 };

@@ -105,7 +105,7 @@ bool NodeProcess::is_exiting() const {
 void NodeProcess::send_signal(int signal_number) const {
   const std::optional<pid_t> pid = find_lock_holder();
   if (!pid) return;
-  // The descriptor names one process for good. It is the node if the node still holds the lock.
+  // The descriptor is unaffected by pid reuse. It is the node's if the node still holds the lock.
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
   if (process.is_open() && find_lock_holder() == pid) {
     syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0);

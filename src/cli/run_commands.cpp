@@ -83,8 +83,8 @@ void add_agent_command(CLI::App& noun) {
           ->type_name("PATH")
           ->needs(config);
   config->needs(socket);
-  command.add_option("--threads", host->nbd.thread_count, "NBD threads (default: 1)")
-      ->check(CLI::Range(1U, kMaxThreadCount).description(""))
+  accept_count(command.add_option("--threads", host->nbd.thread_count, "NBD threads (default: 1)"),
+               kMaxThreadCount)
       ->needs(config);
   command.add_option("--metrics-listen", host->metrics_endpoint, "The endpoint for Prometheus")
       ->type_name("ADDRESS:PORT")

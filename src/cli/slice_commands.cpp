@@ -36,7 +36,7 @@ void print_slices(const ClusterMap& map, bool is_json) {
              is_json);
 }
 
-RoutingKey parse_key(std::string_view text) {
+RoutingKey parse_routing_key(std::string_view text) {
   RoutingKey key = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), key, 16);
   if (error != std::errc() || end != text.end() || text.size() != 2 * sizeof key) {
@@ -68,16 +68,17 @@ Placement choose_placement(const ClusterMap& map, const Slice& slice, const Move
 }
 
 void move_slice(ClusterConnection& connection, const MoveOptions& options, bool is_json) {
-  const RoutingKey key = parse_key(options.key_text);
+  const RoutingKey key = parse_routing_key(options.key_text);
   MapPointer map = connection.fetch_map();
   const Placement target = choose_placement(*map, map->get_slice(key), options);
   map = connection.apply_change(
       {.operation = AdminOperation::kMoveSlice, .ids = {key}, .placement = target});
-  const auto is_under_way = [&](const Slice& slice) {
+  const auto is_move_pending = [&](const Slice& slice) {
     return slice.home && get_placement(slice) != target &&
            get_final_placement(*map, slice) == target;
   };
-  for (ProgressPrinter progress; is_under_way(map->get_slice(key)); map = connection.fetch_map()) {
+  for (ProgressPrinter progress; is_move_pending(map->get_slice(key));
+       map = connection.fetch_map()) {
     progress.report_progress("Copying the slice. The move continues if this command is ended.");
     std::this_thread::sleep_for(kPollInterval);
   }

@@ -224,6 +224,14 @@ uint32_t choose_slice_count(const ClusterConfig& config) {
   return std::max(ClusterConfig().slice_count, std::bit_ceil(count));
 }
 
+std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory) {
+  return directory / "cluster.toml";
+}
+
+std::filesystem::path get_client_file_path(const std::filesystem::path& directory) {
+  return directory / "client.toml";
+}
+
 std::filesystem::path get_default_cache_path(uint64_t cluster_id,
                                              std::string_view controller_name) {
   return fmt::format("{}/symblock-{:016x}-{}", kDefaultCacheDirectory, cluster_id, controller_name);

@@ -91,6 +91,15 @@ struct ClusterConfig {
   friend bool operator==(const ClusterConfig&, const ClusterConfig&) = default;
 };
 
+// The sizes that a user asks of `up` or `init`, per node. Those that were not given are empty.
+struct SizeSettings {
+  std::optional<uint32_t> shard_count;
+  std::optional<uint64_t> cache_size;
+  std::optional<uint32_t> pool_shard_count;
+  std::optional<uint64_t> pool_capacity;
+  std::optional<uint32_t> slice_count;  // Of the cluster.
+};
+
 // Checks ranges, and that names, ports and paths do not collide. Errors name the key and the value.
 Result<void> validate_cluster_config(const ClusterConfig& config);
 // Reads and validates the file, and reads the key file that it names. Relative paths in the file
@@ -103,6 +112,9 @@ Result<void> extend_cluster_file(const ClusterConfig& config, const std::filesys
 
 // The default slice count, or more if the controllers have many shards.
 uint32_t choose_slice_count(const ClusterConfig& config);
+// The files in the directory of `up` or `init`, or in a bundle.
+std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory);
+std::filesystem::path get_client_file_path(const std::filesystem::path& directory);
 std::filesystem::path get_default_cache_path(uint64_t cluster_id, std::string_view controller_name);
 
 // Returns the administrator's client file.

@@ -22,15 +22,10 @@ Result<Machine> parse_machine(std::string_view text);
 
 // The arguments of `symblock init`. A setting without a value is taken from the last existing node
 // of its role.
-struct DeploymentRequest {
+struct DeploymentRequest : SizeSettings {
   std::vector<Machine> controller_machines;
   std::vector<Machine> pool_machines;
   std::vector<Machine> etcd_machines;
-  std::optional<uint64_t> cache_size;
-  std::optional<uint64_t> pool_capacity;
-  std::optional<uint32_t> shard_count;
-  std::optional<uint32_t> pool_shard_count;
-  std::optional<uint32_t> slice_count;
 };
 
 // Appends the requested entries to `config` and validates it. If `config` has no etcd members, it

@@ -11,7 +11,6 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
-#include <fstream>
 #include <thread>
 #include <vector>
 
@@ -33,17 +32,6 @@ uint64_t round_up_to_huge_page(uint64_t value) {
 // No call can set the change time, and stores to pages that are mapped already do not update it.
 uint64_t get_stamp(const struct stat& status) {
   return (std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec)).count();
-}
-
-uint64_t get_available_memory() {
-  std::ifstream memory_information("/proc/meminfo");
-  uint64_t kibibyte_count = 0;
-  for (std::string word; memory_information >> word;) {
-    if (word == "MemAvailable:" && memory_information >> kibibyte_count) {
-      return kibibyte_count << 10;
-    }
-  }
-  return UINT64_MAX;
 }
 
 // A cache on a disk would survive a power loss with only some of its pages written.

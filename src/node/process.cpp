@@ -9,6 +9,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <fstream>
 #include <mutex>
 #include <random>
 
@@ -84,6 +85,16 @@ Result<FileDescriptor> lock_data_directory(const std::filesystem::path& path) {
   FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory.is_open()) return make_file_error("open the directory", path);
   return lock_file(directory, path).map([&directory] { return std::move(directory); });
+}
+
+uint64_t get_available_memory() {
+  std::ifstream memory_information("/proc/meminfo");
+  std::string word;
+  while (memory_information >> word && word != "MemAvailable:") {
+  }
+  uint64_t kibibyte_count = 0;
+  memory_information >> kibibyte_count;
+  return kibibyte_count << 10;
 }
 
 uint64_t generate_identifier() {

@@ -44,6 +44,9 @@ Result<void> lock_file(const FileDescriptor& file, const std::filesystem::path& 
 // Creates the directory if it is missing, and locks it.
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& path);
 
+// Returns the bytes that the machine can allocate without swapping, by the kernel's estimate.
+uint64_t get_available_memory();
+
 // Returns a random number other than 0.
 uint64_t generate_identifier();
 

@@ -189,6 +189,8 @@ void Client::connect_all() { implementation_->get_router().connect_all(); }
 
 SessionId Client::get_session_id() const { return implementation_->get_router().get_session_id(); }
 
+bool Client::is_session_closed() const { return implementation_->get_router().is_session_closed(); }
+
 const ClientMetrics& Client::get_metrics() const {
   return implementation_->get_router().get_metrics();
 }

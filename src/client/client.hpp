@@ -55,6 +55,8 @@ class Client {
   void connect_all();
 
   [[nodiscard]] SessionId get_session_id() const;
+  // Also true if the host's key was revoked, which the store's map never shows.
+  [[nodiscard]] bool is_session_closed() const;
   [[nodiscard]] const ClientMetrics& get_metrics() const;
 
  private:

@@ -31,7 +31,9 @@ Identity ClusterAccess::get_identity() const {
 void ClusterAccess::maintain_session() {
   const MapPointer map = store_.get_map();
   if (client_ != nullptr) {
-    if (map->find_session(client_->get_session_id()) != nullptr) return;
+    if (map->find_session(client_->get_session_id()) != nullptr && !client_->is_session_closed()) {
+      return;
+    }
     record_probe("nbd.session_closed");
     closed_session_id_ = client_->get_session_id();
     spdlog::warn("NBD session {:#x} was closed; dropping its connections", closed_session_id_);

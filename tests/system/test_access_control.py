@@ -1,5 +1,6 @@
 """Credentials, grants and fences, through the command line, the C library, NBD and etcd."""
 
+import contextlib
 import errno
 import os
 import re
@@ -161,16 +162,25 @@ def test_fenced_host_does_no_io_until_it_is_unfenced(cluster, library):  # noqa:
     host.close()
 
 
+@contextlib.contextmanager
+def run_host_agent(cluster, config_path):
+    """Yields the paths of the agent's socket and of its log."""
+    socket_path, log_path = cluster.directory / "s", cluster.directory / "host-agent.log"
+    with log_path.open("w") as log, subprocess.Popen(
+            [find_binary(), "run", "agent", "--config", config_path, "--socket", socket_path],
+            stderr=log) as agent:
+        try:
+            wait_until(lambda: "serving NBD" in log_path.read_text(), "the agent to listen")
+            yield socket_path, log_path
+        finally:
+            agent.kill()
+
+
 def test_agent_of_a_host_serves_its_grants_on_a_private_socket(cluster):
     data = create_filled_volume(cluster, "disk", MIB)
     cluster.create_volume("other", MIB)
-    config_path = create_host(cluster, "db-1", "disk")
-    socket_path = cluster.directory / "s"
-    uri = f"nbd+unix:///disk?socket={socket_path}"
-    agent = subprocess.Popen([find_binary(), "run", "agent", "--config", config_path,
-                              "--socket", socket_path], stderr=subprocess.PIPE, text=True)
-    try:
-        assert any("serving NBD" in line for line in agent.stderr)
+    with run_host_agent(cluster, create_host(cluster, "db-1", "disk")) as (socket_path, _):
+        uri = f"nbd+unix:///disk?socket={socket_path}"
         assert socket_path.stat().st_mode & 0o777 == 0o600
         with pytest.raises(nbd.Error, match="policy"):
             Disk(uri.replace("///disk", "///other"))
@@ -180,9 +190,17 @@ def test_agent_of_a_host_serves_its_grants_on_a_private_socket(cluster):
             disk.write(bytes(BLOCK_SIZE))
         cluster.run_command("host", "unfence", "db-1")
         assert Disk(uri).read(MIB) == data
-    finally:
-        agent.kill()
-        agent.wait()
+
+
+def test_agent_logs_that_its_key_was_replaced(cluster):
+    create_filled_volume(cluster, "disk", MIB)
+    with run_host_agent(cluster, create_host(cluster, "db-1", "disk")) as (socket_path, log_path):
+        disk = Disk(f"nbd+unix:///disk?socket={socket_path}")
+        disk.read(BLOCK_SIZE)
+        cluster.run_command("host", "rekey", "db-1", "-o", cluster.directory / "new.toml")
+        with pytest.raises(nbd.Error):
+            disk.write(bytes(BLOCK_SIZE))
+        wait_until(lambda: "was deleted or has a newer key" in log_path.read_text(), "the reason")
 
 
 def connect_nbd(cluster, node_name, source_address, volume_name):

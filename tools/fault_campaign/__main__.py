@@ -1,7 +1,6 @@
 """Injects random faults into a new local cluster under load, and prints a report as JSON."""
 
 import argparse
-import dataclasses
 import json
 import re
 import secrets
@@ -47,9 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--loads", type=parse_load, nargs="+", default=DEFAULT_LOADS,
         metavar="WORKLOAD:library|agent:RATE", help="the concurrent loads")
     add("--bench-arguments", type=shlex.split, default="--threads 2", help="added to each load")
-    for name, value in dataclasses.asdict(DEFAULT_CLUSTER).items():
-        add(f"--{name.replace('_', '-')}", type=int if isinstance(value, int) else str,
-            default=value, help="as for `symblock up`")
+    DEFAULT_CLUSTER.add_arguments(parser)
     arguments = parser.parse_args()
 
     if arguments.loads is DEFAULT_LOADS:
@@ -76,8 +73,7 @@ def main() -> int:
         allows_overlap=arguments.overlap, moves_slices=arguments.moves,
         min_hold_seconds=arguments.hold[0], max_hold_seconds=arguments.hold[1],
         loads=arguments.loads, bench_arguments=arguments.bench_arguments)
-    cluster_options = ClusterOptions(
-        **{name: getattr(arguments, name) for name in dataclasses.asdict(DEFAULT_CLUSTER)})
+    cluster_options = ClusterOptions.read_arguments(arguments)
     print(f"Seed {options.seed}", file=sys.stderr)
     try:
         needs_network = any(FAULT_KINDS[kind].needs_network for kind in options.kinds)

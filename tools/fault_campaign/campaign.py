@@ -110,10 +110,9 @@ class Campaign:
             victims = choose_victims(self.target, FAULT_KINDS[kind], self.generator)
             hold_seconds = self.generator.uniform(self.options.min_hold_seconds,
                                                   self.options.max_hold_seconds)
-            if not any(set(victims) & set(other_victims)
-                       or FAULT_KINDS[kind].is_exclusive or FAULT_KINDS[other].is_exclusive
-                       or (FAULT_KINDS[kind].destroys_data and FAULT_KINDS[other].destroys_data)
-                       for other, other_victims in fault_round.faults):
+            if all(FAULT_KINDS[kind].can_overlap(FAULT_KINDS[other])
+                   and set(victims).isdisjoint(other_victims)
+                   for other, other_victims in fault_round.faults):
                 fault_round.faults.append((kind, victims))
                 fault_round.hold_seconds.append(hold_seconds)
         return fault_round

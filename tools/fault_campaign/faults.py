@@ -36,6 +36,10 @@ class FaultKind:
     # Runs on a healthy cluster, before any fault of the round.
     prepare: Callable[[Target, list[str]], None] | None = None
 
+    def can_overlap(self, other: "FaultKind") -> bool:
+        return not (self.is_exclusive or other.is_exclusive
+                    or (self.destroys_data and other.destroys_data))
+
 
 @contextlib.contextmanager
 def crash_nodes(target: Target, names: list[str]) -> Iterator[None]:

@@ -1,5 +1,6 @@
 """A local cluster, controlled through the symblock command line and through signals."""
 
+import argparse
 import contextlib
 import dataclasses
 import json
@@ -46,6 +47,18 @@ class ClusterOptions:
     def format_arguments(self) -> list[str]:
         return [f"--{name.replace('_', '-')}={value}"
                 for name, value in dataclasses.asdict(self).items() if value is not None]
+
+    def add_arguments(self, parser: argparse.ArgumentParser) -> None:
+        """Adds each field as an option, whose default is the field's value."""
+        for name, value in dataclasses.asdict(self).items():
+            parser.add_argument(f"--{name.replace('_', '-')}", default=value,
+                                type=int if isinstance(value, int) else str,
+                                help="as for `symblock up`")
+
+    @classmethod
+    def read_arguments(cls, arguments: argparse.Namespace) -> Self:
+        return cls(**{field.name: getattr(arguments, field.name)
+                      for field in dataclasses.fields(cls)})
 
 
 @dataclasses.dataclass(frozen=True)

@@ -1,7 +1,6 @@
 """Checks the promises on a new local cluster under faults, and prints a summary as JSON."""
 
 import argparse
-import dataclasses
 import json
 import pickle
 import signal
@@ -30,9 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--kinds", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS), metavar="KIND",
         help="the kinds of fault; partitions need root")
     add("--rate", type=float, default=400, help="requests per second of each host")
-    for name, value in dataclasses.asdict(DEFAULT_CLUSTER).items():
-        add(f"--{name.replace('_', '-')}", type=type(value), default=value,
-            help="as for `symblock up`")
+    DEFAULT_CLUSTER.add_arguments(parser)
     arguments = parser.parse_args()
     if arguments.dir.exists():
         parser.error(f"--dir {arguments.dir} exists; the check erases its cluster's data")
@@ -42,8 +39,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    cluster_options = ClusterOptions(
-        **{name: getattr(arguments, name) for name in dataclasses.asdict(DEFAULT_CLUSTER)})
+    cluster_options = ClusterOptions.read_arguments(arguments)
     needs_network = any(FAULT_KINDS[kind].needs_network for kind in arguments.kinds)
     with Target(arguments.dir, cluster_options, Network() if needs_network else None) as target:
         target.identify_nodes()

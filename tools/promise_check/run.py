@@ -11,7 +11,7 @@ import sys
 import time
 from typing import Any
 
-from fault_campaign.faults import FaultKind, choose_victims
+from fault_campaign.faults import choose_victims
 from fault_campaign.slice_mover import SliceMover
 from fault_campaign.target import Target
 from harness import wait_until
@@ -118,7 +118,7 @@ class Run:
                      *self.generator.choices(self.options.kinds, k=count - 1)]:
             victims = choose_victims(self.target, FAULT_KINDS[name], self.generator)
             if name not in plan and all(
-                    can_overlap(FAULT_KINDS[name], FAULT_KINDS[other])
+                    FAULT_KINDS[name].can_overlap(FAULT_KINDS[other])
                     and set(victims).isdisjoint(plan[other]) for other in plan):
                 plan[name] = victims
         return dict(self.generator.sample(list(plan.items()), len(plan)))
@@ -214,8 +214,3 @@ class Run:
                 "requests_by_host": collections.Counter(
                     request.host_name for request in self.history if request.result == 0),
                 "restrictions": len(self.restrictions), "slice_changes": self.mover.counts}
-
-
-def can_overlap(first: FaultKind, second: FaultKind) -> bool:
-    return not (first.is_exclusive or second.is_exclusive
-                or (first.destroys_data and second.destroys_data))

@@ -27,24 +27,28 @@ class ControllerShard::Implementation final : public MessageHandler {
   Result<void> listen(const Endpoint& endpoint) { return messenger_.listen(endpoint); }
 
   bool handle_message(Channel& channel, const Message& message) override {
-    if (channel.is_outgoing()) return static_cast<Link*>(channel.context)->handle_message(message);
     if (message.type == MessageType::kIoRequest) {
       return context_.router.handle_message(channel, message);
     }
     if (channel.get_peer().kind != PeerKind::kNode) return false;
-    if (message.type == MessageType::kPartRequest) {
-      return context_.router.handle_message(channel, message);
+    switch (message.type) {
+      case MessageType::kPartRequest:
+        return context_.router.handle_message(channel, message);
+      case MessageType::kIoReply:
+      case MessageType::kActivateReply:
+      case MessageType::kMirrorAck:
+      case MessageType::kPoolReply:
+        return channel.context != nullptr &&
+               static_cast<Link*>(channel.context)->handle_message(message);
+      default:
+        return context_.mirror_server.handle_message(channel, message);
     }
-    return context_.mirror_server.handle_message(channel, message);
   }
 
   void handle_close(Channel& channel, int /*error*/) override {
-    if (channel.is_outgoing()) {
-      static_cast<Link*>(channel.context)->handle_close();
-      return;
-    }
     context_.router.handle_close(channel);
     context_.mirror_server.handle_close(channel);
+    if (auto* link = static_cast<Link*>(channel.context)) link->handle_close();
   }
 
   [[nodiscard]] size_t get_held_bytes(const Channel& channel) const override {

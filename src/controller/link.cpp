@@ -17,7 +17,7 @@ Channel* Link::open_channel() {
   if (!messenger_.get_map()->is_node_up(shard_.node)) return nullptr;
   was_needed_ = true;
   if (backoff_tick_count_ > 0) return nullptr;
-  channel_ = &messenger_.connect(shard_);
+  channel_ = &messenger_.connect_shared(shard_);
   channel_->context = this;
   return channel_;
 }

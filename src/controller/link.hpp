@@ -1,4 +1,5 @@
-// A shard's outgoing connection to another shard: reconnection and detection of silence.
+// A shard's requests to another shard: reconnection and detection of silence. The requests of both
+// directions share one connection, so that one send per batch carries records and acknowledgements.
 #pragma once
 
 #include <cstdint>

@@ -48,6 +48,14 @@ Channel& Messenger::connect(ShardId shard) {
   return core_->connect(node->get_endpoint(shard.index), shard, node->incarnation);
 }
 
+Channel& Messenger::connect_shared(ShardId shard) {
+  if (shard == get_identity().shard) return connect(shard);
+  if (Channel* channel = core_->find_shard_channel(shard)) return *channel;
+  Channel& channel = connect(shard);
+  core_->set_shard_channel(channel);
+  return channel;
+}
+
 Channel& Messenger::connect(const Endpoint& endpoint) { return core_->connect(endpoint, {}, 0); }
 
 void Messenger::close(Channel& channel) {
@@ -137,6 +145,17 @@ ChannelState* MessengerCore::find_channel(ChannelId id) const {
   return channel != nullptr && channel->id_ == id ? channel : nullptr;
 }
 
+ChannelState* MessengerCore::find_shard_channel(ShardId shard) const {
+  const auto entry = newest_connections_.find(shard);
+  if (entry == newest_connections_.end()) return nullptr;
+  ChannelState* channel = find_channel(entry->second.channel_id);
+  return channel != nullptr && !channel->is_closed_ ? channel : nullptr;
+}
+
+void MessengerCore::set_shard_channel(const Channel& channel) {
+  newest_connections_[channel.peer_.shard].channel_id = channel.id_;
+}
+
 std::unique_ptr<Registration> MessengerCore::add_timeout(ChannelState& channel, Duration timeout,
                                                          const char* operation) {
   return reactor_.add_timer(timeout, [this, &channel, timeout, operation] {
@@ -157,6 +176,9 @@ void MessengerCore::close_channel(ChannelState& channel, int error, std::string 
   remove_host_channel(channel);
   closed_channels_.push_back(&channel);
   schedule_event();
+  if (ChannelState* ignored_channel = find_channel(channel.ignored_channel_id)) {
+    close_channel(*ignored_channel, ECONNRESET, "the connection that had priority has closed");
+  }
 }
 
 void MessengerCore::close_for_violation(ChannelState& channel, std::string reason, int error) {

@@ -5,7 +5,8 @@
 //   handle_map runs before any message that was sent under that version. Frames stay in order.
 // - A node accepts connections only once its map has admitted its incarnation. A connection to a
 //   node reaches the incarnation that the map named, and closes when the map names another.
-// - Of the connections that one shard opened to another, only the newest delivers frames.
+// - Of the connections that one shard opened to another or got from connect_shared, only the newest
+//   delivers frames.
 // - Peers of another cluster, protocol version or map history are refused.
 // - Both ends have proven the connecting side's credential. A host's channel carries only block and
 //   admin requests, and closes when the map revokes its key.
@@ -189,6 +190,9 @@ class Messenger {
   Result<void> listen(const Endpoint& endpoint);
   // `shard.node` must be in the adopted map.
   Channel& connect(ShardId shard);
+  // As connect, but returns the open channel with `shard` if there is one, whichever end opened it.
+  // If both ends connect at once, the channel of the higher shard ID closes with ECONNRESET.
+  Channel& connect_shared(ShardId shard);
   // Connects to any node of the cluster, for a process that has no map yet, and fetches its map.
   Channel& connect(const Endpoint& endpoint);
   // No more of the channel's frames are delivered, and handle_close follows from the event loop.

@@ -53,6 +53,8 @@ struct ChannelState final : Channel, StreamHandler {
   // The map version from which on the map must name the peer's incarnation; 0 if it need not.
   MapVersion identity_version = 0;
   std::unique_ptr<Registration> handshake_timer;
+  // Outgoing: the connection that the peer opened at the same time, which gets no reply.
+  ChannelId ignored_channel_id = 0;
 
   ByteBuffer deferred_frames;  // The first one's map version has not been adopted.
   bool is_input_paused = false;
@@ -76,6 +78,9 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
   // Only the first error of a channel is reported.
   void close_channel(ChannelState& channel, int error, std::string reason);
   [[nodiscard]] ChannelState* find_channel(ChannelId id) const;
+  // Returns the newest channel with `shard`, unless it is closed.
+  [[nodiscard]] ChannelState* find_shard_channel(ShardId shard) const;
+  void set_shard_channel(const Channel& channel);
   [[nodiscard]] const MapPointer& get_map() const { return map_; }
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
 
@@ -83,11 +88,11 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
   void handle_input(ChannelState& channel, ByteSpan bytes);
 
  private:
-  // The newest connection that a shard has opened to this one.
   struct NewestConnection {
+    // Of the newest connection that a shard has opened to this one.
     uint64_t incarnation = 0;
     uint64_t sequence = 0;
-    ChannelId channel_id = 0;
+    ChannelId channel_id = 0;  // That connection, or a later one of connect_shared.
   };
 
   // messenger.cpp

@@ -126,25 +126,31 @@ void MessengerCore::verify_hello(ChannelState& channel, MapVersion peer_version)
                                         "incarnation {:016x}",
                                         map_->version, channel.peer_.incarnation));
     }
-    if (!replace_older_connection(channel)) {
-      record_probe("messenger.late_connection");
-      return refuse_channel(channel, RefusalCode::kStaleSender,
-                            "the connecting shard has opened a newer connection");
-    }
+    if (!replace_older_connection(channel)) return;
     channel.identity_version = map_->version;
   }
   send_greeting(channel, MessageType::kHelloReply, {});
   establish_channel(channel);
 }
 
-// Returns false if `channel` is not the newest one that its peer has opened.
+// Returns false if `channel` is not to be established.
 bool MessengerCore::replace_older_connection(ChannelState& channel) {
   NewestConnection& newest = newest_connections_[channel.peer_.shard];
   if (newest.incarnation == channel.peer_.incarnation &&
       newest.sequence >= channel.hello.sequence) {
+    record_probe("messenger.late_connection");
+    refuse_channel(channel, RefusalCode::kStaleSender,
+                   "the connecting shard has opened a newer connection");
     return false;
   }
-  if (ChannelState* older_channel = find_channel(newest.channel_id)) {
+  if (ChannelState* older_channel = find_shard_channel(channel.peer_.shard)) {
+    // The peer closes `channel` when it accepts the other one. A refusal could arrive before that,
+    // and make it connect again.
+    if (!older_channel->is_established_ && identity_.shard < channel.peer_.shard) {
+      record_probe("messenger.simultaneous_connections");
+      older_channel->ignored_channel_id = channel.id_;
+      return false;
+    }
     record_probe("messenger.connection_replaced");
     close_channel(*older_channel, ECONNRESET, "the peer has opened a newer connection");
   }

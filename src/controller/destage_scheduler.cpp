@@ -10,8 +10,9 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxInFlightBlockCount = 2048;
-// Without pressure, a small limit keeps destage from delaying host requests.
+// Without pressure, small limits keep destage from delaying host requests (journal/destage.md).
 constexpr size_t kMaxBackgroundBlockCount = 256;
+constexpr size_t kBackgroundBatchSize = 8;
 constexpr double kPressureHysteresis = 0.02;
 // A pass under pressure takes 1/16 of the dirty blocks of 1/8 of the homes.
 constexpr size_t kHomeDivisor = 8;
@@ -66,11 +67,12 @@ void DestageScheduler::run() {
                                             threshold * static_cast<double>(arena.get_capacity()));
   if (is_under_pressure_ && !was_under_pressure) should_check_pressure_ = true;
 
+  bool has_sent_batch = false;
   while (in_flight_block_count_ < kMaxInFlightBlockCount) {
     if (queue_.empty() && !(should_check_pressure_ && start_pressure_pass())) break;
     const HomePointer home = queue_.front();
-    if (in_flight_block_count_ >= kMaxBackgroundBlockCount && !home->is_closed() &&
-        !home->is_destage_pressing()) {
+    const bool is_background = !home->is_closed() && !home->is_destage_pressing();
+    if (is_background && (has_sent_batch || in_flight_block_count_ >= kMaxBackgroundBlockCount)) {
       // Only the homes with a pressing need are behind this one, or none.
       const auto pressing = std::ranges::find_if(queue_, [](const HomePointer& other) {
         return other->is_closed() || other->is_destage_pressing();
@@ -82,8 +84,13 @@ void DestageScheduler::run() {
       std::iter_swap(queue_.begin(), pressing);
       continue;
     }
+    // Background batches grow when homes wait for their turn.
+    const size_t batch_size = std::min<size_t>(
+        is_background ? kBackgroundBatchSize * queue_.size() : SIZE_MAX, kBlocksPerExtent);
     queue_.pop_front();
-    if (!home->is_closed()) in_flight_block_count_ += home->send_destage_batch();
+    const size_t block_count = home->is_closed() ? 0 : home->send_destage_batch(batch_size);
+    in_flight_block_count_ += block_count;
+    has_sent_batch |= block_count != 0;
   }
 }
 

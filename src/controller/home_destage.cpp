@@ -63,11 +63,11 @@ void SliceHome::queue_destage() {
   context_.destage_scheduler.enqueue(*this, slice_.is_recovering && !waiting_requests_.empty());
 }
 
-size_t SliceHome::send_destage_batch() {
+size_t SliceHome::send_destage_batch(size_t max_block_count) {
   if (!std::exchange(is_destage_queued_, false)) return 0;
   std::vector<const Slot*> slots;
   size_t remaining_count = destage_blocks_.size();
-  while (remaining_count > 0 && slots.size() < kBlocksPerExtent) {
+  while (remaining_count > 0 && slots.size() < max_block_count) {
     Slot* slot = context_.cache.arena.find(destage_blocks_[--remaining_count]);
     if (slot == nullptr || slot->state != SlotState::kDirty) continue;
     if (context_.router.find_volume(slot->address.volume_id) == nullptr) {

@@ -75,7 +75,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   // Queues every dirty block, and lets the pool collect the tombstones that it no longer needs.
   void start_age_pass();
   // Returns the number of blocks sent.
-  size_t send_destage_batch();
+  size_t send_destage_batch(size_t max_block_count);
 
   // home_sync.cpp
   [[nodiscard]] bool can_start_copy() const;

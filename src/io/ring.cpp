@@ -15,6 +15,10 @@ constexpr uint32_t kMaxBufferCount = 16384;
 constexpr uint32_t kMinCompletionQueueSize = 256;
 constexpr uint64_t kTagMask = 7;
 
+uint64_t encode_user_data(const CompletionTarget* target, unsigned tag) {
+  return reinterpret_cast<uint64_t>(target) | tag;
+}
+
 CompletionTarget* decode_target(uint64_t user_data) {
   return reinterpret_cast<CompletionTarget*>(user_data & ~kTagMask);
 }
@@ -52,11 +56,9 @@ Result<std::unique_ptr<Ring>> Ring::create(const UringOptions& options) {
   std::unique_ptr<Ring> ring(new Ring(options));
   io_uring_params parameters{};
   // The thread that enables a single-issuer ring becomes its issuer.
-  parameters.flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_R_DISABLED;
-  if (options.is_thread_bound) {
-    parameters.flags |=
-        IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG;
-  }
+  parameters.flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_R_DISABLED |
+                     IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
+                     IORING_SETUP_TASKRUN_FLAG;
   // The queues count as locked memory. The kernel keeps completions that overflow.
   parameters.cq_entries = std::max(2 * options.receive_buffer_count, kMinCompletionQueueSize);
   const int result =
@@ -108,10 +110,6 @@ void Ring::provide_buffer(uint32_t buffer_id) {
 
 ByteSpan Ring::get_received_bytes(uint32_t flags, size_t size) const {
   return {buffers_ + size_t{flags >> IORING_CQE_BUFFER_SHIFT} * buffer_size_, size};
-}
-
-uint64_t Ring::encode_user_data(const CompletionTarget* target, unsigned tag) {
-  return reinterpret_cast<uint64_t>(target) | tag;
 }
 
 io_uring_sqe* Ring::add_operation(CompletionTarget* target, unsigned tag) {

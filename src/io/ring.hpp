@@ -25,7 +25,6 @@ class Ring {
   io_uring_sqe* add_operation(CompletionTarget* target, unsigned tag = 0);
   void add_receive(CompletionTarget& target, int descriptor, bool is_multishot);
   void cancel_operation(CompletionTarget& target, unsigned tag);
-  static uint64_t encode_user_data(const CompletionTarget* target, unsigned tag);
 
   // Submits the added operations.
   void submit_operations();
@@ -41,8 +40,6 @@ class Ring {
   // `flags` are those of a successful receive.
   [[nodiscard]] ByteSpan get_received_bytes(uint32_t flags, size_t size) const;
   void release_receive_buffer(uint32_t flags) { provide_buffer(flags >> IORING_CQE_BUFFER_SHIFT); }
-
-  [[nodiscard]] int get_descriptor() const { return ring_.ring_fd; }
 
  private:
   struct Completion {

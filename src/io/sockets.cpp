@@ -29,7 +29,7 @@ void set_option(const FileDescriptor& socket, int level, int name, int value) {
   SYMBLOCK_CHECK(setsockopt(socket.get(), level, name, &value, sizeof value) == 0);
 }
 
-Result<std::vector<SocketAddress>> make_unix_address(const std::string& path) {
+Result<SocketAddress> make_unix_address(const std::string& path) {
   sockaddr_un unix_address{};
   if (path.empty() || path.size() >= sizeof unix_address.sun_path) {
     return make_error(ENAMETOOLONG, "the socket path {:?} must have 1 to {} bytes", path,
@@ -39,7 +39,7 @@ Result<std::vector<SocketAddress>> make_unix_address(const std::string& path) {
   path.copy(unix_address.sun_path, path.size());
   SocketAddress address{.size = sizeof unix_address};
   std::memcpy(&address.storage, &unix_address, sizeof unix_address);
-  return std::vector{address};
+  return address;
 }
 
 // A socket file outlives a process that crashed.
@@ -54,25 +54,22 @@ void remove_stale_socket(const std::string& path, const SocketAddress& address) 
 
 }  // namespace
 
-Result<std::vector<SocketAddress>> resolve_endpoint(const Endpoint& endpoint, NameLookup lookup) {
+Result<SocketAddress> make_socket_address(const Endpoint& endpoint) {
   if (endpoint.port == 0) return make_unix_address(endpoint.host);
   addrinfo hints{};
   hints.ai_socktype = SOCK_STREAM;
-  hints.ai_flags = AI_NUMERICSERV | (lookup == NameLookup::kForbidden ? AI_NUMERICHOST : 0);
+  hints.ai_flags = AI_NUMERICSERV | AI_NUMERICHOST;
   addrinfo* entries = nullptr;
   const int result =
       getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &entries);
   if (result != 0) {
-    return make_error(EHOSTUNREACH, "cannot resolve the host {:?}: {}", endpoint.host,
+    return make_error(EHOSTUNREACH, "invalid IP address {:?}: {}", endpoint.host,
                       gai_strerror(result));
   }
-  std::vector<SocketAddress> addresses;
-  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
-    SocketAddress& address = addresses.emplace_back(SocketAddress{.size = entry->ai_addrlen});
-    std::memcpy(&address.storage, entry->ai_addr, entry->ai_addrlen);
-  }
+  SocketAddress address{.size = entries->ai_addrlen};
+  std::memcpy(&address.storage, entries->ai_addr, entries->ai_addrlen);
   freeaddrinfo(entries);
-  return addresses;
+  return address;
 }
 
 Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_size) {
@@ -97,20 +94,19 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_si
 }
 
 Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buffer_size) {
-  const auto addresses = resolve_endpoint(endpoint, NameLookup::kBlocking);
-  if (!addresses) return tl::unexpected(addresses.error());
-  const SocketAddress& address = addresses->front();
-  Result<FileDescriptor> listener = create_socket(address, buffer_size);
+  const Result<SocketAddress> address = make_socket_address(endpoint);
+  if (!address) return tl::unexpected(address.error());
+  Result<FileDescriptor> listener = create_socket(*address, buffer_size);
   if (!listener) return listener;
   std::string name = endpoint.host;
   if (endpoint.port == 0) {
-    remove_stale_socket(endpoint.host, address);
+    remove_stale_socket(endpoint.host, *address);
     // bind gives the file the socket's mode.
     if (fchmod(listener->get(), 0600) != 0) return make_file_error("set the mode of", name);
   } else {
     name += fmt::format(":{}", endpoint.port);
   }
-  if (bind(listener->get(), address.get(), address.size) != 0 ||
+  if (bind(listener->get(), address->get(), address->size) != 0 ||
       listen(listener->get(), SOMAXCONN) != 0) {
     return make_file_error("listen on", name);
   }

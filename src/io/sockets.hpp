@@ -3,8 +3,6 @@
 
 #include <sys/socket.h>
 
-#include <vector>
-
 #include "base/file_descriptor.hpp"
 #include "io/reactor.hpp"
 
@@ -17,11 +15,8 @@ struct SocketAddress {
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
 };
 
-enum class NameLookup : uint8_t { kForbidden, kBlocking };
-
-// Returns at least one address. Fails with EHOSTUNREACH if the host is a name that is unknown or
-// may not be looked up.
-Result<std::vector<SocketAddress>> resolve_endpoint(const Endpoint& endpoint, NameLookup lookup);
+// Fails with EHOSTUNREACH unless the host is a numeric address, so it never waits for a resolver.
+Result<SocketAddress> make_socket_address(const Endpoint& endpoint);
 
 // A `buffer_size` of 0 keeps the kernel's automatic sizing.
 Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_size);

@@ -10,7 +10,7 @@ void PostedTasks::add_task(Reactor::Task task, bool needs_wakeup) {
   // The signal is sent under the lock, because the task may lead to this object's destruction.
   const std::scoped_lock lock(mutex_);
   tasks_.push_back(std::move(task));
-  if (!has_tasks_.exchange(true) && needs_wakeup) signal_event();
+  if (!has_tasks_.exchange(true) && needs_wakeup) eventfd_write(event_.get(), 1);
 }
 
 std::vector<Reactor::Task> PostedTasks::take_tasks() {
@@ -18,8 +18,6 @@ std::vector<Reactor::Task> PostedTasks::take_tasks() {
   has_tasks_ = false;
   return std::exchange(tasks_, {});
 }
-
-void PostedTasks::signal_event() const { eventfd_write(event_.get(), 1); }
 
 struct TimerQueue::Timer final : Registration {
   ~Timer() override { queue->timers_.erase(position); }

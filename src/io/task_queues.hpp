@@ -21,7 +21,6 @@ class PostedTasks {
   void add_task(Reactor::Task task, bool needs_wakeup);
   [[nodiscard]] bool has_tasks() const { return has_tasks_.load(std::memory_order_relaxed); }
   std::vector<Reactor::Task> take_tasks();
-  void signal_event() const;
   // An eventfd that is never read, for edge-triggered polling.
   [[nodiscard]] int get_event_descriptor() const { return event_.get(); }
 

@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include <cerrno>
-#include <thread>
 
 #include "io/sockets.hpp"
 #include "io/uring_loop.hpp"
@@ -43,7 +42,7 @@ class StreamSocket final : public UringSocket, private TurnQueue::Member {
 
   void add_operations() override;
   [[nodiscard]] bool has_operations() const override {
-    return is_resolving_ || is_connecting_ || is_receiving_ || is_sending_ || is_polling_;
+    return is_opening_ || is_connecting_ || is_receiving_ || is_sending_ || is_polling_;
   }
   void handle_completion(unsigned tag, int result, uint32_t flags) override;
 
@@ -52,13 +51,11 @@ class StreamSocket final : public UringSocket, private TurnQueue::Member {
 
   struct ConnectionAttempt {
     Endpoint endpoint;
-    std::vector<SocketAddress> addresses;
-    size_t address_index = 0;
+    SocketAddress address;
   };
 
   void handle_turn() override { loop_.schedule_socket(*this); }
-  void finish_resolving(Result<std::vector<SocketAddress>> addresses);
-  void open_next_socket(int last_error);
+  void open_socket();
   // On a broken socket, the receive runs to the end of the stream, which reports the close.
   [[nodiscard]] bool needs_input() const {
     return handler_ != nullptr && (!is_input_paused_ || is_broken_);
@@ -80,7 +77,7 @@ class StreamSocket final : public UringSocket, private TurnQueue::Member {
   bool has_unread_input_ = false;  // The last receive filled its buffer.
   bool is_broken_ = false;         // A send has failed, or the peer has hung up in both directions.
   bool is_retired_ = false;
-  bool is_resolving_ = false;
+  bool is_opening_ = false;
   bool is_connecting_ = false;
   bool is_receiving_ = false;
   bool is_sending_ = false;
@@ -91,42 +88,21 @@ class StreamSocket final : public UringSocket, private TurnQueue::Member {
 
 void StreamSocket::start_connecting(const Endpoint& endpoint) {
   connection_attempt_ = std::make_unique<ConnectionAttempt>(ConnectionAttempt{endpoint});
-  is_resolving_ = true;
-  auto addresses = resolve_endpoint(endpoint, NameLookup::kForbidden);
-  if (addresses || endpoint.port == 0) {
-    loop_.post([this, addresses = std::move(addresses)] { finish_resolving(addresses); });
-    return;
-  }
-  // A name lookup can block for seconds.
-  std::thread([this, endpoint, weak_tasks = loop_.get_posted_tasks()] {
-    auto result = resolve_endpoint(endpoint, NameLookup::kBlocking);
-    if (const auto tasks = weak_tasks.lock()) {
-      tasks->add_task([this, result = std::move(result)] { finish_resolving(result); }, true);
-    }
-  }).detach();
+  is_opening_ = true;
+  loop_.post([this] { open_socket(); });  // A failure must not be reported inside this call.
 }
 
-void StreamSocket::finish_resolving(Result<std::vector<SocketAddress>> addresses) {
-  is_resolving_ = false;
-  if (!addresses) return report_close(addresses.error().code);
-  connection_attempt_->addresses = std::move(*addresses);
-  open_next_socket(0);
-}
-
-void StreamSocket::open_next_socket(int last_error) {
-  socket_ = FileDescriptor();
+void StreamSocket::open_socket() {
+  is_opening_ = false;
+  if (is_retired_) return;
   ConnectionAttempt& attempt = *connection_attempt_;
-  for (; !is_retired_ && attempt.address_index < attempt.addresses.size();
-       ++attempt.address_index) {
-    auto socket = create_socket(attempt.addresses[attempt.address_index],
-                                loop_.get_options().socket_buffer_size);
-    if (socket) {
-      socket_ = std::move(*socket);
-      return loop_.schedule_socket(*this);
-    }
-    if (last_error == 0) last_error = socket.error().code;
-  }
-  report_close(last_error);
+  auto socket = make_socket_address(attempt.endpoint).and_then([&](const SocketAddress& address) {
+    attempt.address = address;
+    return create_socket(address, loop_.get_options().socket_buffer_size);
+  });
+  if (!socket) return report_close(socket.error().code);
+  socket_ = std::move(*socket);
+  loop_.schedule_socket(*this);
 }
 
 void StreamSocket::shut_down() {
@@ -156,8 +132,7 @@ void StreamSocket::add_operations() {
   }
   if (!is_connected_) {
     if (!socket_.is_open() || std::exchange(is_connecting_, true)) return;
-    const SocketAddress& address =
-        connection_attempt_->addresses[connection_attempt_->address_index];
+    const SocketAddress& address = connection_attempt_->address;
     io_uring_prep_connect(ring.add_operation(this, kConnectTag), socket_.get(), address.get(),
                           address.size);
     return;
@@ -187,8 +162,8 @@ void StreamSocket::handle_completion(unsigned tag, int result, uint32_t flags) {
 void StreamSocket::complete_connect(int result) {
   is_connecting_ = false;
   if (result < 0) {
-    ++connection_attempt_->address_index;
-    return open_next_socket(-result);
+    socket_ = FileDescriptor();
+    return report_close(-result);
   }
   is_connected_ = true;
   loop_.schedule_socket(*this);

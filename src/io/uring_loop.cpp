@@ -13,8 +13,6 @@
 namespace symblock {
 namespace {
 
-enum OperationTag : unsigned { kWakeupTag, kTimeoutTag };
-
 constexpr Duration kMaxWaitTime = std::chrono::hours(1);
 constexpr Duration kPublicationInterval = std::chrono::milliseconds(10);
 // A sched_yield that takes longer than this has run another thread.
@@ -98,7 +96,6 @@ void UringLoop::run_once(Duration timeout) {
   finish_batch();
   wait_for_events(std::min(timeout, kMaxWaitTime));
   handle_batch();
-  if (has_poll_descriptor_) arm_poll_descriptor();
   ring_->submit_operations();
 }
 
@@ -150,8 +147,8 @@ void UringLoop::finish_batch() {
   hooks_.run_hooks();
   turn_queue_.finish_batch();
   if (!std::exchange(is_event_polled_, true)) {
-    io_uring_prep_poll_multishot(ring_->add_operation(this, kWakeupTag),
-                                 posted_tasks_->get_event_descriptor(), POLLIN);
+    io_uring_prep_poll_multishot(ring_->add_operation(this), posted_tasks_->get_event_descriptor(),
+                                 POLLIN);
   }
   for (UringSocket* socket : scheduled_sockets_) {
     socket->is_scheduled_ = false;
@@ -165,33 +162,9 @@ void UringLoop::finish_batch() {
   }
 }
 
-void UringLoop::handle_completion(unsigned tag, int /*result*/, uint32_t flags) {
-  if (tag == kTimeoutTag) {
-    armed_deadline_ = Timestamp::max();
-  } else if ((flags & IORING_CQE_F_MORE) == 0) {
-    is_event_polled_ = false;
-  }
-}
-
-int UringLoop::get_poll_descriptor() {
-  has_poll_descriptor_ = true;
-  return ring_->get_descriptor();
-}
-
-// Makes the ring's descriptor readable for the work that the kernel does not know about.
-void UringLoop::arm_poll_descriptor() {
-  if (const Timestamp deadline = timers_.get_next_deadline(); deadline < armed_deadline_) {
-    armed_timeout_ = {deadline / std::chrono::seconds(1),
-                      (deadline % std::chrono::seconds(1)).count()};
-    if (std::exchange(armed_deadline_, deadline) == Timestamp::max()) {
-      io_uring_prep_timeout(ring_->add_operation(this, kTimeoutTag), &armed_timeout_, 0,
-                            IORING_TIMEOUT_ABS);
-    } else {
-      io_uring_prep_timeout_update(ring_->add_operation(nullptr), &armed_timeout_,
-                                   Ring::encode_user_data(this, kTimeoutTag), IORING_TIMEOUT_ABS);
-    }
-  }
-  if (has_pending_work()) posted_tasks_->signal_event();
+// Of the poll for posted tasks.
+void UringLoop::handle_completion(unsigned /*tag*/, int /*result*/, uint32_t flags) {
+  if ((flags & IORING_CQE_F_MORE) == 0) is_event_polled_ = false;
 }
 
 void UringLoop::publish_busy_time() {

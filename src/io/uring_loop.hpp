@@ -44,7 +44,6 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   void run() override;
   void stop() override;
   void run_once(Duration timeout) override;
-  [[nodiscard]] int get_poll_descriptor() override;
   [[nodiscard]] Duration get_busy_time() const override { return busy_time_; }
 
   // uring_connection.cpp
@@ -65,8 +64,6 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   [[nodiscard]] const UringOptions& get_options() const { return options_; }
   [[nodiscard]] ChunkPool& get_chunk_pool() { return chunk_pool_; }
   [[nodiscard]] TurnQueue& get_turn_queue() { return turn_queue_; }
-  // For a thread that may outlive the reactor.
-  [[nodiscard]] std::weak_ptr<PostedTasks> get_posted_tasks() const { return posted_tasks_; }
   // Marks the batch as one with input, which polling would have received sooner.
   void record_input() { has_input_ = true; }
 
@@ -86,7 +83,6 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   Timestamp poll_for_events(Timestamp time, Timestamp deadline);
   void handle_batch();
   void finish_batch();
-  void arm_poll_descriptor();
   void publish_busy_time();
 
   UringOptions options_;
@@ -106,10 +102,6 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   bool has_input_ = false;
   bool is_event_polled_ = false;
   PollingPolicy polling_policy_;
-
-  bool has_poll_descriptor_ = false;
-  Timestamp armed_deadline_ = Timestamp::max();
-  __kernel_timespec armed_timeout_{};
 
   Duration idle_poll_time_{};
   Timestamp next_publication_time_{};

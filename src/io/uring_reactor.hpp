@@ -23,9 +23,6 @@ struct UringOptions {
   Duration max_poll_time = std::chrono::milliseconds(1);
   // SO_SNDBUF and SO_RCVBUF. 0 keeps the kernel's automatic sizing.
   int socket_buffer_size = 0;
-  // If false, different threads may take turns running the reactor, at some cost in speed. The
-  // kernel may then interrupt those threads' other system calls with EINTR.
-  bool is_thread_bound = true;
 };
 
 // For a control loop or a command, which handle few messages and should not occupy a core.
@@ -54,10 +51,6 @@ class UringReactor : public Reactor {
   // Runs the batch hooks and sends pending output, waits up to `timeout` for events, handles one
   // batch, and sends its output. May return early. Not to be called from a callback.
   virtual void run_once(Duration timeout) = 0;
-
-  // Returns a descriptor for poll or epoll that is readable when run_once has events, due timers or
-  // posted tasks to handle. Call run_once before waiting, and after any other use of the reactor.
-  [[nodiscard]] virtual int get_poll_descriptor() = 0;
 
   // Returns the CPU time of the reactor's thread without idle polling, up to 10 ms late.
   // Thread-safe.

@@ -18,7 +18,7 @@ class DelayingProxy {
  public:
   DelayingProxy(const Endpoint& endpoint, const Endpoint& server)
       : listener_(create_listening_socket(endpoint, 0).value()),
-        server_address_(resolve_endpoint(server, NameLookup::kForbidden).value().front()),
+        server_address_(make_socket_address(server).value()),
         thread_([this](const std::stop_token& stop_token) { accept_connections(stop_token); }) {}
 
   std::atomic<Duration> connect_delay{};  // Before a connection's first byte.

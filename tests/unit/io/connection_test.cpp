@@ -37,7 +37,7 @@ struct Stream final : StreamHandler {
 };
 
 FileDescriptor connect_socket(const Endpoint& endpoint) {
-  const SocketAddress address = resolve_endpoint(endpoint, NameLookup::kForbidden)->front();
+  const SocketAddress address = make_socket_address(endpoint).value();
   FileDescriptor client = create_socket(address, 0).value();
   EXPECT_EQ(connect(client.get(), address.get(), address.size), 0);
   return client;
@@ -274,11 +274,7 @@ TEST_F(ConnectionTest, ReportsConnectErrorsThroughTheHandler) {
   EXPECT_EQ(get_connect_error(endpoint), ECONNREFUSED);
   EXPECT_EQ(get_connect_error(socket_path), ENOENT);
   EXPECT_EQ(get_connect_error({std::string(200, 'x'), 0}), ENAMETOOLONG);
-}
-
-TEST_F(ConnectionTest, ResolvesHostNames) {
-  ASSERT_TRUE(start_listener(endpoint));
-  expect_transfer({"localhost", endpoint.port});
+  EXPECT_EQ(get_connect_error({"localhost", endpoint.port}), EHOSTUNREACH);
 }
 
 TEST_F(ConnectionTest, PortIsFreeAsSoonAsItsListenerIsDestroyed) {

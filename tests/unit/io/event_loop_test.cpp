@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <poll.h>
 
 #include <thread>
 
@@ -69,41 +68,6 @@ TEST_F(EventLoopTest, RunsPostedTasksInOrderAndStopsAfterThem) {
   });
   reactor->run();
   EXPECT_EQ(next_index, kTaskCount);
-}
-
-TEST_F(EventLoopTest, PollDescriptorSignalsTimersAndPostedTasks) {
-  pollfd descriptor{reactor->get_poll_descriptor(), POLLIN, 0};
-  bool has_run = false;
-  const auto poll_until_run = [&] {
-    for (reactor->run_once(0ms); !std::exchange(has_run, false); reactor->run_once(0ms)) {
-      ASSERT_NE(poll(&descriptor, 1, 60'000), 0);
-    }
-  };
-  const auto distant_timer = reactor->add_timer(1h, [] {});
-  reactor->run_once(0ms);
-  for (int round = 0; round < 2; ++round) {
-    const auto timer = reactor->add_timer(5ms, [&] { has_run = true; });
-    poll_until_run();
-  }
-  const std::jthread thread([&] {
-    std::this_thread::sleep_for(5ms);
-    reactor->post([&] { reactor->post([&] { has_run = true; }); });
-  });
-  poll_until_run();
-  reactor->run_once(0ms);
-  EXPECT_LE(poll(&descriptor, 1, 0), 0);
-}
-
-TEST_F(EventLoopTest, UnboundReactorRunsOnSuccessiveThreads) {
-  reactor = UringReactor::create({.receive_buffer_count = 4, .is_thread_bound = false}).value();
-  int call_count = 0;
-  for (int round = 1; round <= 3; ++round) {
-    std::jthread thread([&] { reactor->run(); });
-    std::this_thread::sleep_for(2ms);
-    reactor->post([&] { ++call_count; });
-    reactor->stop();
-  }
-  EXPECT_EQ(call_count, 3);
 }
 
 TEST(ReactorThreadTest, BlocksSignalsAndCountsBusyTime) {

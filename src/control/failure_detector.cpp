@@ -1,6 +1,8 @@
 #include "control/failure_detector.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <set>
 
 #include "base/hash.hpp"
 
@@ -12,6 +14,10 @@ constexpr int kMonitoringPeriod = 4;
 constexpr int kMinorityTimeout = 3;
 constexpr int kMaxReportGap = 2;
 constexpr int kStallTimeout = 6;
+constexpr int kAmbiguousStallTimeout = 24;
+constexpr int kHistoryPeriod = 24;
+
+constexpr int kLastControllerCost = 2;
 
 }  // namespace
 
@@ -27,10 +33,29 @@ void FailureDetector::set_time(Timestamp running_time) {
   if (self_ != 0 && std::ranges::none_of(std::views::values(peers_), is_live_neighbor)) {
     for (const auto& [id, node] : *map_->nodes) monitor_node(id);
   }
+  monitor_domains_of_late_neighbors();
+  history_.erase_before(now_ - kHistoryPeriod * timeout_);
+  for (const NodeId id : list_suspects()) {
+    if (count_observations(id).responsive_count != 0) record_late_link(id);
+  }
+}
+
+// Starts early enough for the rest of a failed domain to be suspect when the neighbor times out.
+void FailureDetector::monitor_domains_of_late_neighbors() {
+  const Duration min_silence = std::max(timeout_ / 4, options_.heartbeat_interval * 3 / 2);
+  std::set<std::string_view> domains;
+  for (const NodeId id : neighbors_) {
+    if (has_failed(peers_.at(id), min_silence)) domains.insert(map_->find_node(id)->failure_domain);
+  }
+  if (domains.empty()) return;
+  for (const auto& [id, node] : *map_->nodes) {
+    if (domains.contains(node.failure_domain)) monitor_node(id, timeout_);
+  }
 }
 
 void FailureDetector::set_map(MapPointer map, NodeId self) {
   const bool has_same_nodes = map_ != nullptr && map_->nodes == map->nodes;
+  if (map_ != nullptr && !has_same_nodes) history_.record_evictions(*map_, *map, self_, now_);
   map_ = std::move(map);
   self_ = self;
   // The processes of a stopped cluster exit one by one, which must not rebuild any replica.
@@ -43,27 +68,35 @@ void FailureDetector::set_map(MapPointer map, NodeId self) {
     return self == 0 || !map_->is_node_up(entry.first) ||
            map_->find_node(entry.first)->incarnation != entry.second.incarnation;
   });
+  ring_.clear();
+  neighbors_.clear();
   if (self == 0) return;
   if (!startup_end_) startup_end_ = now_ + options_.startup_timeout;
+
+  for (const auto& [id, node] : *map_->nodes) {
+    if (node.is_up) ring_.push_back(id);
+  }
+  std::ranges::sort(ring_, {}, [](NodeId id) { return std::pair(IntegerHash()(id), id); });
+  std::ranges::rotate(ring_, std::ranges::find(ring_, self_));
+  ring_.erase(ring_.begin());
+  // They are the nearest nodes on both sides, so neighbors share observers.
+  neighbors_ = ring_;
+  if (const size_t side_count = get_side_count(); neighbors_.size() > 2 * side_count) {
+    neighbors_.erase(neighbors_.begin() + side_count, neighbors_.end() - side_count);
+  }
   for (auto& [id, peer] : peers_) peer.is_neighbor = false;
-  for (const NodeId id : list_neighbors()) monitor_node(id)->is_neighbor = true;
+  for (const NodeId id : neighbors_) monitor_node(id)->is_neighbor = true;
 }
 
-// Returns the nearest nodes on both sides of a hash ring, so neighbors share observers.
-std::vector<NodeId> FailureDetector::list_neighbors() const {
-  std::vector<NodeId> ring;
-  for (const auto& [id, node] : *map_->nodes) {
-    if (node.is_up) ring.push_back(id);
-  }
-  std::ranges::sort(ring, {}, [](NodeId id) { return std::pair(IntegerHash()(id), id); });
-  std::ranges::rotate(ring, std::ranges::find(ring, self_));
-  ring.erase(ring.begin());
-  const size_t side_count = std::max(2U, options_.monitored_node_count / 2);
-  if (ring.size() > 2 * side_count) ring.erase(ring.begin() + side_count, ring.end() - side_count);
-  return ring;
+size_t FailureDetector::get_side_count() const {
+  return std::max(2U, options_.monitored_node_count / 2);
 }
 
 FailureDetector::Peer* FailureDetector::monitor_node(NodeId id) {
+  return monitor_node(id, kMonitoringPeriod * timeout_);
+}
+
+FailureDetector::Peer* FailureDetector::monitor_node(NodeId id, Duration period) {
   if (self_ == 0 || id == self_ || !map_->is_node_up(id)) return nullptr;
   const Node& node = *map_->find_node(id);
   const auto [position, is_new] = peers_.try_emplace(id);
@@ -74,7 +107,7 @@ FailureDetector::Peer* FailureDetector::monitor_node(NodeId id) {
     const bool is_older = node.start_version < map_->find_node(self_)->start_version;
     peer.progress_time = is_older ? std::max(now_, *startup_end_) : now_;
   }
-  peer.monitoring_end = now_ + kMonitoringPeriod * timeout_;
+  peer.monitoring_end = std::max(peer.monitoring_end, now_ + period);
   return &peer;
 }
 
@@ -82,10 +115,10 @@ void FailureDetector::record_reply(NodeId node, HeartbeatReply reply) {
   const auto position = peers_.find(node);
   if (position == peers_.end()) return;
   Peer& peer = position->second;
+  if (peer.has_replied && is_suspect(peer)) record_late_link(node);
   peer.progress_time = now_ - std::chrono::microseconds(reply.stall_microseconds);
   peer.is_refused = false;
   peer.has_replied = true;
-  peer.reply_time = now_;
   peer.reply = std::move(reply);
 }
 
@@ -93,12 +126,7 @@ void FailureDetector::record_refusal(NodeId node) {
   const auto position = peers_.find(node);
   if (position == peers_.end() || position->second.progress_time > now_) return;
   position->second.is_refused = true;
-  if (is_cluster_stopped_) return;
-  // Its machine may have lost other processes, which the same map change should evict.
-  const std::string& domain = map_->find_node(node)->failure_domain;
-  for (const auto& [id, other] : *map_->nodes) {
-    if (other.failure_domain == domain) monitor_node(id);
-  }
+  monitor_domains_of_late_neighbors();
 }
 
 void FailureDetector::record_shard_report(NodeId node) {
@@ -108,6 +136,7 @@ void FailureDetector::record_shard_report(NodeId node) {
     peer->first_report_time = now_;
   }
   peer->last_report_time = now_;
+  if (is_responsive(*peer)) record_late_link(node);
 }
 
 HeartbeatReply FailureDetector::observe_suspects(std::span<const NodeId> suspects) {
@@ -115,13 +144,13 @@ HeartbeatReply FailureDetector::observe_suspects(std::span<const NodeId> suspect
   for (const NodeId id : suspects) {
     const Peer* peer = monitor_node(id);
     if (peer == nullptr) continue;
-    // Observers last heard from a failed node up to one heartbeat interval apart.
-    if (has_failed(*peer, timeout_ * 3 / 4)) {
+    if (is_suspect(*peer)) {
       reply.failed_nodes.push_back(id);
     } else if (is_responsive(*peer)) {
       reply.responsive_nodes.push_back(id);
     }
   }
+  if (self_ != 0) reply.late_link_count = history_.count_late_machines(*map_);
   return reply;
 }
 
@@ -133,11 +162,30 @@ bool FailureDetector::is_responsive(const Peer& peer) const {
   return peer.has_replied && !has_failed(peer, timeout_ / 2);
 }
 
-bool FailureDetector::is_observed_as(std::vector<NodeId> HeartbeatReply::* list,
-                                     NodeId node) const {
-  return std::ranges::any_of(std::views::values(peers_), [&](const Peer& observer) {
-    return is_responsive(observer) && std::ranges::count(observer.reply.*list, node) != 0;
-  });
+// Observers last heard from a failed node up to one heartbeat interval apart.
+bool FailureDetector::is_suspect(const Peer& peer) const {
+  return has_failed(peer, timeout_ * 3 / 4);
+}
+
+bool FailureDetector::is_awaited(NodeId node) const {
+  const auto position = peers_.find(node);
+  return position != peers_.end() && position->second.first_report_time &&
+         now_ - position->second.last_report_time <= timeout_ && is_responsive(position->second);
+}
+
+FailureDetector::Observations FailureDetector::count_observations(NodeId node) const {
+  Observations observations;
+  for (const auto& [id, observer] : peers_) {
+    if (!is_responsive(observer)) continue;
+    observations.responsive_count += std::ranges::count(observer.reply.responsive_nodes, node);
+    if (std::ranges::count(observer.reply.failed_nodes, node) == 0) continue;
+    if (map_->find_node(id)->failure_domain == map_->find_node(self_)->failure_domain) {
+      observations.has_failed_locally = true;
+    } else {
+      ++observations.failed_count;
+    }
+  }
+  return observations;
 }
 
 std::vector<NodeId> FailureDetector::list_monitored_nodes() const {
@@ -148,7 +196,7 @@ std::vector<NodeId> FailureDetector::list_monitored_nodes() const {
 std::vector<NodeId> FailureDetector::list_suspects() const {
   std::vector<NodeId> suspects;
   for (const auto& [id, peer] : peers_) {
-    if (has_failed(peer, timeout_ * 3 / 4)) suspects.push_back(id);
+    if (is_suspect(peer)) suspects.push_back(id);
   }
   return suspects;
 }
@@ -163,60 +211,126 @@ bool FailureDetector::is_domain_failing(NodeId node, std::span<const Verdict> ve
   });
 }
 
-// Both ends are healthy for other observers, so evicting either one removes the link from use.
-Verdict FailureDetector::choose_link_eviction(std::span<const NodeId> peers) const {
-  NodeId evicted_node = peers.front();
-  NodeId remaining_node = self_;
-  // Replacing a controller copies dirty data only, and replacing a pool node copies a whole disk.
-  const auto get_eviction_cost = [&](NodeId id) {
-    if (map_->find_node(id)->role == NodeRole::kPool) return 1;
-    return map_->list_up_nodes(NodeRole::kController).size() > 1 ? 0 : 2;
+// Counts only the nodes that are not suspects.
+size_t FailureDetector::get_ring_distance(NodeId node) const {
+  const auto is_live = [&](NodeId id) {
+    return !peers_.contains(id) || !is_suspect(peers_.at(id));
   };
-  const int own_cost = get_eviction_cost(self_);
-  if (own_cost < get_eviction_cost(evicted_node) || (peers.size() > 1 && own_cost != 2)) {
-    std::swap(evicted_node, remaining_node);
-  }
-  return make_verdict(evicted_node, remaining_node, "has a broken link to another node");
+  const auto position = std::ranges::find(ring_, node);
+  return std::min(std::count_if(ring_.begin(), position, is_live),
+                  std::count_if(position, ring_.end(), is_live));
 }
 
-bool FailureDetector::is_stalled(NodeId node, const Peer& peer) const {
-  if (!peer.first_report_time || !is_responsive(peer) || now_ - peer.last_report_time > timeout_ ||
-      peer.last_report_time - *peer.first_report_time < kStallTimeout * timeout_) {
-    return false;
+bool FailureDetector::is_eviction_due(std::span<const Verdict> verdicts) const {
+  Duration silence{};
+  bool has_refusal = false;
+  for (const Verdict& verdict : verdicts) {
+    silence = std::max(silence, get_silence(peers_.at(verdict.node)));
+    has_refusal |= peers_.at(verdict.node).is_refused;
   }
+  // Every node may know of a failed domain, and the database would have to log all their deltas.
+  // So the neighbors of one failed node propose first, and then twice as many nodes in each step.
+  const NodeId first_node = std::ranges::min(verdicts, {}, &Verdict::node).node;
+  const int step = std::bit_width(get_ring_distance(first_node) / get_side_count());
+  if (step != 0) return silence >= timeout_ * (5 + step) / 4;
+
+  // Waits for the rest of the domain, so that one map version evicts it.
+  const auto is_undecided = [&](const auto& entry) {
+    const auto& [id, peer] = entry;
+    return !is_responsive(peer) && is_domain_failing(id, verdicts) &&
+           std::ranges::count(verdicts, id, &Verdict::node) == 0 &&
+           count_observations(id).responsive_count == 0;
+  };
+  return has_refusal || silence >= timeout_ * 3 / 2 || std::ranges::none_of(peers_, is_undecided);
+}
+
+// Replacing a controller copies dirty data only, and replacing a pool node copies a whole disk.
+int FailureDetector::get_eviction_cost(NodeId node) const {
+  if (map_->find_node(node)->role == NodeRole::kPool) return 1;
+  return map_->list_up_nodes(NodeRole::kController).size() > 1 ? 0 : kLastControllerCost;
+}
+
+// Both ends are healthy for other observers, so evicting either one removes the link from use.
+Verdict FailureDetector::choose_link_eviction(NodeId node) const {
+  const auto get_rank = [&](NodeId id, uint32_t late_link_count) {
+    const int cost = get_eviction_cost(id);
+    const uint32_t eviction_count = history_.has_eviction_on_machine(*map_, id) ? 1 : 0;
+    return std::tuple(cost != kLastControllerCost, std::max(late_link_count, 1U) + eviction_count,
+                      -cost);
+  };
+  // The peer's own count dates from before the link broke.
+  const uint32_t peer_count =
+      std::max(peers_.at(node).reply.late_link_count, count_observations(node).failed_count + 1);
+  constexpr std::string_view kReason = "has a broken link to another node";
+  return get_rank(self_, history_.count_late_machines(*map_)) > get_rank(node, peer_count)
+             ? make_verdict(self_, node, kReason)
+             : make_verdict(node, self_, kReason);
+}
+
+std::optional<Verdict> FailureDetector::choose_stall_eviction(NodeId node, const Peer& peer) const {
+  if (!peer.first_report_time || !is_awaited(node)) return std::nullopt;
+  const uint32_t own_count = history_.count_late_machines(*map_);
+  const uint32_t peer_count = peer.reply.late_link_count;
+  // Many late links at both ends indicate an overloaded network, which an eviction makes worse.
+  const auto [min_count, max_count] = std::minmax(own_count, peer_count);
+  const bool is_ambiguous = min_count > 1 && max_count < 2 * min_count;
+  if (peer.last_report_time - *peer.first_report_time <
+      (is_ambiguous ? kAmbiguousStallTimeout : kStallTimeout) * timeout_) {
+    return std::nullopt;
+  }
+  const Verdict verdict =
+      own_count > std::max(peer_count, 1U) && get_eviction_cost(self_) != kLastControllerCost
+          ? make_verdict(self_, node, "gets no answers to its shards' requests")
+          : make_verdict(node, self_, "does not answer the shards' requests");
   // With fewer than two pool nodes left, writes would wait anyway.
-  return map_->find_node(node)->role == NodeRole::kController ||
-         map_->list_up_nodes(NodeRole::kPool).size() > 2;
+  if (map_->find_node(verdict.node)->role == NodeRole::kPool &&
+      map_->list_up_nodes(NodeRole::kPool).size() <= 2) {
+    return std::nullopt;
+  }
+  return verdict;
+}
+
+bool FailureDetector::is_in_minority(std::span<const NodeId> suspects) const {
+  const size_t lost_neighbor_count =
+      std::ranges::count_if(suspects, [&](NodeId id) { return peers_.at(id).is_neighbor; });
+  return 2 * lost_neighbor_count > neighbors_.size() + 1 || 2 * suspects.size() > ring_.size() + 1;
 }
 
 std::vector<Verdict> FailureDetector::list_verdicts() const {
   const std::vector<NodeId> suspects = list_suspects();
   // If the cluster is split, the larger side gets time to evict the smaller one.
-  const bool is_in_minority = 2 * suspects.size() > peers_.size() + 1;
+  const bool should_defer = is_in_minority(suspects);
   std::vector<Verdict> verdicts;
   std::vector<NodeId> corroborated_nodes;
-  std::vector<NodeId> unreachable_nodes;
+  std::optional<NodeId> unreachable_node;
   for (const NodeId id : suspects) {
     const Peer& peer = peers_.at(id);
-    if (is_in_minority && get_silence(peer) < kMinorityTimeout * timeout_) continue;
-    if (peers_.size() == 1 || is_observed_as(&HeartbeatReply::failed_nodes, id)) {
+    const bool is_overdue = get_silence(peer) >= kMinorityTimeout * timeout_;
+    if (should_defer && !is_overdue) continue;
+    // An observer in this domain shares its congestion or partition, so it counts as a last resort.
+    const Observations observations = count_observations(id);
+    const uint32_t failed_count =
+        observations.failed_count +
+        (observations.has_failed_locally && (is_overdue || peer.is_refused) ? 1 : 0);
+    // An observer may not have noticed a crash yet.
+    if (peers_.size() == 1 ||
+        failed_count > (peer.is_refused ? 0 : observations.responsive_count)) {
       if (has_failed(peer, timeout_)) {
         verdicts.push_back(make_verdict(id, 0, peer.is_refused ? "has exited" : "is silent"));
       } else {
         corroborated_nodes.push_back(id);
       }
-    } else if (is_observed_as(&HeartbeatReply::responsive_nodes, id) &&
-               get_silence(peer) >= timeout_ * 3 / 2) {
-      unreachable_nodes.push_back(id);
+    } else if (observations.responsive_count != 0 && get_silence(peer) >= timeout_ * 3 / 2) {
+      unreachable_node = unreachable_node.value_or(id);
     }
   }
   for (const NodeId id : corroborated_nodes) {
     if (is_domain_failing(id, verdicts)) verdicts.push_back(make_verdict(id, 0, "is silent"));
   }
-  if (!verdicts.empty()) return verdicts;
-  if (!unreachable_nodes.empty()) return {choose_link_eviction(unreachable_nodes)};
+  if (!verdicts.empty()) return is_eviction_due(verdicts) ? verdicts : std::vector<Verdict>();
+  if (unreachable_node) return {choose_link_eviction(*unreachable_node)};
   for (const auto& [id, peer] : peers_) {
-    if (is_stalled(id, peer)) return {make_verdict(id, 0, "does not answer the shards' requests")};
+    if (const auto verdict = choose_stall_eviction(id, peer)) return {*verdict};
   }
   return {};
 }

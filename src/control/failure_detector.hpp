@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/control_options.hpp"
+#include "control/link_history.hpp"
 #include "control/node_messages.hpp"
 #include "map/cluster_map.hpp"
 
@@ -33,9 +34,13 @@ class FailureDetector {
   void record_refusal(NodeId node);
   // A shard of this node has waited too long for `node`.
   void record_shard_report(NodeId node);
+  void record_late_link(NodeId node) { history_.record_late_link(node, now_); }
   // Monitors `suspects` for a while, and returns what is known of them.
   HeartbeatReply observe_suspects(std::span<const NodeId> suspects);
 
+  // Returns whether a shard of this node is waiting too long for `node`.
+  [[nodiscard]] bool is_awaited(NodeId node) const;
+  [[nodiscard]] const std::vector<NodeId>& get_neighbors() const { return neighbors_; }
   [[nodiscard]] std::vector<NodeId> list_monitored_nodes() const;
   // Returns the nodes that this one has lost, whatever other observers say.
   [[nodiscard]] std::vector<NodeId> list_suspects() const;
@@ -50,23 +55,36 @@ class FailureDetector {
     Timestamp progress_time{};   // In the future while the peer may still be starting.
     bool is_refused = false;
     bool has_replied = false;
-    Timestamp reply_time{};
     HeartbeatReply reply;
     // The current series of shard reports.
     std::optional<Timestamp> first_report_time;
     Timestamp last_report_time{};
   };
 
+  // What the responsive peers say about a suspect.
+  struct Observations {
+    uint32_t responsive_count = 0;
+    uint32_t failed_count = 0;        // For observers in other failure domains than this node's.
+    bool has_failed_locally = false;  // For one in this node's.
+  };
+
+  Peer* monitor_node(NodeId id, Duration period);
   Peer* monitor_node(NodeId id);
-  [[nodiscard]] std::vector<NodeId> list_neighbors() const;
+  void monitor_domains_of_late_neighbors();
+  [[nodiscard]] size_t get_side_count() const;
   [[nodiscard]] Duration get_silence(const Peer& peer) const { return now_ - peer.progress_time; }
   [[nodiscard]] bool has_failed(const Peer& peer, Duration timeout) const;
   [[nodiscard]] bool is_responsive(const Peer& peer) const;
-  [[nodiscard]] bool is_observed_as(std::vector<NodeId> HeartbeatReply::* list, NodeId node) const;
+  [[nodiscard]] bool is_suspect(const Peer& peer) const;
+  [[nodiscard]] Observations count_observations(NodeId node) const;
+  [[nodiscard]] bool is_in_minority(std::span<const NodeId> suspects) const;
   [[nodiscard]] bool is_domain_failing(NodeId node, std::span<const Verdict> verdicts) const;
   [[nodiscard]] Verdict make_verdict(NodeId node, NodeId peer, std::string_view reason) const;
-  [[nodiscard]] Verdict choose_link_eviction(std::span<const NodeId> peers) const;
-  [[nodiscard]] bool is_stalled(NodeId node, const Peer& peer) const;
+  [[nodiscard]] bool is_eviction_due(std::span<const Verdict> verdicts) const;
+  [[nodiscard]] size_t get_ring_distance(NodeId node) const;
+  [[nodiscard]] int get_eviction_cost(NodeId node) const;
+  [[nodiscard]] Verdict choose_link_eviction(NodeId node) const;
+  [[nodiscard]] std::optional<Verdict> choose_stall_eviction(NodeId node, const Peer& peer) const;
 
   const ControlOptions& options_;
   MapPointer map_;
@@ -75,7 +93,10 @@ class FailureDetector {
   std::optional<Timestamp> startup_end_;
   bool is_cluster_stopped_ = false;
   Duration timeout_{};
+  std::vector<NodeId> ring_;  // The other nodes that are up, in hash order, from this one on.
+  std::vector<NodeId> neighbors_;
   std::map<NodeId, Peer> peers_;
+  LinkHistory history_;
 };
 
 }  // namespace symblock

@@ -13,6 +13,7 @@ namespace symblock {
 struct Heartbeat {
   std::vector<NodeId> suspects;  // The receiver monitors them too, and replies with what it sees.
   int64_t send_nanoseconds = 0;  // On the sender's clock.
+  bool is_awaited = false;       // A shard of the sender has waited too long for the receiver.
 };
 
 struct HeartbeatReply {
@@ -22,6 +23,7 @@ struct HeartbeatReply {
   std::vector<NodeId> failed_nodes;
   std::vector<NodeId> responsive_nodes;
   int64_t send_nanoseconds = 0;  // Of the heartbeat.
+  uint32_t late_link_count = 0;  // The machines to which the sender's links were recently late.
 };
 
 struct MetricsRequest {

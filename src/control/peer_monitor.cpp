@@ -32,7 +32,7 @@ void PeerMonitor::handle_tick() {
   } else if (const Heartbeat heartbeat{detector_.list_suspects()};
              !heartbeat.suspects.empty() && !is_proposing_) {
     // Keep asking the observers until one of them has seen the failure too.
-    for (const NodeId node : detector_.list_monitored_nodes()) {
+    for (const NodeId node : detector_.get_neighbors()) {
       if (!unanswered_times_.contains(node) && context_.find_channel(node) != nullptr) {
         send_heartbeat(node, heartbeat);
       }
@@ -65,11 +65,13 @@ void PeerMonitor::send_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   } else {
     Heartbeat stamped_heartbeat = heartbeat;
     stamped_heartbeat.send_nanoseconds = context_.reactor.get_time().count();
+    stamped_heartbeat.is_awaited = detector_.is_awaited(node);
     send_encoded(channel, MessageType::kHeartbeat, stamped_heartbeat);
   }
 }
 
 void PeerMonitor::handle_heartbeat(Channel& channel, const Heartbeat& heartbeat) {
+  if (heartbeat.is_awaited) detector_.record_late_link(channel.get_peer().shard.node);
   HeartbeatReply reply = detector_.observe_suspects(heartbeat.suspects);
   const auto stall = duration_cast<std::chrono::microseconds>(context_.get_shard_stall());
   reply.stall_microseconds = static_cast<uint32_t>(std::min<int64_t>(stall.count(), UINT32_MAX));

@@ -39,6 +39,7 @@ struct ClusterOptions {
   uint32_t host_count = 3;
   // Pool node i runs on the machine of controller i, and in its failure domain.
   bool has_shared_machines = false;
+  uint32_t domain_count = 0;  // If not 0, the machines take turns in this many failure domains.
   size_t shard_cache_size = size_t{512} << 10;
   uint64_t disk_size = 8 * kMinPoolShardCapacity;
   size_t map_history_length = MapStore::kDefaultHistoryLength;

@@ -37,9 +37,12 @@ void SimulatedCluster::add_node(NodeRole role, uint32_t index) {
   const bool is_controller = role == NodeRole::kController;
   Node node{.name = fmt::format("{}-{}", is_controller ? "controller" : "pool", index + 1),
             .role = role};
-  node.failure_domain =
+  const std::string host =
       options.has_shared_machines ? fmt::format("machine-{}", index + 1) : node.name;
-  node.control_endpoint = {node.failure_domain, static_cast<uint16_t>(is_controller ? 100 : 200)};
+  node.failure_domain = options.domain_count == 0
+                            ? host
+                            : fmt::format("domain-{}", (index % options.domain_count) + 1);
+  node.control_endpoint = {host, static_cast<uint16_t>(is_controller ? 100 : 200)};
   node.shard_count = get_world().get_random().draw_between(
       1U, is_controller ? options.max_controller_shard_count : options.max_pool_shard_count);
   if (is_controller) environment_.controller_endpoints.push_back(node.control_endpoint);

@@ -94,6 +94,7 @@ void MemoryDatabase::reseed(const ClusterMap& map) {
 }
 
 AppendOutcome MemoryDatabase::append(MapHead expected, MapHead next, const ByteVector& delta) {
+  appended_bytes_ += delta.size();
   if (contents_.head != expected) return AppendOutcome::kConflict;
   contents_.head = next;
   contents_.deltas[next.version] = delta;

@@ -41,6 +41,8 @@ class MemoryDatabase {
   Contents& get_contents() { return contents_; }
   // Replaces the contents with `map`, as `symblock etcd reseed` does.
   void reseed(const ClusterMap& map);
+  // Of all appends that have arrived, also of those that conflicted.
+  [[nodiscard]] uint64_t get_appended_bytes() const { return appended_bytes_; }
   void set_commit_observer(CommitObserver observer) { commit_observer_ = std::move(observer); }
 
   // This object outlives the client.
@@ -55,6 +57,7 @@ class MemoryDatabase {
   World& world_;
   DatabaseOptions options_;
   Contents contents_;
+  uint64_t appended_bytes_ = 0;
   CommitObserver commit_observer_;
 };
 

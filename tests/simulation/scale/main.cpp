@@ -20,11 +20,13 @@ constexpr double kLogFraction = 0.075;
 
 struct ScaleOptions {
   uint32_t controller_count = 128;
+  uint32_t domain_count = 0;
   uint32_t host_count = 600;
   uint32_t volume_count = 3000;
   uint32_t slice_count = 4096;
   uint32_t rate = 120;
   uint32_t load_seconds = 10;
+  uint32_t database_milliseconds = 2;
 };
 
 ClusterOptions make_cluster_options(const ScaleOptions& options) {
@@ -32,6 +34,7 @@ ClusterOptions make_cluster_options(const ScaleOptions& options) {
           .pool_count = options.controller_count,
           .host_count = options.host_count,
           .has_shared_machines = true,
+          .domain_count = options.domain_count,
           .shard_cache_size = size_t{16} << 20,
           .control = {.cluster_id = kClusterId,
                       .base_slice_count = options.slice_count,
@@ -45,6 +48,9 @@ class ScaleSimulation {
  public:
   explicit ScaleSimulation(const ScaleOptions& options)
       : options_(options), cluster_(make_cluster_options(options)) {
+    DatabaseOptions& database = cluster_.get_environment().database.get_options();
+    database = {.max_delay = options.database_milliseconds * 1ms};
+    database.min_delay = database.max_delay / 2;
     cluster_.get_frame_tap().add_observer([this](const Frame& frame) { count_frame(frame); });
   }
 
@@ -62,11 +68,20 @@ class ScaleSimulation {
     measure_phase("idle", [&] { cluster_.run_for(1s); });
     schedule_request();
     measure_phase("load", [&] { cluster_.run_for(options_.load_seconds * 1s); });
-    // The first controller is the planner.
-    SimulatedNode& victim = cluster_.get_nodes().front();
+    const MapPointer healthy_map = cluster_.get_map();
+    const std::vector<const Node*> victims = list_planner_domain(*healthy_map);
     measure_phase("power_loss", [&] {
-      cluster_.cut_power(victim.get_host());
-      cluster_.poll_until("the survivors hold all slices", [&] { return is_repaired(victim); });
+      for (const Node* node : victims) cluster_.cut_power(node->control_endpoint.host);
+      cluster_.poll_until("the failed nodes are evicted", [&] {
+        return std::ranges::none_of(
+            victims, [&](const Node* node) { return cluster_.get_map()->is_node_up(node->id); });
+      });
+    });
+    measure_phase("repair", [&] {
+      cluster_.poll_until("every slice has a mirror", [&] {
+        return std::ranges::all_of(cluster_.get_map()->get_slices(),
+                                   [](const Slice& slice) { return slice.mirror.has_value(); });
+      });
       cluster_.wait_for_requests();
     });
     measure_phase("return", [&] {
@@ -77,8 +92,9 @@ class ScaleSimulation {
     is_loading_ = false;
     cluster_.wait_for_requests();
     cluster_.check_history();
-    if (eviction_count_ != 2) {
-      throw SimulationFailure(fmt::format("{} nodes were evicted, not 2", eviction_count_));
+    if (eviction_count_ != victims.size()) {
+      throw SimulationFailure(
+          fmt::format("{} nodes were evicted, not {}", eviction_count_, victims.size()));
     }
   }
 
@@ -96,6 +112,10 @@ class ScaleSimulation {
       traffic.byte_count += frame.body.size();
     }
     ++frame_count_;
+    count_evictions();
+  }
+
+  void count_evictions() {
     const MapPointer map = cluster_.get_map();
     if (map == counted_map_) return;
     if (const MapPointer previous = std::exchange(counted_map_, map)) {
@@ -108,9 +128,12 @@ class ScaleSimulation {
   void measure_phase(const char* name, const std::function<void()>& run_phase) {
     const Timestamp start_time = cluster_.get_world().get_time();
     const MapVersion start_version = cluster_.get_map() ? cluster_.get_map()->version : 0;
+    const MemoryDatabase& database = cluster_.get_environment().database;
+    const uint64_t start_appended_bytes = database.get_appended_bytes();
     frame_count_ = heartbeat_count_ = 0;
     map_traffic_.clear();
     run_phase();
+    count_evictions();
 
     const double seconds =
         std::chrono::duration<double>(cluster_.get_world().get_time() - start_time).count();
@@ -127,6 +150,7 @@ class ScaleSimulation {
                     {"seconds", seconds},
                     {"map_versions", map->version - start_version},
                     {"map_bytes", encode_map_snapshot(*map).size()},
+                    {"proposed_bytes", database.get_appended_bytes() - start_appended_bytes},
                     {"slices", std::ranges::distance(map->get_slices())},
                     {"frames", frame_count_},
                     {"heartbeats_per_node_second",
@@ -149,14 +173,13 @@ class ScaleSimulation {
     return max_count;
   }
 
-  [[nodiscard]] bool is_repaired(const SimulatedNode& victim) const {
-    const MapPointer map = cluster_.get_map();
-    return std::ranges::none_of(std::views::values(*map->nodes),
-                                [&](const Node& node) {
-                                  return node.is_up && node.failure_domain == victim.get_host();
-                                }) &&
-           std::ranges::all_of(map->get_slices(),
-                               [](const Slice& slice) { return slice.mirror.has_value(); });
+  static std::vector<const Node*> list_planner_domain(const ClusterMap& map) {
+    const Node* planner = map.list_up_nodes(NodeRole::kController).front();
+    std::vector<const Node*> nodes;
+    for (const auto& [id, node] : *map.nodes) {
+      if (node.failure_domain == planner->failure_domain) nodes.push_back(&node);
+    }
+    return nodes;
   }
 
   void create_volumes() {
@@ -215,11 +238,14 @@ int main(int argument_count, char** arguments) try {
   };
   add_option("--controllers", options.controller_count, 3,
              "Machines with a controller and a pool node");
+  add_option("--domains", options.domain_count, 3, "Failure domains, by default one per machine");
   add_option("--hosts", options.host_count, 1, "Hosts");
   add_option("--volumes", options.volume_count, 1, "Volumes");
   add_option("--slices", options.slice_count, 2, "Base slices");
   add_option("--rate", options.rate, 1, "Requests per second and controller");
   add_option("--seconds", options.load_seconds, 1, "Of load before the power loss");
+  add_option("--database-delay", options.database_milliseconds, 1,
+             "The longest delay to or from the map database, in milliseconds");
   CLI11_PARSE(parser, argument_count, arguments);
   symblock::simulation::ScaleSimulation(options).run();
   return 0;

@@ -40,13 +40,13 @@ class TestNode {
   std::optional<Error> fatal_error;
   bool is_shard_hung = false;
   bool has_unfinished_write = false;
-  NodeId awaited_node = 0;  // The shard reports this node as unresponsive.
+  std::vector<NodeId> awaited_nodes;  // The shard reports these nodes as unresponsive.
 
  private:
   void run_shard() {
     if (is_shard_hung) return;
     ++metrics.progress_count;
-    if (awaited_node != 0) loop.report_unresponsive(awaited_node);
+    for (const NodeId node : awaited_nodes) loop.report_unresponsive(node);
     const MapPointer map = store.get_map();
     if (map == nullptr) return;
     if (!has_unfinished_write) metrics.settled_map_version = map->version;

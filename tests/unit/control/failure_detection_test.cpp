@@ -10,12 +10,32 @@ using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
+using testing::UnorderedElementsAreArray;
 
 // All times are simulated.
 class FailureDetectionTest : public testing::Test, public ControlCluster {
  protected:
   bool wait_for_eviction(const std::string& name, Duration timeout) {
     return wait_until([&] { return !is_up(name); }, timeout);
+  }
+
+  // Makes the shard of `host` report the nodes `names` as unresponsive.
+  void await_nodes(const std::string& host, const std::vector<std::string>& names) {
+    nodes[host]->awaited_nodes.clear();
+    for (const std::string& name : names) {
+      nodes[host]->awaited_nodes.push_back(get_map().find_node(name)->id);
+    }
+  }
+
+  // Starts 48 controllers, of which every fourth is in the domain "rack". Returns those.
+  std::vector<std::string> start_cluster_with_rack() {
+    std::vector<std::string> names;
+    for (int number = 1; number <= 48; number += 4) {
+      names.push_back(fmt::format("c{}", number));
+      failure_domains[names.back()] = "rack";
+    }
+    start_cluster(48);
+    return names;
   }
 
   void isolate_from_nodes(const std::string& host) {
@@ -106,7 +126,7 @@ TEST_F(FailureDetectionTest, BrokenLinkToAPoolNodeEvictsTheController) {
 
 TEST_F(FailureDetectionTest, OnlyPersistentShardReportsEvictAResponsiveNode) {
   start_cluster();
-  nodes["c1"]->awaited_node = get_map().find_node("p2")->id;
+  await_nodes("c1", {"p2"});
   EXPECT_FALSE(wait_for_eviction("p2", 2s));
   EXPECT_TRUE(wait_for_eviction("p2", 2s));
 }
@@ -117,6 +137,77 @@ TEST_F(FailureDetectionTest, OneVersionEvictsAFailureDomain) {
   for (const char* host : {"c1", "p1"}) nodes[host]->process.cut_power();
   ASSERT_TRUE(world.run_until([&] { return !evicted_names.empty(); }));
   EXPECT_THAT(evicted_names, UnorderedElementsAre("c1", "p1"));
+}
+
+TEST_F(FailureDetectionTest, OneVersionEvictsADomainThatNoNodeNeighborsInFull) {
+  const std::vector<std::string> names = start_cluster_with_rack();
+  const Timestamp start_time = world.get_time();
+  for (const std::string& name : names) nodes[name]->process.cut_power();
+  ASSERT_TRUE(world.run_until([&] { return !evicted_names.empty(); }));
+  EXPECT_THAT(evicted_names, UnorderedElementsAreArray(names));
+  EXPECT_LE(world.get_time() - start_time, 650ms);
+}
+
+TEST_F(FailureDetectionTest, FailureInALargeDomainEvictsOnlyTheFailedNode) {
+  start_cluster_with_rack();
+  nodes["c5"]->process.cut_power();
+  EXPECT_TRUE(wait_for_eviction("c5", 550ms));
+  world.run_for(3s);
+  EXPECT_THAT(evicted_names, ElementsAre("c5"));
+}
+
+TEST_F(FailureDetectionTest, CutOffDomainThatReachesTheDatabaseEvictsNobody) {
+  const std::vector<std::string> names = start_cluster_with_rack();
+  for (const std::string& name : names) {
+    for (const auto& [other, node] : nodes) {
+      if (!failure_domains.contains(other)) network.block(name, other);
+    }
+  }
+  world.run_for(700ms);
+  EXPECT_THAT(evicted_names, UnorderedElementsAreArray(names));
+  world.run_for(5s);
+  EXPECT_THAT(evicted_names, Each(testing::AnyOfArray(names)));
+}
+
+TEST_F(FailureDetectionTest, ControllerThatAwaitsSeveralNodesEvictsItself) {
+  start_cluster();
+  await_nodes("c1", {"c2", "c3", "c4", "p1"});
+  world.run_for(20s);
+  EXPECT_THAT(evicted_names, testing::AllOf(testing::Not(IsEmpty()), Each("c1")));
+}
+
+TEST_F(FailureDetectionTest, ControllerThatAwaitsNodesInTurnEvictsOnlyTheFirst) {
+  start_cluster();
+  for (const char* name : {"c2", "c3", "c4"}) {
+    await_nodes("c1", {name});
+    world.run_for(4s);
+  }
+  EXPECT_THAT(evicted_names, ElementsAre("c2", "c1", "c1"));
+}
+
+TEST_F(FailureDetectionTest, NodesThatAllControllersAwaitAreEvicted) {
+  start_cluster(6);
+  for (const char* host : {"c1", "c2", "c3", "c4"}) await_nodes(host, {"c5", "c6"});
+  world.run_for(3500ms);
+  EXPECT_THAT(evicted_names, UnorderedElementsAre("c5", "c6"));
+}
+
+TEST_F(FailureDetectionTest, CongestionOfAllLinksDefersEvictions) {
+  start_cluster();
+  for (const char* host : {"c1", "c2", "c3", "c4"}) await_nodes(host, {"c1", "c2", "c3", "c4"});
+  world.run_for(11s);
+  EXPECT_THAT(evicted_names, IsEmpty());
+  world.run_for(2s);
+  EXPECT_THAT(evicted_names, testing::Not(IsEmpty()));
+}
+
+TEST_F(FailureDetectionTest, TwoCongestedNodesDoNotOutvoteTheOtherObservers) {
+  start_cluster();
+  for (const char* host : {"c1", "c2"}) {
+    for (const char* source : {"c3", "c4", "p1"}) network.block(source, host);
+  }
+  world.run_for(10s);
+  EXPECT_THAT(evicted_names, UnorderedElementsAre("c1", "c2"));
 }
 
 TEST_F(FailureDetectionTest, LastControllerIsNeverEvicted) {

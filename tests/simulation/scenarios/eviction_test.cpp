@@ -1,0 +1,62 @@
+// Which nodes the real shards and control loops evict under congestion.
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+// Writes to all slices for 3 s, and requires that only nodes of the machine `host` are evicted.
+void write_during_congestion(Scenario& scenario, const std::string& host) {
+  bool has_eviction = false;
+  for (uint64_t step = 0; step < 150; ++step) {
+    scenario.submit(step % 3, RequestType::kWrite,
+                    step * kBlocksPerExtent % (scenario.volume.size / kBlockSize));
+    scenario.run_until(
+        [&] {
+          for (const auto& [id, node] : *scenario.get_map()->nodes) {
+            if (node.is_up) continue;
+            has_eviction = true;
+            Scenario::require(node.control_endpoint.host == host, "that " + node.name + " is up");
+          }
+          return false;
+        },
+        20ms);
+  }
+  Scenario::require(has_eviction, "that the congested machine is evicted");
+}
+
+ClusterOptions make_congestion_options() {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = options.pool_count = 6;
+  options.has_shared_machines = true;
+  options.control.base_slice_count = 32;
+  return options;
+}
+
+TEST(Eviction, ControllerWithLateAcknowledgementsEvictsNoHealthyNode) {
+  const auto script = [](Scenario& scenario) {
+    const std::string host = scenario.get_home().get_host();
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kMirrorAck, {}, host));
+    write_during_congestion(scenario, host);
+    scenario.release_trap(trap);
+    scenario.finish();
+  };
+  run_scenario({}, script, make_congestion_options());
+}
+
+TEST(Eviction, MachineWithASlowLinkEvictsNoHealthyNode) {
+  const auto script = [](Scenario& scenario) {
+    const std::string host = scenario.get_home().get_host();
+    scenario.get_network().set_link_speed(host, 0ms, 5000);
+    write_during_congestion(scenario, host);
+    // What was sent at the low speed still arrives late, and may cause one more eviction.
+    scenario.get_network().heal();
+    scenario.run_for(10 * kFailureTimeout);
+    scenario.finish();
+  };
+  run_scenario({}, script, make_congestion_options());
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -104,14 +104,14 @@ void SliceHome::handle_map() {
     start_age_pass();
     send_progress();
   }
-  is_pool_backing_off_ = false;
+  is_pool_backing_off_ = is_write_through_deferred_ = false;
   if (has_slow_work_) schedule();
 }
 
 void SliceHome::handle_tick() {
   is_ticking_ = false;
   if (syncing_.link != nullptr) check_copy_progress();
-  is_pool_backing_off_ = false;
+  is_pool_backing_off_ = is_write_through_deferred_ = false;
   if (has_slow_work_) schedule();
   update_shard_state();
 }
@@ -147,7 +147,7 @@ void SliceHome::run() {
   if (!has_mirror()) confirm_with_pool();
   has_slow_work_ = !is_active_ || !has_mirror() || !are_intents_resumed_ || !locks_.empty() ||
                    !intents_.empty() || !waiting_requests_.empty() || is_pool_backing_off_ ||
-                   !destage_blocks_.empty() || is_resizing();
+                   is_write_through_deferred_ || !destage_blocks_.empty() || is_resizing();
   update_shard_state();
 }
 

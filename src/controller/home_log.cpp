@@ -137,7 +137,7 @@ void SliceHome::advance_log() {
 }
 
 void SliceHome::write_through(WriteVersion witnessed_version) {
-  if (is_writing_through_ || is_pool_backing_off_) return;
+  if (is_writing_through_ || is_pool_backing_off_ || is_write_through_deferred_) return;
   std::vector<LogRecord*> records;
   size_t size = 0;
   for (LogRecord& record : cache_.get_log()) {
@@ -165,7 +165,7 @@ void SliceHome::write_through(WriteVersion witnessed_version) {
   is_writing_through_ =
       context_.pool.send_write({0, slice_.first_key, get_version_floor(), kPoolWriteIsUrgent}, size,
                                write_records, bind_pool_callback(handle_reply));
-  is_pool_backing_off_ = !is_writing_through_;
+  is_write_through_deferred_ = !is_writing_through_;
 }
 
 WriteVersion SliceHome::get_version_floor() const {

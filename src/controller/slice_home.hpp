@@ -250,6 +250,8 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   bool is_writing_through_ = false;
   bool is_confirming_ = false;
   bool is_pool_backing_off_ = false;  // A pool request failed. The next tick or map retries.
+  // Likewise, but the pool could not be asked to write. It may still have a replica to read from.
+  bool is_write_through_deferred_ = false;
   const Slice slice_;
 
   // Destage.

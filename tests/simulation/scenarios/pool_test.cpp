@@ -120,6 +120,26 @@ TEST(Pool, WriteIsNotAcknowledgedWithOneReplica) {
   run_scenario("two_pool_replicas", script, make_two_replica_options());
 }
 
+TEST(Pool, WriteThatWaitsForASecondReplicaDelaysNoRead) {
+  for (const bool has_mirror : {true, false}) {
+    const auto script = [has_mirror](Scenario& scenario) {
+      scenario.write(0, kBlock - 1, 2);
+      scenario.empty_caches();
+      if (!has_mirror) scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+      SimulatedNode& evicted = scenario.get_replica(0);
+      evicted.kill();
+      scenario.wait_for_eviction(evicted);
+      const RequestPointer trim = scenario.submit(0, kTrim);
+      scenario.run_for(kShortDelay);
+      scenario.read(1, kBlock - 1);
+      Scenario::require(!trim->is_complete, "that the trim waits");
+      scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+      scenario.finish();
+    };
+    run_scenario({}, script, make_two_replica_options());
+  }
+}
+
 TEST(Pool, BlocksStayDirtyAfterAFailedSync) {
   const auto script = [](Scenario& scenario) {
     SimulatedNode& replica = scenario.get_replica(0);

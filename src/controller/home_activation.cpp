@@ -98,12 +98,7 @@ void SliceHome::handle_new_space() {
 }
 
 void SliceHome::handle_map() {
-  const BaseSlice& base = context_.get_map().get_base_slice(slice_.first_key);
-  // The mirror keeps a lost block as dirty until every older block has been destaged.
-  if (std::exchange(pool_loss_version_, base.pool_loss_version) != base.pool_loss_version) {
-    start_age_pass();
-    send_progress();
-  }
+  pool_loss_version_ = context_.get_map().get_base_slice(slice_.first_key).pool_loss_version;
   is_pool_backing_off_ = is_write_through_deferred_ = false;
   if (has_slow_work_) schedule();
 }
@@ -215,15 +210,10 @@ void SliceHome::load_from_pool() {
   const auto handle_reply = [this, get_base](PoolStatus status, ByteSpan records) {
     is_loading_ = false;
     if (status != PoolStatus::kOk) return;
-    if (is_awaiting_replacement(*get_base())) {
-      record_probe("controller.load_awaits_replacement");
+    // In both cases a replica has proposed the change that starts the next pool epoch.
+    if (is_awaiting_replacement(*get_base()) || needs_sole_replica_mark(*get_base())) {
+      record_probe("controller.load_deferred");
       deferred_pool_epoch_ = get_base()->pool_epoch;
-      return;
-    }
-    // The reply shows that the replica's disk still exists. The mark starts a new pool epoch.
-    if (needs_sole_replica_mark(*get_base())) {
-      deferred_pool_epoch_ = get_base()->pool_epoch;
-      context_.control.propose(make_sole_replica_transition(slice_.first_key));
       return;
     }
     if (!add_loaded_records(records)) {

@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/pool_placement.hpp"
 
 namespace symblock {
 namespace {
@@ -24,12 +25,6 @@ ByteVector encode_damaged_block_reply() {
   bitmap.set(0);
   store_value(store_value(reply.data(), bitmap), ~get_zero_checksum());
   return reply;
-}
-
-bool are_replicas_in_sync(const ClusterMap& map, RoutingKey key) {
-  return std::ranges::all_of(map.get_base_slice(key).pool_replicas, [&](const auto& replica) {
-    return replica.state == ReplicaState::kInSync && map.is_node_up(replica.shard.node);
-  });
 }
 
 bool is_complete_reply(const Request& request, ByteSpan body) {
@@ -172,11 +167,16 @@ void SliceHome::finish_fetch(Request& request, PoolStatus status, ByteSpan body)
   }
   // A block that is damaged on every replica stays damaged, and the rest of the part is written.
   static const ByteVector damaged_block_reply = encode_damaged_block_reply();
-  if (status == PoolStatus::kCorrupt && request.part.operation == PartOperation::kLockAndApply &&
-      fetch.block_count == 1 && are_replicas_in_sync(context_.get_map(), request.key)) {
-    record_probe("controller.part_in_damaged_block");
-    status = PoolStatus::kOk;
-    body = damaged_block_reply;
+  if (status == PoolStatus::kCorrupt &&
+      are_all_replicas_in_sync(context_.get_map().get_base_slice(request.key))) {
+    if (fetch.block_count == 1) {
+      record_probe("controller.part_in_damaged_block");
+      status = PoolStatus::kOk;
+      body = damaged_block_reply;
+    } else if (request.part.operation == PartOperation::kReadPayload) {
+      finish(request, IoStatus::kDataLost);
+      return;
+    }
   }
   if (status == PoolStatus::kOk && is_complete_reply(request, body)) {
     fetch.state = Fetch::State::kDone;

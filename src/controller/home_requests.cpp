@@ -132,6 +132,10 @@ SliceHome::Outcome SliceHome::try_execute(Request& request) {
   }
   if (!is_active_) return Outcome::kNeedsEvent;
   if (request.is_read_only() && request.ticket == 0) {
+    if (slice_.has_pre_loss_copies && !request.is_part() &&
+        is_rule_enabled("await_pre_loss_copies")) {
+      return Outcome::kNeedsEvent;
+    }
     request.ticket = allocate_ticket();
     unconfirmed_reads_.push_back(request);
     prefetch_blocks(request);
@@ -264,12 +268,14 @@ struct SliceHome::EdgeBlocks {  // NOLINT(*-member-init)
     const ByteSpan fragment = get_fragment(request, index);
     if (fragment.size() == kBlockSize) {
       store_bytes(block.data(), fragment);
-      return request.get_checksum(index);
+      return request.part.is_damaged != 0 ? ~request.get_checksum(index)
+                                          : request.get_checksum(index);
     }
     const size_t edge = index == 0 ? 0 : 1;
     store_bytes(block.data(), contents[edge]);
     store_bytes(block.data() + (index == 0 ? request.header.offset % kBlockSize : 0), fragment);
-    return is_damaged[edge] ? ~compute_checksum(block) : compute_checksum(block);
+    return is_damaged[edge] || request.part.is_damaged != 0 ? ~compute_checksum(block)
+                                                            : compute_checksum(block);
   }
 };
 

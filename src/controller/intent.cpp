@@ -132,6 +132,11 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
   if (attempt_) {
     const ShardContext& context = home_.context_;
     if (operation == PartOperation::kReadPayload && attempt_->status == IoStatus::kDataLost) {
+      if (attempt_->length > kBlockSize) {
+        single_block_read_end_ = position_ + attempt_->length;
+        attempt_ = nullptr;
+        return true;
+      }
       // Some parts may have been written, so the intent can neither complete nor be undone.
       record_probe("controller.payload_missing");
       context.control.propose(
@@ -171,7 +176,18 @@ void Intent::send_part(PartOperation operation) {
   if (!slice.home) return;
   const auto slice_size = static_cast<uint32_t>(count_blocks_in_record(slice, key) * kBlockSize -
                                                 header.offset % kBlockSize);
-  uint32_t length = std::min(value_.length - position_, is_payload_read ? kExtentSize : slice_size);
+  const uint32_t read_size = position_ < single_block_read_end_ ? kBlockSize : kExtentSize;
+  uint32_t length = std::min(value_.length - position_, is_payload_read ? read_size : slice_size);
+  // The blocks of a part are either all damaged or all intact.
+  const bool is_damaged = damaged_blocks_.contains(first_block);
+  if (operation == PartOperation::kLockAndApply) {
+    uint64_t end_block = first_block + 1;
+    while (end_block * kBlockSize < header.offset + length &&
+           damaged_blocks_.contains(end_block) == is_damaged)
+      ++end_block;
+    length =
+        static_cast<uint32_t>(std::min<uint64_t>(length, end_block * kBlockSize - header.offset));
+  }
   // With at most one partly written block, a part can tell which block the pool found damaged.
   if (const uint32_t tail_size = (header.offset + length) % kBlockSize;
       operation == PartOperation::kLockAndApply && header.offset % kBlockSize != 0 &&
@@ -202,7 +218,8 @@ void Intent::send_part(PartOperation operation) {
     attempt->body.assign(body.begin(), body.end());
     if (!home->is_closed()) home->schedule();
   };
-  const PartHeader part{id.anchor_block, static_cast<MapVersion>(id.map_version), operation};
+  const PartHeader part{id.anchor_block, static_cast<MapVersion>(id.map_version), operation,
+                        static_cast<uint16_t>(is_damaged && is_rule_enabled("mark_damaged_parts"))};
   std::byte* output =
       context.get_peer_link(slice.home->shard)
           .send_request(MessageType::kPartRequest, header,
@@ -221,7 +238,12 @@ bool Intent::append_loaded_payload(const Attempt& attempt) {
                           attempt.body.data()};
   if (attempt.body.size() != blocks.header.get_encoded_size() - sizeof(RecordHeader)) return false;
   for (uint32_t index = 0; index < blocks.header.block_count; ++index) {
-    if (compute_checksum(blocks.get_block(index)) != blocks.get_checksum(index)) return false;
+    if (compute_checksum(blocks.get_block(index)) == blocks.get_checksum(index)) continue;
+    record_probe("controller.payload_damaged");
+    const uint32_t first_byte = position_ + index * kBlockSize;
+    const uint32_t last_byte = std::min(first_byte + kBlockSize, value_.length) - 1;
+    damaged_blocks_.insert(
+        {(value_.offset + first_byte) / kBlockSize, (value_.offset + last_byte) / kBlockSize});
   }
   const std::byte* data = blocks.get_block(0).data();
   loaded_payload_.insert(loaded_payload_.end(), data, data + attempt.length);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "controller/control_blocks.hpp"
@@ -72,7 +73,10 @@ class Intent {
   Phase phase_;
   Request* request_ = nullptr;
   ByteVector loaded_payload_;
-  uint32_t position_ = 0;  // The bytes of the write that the phase has finished.
+  // Up to this position, the payload is read a block at a time, to find the one that failed.
+  uint32_t single_block_read_end_ = 0;
+  std::set<uint64_t> damaged_blocks_;  // The volume's blocks whose payload is corrupt.
+  uint32_t position_ = 0;              // The bytes of the write that the phase has finished.
   WriteVersion awaited_version_ = 0;
   std::shared_ptr<Attempt> attempt_;
 };

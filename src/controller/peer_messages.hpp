@@ -43,7 +43,7 @@ struct MirrorAck {
   uint32_t flags = 0;
 };
 
-enum class PartOperation : uint32_t {
+enum class PartOperation : uint16_t {
   kLockAndApply = 1,  // The IoRequest is a write or a trim within one slice.
   kUnlock = 2,        // Releases the request's locks in the IoRequest's range.
   kReadPayload = 3,   // The IoRequest is a read of the intent's payload, by its offset in it.
@@ -54,6 +54,7 @@ struct PartHeader {
   uint64_t anchor_block = 0;
   MapVersion intent_map_version = 0;
   PartOperation operation{};
+  uint16_t is_damaged = 0;  // The data of kLockAndApply is lost, so reads of its blocks must fail.
 };
 
 }  // namespace symblock

@@ -99,6 +99,9 @@ struct Slice {
   std::vector<RoutingKey> split_keys;  // Ascending. Each is to start a new slice.
   bool merges_with_next = false;
   std::optional<Placement> target;  // Of a move that has steps left (map/move_transitions.hpp).
+  // The retained copies may have dirty blocks that the pool has lost and the home has dropped as
+  // clean. Reads wait, since a takeover would bring those blocks back.
+  bool has_pre_loss_copies = false;
 
   friend bool operator==(const Slice&, const Slice&) = default;
 };
@@ -128,6 +131,9 @@ struct BaseSlice {
   uint32_t destroyed_replica_count = 0;
   // The map version at which every pool replica of some data was last found destroyed.
   MapVersion pool_loss_version = 0;
+  // The digest of the only replica that a new home has loaded from, until a second one takes
+  // writes.
+  std::optional<uint64_t> sole_replica_digest;
 };
 
 enum class WritePolicy : uint8_t { kWriteBack, kWriteThrough };

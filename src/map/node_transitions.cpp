@@ -25,18 +25,6 @@ bool is_on_node(const std::optional<CacheCopy>& copy, NodeId id) {
   return copy && copy->shard.node == id;
 }
 
-void retain_copy(Slice& slice, std::optional<CacheCopy>& copy) {
-  const bool is_last_copy = !slice.mirror;
-  if (slice.may_be_dirty && (is_last_copy || is_rule_enabled("map.retain_dropped_copies"))) {
-    slice.retained.push_back(*copy);
-  }
-  copy.reset();
-  if (is_last_copy && !is_rule_enabled("map.await_last_copy")) {
-    slice.may_be_dirty = false;
-    slice.retained.clear();
-  }
-}
-
 void evict_cached_copy(MapEditor& editor, RoutingKey first_key, NodeId id) {
   const Slice& current = editor.get_map().get_slice(first_key);
   const auto is_unreported = [id](const CacheCopy& copy) {
@@ -203,11 +191,8 @@ void stop_cluster(MapEditor& editor) {
   settings.is_stopping = true;
   settings.stop_version = editor.get_map().version;
   const auto is_mirrored = [](const Slice& slice) { return slice.mirror || slice.syncing; };
-  for (const RoutingKey key : editor.select_slices(is_mirrored)) {
-    Slice& slice = editor.edit_slice(key);
-    if (slice.mirror) retain_copy(slice, slice.mirror);
-    slice.syncing.reset();
-  }
+  for (const RoutingKey key : editor.select_slices(is_mirrored))
+    remove_mirrors(editor.edit_slice(key));
 }
 
 }  // namespace symblock

@@ -8,6 +8,7 @@
 
 #include "base/hash.hpp"
 #include "base/test_hooks.hpp"
+#include "map/slice_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -183,6 +184,7 @@ class ReplicaPlanner {
   void add_replica(size_t base_index, ShardId shard, ReplicaState state) {
     BaseSlice& base = editor_.edit_pool_placement(base_index);
     base.pool_replicas.push_back({.shard = shard, .state = state, .since_epoch = map_.version});
+    base.sole_replica_digest.reset();
     drop_unneeded_retained_replicas(base);
     ++get_load(shard).count;
   }
@@ -199,12 +201,29 @@ void add_missing_replicas(MapEditor& editor, const std::vector<size_t>& base_ind
   for (const size_t index : base_indexes) planner.add_missing_replicas(index);
 }
 
+// A home and its mirror disagree on which blocks are clean, and so on which ones survive the loss.
+// Each home therefore gets a new mirror.
+void declare_pool_loss(MapEditor& editor, size_t base_index) {
+  record_probe("pool.data_lost");
+  BaseSlice& base = editor.edit_pool_placement(base_index);
+  base.pool_loss_version = editor.get_map().version;
+  base.sole_replica_digest.reset();
+  for (const Slice& current : base.slices) {
+    if (!current.may_be_dirty && !current.syncing) continue;
+    Slice& slice = editor.edit_slice(current.first_key);
+    if (is_rule_enabled("map.retain_mirror_at_pool_loss")) remove_mirrors(slice);
+    slice.has_pre_loss_copies = !slice.retained.empty();
+  }
+}
+
 void drop_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node) {
   BaseSlice& base = editor.edit_pool_placement(base_index);
-  if (is_data_lost_without(base, node)) {
-    record_probe("pool.data_lost");
-    base.pool_loss_version = editor.get_map().version;
-  }
+  // The other replicas may have the same blocks, which their merge shows.
+  const bool is_verdict_deferred =
+      base.sole_replica_digest && base.pool_replicas.size() > 1 &&
+      is_complete(*std::ranges::find_if(base.pool_replicas, make_node_predicate(node)));
+  if (is_data_lost_without(base, node) && !is_verdict_deferred)
+    declare_pool_loss(editor, base_index);
   std::erase_if(base.pool_replicas, make_node_predicate(node));
   ++base.destroyed_replica_count;
 }
@@ -220,6 +239,19 @@ std::optional<ReplicaState> get_next_state(const ClusterMap& map, const BaseSlic
   if (replica->state == ReplicaState::kSyncing) return ReplicaState::kInSync;
   if (is_domain_in_use(map, base, *map.find_node(shard.node))) return std::nullopt;
   return ReplicaState::kSyncing;
+}
+
+// Call before `replica`, which has caught up and has `digest`, changes its state.
+void check_sole_replica_digest(MapEditor& editor, size_t base_index, const PoolReplica& replica,
+                               uint64_t digest) {
+  BaseSlice& base = editor.edit_pool_placement(base_index);
+  if (!base.sole_replica_digest) return;
+  const bool is_merging = &replica == find_merging_replica(base);
+  if (is_merging &&
+      (digest == base.sole_replica_digest || !is_rule_enabled("pool.compare_sole_replica")))
+    return;
+  base.sole_replica_digest.reset();
+  if (is_merging && !replica.was_last_in_sync) declare_pool_loss(editor, base_index);
 }
 
 void retain_replica(PoolReplica& replica, MapVersion version) {
@@ -256,6 +288,10 @@ const PoolReplica* find_merging_replica(const BaseSlice& base) {
 
 size_t count_pool_replicas(const BaseSlice& base, ReplicaState state) {
   return std::ranges::count(base.pool_replicas, state, &PoolReplica::state);
+}
+
+bool are_all_replicas_in_sync(const BaseSlice& base) {
+  return count_pool_replicas(base, ReplicaState::kInSync) == base.pool_replicas.size();
 }
 
 void evict_pool_replicas(MapEditor& editor, NodeId node) {
@@ -355,19 +391,23 @@ bool needs_sole_replica_mark(const BaseSlice& base) {
          base.destroyed_replica_count == 0 && is_rule_enabled("pool.mark_sole_replica");
 }
 
-Transition make_sole_replica_transition(RoutingKey key) {
-  return [key](MapEditor& editor) -> Result<void> {
+Transition make_sole_replica_transition(const ReplicaReport& report) {
+  return [report](MapEditor& editor) -> Result<void> {
     const ClusterMap& map = editor.get_map();
-    const BaseSlice& base = map.get_base_slice(key);
+    const BaseSlice& base = *map.base_slices[report.base_index];
     const auto is_catching_up = [&](const PoolReplica& replica) {
       const Node& node = *map.find_node(replica.shard.node);
       return node.is_up && !is_domain_in_use(map, base, node);
     };
-    if (!needs_sole_replica_mark(base) || std::ranges::any_of(base.pool_replicas, is_catching_up)) {
-      return make_error(ESTALE, "slice {:016x} has or will soon have a second pool replica", key);
+    if (base.pool_epoch != report.pool_epoch ||
+        std::ranges::any_of(base.pool_replicas, is_catching_up)) {
+      return make_error(ESTALE, "base slice {} has changed or will soon have a second replica",
+                        report.base_index);
     }
     record_probe("pool.sole_replica_marked");
-    editor.edit_pool_placement(map.get_base_index(key)).destroyed_replica_count = 1;
+    BaseSlice& marked = editor.edit_pool_placement(report.base_index);
+    marked.destroyed_replica_count = 1;
+    marked.sole_replica_digest = report.digest;
     return {};
   };
 }
@@ -379,21 +419,22 @@ Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t 
         map.get_base_slice(key).pool_loss_version > write_map_version) {
       return make_error(ESTALE, "the slice of key {:016x} has changed since epoch {}", key, epoch);
     }
-    editor.edit_pool_placement(map.get_base_index(key)).pool_loss_version = map.version;
+    declare_pool_loss(editor, map.get_base_index(key));
     return {};
   };
 }
 
-Transition make_caught_up_transition(ShardId shard, std::vector<CaughtUpReplica> replicas) {
+Transition make_caught_up_transition(ShardId shard, std::vector<ReplicaReport> replicas) {
   return [shard, replicas = std::move(replicas)](MapEditor& editor) -> Result<void> {
     const ClusterMap& map = editor.get_map();
     ReplicaPlanner planner(editor);
     bool has_edited = false;
-    for (const auto& [index, pool_epoch] : replicas) {
+    for (const auto& [index, pool_epoch, digest] : replicas) {
       if (map.base_slices[index]->pool_epoch != pool_epoch) continue;
       const auto state = get_next_state(map, *map.base_slices[index], shard);
       if (!state) continue;
       BaseSlice& base = editor.edit_pool_placement(index);
+      check_sole_replica_digest(editor, index, *find_pool_replica(base, shard), digest);
       set_replica_state(map, base, shard, *state);
       planner.drop_surplus_replicas(base);
       has_edited = true;

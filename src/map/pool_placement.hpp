@@ -26,15 +26,17 @@ void plan_pool_replicas(MapEditor& editor);
 // Fails if the replicas of a base slice violate an invariant.
 Result<void> check_pool_replicas(const ClusterMap& map);
 
-// A shard's statement that its replica has caught up with the replicas listed at `pool_epoch`.
-struct CaughtUpReplica {
+// A shard's statement about its replica at `pool_epoch`.
+struct ReplicaReport {
   uint32_t base_index = 0;
   MapVersion pool_epoch = 0;
+  uint64_t digest = 0;  // Of its blocks. Required only to set or to check sole_replica_digest.
 };
 
 // Advances each replica whose pool epoch is unchanged: from retained to syncing, or to in sync if
-// it is syncing or no replica is in sync. Fails with ESTALE if there is none.
-Transition make_caught_up_transition(ShardId shard, std::vector<CaughtUpReplica> replicas);
+// it is syncing or no replica is in sync. Fails with ESTALE if there is none. If the sole replica
+// was destroyed, a merged one with another digest makes that a loss.
+Transition make_caught_up_transition(ShardId shard, std::vector<ReplicaReport> replicas);
 
 // Whether a merge with a retained replica would follow the destruction of the only in-sync one,
 // while a syncing replica can end that state. The merge could revive an interrupted write that a
@@ -42,13 +44,15 @@ Transition make_caught_up_transition(ShardId shard, std::vector<CaughtUpReplica>
 bool is_awaiting_replacement(const BaseSlice& base);
 
 // A new home may find an interrupted write on the only replica that takes writes, and show it to
-// hosts. It must first make the destruction of that replica count as a loss.
+// hosts. The replica's digest must first be in the map, so that its destruction counts as a loss
+// unless the other replicas have the same blocks.
 bool needs_sole_replica_mark(const BaseSlice& base);
 // Fails while a second replica is catching up, which the home then waits for.
-Transition make_sole_replica_transition(RoutingKey key);
+Transition make_sole_replica_transition(const ReplicaReport& report);
 
-// The home of `key` at `epoch` has found that data written at `write_map_version` is missing.
-// Declares its base slice lost, unless the slice has changed or a later loss covers that data.
+// An intent or a lock of the slice of `key` at `epoch`, written at `write_map_version`, is
+// unusable. Declares its base slice lost, unless the slice has changed or a later loss covers that
+// data.
 Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t write_map_version);
 
 // Each returns null if there is no such replica.
@@ -58,6 +62,9 @@ const PoolReplica* find_merging_replica(const BaseSlice& base);
 
 // A base slice is readable with one in-sync replica, and fully redundant with two.
 size_t count_pool_replicas(const BaseSlice& base, ReplicaState state);
+
+// Whether every replica can be asked for its copy of a corrupt block.
+bool are_all_replicas_in_sync(const BaseSlice& base);
 
 // Whether reads of `volume` in `base` fail, whatever its policy, until an operator accepts the
 // loss.

@@ -18,6 +18,11 @@ bool is_current(const Slice& slice, RoutingKey first_key, MapVersion epoch) {
          (slice.epoch == epoch || !is_rule_enabled("map.conditional_on_epoch"));
 }
 
+void drop_retained_copies(Slice& slice) {
+  slice.retained.clear();
+  slice.has_pre_loss_copies = false;
+}
+
 }  // namespace
 
 Transition make_in_sync_transition(RoutingKey first_key, MapVersion epoch) {
@@ -28,7 +33,7 @@ Transition make_in_sync_transition(RoutingKey first_key, MapVersion epoch) {
     }
     Slice& slice = editor.edit_slice(first_key);
     slice.mirror = std::exchange(slice.syncing, std::nullopt);
-    slice.retained.clear();
+    drop_retained_copies(slice);
     slice.may_be_dirty = true;
     return {};
   };
@@ -42,7 +47,7 @@ Transition make_clean_transition(RoutingKey first_key, MapVersion epoch) {
     }
     Slice& slice = editor.edit_slice(first_key);
     slice.may_be_dirty = false;
-    slice.retained.clear();
+    drop_retained_copies(slice);
     if (std::exchange(slice.is_recovering, false)) slice.home->since_epoch = slice.epoch;
     return {};
   };
@@ -102,9 +107,27 @@ Result<void> swap_home_and_mirror(MapEditor& editor, RoutingKey first_key) {
   return {};
 }
 
+void retain_copy(Slice& slice, std::optional<CacheCopy>& copy) {
+  const bool is_last_copy = !slice.mirror;
+  if (slice.may_be_dirty && (is_last_copy || is_rule_enabled("map.retain_dropped_copies"))) {
+    slice.retained.push_back(*copy);
+  }
+  copy.reset();
+  if (is_last_copy && !is_rule_enabled("map.await_last_copy")) {
+    slice.may_be_dirty = false;
+    slice.retained.clear();
+  }
+}
+
+void remove_mirrors(Slice& slice) {
+  if (slice.mirror) retain_copy(slice, slice.mirror);
+  slice.syncing.reset();
+}
+
 void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node) {
   Slice& slice = editor.edit_slice(first_key);
   std::erase_if(slice.retained, [&](const CacheCopy& copy) { return copy.shard.node == node; });
+  if (slice.retained.empty()) slice.has_pre_loss_copies = false;
   if (slice.may_be_dirty && !slice.home && slice.retained.empty()) {
     record_probe("map.slice_lost");
     slice.may_be_dirty = false;

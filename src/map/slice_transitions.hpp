@@ -30,6 +30,11 @@ Result<void> add_syncing_copy(MapEditor& editor, RoutingKey first_key, ShardId s
 // The home and the mirror trade roles. Requires a slice with a mirror and no syncing copy.
 Result<void> swap_home_and_mirror(MapEditor& editor, RoutingKey first_key);
 
+// Resets `copy`, the home or the mirror of `slice`, and retains it unless the slice is clean.
+void retain_copy(Slice& slice, std::optional<CacheCopy>& copy);
+// Retains the mirror and drops the syncing copy.
+void remove_mirrors(Slice& slice);
+
 // Drops the retained copy on `node`, if there is one. A dirty slice that has no copy left gets a
 // loss_version and counts as clean.
 void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node);

@@ -103,7 +103,9 @@ Task<> CatchUp::run_worker() {
       continue;
     }
     if (status == PoolStatus::kOk && job->second.repeat_count == started.repeat_count) {
-      caught_up_replicas_.push_back({base_index, started.pool_epoch});
+      const bool needs_digest = context_.get_base(base_index).sole_replica_digest.has_value();
+      caught_up_replicas_.push_back({base_index, started.pool_epoch,
+                                     needs_digest ? context_.compute_swept_digest(base_index) : 0});
       jobs_.erase(job);
     } else {
       enqueue_job(base_index);

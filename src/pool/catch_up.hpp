@@ -42,7 +42,7 @@ class CatchUp {
   std::map<uint32_t, Job> jobs_;  // Until the replica has caught up.
   std::deque<uint32_t> queue_;
   uint32_t worker_count_ = 0;
-  std::vector<CaughtUpReplica> caught_up_replicas_;
+  std::vector<ReplicaReport> caught_up_replicas_;
   Timestamp next_proposal_time_{0};
 };
 

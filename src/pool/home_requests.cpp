@@ -270,6 +270,12 @@ Task<> HomeRequests::recover_slice(RequestOrigin origin, RoutingKey slice_key) {
     }
   }
   if (status != PoolStatus::kOk) output.clear();
+  const BaseSlice& base = context_.get_base(base_index);
+  if (status == PoolStatus::kOk && base.pool_epoch <= origin.map_version &&
+      needs_sole_replica_mark(base)) {
+    context_.control.propose(make_sole_replica_transition(
+        {base_index, base.pool_epoch, context_.compute_swept_digest(base_index)}));
+  }
   context_.send_reply(origin, status, output);
 }
 
@@ -314,10 +320,22 @@ Task<PoolStatus> HomeRequests::encode_recovered_state(RequestOrigin origin, Rout
   VerifiedRead read(context_, resources_.peers);
   status = co_await read.read_blocks(blocks);
   if (status == PoolStatus::kStale) co_return PoolStatus::kUnavailable;
-  if (status == PoolStatus::kOk) status = check_home(origin, slice_key);
+  if (status == PoolStatus::kOk || status == PoolStatus::kCorrupt)
+    status = check_home(origin, slice_key);
   if (status != PoolStatus::kOk) co_return status;
   for (size_t position = 0; position < blocks.size(); ++position) {
     const StoredBlock& block = blocks[position];
+    if (!read.get_block(position).is_intact()) {
+      // Nothing else tells which blocks the write has left half written. A loss ends the write.
+      const BaseSlice& base = context_.get_base(base_index);
+      const MapVersion write_map_version = get_map_version(block.version);
+      if (write_map_version < base.pool_loss_version) continue;
+      if (are_all_replicas_in_sync(base)) {
+        context_.control.propose(make_pool_loss_transition(
+            slice_key, context_.get_map().get_slice(slice_key).epoch, write_map_version));
+      }
+      co_return PoolStatus::kCorrupt;
+    }
     append_value(output, RecordHeader{.version = block.version,
                                       .volume_id = block.address.volume_id,
                                       .first_block = block.address.block_index,

@@ -44,6 +44,12 @@ Task<PoolStatus> ShardContext::synchronize_replica(uint32_t base_index,
   co_return get_commit_status(error);
 }
 
+uint64_t ShardContext::compute_swept_digest(uint32_t base_index) const {
+  Replica& replica = store.get_index().get_replica(base_index);
+  store.get_index().sweep_replica(replica, true);
+  return replica.digest;
+}
+
 void ShardContext::encode_completions(const KeyRange& range, ByteVector& output) const {
   store.get_index().get_completions().for_each_record(
       range.first_key, range.last_key,

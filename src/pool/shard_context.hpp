@@ -48,6 +48,8 @@ struct ShardContext {
   // find_own_replica then succeeds.
   [[nodiscard]] Task<PoolStatus> synchronize_replica(uint32_t base_index,
                                                      MapVersion map_version) const;
+  // Returns the replica's digest without the tombstones that can be collected.
+  [[nodiscard]] uint64_t compute_swept_digest(uint32_t base_index) const;
   // Appends a RecordHeader for each watermark, and for each completion record in `range`.
   void encode_completions(const KeyRange& range, ByteVector& output) const;
 

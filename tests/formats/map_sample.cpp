@@ -66,9 +66,11 @@ BaseSlice make_second_base_slice() {
                       .epoch = 36,
                       .retained = {{.shard = {3, 7}, .since_epoch = 30, .shared_version = 12345}},
                       .may_be_dirty = true,
-                      .loss_version = 19}},
+                      .loss_version = 19,
+                      .has_pre_loss_copies = true}},
           .destroyed_replica_count = 1,
-          .pool_loss_version = 18};
+          .pool_loss_version = 18,
+          .sole_replica_digest = 0x1234};
 }
 
 ClusterSettings make_settings() {

@@ -226,7 +226,8 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
 bool PromiseChecker::is_range_lost(const ClusterMap& map, const HostRequest& request) const {
   const auto has_lost_block = [&](uint64_t offset, uint64_t length) {
     return std::ranges::any_of(get_touched_blocks(offset, length), [&](uint64_t block) {
-      return is_block_lost(map, request.volume.id, block);
+      return is_block_lost(map, request.volume.id, block) ||
+             damaged_blocks_.contains({request.volume.id, block});
     });
   };
   const auto has_lost_intent = [&](const Operation& operation) {

@@ -54,6 +54,8 @@ class PromiseChecker {
   void begin_volume_deletion(VolumeId volume_id) { deleted_volumes_.insert(volume_id); }
   // For a script that removes stored data of the base slice of `key` without destroying a disk.
   void allow_pool_loss(RoutingKey key) { damaged_bases_.insert(get_map()->get_base_index(key)); }
+  // For a script that corrupts every copy of the block.
+  void allow_block_damage(const BlockAddress& address) { damaged_blocks_.insert(address); }
 
   // Reports the first violation of linearizability, atomicity or exactly-once.
   void check_history();
@@ -88,6 +90,7 @@ class PromiseChecker {
   // The base slices in which a home has since loaded its state from a single replica.
   std::set<size_t> sole_replica_bases_;
   std::set<size_t> damaged_bases_;
+  std::set<BlockAddress> damaged_blocks_;
 
   history::History history_;
   history::EventTime event_time_ = 0;

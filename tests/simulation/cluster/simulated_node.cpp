@@ -8,6 +8,7 @@
 
 #include "cache/cache_file.hpp"
 #include "control/control_loop.hpp"
+#include "pool/log_format.hpp"
 #include "pool/pool_shard.hpp"
 
 namespace symblock::simulation {
@@ -251,6 +252,18 @@ void SimulatedNode::corrupt_random_block() {
   spdlog::info("corrupt offset {} of {}/{}", offset, get_name(), &disk - disks_.data());
   disk.corrupt_block(offset);
   has_corrupt_blocks_ = true;
+}
+
+void SimulatedNode::corrupt_stored_block(const BlockAddress& address) {
+  for (Disk& disk : disks_) {
+    const uint64_t end_offset = disk.list_allocated_offsets().back() + kBlockSize;
+    for (uint64_t offset = pool::kLogOffset; offset < end_offset; offset += pool::kSlotSize) {
+      const ByteSpan block = disk.get_block(offset / kBlockSize * kBlockSize);
+      if (load_value<pool::SlotHeader>(&block[offset % kBlockSize]).address != address) continue;
+      disk.corrupt_byte(offset + sizeof(pool::SlotHeader), std::byte{1});
+      has_corrupt_blocks_ = true;
+    }
+  }
 }
 
 bool SimulatedNode::is_storage_destroyed(uint64_t incarnation) const {

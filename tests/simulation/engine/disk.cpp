@@ -162,11 +162,16 @@ void Disk::cut_power() {
 }
 
 void Disk::corrupt_block(uint64_t offset) {
-  auto block = std::make_shared<Block>();
-  store_bytes(block->data(), get_block(offset));
   Random& random = world_->get_random();
   const auto mask = std::byte{1} << random.draw_below(8);
-  random.draw_element(*block) ^= mask;
+  corrupt_byte(offset + random.draw_below(kBlockSize), mask);
+}
+
+void Disk::corrupt_byte(uint64_t byte_offset, std::byte mask) {
+  const uint64_t offset = byte_offset / kBlockSize * kBlockSize;
+  auto block = std::make_shared<Block>();
+  store_bytes(block->data(), get_block(offset));
+  (*block)[byte_offset - offset] ^= mask;
   store_block(visible_blocks_, offset, block);
   store_block(durable_blocks_, offset, block);
 }

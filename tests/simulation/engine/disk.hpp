@@ -40,6 +40,7 @@ class Disk {
   void erase() { *this = Disk(*world_, size_); }
   // Flips one random bit in the block at `offset`.
   void corrupt_block(uint64_t offset);
+  void corrupt_byte(uint64_t byte_offset, std::byte mask);
   // Returns the offsets of the blocks that have been written and not deallocated.
   [[nodiscard]] std::vector<uint64_t> list_allocated_offsets() const;
   // Returns the contents of the block at `offset`, valid until the next event.

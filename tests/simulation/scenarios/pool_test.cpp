@@ -252,7 +252,9 @@ TEST(Pool, InterruptedWriteThatANewHomeHasShownDoesNotVanishSilently) {
     scenario.accept_loss(scenario.volume);
     scenario.read(1, kBlock - 1);
   };
-  run_scenario("pool.mark_sole_replica", script, make_two_replica_options());
+  for (const char* rule : {"pool.mark_sole_replica", "pool.compare_sole_replica"}) {
+    run_scenario(rule, script, make_two_replica_options());
+  }
 }
 
 }  // namespace

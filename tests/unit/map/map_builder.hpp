@@ -59,7 +59,7 @@ inline std::vector<Transition> list_shard_transitions(const ClusterMap& map, con
                                                   map.get_slice(slice.last_key + 1).epoch));
     }
   }
-  std::map<ShardId, std::vector<CaughtUpReplica>> caught_up;
+  std::map<ShardId, std::vector<ReplicaReport>> caught_up;
   for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
     const BaseSlice& base = *map.base_slices[index];
     for (const PoolReplica& replica : base.pool_replicas) {

@@ -49,7 +49,7 @@ class PoolPlacement : public testing::Test {
 
   // Marks every syncing replica in sync, and returns their number.
   size_t finish_copies() {
-    std::map<ShardId, std::vector<CaughtUpReplica>> replicas;
+    std::map<ShardId, std::vector<ReplicaReport>> replicas;
     size_t count = 0;
     const MapPointer map = store.get_map();
     for (uint32_t index = 0; index < kBaseSliceCount; ++index) {

@@ -58,11 +58,10 @@ class ThreadWorker final : public NbdServer::Worker {
         timer_(reactor.add_timer(state.options.check_interval, [this] { handle_tick(); })) {}
 
   void accept(std::unique_ptr<Connection> connection) override {
-    const Endpoint client = connection->get_remote_endpoint();
-    ClientGroup* group = find_client_group(client);
-    if (group == nullptr) {
-      return record_refusal(fmt::format("no [[nbd_client]] has the address {}", client.host));
-    }
+    const Result<ClientGroup*> admission = admit_client(connection->get_remote_endpoint());
+    if (!admission && admission.error().code == ECONNRESET) return;
+    if (!admission) return record_refusal(admission.error().message);
+    ClientGroup* group = *admission;
     const uint32_t limit =
         group == &own_group_ ? state_.options.max_connections : state_.options.max_host_connections;
     if (group->connections.size() >= limit) group->remove_finished();
@@ -98,10 +97,9 @@ class ThreadWorker final : public NbdServer::Worker {
         .first->second;
   }
 
-  // Returns null if the client has no access.
-  ClientGroup* find_client_group(const Endpoint& client) {
-    // The endpoint is empty if the client has already reset the connection.
-    if (client.port == 0) return client.host.empty() ? nullptr : &own_group_;
+  Result<ClientGroup*> admit_client(const Endpoint& client) {
+    if (client.host.empty()) return make_error(ECONNRESET, "the client reset the connection");
+    if (client.port == 0) return &own_group_;
     const NbdOptions& options = state_.options;
     std::string address = client.host;
     if (constexpr std::string_view kIpv4Prefix = "::ffff:"; address.starts_with(kIpv4Prefix)) {
@@ -112,7 +110,11 @@ class ThreadWorker final : public NbdServer::Worker {
       return &get_group(entry->second);
     }
     const bool is_loopback = address.starts_with("127.") || address == "::1";
-    return is_loopback && options.trusts_loopback ? &own_group_ : nullptr;
+    if (!is_loopback || !options.trusts_loopback) {
+      return make_error(EACCES, "no [[nbd_client]] has the address {}", address);
+    }
+    if (!options.check_loopback_client) return &own_group_;
+    return options.check_loopback_client({address, client.port}).map([&] { return &own_group_; });
   }
 
   void record_refusal(std::string reason) {

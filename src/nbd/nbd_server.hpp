@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -32,6 +33,8 @@ struct NbdOptions {
   // that `credential` does.
   std::map<std::string, std::string> client_hosts;
   bool trusts_loopback = true;
+  // If set, it can still refuse a client that only trusts_loopback admits.
+  std::function<Result<void>(const Endpoint& client)> check_loopback_client;
 
   Duration handshake_timeout = std::chrono::seconds(30);
   // Negotiation continues with the last known map after this time.

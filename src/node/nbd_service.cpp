@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "config/endpoint_text.hpp"
+#include "node/loopback_user.hpp"
 
 namespace symblock {
 
@@ -32,6 +33,9 @@ Result<std::unique_ptr<NbdService>> NbdService::start(const ClientConfig& config
 
 Result<std::unique_ptr<NbdService>> NbdService::start(NbdOptions options, const NbdConfig& nbd,
                                                       MapStore& store) {
+  options.check_loopback_client = [server = nbd.endpoint](const Endpoint& client) {
+    return check_loopback_user(client, server);
+  };
   auto threads = start_thread_group("nbd", nbd.thread_count);
   if (!threads) return tl::unexpected(threads.error());
   std::unique_ptr<NbdService> service(

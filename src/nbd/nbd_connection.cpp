@@ -16,8 +16,8 @@ NbdConnection::NbdConnection(const ThreadContext& context, std::unique_ptr<Conne
     : context_(context),
       socket_(std::move(socket)),
       negotiation_(*socket_),
-      accept_time_(context.reactor.get_time()),
-      progress_time_(accept_time_) {
+      handshake_start_time_(context.reactor.get_time()),
+      progress_time_(handshake_start_time_) {
   socket_->set_handler(*this);
 }
 
@@ -82,14 +82,14 @@ bool NbdConnection::negotiate(ByteSpan& input) {
     MapPointer map;
     std::optional<VolumeView> view;
     Client* client = context_.cluster.get_client();
-    if (fetch_number_ != 0) {
+    if (needs_map_) {
       if (!context_.cluster.is_fetch_finished(fetch_number_)) return false;
       map = context_.store.get_map();
       if (map == nullptr) return false;
       view.emplace(*map, context_.cluster.get_host_name());
       // A blocked host gets no session and no export.
       if (client == nullptr && !view->is_blocked()) return false;
-      fetch_number_ = 0;
+      needs_map_ = false;
     }
     switch (negotiation_.consume_input(input, view ? &*view : nullptr)) {
       case Negotiation::Step::kContinue:
@@ -98,7 +98,13 @@ bool NbdConnection::negotiate(ByteSpan& input) {
         return true;
       case Negotiation::Step::kNeedsMap:
         fetch_number_ = context_.cluster.request_fetch();
+        needs_map_ = true;
         return false;
+      case Negotiation::Step::kNeedsKnownMap:
+        // Over TCP, nbdinfo and qemu-nbd delay their options by 40 to 200 ms per listed export.
+        handshake_start_time_ = context_.reactor.get_time();
+        needs_map_ = true;
+        break;
       case Negotiation::Step::kClose:
         is_closing_ = true;
         return false;
@@ -125,7 +131,7 @@ void NbdConnection::check_timeouts() {
   if (socket_ == nullptr) return;
   const Timestamp now = context_.reactor.get_time();
   if (!transmission_) {
-    if (now - accept_time_ < context_.options.handshake_timeout) return;
+    if (now - handshake_start_time_ < context_.options.handshake_timeout) return;
     record_probe("nbd.handshake_timeout");
     close();
   } else if (!transmission_->is_waiting_for_client()) {

@@ -68,10 +68,11 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   std::optional<Transmission> transmission_;
   ByteBuffer backlog_;  // Input that could not be handled on arrival.
   size_t backlog_position_ = 0;
-  uint64_t fetch_number_ = 0;  // Of the map fetch that the negotiation waits for, or 0.
+  uint64_t fetch_number_ = 0;  // Of the negotiation's newest map fetch.
+  bool needs_map_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;  // Ignores input, and closes once everything is answered.
-  Timestamp accept_time_;
+  Timestamp handshake_start_time_;
   Timestamp progress_time_;  // Of the last input or drained output.
 };
 

@@ -50,7 +50,10 @@ Negotiation::Step Negotiation::consume_input(ByteSpan& input, const VolumeView* 
     return Step::kContinue;
   }
   if (data.size() < header->length) return Step::kNeedsInput;
-  if (needs_map(option_) && view == nullptr) return Step::kNeedsMap;
+  if (needs_map(option_) && view == nullptr) {
+    // The client describes the exports that it has listed, of which there may be thousands.
+    return option_ == kOptionInfo && has_listed_exports_ ? Step::kNeedsKnownMap : Step::kNeedsMap;
+  }
   input = data.subspan(header->length);
   return handle_option(data.first(header->length), view);
 }
@@ -110,6 +113,7 @@ Negotiation::Step Negotiation::handle_export_name(std::string_view name, const V
 }
 
 Negotiation::Step Negotiation::handle_list(const VolumeView& view) {
+  has_listed_exports_ = true;
   for (const Volume* volume : view.list_volumes()) {
     send_reply(kReplyServer, Uint32(volume->name.size()), as_byte_span(volume->name));
   }

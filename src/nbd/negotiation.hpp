@@ -25,18 +25,19 @@ struct Export {
 class Negotiation {
  public:
   enum class Step : uint8_t {
-    kContinue,    // Call again.
-    kNeedsInput,  // Call again with more input.
-    kNeedsMap,    // Call again with a map that was fetched after this call.
-    kTransmit,    // The client has chosen an export.
-    kClose,       // Close the connection once its output is sent.
+    kContinue,       // Call again.
+    kNeedsInput,     // Call again with more input.
+    kNeedsMap,       // Call again with a map that was fetched after this call.
+    kNeedsKnownMap,  // Call again with a map that is at least as new as the previous one.
+    kTransmit,       // The client has chosen an export.
+    kClose,          // Close the connection once its output is sent.
   };
 
   // Sends the greeting.
   explicit Negotiation(Connection& output);
 
   // Handles at most one message, and removes what it has handled from `input`. `view` is null
-  // unless the previous step was kNeedsMap.
+  // unless the previous step needed a map.
   Step consume_input(ByteSpan& input, const VolumeView* view);
 
   [[nodiscard]] const Export& get_export() const { return export_; }
@@ -63,6 +64,7 @@ class Negotiation {
   std::optional<uint32_t> client_flags_;
   uint32_t option_ = 0;          // The one being handled.
   uint32_t discard_length_ = 0;  // What remains of an oversized option.
+  bool has_listed_exports_ = false;
   // The export for which the client selected base:allocation.
   std::optional<std::string> context_export_name_;
   Export export_;

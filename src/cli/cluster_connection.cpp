@@ -1,5 +1,6 @@
 #include "cli/cluster_connection.hpp"
 
+#include <absl/strings/escaping.h>
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
 #include "map/volume_access.hpp"
@@ -77,7 +78,8 @@ const Node& require_node(const ClusterMap& map, const std::string& name, NodeRol
   const Node* node = map.find_node(name);
   if (node == nullptr || node->role != role) {
     throw CommandError("{} '{}' does not exist",
-                       role == NodeRole::kController ? "controller" : "pool node", name);
+                       role == NodeRole::kController ? "controller" : "pool node",
+                       absl::CHexEscape(name));
   }
   return *node;
 }

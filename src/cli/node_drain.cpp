@@ -57,7 +57,11 @@ void check_pool_space(const ClusterStatus& status, const std::vector<std::string
 }  // namespace
 
 void start_drains(ClusterConnection& connection, const std::vector<std::string>& names) {
-  check_pool_space(require_success(fetch_status(connection)), names);
+  const ClusterStatus status = require_success(fetch_status(connection));
+  check_pool_space(status, names);
+  // A dry run, so that the refusal of one node leaves no other draining.
+  MapEditor editor(status.map);
+  for (const std::string& name : names) require_success(drain_node(editor, name));
   for (const std::string& name : names) {
     connection.apply_change({.operation = AdminOperation::kDrainNode, .name = name});
   }

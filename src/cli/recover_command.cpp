@@ -9,7 +9,7 @@ namespace {
 struct RecoverOptions {
   std::vector<std::string> volume_names;
   bool accept_data_loss = false;
-  size_t max_range_count = 64;
+  std::optional<size_t> max_range_count;
 };
 
 // Returns the named volumes or, without names, all volumes.
@@ -28,15 +28,16 @@ Json describe_affected_volumes(const ClusterMap& map, const RecoverOptions& opti
   Json volumes = Json::array();
   const std::vector<const Volume*> selection = select_volumes(map, options);
   if (summarize_health(map).health != Health::kOffline) return volumes;
+  const size_t max_count = options.max_range_count.value_or(options.volume_names.empty() ? 4 : 64);
   for (const Volume* volume : selection) {
     Json::array_t ranges;
-    for (const auto& range : list_affected_ranges(map, *volume, options.max_range_count + 1)) {
+    for (const auto& range : list_affected_ranges(map, *volume, max_count + 1)) {
       ranges.push_back({{"offset", range.offset},
                         {"length", range.length},
                         {"state", range.is_lost ? "lost" : "waiting"}});
     }
     if (ranges.empty()) continue;
-    const bool is_truncated = ranges.size() > options.max_range_count;
+    const bool is_truncated = ranges.size() > max_count;
     if (is_truncated) ranges.pop_back();
     volumes.push_back({{"name", volume->name}, {"ranges", ranges}, {"is_truncated", is_truncated}});
   }
@@ -73,13 +74,15 @@ void recover_volumes(ClusterConnection& connection, const RecoverOptions& option
     throw CommandError("the command needs an administrator's client file, not that of host '{}'",
                        host_name);
   }
-  const Json volumes = describe_affected_volumes(*connection.fetch_map(), options);
+  const MapPointer map = connection.fetch_map();
+  const Json volumes = describe_affected_volumes(*map, options);
   if (options.accept_data_loss) {
     connection.apply_change(
         {.operation = AdminOperation::kAcceptLoss, .names = options.volume_names});
   }
   if (is_json) return print_json({{"volumes", volumes}, {"accepted", options.accept_data_loss}});
-  if (!options.accept_data_loss) return print_affected_volumes(volumes);
+  const bool has_loss = summarize_health(*map).lost_count != 0;
+  if (!options.accept_data_loss || !has_loss) return print_affected_volumes(volumes);
   fmt::print("Accepted the loss in {}. Check the file systems before use.\n",
              format_name_list(options.volume_names));
 }
@@ -96,9 +99,10 @@ void add_recover_command(CLI::App& root, ClientOptions& client) {
   command.add_option("VOLUME", options->volume_names, "The volumes (default: list all)");
   command.add_flag("--accept-data-loss", options->accept_data_loss,
                    "Bring the volumes online without their lost writes");
-  command.add_option("--max-ranges", options->max_range_count, "Ranges to list per volume")
-      ->check(CLI::Range(1, 1 << 20))
-      ->capture_default_str();
+  command
+      .add_option("--max-ranges", options->max_range_count,
+                  "Ranges to list per volume (default: 64 if volumes are named, otherwise 4)")
+      ->check(CLI::Range(1, 1 << 20));
 }
 
 }  // namespace symblock

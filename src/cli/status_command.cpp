@@ -65,8 +65,9 @@ void print_node_table(Json::array_t rows, NodeRole role, std::string_view noun) 
 void print_status(const Json& status) {
   fmt::print("Health: {}\n", status["health"].get<std::string>());
   for (const Json& risk : status["risks"]) fmt::print("  {}\n", risk.get<std::string>());
-  fmt::print("Data:   {} volumes, {} dirty, {} with a single copy\n",
-             status["volume_count"].get<size_t>(), format_size(status["dirty_bytes"]),
+  const auto volume_count = status["volume_count"].get<size_t>();
+  fmt::print("Data:   {} volume{}, {} dirty, {} with a single copy\n", volume_count,
+             volume_count == 1 ? "" : "s", format_size(status["dirty_bytes"]),
              format_size(status["single_copy_bytes"]));
   fmt::print("Map:    version {}, {} slices, {} sessions\n", status["map_version"].get<size_t>(),
              status["slices"]["total"].get<size_t>(), status["session_count"].get<size_t>());

@@ -11,6 +11,8 @@ namespace symblock {
 namespace {
 
 constexpr uint64_t kQueryLength = 256 * uint64_t{kExtentSize};
+// A scan of this size takes about half of kAdminTimeout.
+constexpr uint64_t kMaxScanSize = uint64_t{1} << 40;
 
 class AllocationScanner final : private CompletionHandler {
  public:
@@ -80,6 +82,13 @@ Result<void> scan_volumes(ClusterConnection& connection, SessionId session_id,
 
 Result<void> check_volumes_empty(ClusterConnection& connection,
                                  const std::vector<const Volume*>& volumes) {
+  uint64_t total_size = 0;
+  for (const Volume* volume : volumes) {
+    total_size += volume->size;
+    if (total_size <= kMaxScanSize) continue;
+    return make_error(E2BIG, "volume '{}' may hold data (only {} in total can be checked)",
+                      volume->name, format_size(kMaxScanSize));
+  }
   const AdminRequest request{.operation = AdminOperation::kOpenSessions,
                              .name = connection.get_config().host_name + "/volume-delete",
                              .count = 1};

@@ -1,7 +1,9 @@
 #include "config/toml_file.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <charconv>
 #include <sstream>
@@ -16,9 +18,16 @@ namespace {
 constexpr int64_t kFormatVersion = 1;
 constexpr size_t kMaxFileSize = size_t{4} << 20;
 constexpr size_t kMaxQuotedValueLength = 200;
+constexpr size_t kMinSecretLength = 32;
 
 std::string format_value(const toml::node& node) {
   if (node.is_table()) return "{...}";
+  if (node.is_array_of_tables()) return "[...]";
+  // The key of a credential, under a misspelled name.
+  if (const std::string text = node.value_or("");
+      text.size() >= kMinSecretLength && std::ranges::all_of(text, absl::ascii_isxdigit)) {
+    return "\"...\"";
+  }
   std::ostringstream stream;
   stream << toml::toml_formatter(node, toml::format_flags::none);
   return stream.str().substr(0, kMaxQuotedValueLength);

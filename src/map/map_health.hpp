@@ -40,7 +40,7 @@ struct AffectedRange {
 };
 
 // Returns the first `max_count` byte ranges of `volume` that are lost or offline, in order.
-// Examines at most the first TiB.
+// Examines at most the first TiB, unless all slices are affected alike.
 std::vector<AffectedRange> list_affected_ranges(const ClusterMap& map, const Volume& volume,
                                                 size_t max_count);
 

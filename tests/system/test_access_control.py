@@ -63,9 +63,11 @@ def test_new_cluster_key_revokes_all_keys_and_keeps_the_data(start_cluster):
     cluster = start_cluster(etcd_members=3)
     data = create_filled_volume(cluster, "disk", MIB)
     old_paths = [copy_config(cluster.config_path, "old.toml"), create_host(cluster, "db-1", "disk")]
+    arguments = ["cluster", "rekey", "--cluster-file", cluster.directory / "cluster.toml",
+                 "--revoke-all-keys"]
+    assert "must be stopped first: controller-1" in run_refused(cluster, *arguments)
     cluster.stop()
-    cluster.run_command("cluster", "rekey", "--cluster-file", cluster.directory / "cluster.toml",
-                        "--revoke-all-keys")
+    cluster.run_command(*arguments)
     cluster.start()
     for path in old_paths:
         assert "authentication failed" in run_refused(cluster, "volume", "list", "--config", path)
@@ -292,3 +294,22 @@ def test_etcd_serves_only_certificates_of_its_cluster(start_cluster):
             with (socket.create_connection((member["address"], port), 30) as stream,
                   pytest.raises(ssl.SSLError, match="ALERT")):
                 context.wrap_socket(stream, server_hostname=member["address"]).recv(1)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a client as another user")
+@pytest.mark.parametrize("node_name", ["agent", "controller-1"])
+def test_loopback_nbd_refuses_other_users(cluster, node_name):
+    cluster.create_volume("disk", MIB)
+    command = ["nbdinfo", "--size", cluster.get_volume_uri("disk", node_name)]
+    assert subprocess.check_output(command, text=True) == f"{MIB}\n"
+    assert subprocess.run(command, user=65534, cwd="/", capture_output=True).returncode == 1
+    log_path = cluster.directory / cluster.get_node(node_name).log_path
+    wait_until(lambda: "the client runs as user 65534" in log_path.read_text(), "the refusal")
+
+
+def test_a_misspelled_key_name_does_not_reveal_the_key(cluster):
+    text = cluster.config_path.read_text()
+    path = copy_config(cluster.config_path, "misspelled.toml")
+    path.write_text(text.replace("\nkey =", "\nKey ="))
+    message = run_refused(cluster, "status", "--config", path)
+    assert 'Key = "...": unknown key' in message and tomllib.loads(text)["key"] not in message

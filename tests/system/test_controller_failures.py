@@ -178,7 +178,7 @@ def test_only_the_listed_ranges_fail_after_two_caches_are_lost(start_cluster):
     location = cluster.locate_offset("disk", 0)
     cluster.destroy_nodes(location["home"], *location["mirrors"])
     cluster.start()
-    [loss] = cluster.run_query("recover")["volumes"]
+    [loss] = cluster.run_query("recover", "disk")["volumes"]
     lost_offsets = {offset for lost in loss["ranges"]
                     for offset in range(lost["offset"], lost["offset"] + lost["length"], MIB)}
     assert 0 in lost_offsets and len(lost_offsets) < 32

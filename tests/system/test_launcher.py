@@ -215,3 +215,8 @@ def test_missing_io_uring_is_an_error(define_cluster):
     assert result.returncode == 1 and "io_uring" in result.stderr
     assert find_processes(cluster) == []
     cluster.start()
+
+
+def test_the_default_shard_count_fits_a_small_cache(start_cluster):
+    cluster = start_cluster(controllers=2, shards=None, cache_size="32M")
+    assert cluster.get_node_status("controller-1")["shards"] == 1

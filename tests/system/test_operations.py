@@ -238,3 +238,15 @@ def test_a_slow_controller_is_drained(start_cluster):
     cluster.wait_for_state("controller-2", "drained")
     assert "normal speed: controller-2" in cluster.run_command("status").stdout
     assert_contents(cluster, "disk", data)
+
+
+def test_a_refused_drain_of_several_nodes_drains_none(cluster):
+    result = cluster.run_command("controller", "drain", "controller-1", "controller-2",
+                                 expected_status=1)
+    assert "controller-2 cannot be drained" in result.stderr
+    assert [row["state"] for row in cluster.get_status()["controllers"]] == ["up"] * 3
+
+
+def test_control_characters_in_a_node_name_are_escaped(cluster):
+    result = cluster.run_command("pool", "drain", "x\n\x1by", expected_status=1)
+    assert result.stderr == "symblock: pool node 'x\\n\\x1by' does not exist\n"

@@ -83,7 +83,7 @@ def test_deleting_a_volume_with_data_needs_a_flag(cluster):
         cluster.stop()
         cluster.start()
     result = cluster.run_command("volume", "delete", "huge", expected_status=1)
-    assert "'huge' may hold data (only" in result.stderr
+    assert "'huge' may hold data (only 1 TiB in total" in result.stderr
     assert list_volume_names(cluster) == ["empty", "huge", "sparse"]
     cluster.run_command("volume", "delete", "empty")
     cluster.run_command("volume", "delete", "huge", "sparse", "--accept-data-loss")
@@ -124,3 +124,9 @@ def test_a_paused_controller_does_not_destage_a_deleted_volume(start_cluster):
     wait_until(lambda: get_pool_used_bytes(cluster) - used_bytes < len(data) // 8,
                "the pool to free the deleted volume")
     assert list_volume_names(cluster) == []
+
+
+def test_recover_does_not_claim_a_loss_in_a_healthy_cluster(cluster):
+    cluster.create_volume("disk", MIB)
+    result = cluster.run_command("recover", "disk", "--accept-data-loss")
+    assert result.stdout == "No range is lost or offline.\n"

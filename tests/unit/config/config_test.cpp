@@ -156,7 +156,8 @@ TEST_F(ConfigTest, InvalidConfigIsNotSaved) {
 
 TEST_F(ConfigTest, ClientLoaderRecognizesWrongFiles) {
   ASSERT_TRUE(load_text(kClusterFile));
-  EXPECT_THAT(load_client_config(get_path()).error().message, HasSubstr("this is a cluster file"));
+  EXPECT_THAT(load_client_config(get_path()).error().message,
+              HasSubstr("etcd = [...]: this is a cluster file"));
   EXPECT_EQ(load_client_config(get_path("absent.toml")).error().code, ENOENT);
   EXPECT_EQ(load_client_config(get_path("")).error().code, EISDIR);
   ASSERT_TRUE(replace_file(get_path(), std::string(size_t{5} << 20, '#')));

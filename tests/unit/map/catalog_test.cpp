@@ -120,6 +120,9 @@ TEST_F(CatalogTest, LossIsAcceptedVolumeByVolume) {
   const auto ranges = list_affected_ranges(get_map(), *get_map().find_volume("a"), 10);
   ASSERT_EQ(ranges.size(), 1);
   EXPECT_EQ(ranges[0].length, 4 * kExtentSize);
+  Volume huge = *get_map().find_volume("a");
+  huge.size = uint64_t{1} << 50;
+  EXPECT_EQ(list_affected_ranges(get_map(), huge, 10).at(0).length, huge.size);
   EXPECT_TRUE(list_affected_ranges(get_map(), *get_map().find_volume("through"), 10).empty());
 
   run_request({.operation = kAcceptLoss, .names = {"a"}});

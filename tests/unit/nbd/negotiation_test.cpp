@@ -96,11 +96,11 @@ TEST_F(NegotiationTest, DescribesListedExportsWithoutFetchesOrATimeout) {
   const auto describe_export = [&](const std::string& name) {
     return client.exchange_option(kOptionInfo, encode_string(name) + encode_text(Uint16(0)));
   };
+  EXPECT_EQ(describe_export("second").back().type, kReplyUnknown);
   for (int index = 0; index < 4; ++index) {
     world.run_for(options.handshake_timeout / 2);
     ASSERT_EQ(describe_export("volume").back().type, kReplyAck);
   }
-  EXPECT_EQ(describe_export("second").back().type, kReplyUnknown);
   EXPECT_EQ(client.exchange_go("second").back().type, kReplyAck);
 }
 

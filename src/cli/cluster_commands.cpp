@@ -14,8 +14,7 @@ namespace {
 
 // Also false for a machine that is powered off, after a timeout.
 bool is_listening(const Endpoint& endpoint) {
-  const SocketAddress address =
-      require_success(resolve_endpoint(endpoint, NameLookup::kForbidden)).front();
+  const SocketAddress address = require_success(make_socket_address(endpoint));
   const FileDescriptor probe = require_success(create_socket(address, 0));
   constexpr timeval kConnectTimeout{.tv_sec = 1, .tv_usec = 0};
   setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);

@@ -39,7 +39,9 @@ Result<std::string> read_workload_text(const std::string& source) {
 
 Result<toml::table> parse_workload_text(const std::string& text, const std::string& source) {
   try {
-    return toml::parse(text);
+    toml::table table = toml::parse(text);
+    if (table.empty()) return make_error(EINVAL, "workload {} has no keys", source);
+    return table;
   } catch (const toml::parse_error& error) {
     return make_error(EINVAL, "workload {}, line {}: {}", source, error.source().begin.line,
                       error.description());

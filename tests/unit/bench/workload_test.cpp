@@ -122,6 +122,7 @@ TEST(WorkloadTest, ErrorsNameTheKeyAndTheValue) {
   EXPECT_THAT(get_error("hostz=1"), HasSubstr("hostz = 1: unknown key"));
   EXPECT_THAT(get_error("hosts"), HasSubstr("expected KEY=VALUE"));
   EXPECT_THAT(load_workload("missing", {}).error().message, HasSubstr("neither a file nor"));
+  EXPECT_THAT(load_workload("/dev/null", {}).error().message, HasSubstr("has no keys"));
   EXPECT_THAT(plan_layout({.data_size = 1}, 0).error().message, HasSubstr("1 B of data"));
 }
 

@@ -14,6 +14,7 @@ class ReceiveScheduler {
   void dispatch_completion(CompletionTarget& target, int result, uint32_t flags);
   // Handles the others, whose targets then receive again. Call it once the buffers are released.
   void dispatch_starved();
+  [[nodiscard]] bool has_starved_targets() const { return !starved_targets_.empty(); }
 
  private:
   std::vector<CompletionTarget*> starved_targets_;

@@ -1,17 +1,13 @@
 #include "io/ring.hpp"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <atomic>
-#include <bit>
 #include <cerrno>
 #include <system_error>
 
 namespace symblock {
 namespace {
 
-constexpr uint32_t kMaxBufferCount = 16384;
 constexpr uint32_t kMinCompletionQueueSize = 256;
 constexpr uint64_t kTagMask = 7;
 
@@ -42,18 +38,10 @@ void check_enter_result(int result) {
 
 }  // namespace
 
-Ring::Ring(const UringOptions& options)
-    : buffer_count_(options.receive_buffer_count), buffer_size_(options.receive_buffer_size) {}
-
 Result<std::unique_ptr<Ring>> Ring::create(const UringOptions& options) {
-  if (!std::has_single_bit(options.receive_buffer_count) ||
-      options.receive_buffer_count > kMaxBufferCount || options.receive_buffer_size == 0) {
-    return make_error(EINVAL,
-                      "invalid receive buffers: receive_buffer_count {} must be a power of two up "
-                      "to {}, and receive_buffer_size {} must be positive",
-                      options.receive_buffer_count, kMaxBufferCount, options.receive_buffer_size);
-  }
-  std::unique_ptr<Ring> ring(new Ring(options));
+  auto buffers = ReceiveBuffers::create(options.receive_buffer_count, options.receive_buffer_size);
+  if (!buffers) return tl::unexpected(buffers.error());
+  std::unique_ptr<Ring> ring(new Ring(std::move(*buffers)));
   io_uring_params parameters{};
   // The thread that enables a single-issuer ring becomes its issuer.
   parameters.flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_R_DISABLED |
@@ -61,55 +49,21 @@ Result<std::unique_ptr<Ring>> Ring::create(const UringOptions& options) {
                      IORING_SETUP_TASKRUN_FLAG;
   // The queues count as locked memory. The kernel keeps completions that overflow.
   parameters.cq_entries = std::max(2 * options.receive_buffer_count, kMinCompletionQueueSize);
-  const int result =
-      io_uring_queue_init_params(parameters.cq_entries / 8, &ring->ring_, &parameters);
+  int result = io_uring_queue_init_params(parameters.cq_entries / 8, &ring->ring_, &parameters);
   if (result < 0) return make_setup_error(-result);
   ring->is_initialized_ = true;
-  return ring->set_up_buffers().map([&] { return std::move(ring); });
-}
-
-Result<void> Ring::set_up_buffers() {
-  const size_t entries_size =
-      std::max<size_t>(buffer_count_ * sizeof(io_uring_buf), sysconf(_SC_PAGESIZE));
-  const size_t size = entries_size + size_t{buffer_count_} * buffer_size_;
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) {
-    return make_error(ENOMEM, "cannot allocate {} bytes of receive buffers", size);
-  }
-  mapping_ = {static_cast<std::byte*>(address), size};
-  buffer_entries_ = static_cast<io_uring_buf*>(address);
-  buffers_ = mapping_.data() + entries_size;
-  for (uint32_t buffer_id = 0; buffer_id < buffer_count_; ++buffer_id) provide_buffer(buffer_id);
-
-  io_uring_buf_reg registration{};
-  registration.ring_addr = reinterpret_cast<uint64_t>(address);
-  registration.ring_entries = buffer_count_;
-  const int result = io_uring_register_buf_ring(&ring_, &registration, 0);
+  io_uring_buf_reg registration = ring->buffers_->get_registration();
+  result = io_uring_register_buf_ring(&ring->ring_, &registration, 0);
   if (result < 0) return make_setup_error(-result);
-  return {};
+  return ring;
 }
 
 Ring::~Ring() {
-  if (is_initialized_) {
-    // Closing a ring is asynchronous, so the buffers are withdrawn first. On another thread than
-    // the bound one this fails, but then nothing runs the deferred receives either.
-    io_uring_unregister_buf_ring(&ring_, 0);
-    io_uring_queue_exit(&ring_);
-  }
-  if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
-}
-
-// liburing 2.3's io_uring_buf_ring has the wrong layout in C++, so this fills the entry directly.
-void Ring::provide_buffer(uint32_t buffer_id) {
-  io_uring_buf& entry = buffer_entries_[buffer_tail_ & (buffer_count_ - 1)];
-  entry.addr = reinterpret_cast<uint64_t>(buffers_ + size_t{buffer_id} * buffer_size_);
-  entry.len = buffer_size_;
-  entry.bid = static_cast<uint16_t>(buffer_id);
-  std::atomic_ref(buffer_entries_[0].resv).store(++buffer_tail_, std::memory_order_release);
-}
-
-ByteSpan Ring::get_received_bytes(uint32_t flags, size_t size) const {
-  return {buffers_ + size_t{flags >> IORING_CQE_BUFFER_SHIFT} * buffer_size_, size};
+  if (!is_initialized_) return;
+  // Closing a ring is asynchronous, so the buffers are withdrawn first. On another thread than the
+  // bound one this fails, but then nothing runs the deferred receives either.
+  io_uring_unregister_buf_ring(&ring_, 0);
+  io_uring_queue_exit(&ring_);
 }
 
 io_uring_sqe* Ring::add_operation(CompletionTarget* target, unsigned tag) {
@@ -164,7 +118,7 @@ void Ring::collect_completions(Duration timeout) {
   copy_completions();
   // One system call runs only a few dozen deferred receives. Collecting the whole backlog lets more
   // messages share each send (journal/event-loop.md).
-  while (completions_.size() < buffer_count_ && has_kernel_events()) {
+  while (completions_.size() < buffers_->get_max_count() && has_kernel_events()) {
     const size_t previous_count = completions_.size();
     check_enter_result(io_uring_get_events(&ring_));
     copy_completions();
@@ -197,6 +151,7 @@ void Ring::dispatch_completions() {
   }
   completions_.clear();
   next_index_ = 0;
+  buffers_->finish_batch(receive_scheduler_.has_starved_targets());
   receive_scheduler_.dispatch_starved();
 }
 

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "io/receive_buffers.hpp"
 #include "io/receive_scheduler.hpp"
 #include "io/uring_reactor.hpp"
 
@@ -38,8 +39,12 @@ class Ring {
   void discard_completion(const CompletionTarget& target);
 
   // `flags` are those of a successful receive.
-  [[nodiscard]] ByteSpan get_received_bytes(uint32_t flags, size_t size) const;
-  void release_receive_buffer(uint32_t flags) { provide_buffer(flags >> IORING_CQE_BUFFER_SHIFT); }
+  [[nodiscard]] ByteSpan get_received_bytes(uint32_t flags, size_t size) const {
+    return buffers_->get_bytes(flags >> IORING_CQE_BUFFER_SHIFT, size);
+  }
+  void release_receive_buffer(uint32_t flags) {
+    buffers_->release_buffer(flags >> IORING_CQE_BUFFER_SHIFT);
+  }
 
  private:
   struct Completion {
@@ -48,9 +53,7 @@ class Ring {
     uint32_t flags = 0;
   };
 
-  explicit Ring(const UringOptions& options);
-  Result<void> set_up_buffers();
-  void provide_buffer(uint32_t buffer_id);
+  explicit Ring(std::unique_ptr<ReceiveBuffers> buffers) : buffers_(std::move(buffers)) {}
   void enable_ring();
   void copy_completions();
 
@@ -61,13 +64,7 @@ class Ring {
   std::vector<Completion> completions_;
   size_t next_index_ = 0;
   ReceiveScheduler receive_scheduler_;
-
-  uint32_t buffer_count_;
-  uint32_t buffer_size_;
-  MutableByteSpan mapping_;  // The buffer ring, and then the buffers.
-  io_uring_buf* buffer_entries_ = nullptr;
-  std::byte* buffers_ = nullptr;
-  uint16_t buffer_tail_ = 0;
+  std::unique_ptr<ReceiveBuffers> buffers_;
 };
 
 }  // namespace symblock

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -15,12 +16,18 @@ namespace {
 
 constexpr Duration kMaxWaitTime = std::chrono::hours(1);
 constexpr Duration kPublicationInterval = std::chrono::milliseconds(10);
-// A sched_yield that takes longer than this has run another thread.
+// A shorter sched_yield does not count as contention.
 constexpr Duration kMaxYieldTime = std::chrono::microseconds(50);
 
 thread_local const UringLoop* running_loop = nullptr;
 
 Timestamp read_clock() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
+long count_preemptions() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
+}
 
 }  // namespace
 
@@ -117,10 +124,12 @@ void UringLoop::wait_for_events(Duration timeout) {
 }
 
 Timestamp UringLoop::poll_for_events(Timestamp time, Timestamp deadline) {
+  const long preemption_count = count_preemptions();
   while (time < deadline && !ring_->has_kernel_events() && !posted_tasks_->has_tasks()) {
     sched_yield();
     const Timestamp previous_time = std::exchange(time, read_clock());
-    if (time - previous_time > kMaxYieldTime) {
+    // Time that an interrupt or the hypervisor took would be lost to a sleeping thread as well.
+    if (time - previous_time > kMaxYieldTime && count_preemptions() != preemption_count) {
       polling_policy_.record_contention(time, time - previous_time);
       break;
     }

@@ -13,7 +13,7 @@
 namespace symblock {
 
 // The defaults suit a shard. They take about 70 KiB of rings, which some kernels count as locked
-// memory, and up to 32 MiB for receive buffers.
+// memory, and up to 37 MiB for receive buffers.
 struct UringOptions {
   // A power of two, at most 16384, which also limits a batch.
   uint32_t receive_buffer_count = 1024;

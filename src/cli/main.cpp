@@ -1,9 +1,12 @@
 #include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <cstdio>
+#include <cstdlib>
 #include <exception>
+#include <filesystem>
 
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
@@ -35,6 +38,16 @@ int report_parse_error(const CLI::App& root, const CLI::ParseError& error) {
                       kUsageStatus);
 }
 
+// With 600 hosts most accesses to the heap miss the TLB (journal/host-cost.md). glibc takes the
+// option for huge pages only from the environment, so the process executes itself again.
+void restart_with_huge_pages(char** arguments) {
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
+  if (std::getenv("GLIBC_TUNABLES") != nullptr) return;
+  setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x4000000", 1);
+  // NOLINTEND(concurrency-mt-unsafe)
+  execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), arguments);
+}
+
 int run_command_line(int argument_count, char** arguments) {
   ClientOptions client;
   CLI::App root("Symmetric active-active block storage", "symblock");
@@ -57,6 +70,10 @@ int run_command_line(int argument_count, char** arguments) {
   add_etcd_commands(root);
   add_recover_command(root, client);
   add_bench_command(root, client);
+  for (const char* name : {"run", "bench"}) {
+    root.get_subcommand(name)->preparse_callback(
+        [arguments](size_t) { restart_with_huge_pages(arguments); });
+  }
   try {
     root.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {

@@ -19,6 +19,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.cut_machine_power", kTolerated, 8, &Self::cut_machine_power},
       {"fault.crash_all_controllers", kMultiple, 2, &Self::crash_all_controllers},
       {"fault.crash_slice_holders", kMultiple, 3, &Self::crash_slice_holders},
+      {"fault.crash_pool_replicas", kMultiple, 2, &Self::crash_pool_replicas},
       {"fault.cut_site_power", kMultiple, 1, &Self::cut_site_power},
       {"fault.pause_process", kTolerated, 10, &Self::pause_process},
       {"fault.pause_reactor", kTolerated, 8, &Self::pause_reactor},

@@ -65,6 +65,7 @@ class FaultInjector {
   Undo cut_machine_power();
   Undo crash_all_controllers();
   Undo crash_slice_holders();
+  Undo crash_pool_replicas();
   Undo cut_site_power();
   Undo pause_process();
   Undo pause_reactor();

@@ -55,6 +55,14 @@ FaultInjector::Undo FaultInjector::crash_slice_holders() {
   return [this] { restart_nodes_gradually(); };
 }
 
+FaultInjector::Undo FaultInjector::crash_pool_replicas() {
+  const MapPointer map = cluster_.get_map();
+  for (const PoolReplica& replica : map->get_base_slice(random_.draw_bits()).pool_replicas) {
+    crash_node(cluster_.get_node(replica.shard), random_.draw_chance(0.6));
+  }
+  return [this] { restart_nodes_gradually(); };
+}
+
 FaultInjector::Undo FaultInjector::cut_site_power() {
   for (SimulatedNode& node : cluster_.get_nodes()) node.cut_power();
   return [this] { restart_nodes_gradually(); };

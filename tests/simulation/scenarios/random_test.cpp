@@ -67,6 +67,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "pool.revert_block",
                                        "pool.sole_replica_marked",
                                        "pool.write_below_floor",
+                                       "simulation.pool_loss",
                                        "simulation.written_through_block_checked"};
   run_seeds({.first = {.seed = 1001}, .seed_count = 2000, .job_count = 2},
             [&](uint64_t seed, const SeedResult& result) {

@@ -63,6 +63,7 @@ LogRecord& CachedSlice::append(const RecordView& record) {
 }
 
 void CachedSlice::raise_shared_version(WriteVersion version) {
+  if (cell_->shared_version == 0 && version != 0) release_dropped_slots();
   order_stores();
   cell_->shared_version = std::max(cell_->shared_version, version);
   order_stores();
@@ -142,6 +143,7 @@ void CachedSlice::truncate_log(WriteVersion last_version) {
 }
 
 void CachedSlice::add_committed(const RecordView& record) {
+  release_dropped_slots();
   const RecordHeader& header = record.header;
   for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
     const BlockAddress address{header.volume_id, header.first_block + index};
@@ -156,6 +158,7 @@ void CachedSlice::add_committed(const RecordView& record) {
 }
 
 void CachedSlice::add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum) {
+  release_dropped_slots();
   Slot& slot = allocate_slot(address, 0);
   store_bytes(cache_.arena.get_data(slot).data(), block);
   slot.checksum = checksum;
@@ -207,6 +210,7 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
 }
 
 void CachedSlice::merge_next(CachedSlice& next) {
+  next.release_dropped_slots();
   raise_shared_version(next.get_shared_version());
   cell_->last_key = next.get_last_key();
   cache_.cells.release(next.handle_);
@@ -225,10 +229,9 @@ void CachedSlice::clear() {
   cell_->shared_version = 0;
   order_stores();
   truncate_log(0);
-  for (SlotList* slots : {&dirty_, &clean_, &control_}) {
-    slots->clear_and_dispose([&](Slot* slot) { cache_.arena.release(*slot); });
-  }
-  dirty_count_ = 0;
+  control_.clear_and_dispose([&](Slot* slot) { cache_.arena.release(*slot); });
+  dirty_.splice(dirty_.end(), clean_);
+  cache_.arena.drop_slots(get_first_key(), get_last_key(), dirty_, std::exchange(dirty_count_, 0));
 }
 
 void CachedSlice::discard() {

@@ -49,6 +49,7 @@ class CachedSlice {
   // Appends a record. `fill_block(uint32_t index, MutableByteSpan block)` writes one of its blocks
   // and returns the checksum. Clean blocks may be evicted before it runs.
   LogRecord& append(const RecordHeader& header, auto&& fill_block) {
+    release_dropped_slots();
     LogRecord& record = cache_.records.acquire();
     for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
       Slot& slot = allocate_slot({header.volume_id, header.first_block + index}, header.version);
@@ -94,10 +95,15 @@ class CachedSlice {
   std::unique_ptr<CachedSlice> split_at(RoutingKey key);
   // Takes over the contents of the next range, whose copy must then be destroyed.
   void merge_next(CachedSlice& next);
-  // Frees the contents and leaves an incomplete copy.
+  // Drops the contents and leaves an incomplete copy. The arena releases the blocks later.
   void clear();
-  // Frees the contents and the range. The copy must then be destroyed.
+  // Drops the contents and frees the range. The copy must then be destroyed.
   void discard();
+  // Releases the dropped blocks of this range, which a lookup in the arena would otherwise find.
+  // Everything that adds to the copy calls it, so recovery never takes them for this copy's.
+  void release_dropped_slots() {
+    cache_.arena.release_dropped_range(cell_->first_key, cell_->last_key);
+  }
 
  private:
   friend class CacheRecovery;

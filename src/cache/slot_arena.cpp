@@ -38,6 +38,7 @@ SlotArena::SlotArena(MutableByteSpan region)
 }
 
 Slot& SlotArena::allocate() {
+  if (free_slots_.empty() && !dropped_ranges_.empty()) release_dropped_slots(1);
   if (free_slots_.empty()) evict_slot();
   Slot& slot = *free_slots_.back();
   free_slots_.pop_back();
@@ -103,6 +104,33 @@ void SlotArena::release(Slot& slot) {
   slot.state = SlotState::kFree;
   order_stores();
   free_slots_.push_back(&slot);
+}
+
+void SlotArena::drop_slots(RoutingKey first_key, RoutingKey last_key, SlotList& slots,
+                           size_t dirty_count) {
+  if (slots.empty()) return;
+  dropped_ranges_.push_back({first_key, last_key, std::move(slots)});
+  dropped_dirty_count_ += dirty_count;
+}
+
+void SlotArena::release_dropped_slot(Slot& slot) {
+  if (slot.state == SlotState::kDirty) --dropped_dirty_count_;
+  release(slot);
+}
+
+void SlotArena::release_overlapping_ranges(RoutingKey first_key, RoutingKey last_key) {
+  for (DroppedRange& range : dropped_ranges_) {
+    if (range.first_key > last_key || range.last_key < first_key) continue;
+    while (!range.slots.empty()) release_dropped_slot(range.slots.front());
+  }
+}
+
+void SlotArena::release_dropped_slots(size_t count) {
+  while (count > 0 && !dropped_ranges_.empty()) {
+    SlotList& slots = dropped_ranges_.back().slots;
+    for (; count > 0 && !slots.empty(); --count) release_dropped_slot(slots.front());
+    if (slots.empty()) dropped_ranges_.pop_back();
+  }
 }
 
 }  // namespace symblock

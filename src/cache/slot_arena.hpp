@@ -68,7 +68,7 @@ class SlotArena {
   [[nodiscard]] size_t get_capacity() const { return slots_.size(); }
   // Slots that are neither free nor evictable.
   [[nodiscard]] size_t get_used_count() const {
-    return slots_.size() - free_slots_.size() - clean_count_;
+    return slots_.size() - free_slots_.size() - clean_count_ - dropped_dirty_count_;
   }
 
   // Returns the committed version of a block, or null.
@@ -95,7 +95,22 @@ class SlotArena {
   void mark_clean(Slot& slot);
   void release(Slot& slot);
 
+  // Takes over the slots of a dropped copy in constant time. They count as free at once, but stay
+  // in the index and in the file until they are released. Nothing may use their range until then.
+  void drop_slots(RoutingKey first_key, RoutingKey last_key, SlotList& slots, size_t dirty_count);
+  // Releases the dropped slots of every range that overlaps the given one.
+  void release_dropped_range(RoutingKey first_key, RoutingKey last_key) {
+    if (!dropped_ranges_.empty()) release_overlapping_ranges(first_key, last_key);
+  }
+  // Releases dropped slots, up to 1/2048 of the capacity. Call it periodically.
+  void release_dropped_batch() { release_dropped_slots((slots_.size() / 2048) + 1); }
+
  private:
+  struct DroppedRange {
+    RoutingKey first_key;
+    RoutingKey last_key;
+    SlotList slots;
+  };
   struct AddressOfSlot {
     using type = BlockAddress;  // NOLINT(readability-identifier-naming): named by Boost.
     const BlockAddress& operator()(const Slot& slot) const { return slot.address; }
@@ -113,6 +128,9 @@ class SlotArena {
       boost::intrusive::key_of_value<AddressOfSlot>, boost::intrusive::hash<AddressHash>,
       boost::intrusive::power_2_buckets<true>, boost::intrusive::constant_time_size<false>>;
 
+  void release_overlapping_ranges(RoutingKey first_key, RoutingKey last_key);
+  void release_dropped_slots(size_t count);
+  void release_dropped_slot(Slot& slot);
   void evict_slot();
   void add_to_probation(Slot& slot);
 
@@ -122,6 +140,8 @@ class SlotArena {
   Index index_;
   std::vector<Slot*> free_slots_;
   size_t clean_count_ = 0;
+  std::vector<DroppedRange> dropped_ranges_;
+  size_t dropped_dirty_count_ = 0;
   size_t clock_hand_ = 0;
   // The slots whose blocks became clean without having been used again, oldest first. A slot keeps
   // its position when its block changes, so that a write never has to unlink it.

@@ -94,6 +94,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       }
     });
     tick_homes();
+    context_.cache.arena.release_dropped_batch();
     context_.destage_scheduler.handle_tick();
     context_.has_new_space = true;
     update_gauges();

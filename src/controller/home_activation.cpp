@@ -231,6 +231,7 @@ bool SliceHome::add_loaded_records(ByteSpan records) {
     const auto record = consume_record(records);
     if (!record || !context_.cache.can_allocate(record->header.get_data_block_count())) {
       cache_.clear();
+      cache_.release_dropped_slots();
       return false;
     }
     // The replica that survived a loss may have missed an unlock, which nothing would repeat.

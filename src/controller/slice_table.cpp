@@ -108,6 +108,7 @@ void SliceTable::adopt_slice(const Slice& slice, Bucket& old_copies, Bucket& buc
   copy.role = listed->role;
   if (slice.home) copy.home_shard = slice.home->shard;
   if (copy.role == CopyRole::kHome) {
+    copy.cache->release_dropped_slots();
     copy.home = new SliceHome(context_, *copy.cache, {.activity = activity});
   }
 }

@@ -58,7 +58,10 @@ void run_benchmark(MutableByteSpan region, uint32_t slice_count) {
   print_duration("Split one slice", [&] {
     slices.push_back(slices[1]->split_at(slices[1]->get_last_key() - kBlocksPerExtent + 1));
   });
-  print_duration("Drop one copy", [&] { slices[0]->clear(); });
+  print_duration("Drop one copy and reuse its range", [&] {
+    slices[0]->clear();
+    slices[0]->release_dropped_slots();
+  });
   slices.clear();
   cache.reset();
   print_duration("Recover the cache after a restart", [&] {
@@ -68,6 +71,8 @@ void run_benchmark(MutableByteSpan region, uint32_t slice_count) {
   print_duration("Drop all copies", [&] {
     for (const auto& slice : slices) slice->discard();
   });
+  print_duration("Release one tick's share of their blocks",
+                 [&] { cache->arena.release_dropped_batch(); });
 }
 
 }  // namespace

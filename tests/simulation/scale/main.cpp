@@ -30,18 +30,21 @@ struct ScaleOptions {
 };
 
 ClusterOptions make_cluster_options(const ScaleOptions& options) {
-  return {.controller_count = options.controller_count,
-          .pool_count = options.controller_count,
-          .host_count = options.host_count,
-          .has_shared_machines = true,
-          .domain_count = options.domain_count,
-          .shard_cache_size = size_t{16} << 20,
-          .control = {.cluster_id = kClusterId,
-                      .base_slice_count = options.slice_count,
-                      .credential = kNodeCredential},
-          .controller = {},
-          .pool = {},
-          .client = {}};
+  return {
+      .controller_count = options.controller_count,
+      .pool_count = options.controller_count,
+      .host_count = options.host_count,
+      .has_shared_machines = true,
+      .domain_count = options.domain_count,
+      .shard_cache_size = size_t{16} << 20,
+      .control = {.cluster_id = kClusterId,
+                  .base_slice_count = options.slice_count,
+                  .credential = kNodeCredential,
+                  // Saving is local to a node, and would take a quarter of the simulator's time.
+                  .map_save_interval = 30s},
+      .controller = {},
+      .pool = {},
+      .client = {}};
 }
 
 class ScaleSimulation {

@@ -55,6 +55,74 @@ TEST_F(CachedSliceTest, TruncatedRequestIsNoLongerADuplicate) {
   EXPECT_FALSE(cache->is_duplicate(5, 9));
 }
 
+class DroppedCopyTest : public CachedSliceTest {
+ protected:
+  static constexpr uint64_t kDroppedCount = 50;
+
+  void SetUp() override {
+    CachedSliceTest::SetUp();
+    for (uint64_t block = 0; block < kDroppedCount; ++block) {
+      commit_write(get_slice(), {.version = block + 1, .first_block = block, .block_count = 1});
+    }
+    get_slice().mark_clean_through(10);
+    get_slice().discard();
+    slices.clear();
+  }
+
+  uint64_t count_indexed_blocks() {
+    uint64_t count = 0;
+    for (uint64_t block = 0; block < kDroppedCount; ++block) {
+      if (read_block(*cache, block)) ++count;
+    }
+    return count;
+  }
+};
+
+TEST_F(DroppedCopyTest, BlocksAreFreeAtOnceAndReleasedInBatches) {
+  for (uint64_t count = kDroppedCount; count > 0; --count) {
+    EXPECT_EQ(count_indexed_blocks(), count);
+    EXPECT_EQ(cache->arena.get_used_count(), 1) << "only the cell page is in use";
+    cache->arena.release_dropped_batch();
+  }
+  EXPECT_EQ(count_indexed_blocks(), 0);
+}
+
+TEST_F(DroppedCopyTest, AllocationTakesDroppedSlots) {
+  for (int index = 0; index < 63; ++index) cache->arena.allocate();
+  EXPECT_EQ(count_indexed_blocks(), 0);
+  EXPECT_EQ(cache->arena.get_used_count(), 64);
+}
+
+TEST_F(DroppedCopyTest, NewCopyOfTheRangeHasNoOldBlocks) {
+  slices.push_back(std::make_unique<CachedSlice>(*cache, 0, UINT64_MAX));
+  commit_write(get_slice(), {.version = 100, .first_block = 20, .block_count = 1});
+  EXPECT_EQ(count_indexed_blocks(), 1);
+  EXPECT_EQ(get_slice().get_dirty_count(), 1);
+}
+
+TEST_F(DroppedCopyTest, CrashRecoversNoOldBlocksIntoAnEmptyCompleteCopy) {
+  CachedSlice(*cache, 0, UINT64_MAX).raise_shared_version(100);
+  restart();
+  ASSERT_EQ(slices.size(), 1);
+  EXPECT_EQ(count_indexed_blocks(), 0);
+}
+
+TEST_F(CachedSliceTest, CrashRecoversNoDroppedBlocksIntoAMergedCopy) {
+  commit_write(get_slice(), {.version = 1, .first_block = 0, .block_count = 4});
+  const auto upper = get_slice().split_at(get_routing_key(kVolume, 2));
+  upper->clear();
+  get_slice().merge_next(*upper);
+  restart();
+  EXPECT_EQ(get_slice().get_dirty_count(), 2);
+}
+
+TEST_F(DroppedCopyTest, CrashBeforeTheReleaseRecoversNothing) {
+  restart();
+  EXPECT_TRUE(slices.empty());
+  EXPECT_EQ(count_indexed_blocks(), 0);
+  EXPECT_EQ(cache->arena.get_used_count(), 1);
+}
+
 TEST_F(CachedSliceTest, OnlyCleanBlocksAreEvicted) {
   for (uint64_t block = 0; block < 20; ++block) {
     commit_write(get_slice(), {.version = block + 1, .first_block = block, .block_count = 1});

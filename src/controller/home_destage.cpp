@@ -11,6 +11,8 @@ namespace {
 
 // A syncing copy that takes nothing for this long no longer keeps the slice from being cleaned.
 constexpr uint32_t kMaxCopyStallTickCount = 100;
+// All homes of a shard may start a pass in one iteration, and listing a block takes 150 ns.
+constexpr size_t kMaxCleaningPassBlockCount = 2048;
 
 }  // namespace
 
@@ -141,7 +143,7 @@ void SliceHome::finish_destage_batch(
 void SliceHome::advance_cleaning() {
   if (!should_clean() || is_clean_proposed_ || is_destaging_ || is_pool_backing_off_) return;
   if (cache_.get_dirty_count() != 0 && is_rule_enabled("destage_before_clean")) {
-    if (destage_blocks_.empty()) start_destage_pass(SIZE_MAX);
+    if (destage_blocks_.empty()) start_destage_pass(kMaxCleaningPassBlockCount);
     return;
   }
   if (cache_.get_commit_version() < inherited_version_) return;

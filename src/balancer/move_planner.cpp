@@ -132,10 +132,10 @@ class LoadPlanner {
     for (const Decision& decision : previous_decisions) previous_outliers.insert(decision.shard);
     const std::vector<ShardUsage>& shards = table.get_layout().get_shards();
     for (size_t index = 0; index < shards.size(); ++index) {
-      const bool is_under_way =
+      const bool is_in_progress =
           previous_outliers.contains(shards[index].id) || table.get_shard(index).move_count != 0;
       is_outlier_.push_back(is_eligible(index) &&
-                            find_excess_dimension(index, is_under_way ? kSettledFraction : 1));
+                            find_excess_dimension(index, is_in_progress ? kSettledFraction : 1));
       outlier_count_ += is_outlier_.back() ? 1 : 0;
     }
     for (const ShardUsage& shard : shards) {

@@ -42,10 +42,6 @@ std::vector<Boundary> list_boundaries(std::span<const RangeLoad> ranges) {
   return boundaries;
 }
 
-bool is_steady(const Slice& slice) {
-  return slice.mirror && !slice.syncing && !slice.target && slice.split_keys.empty();
-}
-
 // Returns null unless the estimate is of exactly the slice's range.
 const SliceEstimate* find_exact_estimate(const LoadModel& model, const Slice& slice) {
   const SliceEstimate* estimate = model.find_estimate(slice);

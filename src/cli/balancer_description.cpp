@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "map/move_transitions.hpp"
+
 namespace symblock {
 namespace {
 
@@ -91,9 +93,6 @@ Json describe_balancer(const ClusterStatus& status) {
   const ClusterMap& map = *status.map;
   const NodeMetrics* node = status.find_balancer();
   const BalancerStatus balancer = node == nullptr ? BalancerStatus() : *node->balancer;
-  const auto is_moving = [](const Slice& slice) {
-    return slice.mirror && (slice.syncing || slice.target);
-  };
   const std::string_view active_state = node == nullptr ? "starting" : "running";
   return {
       {"state", map.settings.is_balancer_paused ? "paused" : active_state},

@@ -1,5 +1,7 @@
 #include "cli/slice_description.hpp"
 
+#include "map/move_transitions.hpp"
+
 namespace symblock {
 namespace {
 
@@ -32,7 +34,7 @@ Json describe_slice(const ClusterMap& map, const Slice& slice) {
           {"home_shard", slice.home ? Json(slice.home->shard.index) : Json()},
           {"mirrors", list_copy_nodes(map, slice.mirror)},
           {"mirror_shard", slice.mirror ? Json(slice.mirror->shard.index) : Json()},
-          {"is_moving", slice.mirror && (slice.syncing || slice.target)},
+          {"is_moving", is_moving(slice)},
           {"syncing", list_copy_nodes(map, slice.syncing)},
           {"retained", list_copy_nodes(map, slice.retained)},
           {"may_be_dirty", slice.may_be_dirty},

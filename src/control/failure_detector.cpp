@@ -201,13 +201,13 @@ std::vector<NodeId> FailureDetector::list_suspects() const {
   return suspects;
 }
 
-Verdict FailureDetector::make_verdict(NodeId node, NodeId peer, std::string_view reason) const {
+Eviction FailureDetector::make_eviction(NodeId node, NodeId peer, std::string_view reason) const {
   return {node, map_->find_node(node)->incarnation, peer, reason};
 }
 
-bool FailureDetector::is_domain_failing(NodeId node, std::span<const Verdict> verdicts) const {
-  return std::ranges::any_of(verdicts, [&](const Verdict& verdict) {
-    return map_->find_node(verdict.node)->failure_domain == map_->find_node(node)->failure_domain;
+bool FailureDetector::is_domain_failing(NodeId node, std::span<const Eviction> evictions) const {
+  return std::ranges::any_of(evictions, [&](const Eviction& eviction) {
+    return map_->find_node(eviction.node)->failure_domain == map_->find_node(node)->failure_domain;
   });
 }
 
@@ -221,24 +221,24 @@ size_t FailureDetector::get_ring_distance(NodeId node) const {
                   std::count_if(position, ring_.end(), is_live));
 }
 
-bool FailureDetector::is_eviction_due(std::span<const Verdict> verdicts) const {
+bool FailureDetector::is_eviction_due(std::span<const Eviction> evictions) const {
   Duration silence{};
   bool has_refusal = false;
-  for (const Verdict& verdict : verdicts) {
-    silence = std::max(silence, get_silence(peers_.at(verdict.node)));
-    has_refusal |= peers_.at(verdict.node).is_refused;
+  for (const Eviction& eviction : evictions) {
+    silence = std::max(silence, get_silence(peers_.at(eviction.node)));
+    has_refusal |= peers_.at(eviction.node).is_refused;
   }
   // Every node may know of a failed domain, and the database would have to log all their deltas.
   // So the neighbors of one failed node propose first, and then twice as many nodes in each step.
-  const NodeId first_node = std::ranges::min(verdicts, {}, &Verdict::node).node;
+  const NodeId first_node = std::ranges::min(evictions, {}, &Eviction::node).node;
   const int step = std::bit_width(get_ring_distance(first_node) / get_side_count());
   if (step != 0) return silence >= timeout_ * (5 + step) / 4;
 
   // Waits for the rest of the domain, so that one map version evicts it.
   const auto is_undecided = [&](const auto& entry) {
     const auto& [id, peer] = entry;
-    return !is_responsive(peer) && is_domain_failing(id, verdicts) &&
-           std::ranges::count(verdicts, id, &Verdict::node) == 0 &&
+    return !is_responsive(peer) && is_domain_failing(id, evictions) &&
+           std::ranges::count(evictions, id, &Eviction::node) == 0 &&
            count_observations(id).responsive_count == 0;
   };
   return has_refusal || silence >= timeout_ * 3 / 2 || std::ranges::none_of(peers_, is_undecided);
@@ -251,7 +251,7 @@ int FailureDetector::get_eviction_cost(NodeId node) const {
 }
 
 // Both ends are healthy for other observers, so evicting either one removes the link from use.
-Verdict FailureDetector::choose_link_eviction(NodeId node) const {
+Eviction FailureDetector::choose_link_eviction(NodeId node) const {
   const auto get_rank = [&](NodeId id, uint32_t late_link_count) {
     const int cost = get_eviction_cost(id);
     const uint32_t eviction_count = history_.has_eviction_on_machine(*map_, id) ? 1 : 0;
@@ -263,11 +263,12 @@ Verdict FailureDetector::choose_link_eviction(NodeId node) const {
       std::max(peers_.at(node).reply.late_link_count, count_observations(node).failed_count + 1);
   constexpr std::string_view kReason = "has a broken link to another node";
   return get_rank(self_, history_.count_late_machines(*map_)) > get_rank(node, peer_count)
-             ? make_verdict(self_, node, kReason)
-             : make_verdict(node, self_, kReason);
+             ? make_eviction(self_, node, kReason)
+             : make_eviction(node, self_, kReason);
 }
 
-std::optional<Verdict> FailureDetector::choose_stall_eviction(NodeId node, const Peer& peer) const {
+std::optional<Eviction> FailureDetector::choose_stall_eviction(NodeId node,
+                                                               const Peer& peer) const {
   if (!peer.first_report_time || !is_awaited(node)) return std::nullopt;
   const uint32_t own_count = history_.count_late_machines(*map_);
   const uint32_t peer_count = peer.reply.late_link_count;
@@ -278,16 +279,16 @@ std::optional<Verdict> FailureDetector::choose_stall_eviction(NodeId node, const
       (is_ambiguous ? kAmbiguousStallTimeout : kStallTimeout) * timeout_) {
     return std::nullopt;
   }
-  const Verdict verdict =
+  const Eviction eviction =
       own_count > std::max(peer_count, 1U) && get_eviction_cost(self_) != kLastControllerCost
-          ? make_verdict(self_, node, "gets no answers to its shards' requests")
-          : make_verdict(node, self_, "does not answer the shards' requests");
+          ? make_eviction(self_, node, "gets no answers to its shards' requests")
+          : make_eviction(node, self_, "does not answer the shards' requests");
   // With fewer than two pool nodes left, writes would wait anyway.
-  if (map_->find_node(verdict.node)->role == NodeRole::kPool &&
+  if (map_->find_node(eviction.node)->role == NodeRole::kPool &&
       map_->list_up_nodes(NodeRole::kPool).size() <= 2) {
     return std::nullopt;
   }
-  return verdict;
+  return eviction;
 }
 
 bool FailureDetector::is_in_minority(std::span<const NodeId> suspects) const {
@@ -296,11 +297,11 @@ bool FailureDetector::is_in_minority(std::span<const NodeId> suspects) const {
   return 2 * lost_neighbor_count > neighbors_.size() + 1 || 2 * suspects.size() > ring_.size() + 1;
 }
 
-std::vector<Verdict> FailureDetector::list_verdicts() const {
+std::vector<Eviction> FailureDetector::list_evictions() const {
   const std::vector<NodeId> suspects = list_suspects();
   // If the cluster is split, the larger side gets time to evict the smaller one.
   const bool should_defer = is_in_minority(suspects);
-  std::vector<Verdict> verdicts;
+  std::vector<Eviction> evictions;
   std::vector<NodeId> corroborated_nodes;
   std::optional<NodeId> unreachable_node;
   for (const NodeId id : suspects) {
@@ -316,7 +317,7 @@ std::vector<Verdict> FailureDetector::list_verdicts() const {
     if (peers_.size() == 1 ||
         failed_count > (peer.is_refused ? 0 : observations.responsive_count)) {
       if (has_failed(peer, timeout_)) {
-        verdicts.push_back(make_verdict(id, 0, peer.is_refused ? "has exited" : "is silent"));
+        evictions.push_back(make_eviction(id, 0, peer.is_refused ? "has exited" : "is silent"));
       } else {
         corroborated_nodes.push_back(id);
       }
@@ -325,12 +326,12 @@ std::vector<Verdict> FailureDetector::list_verdicts() const {
     }
   }
   for (const NodeId id : corroborated_nodes) {
-    if (is_domain_failing(id, verdicts)) verdicts.push_back(make_verdict(id, 0, "is silent"));
+    if (is_domain_failing(id, evictions)) evictions.push_back(make_eviction(id, 0, "is silent"));
   }
-  if (!verdicts.empty()) return is_eviction_due(verdicts) ? verdicts : std::vector<Verdict>();
+  if (!evictions.empty()) return is_eviction_due(evictions) ? evictions : std::vector<Eviction>();
   if (unreachable_node) return {choose_link_eviction(*unreachable_node)};
   for (const auto& [id, peer] : peers_) {
-    if (const auto verdict = choose_stall_eviction(id, peer)) return {*verdict};
+    if (const auto eviction = choose_stall_eviction(id, peer)) return {*eviction};
   }
   return {};
 }

@@ -14,7 +14,7 @@
 
 namespace symblock {
 
-struct Verdict {
+struct Eviction {
   NodeId node = 0;
   uint64_t incarnation = 0;
   NodeId unreachable_peer = 0;  // The other end of a broken link.
@@ -45,7 +45,7 @@ class FailureDetector {
   // Returns the nodes that this one has lost, whatever other observers say.
   [[nodiscard]] std::vector<NodeId> list_suspects() const;
   // May include the last controller, which the caller must not evict.
-  [[nodiscard]] std::vector<Verdict> list_verdicts() const;
+  [[nodiscard]] std::vector<Eviction> list_evictions() const;
 
  private:
   struct Peer {
@@ -78,13 +78,13 @@ class FailureDetector {
   [[nodiscard]] bool is_suspect(const Peer& peer) const;
   [[nodiscard]] Observations count_observations(NodeId node) const;
   [[nodiscard]] bool is_in_minority(std::span<const NodeId> suspects) const;
-  [[nodiscard]] bool is_domain_failing(NodeId node, std::span<const Verdict> verdicts) const;
-  [[nodiscard]] Verdict make_verdict(NodeId node, NodeId peer, std::string_view reason) const;
-  [[nodiscard]] bool is_eviction_due(std::span<const Verdict> verdicts) const;
+  [[nodiscard]] bool is_domain_failing(NodeId node, std::span<const Eviction> evictions) const;
+  [[nodiscard]] Eviction make_eviction(NodeId node, NodeId peer, std::string_view reason) const;
+  [[nodiscard]] bool is_eviction_due(std::span<const Eviction> evictions) const;
   [[nodiscard]] size_t get_ring_distance(NodeId node) const;
   [[nodiscard]] int get_eviction_cost(NodeId node) const;
-  [[nodiscard]] Verdict choose_link_eviction(NodeId node) const;
-  [[nodiscard]] std::optional<Verdict> choose_stall_eviction(NodeId node, const Peer& peer) const;
+  [[nodiscard]] Eviction choose_link_eviction(NodeId node) const;
+  [[nodiscard]] std::optional<Eviction> choose_stall_eviction(NodeId node, const Peer& peer) const;
 
   const ControlOptions& options_;
   MapPointer map_;

@@ -39,12 +39,12 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
   }
   if (operation == AdminOperation::kFetchMap) return {};
 
-  Timestamp& paid_time = paid_times_.try_emplace(host.host_id, now).first->second;
-  if (paid_time - now >= static_cast<int>(kMaxBurstCount) * kChangeInterval) {
+  Timestamp& sustained_time = sustained_times_.try_emplace(host.host_id, now).first->second;
+  if (sustained_time - now >= static_cast<int>(kMaxBurstCount) * kChangeInterval) {
     return make_error(EBUSY, "host {:?} opens or closes sessions more than {} times per second",
                       host.name, std::chrono::seconds(1) / kChangeInterval);
   }
-  paid_time = std::max(paid_time, now) + kChangeInterval;
+  sustained_time = std::max(sustained_time, now) + kChangeInterval;
   return {};
 }
 

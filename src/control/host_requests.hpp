@@ -17,7 +17,7 @@ class HostRequestFilter {
 
  private:
   // The time by which a host's past changes would have been made at the sustained rate.
-  std::map<HostId, Timestamp> paid_times_;
+  std::map<HostId, Timestamp> sustained_times_;
 };
 
 }  // namespace symblock

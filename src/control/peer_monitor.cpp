@@ -11,11 +11,11 @@
 namespace symblock {
 namespace {
 
-bool can_evict(const ClusterMap& map, const Verdict& verdict) {
-  const Node* node = map.find_node(verdict.node);
-  if (node == nullptr || !node->is_up || node->incarnation != verdict.incarnation) return false;
-  // The two ends of a broken link accuse each other, and only the first verdict counts.
-  if (verdict.unreachable_peer != 0 && !map.is_node_up(verdict.unreachable_peer)) return false;
+bool can_evict(const ClusterMap& map, const Eviction& eviction) {
+  const Node* node = map.find_node(eviction.node);
+  if (node == nullptr || !node->is_up || node->incarnation != eviction.incarnation) return false;
+  // The two ends of a broken link propose to evict each other, and only the first succeeds.
+  if (eviction.unreachable_peer != 0 && !map.is_node_up(eviction.unreachable_peer)) return false;
   return node->role == NodeRole::kPool || map.list_up_nodes(NodeRole::kController).size() > 1;
 }
 
@@ -103,34 +103,35 @@ void PeerMonitor::handle_close(NodeId node, bool was_established, int error) {
 }
 
 void PeerMonitor::propose_evictions() {
-  const auto is_applicable = [&](const Verdict& verdict) {
-    return can_evict(*context_.get_map(), verdict);
+  const auto is_applicable = [&](const Eviction& eviction) {
+    return can_evict(*context_.get_map(), eviction);
   };
-  if (is_proposing_ || std::ranges::none_of(detector_.list_verdicts(), is_applicable)) return;
+  if (is_proposing_ || std::ranges::none_of(detector_.list_evictions(), is_applicable)) return;
   is_proposing_ = true;
-  const auto log_verdicts = [this](const Result<void>& result) {
+  const auto log_evictions = [this](const Result<void>& result) {
     is_proposing_ = false;
     if (!result) return;
-    for (const Verdict& verdict : proposed_verdicts_) {
-      record_probe(verdict.unreachable_peer == 0 ? "control.eviction" : "control.link_eviction");
-      const Node* node = context_.get_map()->find_node(verdict.node);
-      spdlog::warn("evicted {}, which {}", node == nullptr ? "a node" : node->name, verdict.reason);
+    for (const Eviction& eviction : proposed_evictions_) {
+      record_probe(eviction.unreachable_peer == 0 ? "control.eviction" : "control.link_eviction");
+      const Node* node = context_.get_map()->find_node(eviction.node);
+      spdlog::warn("evicted {}, which {}", node == nullptr ? "a node" : node->name,
+                   eviction.reason);
     }
   };
   context_.proposer.propose([this](MapEditor& editor) { return evict_failed_nodes(editor); },
-                            Urgency::kImmediate, log_verdicts);
+                            Urgency::kImmediate, log_evictions);
 }
 
 // Asks the detector again at each attempt, since a peer may recover while the database is down.
 Result<void> PeerMonitor::evict_failed_nodes(MapEditor& editor) {
-  proposed_verdicts_.clear();
-  for (const Verdict& verdict : detector_.list_verdicts()) {
-    if (context_.get_admitted_id(editor.get_map()) != 0 && can_evict(editor.get_map(), verdict)) {
-      evict_node(editor, verdict.node, verdict.unreachable_peer);
-      proposed_verdicts_.push_back(verdict);
+  proposed_evictions_.clear();
+  for (const Eviction& eviction : detector_.list_evictions()) {
+    if (context_.get_admitted_id(editor.get_map()) != 0 && can_evict(editor.get_map(), eviction)) {
+      evict_node(editor, eviction.node, eviction.unreachable_peer);
+      proposed_evictions_.push_back(eviction);
     }
   }
-  if (proposed_verdicts_.empty()) return make_error(ESTALE, "no node is to be evicted");
+  if (proposed_evictions_.empty()) return make_error(ESTALE, "no node is to be evicted");
   maintainer_.repair_placement(editor);
   return {};
 }

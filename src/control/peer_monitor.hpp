@@ -34,7 +34,7 @@ class PeerMonitor {
   std::map<NodeId, Timestamp> unanswered_times_;
   Timestamp next_heartbeat_time_{};
   bool is_proposing_ = false;
-  std::vector<Verdict> proposed_verdicts_;
+  std::vector<Eviction> proposed_evictions_;
 };
 
 }  // namespace symblock

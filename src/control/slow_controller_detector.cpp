@@ -47,7 +47,7 @@ void SlowControllerDetector::finish_window() {
   if (peers_.size() >= kMinPeerCount && context_.get_admitted_id(map) != 0) {
     for (auto& [id, peer] : peers_) {
       const Node& node = *map.find_node(id);
-      if (node.role == NodeRole::kController) judge_controller(node, peer);
+      if (node.role == NodeRole::kController) update_drain_state(node, peer);
     }
   }
   for (auto& [id, peer] : peers_) {
@@ -65,7 +65,7 @@ Duration SlowControllerDetector::get_reference_lag(NodeId excluded_node) const {
   return lags[lags.size() * 3 / 4];
 }
 
-void SlowControllerDetector::judge_controller(const Node& node, Peer& peer) {
+void SlowControllerDetector::update_drain_state(const Node& node, Peer& peer) {
   const SlowDrainOptions& options = context_.options.slow_drain;
   const Timestamp now = context_.get_running_time();
   if (std::exchange(peer.is_draining, node.is_draining) != node.is_draining) {

@@ -33,7 +33,7 @@ class SlowControllerDetector {
   void finish_window();
   // Returns the 75th percentile of the mean lags of the peers other than `excluded_node`.
   [[nodiscard]] Duration get_reference_lag(NodeId excluded_node) const;
-  void judge_controller(const Node& node, Peer& peer);
+  void update_drain_state(const Node& node, Peer& peer);
 
   ControlContext& context_;
   std::map<NodeId, Peer> peers_;

@@ -44,7 +44,7 @@ struct IntentValue {
   uint32_t is_trim = 0;
 };
 
-enum class IntentFate : uint8_t {
+enum class IntentOutcome : uint8_t {
   kCompletes,
   kLost,       // Its state was destroyed, so its locked blocks may be half written.
   kAbandoned,  // Its loss was accepted or its volume deleted, so its locks are void.
@@ -56,13 +56,14 @@ inline MapVersion get_loss_version(const ClusterMap& map, RoutingKey key, const 
                   volume.policy == WritePolicy::kWriteBack ? map.get_slice(key).loss_version : 0);
 }
 
-inline IntentFate get_intent_fate(const ClusterMap& map, const IntentId& intent) {
+inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent) {
   const Volume* volume = map.find_volume(intent.volume_id);
-  if (volume == nullptr) return IntentFate::kAbandoned;
+  if (volume == nullptr) return IntentOutcome::kAbandoned;
   const MapVersion loss_version =
       get_loss_version(map, get_routing_key(intent.volume_id, intent.anchor_block), *volume);
-  if (loss_version <= intent.map_version) return IntentFate::kCompletes;
-  return loss_version > volume->accepted_loss_version ? IntentFate::kLost : IntentFate::kAbandoned;
+  if (loss_version <= intent.map_version) return IntentOutcome::kCompletes;
+  return loss_version > volume->accepted_loss_version ? IntentOutcome::kLost
+                                                      : IntentOutcome::kAbandoned;
 }
 
 }  // namespace symblock

@@ -71,17 +71,17 @@ void DestageScheduler::run() {
   while (in_flight_block_count_ < kMaxInFlightBlockCount) {
     if (queue_.empty() && !(should_check_pressure_ && start_pressure_pass())) break;
     const HomePointer home = queue_.front();
-    const bool is_background = !home->is_closed() && !home->is_destage_pressing();
+    const bool is_background = !home->is_closed() && !home->is_destage_urgent();
     if (is_background && (has_sent_batch || in_flight_block_count_ >= kMaxBackgroundBlockCount)) {
-      // Only the homes with a pressing need are behind this one, or none.
-      const auto pressing = std::ranges::find_if(queue_, [](const HomePointer& other) {
-        return other->is_closed() || other->is_destage_pressing();
+      // Only a home whose destage is urgent may still send.
+      const auto urgent_home = std::ranges::find_if(queue_, [](const HomePointer& other) {
+        return other->is_closed() || other->is_destage_urgent();
       });
-      if (pressing == queue_.end()) {
+      if (urgent_home == queue_.end()) {
         if (should_check_pressure_ && start_pressure_pass()) continue;
         break;
       }
-      std::iter_swap(queue_.begin(), pressing);
+      std::iter_swap(queue_.begin(), urgent_home);
       continue;
     }
     // Background batches grow when homes wait for their turn.
@@ -103,7 +103,7 @@ bool DestageScheduler::start_pressure_pass() {
   if (!should_check_pressure_) return false;
   candidates_.clear();
   for (SliceHome* home : context_.slices.get_homes()) {
-    if (home->can_start_destage_pass() && home->is_destage_pressing()) {
+    if (home->can_start_destage_pass() && home->is_destage_urgent()) {
       candidates_.emplace_back(home->get_clean_version(), home);
     }
   }

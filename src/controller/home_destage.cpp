@@ -21,7 +21,7 @@ bool SliceHome::should_clean() const {
          (syncing_.link == nullptr || copy_stall_tick_count_ >= kMaxCopyStallTickCount);
 }
 
-bool SliceHome::is_destage_pressing() const {
+bool SliceHome::is_destage_urgent() const {
   const auto needs_destage = [](const Follower& follower) {
     return follower.link != nullptr && follower.link->needs_destage();
   };

@@ -80,7 +80,7 @@ void SliceHome::advance_intents() {
 void SliceHome::release_abandoned_locks() {
   for (size_t index = locks_.size(); index-- > 0;) {
     const LockValue lock = locks_[index];
-    if (get_intent_fate(context_.get_map(), lock.intent) == IntentFate::kAbandoned &&
+    if (get_intent_outcome(context_.get_map(), lock.intent) == IntentOutcome::kAbandoned &&
         has_space(0)) {
       record_probe("controller.lock_abandoned");
       append_unlock(lock);
@@ -99,7 +99,8 @@ void SliceHome::coalesce_locks() {
   std::vector<LockValue> locks = locks_;
   std::ranges::sort(locks, {}, &LockValue::first_block);
   for (LockValue merged : locks) {
-    if (get_intent_fate(context_.get_map(), merged.intent) != IntentFate::kCompletes) continue;
+    if (get_intent_outcome(context_.get_map(), merged.intent) != IntentOutcome::kCompletes)
+      continue;
     // No lock may newly cross an extent or a requested split key.
     const uint64_t max_block_count = count_blocks_in_record(
         slice_, get_routing_key(merged.intent.volume_id, merged.first_block));
@@ -130,7 +131,7 @@ const LockValue* SliceHome::find_foreign_lock(const Request& request) const {
     if (!request.is_part()) return &lock;
     if (lock.intent == request.get_intent_id()) continue;
     // A part cannot fail, and must not keep its other locks until an operator accepts the loss.
-    if (get_intent_fate(context_.get_map(), lock.intent) != IntentFate::kLost ||
+    if (get_intent_outcome(context_.get_map(), lock.intent) != IntentOutcome::kLost ||
         !is_rule_enabled("pass_lost_locks")) {
       return &lock;
     }
@@ -140,7 +141,8 @@ const LockValue* SliceHome::find_foreign_lock(const Request& request) const {
 }
 
 SliceHome::Outcome SliceHome::wait_for_lock(Request& request, const LockValue& lock) {
-  if (!request.is_part() && get_intent_fate(context_.get_map(), lock.intent) == IntentFate::kLost) {
+  if (!request.is_part() &&
+      get_intent_outcome(context_.get_map(), lock.intent) == IntentOutcome::kLost) {
     return finish(request, IoStatus::kDataLost);
   }
   record_probe("controller.request_awaits_lock");
@@ -201,8 +203,8 @@ SliceHome::Outcome SliceHome::try_unlock(Request& request) {
   return Outcome::kHandled;
 }
 
-// A coordinator repeats a part only after it has given up the previous attempt, which must then not
-// run after the unlock.
+// A coordinator repeats a part only after it has abandoned the previous attempt, which must then
+// not run after the unlock.
 void SliceHome::drop_superseded_parts(const Request& request) {
   if (request.part.operation == PartOperation::kReadPayload) return;
   const auto supersede = [&](Request& other) {

@@ -102,7 +102,8 @@ IoStatus SliceHome::check_access(const Request& request) const {
                             context_.get_map().get_slice(anchor_key).epoch <= request.map_version &&
                             context_.router.is_connected(request.reply);
     // A loss in the pool ends an intent without a new epoch.
-    if (get_intent_fate(context_.get_map(), request.get_intent_id()) != IntentFate::kCompletes &&
+    if (get_intent_outcome(context_.get_map(), request.get_intent_id()) !=
+            IntentOutcome::kCompletes &&
         is_rule_enabled("refuse_lost_parts")) {
       return IoStatus::kRetry;
     }

@@ -57,8 +57,8 @@ void Intent::enter_phase(Phase phase) {
 }
 
 bool Intent::advance() {
-  const IntentFate fate = get_intent_fate(home_.context_.get_map(), value_.id);
-  if (fate != IntentFate::kCompletes && phase_ < Phase::kDeleting) {
+  const IntentOutcome outcome = get_intent_outcome(home_.context_.get_map(), value_.id);
+  if (outcome != IntentOutcome::kCompletes && phase_ < Phase::kDeleting) {
     record_probe("controller.intent_dropped");
     if (request_ != nullptr) {
       RequestRouter& router = home_.context_.router;

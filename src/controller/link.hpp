@@ -8,7 +8,7 @@
 
 namespace symblock {
 
-// Timeouts count ticks rather than time, so a shard that was paused blames nobody for it.
+// Timeouts count ticks rather than time, so a pause of this shard expires none of them.
 inline constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 
 class Link {

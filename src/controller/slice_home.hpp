@@ -66,7 +66,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
 
   // home_destage.cpp
   // Whether the cache or a mirror is short of space, or the slice is to be marked clean.
-  [[nodiscard]] bool is_destage_pressing() const;
+  [[nodiscard]] bool is_destage_urgent() const;
   // Whether there are dirty blocks, and none is queued, being sent or waiting for a retry.
   [[nodiscard]] bool can_start_destage_pass() const;
   [[nodiscard]] WriteVersion get_clean_version() const { return cache_.get_clean_version(); }

@@ -59,14 +59,14 @@ class MemberStarter {
       if (joined_members) return make_command("existing", *joined_members);
       const Error& error = joined_members.error();
       if (error.code != ECONNREFUSED && error.code != EAGAIN) return tl::unexpected(error);
-      const bool is_late = std::chrono::steady_clock::now() > deadline;
-      if (has_data() && (error.code == ECONNREFUSED || is_late)) {
+      const bool is_past_deadline = std::chrono::steady_clock::now() > deadline;
+      if (has_data() && (error.code == ECONNREFUSED || is_past_deadline)) {
         spdlog::info("starting from the stored data: {}", error.message);
         return make_command("existing", config_.etcd_members);
       }
       // The other members may be slow rather than down.
-      if (is_late) request_timeout_ = std::min(2 * request_timeout_, kMaxRequestTimeout);
-      if (is_late && !std::exchange(has_logged, true)) {
+      if (is_past_deadline) request_timeout_ = std::min(2 * request_timeout_, kMaxRequestTimeout);
+      if (is_past_deadline && !std::exchange(has_logged, true)) {
         spdlog::warn(
             "{} has no data and waits for the other members: {}. If a majority has lost its data, "
             "erase every member's data_dir, start them with --bootstrap and reseed the map",

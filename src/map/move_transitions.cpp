@@ -39,6 +39,12 @@ Placement get_final_placement(const ClusterMap& map, const Slice& slice) {
   return slice.syncing ? Placement{slice.home->shard, slice.syncing->shard} : get_placement(slice);
 }
 
+bool is_moving(const Slice& slice) { return slice.mirror && (slice.syncing || slice.target); }
+
+bool is_steady(const Slice& slice) {
+  return slice.mirror && !is_moving(slice) && slice.split_keys.empty();
+}
+
 bool has_repair_copies(const ClusterMap& map) {
   return std::ranges::any_of(map.get_slices(),
                              [](const Slice& slice) { return slice.syncing && !slice.mirror; });
@@ -68,7 +74,7 @@ Result<void> check_target(const ClusterMap& map, const Placement& target) {
 
 Result<void> start_move(MapEditor& editor, RoutingKey key, const Placement& target) {
   const Slice& slice = editor.get_map().get_slice(key);
-  if (!slice.mirror || slice.syncing || slice.target) {
+  if (!slice.mirror || is_moving(slice)) {
     return make_error(EBUSY, "slice {:016x} {}", slice.first_key,
                       slice.mirror ? "is already moving" : "has no mirror");
   }

@@ -10,6 +10,10 @@ namespace symblock {
 Placement get_placement(const Slice& slice);
 // As get_placement, but once the slice's move and its syncing copy have ended.
 Placement get_final_placement(const ClusterMap& map, const Slice& slice);
+// Whether the slice has a mirror, and a move has steps left or its copy is in progress.
+bool is_moving(const Slice& slice);
+// Whether the slice has a mirror, and is neither moving nor being split.
+bool is_steady(const Slice& slice);
 // Whether a slice without a mirror is being copied.
 bool has_repair_copies(const ClusterMap& map);
 

@@ -219,11 +219,10 @@ void declare_pool_loss(MapEditor& editor, size_t base_index) {
 void drop_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node) {
   BaseSlice& base = editor.edit_pool_placement(base_index);
   // The other replicas may have the same blocks, which their merge shows.
-  const bool is_verdict_deferred =
+  const bool is_loss_undecided =
       base.sole_replica_digest && base.pool_replicas.size() > 1 &&
       is_complete(*std::ranges::find_if(base.pool_replicas, make_node_predicate(node)));
-  if (is_data_lost_without(base, node) && !is_verdict_deferred)
-    declare_pool_loss(editor, base_index);
+  if (is_data_lost_without(base, node) && !is_loss_undecided) declare_pool_loss(editor, base_index);
   std::erase_if(base.pool_replicas, make_node_predicate(node));
   ++base.destroyed_replica_count;
 }

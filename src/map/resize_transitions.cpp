@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "map/move_transitions.hpp"
 
 namespace symblock {
 
@@ -31,10 +32,6 @@ Result<void> request_split(MapEditor& editor, RoutingKey first_key,
 bool can_merge_with_next(const ClusterMap& map, const Slice& slice) {
   if (slice.last_key == map.get_base_slice(slice.first_key).slices.back().last_key) return false;
   const Slice& next = map.get_slice(slice.last_key + 1);
-  const auto is_steady = [](const Slice& candidate) {
-    return candidate.mirror && !candidate.syncing && !candidate.target &&
-           candidate.split_keys.empty();
-  };
   return is_steady(slice) && is_steady(next) && slice.home->shard == next.home->shard &&
          slice.mirror->shard == next.mirror->shard && slice.loss_version == next.loss_version;
 }

@@ -54,7 +54,7 @@ Request* RequestPool::acquire_request(Account& account, uint32_t size) {
 void RequestPool::release_request(Account& account, Request& request) {
   account.request_bytes -= request.capacity;
   total_bytes_ -= request.capacity;
-  // The longest buffers give way, so that they never displace the frequent short ones.
+  // The longest buffers are freed first, so that they never displace the frequent short ones.
   unused_[std::countr_zero(request.capacity)].push_front(request);
   unused_bytes_ += request.capacity;
   for (size_t index = unused_.size() - 1; unused_bytes_ > max_total_bytes_ / kUnusedDivisor;) {

@@ -98,7 +98,7 @@ class PoolShard::Implementation final : public MessageHandler {
     if (!is_open_) return;
     resume_waiting_work();
     store_.flush();
-    resume_waiting_work();  // Sealing a group makes room in the next.
+    resume_waiting_work();  // Sealing a group frees space in the next.
   }
 
   // Tasks go first, so that a saturating stream of writes cannot starve them.

@@ -131,17 +131,17 @@ uint64_t PoolStore::get_max_append_slot_count() const {
   return std::min(get_headroom_slot_count(), kMaxAppendSlotCount);
 }
 
-bool PoolStore::has_background_room() const {
+bool PoolStore::has_background_space() const {
   const bool has_urgent_writes = last_urgent_time_ > scheduler_.get_time() - kUrgentPeriod;
   return log_.get_open_slot_count() <
          (has_urgent_writes ? kMaxUrgentGroupSlotCount : kMaxGroupSlotCount);
 }
 
-// When garbage collection falls behind, destage waits first, and leaves room for urgent writes.
+// When garbage collection falls behind, destage waits first, and leaves space for urgent writes.
 bool PoolStore::has_space(uint64_t slot_count, bool is_urgent) const {
   const uint64_t urgent_count =
       std::min(get_headroom_slot_count() - get_max_append_slot_count(), kMaxAppendSlotCount);
-  return (is_urgent ? log_.get_open_slot_count() < kMaxAppendSlotCount : has_background_room()) &&
+  return (is_urgent ? log_.get_open_slot_count() < kMaxAppendSlotCount : has_background_space()) &&
          log_.get_free_slot_count() >=
              slot_count + get_reserved_slot_count() + (is_urgent ? 0 : urgent_count);
 }
@@ -237,7 +237,7 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   while (error == 0 && segments_.get_live_count(segment) != 0) {
     const uint64_t slot_count = estimate_slot_count(segments_.get_live_count(segment), 0);
     if (log_.has_pending_erasure() || log_.get_free_slot_count() < slot_count ||
-        !has_background_room() || log_.get_error() != 0) {
+        !has_background_space() || log_.get_error() != 0) {
       co_await scheduler_.wait_for_change();
       continue;
     }

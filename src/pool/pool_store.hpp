@@ -52,7 +52,7 @@ class PoolStore {
   [[nodiscard]] uint64_t get_usable_slot_count() const;
   [[nodiscard]] bool is_usage_above(uint64_t percent, uint64_t added_block_count) const;
 
-  [[nodiscard]] bool has_background_room() const;
+  [[nodiscard]] bool has_background_space() const;
 
   void start_maintenance();
   Task<> run_checkpoint();

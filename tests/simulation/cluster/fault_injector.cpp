@@ -80,7 +80,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RandomWorkload& workload
     schedule_constant_changes(random_.draw_value<Duration>({20ms, 100ms}));
 }
 
-// Background noise causes wrong failure verdicts and unknown outcomes, and changes slices.
+// Background noise causes wrong evictions and unknown outcomes, and changes slices.
 void FaultInjector::set_noise(bool is_enabled) {
   are_slices_changing_ = is_enabled;
   network_.get_options() = noisy_network_;
@@ -155,7 +155,7 @@ void FaultInjector::run_overlapping_faults(int fault_count) {
 
 FaultInjector::Undo FaultInjector::inject_fault(const FaultKind& kind) {
   if (kind.severity == Severity::kExclusive) {
-    // Afterward no delayed message or verdict can make a second copy unreachable, so one copy may
+    // Afterward no delayed message or eviction can make a second copy unreachable, so one copy may
     // be rolled back silently without leaving the promises.
     recover_cluster();
     cluster_.wait_for_quiescence();

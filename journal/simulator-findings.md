@@ -21,6 +21,7 @@ interleavings of the real code would add, and how to fix each finding.
 | 1 in 5,000 | Two slices never got a mirror | Records of a broken copy stream filled the target's cache. Only the next copy cleared them, and that waited for room. | A home whose copy cannot start clears the target. |
 | 1 in 50,000 | An acknowledged write was overwritten after a loss had been accepted | A duplicate from before the loss arrived late, and its completion record was gone. | Writes older than the accepted loss are refused. |
 | 1 in 40,000 | A trim hung | It crossed 48 slices, and its locks took the 80% of a 63-block cache that a home may use. | A full home coalesces a write's locks once their slices have merged. Letting locks use the mirror's share would only have moved the limit. |
+| 1 in 4,000, after a timing change | A trim hung | The locks of three homes, each with room, filled their common mirror. | A closed window also makes a home coalesce its locks. |
 | 1 in 100,000 | Blocks hung after a loss and a restart | The surviving replica had missed their unlocks. | A home ignores locks that are older than the loss. |
 | 2 in 48,000 | Slices stayed offline during one broken link | The newest retained copy could not reach a pool replica, and was evicted again and again. Each readmission restarted the wait for more copies. | Readmissions no longer restart it. |
 | Scripted | A repeated write; zeros in intact blocks | See "Half of a write in an unfinished copy". | |

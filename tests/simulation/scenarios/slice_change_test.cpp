@@ -199,33 +199,57 @@ TEST(SliceChange, LockThatGrowsAfterAMergeIsDeletedFromThePool) {
   run_scenario("expose_replaced_lock", script, options, RuleKind::kLiveness);
 }
 
-TEST(SliceChange, TrimWhoseLocksFillTheCacheCompletesOnceItsSlicesMerge) {
+// Trims 70 slices of one block each from `first_block` on, which are more than a cache has blocks.
+void trim_slices_and_merge_them(Scenario& scenario, uint64_t first_block) {
+  constexpr uint64_t kSliceCount = 70;
+  scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+  std::vector<uint64_t> split_blocks;
+  for (uint64_t block = first_block + 1; block < first_block + kSliceCount; ++block) {
+    if (block % kBlocksPerExtent != 0) split_blocks.push_back(block);
+  }
+  for (const uint64_t block : split_blocks) {
+    const RoutingKey key = scenario.get_key(block);
+    scenario.propose(make_forced_split({key}));
+    scenario.wait_until("the slice is split",
+                        [&] { return scenario.get_slice(block).first_key == key; });
+  }
+  scenario.write(0, first_block + 1);
+  const RequestPointer trim = scenario.submit(0, kTrim, first_block, kSliceCount);
+  scenario.run_for(kFailureTimeout);
+  Scenario::require(!trim->is_complete, "that the locks fill the cache");
+  for (const uint64_t block : split_blocks) {
+    scenario.propose(make_forced_merge(scenario.get_key(block - 1)));
+    scenario.wait_until("the slices are merged", [&] {
+      return scenario.get_slice(block).first_key == scenario.get_slice(block - 1).first_key;
+    });
+  }
+  scenario.wait_for(trim);
+  scenario.finish();
+}
+
+ClusterOptions make_small_cache_options() {
   ClusterOptions options = make_scenario_options();
   options.shard_cache_size = size_t{256} << 10;
+  return options;
+}
+
+TEST(SliceChange, TrimWhoseLocksFillTheCacheCompletesOnceItsSlicesMerge) {
+  const auto script = [](Scenario& scenario) { trim_slices_and_merge_them(scenario, 0); };
+  run_scenario("coalesce_locks", script, make_small_cache_options(), RuleKind::kLiveness);
+}
+
+TEST(SliceChange, TrimWhoseLocksFillTheMirrorOfTwoHomesCompletesOnceItsSlicesMerge) {
   const auto script = [](Scenario& scenario) {
-    // More than the cache has blocks.
-    constexpr uint64_t kSliceCount = 70;
-    scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
-    for (uint64_t block = 1; block < kSliceCount; ++block) {
-      const RoutingKey key = scenario.get_key(block);
-      scenario.propose(make_forced_split({key}));
-      scenario.wait_until("the slice is split",
-                          [&] { return scenario.get_slice(block).first_key == key; });
-    }
-    scenario.write(0, 1);
-    const RequestPointer trim = scenario.submit(0, kTrim, 0, kSliceCount);
-    scenario.run_for(kFailureTimeout);
-    Scenario::require(!trim->is_complete, "that the locks fill the cache");
-    for (uint64_t block = 1; block < kSliceCount; ++block) {
-      scenario.propose(make_forced_merge(scenario.get_key(0)));
-      scenario.wait_until("the slices are merged", [&] {
-        return scenario.get_slice(block).first_key == scenario.get_slice(0).first_key;
-      });
-    }
-    scenario.wait_for(trim);
-    scenario.finish();
+    const ShardId mirror = scenario.get_slice().mirror->shard;
+    const auto has_same_mirror = [&] {
+      return scenario.get_slice(kNextBlock).mirror->shard == mirror;
+    };
+    if (!has_same_mirror())
+      scenario.propose(make_forced_copy(scenario.get_key(kNextBlock), mirror));
+    scenario.wait_until("both slices have the same mirror", has_same_mirror);
+    trim_slices_and_merge_them(scenario, kNextBlock - 35);
   };
-  run_scenario("coalesce_locks", script, options, RuleKind::kLiveness);
+  run_scenario("coalesce_for_mirror", script, make_small_cache_options(), RuleKind::kLiveness);
 }
 
 }  // namespace

@@ -57,10 +57,11 @@ void Router::route(Operation& operation) {
   Link* link = &get_link(operation.home, operation.is_bulk());
   if (link->failure_count != 0) link = choose_forwarder(operation);
   if (link == nullptr) return defer(operation, silence_ticks_);
-  if (link->waiting.empty() && has_credits(*link, operation)) {
+  if (link->waiting.empty() && link->window.is_open() && has_credits(*link, operation)) {
     send_operation(*link, operation);
   } else {
     link->waiting.push_back(operation);
+    send_waiting(*link);
   }
 }
 
@@ -97,12 +98,26 @@ bool Router::has_credits(const Link& link, const Operation& operation) const {
               max_outstanding_bytes_);
 }
 
+void Router::send_waiting(Link& link) {
+  while (!link.waiting.empty()) {
+    Operation& operation = link.waiting.front();
+    if (!has_credits(link, operation)) return;
+    if (!link.window.is_open() && is_rule_enabled("send_window")) {
+      record_probe("client.window_full");
+      return send_ping(link);
+    }
+    link.waiting.pop_front();
+    send_operation(link, operation);
+  }
+}
+
 void Router::send_operation(Link& link, Operation& operation) {
   Attempt& attempt = allocate_attempt();
   attempt.link = &link;
   attempt.operation = &operation;
   attempt.sent_tick = tick_;
   attempt.cost = get_request_cost(operation.type, operation.length);
+  attempt.window_position = link.window.record_request(attempt.cost);
   if (link.outstanding_count++ == 0 && !link.is_ping_outstanding) link.progress_tick = tick_;
   link.outstanding_bytes += attempt.cost;
   operation.sent_map_version = map_->version;
@@ -157,6 +172,8 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (reply->tag == kPing.tag) {
     link.has_replied = true;
     link.is_ping_outstanding = false;
+    link.window.record_ping_reply(reply->ping_count);
+    send_waiting(link);
     if (std::exchange(link.failure_count, 0) != 0) {
       record_probe("client.link_recovered");
       --failed_link_count_;
@@ -176,12 +193,9 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   }
   link.has_replied = true;
   congestion_.record_reply(tick_ - attempt.sent_tick);
+  link.window.record_reply(attempt.window_position, reply->ping_count);
   release_attempt(attempt);
-  while (!link.waiting.empty() && has_credits(link, link.waiting.front())) {
-    Operation& next = link.waiting.front();
-    link.waiting.pop_front();
-    send_operation(link, next);
-  }
+  if (!link.waiting.empty()) send_waiting(link);
   if (operation != nullptr) handler_.handle_reply(*operation, reply->status, payload.data());
   return true;
 }

@@ -13,6 +13,7 @@
 #include "client/congestion_estimate.hpp"
 #include "client/operation.hpp"
 #include "client/request_id_window.hpp"
+#include "client/send_window.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
@@ -56,7 +57,8 @@ class Router final : private MessageHandler {
     bool has_replied = false;  // On the current connection.
     bool is_ping_outstanding = false;
     uint64_t progress_tick = 0;  // Of the last input or connection event, or the end of idleness.
-    OperationList waiting;       // For credits.
+    OperationList waiting;       // For credits or for the window.
+    SendWindow window;
     ShardId shard;
     size_t unsent_size = 0;  // At the last tick.
   };
@@ -67,6 +69,7 @@ class Router final : private MessageHandler {
     Operation* operation = nullptr;  // Null if a later attempt has superseded this one.
     uint64_t tag = 0;                // A sequence number << 32 | the attempt's index.
     uint64_t sent_tick = 0;
+    uint64_t window_position = 0;
     uint32_t cost = 0;
     uint32_t next_free_index = 0;
   };
@@ -79,6 +82,7 @@ class Router final : private MessageHandler {
   Link& get_link(ShardId shard, bool is_bulk);
   Channel& get_channel(Link& link);
   [[nodiscard]] bool has_credits(const Link& link, const Operation& operation) const;
+  void send_waiting(Link& link);
   void send_operation(Link& link, Operation& operation);
   Attempt& allocate_attempt();
   void release_attempt(Attempt& attempt);

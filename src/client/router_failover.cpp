@@ -77,6 +77,7 @@ void Router::disconnect(Link& link) {
     release_attempt(attempt);
   }
   link.waiting.clear_and_dispose([this](Operation* operation) { defer(*operation, 0); });
+  link.window = {};
   link.has_replied = false;
   link.is_ping_outstanding = false;
   link.progress_tick = tick_;
@@ -183,7 +184,6 @@ void Router::handle_tick() {
     stalled_tick_count_ = 0;
     close_map_channel();
     if (tick_ - active_tick_ > kIdleTickCount) return timer_.reset();
-    if (failed_link_count_ == 0) return;
   } else {
     active_tick_ = tick_;
   }
@@ -209,6 +209,7 @@ void Router::check_link(Link& link) {
     if (is_reconnect_due) send_ping(link);
     return;
   }
+  if (link.waiting.empty()) link.window.decay(link.outstanding_bytes);
   if (link.outstanding_count == 0 && !link.is_ping_outstanding) return;
 
   // A ping waits behind a long write on a slow network, so draining output counts as progress.
@@ -247,6 +248,7 @@ void Router::send_ping(Link& link) {
   if (link.is_ping_outstanding) return;
   if (link.outstanding_count == 0) link.progress_tick = tick_;
   link.is_ping_outstanding = true;
+  link.window.record_ping();
   get_channel(link).send(MessageType::kIoRequest, kPing);
 }
 

@@ -9,7 +9,6 @@ namespace symblock {
 namespace {
 
 constexpr uint8_t kMaxHopCount = 2;
-constexpr size_t kMaxForwardedBytes = 2 * size_t{kMaxRequestSize};
 // Replies to 512-byte reads carry whole blocks, so a host within its credits stays below this.
 constexpr size_t kMaxUnsentReplyBytes = 4 * size_t{kMaxOutstandingBytes};
 constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
@@ -79,6 +78,7 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
       measure_microseconds(context_.reactor, 0), is_mutation(header->operation) ? 1U : 0U};
   if (!charge_credits(channel, reply.cost)) return false;
   if (header->operation == IoOperation::kPing) {
+    ++ping_count_;
     send_reply(reply, IoStatus::kOk);
     return true;
   }
@@ -194,7 +194,7 @@ void RequestRouter::forward(Request& request) {
   const auto relay_reply = [this, target = request.reply](IoStatus status, ByteSpan body) {
     if (std::byte* output = send_reply(target, status, body.size())) store_bytes(output, body);
   };
-  std::byte* output = link.get_request_bytes() > kMaxForwardedBytes
+  std::byte* output = link.get_request_bytes() > max_forwarded_bytes_
                           ? nullptr
                           : link.send_request(MessageType::kIoRequest, request.header,
                                               request.payload.size(), relay_reply);
@@ -220,7 +220,7 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   }
   return store_value(
       requester.channel->append_frame(MessageType::kIoReply, sizeof(IoReply) + body_size),
-      IoReply{target.tag, status});
+      IoReply{target.tag, status, ping_count_});
 }
 
 void RequestRouter::finish(Request& request, IoStatus status) {
@@ -248,6 +248,10 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
       volumes_.emplace(id, VolumeEntry{volume.size, volume.accepted_loss_version,
                                        volume.policy == WritePolicy::kWriteThrough});
     }
+  }
+  if (previous == nullptr || previous->nodes != map.nodes) {
+    max_forwarded_bytes_ =
+        kShardBudget / std::max<size_t>(map.list_up_nodes(NodeRole::kController).size(), 1);
   }
   access_.handle_map(map, previous);
   if (previous == nullptr || previous->sessions != map.sessions) {

@@ -77,6 +77,9 @@ class RequestRouter {
   ShardContext& context_;
   ObjectPool<Request> requests_;
   BulkQueue bulk_queue_;
+  uint32_t ping_count_ = 0;
+  // Per home. Hosts that time out on a flooded home must not flood it through the forwarders.
+  size_t max_forwarded_bytes_ = 0;
   tsl::robin_map<ChannelId, Requester, IntegerHash> requesters_;
   // Flat copies of the map's tables.
   tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;

@@ -13,6 +13,8 @@ namespace symblock {
 // costs kBlockSize. One request of any cost is allowed when none is outstanding.
 inline constexpr uint32_t kMaxOutstandingRequests = 1024;
 inline constexpr uint32_t kMaxOutstandingBytes = 4 * kExtentSize;
+// What all hosts together may have in transit to one shard, and likewise all forwarders.
+inline constexpr uint32_t kShardBudget = 2 * kMaxOutstandingBytes;
 // A session's request IDs are less than its watermark plus this.
 inline constexpr uint64_t kMaxRequestIdWindow = 16384;
 
@@ -64,7 +66,7 @@ enum class IoStatus : uint32_t {
 struct IoReply {
   uint64_t tag = 0;
   IoStatus status{};
-  uint32_t reserved = 0;
+  uint32_t ping_count = 0;  // The pings that the shard has received, modulo 2^32.
 };
 
 // Bit i (word i / 64, bit i % 64) stands for the request's i-th block.

@@ -134,6 +134,14 @@ void Network::set_link_speed(const std::string& host, Duration extra_delay,
   machine.bytes_per_second = bytes_per_second;
 }
 
+void Network::set_ingress_speed(const std::string& host, uint64_t bytes_per_second) {
+  get_machine(host).ingress_bytes_per_second = bytes_per_second;
+}
+
+Duration Network::get_ingress_delay(const std::string& host) {
+  return std::max(get_machine(host).ingress_idle_time - world_.get_time(), Duration::zero());
+}
+
 void Network::heal() {
   for (auto& [host, machine] : machines_) machine = Machine{host, machine.is_powered};
   for (const auto& [id, pair] : connections_) {
@@ -271,6 +279,13 @@ void Network::send_output(const SocketPointer& sender) {
   for (const Machine* machine : {sender->machine, receiver->machine}) {
     if (machine->bytes_per_second == 0) continue;
     segment.arrival_time += Duration(bytes.size() * std::nano::den / machine->bytes_per_second);
+  }
+  if (Machine& machine = *receiver->machine;
+      machine.ingress_bytes_per_second != 0 && &machine != sender->machine) {
+    machine.ingress_idle_time =
+        std::max(machine.ingress_idle_time, world_.get_time()) +
+        Duration(bytes.size() * std::nano::den / machine.ingress_bytes_per_second);
+    segment.arrival_time = std::max(segment.arrival_time, machine.ingress_idle_time);
   }
   receiver->input_size += bytes.size();
   if (bytes.size() == sender->output.size()) {

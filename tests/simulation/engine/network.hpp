@@ -56,6 +56,9 @@ class Network {
   void set_isolated(const std::string& host, bool is_isolated);
   // Limits each stream to or from `host`. A `bytes_per_second` of 0 is unlimited.
   void set_link_speed(const std::string& host, Duration extra_delay, uint64_t bytes_per_second);
+  // Makes all streams from other machines to `host` share one FIFO queue of this speed.
+  void set_ingress_speed(const std::string& host, uint64_t bytes_per_second);
+  Duration get_ingress_delay(const std::string& host);
   // Ends all blocks, isolations, holds and speed limits.
   void heal();
   bool is_reachable(const std::string& source_host, const std::string& destination_host);
@@ -84,6 +87,8 @@ class Network {
     bool is_isolated = false;
     Duration extra_delay{0};
     uint64_t bytes_per_second = 0;
+    uint64_t ingress_bytes_per_second = 0;
+    Timestamp ingress_idle_time{};
     std::map<std::string, int> block_counts;  // By destination host.
   };
   struct Listener;

@@ -1,6 +1,7 @@
 // Validation, splitting, checksums, credits and request IDs.
 #include <tuple>
 
+#include "client/send_window.hpp"
 #include "unit/client/client_fixture.hpp"
 
 namespace symblock {
@@ -159,6 +160,20 @@ TEST_F(RequestTest, CreditsLimitRequestsAndBytesButAdmitOneOfAnySize) {
   cluster.answer(cluster.requests[0]);
   world.run_for(100ms);
   EXPECT_EQ(cluster.requests.size(), 4U);
+  cluster.answer_all();
+  EXPECT_EQ(wait_for_completion(requests.back()), 0);
+}
+
+TEST_F(RequestTest, WindowLimitsRequestsInTransitButNotThoseThatTheShardHolds) {
+  constexpr size_t kRequestCount = 200;
+  ASSERT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize)), 0);
+  world.get_network().set_link_speed("host", 10ms, 0);
+  cluster.choose_status = fake::hold_request;
+  for (size_t index = 0; index < kRequestCount; ++index) submit(kWrite, 0, kBlockSize);
+  world.run_for(25ms);
+  EXPECT_EQ(cluster.requests.size(), 1 + SendWindow::kInitialSize / kBlockSize);
+  world.run_for(100ms);
+  EXPECT_EQ(cluster.requests.size(), 1 + kRequestCount);
   cluster.answer_all();
   EXPECT_EQ(wait_for_completion(requests.back()), 0);
 }

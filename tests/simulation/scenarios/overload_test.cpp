@@ -1,0 +1,61 @@
+// More requests than a machine's network can carry.
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+// The backlog takes the log's home 3.3 s to receive, and kShardBudget 0.3 s.
+constexpr uint32_t kHostCount = 320;
+constexpr uint32_t kQueueDepth = 64;
+constexpr uint64_t kIngressBytesPerSecond = 24 << 20;
+constexpr Duration kTimeout = 2s;
+constexpr Duration kSpreadTimeout = 30s;
+
+size_t count_log_homes(const Scenario& scenario) {
+  std::set<ShardId> homes;
+  for (uint64_t block = 0; block < kBlocksPerExtent; ++block) {
+    if (const auto home = scenario.get_slice(block).home) homes.insert(home->shard);
+  }
+  return homes.size();
+}
+
+void flood_log(Scenario& scenario) {
+  scenario.refresh_host_maps();
+  for (const SimulatedNode& node : scenario.get_nodes()) {
+    scenario.get_network().set_ingress_speed(node.get_host(), kIngressBytesPerSecond);
+  }
+  const std::string home_host = scenario.get_home().get_host();
+  uint64_t log_position = 0;
+  for (Duration time{0}; count_log_homes(scenario) == 1; time += 10ms) {
+    Scenario::require(scenario.get_network().get_ingress_delay(home_host) < kTimeout,
+                      "a queue below the failure timeout");
+    Scenario::require(time < kSpreadTimeout, "that a part of the log gets another home");
+    for (size_t index = 0; index < kHostCount; ++index) {
+      if (scenario.get_host(index).get_pending_requests().size() == kQueueDepth) continue;
+      scenario.submit(index, RequestType::kWrite, log_position++ % kBlocksPerExtent);
+    }
+    scenario.run_for(10ms);
+  }
+  scenario.finish();
+}
+
+TEST(Overload, LogThatFloodsItsHomeQueuesInTheHostsAndIsSpread) {
+  const ClusterOptions options{.controller_count = 4,
+                               .host_count = kHostCount,
+                               .shard_cache_size = size_t{64} << 20,
+                               .control = {.cluster_id = kClusterId,
+                                           .base_slice_count = 64,
+                                           .credential = kNodeCredential,
+                                           .failure_timeout = kTimeout},
+                               .controller = {.failure_timeout = kTimeout},
+                               .pool = {.failure_timeout = kTimeout},
+                               .client = {}};
+  EXPECT_EQ(run_script(flood_log, options, 1), "");
+  EXPECT_EQ(run_script(flood_log, options, 1, "send_window"),
+            "script: expected a queue below the failure timeout");
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -129,3 +129,20 @@ changes across pages.
 Killing one of 3 pool nodes whose disks were 65% full gave 1,384 I/O errors in the restart benchmark. The
 two others began to replace its replicas and passed the 78% at which homes refuse writes. Replacing a
 replica that may return now stops at 74%. The replacements still take new writes.
+
+## Small batches in the background
+
+The age limit destaged one slice at a time, up to 256 blocks in a batch. Encoding them for two replicas
+took 400 to 800 µs and sending them as long again, 17 times per second on each shard. That delayed the
+shard's own requests and those that it mirrors. The batch size was switched each second within one run
+of `vireo` at 170,000 ops/s:
+
+| Blocks per batch | p99, µs | Above 1 ms, median second |
+|---|---|---|
+| 256 | 2,606 | 7.1% |
+| 16 | 1,638 | 5.4% |
+| **8** | **1,320** | **3.0%** |
+
+An event loop iteration sends one such batch, and the size grows with the number of slices that wait,
+so a large cache keeps up. The pool nodes pay: their CPU time rose from 1.1 to about 2 µs per request at
+that rate. Destage under pressure keeps its large batches.

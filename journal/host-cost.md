@@ -36,14 +36,14 @@ Host CPU per operation, in µs, from alternating runs:
 | At most 64 requests between polls, so that the output is still cached when it is sent | 8, depth 4,096 | 5.2, 4.7 | 5.3, 5.2 | No |
 | jemalloc | 600 | 13.5, 13.8 | 14.7, 14.0 | No |
 | jemalloc with huge pages | 600 | 13.5, 13.8 | 15.0, 14.9 | No |
-| glibc's heap in huge pages | 600 | 14.6, 14.6, 13.5, 13.9, 13.3 | 12.6, 12.7, 13.3, 12.9, 12.1 | As a setting |
+| glibc's heap in huge pages | 600 | 14.6, 14.6, 13.5, 13.9, 13.3 | 12.6, 12.7, 13.3, 12.9, 12.1 | Yes |
 
 - Prefetching moved the time instead of removing it: the profile then showed the prefetch
   instructions. The likely cause is that these are TLB misses too, which nested paging makes slow.
 - Shorter bursts mean more sends, and the shards' cost rose from 7.9 to 8.7 µs.
 - Huge pages lowered the hosts' cost in all five pairs, by 9% on average, and the shards' by 7%.
-  glibc takes that option only from the environment, so
-  [performance](../docs/performance.md#tuning) documents it. jemalloc can take it from the program,
+  glibc takes that option only from the environment, so `run` and `bench` execute themselves again
+  with it. jemalloc can take it from the program,
   but lost a quarter of the throughput with it, for a reason that was not found.
 - The clients' timers fire together, but an idle client's tick touches one object. They are not in
   the profile.

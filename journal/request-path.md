@@ -66,7 +66,8 @@ Median and p99 in µs at two offered rates of `uniform`, and saturation, with pi
 | One connection per pair of shards, not two | 332, 1,410 | 1,786, 43,516 | 379,000 |
 | Zero-copy send from 16 KiB | | | 407,000 |
 
-An earlier series with `vireo` gave the same order for the first three.
+An earlier series with `vireo` gave the same order for the first three. The verdict on one connection
+per pair was noise: [a better method](shared-connections.md) reversed it.
 
 - **Leases** were the favorite, as they save a round trip for 30% of the requests. But under load a
   confirmation rides on a barrier that is sent anyway, and p99 is set by the writes. The prototype is
@@ -112,9 +113,9 @@ The limit now depends on the load, because a fixed 256 would slow the copy when 
 ## Pinning
 
 Pinning each shard and host thread to its own core lowered p99 at 150,000 ops/s from 1,082-1,377 to
-820-885 µs, and at 300,000 from 25 to 3-8 ms. It did not change saturation. The product does not pin
-yet: a fixed assignment collides when clusters or containers share a machine, and no scheme that
-avoids this has been built.
+820-885 µs, and at 300,000 from 25 to 3-8 ms. It did not change saturation. [Switched within one
+run](shared-connections.md#smaller-changes), the gain was far smaller. The product does not pin: a fixed
+assignment collides when clusters or containers share a machine.
 
 ## Polling
 

@@ -63,7 +63,7 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
   }
   serving_count = std::max(serving_count, 1.0F);
 
-  // Imaginary requests, spread over all keys, even out the slice counts of an idle cluster.
+  // Synthetic requests, spread over all keys, even out the slice counts of an idle cluster.
   const Load idle_load =
       kIdleRequestLoad * std::max(model.get_options().idle_rate * serving_count - total.operations,
                                   kMinIdleFraction * total.operations);

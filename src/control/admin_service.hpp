@@ -17,7 +17,7 @@ class AdminService {
   AdminService(ControlContext& context, MapMaintainer& maintainer, MetricsCollector& collector);
 
   void handle_request(Channel& channel, AdminEnvelope envelope);
-  // Forgets the channel's requests, which their client sends again.
+  // Drops the channel's requests, which their client sends again.
   void handle_close(const Channel& channel);
   void handle_tick();
   // Answers the requests that have completed.

@@ -77,7 +77,7 @@ Channel* ControlContext::find_channel(NodeId id) {
   return position == channel_ids_.end() ? nullptr : messenger.find_channel(position->second);
 }
 
-NodeId ControlContext::forget_channel(const Channel& channel) {
+NodeId ControlContext::remove_channel(const Channel& channel) {
   const auto position = std::ranges::find_if(
       channel_ids_, [&](const auto& entry) { return entry.second == channel.get_id(); });
   if (position == channel_ids_.end()) return 0;

@@ -36,7 +36,7 @@ class ControlContext {
   Channel& get_channel(NodeId id);
   Channel* find_channel(NodeId id);
   // Returns the node that `channel` was the outgoing channel to, or 0.
-  NodeId forget_channel(const Channel& channel);
+  NodeId remove_channel(const Channel& channel);
 
   Reactor& reactor;
   MapStore& store;

@@ -145,7 +145,7 @@ class ControlLoop::Implementation final : private MessageHandler {
 
   void handle_close(Channel& channel, int error) override {
     admin_service_.handle_close(channel);
-    const NodeId node = context_.forget_channel(channel);
+    const NodeId node = context_.remove_channel(channel);
     if (node == 0 || !is_running()) return;
     collector_.handle_close(node);
     monitor_.handle_close(node, channel.is_established(), error);

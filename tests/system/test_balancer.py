@@ -13,14 +13,14 @@ from harness.cluster import find_binary
 from volume_data import LONG_DESTAGE_AGE, assert_contents, create_filled_volume
 
 # No node of an overloaded test machine is evicted by mistake, which would cause write-throughs.
-GENEROUS_FAILURE_TIMEOUT = "20s"
+LONG_FAILURE_TIMEOUT = "20s"
 WINDOW_OPERATION_COUNT = 4000
 MAX_RATIO = 1.25
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(controllers=4, failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+    cluster = start_cluster(controllers=4, failure_timeout=LONG_FAILURE_TIMEOUT)
     cluster.wait_for_health()
     return cluster
 
@@ -134,7 +134,7 @@ def test_top_refreshes_on_a_terminal(cluster):
 
 def test_slice_move_keeps_dirty_data(start_cluster):
     cluster = start_cluster(controllers=4, shards=2, destage_age=LONG_DESTAGE_AGE,
-                            failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+                            failure_timeout=LONG_FAILURE_TIMEOUT)
     cluster.wait_for_health()
     cluster.run_command("balancer", "pause")
     wait_until(lambda: not get_balancer(cluster)["moving_slice_count"], "the end of all moves")

@@ -16,7 +16,7 @@ from volume_data import (LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_v
                          empty_caches, get_pool_used_bytes, overwrite_volume)
 
 # No node of an overloaded test machine is evicted by mistake, which would cost a copy.
-GENEROUS_FAILURE_TIMEOUT = "20s"
+LONG_FAILURE_TIMEOUT = "20s"
 
 
 @contextlib.contextmanager
@@ -77,7 +77,7 @@ def wait_for_homes(cluster, name):
 
 def test_rolling_restart_of_every_node_under_load(start_cluster):
     cluster = start_cluster(controllers=4, etcd_members=3,
-                            failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+                            failure_timeout=LONG_FAILURE_TIMEOUT)
     with run_verified_load(cluster):
         with assert_always_mirrored(cluster):
             for name in cluster.get_node_names("controller"):
@@ -97,7 +97,7 @@ def test_rolling_restart_of_every_node_under_load(start_cluster):
 
 def test_growth_from_4_to_8_controllers_and_back_under_load(start_cluster):
     """The loads' client file lists only the controllers that are removed."""
-    cluster = start_cluster(controllers=4, failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+    cluster = start_cluster(controllers=4, failure_timeout=LONG_FAILURE_TIMEOUT)
     old_names = cluster.get_node_names("controller")
     old_cache_paths = [node.cache_path for node in cluster.get_nodes("controller")]
     with run_verified_load(cluster), assert_always_mirrored(cluster):
@@ -203,7 +203,7 @@ def test_sigterm_without_etcd_exits_and_keeps_the_cache(start_cluster):
 
 
 def test_a_pool_nodes_planned_restart_postpones_the_rebuild(start_cluster):
-    cluster = start_cluster(failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+    cluster = start_cluster(failure_timeout=LONG_FAILURE_TIMEOUT)
     create_filled_volume(cluster, "disk", policy="write-through")
     replica_count = cluster.get_node_status("pool-1")["replica_slices"]
     terminate_nodes(cluster, "pool-1")
@@ -224,7 +224,7 @@ def test_a_pool_nodes_planned_restart_postpones_the_rebuild(start_cluster):
 
 def test_a_slow_controller_is_drained(start_cluster):
     """The controller runs for 10 ms at a time, and is never silent for the failure timeout."""
-    cluster = start_cluster(failure_timeout=GENEROUS_FAILURE_TIMEOUT)
+    cluster = start_cluster(failure_timeout=LONG_FAILURE_TIMEOUT)
     data = create_filled_volume(cluster, "disk")
 
     def is_drained():

@@ -44,10 +44,10 @@ FaultInjector::Undo FaultInjector::split_network() {
   for (const SimulatedNode& node : cluster_.get_nodes()) hosts.insert(node.get_host());
   for (const SimulatedHost& host : cluster_.get_hosts()) hosts.insert(host.get_name());
   // Machines on neither side reach both.
-  const double bystander_probability = random_.draw_value({0.0, 0.3});
+  const double unaffected_probability = random_.draw_value({0.0, 0.3});
   std::array<std::vector<std::string>, 2> sides;
   for (const std::string& host : hosts) {
-    if (!random_.draw_chance(bystander_probability)) random_.draw_element(sides).push_back(host);
+    if (!random_.draw_chance(unaffected_probability)) random_.draw_element(sides).push_back(host);
   }
   return block_links(sides[0], sides[1]);
 }

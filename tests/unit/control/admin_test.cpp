@@ -89,7 +89,7 @@ TEST_F(AdminTest, CloseWaitsForUnfinishedWrites) {
   EXPECT_TRUE(*result);
 }
 
-TEST_F(AdminTest, CloseWaitsForHomelessSlices) {
+TEST_F(AdminTest, CloseWaitsForSlicesWithoutAHome) {
   start_cluster();
   const SessionId session = open_session();
   kill_node("c3");

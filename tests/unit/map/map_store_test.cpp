@@ -26,16 +26,16 @@ TEST(MapStoreTest, DeltasAndSnapshotGiveTheSameMap) {
   add_volume(builder, "data");
   builder.commit([](MapEditor& editor) { editor.split_slice(100); });
 
-  MapStore newcomer;
-  ASSERT_TRUE(newcomer.apply_update(builder.store.encode_update(0)));
+  MapStore new_store;
+  ASSERT_TRUE(new_store.apply_update(builder.store.encode_update(0)));
   ASSERT_TRUE(follower.apply_update(builder.store.encode_update(1)));
   EXPECT_EQ(follower.encode_update(0), builder.store.encode_update(0));
-  EXPECT_EQ(newcomer.get_map()->get_head(), builder.get_map().get_head());
-  EXPECT_EQ(newcomer.get_map()->get_slice(100), builder.get_map().get_slice(100));
+  EXPECT_EQ(new_store.get_map()->get_head(), builder.get_map().get_head());
+  EXPECT_EQ(new_store.get_map()->get_slice(100), builder.get_map().get_slice(100));
   EXPECT_EQ(follower.get_map()->get_base_home(100), ShardId());
   EXPECT_EQ(follower.get_map()->get_base_home(UINT64_MAX),
             builder.get_map().get_slice(UINT64_MAX).home->shard);
-  EXPECT_NE(newcomer.get_map()->find_volume("data"), nullptr);
+  EXPECT_NE(new_store.get_map()->find_volume("data"), nullptr);
 }
 
 TEST(MapStoreTest, VersionsShareUnchangedParts) {

@@ -88,7 +88,7 @@ TEST_F(HandshakeTest, RefusesAForkedHistoryAtAnEqualOrOlderVersion) {
   }
 }
 
-TEST_F(HandshakeTest, RestartedNodeTalksOnlyOnceAdmitted) {
+TEST_F(HandshakeTest, RestartedNodeConnectsOnlyOnceAdmitted) {
   Peer& stale_host = add_host();
   start_node(2);
   Identity identity = get_identity(1);

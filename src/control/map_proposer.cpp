@@ -44,7 +44,8 @@ void MapProposer::run_due_requests() {
     return;
   }
   const auto is_due = [&](const Proposal& proposal) {
-    return proposal.urgency == Urgency::kImmediate || now >= next_batch_time_;
+    return proposal.urgency == Urgency::kImmediate ||
+           now >= std::max(next_batch_time_, deferral_end_time_);
   };
   if (std::ranges::any_of(proposals_, is_due)) {
     append_batch();

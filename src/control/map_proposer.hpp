@@ -29,6 +29,8 @@ class MapProposer {
   // Retries until `transition` is committed or returns an error, and then runs `callback`, if set.
   // After an unknown outcome the transition may run on a map that already includes it.
   void propose(Transition transition, Urgency urgency, Callback callback = {});
+  // Holds the batched proposals for `duration`, so that they do not conflict with another node's.
+  void defer_batches(Duration duration) { deferral_end_time_ = reactor_.get_time() + duration; }
   // Starts the database requests that are due. Call it after each batch of events.
   void run_due_requests();
 
@@ -83,6 +85,7 @@ class MapProposer {
   uint64_t completed_ticket_ = 0;
   MapVersion committed_version_ = 0;
   Timestamp next_batch_time_{};
+  Timestamp deferral_end_time_{};
   Timestamp next_retry_time_{};
   Timestamp next_poll_time_{};
   Timestamp next_snapshot_time_{};

@@ -11,6 +11,9 @@
 namespace symblock {
 namespace {
 
+constexpr size_t kMinLargeEvictionNodeCount = 5;
+constexpr int kMaxDeferralPeriod = 3;  // In failure timeouts.
+
 bool can_evict(const ClusterMap& map, const Eviction& eviction) {
   const Node* node = map.find_node(eviction.node);
   if (node == nullptr || !node->is_up || node->incarnation != eviction.incarnation) return false;
@@ -26,11 +29,12 @@ PeerMonitor::PeerMonitor(ControlContext& context, MapMaintainer& maintainer)
 
 void PeerMonitor::handle_tick() {
   detector_.set_time(context_.get_running_time());
+  const Heartbeat heartbeat{detector_.list_suspects()};
+  defer_batches_to_eviction(heartbeat.suspects.size());
   if (context_.get_running_time() >= next_heartbeat_time_) {
     next_heartbeat_time_ = context_.get_running_time() + context_.options.heartbeat_interval;
     send_heartbeats();
-  } else if (const Heartbeat heartbeat{detector_.list_suspects()};
-             !heartbeat.suspects.empty() && !is_proposing_) {
+  } else if (!heartbeat.suspects.empty() && !is_proposing_) {
     // Keep asking the observers until one of them has seen the failure too.
     for (const NodeId node : detector_.get_neighbors()) {
       if (!unanswered_times_.contains(node) && context_.find_channel(node) != nullptr) {
@@ -72,6 +76,7 @@ void PeerMonitor::send_heartbeat(NodeId node, const Heartbeat& heartbeat) {
 
 void PeerMonitor::handle_heartbeat(Channel& channel, const Heartbeat& heartbeat) {
   if (heartbeat.is_awaited) detector_.record_late_link(channel.get_peer().shard.node);
+  defer_batches_to_eviction(heartbeat.suspects.size());
   HeartbeatReply reply = detector_.observe_suspects(heartbeat.suspects);
   const auto stall = duration_cast<std::chrono::microseconds>(context_.get_shard_stall());
   reply.stall_microseconds = static_cast<uint32_t>(std::min<int64_t>(stall.count(), UINT32_MAX));
@@ -99,6 +104,17 @@ void PeerMonitor::handle_close(NodeId node, bool was_established, int error) {
   } else if (error == ECONNRESET || error == 0) {
     // An exiting process may close its listener after its connections.
     next_heartbeat_time_ = {};
+  }
+}
+
+// A large eviction is slow to compute and to store, and would lose every race against small deltas.
+void PeerMonitor::defer_batches_to_eviction(size_t suspect_count) {
+  if (suspect_count < kMinLargeEvictionNodeCount) return;
+  const Timestamp now = context_.get_running_time();
+  const Duration timeout = context_.options.failure_timeout;
+  if (now - std::exchange(last_deferral_time_, now) > timeout) first_deferral_time_ = now;
+  if (now - first_deferral_time_ < kMaxDeferralPeriod * timeout) {
+    context_.proposer.defer_batches(context_.options.heartbeat_interval * 3 / 2);
   }
 }
 

@@ -24,6 +24,7 @@ class PeerMonitor {
  private:
   void send_heartbeats();
   void send_heartbeat(NodeId node, const Heartbeat& heartbeat);
+  void defer_batches_to_eviction(size_t suspect_count);
   void propose_evictions();
   Result<void> evict_failed_nodes(MapEditor& editor);
 
@@ -33,6 +34,9 @@ class PeerMonitor {
   // When the oldest heartbeat that a node's channel has not answered was sent.
   std::map<NodeId, Timestamp> unanswered_times_;
   Timestamp next_heartbeat_time_{};
+  // The current or last period in which many nodes were suspects.
+  Timestamp first_deferral_time_{};
+  Timestamp last_deferral_time_{};
   bool is_proposing_ = false;
   std::vector<Eviction> proposed_evictions_;
 };

@@ -14,10 +14,13 @@ class MemoryDatabase::Client final : public MapDatabase {
       : database_(database), reactor_(reactor.shared_from_this()) {}
 
   void append(MapHead expected, MapHead next, ByteVector delta, AppendCallback callback) override {
-    send_request(std::move(callback), AppendOutcome::kUnknown,
-                 [=, delta = std::move(delta)](MemoryDatabase& database) {
-                   return database.append(expected, next, delta);
-                 });
+    const Duration upload_time = database_.options_.delay_per_appended_byte * std::ssize(delta);
+    send_request(
+        std::move(callback), AppendOutcome::kUnknown,
+        [=, delta = std::move(delta)](MemoryDatabase& database) {
+          return database.append(expected, next, delta);
+        },
+        upload_time);
   }
 
   void read(MapVersion known_version, ReadCallback callback) override {
@@ -50,7 +53,7 @@ class MemoryDatabase::Client final : public MapDatabase {
 
   template <typename Outcome, typename Operation>
   void send_request(std::function<void(Outcome)> callback, const Outcome& timeout_outcome,
-                    Operation operation) {
+                    Operation operation, Duration upload_time = {}) {
     World& world = database_.world_;
     Random& random = world.get_random();
     const DatabaseOptions& options = database_.options_;
@@ -72,12 +75,13 @@ class MemoryDatabase::Client final : public MapDatabase {
     if (!is_delivered || (is_late && random.draw_chance(0.3))) return;
 
     const Duration reply_delay = random.draw_duration(options.min_delay, options.max_delay);
-    world.schedule(random.draw_duration(options.min_delay,
-                                        is_late ? options.max_late_delay : options.max_delay),
-                   [=, &database = database_, operation = std::move(operation)] {
-                     const Outcome outcome = operation(database);
-                     if (is_answered) reply(reply_delay, outcome);
-                   });
+    world.schedule(
+        upload_time + random.draw_duration(options.min_delay,
+                                           is_late ? options.max_late_delay : options.max_delay),
+        [=, &database = database_, operation = std::move(operation)] {
+          const Outcome outcome = operation(database);
+          if (is_answered) reply(reply_delay, outcome);
+        });
   }
 
   MemoryDatabase& database_;

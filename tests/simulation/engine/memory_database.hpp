@@ -14,6 +14,7 @@ namespace symblock::simulation {
 struct DatabaseOptions {
   Duration min_delay = std::chrono::microseconds(100);  // Each way.
   Duration max_delay = std::chrono::milliseconds(2);
+  Duration delay_per_appended_byte{0};
   Duration request_timeout = std::chrono::milliseconds(300);
   // A request that times out is lost, executed at once, or executed up to max_late_delay later.
   double timeout_probability = 0;

@@ -148,6 +148,19 @@ TEST_F(FailureDetectionTest, OneVersionEvictsADomainThatNoNodeNeighborsInFull) {
   EXPECT_LE(world.get_time() - start_time, 650ms);
 }
 
+TEST_F(FailureDetectionTest, SmallChangesDoNotStarveTheEvictionOfADomain) {
+  const std::vector<std::string> names = start_cluster_with_rack();
+  database.get_options().delay_per_appended_byte = 40us;
+  for (const std::string& name : names) nodes[name]->process.cut_power();
+  const Timestamp start_time = world.get_time();
+  while (evicted_names.empty() && world.get_time() - start_time < 1s) {
+    world.get_random().draw_element(nodes).second->loop.propose(
+        [](MapEditor&) { return Result<void>(); });
+    world.run_for(10ms);
+  }
+  EXPECT_THAT(evicted_names, UnorderedElementsAreArray(names));
+}
+
 TEST_F(FailureDetectionTest, FailureInALargeDomainEvictsOnlyTheFailedNode) {
   start_cluster_with_rack();
   nodes["c5"]->process.cut_power();

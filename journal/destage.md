@@ -145,4 +145,5 @@ of `vireo` at 170,000 ops/s:
 
 An event loop iteration sends one such batch, and the size grows with the number of slices that wait,
 so a large cache keeps up. The pool nodes pay: their CPU time rose from 1.1 to about 2 µs per request at
-that rate. Destage under pressure keeps its large batches.
+that rate. The steady trickle also kept them polling, which took 3 cores, so pool shards now sleep
+instead. Destage under pressure keeps its large batches.

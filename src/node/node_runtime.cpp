@@ -38,7 +38,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& co
   SYMBLOCK_CHECK(config.credential.key != Secret{});
   std::unique_ptr<NodeRuntime> runtime(new NodeRuntime(config, node, role));
   // The threads come first, so that a start without io_uring creates no file.
-  return runtime->start_threads()
+  return runtime->start_threads(role)
       .and_then([&] { return lock_data_directory(node.data_directory); })
       .and_then([&](FileDescriptor lock) {
         runtime->directory_lock_ = std::move(lock);
@@ -50,11 +50,14 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& co
       });
 }
 
-Result<void> NodeRuntime::start_threads() {
+Result<void> NodeRuntime::start_threads(NodeRole role) {
   return ReactorThread::start("control", kControlReactorOptions)
-      .and_then([this](std::unique_ptr<ReactorThread> thread) {
+      .and_then([&](std::unique_ptr<ReactorThread> thread) {
         control_thread_ = std::move(thread);
-        return start_thread_group("shard", node_.shard_count);
+        // Background destage alone would keep a pool shard polling (journal/destage.md).
+        return start_thread_group(
+            "shard", node_.shard_count,
+            role == NodeRole::kPool ? UringOptions{.max_poll_time = {}} : UringOptions{});
       })
       .map([this](ThreadGroup threads) { shard_threads_ = std::move(threads); });
 }

@@ -46,7 +46,7 @@ class NodeRuntime {
 
  private:
   NodeRuntime(const ClusterConfig& config, const NodeConfig& node, NodeRole role);
-  Result<void> start_threads();
+  Result<void> start_threads(NodeRole role);
   void create_control_loop();
   MetricSources make_metric_sources();
 

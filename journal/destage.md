@@ -141,9 +141,19 @@ of `vireo` at 170,000 ops/s:
 |---|---|---|
 | 256 | 2,606 | 7.1% |
 | 16 | 1,638 | 5.4% |
-| **8** | **1,320** | **3.0%** |
+| 8 | 1,320 | 3.0% |
 
 An event loop iteration sends one such batch, and the size grows with the number of slices that wait,
-so a large cache keeps up. The pool nodes pay: their CPU time rose from 1.1 to about 2 µs per request at
-that rate. The steady trickle also kept them polling, which took 3 cores, so pool shards now sleep
-instead. Destage under pressure keeps its large batches.
+so a large cache keeps up. Destage under pressure keeps its large batches.
+
+The pool nodes paid for it at first, in a way that their shards' busy time did not show. Whole
+processes' CPU time per request, with deep queues, in single runs:
+
+| | Server CPU, µs | Outside the controllers' shards |
+|---|---|---|
+| Batches of 8 | 13.1, 13.7 | 3.8, 4.3 |
+| Pool shards sleep, since the steady trickle kept them polling | 10.8 | 1.9 |
+| A batch has at least 3 blocks per request of an average iteration, which saves syncs | 10.3 | 0.8 |
+
+Three clusters that took 170,000 ops/s in alternate seconds showed no cost of the sleeping (6.6% and
+6.5% above 1 ms) and none of 24 blocks instead of 8 (6.2%). The minimum is 16.

@@ -12,7 +12,9 @@ namespace {
 constexpr size_t kMaxInFlightBlockCount = 2048;
 // Without pressure, small limits keep destage from delaying host requests (journal/destage.md).
 constexpr size_t kMaxBackgroundBlockCount = 256;
-constexpr size_t kBackgroundBatchSize = 8;
+constexpr size_t kMinBatchSize = 16;
+// Longer iterations of the event loop hide larger batches, which save the pool syncs.
+constexpr size_t kBatchBlocksPerRequest = 3;
 constexpr double kPressureHysteresis = 0.02;
 // A pass under pressure takes 1/16 of the dirty blocks of 1/8 of the homes.
 constexpr size_t kHomeDivisor = 8;
@@ -21,7 +23,9 @@ constexpr size_t kBlockDivisor = 16;
 }  // namespace
 
 DestageScheduler::DestageScheduler(ShardContext& context)
-    : context_(context), age_cursor_time_(context.reactor.get_time()) {}
+    : context_(context),
+      background_batch_size_(kMinBatchSize),
+      age_cursor_time_(context.reactor.get_time()) {}
 
 DestageScheduler::~DestageScheduler() = default;
 
@@ -35,6 +39,10 @@ void DestageScheduler::handle_batch_end(size_t block_count) {
 }
 
 void DestageScheduler::handle_tick() {
+  const uint64_t operation_count = context_.metrics.host_operation_count;
+  const size_t request_count = operation_count - std::exchange(operation_count_, operation_count);
+  background_batch_size_ = std::max(
+      kMinBatchSize, kBatchBlocksPerRequest * request_count / (std::exchange(run_count_, 0) + 1));
   should_check_pressure_ = true;
   start_age_passes();
 }
@@ -59,6 +67,7 @@ void DestageScheduler::start_age_passes() {
 }
 
 void DestageScheduler::run() {
+  ++run_count_;
   const auto& arena = context_.cache.arena;
   const double threshold =
       context_.options.destage_threshold - (is_under_pressure_ ? kPressureHysteresis : 0);
@@ -86,7 +95,7 @@ void DestageScheduler::run() {
     }
     // Background batches grow when homes wait for their turn.
     const size_t batch_size = std::min<size_t>(
-        is_background ? kBackgroundBatchSize * queue_.size() : SIZE_MAX, kBlocksPerExtent);
+        is_background ? background_batch_size_ * queue_.size() : SIZE_MAX, kBlocksPerExtent);
     queue_.pop_front();
     const size_t block_count = home->is_closed() ? 0 : home->send_destage_batch(batch_size);
     in_flight_block_count_ += block_count;

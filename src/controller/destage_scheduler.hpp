@@ -37,6 +37,9 @@ class DestageScheduler {
   std::deque<HomePointer> queue_;
   std::vector<Candidate> candidates_;  // Only to reuse its memory.
   size_t in_flight_block_count_ = 0;
+  size_t background_batch_size_;
+  size_t run_count_ = 0;          // Since the last tick.
+  uint64_t operation_count_ = 0;  // At the last tick.
   RoutingKey age_cursor_ = 0;
   Timestamp age_cursor_time_;
   bool is_under_pressure_ = false;

@@ -38,7 +38,7 @@ The second row's loads differ, so only the first is a comparison.
 etcd's request and election timeouts were fixed too, at 300 and 500 ms. They now grow with
 `failure_timeout`. That was a precaution, and its gain was not measured.
 
-## Left
+## A second problem
 
 In the bad run, one controller evicted four others in turn for not answering its shards, every 4 s.
-The rule for broken links evicts the observer if it has several, and the rule for stalls does not.
+[Eviction at scale](eviction-at-scale.md) has the cause and the fix.

@@ -26,5 +26,6 @@ rule that was kept is a test in `tests/unit/control/failure_detection_test.cpp`.
 - **A shard's report is not a verdict.** A pool node whose `fsync` takes a second looks dead to all
   controllers at once, so their agreement proves nothing, and rebuilding it adds disk load. A report
   only starts heartbeats to that node, unless it persists for 6 failure timeouts.
+  [Eviction at scale](eviction-at-scale.md) explains which end is then evicted.
 - **Ring neighbors alone can deadlock.** If all neighbors of the survivors fail together, nobody has
   a second observer. A node that has lost all its neighbors therefore monitors every node.

@@ -18,10 +18,10 @@
 |---|---|---|
 | Hosts resend their backlog without end | [Congestion collapse](congestion-collapse.md) | Fixed |
 | A flooded home is not relieved | [The hot spot](hot-spot-at-scale.md) | Open |
-| A domain's 60 nodes are evicted a few per map version | The commits took 8 to 10 s after the first. Each observer knows only its 8 neighbors, and each attempt runs the planner. | Open. Monitor the whole domain after the first verdict of silence, as after a refusal, and evict it in one version. |
+| A domain's 60 nodes are evicted a few per map version | [Eviction at scale](eviction-at-scale.md) | Fixed |
 | Re-mirroring has a long tail | 50 GB in 22 s, the last 12 GB in 26 s | Open. Probably a few homes keep most of their partners' slices; not verified. |
-| Copies, destage passes, splits and drops walk a slice's whole list at once | 12 to 14 ms at 512 GB and 4,096 slices | Open. More slices divide it. A destage pass needs the snapshot: with a cursor, a block that is rewritten constantly would never be reached. |
-| A returning controller drops its whole cache in one iteration | 1.7 s per 64 GiB shard | Open |
+| Copies, destage passes and splits walk a slice's whole list at once | 12 to 23 ms at 512 GB and 4,096 slices | Open. More slices divide it. A destage pass needs the snapshot: with a cursor, a block that is rewritten constantly would never be reached. |
+| A returning controller drops its whole cache in one iteration | [Dropping copies](dropping-copies.md) | Fixed |
 | Applying a map version copies a pointer per base slice | A quarter of the simulator's time at 128 controllers | Harmless so far: 10 to 40 versions per second |
 
 Suspects that were fine at 128 controllers: heartbeats, admission of 256 nodes at once, etcd's request

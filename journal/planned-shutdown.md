@@ -26,6 +26,26 @@ And a stop that a shutdown made ends as soon as no controller is shutting down. 
 administrator's stop, that every controller has restarted, would have left the cluster in
 write-through for good if a controller was merely evicted at that moment.
 
+## A power-off without `cluster stop`
+
+A plain `reboot` of a QEMU guest that ran all nodes under systemd lost the dirty data of all 16 slices.
+The guest was short of CPU time. Two controllers had handed everything to the third, whose own map
+change was then slow. The 5 s timeout for a missing etcd also applied to a pending proposal, so it
+exited. Now only a reported etcd error gets that timeout.
+
+Reading the same code showed a case that needs no slowness. If four machines power off in turn, the
+second takes etcd's quorum with it, and the last two can neither drain nor stop the cluster.
+
+| Option | Result |
+|---|---|
+| Tell operators to run `cluster stop` first | It was the only measure, and one forgotten command lost acknowledged writes. |
+| Destage without etcd | The blocks reach the pool, but the map still says that the slices may be dirty, so they return errors. Not built. |
+| The etcd unit stops the cluster if the quorum needs its member | Chosen, only while the machine shuts down: a restart of the service destroys no cache. |
+
+Two members that probe each other at once would both see a quorum. So a member does not count if the
+map shows a node at its address shutting down, which that machine records before its own check. Members
+on machines without nodes keep this race. With only one pool node left, the stop cannot destage.
+
 ## Pool nodes
 
 Draining a pool node copies its disk twice per restart, once away and once back. Naming no
@@ -55,5 +75,5 @@ pool, no request failed, and the longest stall, a pool node's restart included, 
 
 Destructive commands need a flag, but scripts that create and delete a scratch volume should not
 learn to pass it everywhere. `volume delete` therefore asks the cluster whether any block is
-allocated, and needs `--accept-data-loss` only if one is, or if it cannot tell within 10 s. A trash
+allocated, and needs `--accept-data-loss` only if one is, or if it cannot tell: above 1 TiB, or after 10 s. A trash
 with an expiry was the alternative. It would not free a full pool, which is when deletion is urgent.

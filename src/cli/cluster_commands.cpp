@@ -1,41 +1,17 @@
-#include <future>
-#include <map>
-
 #include "cli/cluster_destage.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
+#include "cli/running_nodes.hpp"
 #include "config/cluster_config.hpp"
 #include "config/key_file.hpp"
-#include "io/sockets.hpp"
 
 namespace symblock {
 namespace {
 
-// Also false for a machine that is powered off, after a timeout.
-bool is_listening(const Endpoint& endpoint) {
-  const SocketAddress address = require_success(make_socket_address(endpoint));
-  const FileDescriptor probe = require_success(create_socket(address, 0));
-  constexpr timeval kConnectTimeout{.tv_sec = 1, .tv_usec = 0};
-  setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
-  return connect(probe.get(), address.get(), address.size) == 0;
-}
-
 // A running node keeps the old key, which no file would have any longer.
 void require_stopped_nodes(const ClusterConfig& config) {
-  std::map<std::string, std::future<bool>> probes;
-  const auto start_probe = [&probes](const std::string& name, const Endpoint& endpoint) {
-    probes.emplace(name, std::async(std::launch::async, is_listening, endpoint));
-  };
-  for (const NodeConfig& node : config.controllers) start_probe(node.name, node.control_endpoint);
-  for (const NodeConfig& node : config.pools) start_probe(node.name, node.control_endpoint);
-  for (const EtcdConfig& member : config.etcd_members) {
-    start_probe(member.name, {member.address, member.peer_port});
-  }
-  std::vector<std::string> running_names;
-  for (auto& [name, probe] : probes) {
-    if (probe.get()) running_names.push_back(name);
-  }
+  const std::vector<std::string> running_names = list_running_nodes(config);
   if (running_names.empty()) return;
   throw CommandError("the key is unchanged, because these nodes must be stopped first: {}",
                      format_name_list(running_names));

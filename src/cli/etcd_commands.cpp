@@ -1,6 +1,10 @@
+#include <algorithm>
+
+#include "cli/cluster_destage.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
+#include "cli/running_nodes.hpp"
 #include "node/reseed.hpp"
 
 namespace symblock {
@@ -18,6 +22,58 @@ void print_report(const ReseedReport& report) {
   }
 }
 
+// A machine's nodes record their shutdown before its member exits. So of two machines that power
+// off together, at least one knows of the other.
+bool is_machine_shutting_down(const ClusterMap& map, const std::string& address) {
+  return std::ranges::any_of(*map.nodes, [&](const auto& entry) {
+    return entry.second.is_shutting_down && entry.second.control_endpoint.host == address;
+  });
+}
+
+// Without etcd's quorum, the remaining controllers could neither drain nor stop the cluster, and
+// their machines' power-off would lose the dirty data (journal/planned-shutdown.md).
+void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
+  if (find_config(config.etcd_members, name) == nullptr) {
+    throw CommandError("the cluster file has no etcd member {:?}", name);
+  }
+  const std::vector<std::string> running_names = list_running_nodes(config);
+  const auto is_running = [&](const auto& node) {
+    return std::ranges::binary_search(running_names, node.name);
+  };
+  const std::ptrdiff_t quorum = std::ssize(config.etcd_members) / 2 + 1;
+  if (std::ranges::none_of(config.controllers, is_running) ||
+      std::ranges::count_if(config.etcd_members, is_running) < quorum) {
+    return;
+  }
+  ClusterConnection connection(make_client_config(config));
+  const MapPointer map = connection.fetch_map();
+  const auto is_staying = [&](const EtcdConfig& member) {
+    return member.name != name && is_running(member) &&
+           !is_machine_shutting_down(*map, member.address);
+  };
+  if (std::ranges::count_if(config.etcd_members, is_staying) >= quorum) return;
+  print_message(fmt::format("etcd has no quorum without {}, so the cluster stops.", name));
+  destage_cluster(connection);
+}
+
+void add_prepare_exit_command(CLI::App& noun) {
+  struct Arguments {
+    std::filesystem::path cluster_path;
+    std::string name;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *noun.add_subcommand(
+      "prepare-exit", "Run 'cluster stop' if etcd has no quorum without this member");
+  command.add_option("--cluster-file", arguments->cluster_path, "The cluster file")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("NAME", arguments->name, "The etcd member")->required();
+  command.callback([arguments] {
+    prepare_member_exit(require_success(load_cluster_config(arguments->cluster_path)),
+                        arguments->name);
+  });
+}
+
 }  // namespace
 
 void add_etcd_commands(CLI::App& root) {
@@ -27,8 +83,9 @@ void add_etcd_commands(CLI::App& root) {
     bool ignores_unreachable = false;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command = *add_noun(root, "etcd", "Repair the map database")
-                           .add_subcommand("reseed",
+  CLI::App& noun = add_noun(root, "etcd", "Maintain the map database");
+  add_prepare_exit_command(noun);
+  CLI::App& command = *noun.add_subcommand("reseed",
                                            "Write the nodes' newest map to an etcd that "
                                            "is empty, behind or forked");
   CLI::App& source = *command.add_option_group("Cluster")->require_option(1);

@@ -75,8 +75,8 @@ void NodeShutdown::record_progress(const ShutdownStep& step) {
 bool NodeShutdown::has_timed_out() const {
   const ShutdownOptions& options = context_.options.shutdown;
   const Timestamp now = context_.get_running_time();
-  const bool is_waiting_for_database =
-      is_proposing_ || !context_.proposer.get_database_error().empty();
+  // A proposal that is only slow gets the longer timeout, because a power-off may follow the exit.
+  const bool is_waiting_for_database = !context_.proposer.get_database_error().empty();
   return now - *start_time_ >= options.total_timeout ||
          now - progress_time_ >=
              (is_waiting_for_database ? options.database_timeout : options.progress_timeout);

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import os
+import signal
 import threading
 import time
 from pathlib import Path
@@ -250,3 +251,28 @@ def test_a_refused_drain_of_several_nodes_drains_none(cluster):
 def test_control_characters_in_a_node_name_are_escaped(cluster):
     result = cluster.run_command("pool", "drain", "x\n\x1by", expected_status=1)
     assert result.stderr == "symblock: pool node 'x\\n\\x1by' does not exist\n"
+
+
+def test_the_cluster_stops_before_etcd_loses_its_quorum(start_cluster):
+    cluster = start_cluster(etcd_members=3, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk", MIB)
+    arguments = ["etcd", "prepare-exit", "--cluster-file", cluster.directory / "cluster.toml"]
+    cluster.run_command(*arguments, "etcd-1")
+    assert not cluster.get_status()["is_stopping"]
+    cluster.kill_nodes("etcd-1")
+    cluster.run_command(*arguments, "etcd-2")
+    cluster.kill_nodes("etcd-2")
+    cluster.run_command(*arguments, "etcd-3")
+    cluster.destroy_nodes(*cluster.get_node_names("controller"))
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_member_on_a_machine_that_shuts_down_does_not_count(start_cluster):
+    """All nodes of a local cluster have one address."""
+    cluster = start_cluster(etcd_members=3)
+    cluster.send_signal("controller-1", signal.SIGTERM)
+    cluster.wait_for_state("controller-1", "down")
+    cluster.run_command("etcd", "prepare-exit", "--cluster-file",
+                        cluster.directory / "cluster.toml", "etcd-1")
+    assert cluster.get_status()["is_stopping"]

@@ -105,6 +105,18 @@ TEST_F(DrainTest, ShutdownTimesOutWithoutTheDatabase) {
   EXPECT_LT(shut_down_nodes({"c1"}), options.shutdown.database_timeout + 1s);
 }
 
+TEST_F(DrainTest, ShutdownWaitsForASlowDatabase) {
+  start_cluster();
+  database.get_options() = {.min_delay = 4s, .max_delay = 4s, .request_timeout = 20s};
+  bool is_finished = false;
+  nodes["c1"]->loop.shut_down([&] { is_finished = true; });
+  world.run_for(options.shutdown.database_timeout + 1s);
+  EXPECT_FALSE(is_finished);
+  database.get_options() = {};
+  ASSERT_TRUE(wait_until([&] { return is_finished; }));
+  EXPECT_EQ(count_node_copies(get_map(), get_node("c1")), 0);
+}
+
 TEST_F(DrainTest, PoolRestartIsAwaitedUntilItsTimeout) {
   options.shutdown.pool_restart_timeout = 10s;
   start_cluster();

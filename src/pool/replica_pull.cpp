@@ -114,6 +114,7 @@ class ReplicaPull {
       is_atomic_ = true;
       const PoolStatus status = co_await run_pass(pass_count == 1);
       if (status != PoolStatus::kOk) co_return status;
+      if (is_awaiting_copy_) break;
       if (is_complete_ && (is_atomic_ || pass_count >= kMaxPassCountForAtomicity)) co_return status;
     }
     co_return PoolStatus::kUnavailable;
@@ -307,7 +308,8 @@ class ReplicaPull {
     add_removals(OperationType::kDelete, deleted_runs);
   }
 
-  // Fills `data` from `replies` and `copies`, or leaves it short if the source has lost a version.
+  // Fills `data` from `replies` and `copies`, or leaves it short if the source has lost a version
+  // or an intact copy is unavailable.
   Task<PoolStatus> fetch_blocks(std::span<const StoredBlock> blocks,
                                 std::vector<PeerReply>& replies, IntactCopies& copies,
                                 std::vector<BlockData>& data) {
@@ -331,7 +333,10 @@ class ReplicaPull {
       // A block without any intact copy is stored as corrupt, so that it never reads as old data.
       const PoolStatus status =
           co_await copies.fetch_copies(context_, resources_.peers, corrupt_blocks);
-      if (status == PoolStatus::kUnavailable) co_return status;
+      if (status == PoolStatus::kUnavailable) {
+        is_awaiting_copy_ = true;
+        co_return PoolStatus::kOk;
+      }
       for (size_t index = 0; index < part.size(); ++index) {
         data.push_back(reply.get_outcome(index) == FetchOutcome::kIntact
                            ? reply.get_block(index)
@@ -437,6 +442,7 @@ class ReplicaPull {
   ShardId source_;
   // Of the current pass.
   WriteVersion initial_floor_ = 0;
+  bool is_awaiting_copy_ = false;  // The pass copies the other batches, and the pull then fails.
   bool is_complete_ = true;
   bool is_atomic_ = true;
 };

@@ -51,6 +51,9 @@ Task<> Scrubber::scrub_replica(uint32_t base_index, const Replica& replica) {
         co_await context_.scheduler.wait_for_tick();
         continue;
       }
+      for (size_t index = 0; status == PoolStatus::kUnavailable && index < blocks.size(); ++index) {
+        if (!read.get_block(index).is_intact()) ++context_.metrics.pool_unrepairable_block_count;
+      }
     } else {
       context_.metrics.pool_scrubbed_bytes += blocks.size() * kBlockSize;
     }

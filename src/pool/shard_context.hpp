@@ -30,6 +30,8 @@ struct ShardContext {
   const PoolOptions& options;
   // The log is open, and the map lists this incarnation as up. The rest requires it.
   bool is_serving = false;
+  // Limits the warning about corrupt blocks that wait for a node to one per map version.
+  MapVersion corruption_log_version = 0;
 
   [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }
   [[nodiscard]] ShardId get_shard_id() const { return messenger.get_identity().shard; }

@@ -5,6 +5,26 @@
 #include "base/test_hooks.hpp"
 
 namespace symblock::pool {
+namespace {
+
+// Returns whether `replica`, which has not answered, may have `block` once it does.
+bool may_return_block(ShardContext& context, const PoolReplica& replica, const StoredBlock& block) {
+  const ClusterMap& map = context.get_map();
+  const Node* node = map.find_node(replica.shard.node);
+  if (node == nullptr || node->is_up) return node != nullptr;
+  if (get_map_version(block.version) > replica.retained_epoch ||
+      !is_rule_enabled("pool.await_intact_copy")) {
+    return false;
+  }
+  if (std::exchange(context.corruption_log_version, map.version) != map.version) {
+    spdlog::warn(
+        "block {} of volume {} is corrupt, and pool node {} may have a copy: start or remove it",
+        block.address.block_index, block.address.volume_id, node->name);
+  }
+  return true;
+}
+
+}  // namespace
 
 Task<PoolStatus> IntactCopies::fetch_copies(ShardContext& context, PeerLinks& peers,
                                             std::vector<StoredBlock> blocks) {
@@ -27,7 +47,7 @@ Task<PoolStatus> IntactCopies::fetch_copies(ShardContext& context, PeerLinks& pe
         }
         missing_blocks.push_back(part[index]);
         if (has_answered ? reply.get_outcome(index) == FetchOutcome::kSuperseded
-                         : context.get_map().is_node_up(replica.shard.node)) {
+                         : may_return_block(context, replica, part[index])) {
           failure = PoolStatus::kUnavailable;
         }
       }
@@ -71,7 +91,7 @@ Task<PoolStatus> VerifiedRead::read_blocks(std::span<const StoredBlock> blocks) 
     data_[index] = copies_.get_block(address);
     if (status != PoolStatus::kCorrupt || data_[index].is_intact()) continue;
     ++context_.metrics.pool_unrepairable_block_count;
-    spdlog::error("block {} of volume {} is corrupt, and no replica that is up has a copy",
+    spdlog::error("block {} of volume {} is corrupt, and no replica has an intact copy",
                   address.block_index, address.volume_id);
   }
   co_return status;

@@ -8,8 +8,8 @@ namespace symblock::pool {
 // Intact copies of specific block versions, from any other listed replica.
 class IntactCopies {
  public:
-  // `blocks` belong to one base slice. Returns kOk if all were found, kCorrupt if no replica that
-  // is up has one of them, and otherwise kUnavailable.
+  // `blocks` belong to one base slice. Returns kOk if all were found, kCorrupt if no replica has
+  // one of them, and otherwise kUnavailable, also if a replica that is down may have it.
   Task<PoolStatus> fetch_copies(ShardContext& context, PeerLinks& peers,
                                 std::vector<StoredBlock> blocks);
   // Returns a corrupt block if none was found.

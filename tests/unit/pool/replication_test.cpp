@@ -249,6 +249,45 @@ TEST_F(PoolReplication, ReadRepairsACorruptBlock) {
   EXPECT_EQ(home->read_from(1, 77, 1).versions, BlockVersions{1});
 }
 
+TEST_F(PoolReplication, RebuildWaitsForTheOnlyIntactCopyOfABlock) {
+  for (const std::string_view disabled_rule : {"pool.await_intact_copy", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({.node_count = 3});
+    write_blocks(77, 1, 1);
+    const std::vector<NodeId> nodes = home->list_in_sync_nodes(77);
+    ASSERT_EQ(corrupt_data(nodes[0], 77), 1);
+    cluster->kill_node(nodes[1]);
+    cluster->evict(nodes[1]);
+    run_for(1s);
+    cluster->start_node(nodes[1]);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    EXPECT_EQ(collect_versions(77), std::set<WriteVersion>{disabled_rule.empty() ? 1 : UINT64_MAX});
+  }
+}
+
+TEST_F(PoolReplication, CorruptBlockIsUnavailableUntilItsOtherReplicaIsRemoved) {
+  start_cluster({.node_count = 3});
+  write_blocks(77, 1, 1);
+  write_blocks(78, 1, 1);
+  const std::vector<NodeId> nodes = home->list_in_sync_nodes(77);
+  ASSERT_EQ(corrupt_data(nodes[0], 77), 1);
+  cluster->kill_node(nodes[1]);
+  cluster->evict(nodes[1]);
+  run_for(1s);
+  EXPECT_EQ(home->read_from(nodes[0], 77, 1).status, PoolStatus::kUnavailable);
+  cluster->get_node(nodes[0]).shard->start_scrub();
+  ASSERT_TRUE(
+      cluster->get_world().run_until([&] { return get_metrics(nodes[0]).pool_scrub_count == 1; }));
+  EXPECT_EQ(get_metrics(nodes[0]).pool_unrepairable_block_count, 1);
+  ASSERT_TRUE(cluster->change_map([&](MapEditor& editor) {
+    return remove_node(editor, editor.get_map().find_node(nodes[1])->name, false);
+  }));
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  EXPECT_EQ(collect_versions(77), std::set<WriteVersion>{UINT64_MAX});
+  EXPECT_EQ(home->read_from(nodes[0], 77, 1).status, PoolStatus::kCorrupt);
+  EXPECT_EQ(collect_versions(78), std::set<WriteVersion>{1});
+}
+
 TEST_F(PoolReplication, ScrubRepairsWhatItCanAndCountsTheRest) {
   for (uint64_t block = 77; block < 80; ++block) write_blocks(block, 1, 1);
   ASSERT_EQ(corrupt_data(1, 77) + corrupt_data(1, 79) + corrupt_data(2, 79), 3);

@@ -69,14 +69,18 @@ TEST(Random, ReachesTheRareBranches) {
                                        "pool.write_below_floor",
                                        "simulation.pool_loss",
                                        "simulation.written_through_block_checked"};
-  run_seeds({.first = {.seed = 1001}, .seed_count = 2000, .job_count = 2},
-            [&](uint64_t seed, const SeedResult& result) {
-              EXPECT_EQ(result.failure, "") << "seed " << seed;
-              for (const auto& [name, count] : result.probe_counts) {
-                if (count != 0) missing_probes.erase(name);
-              }
-              return !missing_probes.empty();
-            });
+  // In batches, because a job of a long range runs many seeds before it reports one.
+  for (uint64_t first_seed = 1001; first_seed < 3001 && !missing_probes.empty();
+       first_seed += kSeedsPerBatch) {
+    run_seeds({.first = {.seed = first_seed}, .seed_count = kSeedsPerBatch, .job_count = 2},
+              [&](uint64_t seed, const SeedResult& result) {
+                EXPECT_EQ(result.failure, "") << "seed " << seed;
+                for (const auto& [name, count] : result.probe_counts) {
+                  if (count != 0) missing_probes.erase(name);
+                }
+                return !missing_probes.empty();
+              });
+  }
   EXPECT_THAT(missing_probes, testing::IsEmpty());
 }
 

@@ -86,7 +86,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     }
     saved_version_ = version;
     next_save_time_ = context_.get_running_time() + context_.options.map_save_interval;
-    context_.hooks.save_map(context_.store.encode_update(0));
+    context_.hooks.save_map(context_.get_map());
   }
 
   void announce_committed_map() {

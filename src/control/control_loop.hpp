@@ -21,9 +21,9 @@ struct ControlHooks {
   // The process must stop: its admission was refused, another process has its name, or the node was
   // removed. The loop does nothing more. It must not be destroyed inside the call.
   std::function<void(const Error&)> handle_fatal_error;
-  // Replaces the node's durable copy of the map (I6). At the next start, pass `snapshot` to
+  // Replaces the node's durable copy of the map (I6). At the next start, pass its snapshot to
   // MapStore::apply_update before constructing the loop.
-  std::function<void(ByteVector snapshot)> save_map;
+  std::function<void(MapPointer map)> save_map;
   // Returns the shard's CPU time without idle polling.
   std::function<Duration(uint32_t shard_index)> get_busy_time;
   // Starts a scrub on every shard of a pool node.

@@ -27,7 +27,7 @@ NodeRuntime::~NodeRuntime() {
     database_.reset();
   });
   // The control loop saves the map only at intervals, and a reseed must find the final version.
-  if (has_served_ && store_.get_map()) map_writer_.submit_snapshot(store_.encode_update(0));
+  if (has_served_ && store_.get_map()) map_writer_.submit_map(store_.get_map());
 }
 
 Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& config,
@@ -72,7 +72,7 @@ void NodeRuntime::create_control_loop() {
   options.heartbeat_interval = std::min(options.heartbeat_interval, config_.failure_timeout / 10);
   ControlHooks hooks{
       .handle_fatal_error = terminate_with_error,
-      .save_map = [this](ByteVector snapshot) { map_writer_.submit_snapshot(std::move(snapshot)); },
+      .save_map = [this](MapPointer map) { map_writer_.submit_map(std::move(map)); },
       .get_busy_time =
           [this](uint32_t index) { return shard_threads_[index]->get_reactor().get_busy_time(); },
       .start_scrub =

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 
+#include "map/map_format.hpp"
 #include "node/stored_file.hpp"
 
 namespace symblock {
@@ -35,21 +36,22 @@ MapWriter::MapWriter(std::filesystem::path data_directory)
     : data_directory_(std::move(data_directory)),
       thread_([this](const std::stop_token& stop_token) { write_snapshots(stop_token); }) {}
 
-void MapWriter::submit_snapshot(ByteVector snapshot) {
+void MapWriter::submit_map(MapPointer map) {
   const std::scoped_lock lock(mutex_);
-  pending_snapshot_ = std::move(snapshot);
-  snapshot_condition_.notify_one();
+  pending_map_ = std::move(map);
+  map_condition_.notify_one();
 }
 
 // A failure does not stop the node, because every other node stores the map too.
 void MapWriter::write_snapshots(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "map-writer");
   std::unique_lock lock(mutex_);
-  const auto has_snapshot = [this] { return pending_snapshot_.has_value(); };
-  while (snapshot_condition_.wait(lock, stop_token, has_snapshot)) {
-    const ByteVector snapshot = *std::exchange(pending_snapshot_, std::nullopt);
+  const auto has_map = [this] { return pending_map_ != nullptr; };
+  while (map_condition_.wait(lock, stop_token, has_map)) {
+    MapPointer map = std::exchange(pending_map_, nullptr);
     lock.unlock();
-    const auto saved = save_stored_file(data_directory_, kMapFile, snapshot);
+    const auto saved = save_stored_file(data_directory_, kMapFile, encode_map_snapshot(*map));
+    map.reset();
     if (!saved) spdlog::error("cannot store the map: {}", saved.error().message);
     lock.lock();
   }

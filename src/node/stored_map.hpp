@@ -6,10 +6,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <mutex>
-#include <optional>
 #include <thread>
 
-#include "base/bytes.hpp"
 #include "base/result.hpp"
 #include "map/map_store.hpp"
 
@@ -19,21 +17,22 @@ namespace symblock {
 Result<void> load_stored_map(const std::filesystem::path& data_directory, uint64_t cluster_id,
                              MapStore& store);
 
-// Writes snapshots on its own thread. Destroying it writes the last one first.
+// Encodes and writes snapshots on its own thread, since that takes milliseconds.
+// Destroying it writes the last one first.
 class MapWriter {
  public:
   explicit MapWriter(std::filesystem::path data_directory);
 
-  // Replaces a snapshot that is still waiting. Thread-safe.
-  void submit_snapshot(ByteVector snapshot);
+  // Replaces a map that is still waiting. Thread-safe.
+  void submit_map(MapPointer map);
 
  private:
   void write_snapshots(const std::stop_token& stop_token);
 
   std::filesystem::path data_directory_;
   std::mutex mutex_;
-  std::condition_variable_any snapshot_condition_;
-  std::optional<ByteVector> pending_snapshot_;
+  std::condition_variable_any map_condition_;
+  MapPointer pending_map_;
   std::jthread thread_;
 };
 

@@ -14,7 +14,7 @@ Result<void> write_fixture(const std::filesystem::path& directory) {
   const ByteVector delta = encode_map_delta(map.get_head(), make_sample_map_change());
   return create_private_directory(directory)
       .and_then([&] {
-        MapWriter(directory).submit_snapshot(encode_map_snapshot(map));
+        MapWriter(directory).submit_map(std::make_shared<const ClusterMap>(map));
         return check_pool_layout(kSampleClusterId, make_sample_pool_config(directory));
       })
       .and_then([&] { return replace_file(directory / "etcd-delta", compress_value(delta)); })

@@ -8,6 +8,7 @@
 
 #include "cache/cache_file.hpp"
 #include "control/control_loop.hpp"
+#include "map/map_format.hpp"
 #include "pool/log_format.hpp"
 #include "pool/pool_shard.hpp"
 
@@ -136,7 +137,8 @@ class SimulatedNode::Instance final : public ControlPort {
     ControlHooks hooks{
         .handle_fatal_error =
             [this](const Error& error) { check_result<void>(tl::unexpected(error)); },
-        .save_map = [this](ByteVector snapshot) { node_.saved_map_ = std::move(snapshot); }};
+        .save_map =
+            [this](const MapPointer& map) { node_.saved_map_ = encode_map_snapshot(*map); }};
     control_loop_ = std::make_unique<ControlLoop>(*process.get_reactors().back(), store, *database_,
                                                   node_.description_, metrics,
                                                   environment_.options.control, std::move(hooks));

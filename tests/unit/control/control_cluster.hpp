@@ -6,6 +6,7 @@
 
 #include "control/admin_client.hpp"
 #include "control/control_loop.hpp"
+#include "map/map_format.hpp"
 #include "map/map_health.hpp"
 #include "simulation/engine/memory_database.hpp"
 #include "simulation/engine/network.hpp"
@@ -25,7 +26,8 @@ class TestNode {
         database_(database.connect(reactor)),
         loop(reactor, store, *database_, node, {&metrics, 1}, options,
              {.handle_fatal_error = [this](const Error& error) { fatal_error = error; },
-              .save_map = [&saved_map](ByteVector map) { saved_map = std::move(map); },
+              .save_map =
+                  [&saved_map](const MapPointer& map) { saved_map = encode_map_snapshot(*map); },
               .get_busy_time = [](uint32_t) { return 5ns; },
               .start_scrub = [this] { ++metrics.pool_scrub_count; }}) {
     SYMBLOCK_CHECK(store.apply_update(saved_map));

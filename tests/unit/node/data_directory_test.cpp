@@ -37,8 +37,11 @@ TEST(StoredMap, LoadsTheLastSnapshotOnlyForItsCluster) {
   const TemporaryDirectory directory;
   {
     MapWriter writer(directory.get_path());
-    writer.submit_snapshot(encode_genesis_map(7, 2).value());
-    writer.submit_snapshot(encode_genesis_map(7, 4).value());
+    for (const uint32_t base_slice_count : {2, 4}) {
+      MapStore source;
+      ASSERT_TRUE(source.apply_update(encode_genesis_map(7, base_slice_count).value()));
+      writer.submit_map(source.get_map());
+    }
   }
   MapStore store;
   ASSERT_TRUE(load_stored_map(directory.get_path(), 7, store));

@@ -80,3 +80,11 @@ function has more than 7%: it is cache misses on 4,800 sockets that each carry a
 The slow batches come in runs on one vCPU at a time, at twice the usual cost per message, which points
 to the physical core's other tenant. A thread that only reads the clock loses 0.1% of its time in gaps
 above 1 ms, and a request needs three cores, so a third of the allowed 1% is gone before any load.
+
+## Map versions
+
+Twelve swaps per second at 100,000 ops/s put 1.3 to 2.8% of that second's requests above 1 ms, against
+0 to 1% without. Adopting a version costs a shard under 0.3 ms in a profile, so most of it is probably
+the wait of a peer's frames for the version. Two changes showed no gain in that figure. Freeing the old
+map on the thread that builds the next was dropped. Encoding the stored map on the writer's thread was
+kept, because it had blocked every control loop for 6 ms of each 250.

@@ -29,7 +29,7 @@ blocks per volume, so the check queries every extent.
 | Default | Why |
 |---|---|
 | etcd's quota is off | Its alarm would stop takeovers, and compaction bounds the size: the database stayed below 4 MB through 480 changes of 5,000 volumes each. |
-| A deleted volume's cached blocks are not cleared | They become clean at the next destage and are evicted like any others. Volume IDs are never reused, and the cache file has mode 0600. The pool's log keeps such bytes too, so clearing the cache alone would erase nothing. |
+| A deleted volume's cached blocks are not cleared | They become clean at the next destage (32 MiB in use fell to 24 KiB) and are evicted like any others. Volume IDs are never reused, and the cache file has mode 0600. The pool's log keeps such bytes too, so clearing the cache alone would erase nothing. |
 | `--bootstrap` on a replaced etcd member | etcd refuses to start if the other members know it. |
 
 The AppArmor rule in the libvirt guide was unnecessary and is gone. No Grafana was available, so the

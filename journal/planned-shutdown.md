@@ -42,6 +42,9 @@ second takes etcd's quorum with it, and the last two can neither drain nor stop 
 | Destage without etcd | The blocks reach the pool, but the map still says that the slices may be dirty, so they return errors. Not built. |
 | The etcd unit stops the cluster if the quorum needs its member | Chosen, only while the machine shuts down: a restart of the service destroys no cache. |
 
+With real processes on loopback addresses, stopped in the units' order, one run each: without the
+check, four machines lost all 64 slices. With it, three, four and five machines read back every block.
+
 Two members that probe each other at once would both see a quorum. So a member does not count if the
 map shows a node at its address shutting down, which that machine records before its own check. Members
 on machines without nodes keep this race. With only one pool node left, the stop cannot destage.

@@ -5,6 +5,7 @@
 #include <limits>
 #include <optional>
 
+#include "base/hash.hpp"
 #include "base/test_hooks.hpp"
 
 namespace symblock {
@@ -295,6 +296,12 @@ void plan_load_moves(LoadTable& table, const BalancerOptions& options, uint32_t 
   const auto indexes = std::views::iota(size_t{0}, table.get_layout().get_shards().size());
   if (!table.is_repairing() &&
       std::ranges::any_of(indexes, [&](size_t index) { return planner.lacks_keys(index); })) {
+    // In a fixed order, two controllers that join in turn would share most of their slices, and the
+    // failure of one would double the other's load.
+    const uint64_t seed = IntegerHash()(table.get_layout().get_editor().get_map().version);
+    std::ranges::sort(table.get_slices(), {}, [&](const MovableSlice& slice) {
+      return IntegerHash()(slice.first_key ^ seed);
+    });
     planner.run_pass(LoadPlanner::Pass::kFill);
   }
   std::ranges::stable_sort(table.get_slices(), std::greater(), get_weight);

@@ -100,6 +100,7 @@ void SliceLayout::count_slice(const Slice& slice, int increment) {
   if (!future_mirror) return;
   ShardUsage& mirror = shards_[get_index(future_mirror->shard)];
   mirror.copy_count += increment;
+  if (slice.syncing) mirror.syncing_count += increment;
   if (ShardUsage::Partner* partner = find_partner(home, mirror)) partner->mirror_count += increment;
 }
 
@@ -111,8 +112,11 @@ const ShardUsage* SliceLayout::choose_mirror(const Slice& slice) const {
   const ShardUsage* best = nullptr;
   std::pair<bool, uint32_t> best_cost;
   const auto consider = [&](const ShardUsage& shard, uint32_t mirror_count) {
+    // Re-mirroring is spread evenly, since a shard with few copies would otherwise receive all of
+    // it.
+    const uint32_t count = slice.may_be_dirty ? shard.syncing_count : shard.copy_count;
     // Counting the pair's slices spreads a home's mirrors, and so its load after a failure.
-    const std::pair cost(shard.node->is_draining, 2 * shard.copy_count + mirror_count);
+    const std::pair cost(shard.node->is_draining, 2 * count + mirror_count);
     if ((best == nullptr || cost < best_cost) &&
         can_add_syncing_copy(editor_.get_map(), slice, *shard.node)) {
       best = &shard;

@@ -21,6 +21,7 @@ struct ShardUsage {
   const Node* node = nullptr;
   uint32_t home_count = 0;
   uint32_t copy_count = 0;  // Homes and mirrors, once the syncing copies have replaced mirrors.
+  uint32_t syncing_count = 0;
   std::vector<Partner> partners;  // In other failure domains. The relation is symmetric.
 };
 

@@ -93,6 +93,40 @@ TEST(PlannerTest, RejoinedControllerGetsItsShareWithoutASingleCopy) {
   EXPECT_LT(copy_count, 1200);
 }
 
+TEST(PlannerTest, ControllersThatRejoinInTurnShareNoMoreSlicesThanOthers) {
+  MapBuilder builder(1024);
+  builder.admit_cluster(8);
+  builder.converge();
+  for (const char* name : {"c3", "c5"}) {
+    builder.evict(name);
+    builder.converge();
+    builder.restart(name, true);
+    builder.converge();
+  }
+  const auto is_shared = [&](const Slice& slice) {
+    return has_copy_on_node(slice, builder.get_node("c3").id) &&
+           has_copy_on_node(slice, builder.get_node("c5").id);
+  };
+  // Each of the 28 pairs has 37 slices on average.
+  EXPECT_LT(std::ranges::count_if(builder.get_map().get_slices(), is_shared), 70);
+}
+
+TEST(PlannerTest, EmptyControllerDoesNotReceiveMostOfARepair) {
+  MapBuilder builder(1024);
+  builder.admit_cluster(8);
+  builder.converge();
+  builder.evict("c3");
+  builder.converge();
+  builder.restart("c3", true);
+  builder.evict("c5");
+  builder.plan({.has_recent_admission = true});
+  const auto is_received = [&](const Slice& slice) {
+    return slice.syncing && slice.syncing->shard.node == builder.get_node("c3").id;
+  };
+  EXPECT_LT(std::ranges::count_if(builder.get_map().get_slices(), is_received),
+            summarize_health(builder.get_map()).syncing_count / 4);
+}
+
 TEST(PlannerTest, DrainingControllerIsEmptied) {
   MapBuilder builder(256);
   builder.admit_cluster(4, 2);

@@ -155,9 +155,12 @@ void Router::reroute_all() {
 
 bool Router::is_route_current(const Attempt& attempt) {
   const Operation& operation = *attempt.operation;
-  const Slice& slice =
-      map_->get_slice(get_routing_key(operation.request->volume.id, operation.offset / kBlockSize));
-  if (!slice.home || slice.home->shard != operation.home) return false;
+  const RoutingKey key =
+      get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
+  if (map_->get_base_home(key) != operation.home) {
+    const Slice& slice = map_->get_slice(key);
+    if (!slice.home || slice.home->shard != operation.home) return false;
+  }
   return attempt.link->shard == operation.home ||
          get_link(operation.home, operation.is_bulk()).failure_count != 0;
 }

@@ -1,5 +1,7 @@
 #include "controller/request_router.hpp"
 
+#include <algorithm>
+
 #include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
@@ -11,6 +13,7 @@ namespace {
 constexpr uint8_t kMaxHopCount = 2;
 // Replies to 512-byte reads carry whole blocks, so a host within its credits stays below this.
 constexpr size_t kMaxUnsentReplyBytes = 4 * size_t{kMaxOutstandingBytes};
+constexpr size_t kMapNoticesPerBatch = 8;
 constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
 
 bool is_well_formed(const Request& request) {
@@ -124,6 +127,7 @@ void RequestRouter::finish_batch() {
     record_probe("controller.bulk_request_deferred");
     context_.reactor.post([] {});  // Starts another batch.
   }
+  if (!unnotified_hosts_.empty()) send_map_notices();
 }
 
 bool RequestRouter::charge_credits(Channel& channel, uint32_t cost) {
@@ -212,6 +216,7 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   const auto entry = requesters_.find(target.channel_id);
   if (entry == requesters_.end()) return nullptr;
   Requester& requester = entry.value();
+  requester.needs_map_notice = false;
   if (requester.is_host && target.cost != 0) {
     --requester.request_count;
     requester.cost -= target.cost;
@@ -263,9 +268,28 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
 }
 
 void RequestRouter::announce_map_to_hosts() {
-  for (const auto& [id, requester] : requesters_) {
-    if (requester.is_host) context_.messenger.announce_map(*requester.channel);
+  unnotified_hosts_.clear();
+  for (auto entry = requesters_.begin(); entry != requesters_.end(); ++entry) {
+    entry.value().needs_map_notice = true;
+    if (entry->second.is_host) unnotified_hosts_.push_back(entry->first);
   }
+  // Each shard starts with other hosts.
+  if (unnotified_hosts_.empty()) return;
+  const uint64_t rotation = context_.reactor.generate_random() % unnotified_hosts_.size();
+  std::ranges::rotate(unnotified_hosts_,
+                      unnotified_hosts_.begin() + static_cast<ptrdiff_t>(rotation));
+}
+
+// Any reply announces the map too, so a busy shard sends few notices.
+void RequestRouter::send_map_notices() {
+  for (size_t count = 0; count < kMapNoticesPerBatch && !unnotified_hosts_.empty();) {
+    const auto entry = requesters_.find(unnotified_hosts_.back());
+    unnotified_hosts_.pop_back();
+    if (entry == requesters_.end() || !entry->second.needs_map_notice) continue;
+    context_.messenger.announce_map(*entry->second.channel);
+    ++count;
+  }
+  if (!unnotified_hosts_.empty()) context_.reactor.post([] {});  // Starts another batch.
 }
 
 }  // namespace symblock

@@ -67,10 +67,12 @@ class RequestRouter {
     uint32_t request_count = 0;
     uint32_t cost = 0;
     bool is_host = false;
+    bool needs_map_notice = false;
   };
 
   bool charge_credits(Channel& channel, uint32_t cost);
   void start(Request& request);
+  void send_map_notices();
   [[nodiscard]] IoStatus validate(const Request& request) const;
   void forward(Request& request);
 
@@ -81,6 +83,7 @@ class RequestRouter {
   // Per home. Hosts that time out on a flooded home must not flood it through the forwarders.
   size_t max_forwarded_bytes_ = 0;
   tsl::robin_map<ChannelId, Requester, IntegerHash> requesters_;
+  std::vector<ChannelId> unnotified_hosts_;
   // Flat copies of the map's tables.
   tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;
   AccessTable access_;

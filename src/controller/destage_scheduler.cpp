@@ -19,6 +19,8 @@ constexpr double kPressureHysteresis = 0.02;
 // A pass under pressure takes 1/16 of the dirty blocks of 1/8 of the homes.
 constexpr size_t kHomeDivisor = 8;
 constexpr size_t kBlockDivisor = 16;
+// A repair postpones background destage by at most this fraction of max_dirty_age.
+constexpr int kRepairPauseDivisor = 10;
 
 }  // namespace
 
@@ -47,12 +49,19 @@ void DestageScheduler::handle_tick() {
   start_age_passes();
 }
 
+// A destaged block costs the shard as much as a copied one, and the disks serve write-through.
+bool DestageScheduler::is_background_paused() const {
+  const auto repair_time = context_.sync_scheduler.get_repair_time();
+  return repair_time && *repair_time < context_.options.max_dirty_age / kRepairPauseDivisor;
+}
+
 // A cursor crosses the key space once per max_dirty_age, and each slice that it reaches destages
 // all of its dirty blocks. That bounds their age and spreads the work evenly over time.
 void DestageScheduler::start_age_passes() {
   const Timestamp now = context_.reactor.get_time();
   const Duration elapsed = now - std::exchange(age_cursor_time_, now);
   const Duration period = context_.options.max_dirty_age;
+  if (is_background_paused()) return;
   const RoutingKey distance =
       elapsed >= period ? UINT64_MAX : UINT64_MAX / period.count() * elapsed.count();
   const auto& homes = context_.slices.get_homes();
@@ -76,12 +85,13 @@ void DestageScheduler::run() {
                                             threshold * static_cast<double>(arena.get_capacity()));
   if (is_under_pressure_ && !was_under_pressure) should_check_pressure_ = true;
 
-  bool has_sent_batch = false;
+  bool may_send_background = !is_background_paused();
   while (in_flight_block_count_ < kMaxInFlightBlockCount) {
     if (queue_.empty() && !(should_check_pressure_ && start_pressure_pass())) break;
     const HomePointer home = queue_.front();
     const bool is_background = !home->is_closed() && !home->is_destage_urgent();
-    if (is_background && (has_sent_batch || in_flight_block_count_ >= kMaxBackgroundBlockCount)) {
+    if (is_background &&
+        (!may_send_background || in_flight_block_count_ >= kMaxBackgroundBlockCount)) {
       // Only a home whose destage is urgent may still send.
       const auto urgent_home = std::ranges::find_if(queue_, [](const HomePointer& other) {
         return other->is_closed() || other->is_destage_urgent();
@@ -99,7 +109,7 @@ void DestageScheduler::run() {
     queue_.pop_front();
     const size_t block_count = home->is_closed() ? 0 : home->send_destage_batch(batch_size);
     in_flight_block_count_ += block_count;
-    has_sent_batch |= block_count != 0;
+    may_send_background &= block_count == 0;
   }
 }
 

@@ -30,6 +30,7 @@ class DestageScheduler {
  private:
   using Candidate = std::pair<WriteVersion, SliceHome*>;
 
+  [[nodiscard]] bool is_background_paused() const;
   void start_age_passes();
   bool start_pressure_pass();
 

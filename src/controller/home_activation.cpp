@@ -8,16 +8,10 @@
 #include "map/pool_placement.hpp"
 
 namespace symblock {
-namespace {
-
-constexpr uint32_t kActivityHalfLifeSweepCount = 8;
-
-}  // namespace
 
 SliceHome::SliceHome(ShardContext& context, CachedSlice& cache, const Carryover& carryover)
     : context_(context),
       cache_(cache),
-      activity_(carryover.activity),
       inherited_version_(cache.get_last_version()),
       exposed_version_(cache.get_last_version()),
       activation_tag_(context.next_activation_tag++),
@@ -55,7 +49,7 @@ bool SliceHome::is_using(const PeerLink& link) const {
   return is_connected(mirror_) || is_connected(syncing_);
 }
 
-SliceHome::Carryover SliceHome::get_carryover() const { return {activity_, is_copy_complete_}; }
+SliceHome::Carryover SliceHome::get_carryover() const { return {is_copy_complete_}; }
 
 bool SliceHome::is_settled() const {
   const auto is_revoked = [&](const auto& write) {
@@ -112,7 +106,6 @@ void SliceHome::handle_tick() {
 }
 
 void SliceHome::handle_sweep() {
-  if (++sweep_count_ % kActivityHalfLifeSweepCount == 0) activity_ /= 2;
   if (announced_commit_version_ < cache_.get_commit_version()) send_progress();
   update_shard_state();
 }

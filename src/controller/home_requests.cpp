@@ -30,7 +30,7 @@ ByteSpan get_fragment(const Request& request, uint32_t index) {
 }  // namespace
 
 void SliceHome::submit(Request& request) {
-  ++activity_;
+  ++request_count_;
   if (request.is_part()) drop_superseded_parts(request);
   if (slice_.is_recovering && waiting_requests_.empty() && is_destage_queued_) {
     context_.destage_scheduler.enqueue(*this, true);

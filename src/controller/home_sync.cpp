@@ -12,14 +12,18 @@ constexpr uint32_t kAbortTickCount = 20;
 // A slice with this many records waiting for the pool may be writing faster than one pool write
 // per round trip can take.
 constexpr size_t kUrgentRecordCount = 64;
+// A copy's metadata and map change cost about as much as this many blocks.
+constexpr size_t kCopyOverheadBlockCount = 64;
 
 }  // namespace
 
-bool SliceHome::can_start_copy() const { return is_active_ && syncing_.link->has_window(); }
+bool SliceHome::can_start_copy() const { return is_active_ && syncing_.link->has_copy_window(); }
 
-// Slices with one copy come before planned moves, and busy slices before idle ones.
-uint64_t SliceHome::get_copy_priority() const {
-  return (has_mirror() ? 0 : uint64_t{1} << 32) + activity_;
+// Slices with one copy come before planned moves. Among them, the most requests per copied block
+// come first, which ends the most write-through soonest.
+std::pair<bool, float> SliceHome::get_copy_priority() const {
+  return {!has_mirror(), static_cast<float>(request_count_ + 1) /
+                             static_cast<float>(get_dirty_count() + kCopyOverheadBlockCount)};
 }
 
 void SliceHome::start_copy() {
@@ -38,34 +42,33 @@ void SliceHome::start_copy() {
   copy_blocks_.reserve(cache_.get_dirty_count());
   for (const Slot& slot : cache_.get_dirty_slots()) {
     copy_start_version_ = std::max(copy_start_version_, slot.version);
-    copy_blocks_.push_back(slot.address);
+    copy_blocks_.emplace_back(&slot, slot.address);
   }
 }
 
 bool SliceHome::send_copy_chunk(uint32_t block_count) {
-  if (!is_copying() || !syncing_.link->has_window()) return false;
-  // A block with a newer version has reached the copy as a record.
-  boost::container::small_vector<const Slot*, 32> slots;
-  for (; !copy_blocks_.empty() && slots.size() < block_count; copy_blocks_.pop_back()) {
-    const Slot* slot = context_.cache.arena.find(copy_blocks_.back());
-    if (slot != nullptr && slot->state == SlotState::kDirty &&
-        slot->version <= copy_start_version_) {
-      slots.push_back(slot);
-    }
-  }
+  if (!is_copying() || !syncing_.link->has_copy_window()) return false;
   Channel& channel = *syncing_.link->get_channel();
   const SyncHeader header{slice_.first_key};
-  if (!slots.empty()) {
+  uint32_t sent_count = 0;
+  for (; !copy_blocks_.empty() && sent_count < block_count; copy_blocks_.pop_back()) {
+    const auto& [slot, address] = copy_blocks_.back();
+    // A block with a newer version has reached the copy as a record.
+    if (slot->state != SlotState::kDirty || slot->address != address ||
+        slot->version > copy_start_version_) {
+      continue;
+    }
+    // The receiver copies a frame once more if it straddles two buffers, as a large one would.
     std::byte* output =
-        store_value(channel.append_frame(MessageType::kSyncRecords,
-                                         sizeof header + slots.size() * kEncodedSlotSize),
-                    header);
-    for (const Slot* slot : slots) output = encode_slot(output, context_.cache.arena, *slot);
-    syncing_.link->add_waiter(
-        {.home = this, .block_count = static_cast<uint32_t>(slots.size()), .is_copy = true});
-    context_.metrics.synced_bytes += slots.size() * kBlockSize;
+        channel.append_frame(MessageType::kSyncRecords, sizeof header + kEncodedSlotSize);
+    encode_slot(store_value(output, header), context_.cache.arena, *slot);
+    ++sent_count;
   }
-  if (!copy_blocks_.empty() || !has_space(0)) return !slots.empty();
+  if (sent_count != 0) {
+    syncing_.link->add_waiter({.home = this, .block_count = sent_count, .is_copy = true});
+    context_.metrics.synced_bytes += size_t{sent_count} * kBlockSize;
+  }
+  if (!copy_blocks_.empty() || !has_space(0)) return sent_count != 0;
 
   // The empty record gives the copy a shared version of this epoch, which an older copy of the
   // range in a restored cache file cannot have.
@@ -90,7 +93,7 @@ void SliceHome::finish_copy() {
   if (!has_mirror() && cache_.get_log().size() >= kUrgentRecordCount) {
     context_.control.propose_urgently(std::move(transition));
   } else {
-    context_.control.propose(std::move(transition));
+    context_.sync_scheduler.propose_in_sync(std::move(transition));
   }
 }
 

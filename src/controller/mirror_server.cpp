@@ -44,9 +44,11 @@ LocalCopy* MirrorServer::find_current_copy(const Channel& channel, const Message
 
 MirrorAck MirrorServer::make_ack(uint64_t barrier_number) const {
   const size_t room = context_.get_mirror_room();
-  const size_t window = room == 0 ? 0 : room / std::max<size_t>(streams_.size(), 1) + 1;
+  const auto stream_count = static_cast<uint32_t>(std::max<size_t>(streams_.size(), 1));
+  const size_t window = room == 0 ? 0 : room / stream_count + 1;
   return {barrier_number, static_cast<uint32_t>(std::min(window, kMaxWindowBlockCount)),
-          context_.destage_scheduler.is_cache_under_pressure() ? kMirrorNeedsDestage : 0};
+          context_.destage_scheduler.is_cache_under_pressure() ? kMirrorNeedsDestage : 0,
+          context_.sync_scheduler.get_receive_limit() / stream_count};
 }
 
 bool MirrorServer::handle_barrier(Channel& channel, ByteSpan body) {
@@ -120,7 +122,6 @@ bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
   if (!reserve_space(channel, record->header)) return true;
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
-  ++copy->activity;
   ++context_.metrics.mirrored_record_count;
   return true;
 }

@@ -38,6 +38,9 @@ class PeerLink final : public Link {
 
   // Whether the peer has room for another record.
   [[nodiscard]] bool has_window() const { return unacknowledged_block_count_ < window_; }
+  [[nodiscard]] bool has_copy_window() const {
+    return has_window() && copy_block_count_ <= copy_window_;
+  }
   [[nodiscard]] bool has_bulk_window() const { return bulk_block_count_ < kBulkBlockLimit; }
   [[nodiscard]] bool is_window_closed() const { return window_ == 0; }
   [[nodiscard]] bool needs_destage() const { return needs_destage_; }
@@ -75,7 +78,9 @@ class PeerLink final : public Link {
   uint64_t acknowledged_barrier_number_ = 0;
   uint32_t unacknowledged_block_count_ = 0;
   uint32_t bulk_block_count_ = 0;  // The unacknowledged blocks of bulk records.
+  uint32_t copy_block_count_ = 0;  // Those of slice copies.
   uint32_t window_ = 0;
+  uint32_t copy_window_ = 0;
   bool is_barrier_requested_ = false;
   bool needs_destage_ = false;
   std::map<uint64_t, PendingRequest> requests_;

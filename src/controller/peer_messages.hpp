@@ -41,6 +41,9 @@ struct MirrorAck {
   uint64_t barrier_number = 0;
   uint32_t window_block_count = 0;  // The home sends no record while this many are unacknowledged.
   uint32_t flags = 0;
+  // The home sends no more of a slice copy while more copied blocks than this are unacknowledged.
+  uint32_t copy_window_block_count = 0;
+  uint32_t reserved = 0;
 };
 
 enum class PartOperation : uint16_t {

@@ -23,7 +23,6 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
  public:
   // What the next activation inherits.
   struct Carryover {
-    uint32_t activity = 0;  // Recent requests.
     // "In sync" was proposed at this epoch, so the syncing copy stays a witness.
     bool is_copy_complete = false;
   };
@@ -79,7 +78,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
 
   // home_sync.cpp
   [[nodiscard]] bool can_start_copy() const;
-  [[nodiscard]] uint64_t get_copy_priority() const;
+  [[nodiscard]] std::pair<bool, float> get_copy_priority() const;
   [[nodiscard]] bool is_copying() const { return syncing_.state == FollowerState::kCopying; }
   void start_copy();
   // Returns whether it sent anything.
@@ -222,7 +221,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   bool is_ticking_ = false;  // In ShardContext::ticking_homes.
   // Set while something other than commits and confirmed reads may have work in a run.
   bool has_slow_work_ = true;
-  uint32_t activity_;
+  uint32_t request_count_ = 0;
   MapVersion pool_loss_version_ = 0;  // Of the base slice. It changes without a new epoch.
   size_t reported_dirty_count_ = 0;
   Follower mirror_;
@@ -244,7 +243,6 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   WriteVersion exposed_version_;    // Blocks up to here may be in the pool.
   uint64_t pool_confirmed_ticket_ = 0;
   uint64_t activation_tag_;
-  uint32_t sweep_count_ = 0;
   MapVersion deferred_pool_epoch_ = 0;  // Loading from the pool waits for a later one.
   bool is_loading_ = false;
   bool is_writing_through_ = false;
@@ -269,7 +267,8 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   bool is_split_proposed_ = false;
 
   // Sync.
-  std::vector<BlockAddress> copy_blocks_;  // Newest last.
+  // Newest last. A slot may hold another block by now.
+  std::vector<std::pair<const Slot*, BlockAddress>> copy_blocks_;
   WriteVersion copy_start_version_ = 0;
   WriteVersion copy_end_version_ = 0;
   uint32_t copy_stall_tick_count_ = 0;

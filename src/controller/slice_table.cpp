@@ -97,7 +97,6 @@ void SliceTable::adopt_slice(const Slice& slice, Bucket& old_copies, Bucket& buc
     bucket.push_back(std::move(*same));
     return;
   }
-  const uint32_t activity = same == old_copies.end() ? 0 : same->activity;
   auto cache = take_range(old_copies, slice, listed->entry->since_epoch, previous_version);
   // The home starts the copy again at every epoch.
   if (listed->role == CopyRole::kSyncing) cache->clear();
@@ -109,7 +108,7 @@ void SliceTable::adopt_slice(const Slice& slice, Bucket& old_copies, Bucket& buc
   if (slice.home) copy.home_shard = slice.home->shard;
   if (copy.role == CopyRole::kHome) {
     copy.cache->release_dropped_slots();
-    copy.home = new SliceHome(context_, *copy.cache, {.activity = activity});
+    copy.home = new SliceHome(context_, *copy.cache, {});
   }
 }
 
@@ -184,7 +183,6 @@ void SliceTable::restart_homes_using(const PeerLink& link) {
 }
 
 void SliceTable::close_home(LocalCopy& copy) {
-  copy.activity = copy.home->get_carryover().activity;
   copy.home->close(displaced_requests_);
   copy.home = nullptr;
 }

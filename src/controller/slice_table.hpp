@@ -23,8 +23,6 @@ struct LocalCopy {
   MapVersion epoch = 0;  // 0 for a recovered copy that no map has confirmed yet.
   CopyRole role = CopyRole::kRetained;
   ShardId home_shard;
-  // Ranks the slice for re-mirroring: the records mirrored here, or a closed home's requests.
-  uint32_t activity = 0;
 };
 
 class SliceTable {

@@ -1,6 +1,7 @@
 #include "controller/sync_scheduler.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "controller/shard_context.hpp"
@@ -11,15 +12,20 @@ namespace {
 
 // Host requests share the connections and the event loop, so the blocks in flight bound the delay
 // that copies add to them (journal/takeover-stall.md).
-constexpr int64_t kMoveBlockLimit = 512;
-// The limit starts low after a takeover, while the requests that waited for it catch up.
-constexpr int64_t kMinBlockLimit = 256;
-constexpr int64_t kMaxRepairBlockLimit = 1024;
-constexpr Duration kRepairRampTimePerBlock = std::chrono::microseconds(400);
-// After a batch with more host requests than this the shard is behind, and copies give way.
-constexpr uint64_t kMaxBatchRequestCount = 128;
-constexpr uint32_t kChunkBlockCount = 32;
-constexpr size_t kMaxCopyCount = 4;
+constexpr int64_t kMoveBlockLimit = 256;
+constexpr int64_t kRepairBlockLimit = 1024;
+// The limit falls to the minimum as the hosts' input delay approaches kMaxInputDelay.
+constexpr int64_t kMinBlockLimit = 32;
+constexpr Duration kMaxInputDelay = std::chrono::milliseconds(70);
+// It stays there after a takeover, while the requests that waited for it catch up, and then rises.
+constexpr Duration kRepairRampTime = std::chrono::milliseconds(200);
+constexpr Duration kRepairDelay = std::chrono::milliseconds(100);
+// Overload must not keep data at one copy for long.
+constexpr Duration kLongRepairTime = std::chrono::seconds(2);
+constexpr uint32_t kMinLongRepairBlockLimit = 128;
+// Every node and host adopts each map version, so a repair makes few of them.
+constexpr Duration kMaxHoldTime = std::chrono::milliseconds(100);
+constexpr uint32_t kChunkBlockCount = 16;
 
 }  // namespace
 
@@ -29,31 +35,76 @@ SyncScheduler::~SyncScheduler() = default;
 
 void SyncScheduler::enqueue(SliceHome& home) {
   waiting_homes_.emplace_back(&home);
-  if (!home.has_mirror()) repair_start_time_ = context_.reactor.get_time();
-}
-
-int64_t SyncScheduler::get_block_limit() const {
-  if (!is_repairing_) return kMoveBlockLimit;
-  const Duration elapsed = context_.reactor.get_time() - repair_start_time_;
-  return std::min(kMinBlockLimit + elapsed / kRepairRampTimePerBlock, kMaxRepairBlockLimit);
-}
-
-void SyncScheduler::run() {
-  const uint64_t total_count = context_.metrics.host_operation_count;
-  const uint64_t request_count = total_count - std::exchange(host_operation_count_, total_count);
-  const int64_t limit = request_count > kMaxBatchRequestCount ? kMinBlockLimit : get_block_limit();
-  for (bool has_progress = true; has_progress && in_flight_block_count_ < limit;) {
-    std::erase_if(copying_homes_,
-                  [](const HomePointer& home) { return home->is_closed() || !home->is_copying(); });
-    has_progress = copying_homes_.size() < kMaxCopyCount && start_next_copy();
-    for (const HomePointer& home : copying_homes_) {
-      if (home->send_copy_chunk(kChunkBlockCount)) has_progress = true;
-    }
+  if (!home.has_mirror() && !std::exchange(is_repairing_, true)) {
+    repair_start_time_ = context_.reactor.get_time();
   }
 }
 
-bool SyncScheduler::start_next_copy() {
+std::optional<Duration> SyncScheduler::get_repair_time() const {
+  if (!is_repairing_) return std::nullopt;
+  return context_.reactor.get_time() - repair_start_time_;
+}
+
+uint32_t SyncScheduler::scale_to_load(int64_t limit) const {
+  const Duration slack = kMaxInputDelay - context_.reactor.get_input_delay();
+  return static_cast<uint32_t>(std::max(limit * slack / kMaxInputDelay, kMinBlockLimit));
+}
+
+uint32_t SyncScheduler::get_receive_limit() const { return scale_to_load(2 * kRepairBlockLimit); }
+
+uint32_t SyncScheduler::get_send_limit() const {
+  const auto repair_time = get_repair_time();
+  if (!repair_time) return scale_to_load(kMoveBlockLimit);
+  const Duration ramp_time = std::clamp(*repair_time - kRepairDelay, {}, kRepairRampTime);
+  const uint32_t limit = scale_to_load(kRepairBlockLimit * ramp_time / kRepairRampTime);
+  return *repair_time < kLongRepairTime ? limit : std::max(limit, kMinLongRepairBlockLimit);
+}
+
+void SyncScheduler::propose_in_sync(Transition transition) {
+  if (held_transitions_.empty()) proposal_time_ = context_.reactor.get_time() + kMaxHoldTime;
+  held_transitions_.push_back(std::move(transition));
+}
+
+void SyncScheduler::run() {
+  if (!waiting_homes_.empty() || !copying_homes_.empty()) send_copies();
+  if (held_transitions_.empty()) return;
+  if (!is_repairing_ || context_.reactor.get_time() >= proposal_time_) propose_held_transitions();
+}
+
+void SyncScheduler::propose_held_transitions() {
+  context_.control.propose([transitions = std::exchange(held_transitions_, {})](MapEditor& editor) {
+    Result<void> result = transitions.front()(editor);
+    for (const Transition& transition : transitions | std::views::drop(1)) {
+      if (transition(editor)) result = {};
+    }
+    return result;
+  });
+}
+
+void SyncScheduler::send_copies() {
   std::erase_if(waiting_homes_, [](const HomePointer& home) { return home->is_closed(); });
+  const uint32_t limit = get_send_limit();
+  // While hosts get their replies at once, a planned move adds only one chunk to a batch.
+  const bool is_paced = !is_repairing_ && context_.reactor.get_input_delay() == Duration::zero();
+  // The oldest copy takes its link's whole window, so a link has one copy at a time.
+  for (size_t index = 0;
+       in_flight_block_count_ < limit && (index < copying_homes_.size() || start_next_copy());) {
+    SliceHome& home = *copying_homes_[index];
+    if (home.is_closed() || !home.send_copy_chunk(kChunkBlockCount)) {
+      ++index;
+    } else if (is_paced) {
+      context_.reactor.post([] {});  // Starts another batch.
+      break;
+    }
+  }
+  std::erase_if(copying_homes_,
+                [](const HomePointer& home) { return home->is_closed() || !home->is_copying(); });
+  is_repairing_ = is_repairing_ && !(std::ranges::all_of(copying_homes_, &SliceHome::has_mirror) &&
+                                     std::ranges::all_of(waiting_homes_, &SliceHome::has_mirror));
+  context_.reactor.set_send_offload(is_repairing_);
+}
+
+bool SyncScheduler::start_next_copy() {
   auto best = waiting_homes_.end();
   for (auto home = waiting_homes_.begin(); home != waiting_homes_.end(); ++home) {
     if ((*home)->can_start_copy() &&
@@ -63,7 +114,6 @@ bool SyncScheduler::start_next_copy() {
     }
   }
   if (best == waiting_homes_.end()) return false;
-  is_repairing_ = !(*best)->has_mirror();
   (*best)->start_copy();
   copying_homes_.push_back(*best);
   waiting_homes_.erase(best);

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "controller/peer_link.hpp"
+#include "map/map_editor.hpp"
 
 namespace symblock {
 
@@ -17,19 +19,30 @@ class SyncScheduler {
   void enqueue(SliceHome& home);
   void add_in_flight(uint32_t block_count) { in_flight_block_count_ += block_count; }
   void remove_in_flight(uint32_t block_count) { in_flight_block_count_ -= block_count; }
+  // During a repair, the transitions wait to share a map version.
+  void propose_in_sync(Transition transition);
   void run();
 
+  // Returns how long the shard has had slices without a mirror to copy, if it has any.
+  [[nodiscard]] std::optional<Duration> get_repair_time() const;
+  // Returns the number of copied blocks that all other shards together may have in flight to this.
+  [[nodiscard]] uint32_t get_receive_limit() const;
+
  private:
-  [[nodiscard]] int64_t get_block_limit() const;
+  [[nodiscard]] uint32_t scale_to_load(int64_t limit) const;
+  [[nodiscard]] uint32_t get_send_limit() const;
+  void send_copies();
   bool start_next_copy();
+  void propose_held_transitions();
 
   ShardContext& context_;
   std::vector<HomePointer> waiting_homes_;
   std::vector<HomePointer> copying_homes_;
   uint32_t in_flight_block_count_ = 0;
-  uint64_t host_operation_count_ = 0;  // At the end of the previous batch.
-  bool is_repairing_ = false;          // The newest copy is of a slice without a mirror.
-  Timestamp repair_start_time_{};      // When a slice without a mirror was last enqueued.
+  bool is_repairing_ = false;
+  Timestamp repair_start_time_{};
+  std::vector<Transition> held_transitions_;
+  Timestamp proposal_time_{};  // Of held_transitions_.
 };
 
 }  // namespace symblock

@@ -70,6 +70,10 @@ class Reactor {
 
   // Returns the time at which the current batch of events began.
   [[nodiscard]] virtual Timestamp get_time() const = 0;
+  // Returns how long connections with low priority wait for their turn at present.
+  [[nodiscard]] virtual Duration get_input_delay() const { return {}; }
+  // While enabled, large sends may use other cores, at some cost in latency and total CPU time.
+  virtual void set_send_offload(bool /*is_enabled*/) {}
   // Not for secrets.
   virtual uint64_t generate_random() = 0;
 

@@ -19,9 +19,10 @@ void TurnQueue::Member::leave_queue() {
   is_corked_ = false;
 }
 
-void TurnQueue::record_input(Member& member) {
+void TurnQueue::record_input(Member& member, Timestamp time) {
   if (std::exchange(member.input_batch_number_, batch_number_) == batch_number_) return;
   if (member.is_waiting() || (++input_count_ <= kTurnsPerBatch && !has_members())) return;
+  member.input_time_ = time;
   member.is_corked_ = true;
   corked_.push_back(member);
 }
@@ -34,16 +35,17 @@ void TurnQueue::uncork_first() {
   member.handle_turn();
 }
 
-void TurnQueue::finish_batch() {
+void TurnQueue::finish_batch(Timestamp time) {
   while (!corked_.empty() &&
          corked_.front().input_batch_number_ + kCorkBatchCount <= batch_number_) {
     uncork_first();
   }
   for (size_t count = 0; count < kTurnsPerBatch && has_members(); ++count) {
-    Member& member = waiting_.empty() ? corked_.front() : waiting_.front();
+    Member& member = get_first();
     member.leave_queue();
     member.handle_turn();
   }
+  delay_ = has_members() ? time - get_first().input_time_ : Duration();
   input_count_ = 0;
   ++batch_number_;
   if (has_members()) backlog_end_number_ = batch_number_ + kBacklogBatchCount;

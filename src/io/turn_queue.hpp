@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "base/intrusive_list.hpp"
+#include "base/types.hpp"
 
 namespace symblock {
 
@@ -31,26 +32,31 @@ class TurnQueue {
 
     ListHook hook_;
     uint64_t input_batch_number_ = 0;
+    Timestamp input_time_{};
     bool is_corked_ = false;
   };
 
   // Whether members should receive once at a time, because they are likely to wait after it.
   [[nodiscard]] bool is_backlogged() const { return batch_number_ < backlog_end_number_; }
   [[nodiscard]] bool has_members() const { return !corked_.empty() || !waiting_.empty(); }
+  // Returns how long the first member had waited at the end of the last batch.
+  [[nodiscard]] Duration get_delay() const { return delay_; }
 
   // `member` has received all of its input. It may be waiting afterwards.
-  void record_input(Member& member);
+  void record_input(Member& member, Timestamp time);
   // Gives the next members their turn.
-  void finish_batch();
+  void finish_batch(Timestamp time);
 
  private:
   using MemberList = IntrusiveList<Member, &Member::hook_>;
 
+  Member& get_first() { return waiting_.empty() ? corked_.front() : waiting_.front(); }
   void uncork_first();
 
   MemberList waiting_;  // Ahead of corked_.
   MemberList corked_;
   size_t input_count_ = 0;  // The members that have received in this batch.
+  Duration delay_{};
   uint64_t batch_number_ = 1;
   uint64_t backlog_end_number_ = 0;
 };

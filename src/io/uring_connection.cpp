@@ -10,6 +10,9 @@
 namespace symblock {
 namespace {
 
+// A smaller send costs less than waking a kernel worker.
+constexpr size_t kMinOffloadSize = size_t{32} * 1024;
+
 class StreamSocket final : public UringSocket, private TurnQueue::Member {
  public:
   StreamSocket(UringLoop& loop, FileDescriptor socket)
@@ -150,6 +153,7 @@ void StreamSocket::add_operations() {
   } else {
     io_uring_prep_sendmsg(entry, socket_.get(), &output_.prepare_message(), MSG_NOSIGNAL);
   }
+  if (loop_.has_send_offload() && output_.size() >= kMinOffloadSize) entry->flags |= IOSQE_ASYNC;
 }
 
 void StreamSocket::handle_completion(unsigned tag, int result, uint32_t flags) {
@@ -179,7 +183,7 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
     loop_.record_input();
     has_unread_input_ = static_cast<uint32_t>(result) == loop_.get_options().receive_buffer_size;
     if (has_low_priority_ && !has_unread_input_ && handler_ != nullptr) {
-      loop_.get_turn_queue().record_input(*this);
+      loop_.get_turn_queue().record_input(*this, loop_.get_time());
       if (is_waiting()) loop_.schedule_socket(*this);
     }
     if (handler_ != nullptr) handler_->handle_input(ring.get_received_bytes(flags, result));

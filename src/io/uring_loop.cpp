@@ -154,7 +154,7 @@ void UringLoop::handle_batch() {
 
 void UringLoop::finish_batch() {
   hooks_.run_hooks();
-  turn_queue_.finish_batch();
+  turn_queue_.finish_batch(batch_time_);
   if (!std::exchange(is_event_polled_, true)) {
     io_uring_prep_poll_multishot(ring_->add_operation(this), posted_tasks_->get_event_descriptor(),
                                  POLLIN);

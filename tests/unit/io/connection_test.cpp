@@ -138,6 +138,7 @@ class LowPriorityTest : public ConnectionTest {
 TEST_F(LowPriorityTest, BusyConnectionsTakeTurnsAndDoNotDelayOthers) {
   start_echoing();
   ASSERT_TRUE(run_until([&] { return servers.back().input.size() >= 100; }));
+  EXPECT_GT(reactor->get_input_delay(), Duration::zero());
   for (size_t index = 0; index + 1 < kConnectionCount; ++index) {
     EXPECT_GT(servers[index].input.size(), 10);
     EXPECT_LT(servers[index].input.size(), 70);
@@ -171,6 +172,18 @@ TEST_F(ConnectionTest, KeepsConcurrentStreamsIntactWhenReceiveBuffersRunOut) {
   }));
   for (const Stream& server : servers) EXPECT_EQ(server.input, data);
   for (const Stream& client : clients) EXPECT_EQ(client.drain_count, 1);
+}
+
+TEST_F(ConnectionTest, OffloadedSendsStayInOrderAndCanBeCancelled) {
+  reactor->set_send_offload(true);
+  ASSERT_TRUE(start_listener(endpoint));
+  expect_transfer(endpoint);
+  servers[0].connection->set_input_paused(true);
+  clients[0].send_bytes(data);
+  run_for(5ms);
+  clients[0].connection.reset();
+  servers[0].connection->set_input_paused(false);
+  EXPECT_TRUE(run_until([&] { return servers[0].close_error.has_value(); }));
 }
 
 TEST_F(ConnectionTest, PausedInputHoldsBackTheSender) {

@@ -3,6 +3,7 @@
 #include "control/admin_service.hpp"
 #include "control/admission.hpp"
 #include "control/control_context.hpp"
+#include "control/map_announcement.hpp"
 #include "control/map_maintainer.hpp"
 #include "control/metrics_collector.hpp"
 #include "control/node_shutdown.hpp"
@@ -62,7 +63,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     collector_.complete_due_rounds();
     if (context_.get_map() != nullptr) {
       admin_service_.answer_requests();
-      announce_committed_map();
+      announce_map();
     }
     context_.proposer.run_due_requests();
   }
@@ -89,17 +90,23 @@ class ControlLoop::Implementation final : private MessageHandler {
     context_.hooks.save_map(context_.get_map());
   }
 
-  void announce_committed_map() {
+  void announce_map() {
     const ClusterMap& map = *context_.get_map();
-    const MapVersion version = context_.proposer.get_committed_version();
-    if (version == announced_version_ || version > map.version) return;
-    announced_version_ = version;
+    const MapVersion committed_version = context_.proposer.get_committed_version();
+    const bool is_proposer =
+        committed_version != announced_commit_version_ && committed_version <= map.version;
+    if (std::exchange(announced_version_, map.version) == map.version && !is_proposer) return;
     const NodeId self = context_.get_admitted_id(map);
+    if (self != 0) {
+      for (const NodeId id : list_announcement_targets(map, self, is_proposer)) {
+        context_.messenger.announce_map(context_.get_channel(id));
+      }
+    }
+    if (!is_proposer) return;
+    announced_commit_version_ = committed_version;
+    // An evicted node is told too if it is connected, and an evicted proposer cannot connect.
     for (const auto& [id, node] : *map.nodes) {
-      if (id == self) continue;
-      // An evicted node is told too if it is connected, and an evicted proposer cannot connect.
-      Channel* channel =
-          node.is_up && self != 0 ? &context_.get_channel(id) : context_.find_channel(id);
+      Channel* channel = node.is_up && self != 0 ? nullptr : context_.find_channel(id);
       if (channel != nullptr) context_.messenger.announce_map(*channel);
     }
   }
@@ -167,6 +174,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   NodeShutdown shutdown_{context_, maintainer_};
   AdminService admin_service_{context_, maintainer_, collector_};
   MapVersion announced_version_ = 0;
+  MapVersion announced_commit_version_ = 0;
   MapVersion saved_version_ = 0;
   Timestamp next_save_time_{};
   std::unique_ptr<Registration> timer_;

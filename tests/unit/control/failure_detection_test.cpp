@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "control/map_announcement.hpp"
 #include "unit/control/control_cluster.hpp"
 
 namespace symblock {
@@ -266,6 +267,18 @@ TEST_F(FailureDetectionTest, LargeClusterDetectsFailuresWithFewNeighbors) {
   EXPECT_TRUE(wait_for_eviction("c20", 600ms));
   world.run_for(3s);
   EXPECT_THAT(evicted_names, ElementsAre("c7", "c20"));
+}
+
+TEST_F(FailureDetectionTest, RelaysAnnounceAnEvictionToALargeCluster) {
+  start_cluster(64);
+  kill_node("c7");
+  ASSERT_TRUE(wait_for_eviction("c7", 30ms));
+  const MapVersion version = get_map().version;
+  world.run_for(10ms);
+  for (const auto& [host, node] : nodes) {
+    EXPECT_GE(node->store.get_version(), version) << host;
+    EXPECT_LE(list_announcement_targets(get_map(), get_map().find_node(host)->id, true).size(), 19);
+  }
 }
 
 TEST_F(FailureDetectionTest, TwoSurvivorsOfALargeClusterEvictTheRest) {

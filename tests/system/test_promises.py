@@ -8,7 +8,8 @@ import random
 import pytest
 
 from promise_check.checker import Violation, check_history
-from promise_check.history import CORRUPT, ZEROS, Request, Restriction
+from promise_check.history import CORRUPT, ZEROS, Loss, Request, Restriction
+from promise_check.loss_checker import check_accepted_loss
 from promise_check.workload import Volume, decode_sectors, encode_sectors, generate_requests
 from test_fault_campaign import run_python
 
@@ -73,6 +74,30 @@ def test_checker_catches_write_after_restriction(restriction, history):
         check_history(history, [restriction])
 
 
+LOSS = Loss(["disk"], start_time=10, accept_time=12, healthy_time=13, end_time=30,
+            write_through_times=(5, 11))
+OLD_WRITES = [make_write(1, (0, 16), 0, 1), make_write(2, (0, 16), 2, 3)]
+LOSS_VIOLATIONS = {
+    "lost single-copy write": [make_write(3, (0, 8), 6, 7), make_read(14, 15, (0, 8, 2))],
+    "zeros after a single-copy write": [make_write(3, (0, 8), 6, 7),
+                                        make_read(14, 15, (0, 8, ZEROS))],
+    "lost later write": [make_write(3, (0, 8), 14, 15), make_read(16, 17, (0, 8, 2))],
+    "revived write": [make_read(14, 15, (0, 8, 1)), make_read(16, 17, (0, 8, 2))],
+    "corrupt data": [make_read(14, 15, (0, 8, CORRUPT))],
+}
+
+
+@pytest.mark.parametrize("name", LOSS_VIOLATIONS)
+def test_checker_catches_violation_after_a_loss(name):
+    with pytest.raises(Violation):
+        check_accepted_loss(OLD_WRITES + LOSS_VIOLATIONS[name], LOSS)
+
+
+def test_checker_allows_part_of_an_old_write_after_a_loss():
+    reads = [make_read(time, time + 1, (0, 8, 1), (8, 16, 2)) for time in (14, 16)]
+    check_accepted_loss(OLD_WRITES + reads, LOSS)
+
+
 def test_decoder_catches_changed_and_shifted_sectors():
     data = encode_sectors(8, 10, 5) + encode_sectors(10, 11, ZEROS)
     assert decode_sectors(8, data) == ((8, 10, 5), (10, 11, ZEROS))
@@ -118,9 +143,9 @@ def test_checker_separates_correct_from_lossy_disk(seed):
 ], ids=lambda kinds: kinds[0])
 def test_hosts_observe_no_violation(tmp_path, kinds):
     result = run_python("-m", "promise_check", f"--dir={tmp_path / 'cluster'}", "--controllers=3",
-                        "--etcd-members=1", "--rate=100", f"--rounds={len(kinds)}",
+                        "--etcd-members=1", "--rate=100", "--queues=2", f"--rounds={len(kinds)}",
                         "--kinds", *kinds)
     assert result.returncode == 0
     summary = json.loads(result.stdout)
     assert set(summary["faults"]) == set(kinds)
-    assert len(summary["requests_by_host"]) == 6
+    assert len(summary["requests_by_host"]) == 7

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
+from typing import Any
 
 from fault_campaign.network import Peer
 from fault_campaign.target import Target
@@ -106,7 +107,8 @@ def pause_node(target: Target, names: list[str]) -> AbstractContextManager[None]
 
 
 def cut_links(target: Target, names: list[str], *, from_nodes: bool = True, from_hosts: bool = True,
-              inbound: bool = True, outbound: bool = True) -> AbstractContextManager[None]:
+              inbound: bool = True, outbound: bool = True,
+              statement: str = "drop") -> AbstractContextManager[None]:
     """Cuts the first node off from the second or, without one, from the selected peers."""
     victim = target.peers[names[0]]
     hosts = [Peer(), *(target.peers[name] for name in target.get_node_names("agent"))]
@@ -115,10 +117,10 @@ def cut_links(target: Target, names: list[str], *, from_nodes: bool = True, from
     links = ([(other, victim) for other in others] * inbound
              + [(victim, other) for other in others] * outbound)
     assert target.network is not None
-    return target.network.drop_packets(links)
+    return target.network.drop_packets(links, statement)
 
 
-def define_partition(*selectors: str, **options: bool) -> FaultKind:
+def define_partition(*selectors: str, **options: Any) -> FaultKind:
     return FaultKind(selectors, functools.partial(cut_links, **options), needs_network=True)
 
 

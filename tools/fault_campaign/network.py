@@ -52,7 +52,8 @@ class Network:
             os.setgid(original_group_id)
 
     @contextlib.contextmanager
-    def drop_packets(self, links: Iterable[tuple[Peer, Peer]]) -> Iterator[None]:
+    def drop_packets(self, links: Iterable[tuple[Peer, Peer]],
+                     statement: str = "drop") -> Iterator[None]:
         """Drops the packets of each (sender, receiver) on arrival, so that no sender is told."""
         rules = []
         for sender, receiver in links:
@@ -60,7 +61,7 @@ class Network:
             rules += format_rules(receiver.mark, "reply", "sport", sender.ports)
         table = f"table ip partition_{next(self.table_indexes)}"
         run_nft("\n".join([table + " {", "chain input {", "type filter hook input priority 0",
-                           *rules, "}", "}"]))
+                           *(f"{rule} {statement}" for rule in rules), "}", "}"]))
         try:
             yield
         finally:
@@ -69,7 +70,7 @@ class Network:
 
 def format_rules(initiator_mark: int, direction: str, port_field: str,
                  acceptor_ports: frozenset[int]) -> list[str]:
-    return [f"ct mark {initiator_mark} ct direction {direction} tcp {port_field} {port} drop"
+    return [f"ct mark {initiator_mark} ct direction {direction} tcp {port_field} {port}"
             for port in sorted(acceptor_ports)]
 
 

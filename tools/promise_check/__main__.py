@@ -13,6 +13,7 @@ from harness import ClusterOptions
 from promise_check.checker import Violation
 from promise_check.faults import FAULT_KINDS
 from promise_check.run import Run, RunOptions
+from promise_check.workload import WORKLOADS
 
 DEFAULT_CLUSTER = ClusterOptions(controllers=4, etcd_members=3, slices=64, destage_age="5s",
                                  failure_timeout="500ms")
@@ -29,6 +30,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--kinds", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS), metavar="KIND",
         help="the kinds of fault; partitions need root")
     add("--rate", type=float, default=400, help="requests per second of each host")
+    add("--workload", choices=WORKLOADS, default="mixed", help="the volumes and request sizes")
+    add("--queues", type=int, choices=range(1, 129), default=1, metavar="1..128",
+        help="of the host that never abandons requests; each has its own sockets")
     DEFAULT_CLUSTER.add_arguments(parser)
     arguments = parser.parse_args()
     if arguments.dir.exists():
@@ -44,7 +48,8 @@ def main() -> int:
     with Target(arguments.dir, cluster_options, Network() if needs_network else None) as target:
         target.identify_nodes()
         run = Run(target, RunOptions(arguments.seed, arguments.rounds, arguments.kinds,
-                                     arguments.overlap, arguments.rate))
+                                     arguments.overlap, arguments.rate, arguments.workload,
+                                     arguments.queues))
         try:
             run.record_history()
         except TimeoutError:

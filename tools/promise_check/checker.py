@@ -73,15 +73,19 @@ class VolumeChecker:
             if write_id == ZEROS:
                 self.zero_reads += ((index, read) for index in ranges)
                 continue
-            write = self.writes.get(write_id)
-            if not (write and write.kind == "write" and write.first_sector <= first_sector
-                    and end_sector <= write.end_sector):
-                raise Violation(f"sector {first_sector} has data that no write stored there", read)
+            self.check_origin(read, first_sector, end_sector, write_id)
             for index in ranges:
                 self.add_observation(index, write_id, read)
         for left, right in itertools.pairwise(read.runs):
             if right[0] % SECTORS_PER_BLOCK != 0:
                 self.order_within_block(read, left, right)
+
+    def check_origin(self, read: Request, first_sector: int, end_sector: int,
+                     write_id: int) -> None:
+        write = self.writes.get(write_id)
+        if not (write and write.kind == "write" and write.first_sector <= first_sector
+                and end_sector <= write.end_sector):
+            raise Violation(f"sector {first_sector} has data that no write stored there", read)
 
     def add_observation(self, range_index: int, write_id: int, read: Request) -> None:
         self.applied_ids.add(write_id)

@@ -1,6 +1,7 @@
 """A host's connection to all volumes, through the C library or through libnbd."""
 
 import ctypes
+import itertools
 import select
 from pathlib import Path
 from typing import Any, Protocol
@@ -10,7 +11,7 @@ import nbd
 from harness import find_binary
 from promise_check.history import Request
 
-QUEUE_DEPTH = 24
+MAX_QUEUE_DEPTH = 512
 ERROR_SIZE = 512
 
 # (request, 0 or an errno value, the data of a read)
@@ -33,19 +34,29 @@ class Completion(ctypes.Structure):
 
 
 class LibraryConnection:
-    def __init__(self, config_path: Path, volume_names: list[str]) -> None:
+    """Uses its queues in turn. Each has its own session and sockets."""
+
+    def __init__(self, config_path: Path, volume_names: list[str], queue_count: int = 1) -> None:
         self.library = ctypes.CDLL(str(find_binary().parents[1] / "lib" / "libsymblock.so"))
-        self.cluster, self.queue = ctypes.c_void_p(), ctypes.c_void_p()
+        self.cluster = ctypes.c_void_p()
+        self.queues = [ctypes.c_void_p() for _ in range(queue_count)]
+        self.next_queues = itertools.cycle(self.queues)
         self.volumes = {name: ctypes.c_void_p() for name in volume_names}
         self.pending: dict[int, tuple[Request, bytearray]] = {}
         try:
             self.call_function("open_cluster", bytes(config_path), ctypes.byref(self.cluster))
             for name, volume in self.volumes.items():
                 self.call_function("open_volume", self.cluster, name.encode(), ctypes.byref(volume))
-            self.call_function("open_queue", self.cluster, QUEUE_DEPTH, ctypes.byref(self.queue))
+            for queue in self.queues:
+                self.call_function("open_queue", self.cluster, MAX_QUEUE_DEPTH, ctypes.byref(queue))
         except ConnectionError:
             self.close()
             raise
+        self.queues_by_descriptor = {self.library.symblock_get_queue_fd(queue): queue
+                                     for queue in self.queues}
+        self.poller = select.poll()
+        for descriptor in self.queues_by_descriptor:
+            self.poller.register(descriptor, select.POLLIN)
 
     def call_function(self, name: str, *arguments: Any) -> None:
         error = ctypes.create_string_buffer(ERROR_SIZE)
@@ -54,28 +65,30 @@ class LibraryConnection:
 
     def submit_request(self, request: Request, data: bytearray) -> None:
         buffers = [ctypes.byref(ctypes.c_char.from_buffer(data))] if data else []
-        self.call_function(f"submit_{request.kind}", self.queue, self.volumes[request.volume_name],
+        self.call_function(f"submit_{request.kind}", next(self.next_queues),
+                           self.volumes[request.volume_name],
                            ctypes.c_uint64(request.get_offset()),
                            ctypes.c_uint64(request.get_length()), *buffers,
                            ctypes.c_void_p(id(request)))
         self.pending[id(request)] = request, data
 
     def poll_replies(self, timeout_ms: int) -> list[Reply]:
-        select.select([self.library.symblock_get_queue_fd(self.queue)], [], [], timeout_ms / 1000)
-        completions = (Completion * QUEUE_DEPTH)()
-        count = self.library.symblock_poll_completions(self.queue, completions, QUEUE_DEPTH, 0)
+        completions = (Completion * MAX_QUEUE_DEPTH)()
         replies = []
-        for completion in completions[:count]:
-            request, data = self.pending.pop(completion.user_data)
-            replies.append((request, -completion.result, data))
+        for descriptor, _ in self.poller.poll(timeout_ms):
+            count = self.library.symblock_poll_completions(
+                self.queues_by_descriptor[descriptor], completions, MAX_QUEUE_DEPTH, 0)
+            for completion in completions[:count]:
+                request, data = self.pending.pop(completion.user_data)
+                replies.append((request, -completion.result, data))
         return replies
 
     def close(self) -> bool:
-        result: int = self.library.symblock_close_queue(self.queue, None)
+        results = [self.library.symblock_close_queue(queue, None) for queue in self.queues]
         for volume in self.volumes.values():
             self.library.symblock_close_volume(volume)
         self.library.symblock_close_cluster(self.cluster)
-        return result == 0
+        return not any(results)
 
 
 class NbdConnection:

@@ -1,19 +1,29 @@
 """The fault campaign's kinds of fault, and further ones."""
 
 import contextlib
+import os
+import random
 import signal
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from fault_campaign import faults
-from fault_campaign.faults import ALL_CONTROLLERS, ALL_POOL_NODES, FaultKind
+from fault_campaign.faults import ALL_CONTROLLERS, ALL_POOL_NODES, FaultKind, define_partition
 from fault_campaign.target import Target
 from harness import wait_until
+from promise_check.history import SECTOR_SIZE
 
 # Lets a paused process's disk writes finish.
 QUIESCE_SECONDS = 0.05
 # Longer than any delay after which the planner stops waiting for a node.
 LATE_START_SECONDS = 4
+# docs/stored-formats.md: where the first slot's block starts, and the size of a slot.
+FIRST_BLOCK_OFFSET = 8192 + 32
+SLOT_SIZE = 4128
+# Statements of nftables. Only the packet's sender gets the reset, so the other end stays open.
+RESET_SOME = "numgen random mod 100 < 1 reject with tcp reset"
+DROP_SOME = "numgen random mod 100 < 10 drop"
 
 
 def copy_running_storage(target: Target, names: list[str]) -> None:
@@ -30,6 +40,17 @@ def copy_running_storage(target: Target, names: list[str]) -> None:
 def restart_at_once(target: Target, names: list[str]) -> Iterator[None]:
     with faults.crash_nodes(target, names):
         pass
+    yield
+
+
+@contextlib.contextmanager
+def pause_repeatedly(target: Target, names: list[str]) -> Iterator[None]:
+    """Most pauses cause no eviction, and leave input on many sockets at once."""
+    generator = random.Random(names[0])
+    for _ in range(12):
+        with target.pause_node(generator.choice(names)):
+            time.sleep(0.6 * generator.random() ** 2)
+        time.sleep(0.1 * generator.random())
     yield
 
 
@@ -84,9 +105,31 @@ def destroy_machine(target: Target, names: list[str]) -> Iterator[None]:
         yield
 
 
+@contextlib.contextmanager
+def damage_blocks(target: Target, names: list[str]) -> Iterator[None]:
+    """Inverts a byte in every 7th slot of a running pool node, if it starts with a host's data."""
+    with target.pause_node(names[0]):
+        time.sleep(QUIESCE_SECONDS)
+        for path in Path(target.get_node(names[0]).data_dir).glob("*.pool"):
+            with path.open("r+b", buffering=0) as file:
+                for offset in range(FIRST_BLOCK_OFFSET, path.stat().st_size, 7 * SLOT_SIZE):
+                    sector = os.pread(file.fileno(), SECTOR_SIZE, offset)
+                    if any(sector[:8]) and sector[:8] == sector[-8:]:
+                        os.pwrite(file.fileno(), bytes([sector[100] ^ 0xFF]), offset + 100)
+                os.fsync(file.fileno())
+    yield
+
+
 FAULT_KINDS = faults.FAULT_KINDS | {
     "agent_crash": FaultKind(("agent",), faults.crash_nodes),
     "agent_pause": FaultKind(("agent",), faults.pause_node),
+    "controller_short_pauses": FaultKind(("controller", "controller"), pause_repeatedly),
+    "controller_resets": define_partition("controller", statement=RESET_SOME),
+    "controller_link_resets": define_partition("controller", "controller", statement=RESET_SOME),
+    "controller_packet_loss": define_partition("controller", statement=DROP_SOME),
+    "pool_resets": define_partition("pool", statement=RESET_SOME),
+    "two_controllers_crash": FaultKind(("controller", "controller"), faults.crash_and_erase,
+                                       destroys_data=True),
     "controller_restart": FaultKind(("controller",), restart_at_once),
     "controller_shutdown": FaultKind(("controller",), shut_down_node),
     "controller_rollback": FaultKind(("controller",), faults.crash_and_roll_back,
@@ -101,6 +144,7 @@ FAULT_KINDS = faults.FAULT_KINDS | {
     "machine_loss": FaultKind(("controller", "pool"), destroy_machine, destroys_data=True),
     "cluster_stop": FaultKind((ALL_CONTROLLERS,), stop_and_destroy_caches, destroys_data=True,
                               is_exclusive=True),
+    "pool_damage": FaultKind(("pool",), damage_blocks, destroys_data=True),
     "pool_restart": FaultKind(("pool",), restart_at_once),
     "pool_shutdown": FaultKind(("pool",), shut_down_node),
     "pool_rollback": FaultKind(("pool",), faults.crash_and_roll_back, destroys_data=True,

@@ -68,9 +68,18 @@ class Loss:
 
     volume_names: list[str]
     start_time: float
+    # When the command that accepts it started, and when health was ok again.
     accept_time: float
+    healthy_time: float
     # When the volumes had been trimmed, so that their contents are defined again.
     end_time: float
+    # P4: between these times at most one controller was running.
+    write_through_times: tuple[float, float] = (0, 0)
+
+    def preserves_write(self, write: Request) -> bool:
+        first_time, last_time = self.write_through_times
+        return write.result == 0 and (self.healthy_time < write.start_time
+                                      or first_time < write.start_time < write.end_time < last_time)
 
     def allows_error(self, request: Request) -> bool:
         return (request.volume_name in self.volume_names and self.start_time < request.end_time

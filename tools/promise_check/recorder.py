@@ -15,14 +15,12 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS
-from promise_check.connections import QUEUE_DEPTH, Connection
+from promise_check.connections import Connection
 from promise_check.history import Request
 from promise_check.workload import Volume, decode_sectors, encode_sectors, generate_requests
 
 RECONNECT_DELAY_SECONDS = 0.1
 MAX_POLL_MILLISECONDS = 20
-# How often a host closes its connection with requests in flight.
-MEAN_SESSION_SECONDS = 8
 SESSION_ERRORS = (errno.ESHUTDOWN, errno.ENOTCONN)
 # The library's threads do not survive fork().
 PROCESS_CONTEXT = multiprocessing.get_context("spawn")
@@ -33,6 +31,9 @@ class Recorder:
     host_name: str
     connect: Callable[[], Connection]
     is_nbd: bool = False
+    queue_depth: int = 24
+    # How often the host closes its connection with requests in flight.
+    mean_session_seconds: float = 8
     history: list[Request] = dataclasses.field(default_factory=list)
     # Writes that were unanswered when an NBD connection closed.
     abandoned_writes: list[Request] = dataclasses.field(default_factory=list)
@@ -60,8 +61,9 @@ class Recorder:
                       interval_seconds: float, abandon_time: float) -> bool:
         session_start_time = due_time = time.monotonic()
         pending_count, is_exhausted, has_failed = 0, False, False
+        burst_size = self.queue_depth // 6
         while pending_count or not is_exhausted:
-            while pending_count < QUEUE_DEPTH and time.monotonic() >= due_time:
+            while pending_count < self.queue_depth and time.monotonic() >= due_time:
                 if (request := next(requests, None)) is None:
                     is_exhausted = True
                     break
@@ -69,8 +71,8 @@ class Recorder:
                 self.submit_request(connection, request)
                 pending_count += 1
                 # Bursts make requests overlap even at a low rate.
-                if request.request_id % 4 == 0:
-                    due_time = time.monotonic() + 4 * interval_seconds
+                if request.request_id % burst_size == 0:
+                    due_time = time.monotonic() + burst_size * interval_seconds
             if has_failed or time.monotonic() > abandon_time:
                 return False
             delay_ms = math.ceil((due_time - time.monotonic()) * 1000)
@@ -122,9 +124,9 @@ class HostProcess:
         requests = itertools.takewhile(lambda _: not self.is_stopping.is_set(),
                                        generate_requests(volumes, generator, host_index << 32))
         while not self.is_stopping.is_set():
-            abandon_time = time.monotonic() + generator.expovariate(1 / MEAN_SESSION_SECONDS)
+            session_seconds = generator.expovariate(1) * recorder.mean_session_seconds
             with contextlib.suppress(ConnectionError):
-                recorder.run_session(requests, 1 / rate, abandon_time)
+                recorder.run_session(requests, 1 / rate, time.monotonic() + session_seconds)
             time.sleep(RECONNECT_DELAY_SECONDS)
         self.history_path.write_bytes(pickle.dumps(recorder.history))
 

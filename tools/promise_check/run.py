@@ -6,6 +6,7 @@ import dataclasses
 import errno
 import functools
 import itertools
+import math
 import random
 import sys
 import time
@@ -18,11 +19,12 @@ from harness import wait_until
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS
 from promise_check.checker import Violation, check_history
 from promise_check.connections import LibraryConnection, NbdConnection
-from promise_check.faults import FAULT_KINDS
+from promise_check.faults import FAULT_KINDS, stop_and_destroy_caches
 from promise_check.history import SECTOR_SIZE, Kind, Loss, Request, Restriction
+from promise_check.loss_checker import check_accepted_loss
 from promise_check.operators import drain_node, repeat_in_background, restrict_host
 from promise_check.recorder import HostProcess, Recorder
-from promise_check.workload import create_volumes, generate_scan
+from promise_check.workload import WORKLOADS, generate_scan
 
 LIBRARY_HOST_NAMES = ("host-1", "host-2", "host-3")
 MAX_HOLD_SECONDS = 2.5
@@ -36,6 +38,8 @@ class RunOptions:
     kinds: list[str]
     max_overlap_count: int
     rate: float
+    workload_name: str
+    queue_count: int
 
 
 def log_event(text: str) -> None:
@@ -47,7 +51,7 @@ class Run:
         self.target = target
         self.options = options
         self.generator = random.Random(options.seed)
-        self.volumes = create_volumes(self.generator)
+        self.volumes = WORKLOADS[options.workload_name](self.generator)
         self.volume_names = [volume.name for volume in self.volumes]
         self.scan_request_ids = itertools.count(1)
         self.scanner = Recorder("scanner", functools.partial(
@@ -67,9 +71,9 @@ class Run:
                 self.start_operators(operators)
                 for _ in range(self.options.round_count):
                     self.run_round()
-                for role in ("controller", "pool"):
-                    self.check_recovery()
-                    self.destroy_copies(role)
+                self.destroy_random_copies("controller")
+                self.destroy_last_cache()
+                self.destroy_random_copies("pool")
             self.check_recovery()
             for host in self.hosts:
                 self.history += host.collect_history()
@@ -86,6 +90,12 @@ class Run:
             self.target.run_command("host", "grant", name, *self.volume_names, "--shared")
             recorders.append(Recorder(name, functools.partial(LibraryConnection, path,
                                                               self.volume_names)))
+        # A request that hangs is noticed only by a host that waits for it.
+        queue_count = self.options.queue_count
+        open_queues = functools.partial(LibraryConnection, self.target.config_path,
+                                        self.volume_names, queue_count)
+        recorders.append(Recorder("persistent", open_queues, queue_depth=max(24, 4 * queue_count),
+                                  mean_session_seconds=math.inf))
         for name in ("agent", "controller-2"):
             connect = functools.partial(NbdConnection, self.target.get_node(name).nbd_uri,
                                         self.volume_names)
@@ -142,6 +152,9 @@ class Run:
             log_event(f"repair of {name}")
             faults[name].close()
             self.hold_state()
+        if "pool_damage" in plan:
+            self.check_recovery()
+            self.target.run_command("pool", "scrub")
 
     def check_recovery(self) -> None:
         self.target.wait_for_recovery()
@@ -161,8 +174,9 @@ class Run:
         deadline = time.monotonic() + DEFAULT_TIMEOUT_SECONDS
         wait_until(scan_once, f"replies to a {kind} of all volumes")
 
-    def destroy_copies(self, role: str) -> None:
-        """P6: destroys two or more caches or disks, at once or in turn, and accepts the loss."""
+    def destroy_random_copies(self, role: str) -> None:
+        """P6: destroys two or more caches or disks, at once or in turn."""
+        self.check_recovery()
         names = self.target.get_node_names(role)
         victims = self.generator.sample(names, self.generator.choice([2, 2, len(names)]))
         log_event(f"destruction of {', '.join(victims)}")
@@ -171,27 +185,58 @@ class Run:
         for group in (victims[:first_count], victims[first_count:]):
             self.target.destroy_nodes(*group)
             self.hold_state()
+        self.accept_loss(role, victims, start_time)
+
+    def destroy_last_cache(self) -> None:
+        """P4: leaves two caches, destroys one, and then the other while it writes through."""
+        self.check_recovery()
+        names = self.target.get_node_names("controller")
+        self.generator.shuffle(names)
+        log_event(f"destruction of {', '.join(reversed(names))} in turn")
+        for name in reversed(names[2:]):
+            self.target.destroy_nodes(name)
+            self.target.wait_for_state(name, "down")
+            self.target.wait_for_health()
+        self.target.destroy_nodes(names[1])
+        single_copy_time = time.monotonic()
+        self.hold_state()
+        start_time = time.monotonic()
+        self.target.destroy_nodes(names[0])
+        self.accept_loss("controller", names, start_time, (single_copy_time, time.monotonic()))
+
+    def accept_loss(self, role: str, victims: list[str], start_time: float,
+                    write_through_times: tuple[float, float] = (0, 0)) -> None:
         for name in victims:
             self.target.start_node(name)
         self.scan_volumes("read")
         volume_names = [volume.name for volume in self.volumes
                         if role == "pool" or volume.policy == "write-back"]
 
-        def accept_loss() -> bool:
+        def try_recovery() -> bool:
             self.target.run_command("recover", *volume_names, "--accept-data-loss",
                                     expected_status=None)
             return self.target.is_healthy()
 
         log_event("acceptance of the loss")
         accept_time = time.monotonic()
-        wait_until(accept_loss, "health ok after the loss was accepted")
+        wait_until(try_recovery, "health ok after the loss was accepted")
+        healthy_time = time.monotonic()
+        self.scan_volumes("read")
+        if "cluster_stop" in self.options.kinds:
+            # Shows whether the pool has the old data that the caches have returned.
+            with stop_and_destroy_caches(self.target, self.target.get_node_names("controller")):
+                pass
+            self.scan_volumes("read")
         self.scan_volumes("trim")
-        self.losses.append(Loss(volume_names, start_time, accept_time, time.monotonic()))
+        self.losses.append(Loss(volume_names, start_time, accept_time, healthy_time,
+                                time.monotonic(), write_through_times))
 
     def check_promises(self) -> None:
         check_history([request for request in self.history
                        if not any(loss.allows_old_data(request) for loss in self.losses)],
                       self.restrictions)
+        for loss in self.losses:
+            check_accepted_loss(self.history, loss)
         for request in self.history:
             if request.result and not self.is_error_allowed(request):
                 raise Violation(f"unexpected {errno.errorcode[request.result]}", request)
@@ -213,4 +258,8 @@ class Run:
         return {"seed": self.options.seed, "faults": self.fault_counts, "outcomes": outcomes,
                 "requests_by_host": collections.Counter(
                     request.host_name for request in self.history if request.result == 0),
+                "single_copy_writes": sum(
+                    request.kind != "read" and request.start_time < loss.accept_time
+                    and loss.preserves_write(request)
+                    for loss in self.losses for request in self.history),
                 "restrictions": len(self.restrictions), "slice_changes": self.mover.counts}

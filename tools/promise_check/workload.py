@@ -32,24 +32,51 @@ class Volume:
     weights: tuple[float, float]
 
 
-def create_volumes(generator: random.Random) -> list[Volume]:
-    def draw_boundaries(first_sector: int, end_sector: int, count: int) -> list[int]:
-        steps = generator.choices((1, SECTORS_PER_BLOCK), k=count)
-        return sorted({first_sector, end_sector,
-                       *(generator.randrange(first_sector, end_sector, step) for step in steps)})
+def draw_boundaries(generator: random.Random, first_sector: int, end_sector: int,
+                    count: int) -> list[int]:
+    steps = generator.choices((1, SECTORS_PER_BLOCK), k=count)
+    return sorted({first_sector, end_sector,
+                   *(generator.randrange(first_sector, end_sector, step) for step in steps)})
 
+
+def create_mixed_volumes(generator: random.Random) -> list[Volume]:
+    draw = functools.partial(draw_boundaries, generator)
     # Six blocks on each side of an extent boundary, so that many writes span two slices.
     hot_range = (SECTORS_PER_MIB - 48, SECTORS_PER_MIB + 48)
     return [
-        Volume("hot", "write-back", draw_boundaries(*hot_range, 30), 12, (46, 2)),
-        Volume("hot-through", "write-through", draw_boundaries(*hot_range, 30), 12, (2, 46)),
+        Volume("hot", "write-back", draw(*hot_range, 30), 12, (46, 2)),
+        Volume("hot-through", "write-through", draw(*hot_range, 30), 12, (2, 46)),
         # Cold enough that a lost write is read before it is overwritten.
-        Volume("wide", "write-back", draw_boundaries(0, 64 * SECTORS_PER_MIB, 4000), 3, (42, 42)),
-        Volume("wide-through", "write-through", draw_boundaries(0, 8 * SECTORS_PER_MIB, 800), 3,
-               (9, 9)),
-        Volume("large", "write-back", draw_boundaries(0, 40 * SECTORS_PER_MIB, 120), 120,
-               (0.2, 1)),
+        Volume("wide", "write-back", draw(0, 64 * SECTORS_PER_MIB, 4000), 3, (42, 42)),
+        Volume("wide-through", "write-through", draw(0, 8 * SECTORS_PER_MIB, 800), 3, (9, 9)),
+        Volume("large", "write-back", draw(0, 40 * SECTORS_PER_MIB, 120), 120, (0.2, 1)),
     ]
+
+
+def create_spanning_volumes(generator: random.Random) -> list[Volume]:
+    """Boundaries are next to those of extents, so that most requests span slices, and overlap."""
+    def draw_near_extents(extent_count: int) -> list[int]:
+        return [sector for index in range(1, extent_count) for sector in draw_boundaries(
+            generator, index * SECTORS_PER_MIB - 12, index * SECTORS_PER_MIB + 12, 2)]
+
+    return [
+        Volume("pair", "write-back", draw_near_extents(2), 3, (30, 10)),
+        Volume("pair-through", "write-through", draw_near_extents(2), 3, (5, 20)),
+        Volume("chain", "write-back", draw_near_extents(6), 10, (6, 6)),
+        Volume("chain-through", "write-through", draw_near_extents(5), 10, (2, 2)),
+        Volume("cold", "write-back", draw_near_extents(64), 4, (10, 10)),
+    ]
+
+
+def create_streaming_volumes(generator: random.Random) -> list[Volume]:
+    """Requests of about 200 KiB to 320 MiB of data fill the caches and the hosts' send windows."""
+    return [Volume(f"stream-{index}", "write-back" if index else "write-through",
+                   draw_boundaries(generator, 0, 64 * SECTORS_PER_MIB, 1500), 16, (1, 1))
+            for index in range(5)]
+
+
+WORKLOADS = {"mixed": create_mixed_volumes, "spanning": create_spanning_volumes,
+             "streaming": create_streaming_volumes}
 
 
 def generate_requests(volumes: list[Volume], generator: random.Random,

@@ -22,6 +22,10 @@ bool is_replaced_by_put(BlockEntry entry, WriteVersion version) {
   return entry.version < version || (entry.version == version && entry.has_data());
 }
 
+BlockEntry collect_tombstone(BlockEntry entry, WriteVersion floor) {
+  return entry.has_data() || entry.version > floor ? entry : BlockEntry{};
+}
+
 }  // namespace
 
 const Extent* Replica::find_extent(const ExtentKey& key) const {
@@ -222,10 +226,28 @@ size_t PoolIndex::sweep_replica(Replica& replica, bool can_collect_tombstones) {
     }
     record_probe("pool.collect_tombstones");
     transform_entries(replica, key, [&](uint32_t /*index*/, BlockEntry entry) {
-      return entry.has_data() || entry.version > floor ? entry : BlockEntry{};
+      return collect_tombstone(entry, floor);
     });
   }
   return extent_count;
+}
+
+uint64_t PoolIndex::compute_swept_digest(const Replica& replica) const {
+  uint64_t digest = replica.digest;
+  for (const auto& [key, extent] : replica.extents) {
+    if (is_volume_deleted(key.volume_id)) {
+      digest -= hash_extent(key, extent);
+    } else if (!extent.get_tombstones().empty()) {
+      ExpandedExtent entries = extent.expand_entries();
+      for (BlockEntry& entry : entries) {
+        entry = collect_tombstone(entry, replica.state.complete_floor);
+      }
+      Extent swept;
+      swept.assign_entries(entries);
+      digest += hash_extent(key, swept) - hash_extent(key, extent);
+    }
+  }
+  return digest;
 }
 
 uint64_t PoolIndex::get_checkpoint_size() const {

@@ -68,6 +68,8 @@ class PoolIndex : private CompletionTable::Storage {
   // Removes the extents of deleted volumes and, if allowed, the tombstones at or below the floor.
   // Returns the number of extents that it visited.
   size_t sweep_replica(Replica& replica, bool can_collect_tombstones);
+  // Returns the digest that the replica will have once those tombstones are collected.
+  [[nodiscard]] uint64_t compute_swept_digest(const Replica& replica) const;
 
   [[nodiscard]] uint64_t get_completion_count() const { return completion_count_; }
   // The size of the operations that would rebuild the index.

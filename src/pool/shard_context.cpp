@@ -45,9 +45,7 @@ Task<PoolStatus> ShardContext::synchronize_replica(uint32_t base_index,
 }
 
 uint64_t ShardContext::compute_swept_digest(uint32_t base_index) const {
-  Replica& replica = store.get_index().get_replica(base_index);
-  store.get_index().sweep_replica(replica, true);
-  return replica.digest;
+  return store.get_index().compute_swept_digest(store.get_index().get_replica(base_index));
 }
 
 void ShardContext::encode_completions(const KeyRange& range, ByteVector& output) const {

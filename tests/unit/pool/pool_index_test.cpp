@@ -1,0 +1,37 @@
+#include "pool/pool_index.hpp"
+
+#include <gtest/gtest.h>
+
+#include "pool/pool_options.hpp"
+#include "simulation/engine/process.hpp"
+
+namespace symblock::pool {
+namespace {
+
+TEST(PoolIndex, SweptDigestKeepsTheTombstoneThatRejectsAPendingRelocation) {
+  simulation::World world(1);
+  simulation::Process process(world, "pool");
+  const Scheduler scheduler(process.add_reactor(), std::chrono::milliseconds(1));
+  SegmentTable segments(scheduler);
+  segments.set_geometry(kMinPoolShardCapacity, kSlotsPerStripe);
+  PoolIndex index(segments);
+  const auto apply_operation = [&](OperationType type, uint64_t block_index, WriteVersion version) {
+    ASSERT_TRUE(index.apply_operation({type, 0, {1, block_index}, version, 0, 1}, {}));
+  };
+  apply_operation(OperationType::kDelete, 0, 6);
+  apply_operation(OperationType::kPut, 1, 5);
+  apply_operation(OperationType::kDelete, 2, 8);
+  apply_operation(OperationType::kDelete, kBlocksPerExtent, 6);
+  Replica& replica = index.get_replica(0);
+  replica.state.complete_floor = 7;
+
+  const uint64_t digest = index.compute_swept_digest(replica);
+  EXPECT_NE(digest, replica.digest);
+  apply_operation(OperationType::kPut, 0, 5);
+  EXPECT_FALSE(replica.get_entry({1, 0}).has_data());
+  index.sweep_replica(replica, true);
+  EXPECT_EQ(digest, replica.digest);
+}
+
+}  // namespace
+}  // namespace symblock::pool

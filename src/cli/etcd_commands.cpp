@@ -74,17 +74,13 @@ void add_prepare_exit_command(CLI::App& noun) {
   });
 }
 
-}  // namespace
-
-void add_etcd_commands(CLI::App& root) {
+void add_reseed_command(CLI::App& noun) {
   struct Arguments {
     std::filesystem::path directory;
     std::filesystem::path cluster_path;
     bool ignores_unreachable = false;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& noun = add_noun(root, "etcd", "Maintain the map database");
-  add_prepare_exit_command(noun);
   CLI::App& command = *noun.add_subcommand("reseed",
                                            "Write the nodes' newest map to an etcd that "
                                            "is empty, behind or forked");
@@ -102,6 +98,14 @@ void add_etcd_commands(CLI::App& root) {
         require_success(reseed_map_database(config, arguments->ignores_unreachable));
     print_report(report);
   });
+}
+
+}  // namespace
+
+void add_etcd_commands(CLI::App& root) {
+  CLI::App& noun = add_noun(root, "etcd", "Maintain the map database");
+  add_prepare_exit_command(noun);
+  add_reseed_command(noun);
 }
 
 }  // namespace symblock

@@ -1,5 +1,7 @@
 #include "cli/command.hpp"
+#include "cli/command_error.hpp"
 #include "cli/launcher.hpp"
+#include "cli/output.hpp"
 #include "cli/size_options.hpp"
 
 namespace symblock {
@@ -19,6 +21,15 @@ struct LocalOptions {
   bool accept_data_loss = false;
 };
 
+// nodes.json lists paths in the directory.
+void require_utf8_path(const std::filesystem::path& directory) {
+  try {
+    std::ignore = Json(directory).dump();
+  } catch (const Json::type_error&) {
+    throw CommandError("--dir {:?} is not valid UTF-8", directory.string());
+  }
+}
+
 CLI::App& add_local_command(CLI::App& root, const std::string& name, const std::string& description,
                             const std::shared_ptr<LocalOptions>& options,
                             void (*action)(const LocalOptions&)) {
@@ -28,6 +39,7 @@ CLI::App& add_local_command(CLI::App& root, const std::string& name, const std::
       ->required();
   command.callback([options, action] {
     options->directory = std::filesystem::weakly_canonical(absolute(options->directory));
+    require_utf8_path(options->directory);
     action(*options);
   });
   return command;

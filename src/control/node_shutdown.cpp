@@ -40,7 +40,8 @@ bool NodeShutdown::advance_shutdown() {
         "the shutdown has timed out, and the cache or disk keeps its data: {}",
         database_error.empty() && step_.action == ShutdownAction::kWait
             ? fmt::format("waited for {} {}", step_.awaited_count, step_.awaited_description)
-            : fmt::format("etcd is unavailable ({})", database_error));
+            : fmt::format("etcd is unavailable ({})",
+                          database_error.empty() ? "no reply to a map change" : database_error));
     return true;
   }
   if (step_.action == ShutdownAction::kWait) {

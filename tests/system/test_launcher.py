@@ -61,6 +61,13 @@ def test_up_writes_the_node_list_and_restarts_with_the_same_settings(start_clust
     assert_contents(cluster, "disk", data)
 
 
+def test_up_refuses_a_directory_that_is_not_utf8(define_cluster):
+    cluster = define_cluster()
+    directory = cluster.directory / os.fsdecode(b"\xff")
+    result = cluster.run_command("up", "--dir", directory, "--detach", expected_status=1)
+    assert "is not valid UTF-8" in result.stderr and not directory.exists()
+
+
 def test_up_and_start_run_only_stopped_nodes(cluster):
     nodes = cluster.get_nodes()
     for name, cause in [("pool-1", "already running"), ("pool-9", "pool-9")]:

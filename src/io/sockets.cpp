@@ -21,7 +21,7 @@ constexpr int kKeepaliveIdleSeconds = 15;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kKeepaliveProbeCount = 3;
 
-// Every kernel allows it. BBR, the default on some, paces replies and adds a third to the median
+// Every kernel has it. BBR, the default on some, paces replies and adds a third to the median
 // latency (journal/request-path.md).
 constexpr std::string_view kCongestionControl = "reno";
 
@@ -84,8 +84,9 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_si
     set_option(result, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
-    SYMBLOCK_CHECK(setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
-                              kCongestionControl.size()) == 0);
+    // Fails, which leaves the default, if net.ipv4.tcp_allowed_congestion_control omits it.
+    setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+               kCongestionControl.size());
     set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
     set_option(result, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);

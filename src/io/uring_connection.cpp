@@ -13,6 +13,9 @@ namespace {
 // A smaller send costs less than waking a kernel worker.
 constexpr size_t kMinOffloadSize = size_t{32} * 1024;
 
+// An operation that has started on a kernel worker reports its cancellation as EINTR.
+bool is_cancellation(int result) { return result == -ECANCELED || result == -EINTR; }
+
 class StreamSocket final : public UringSocket, private TurnQueue::Member {
  public:
   StreamSocket(UringLoop& loop, FileDescriptor socket)
@@ -189,7 +192,7 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
     if (handler_ != nullptr) handler_->handle_input(ring.get_received_bytes(flags, result));
   } else if (result == -ENOBUFS) {
     start_receiving();  // At once, which keeps the order that the ReceiveScheduler chose.
-  } else if (result != -ECANCELED && (result < 0 || needs_input())) {
+  } else if (!is_cancellation(result) && (result < 0 || needs_input())) {
     // A paused connection finds the end of the stream again with its next receive.
     const int end_error = is_broken_ && !output_.empty() ? EPIPE : output_error_;
     report_close(result < 0 ? -result : end_error);
@@ -201,7 +204,7 @@ void StreamSocket::complete_send(int result) {
   is_sending_ = false;
   if (result >= 0) {
     output_.consume(result);
-  } else if (result != -ECANCELED) {
+  } else if (!is_cancellation(result)) {
     output_error_ = -result;
     is_broken_ = true;
     output_.consume(output_.size());

@@ -224,6 +224,24 @@ def test_missing_io_uring_is_an_error(define_cluster):
     cluster.start()
 
 
+def forbid_congestion_control_changes():
+    """Has the effect of a net.ipv4.tcp_allowed_congestion_control without reno."""
+    rules = seccomp.SyscallFilter(seccomp.ALLOW)
+    rules.add_rule(seccomp.ERRNO(errno.EPERM), "setsockopt",
+                   seccomp.Arg(1, seccomp.EQ, socket.IPPROTO_TCP),
+                   seccomp.Arg(2, seccomp.EQ, socket.TCP_CONGESTION))
+    rules.load()
+
+
+def test_a_restricted_congestion_control_is_no_error(cluster):
+    data = create_filled_volume(cluster, "disk", BLOCK_SIZE)
+    cluster.kill_nodes("controller-1")
+    subprocess.run([find_binary(), "start", "--dir", cluster.directory, "controller-1"],
+                   preexec_fn=forbid_congestion_control_changes, check=True,
+                   timeout=TOOL_TIMEOUT_SECONDS)
+    assert_contents(cluster, "disk", data, "controller-1")
+
+
 def test_the_default_shard_count_fits_a_small_cache(start_cluster):
     cluster = start_cluster(controllers=2, shards=None, cache_size="32M")
     assert cluster.get_node_status("controller-1")["shards"] == 1

@@ -8,6 +8,7 @@
 
 #include "etcd/etcd_map_client.hpp"
 #include "io/uring_reactor.hpp"
+#include "map/map_format.hpp"
 #include "node/stored_map.hpp"
 #include "wire/messenger.hpp"
 
@@ -79,6 +80,19 @@ Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapSt
   return unreachable_nodes;
 }
 
+// A later release's changes cannot be applied, but must not be replaced as if they were a fork.
+Result<void> check_format_versions(const MapHistory& history) {
+  std::vector<ByteSpan> changes(history.deltas.begin(), history.deltas.end());
+  changes.emplace_back(history.snapshot);
+  for (ByteSpan bytes : changes) {
+    const auto change = consume_map_change(bytes);
+    if (!change && change.error().code == EPROTO) {
+      return make_error(EPROTO, "etcd: {}", change.error().message);
+    }
+  }
+  return {};
+}
+
 // Whether etcd's head is the store's map or one of its successors, which the store then adopts.
 bool extends_history(const MapHistory& history, MapStore& store) {
   ByteVector update = history.snapshot;
@@ -102,6 +116,9 @@ Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignor
   EtcdMapClient client(cluster);
   const auto history = client.read_history(map->version);
   if (!history) return tl::unexpected(history.error());
+  if (auto checked = check_format_versions(*history); !checked) {
+    return tl::unexpected(checked.error());
+  }
   ReseedReport report{.previous_version = history->head.version,
                       .version = history->head.version,
                       .unreachable_nodes = std::move(*unreachable_nodes)};

@@ -1,7 +1,10 @@
 """etcd fails, loses disks and rolls back. I/O continues, and the map never goes back."""
 
+import base64
 import itertools
 import shutil
+import struct
+import zlib
 
 import pytest
 
@@ -157,4 +160,29 @@ def test_reseeding_leaves_a_current_etcd_unchanged(cluster):
     cluster.kill_nodes(*cluster.get_node_names("controller"), *cluster.get_node_names("pool"))
     revision = wait_for_member(cluster, "etcd-1")["header"]["revision"]
     cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable")
+    assert wait_for_member(cluster, "etcd-1")["header"]["revision"] == revision
+
+
+def test_reseeding_refuses_a_delta_of_an_unknown_format_version(cluster):
+    def encode_bytes(data):
+        return base64.b64encode(data).decode()
+
+    def put_value(key, value):
+        request = {"key": encode_bytes(key), "value": encode_bytes(value)}
+        return post_request(cluster, "etcd-1", "kv/put", request)["header"]["revision"]
+
+    cluster.kill_nodes(*cluster.get_node_names("controller"), *cluster.get_node_names("pool"))
+    entries = post_request(cluster, "etcd-1", "kv/range", {"key": "AA==", "range_end": "AA=="})
+    values = {base64.b64decode(entry["key"]): base64.b64decode(entry["value"])
+              for entry in entries["kvs"]}
+    head_key = next(key for key in values if key.endswith(b"/head"))
+    version = int(values[head_key].split()[1]) + 1
+    delta = struct.pack("<I36x", 99)
+    put_value(head_key.replace(b"head", b"delta/%010d" % version),
+              struct.pack("<I", len(delta)) + zlib.compress(delta))
+    revision = put_value(head_key, b"1 %d 7" % version)
+
+    result = cluster.run_command("etcd", "reseed", "--dir", cluster.directory,
+                                 "--ignore-unreachable", expected_status=1)
+    assert "format version 99" in result.stderr
     assert wait_for_member(cluster, "etcd-1")["header"]["revision"] == revision

@@ -1,7 +1,7 @@
-add_library(symblock_format_samples STATIC cache_sample.cpp map_sample.cpp pool_sample.cpp
-                                           simulated_store.cpp)
-target_link_libraries(symblock_format_samples PUBLIC symblock_cache symblock_map symblock_pool
-                                                     symblock_simulation)
+add_library(symblock_format_samples STATIC cache_sample.cpp config_sample.cpp map_sample.cpp
+                                           pool_sample.cpp simulated_store.cpp)
+target_link_libraries(symblock_format_samples PUBLIC symblock_cache symblock_config symblock_map
+                                                     symblock_pool symblock_simulation)
 
 add_executable(write_fixture write_fixture.cpp)
 target_link_libraries(write_fixture PRIVATE symblock_format_samples symblock_node)

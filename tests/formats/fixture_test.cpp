@@ -18,6 +18,7 @@ namespace symblock::formats {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::AllOf;
 using testing::HasSubstr;
 using testing::UnorderedElementsAreArray;
 
@@ -83,6 +84,40 @@ TEST_P(FormatFixture, MapIsReadWhole) {
   EXPECT_EQ(store.get_map()->find_volume("erased"), nullptr);
   const auto change = decode_value<MapChange>(ByteSpan(delta).subspan(sizeof(MapChangeHeader)), "");
   EXPECT_EQ(encode_value(change.value()), encode_value(make_sample_map_change()));
+}
+
+// The map stores this digest, so another function would report the loss of an intact replica.
+TEST_P(FormatFixture, ReplicaDigestIsUnchanged) {
+  SimulatedStore disk(load_file("shard-0.pool"));
+  ASSERT_TRUE(disk.open(kSampleClusterId));
+  EXPECT_EQ(disk.get_store().get_index().get_replica(0).digest, 0xb3aa8b7b1a1520a9U);
+  EXPECT_EQ(disk.get_store().get_index().get_replica(1).digest, 0xb75f9bfefd1a5ec4U);
+}
+
+// This release derives the expected keys, so the keys that hosts already have stay valid.
+TEST_P(FormatFixture, ConfigFilesAreReadWhole) {
+  ClusterConfig expected = make_sample_cluster_config();
+  expected.key_path = directory / expected.key_path;
+  const auto config = load_cluster_config(directory / "cluster.toml");
+  ASSERT_TRUE(config) << config.error().message;
+  EXPECT_EQ(*config, expected);
+  EXPECT_EQ(load_client_config(directory / "client.toml").value(),
+            make_sample_administrator_config());
+  EXPECT_EQ(load_client_config(directory / "host.toml").value(), make_sample_host_config());
+}
+
+TEST_P(FormatFixture, UnknownConfigVersionIsRefused) {
+  const auto store_later_version = [this](const char* name) {
+    EXPECT_TRUE(replace_file(directory / name, "format_version = 99\nlater_key = true\n"));
+  };
+  const auto is_version_error = AllOf(HasSubstr("format_version"), HasSubstr("99"));
+  for (const char* name : {"sample.key", "cluster.toml"}) {
+    store_later_version(name);
+    EXPECT_THAT(load_cluster_config(directory / "cluster.toml").error().message,
+                AllOf(HasSubstr(name), is_version_error));
+  }
+  store_later_version("host.toml");
+  EXPECT_THAT(load_client_config(directory / "host.toml").error().message, is_version_error);
 }
 
 TEST_P(FormatFixture, UnknownPoolVersionIsRefusedUnmodified) {

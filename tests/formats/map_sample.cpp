@@ -76,7 +76,7 @@ BaseSlice make_second_base_slice() {
 ClusterSettings make_settings() {
   return {.cluster_id = kSampleClusterId,
           .next_volume_id = 9,
-          .next_node_id = 6,
+          .next_node_id = 7,
           .is_stopping = true,
           .stop_version = 16,
           .dropped_receipt_version = 15,
@@ -92,7 +92,7 @@ ClusterMap make_sample_map() {
       .nodes = {.entries = {make_node(1, NodeRole::kController),
                             make_node(2, NodeRole::kController),
                             make_node(3, NodeRole::kController), make_node(4, NodeRole::kPool),
-                            make_node(5, NodeRole::kPool)}},
+                            make_node(5, NodeRole::kPool), make_node(6, NodeRole::kPool)}},
       .volumes = {.entries = {{.id = kSampleVolumeId,
                                .name = "database",
                                .size = uint64_t{1} << 40,
@@ -134,10 +134,15 @@ ClusterMap make_sample_map() {
 }
 
 MapChange make_sample_map_change() {
-  return {.settings = make_settings(),
+  ClusterSettings settings = make_settings();
+  settings.is_stopping = false;
+  return {.settings = settings,
+          .nodes = {.erased_ids = {6}},
           .volumes = {.entries = {{.id = 8, .name = "created", .size = 4096}}, .erased_ids = {4}},
           .sessions = {.erased_ids = {kSampleSessionId}},
-          .base_slices = {{.base_index = 1, .base_slice = make_second_base_slice()}}};
+          .receipts = {.erased_ids = {77}},
+          .base_slices = {{.base_index = 1, .base_slice = make_second_base_slice()}},
+          .hosts = {.erased_ids = {11}}};
 }
 
 }  // namespace symblock::formats

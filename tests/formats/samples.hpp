@@ -49,7 +49,13 @@ std::vector<std::string> list_cache_sample_contents();
 
 // A map in which every field has a value of its own somewhere.
 ClusterMap make_sample_map();
-// A change of that map, with which the volume "erased" and the only session end.
+// A change of that map, which erases an entry of every table, such as the volume "erased".
 MapChange make_sample_map_change();
+
+// A cluster file in which no key has its default. Its key_path is relative.
+ClusterConfig make_sample_cluster_config();
+// The client files of that cluster. Their keys are derived from the cluster's.
+ClientConfig make_sample_administrator_config();
+ClientConfig make_sample_host_config();
 
 }  // namespace symblock::formats

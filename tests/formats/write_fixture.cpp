@@ -1,6 +1,7 @@
 // Writes the samples, in this release's formats, to a new directory.
 #include "base/byte_string.hpp"
 #include "base/files.hpp"
+#include "config/key_file.hpp"
 #include "etcd/compression.hpp"
 #include "formats/samples.hpp"
 #include "node/pool_layout.hpp"
@@ -8,6 +9,20 @@
 
 namespace symblock::formats {
 namespace {
+
+Result<void> write_config_files(const std::filesystem::path& directory) {
+  const ClusterConfig config = make_sample_cluster_config();
+  return save_cluster_config(config, directory / "cluster.toml")
+      .and_then([&] {
+        return save_cluster_key(directory / config.key_path, kSampleClusterId,
+                                config.credential.key);
+      })
+      .and_then([&] {
+        return save_client_config(make_sample_administrator_config(), directory / "client.toml");
+      })
+      .and_then(
+          [&] { return save_client_config(make_sample_host_config(), directory / "host.toml"); });
+}
 
 Result<void> write_fixture(const std::filesystem::path& directory) {
   const ClusterMap map = make_sample_map();
@@ -17,6 +32,7 @@ Result<void> write_fixture(const std::filesystem::path& directory) {
         MapWriter(directory).submit_map(std::make_shared<const ClusterMap>(map));
         return check_pool_layout(kSampleClusterId, make_sample_pool_config(directory));
       })
+      .and_then([&] { return write_config_files(directory); })
       .and_then([&] { return replace_file(directory / "etcd-delta", compress_value(delta)); })
       .and_then([&] {
         return replace_file(directory / "shard-0.pool", as_string_view(write_pool_sample()));

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/byte_string.hpp"
+#include "etcd/compression.hpp"
 #include "etcd/etcd_map_client.hpp"
 #include "etcd/etcd_map_database.hpp"
 #include "etcd/local_etcd.hpp"
@@ -136,6 +137,25 @@ TEST_F(EtcdTest, ReseedReplacesALongerHistory) {
 TEST_F(EtcdTest, ReseedFillsAnEmptyDatabase) {
   ASSERT_TRUE(client.reseed_history(make_head(3), copy_bytes("reseeded")));
   EXPECT_EQ(client.read_history(0).value().snapshot, copy_bytes("reseeded"));
+}
+
+// Later releases must read these keys, so the test spells them out.
+TEST_F(EtcdTest, ReadsTheKeysOfFormatVersion1) {
+  const std::map<std::string, std::string> values{
+      {"head", "1 41 18446744073709551574"},
+      {"snapshot_version", "40"},
+      {"snapshot", compress_value(copy_bytes("whole map"))},
+      {"delta/0000000041", compress_value(make_delta(41))}};
+  for (const auto& [name, value] : values) {
+    const std::string key = fmt::format("/symblock/{:016x}/{}", etcd.get_config().cluster_id, name);
+    ASSERT_TRUE(etcd.post_request(0, "kv/put",
+                                  {{"key", encode_base64(key)}, {"value", encode_base64(value)}}));
+  }
+  const MapHistory history = client.read_history(0).value();
+  EXPECT_EQ(history.head, make_head(41));
+  EXPECT_EQ(history.snapshot, copy_bytes("whole map"));
+  EXPECT_THAT(history.deltas, ElementsAre(make_delta(41)));
+  EXPECT_EQ(append_version(42), AppendOutcome::kCommitted);
 }
 
 TEST_F(EtcdTest, RefusesAnUnknownFormatVersion) {

@@ -9,14 +9,14 @@
 
 namespace symblock {
 
-SliceHome::SliceHome(ShardContext& context, CachedSlice& cache, const Carryover& carryover)
+SliceHome::SliceHome(ShardContext& context, CachedSlice& cache, bool is_copy_complete)
     : context_(context),
       cache_(cache),
       inherited_version_(cache.get_last_version()),
       exposed_version_(cache.get_last_version()),
       activation_tag_(context.next_activation_tag++),
       slice_(context.get_map().get_slice(cache.get_first_key())),
-      is_copy_complete_(carryover.is_copy_complete) {
+      is_copy_complete_(is_copy_complete) {
   pool_loss_version_ = context.get_map().get_base_slice(slice_.first_key).pool_loss_version;
   if (slice_.is_recovering) {
     record_probe("controller.recovering_home");
@@ -48,8 +48,6 @@ bool SliceHome::is_using(const PeerLink& link) const {
   };
   return is_connected(mirror_) || is_connected(syncing_);
 }
-
-SliceHome::Carryover SliceHome::get_carryover() const { return {is_copy_complete_}; }
 
 bool SliceHome::is_settled() const {
   const auto is_revoked = [&](const auto& write) {

@@ -72,7 +72,7 @@ void SliceHome::advance_intents() {
   release_abandoned_locks();
   const bool is_mirror_full =
       has_mirror() && mirror_.link->is_window_closed() && is_rule_enabled("coalesce_for_mirror");
-  if (locks_.size() > 1 && (!context_.has_home_room(1) || is_mirror_full)) coalesce_locks();
+  if (locks_.size() > 1 && (!context_.has_home_space(1) || is_mirror_full)) coalesce_locks();
   const size_t finished_count =
       std::erase_if(intents_, [](const auto& intent) { return intent->advance(); });
   context_.intent_count -= finished_count;

@@ -16,7 +16,7 @@ bool SliceHome::has_space(size_t block_count) const {
   if (block_count > kMaxSmallBlockCount && has_mirror() && !mirror_.link->has_bulk_window()) {
     return false;
   }
-  return context_.has_home_room(block_count) && has_window(mirror_) && has_window(syncing_);
+  return context_.has_home_space(block_count) && has_window(mirror_) && has_window(syncing_);
 }
 
 void SliceHome::prepare_header(RecordHeader& header) {

@@ -43,9 +43,9 @@ LocalCopy* MirrorServer::find_current_copy(const Channel& channel, const Message
 }
 
 MirrorAck MirrorServer::make_ack(uint64_t barrier_number) const {
-  const size_t room = context_.get_mirror_room();
+  const size_t free_count = context_.count_free_mirror_slots();
   const auto stream_count = static_cast<uint32_t>(std::max<size_t>(streams_.size(), 1));
-  const size_t window = room == 0 ? 0 : room / stream_count + 1;
+  const size_t window = free_count == 0 ? 0 : free_count / stream_count + 1;
   return {barrier_number, static_cast<uint32_t>(std::min(window, kMaxWindowBlockCount)),
           context_.destage_scheduler.is_cache_under_pressure() ? kMirrorNeedsDestage : 0,
           context_.sync_scheduler.get_receive_limit() / stream_count};

@@ -36,12 +36,12 @@ struct ShardContext {
   PeerLink& get_peer_link(ShardId shard);
 
   // Homes stop at 80% of the cache and mirrors' windows close at 88%. The rest absorbs the records
-  // in flight, and keeps room for reads.
-  [[nodiscard]] bool has_home_room(size_t block_count) const {
+  // in flight, and keeps space for reads.
+  [[nodiscard]] bool has_home_space(size_t block_count) const {
     return cache.arena.get_used_count() < cache.arena.get_capacity() * 80 / 100 &&
            cache.can_allocate(block_count) && has_write_version();
   }
-  [[nodiscard]] size_t get_mirror_room() const {
+  [[nodiscard]] size_t count_free_mirror_slots() const {
     const size_t limit = cache.arena.get_capacity() * 88 / 100;
     return limit - std::min(limit, cache.arena.get_used_count());
   }

@@ -21,13 +21,8 @@ class Intent;
 
 class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_unsafe_counter> {
  public:
-  // What the next activation inherits.
-  struct Carryover {
-    // "In sync" was proposed at this epoch, so the syncing copy stays a witness.
-    bool is_copy_complete = false;
-  };
-
-  SliceHome(ShardContext& context, CachedSlice& cache, const Carryover& carryover);
+  // `is_copy_complete` is that of the previous activation at the same epoch, if any.
+  SliceHome(ShardContext& context, CachedSlice& cache, bool is_copy_complete);
   ~SliceHome();
 
   [[nodiscard]] RoutingKey get_first_key() const { return slice_.first_key; }
@@ -41,7 +36,8 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
 
   // home_activation.cpp
   [[nodiscard]] bool is_using(const PeerLink& link) const;
-  [[nodiscard]] Carryover get_carryover() const;
+  // Whether "in sync" was proposed at this epoch, so that the syncing copy stays a witness.
+  [[nodiscard]] bool is_copy_complete() const { return is_copy_complete_; }
   // Whether no write of a closed session can still take effect through this home.
   [[nodiscard]] bool is_settled() const;
   // Moves the requests that are not in the log to `requests`.

@@ -108,7 +108,7 @@ void SliceTable::adopt_slice(const Slice& slice, Bucket& old_copies, Bucket& buc
   if (slice.home) copy.home_shard = slice.home->shard;
   if (copy.role == CopyRole::kHome) {
     copy.cache->release_dropped_slots();
-    copy.home = new SliceHome(context_, *copy.cache, {});
+    copy.home = new SliceHome(context_, *copy.cache, false);
   }
 }
 
@@ -175,9 +175,9 @@ void SliceTable::restart_homes_using(const PeerLink& link) {
     if (!home->is_using(link)) continue;
     record_probe("controller.home_restarted");
     LocalCopy& copy = *find_copy(home->get_first_key());
-    const SliceHome::Carryover carryover = home->get_carryover();
+    const bool is_copy_complete = home->is_copy_complete();
     close_home(copy);
-    copy.home = new SliceHome(context_, *copy.cache, carryover);
+    copy.home = new SliceHome(context_, *copy.cache, is_copy_complete);
   }
   finish_changes();
 }

@@ -23,7 +23,7 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_si
 // Accepted sockets inherit the options of create_socket.
 Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buffer_size);
 
-// Returns an empty endpoint for a Unix socket or after a reset.
+// Returns the host "unix" for a Unix socket, and an empty endpoint after a reset.
 Endpoint get_peer_endpoint(const FileDescriptor& socket);
 
 }  // namespace symblock

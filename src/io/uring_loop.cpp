@@ -60,7 +60,7 @@ Result<std::unique_ptr<UringReactor>> UringReactor::create(const UringOptions& o
 
 UringLoop::UringLoop(const UringOptions& options, std::unique_ptr<Ring> ring, FileDescriptor event)
     : options_(options),
-      posted_tasks_(std::make_shared<PostedTasks>(std::move(event))),
+      posted_tasks_(std::move(event)),
       ring_(std::move(ring)),
       polling_policy_(options.max_poll_time) {
   // Callers draw identifiers from this, so 32 bits of seed would collide across many processes.
@@ -70,7 +70,7 @@ UringLoop::UringLoop(const UringOptions& options, std::unique_ptr<Ring> ring, Fi
 }
 
 // Tasks that never ran may own connections, which need the other members.
-UringLoop::~UringLoop() { posted_tasks_->take_tasks(); }
+UringLoop::~UringLoop() { posted_tasks_.take_tasks(); }
 
 Timestamp UringLoop::get_time() const { return is_running_ ? batch_time_ : read_clock(); }
 
@@ -82,7 +82,7 @@ std::unique_ptr<Registration> UringLoop::add_batch_hook(Task task) {
   return hooks_.add_hook(std::move(task));
 }
 
-void UringLoop::post(Task task) { posted_tasks_->add_task(std::move(task), running_loop != this); }
+void UringLoop::post(Task task) { posted_tasks_.add_task(std::move(task), running_loop != this); }
 
 void UringLoop::stop() {
   post([this] { is_stopped_ = true; });
@@ -107,7 +107,7 @@ void UringLoop::run_once(Duration timeout) {
 }
 
 bool UringLoop::has_pending_work() const {
-  return ring_->has_completions() || posted_tasks_->has_tasks() || turn_queue_.has_members();
+  return ring_->has_completions() || posted_tasks_.has_tasks() || turn_queue_.has_members();
 }
 
 void UringLoop::wait_for_events(Duration timeout) {
@@ -125,7 +125,7 @@ void UringLoop::wait_for_events(Duration timeout) {
 
 Timestamp UringLoop::poll_for_events(Timestamp time, Timestamp deadline) {
   const long preemption_count = count_preemptions();
-  while (time < deadline && !ring_->has_kernel_events() && !posted_tasks_->has_tasks()) {
+  while (time < deadline && !ring_->has_kernel_events() && !posted_tasks_.has_tasks()) {
     sched_yield();
     const Timestamp previous_time = std::exchange(time, read_clock());
     // Time that an interrupt or the hypervisor took would be lost to a sleeping thread as well.
@@ -142,9 +142,9 @@ void UringLoop::handle_batch() {
   batch_time_ = read_clock();
   // Input comes before timers, so that a timeout never fires for a reply that has arrived.
   ring_->dispatch_completions();
-  if (posted_tasks_->has_tasks()) {
+  if (posted_tasks_.has_tasks()) {
     has_input_ = true;
-    for (Task& task : posted_tasks_->take_tasks()) std::exchange(task, nullptr)();
+    for (Task& task : posted_tasks_.take_tasks()) std::exchange(task, nullptr)();
   }
   timers_.run_due_timers(batch_time_);
   finish_batch();
@@ -156,7 +156,7 @@ void UringLoop::finish_batch() {
   hooks_.run_hooks();
   turn_queue_.finish_batch(batch_time_);
   if (!std::exchange(is_event_polled_, true)) {
-    io_uring_prep_poll_multishot(ring_->add_operation(this), posted_tasks_->get_event_descriptor(),
+    io_uring_prep_poll_multishot(ring_->add_operation(this), posted_tasks_.get_event_descriptor(),
                                  POLLIN);
   }
   for (UringSocket* socket : scheduled_sockets_) {

@@ -82,14 +82,14 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   void handle_completion(unsigned tag, int result, uint32_t flags) override;
   [[nodiscard]] bool has_pending_work() const;
   void wait_for_events(Duration timeout);
-  // Returns the time at which it found events or gave up.
+  // Returns the time at which it found events or stopped polling.
   Timestamp poll_for_events(Timestamp time, Timestamp deadline);
   void handle_batch();
   void finish_batch();
   void publish_busy_time();
 
   UringOptions options_;
-  std::shared_ptr<PostedTasks> posted_tasks_;
+  PostedTasks posted_tasks_;
   TimerQueue timers_;
   ChunkPool chunk_pool_;
   TurnQueue turn_queue_;

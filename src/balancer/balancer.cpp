@@ -33,8 +33,10 @@ std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model
   });
   std::vector<Decision> decisions;
   if (!follows_load && !has_drain) return decisions;
+  std::set<ShardId> bottlenecks;
   if (follows_load) {
-    request_splits(editor, *model, decisions);
+    bottlenecks = list_bottlenecks(editor.get_map(), *model);
+    request_splits(editor, *model, bottlenecks.empty() ? 0 : 1, decisions);
     const bool is_repairing = has_repair_copies(editor.get_map());
     request_merges(editor, *model, is_repairing ? 0 : max_moves_per_shard, decisions);
   }
@@ -45,6 +47,7 @@ std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model
   // Until a drain has been planned in full, every other shard is below its share.
   const bool is_drain_advancing = decisions.size() != started_count;
   if (follows_load && !is_drain_advancing) {
+    table.focus_on_bottlenecks(bottlenecks);
     plan_load_moves(table, model->get_options(), max_moves_per_shard, previous_decisions,
                     decisions);
   }

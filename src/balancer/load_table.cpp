@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cmath>
+#include <map>
 
 #include "map/move_transitions.hpp"
 
@@ -12,6 +13,7 @@ namespace {
 // The weight of slice counts in a busy cluster, relative to the traffic.
 constexpr float kMinIdleFraction = 0.02F;
 constexpr Load kIdleRequestLoad{1, 1, 1};
+constexpr double kBottleneckShare = 2;
 
 struct LoadChange {
   size_t index = 0;
@@ -49,6 +51,23 @@ bool is_awaiting_split(const Slice& slice, const SliceEstimate* estimate, const 
 
 }  // namespace
 
+std::set<ShardId> list_bottlenecks(const ClusterMap& map, const LoadModel& model) {
+  std::map<ShardId, double> shares;
+  std::set<ShardId> bottlenecks;
+  for (const auto& base : map.base_slices) {
+    if (base->slices.size() == 1) continue;
+    for (const Slice& slice : base->slices) {
+      const SliceEstimate* estimate = model.find_estimate(slice);
+      if (!slice.mirror || estimate == nullptr || estimate->latest.operations == 0) continue;
+      // A planned move is no relief yet, and no move relieves the home of one hot block.
+      const ShardId home = slice.home->shard;
+      shares[home] += std::min(model.count_shares(estimate->latest), 1.0);
+      if (shares[home] > kBottleneckShare) bottlenecks.insert(home);
+    }
+  }
+  return bottlenecks;
+}
+
 LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout_(layout) {
   Load total;
   for (const SliceEstimate& estimate : model.get_estimates()) total += estimate.mean;
@@ -80,6 +99,19 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
       shard.deviation[dimension] = std::sqrt(shard.deviation[dimension]) * scale[dimension];
     }
     if (!shard.is_draining) ranks_.insert(get_rank(index));
+  }
+}
+
+// A bottleneck has a long round trip to the database, so it commits its copies only while no other
+// home changes the map.
+void LoadTable::focus_on_bottlenecks(const std::set<ShardId>& bottlenecks) {
+  if (bottlenecks.empty()) return;
+  for (ShardLoad& shard : shards_) shard.is_awaiting_split = false;
+  for (const ShardId id : bottlenecks) shards_[layout_.get_index(id)].is_bottleneck = true;
+  const ClusterMap& map = layout_.get_editor().get_map();
+  for (MovableSlice& slice : slices_) {
+    slice.is_pinned |= !slice.is_piece || !shards_[slice.shards.home].is_bottleneck ||
+                       !map.get_slice(slice.first_key).split_keys.empty();
   }
 }
 

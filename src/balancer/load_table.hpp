@@ -33,6 +33,7 @@ struct ShardLoad {
   uint32_t move_count = 0;  // Those in progress that involve the shard, and those of this plan.
   bool is_draining = false;
   // Has a slice that is about to be split, or whose pieces have no estimates yet.
+  bool is_bottleneck = false;  // Any number of its slices may move at once.
   bool is_awaiting_split = false;
 };
 
@@ -48,6 +49,11 @@ struct MovableSlice {
   // Moved by this plan, or a cold piece, which stays where its merge needs it.
   bool is_pinned = false;
 };
+
+// Returns the shards that are the home of several shares in pieces of split slices. Hosts wait for
+// such a shard, which distorts all other loads, so the balancer relieves it before anything else
+// (journal/hot-spot-at-scale.md).
+std::set<ShardId> list_bottlenecks(const ClusterMap& map, const LoadModel& model);
 
 class LoadTable {
  public:
@@ -72,6 +78,8 @@ class LoadTable {
   // favor, by `margin` plus `noise_factor` standard deviations.
   [[nodiscard]] double compute_false_gain(const MovableSlice& slice, ShardPair target,
                                           double margin, double noise_factor) const;
+  // Pins all slices but the pieces whose home is one of `bottlenecks`, unless that set is empty.
+  void focus_on_bottlenecks(const std::set<ShardId>& bottlenecks);
   void move_slice(MovableSlice& slice, ShardPair target);
 
  private:

@@ -40,7 +40,8 @@ class MoveGenerator {
       : table_(table), max_moves_per_shard_(max_moves_per_shard), decisions_(decisions) {}
 
   [[nodiscard]] bool has_budget(size_t index) const {
-    return table_.get_shard(index).move_count < max_moves_per_shard_;
+    const ShardLoad& shard = table_.get_shard(index);
+    return shard.move_count < max_moves_per_shard_ || shard.is_bottleneck;
   }
   [[nodiscard]] bool can_receive(size_t index) const {
     return has_budget(index) && !table_.get_shard(index).is_draining;

@@ -132,13 +132,15 @@ std::vector<RoutingKey> choose_split_keys(std::span<const RangeLoad> ranges, dou
   return keys;
 }
 
-void request_splits(MapEditor& editor, const LoadModel& model, std::vector<Decision>& decisions) {
+void request_splits(MapEditor& editor, const LoadModel& model, double min_share,
+                    std::vector<Decision>& decisions) {
   const BalancerOptions& options = model.get_options();
   for (const SliceEstimate& estimate : model.get_estimates()) {
     if (estimate.hot_round_count < options.hot_round_count || estimate.ranges.empty()) continue;
     const Slice& slice = editor.get_map().get_slice(estimate.first_key);
     if (find_exact_estimate(model, slice) != &estimate || !is_steady(slice)) continue;
     const double share = model.count_shares(estimate.latest);
+    if (share < min_share) continue;
     const double share_work = estimate.latest.home_work / share;
     std::vector<RoutingKey> keys =
         choose_split_keys(estimate.ranges, options.piece_share * share_work, kMaxCrossingFraction);

@@ -15,8 +15,9 @@ namespace symblock {
 std::vector<RoutingKey> choose_split_keys(std::span<const RangeLoad> ranges, double piece_work,
                                           double max_crossing_fraction);
 
-// Requests the splits that `model` calls for.
-void request_splits(MapEditor& editor, const LoadModel& model, std::vector<Decision>& decisions);
+// Requests the splits that `model` calls for, of slices with at least `min_share`.
+void request_splits(MapEditor& editor, const LoadModel& model, double min_share,
+                    std::vector<Decision>& decisions);
 
 // Brings cold neighbors to the same shards, with at most `max_move_count` moves in progress per
 // base slice, and then requests their merge.

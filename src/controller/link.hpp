@@ -41,6 +41,7 @@ class Link {
   // Sends a message that the peer answers at once.
   virtual void send_probe() = 0;
 
+  [[nodiscard]] uint32_t get_silent_tick_count() const { return silent_tick_count_; }
   void request_probe() { needs_probe_ = true; }
 
  private:

@@ -3,6 +3,7 @@
 
 #include <boost/circular_buffer.hpp>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -52,6 +53,10 @@ class PeerLink final : public Link {
   void request_barrier();
   void flush_barrier();
 
+  // Returns false unless many blocks are queued for a peer that is making progress. The ping is
+  // then answered once they are acknowledged, which keeps its host's send window from reopening.
+  bool try_defer_ping(const ReplyTarget& reply);
+
   // Sends `header` with a new tag, and returns the `extra_size` bytes that follow it for the caller
   // to fill. Returns null, without calling `callback`, if there is no channel.
   std::byte* send_request(MessageType type, IoRequest header, size_t extra_size,
@@ -63,17 +68,24 @@ class PeerLink final : public Link {
     uint32_t cost = 0;
   };
 
+  struct DeferredPing {
+    ReplyTarget reply;
+    uint64_t barrier_number = 0;
+  };
+
   bool handle_reply(const Message& message) override;
   void handle_disconnect() override;
   [[nodiscard]] bool is_waiting() const override;
-  void send_probe() override { request_barrier(); }
+  void send_probe() override;
 
   void handle_ack(const MirrorAck& ack);
   void handle_io_reply(const IoReply& reply, ByteSpan body);
   Waiter pop_waiter();
+  void answer_pings(uint64_t barrier_number);
 
   ShardContext& context_;
   boost::circular_buffer<Waiter> waiters_;
+  std::deque<DeferredPing> deferred_pings_;
   uint64_t sent_barrier_number_ = 0;
   uint64_t acknowledged_barrier_number_ = 0;
   uint32_t unacknowledged_block_count_ = 0;

@@ -81,8 +81,7 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
       measure_microseconds(context_.reactor, 0), is_mutation(header->operation) ? 1U : 0U};
   if (!charge_credits(channel, reply.cost)) return false;
   if (header->operation == IoOperation::kPing) {
-    ++ping_count_;
-    send_reply(reply, IoStatus::kOk);
+    handle_ping(reply);
     return true;
   }
 
@@ -108,6 +107,14 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   return true;
 }
 
+void RequestRouter::handle_ping(const ReplyTarget& reply) {
+  ++ping_count_;
+  for (const auto& [shard, link] : context_.peer_links) {
+    if (link->try_defer_ping(reply)) return;
+  }
+  send_reply(reply, IoStatus::kOk);
+}
+
 void RequestRouter::start(Request& request) {
   // These misses overlap with each other and with the checksum.
   context_.cache.arena.prefetch_bucket({request.header.volume_id, request.first_block});
@@ -116,10 +123,13 @@ void RequestRouter::start(Request& request) {
     prefetch_object(copy->cache.get());
   }
   if (const IoStatus status = validate(request); status != IoStatus::kOk) {
-    finish(request, status);
-  } else {
-    route(request);
+    return finish(request, status);
   }
+  // Not in route: a backlog would be counted again at each change of its slice.
+  if (RequestSampler& sampler = context_.metrics.sampler; sampler.count_request()) {
+    sampler.push_sample(make_sample(request, context_.slices.find_home(request.key) == nullptr));
+  }
+  route(request);
 }
 
 void RequestRouter::finish_batch() {
@@ -166,10 +176,7 @@ IoStatus RequestRouter::validate(const Request& request) const {
 void RequestRouter::route(Request& request) {
   request.ticket = 0;
   request.fetch.state = Fetch::State::kNone;
-  SliceHome* home = context_.slices.find_home(request.key);
-  RequestSampler& sampler = context_.metrics.sampler;
-  if (sampler.count_request()) sampler.push_sample(make_sample(request, home == nullptr));
-  if (home != nullptr) {
+  if (SliceHome* home = context_.slices.find_home(request.key)) {
     home->submit(request);
   } else {
     forward(request);

@@ -71,6 +71,7 @@ class RequestRouter {
   };
 
   bool charge_credits(Channel& channel, uint32_t cost);
+  void handle_ping(const ReplyTarget& reply);
   void start(Request& request);
   void send_map_notices();
   [[nodiscard]] IoStatus validate(const Request& request) const;

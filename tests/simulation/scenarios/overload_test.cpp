@@ -12,6 +12,20 @@ constexpr uint32_t kQueueDepth = 64;
 constexpr uint64_t kIngressBytesPerSecond = 24 << 20;
 constexpr Duration kTimeout = 2s;
 constexpr Duration kSpreadTimeout = 30s;
+constexpr Duration kStepTime = 10ms;
+
+ClusterOptions make_overload_options() {
+  return {.controller_count = 4,
+          .host_count = kHostCount,
+          .shard_cache_size = size_t{64} << 20,
+          .control = {.cluster_id = kClusterId,
+                      .base_slice_count = 64,
+                      .credential = kNodeCredential,
+                      .failure_timeout = kTimeout},
+          .controller = {.failure_timeout = kTimeout},
+          .pool = {.failure_timeout = kTimeout},
+          .client = {}};
+}
 
 size_t count_log_homes(const Scenario& scenario) {
   std::set<ShardId> homes;
@@ -21,40 +35,61 @@ size_t count_log_homes(const Scenario& scenario) {
   return homes.size();
 }
 
-void flood_log(Scenario& scenario) {
-  scenario.refresh_host_maps();
-  for (const SimulatedNode& node : scenario.get_nodes()) {
-    scenario.get_network().set_ingress_speed(node.get_host(), kIngressBytesPerSecond);
+// Runs one kStepTime, in which each host below kQueueDepth adds a write to the log.
+void write_log(Scenario& scenario, uint64_t& log_position) {
+  for (size_t index = 0; index < kHostCount; ++index) {
+    if (scenario.get_host(index).get_pending_requests().size() == kQueueDepth) continue;
+    scenario.submit(index, RequestType::kWrite, log_position++ % kBlocksPerExtent);
   }
-  const std::string home_host = scenario.get_home().get_host();
-  uint64_t log_position = 0;
-  for (Duration time{0}; count_log_homes(scenario) == 1; time += 10ms) {
-    Scenario::require(scenario.get_network().get_ingress_delay(home_host) < kTimeout,
-                      "a queue below the failure timeout");
-    Scenario::require(time < kSpreadTimeout, "that a part of the log gets another home");
-    for (size_t index = 0; index < kHostCount; ++index) {
-      if (scenario.get_host(index).get_pending_requests().size() == kQueueDepth) continue;
-      scenario.submit(index, RequestType::kWrite, log_position++ % kBlocksPerExtent);
-    }
-    scenario.run_for(10ms);
-  }
-  scenario.finish();
+  scenario.run_for(kStepTime);
 }
 
 TEST(Overload, LogThatFloodsItsHomeQueuesInTheHostsAndIsSpread) {
-  const ClusterOptions options{.controller_count = 4,
-                               .host_count = kHostCount,
-                               .shard_cache_size = size_t{64} << 20,
-                               .control = {.cluster_id = kClusterId,
-                                           .base_slice_count = 64,
-                                           .credential = kNodeCredential,
-                                           .failure_timeout = kTimeout},
-                               .controller = {.failure_timeout = kTimeout},
-                               .pool = {.failure_timeout = kTimeout},
-                               .client = {}};
-  EXPECT_EQ(run_script(flood_log, options, 1), "");
-  EXPECT_EQ(run_script(flood_log, options, 1, "send_window"),
+  const auto script = [](Scenario& scenario) {
+    scenario.refresh_host_maps();
+    for (const SimulatedNode& node : scenario.get_nodes()) {
+      scenario.get_network().set_ingress_speed(node.get_host(), kIngressBytesPerSecond);
+    }
+    const std::string home_host = scenario.get_home().get_host();
+    uint64_t log_position = 0;
+    for (Duration time{0}; count_log_homes(scenario) == 1; time += kStepTime) {
+      Scenario::require(scenario.get_network().get_ingress_delay(home_host) < kTimeout,
+                        "a queue below the failure timeout");
+      Scenario::require(time < kSpreadTimeout, "that a part of the log gets another home");
+      write_log(scenario, log_position);
+    }
+    scenario.finish();
+  };
+  EXPECT_EQ(run_script(script, make_overload_options(), 1), "");
+  EXPECT_EQ(run_script(script, make_overload_options(), 1, "send_window"),
             "script: expected a queue below the failure timeout");
+}
+
+TEST(Overload, LogThatFloodsItsMirrorQueuesInTheHosts) {
+  const auto script = [](Scenario& scenario) {
+    scenario.refresh_host_maps();
+    const std::string mirror_host = scenario.get_mirror().get_host();
+    scenario.get_network().set_ingress_speed(mirror_host, kIngressBytesPerSecond);
+    uint64_t sent_count = 0;
+    scenario.add_trap([&](const Frame& frame) {
+      if (frame.header.type == MessageType::kIoRequest && frame.body.size() > kBlockSize) {
+        ++sent_count;
+      }
+      return false;
+    });
+    uint64_t log_position = 0;
+    for (Duration time{0}; time < 1s; time += kStepTime) write_log(scenario, log_position);
+    uint64_t pending_count = 0;
+    for (const SimulatedHost& host : scenario.get_hosts()) {
+      pending_count += host.get_pending_requests().size();
+    }
+    const uint64_t unsent_count = log_position - std::min(log_position, sent_count);
+    Scenario::require(unsent_count > pending_count / 2, "most of the backlog in the hosts");
+    scenario.finish();
+  };
+  EXPECT_EQ(run_script(script, make_overload_options(), 1), "");
+  EXPECT_EQ(run_script(script, make_overload_options(), 1, "defer_pings"),
+            "script: expected most of the backlog in the hosts");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <cstdio>
 #include <ctime>
 
+#include "map/resize_transitions.hpp"
 #include "unit/balancer/traffic_simulation.hpp"
 
 namespace symblock {
@@ -58,6 +59,31 @@ TEST(PolicyTest, HotSpotSpreadsBeyondItsPartnersWithinThePartnerBound) {
     partners[slice.mirror->shard].insert(slice.home->shard);
   }
   for (const auto& [shard, shards] : partners) EXPECT_LE(shards.size(), 8);
+}
+
+TEST(PolicyTest, PiecesLeaveABottleneckAtOnceAndNothingElseMovesUntilTheyHave) {
+  TrafficSimulation simulation(32, 1, 1024);
+  simulation.run_rounds(5);
+  simulation.set_traffic({kHotSpot});
+  while (simulation.count_slices() == 1024) {
+    simulation.add_round();
+    simulation.plan();
+    simulation.finish_shard_work();
+  }
+  const RoutingKey key = get_routing_key(kHot, 0);
+  const ShardId home = simulation.get_map().get_slice(key).home->shard;
+  simulation.commit([&](MapEditor& editor) { ASSERT_TRUE(request_split(editor, key, {key + 1})); });
+  size_t move_count = 0;
+  // No copy finishes, as if the home could not commit.
+  for (int round = 0; round < 4; ++round) {
+    simulation.add_round();
+    simulation.plan();
+    for (const Decision& decision : simulation.decisions) EXPECT_EQ(decision.source.home, home);
+    move_count += simulation.decisions.size();
+  }
+  EXPECT_GT(move_count, 100U);
+  simulation.run_rounds(10);
+  expect_balance(simulation);
 }
 
 TEST(PolicyTest, JumpingHotSpotLeavesNoSlicesBehind) {

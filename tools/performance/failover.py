@@ -18,6 +18,8 @@ import time
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 from fault_campaign.faults import FAULT_KINDS, choose_victims
 from fault_campaign.load import PREFILL_TIMEOUT_SECONDS, Load, LoadOptions
 from fault_campaign.network import Network
@@ -44,6 +46,10 @@ class Fault:
     log_role: str  # Of the first victim: "home", "mirror", "any", or "none" for other nodes.
     used_bytes: int = 0  # Of the first victim's cache: dirty blocks, as home and as mirror.
     synced_bytes: int = 0
+    eviction_count: int = 0  # Of running processes. A paused or cut off victim is one.
+    # Of the machine, from the fault until its repair.
+    steal_fraction: float = 0
+    disk_write_ms: float = 0
     injection_ns: int = 0
     redundancy_ns: int = 0
     repair_ns: int = 0
@@ -72,7 +78,9 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def count_evictions(target: Target) -> int:
-    return sum(Path(node.log_path).read_text().count(" evicted ") for node in target.get_nodes())
+    """Counts the evictions of running processes, each of which the evicted process logs once."""
+    return sum(Path(node.log_path).read_text().count(" has been evicted")
+               for node in target.get_nodes())
 
 
 def measure_saturation(target: Target, arguments: argparse.Namespace) -> int:
@@ -136,6 +144,9 @@ def run_fault(target: Target, fault: Fault) -> None:
         return status if is_evicted and status["health"] == "ok" else None
 
     print(f"{datetime.datetime.now()} {fault.kind} of {', '.join(fault.victims)}", file=sys.stderr)
+    eviction_count = count_evictions(target)
+    psutil.cpu_times_percent()
+    first_disk = psutil.disk_io_counters()
     fault.injection_ns = time.monotonic_ns()
     with kind.inject(target, fault.victims):
         if name in before:
@@ -147,9 +158,14 @@ def run_fault(target: Target, fault: Fault) -> None:
         # The load's windows of 1 s separate the fault from its repair.
         time.sleep(2 if name in before else HOLD_SECONDS)
         fault.repair_ns = time.monotonic_ns()
+        fault.steal_fraction = psutil.cpu_times_percent().steal / 100
+        last_disk = psutil.disk_io_counters()
+        fault.disk_write_ms = ((last_disk.write_time - first_disk.write_time)
+                               / max(last_disk.write_count - first_disk.write_count, 1))
     target.wait_for_recovery()
     wait_for_balance(target)
     fault.end_ns = time.monotonic_ns()
+    fault.eviction_count = count_evictions(target) - eviction_count
 
 
 def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
@@ -166,11 +182,13 @@ def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
         "kind": fault.kind, "log_role": fault.log_role, "dirty_mib": fault.used_bytes >> 20,
         "baseline_stall_ms": get_stall_ms(*baseline),
         "stall_ms": get_stall_ms(fault.injection_ns, fault.repair_ns - 10**9),
-        "rejoin_stall_ms": get_stall_ms(fault.repair_ns, fault.end_ns)}
+        "rejoin_stall_ms": get_stall_ms(fault.repair_ns, fault.end_ns),
+        "evictions": fault.eviction_count, "steal_fraction": round(fault.steal_fraction, 3),
+        "disk_write_ms": round(fault.disk_write_ms, 1)}
     if fault.redundancy_ns:
         duration_ns = fault.redundancy_ns - fault.injection_ns
         throughput = get_throughput(fault.injection_ns, fault.redundancy_ns)
-        description.update(redundancy_seconds=round(duration_ns / 1e9, 1),
+        description.update(redundancy_seconds=round(duration_ns / 1e9, 2),
                            remirror_gb_per_second=round(fault.synced_bytes / duration_ns, 2),
                            throughput_ratio=round(throughput / get_throughput(*baseline), 2))
     return description

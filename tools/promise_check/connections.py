@@ -3,6 +3,8 @@
 import ctypes
 import itertools
 import select
+import socket
+import urllib.parse
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -91,6 +93,16 @@ class LibraryConnection:
         return not any(results)
 
 
+def connect_with_keepalive(server_uri: str) -> int:
+    """Without keepalives, a handshake waits forever after a reset that only the server got."""
+    address = urllib.parse.urlsplit(server_uri)
+    connection = socket.create_connection((address.hostname, address.port or 0))
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_NODELAY):
+        connection.setsockopt(socket.IPPROTO_TCP, option, 1)
+    return connection.detach()
+
+
 class NbdConnection:
     def __init__(self, server_uri: str, volume_names: list[str]) -> None:
         self.handles = {name: nbd.NBD() for name in volume_names}
@@ -99,8 +111,9 @@ class NbdConnection:
             for name, handle in self.handles.items():
                 # Allows requests above the advertised maximum, which docs/nbd.md says are served.
                 handle.set_strict_mode(0)
-                handle.connect_uri(f"{server_uri}/{name}")
-        except nbd.Error as error:
+                handle.set_export_name(name)
+                handle.connect_socket(connect_with_keepalive(server_uri))
+        except (nbd.Error, OSError) as error:
             raise ConnectionError(str(error)) from error
 
     def submit_request(self, request: Request, data: bytearray) -> None:

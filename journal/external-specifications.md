@@ -9,7 +9,8 @@ assumption about them. The code was therefore read against these sources.
 |---|---|
 | NBD | `doc/proto.md` of NetworkBlockDevice/nbd at `d420410` |
 | etcd | The v3.4 documentation: system limits, API guarantees, maintenance, runtime reconfiguration. The source at `v3.4.23`: `etcdserver/{v3_server,apply,quota}.go`, `embed/serve.go`. |
-| io_uring | liburing 2.3's `io_uring_setup(2)`, `io_uring_enter(2)`, `io_uring_prep_{recv,accept,cancel}(3)`, `io_uring_register_buf_ring(3)`, `io_uring_queue_exit(3)`, and its issue tracker |
+| io_uring | liburing 2.3's `io_uring_setup(2)`, `io_uring_enter(2)`, `io_uring_prep_{recv,accept,cancel}(3)`, `io_uring_register_buf_ring(3)`, `io_uring_queue_exit(3)`, and its issue tracker. The pages `io_uring_{provided_buffers,multishot,cancelation}(7)` at `d4aad7d0`. |
+| Sockets | Debian 12's `tcp(7)` |
 | Files | Debian 12's `fsync(2)`, `open(2)`, `write(2)`, `fallocate(2)`, `rename(2)` |
 
 ## Faults that were fixed
@@ -23,6 +24,8 @@ assumption about them. The code was therefore read against these sources.
 | At 2 GiB, etcd raises an alarm and refuses puts until an operator clears it. | Reads would have succeeded, so `status` would have shown nothing while no takeover could commit. | The quota is off. | None: it would need 2 GiB. |
 | After `NBD_CMD_DISC` the server must finish outstanding requests. | A multishot receive delivered libnbd's half-close in the same batch, which closed the connection. A write before it failed with `ENOTCONN`. | A paused connection reports the end of the stream after it resumes. | `ConnectionTest.HalfCloseInTheBatch*`, `test_writes_before_a_disconnect_request_*` |
 | `fsync` does not cover a directory's entry in its parent. | Only the last component of a new `data_dir` was synced. | Every new component is. | `DirectorySyncTest.*` |
+| An administrator can forbid `reno` for unprivileged processes. | Every process aborted at its first TCP socket. | The socket keeps the default algorithm. | `test_a_restricted_congestion_control_*` |
+| A cancelled operation that has started may end with `EINTR`. | That would have closed the connection. | It counts as a cancellation. | None: it could not be provoked. |
 
 ## Timeouts for slow etcd members
 
@@ -58,12 +61,30 @@ one of three members, 12 runs each, on loopback on a busy 32-vCPU VM:
   `ENOBUFS`. A socket has one send in flight, and continues a short one. Targets outlive their
   operations whatever a cancellation returns. `EBUSY` leads to reaping, and `EBADR`, a lost completion,
   ends the process. Closing a ring waits for nothing, so files first wait for their operations, sockets
-  are shut down, and the buffer ring is unregistered. `io_test` passed three times in an emulated guest
-  with Debian's kernel 6.1.0-61; its files were in memory there, so that run does not cover `O_DIRECT`.
+  are shut down, and the buffer ring is unregistered. A buffer returns to the ring only after a
+  completion has named it. A worker looks up the descriptor of an `IOSQE_ASYNC` send late, and the
+  descriptor stays open until that send has completed. All 44 tests of `io_test` passed three times in
+  an emulated guest with Debian's kernel 6.1.0-61 and ext4, single-shot receives and offloaded sends
+  included.
 - **Files.** A replaced file is synced, renamed, and its directory synced. The pool calls `fdatasync`
   after its direct writes have completed, never retries a failed one, treats a short transfer as an
   error, and starts each group in a new 4 KiB block. It does not rely on the success or the durability
   of a hole punch.
+
+## Stored formats
+
+Version 99 was written into each file of a real cluster: the cache, a shard's log, `layout`, `map`,
+the three TOML files, etcd's `head` and a delta, and the state and history files of `bench`. Each
+was refused with a message that names the version.
+
+| Finding | Now |
+|---|---|
+| `etcd reseed` took a delta of an unknown version for a fork, and replaced it. | It refuses (`test_reseeding_refuses_a_delta_*`). |
+| The map stores a replica digest, and client files hold derived keys. A change of either function would have passed every test, and then reported a loss or locked out every host. | Both are documented, and the fixture pins them. |
+| The fixture had no TOML file, and no test spelled out all of etcd's keys. | Both are covered. |
+
+A refused start updates the cache file's change time. At the next start, its copies therefore wait
+for another holder that is down, as those of a modified file do.
 
 ## Remaining differences
 

@@ -90,8 +90,9 @@ TEST_P(FormatFixture, MapIsReadWhole) {
 TEST_P(FormatFixture, ReplicaDigestIsUnchanged) {
   SimulatedStore disk(load_file("shard-0.pool"));
   ASSERT_TRUE(disk.open(kSampleClusterId));
-  EXPECT_EQ(disk.get_store().get_index().get_replica(0).digest, 0xb3aa8b7b1a1520a9U);
-  EXPECT_EQ(disk.get_store().get_index().get_replica(1).digest, 0xb75f9bfefd1a5ec4U);
+  pool::PoolIndex& index = disk.get_store().get_index();
+  EXPECT_EQ(index.compute_swept_digest(index.get_replica(0)), 0xb3aa8b7b1a1520a9U);
+  EXPECT_EQ(index.compute_swept_digest(index.get_replica(1)), 0xb75f9bfefd1a5ec4U);
 }
 
 // This release derives the expected keys, so the keys that hosts already have stay valid.

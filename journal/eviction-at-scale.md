@@ -54,9 +54,24 @@ With batches held it had in all 20.
 | Any late peer, not only a neighbor, starts its domain's heartbeats | Under load every node would end up monitoring every other. |
 | Count all monitored nodes for the minority rule | A node that monitors 60 dead nodes and 6 live ones would wait 3 T. |
 
+## The proposer sent every delta to every node
+
+In the repair after that eviction one machine sent 45 MB of map updates, most of a second on those
+machines' links. Relays, one per 16 nodes and rotating with the version, cost one more hop.
+
+| Most from one machine | Direct | Relays |
+|---|---|---|
+| That repair | 45 MB | 18 MB |
+| Starting 256 controllers | 153 MB | 24 MB |
+| 6 s of balancing, at 128 and 256 controllers | 13 and 40 MB | 6 and 21 MB |
+| Connections at 256 controllers | 2,431 | 1,281 |
+
+The third row still triples when the cluster doubles. Which machine that is, and whether hosts or nodes
+fetch from it, was not determined.
+
 ## Left
 
-The repair after that eviction took 201 versions and 8.5 s, with almost no data to copy. Every node
+The repair after that eviction took 170 to 210 versions and 7 to 9 s, with almost no data to copy. Every node
 commits its own finished copies, and one compare-and-swap wins per round trip. So re-mirroring cannot
 end sooner than the number of nodes times etcd's commit time. Sending those changes to one node, to be
 committed together, would remove that, but transitions are closures and have no wire format.

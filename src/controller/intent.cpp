@@ -161,6 +161,30 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
   return false;
 }
 
+// A record at the part's first block can hold `max_block_count` blocks.
+uint32_t Intent::choose_part_length(PartOperation operation, uint64_t max_block_count) const {
+  const uint32_t remaining_length = value_.length - position_;
+  if (operation == PartOperation::kReadPayload) {
+    return std::min(remaining_length,
+                    position_ < single_block_read_end_ ? kBlockSize : kExtentSize);
+  }
+  const uint64_t offset = value_.offset + position_;
+  const uint64_t first_block = offset / kBlockSize;
+  uint64_t end = std::min(offset + remaining_length, (first_block + max_block_count) * kBlockSize);
+  if (operation == PartOperation::kLockAndApply) {
+    // The blocks of a part are either all damaged or all intact.
+    uint64_t end_block = first_block + 1;
+    while (end_block * kBlockSize < end &&
+           damaged_blocks_.contains(end_block) == damaged_blocks_.contains(first_block)) {
+      ++end_block;
+    }
+    end = std::min(end, end_block * kBlockSize);
+    // With at most one partly written block, a part can tell which block the pool found damaged.
+    if (offset % kBlockSize != 0 && end % kBlockSize < end - offset) end -= end % kBlockSize;
+  }
+  return static_cast<uint32_t>(end - offset);
+}
+
 void Intent::send_part(PartOperation operation) {
   ShardContext& context = home_.context_;
   const IntentId& id = value_.id;
@@ -174,26 +198,7 @@ void Intent::send_part(PartOperation operation) {
   const RoutingKey key = get_routing_key(id.volume_id, first_block);
   const Slice& slice = context.get_map().get_slice(key);
   if (!slice.home) return;
-  const auto slice_size = static_cast<uint32_t>(count_blocks_in_record(slice, key) * kBlockSize -
-                                                header.offset % kBlockSize);
-  const uint32_t read_size = position_ < single_block_read_end_ ? kBlockSize : kExtentSize;
-  uint32_t length = std::min(value_.length - position_, is_payload_read ? read_size : slice_size);
-  // The blocks of a part are either all damaged or all intact.
-  const bool is_damaged = damaged_blocks_.contains(first_block);
-  if (operation == PartOperation::kLockAndApply) {
-    uint64_t end_block = first_block + 1;
-    while (end_block * kBlockSize < header.offset + length &&
-           damaged_blocks_.contains(end_block) == is_damaged)
-      ++end_block;
-    length =
-        static_cast<uint32_t>(std::min<uint64_t>(length, end_block * kBlockSize - header.offset));
-  }
-  // With at most one partly written block, a part can tell which block the pool found damaged.
-  if (const uint32_t tail_size = (header.offset + length) % kBlockSize;
-      operation == PartOperation::kLockAndApply && header.offset % kBlockSize != 0 &&
-      tail_size < length) {
-    length -= tail_size;
-  }
+  const uint32_t length = choose_part_length(operation, count_blocks_in_record(slice, key));
   header.length = length;
   uint32_t block_count = count_touched_blocks(header.offset, length);
   if (is_payload_read) {
@@ -218,8 +223,10 @@ void Intent::send_part(PartOperation operation) {
     attempt->body.assign(body.begin(), body.end());
     if (!home->is_closed()) home->schedule();
   };
+  const bool is_damaged =
+      damaged_blocks_.contains(first_block) && is_rule_enabled("mark_damaged_parts");
   const PartHeader part{id.anchor_block, static_cast<MapVersion>(id.map_version), operation,
-                        static_cast<uint16_t>(is_damaged && is_rule_enabled("mark_damaged_parts"))};
+                        static_cast<uint16_t>(is_damaged)};
   std::byte* output =
       context.get_peer_link(slice.home->shard)
           .send_request(MessageType::kPartRequest, header,

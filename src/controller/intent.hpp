@@ -65,6 +65,8 @@ class Intent {
   bool run_parts(PartOperation operation, uint32_t length, Phase next_phase);
   bool unlock_anchor();
   bool delete_blocks();
+  [[nodiscard]] uint32_t choose_part_length(PartOperation operation,
+                                            uint64_t max_block_count) const;
   void send_part(PartOperation operation);
   [[nodiscard]] bool append_loaded_payload(const Attempt& attempt);
 

@@ -64,7 +64,7 @@ machines' links. Relays, one per 16 nodes and rotating with the version, cost on
 | That repair | 45 MB | 18 MB |
 | Starting 256 controllers | 153 MB | 24 MB |
 | 6 s of balancing, at 128 and 256 controllers | 13 and 40 MB | 6 and 21 MB |
-| Connections at 256 controllers | 2,431 | 1,281 |
+| Connections at 256 controllers | 2,518 | 1,281 |
 
 The third row still triples when the cluster doubles. Which machine that is, and whether hosts or nodes
 fetch from it, was not determined.

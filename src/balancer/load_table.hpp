@@ -32,8 +32,8 @@ struct ShardLoad {
   size_t controller_index = 0;
   uint32_t move_count = 0;  // Those in progress that involve the shard, and those of this plan.
   bool is_draining = false;
-  // Has a slice that is about to be split, or whose pieces have no estimates yet.
   bool is_bottleneck = false;  // Any number of its slices may move at once.
+  // Has a slice that is about to be split, or whose pieces have no estimates yet.
   bool is_awaiting_split = false;
 };
 

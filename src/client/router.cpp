@@ -172,7 +172,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (reply->tag == kPing.tag) {
     link.has_replied = true;
     link.is_ping_outstanding = false;
-    link.window.record_ping_reply(reply->ping_count);
+    link.window.record_ping_reply(reply->ping_count, tick_, silence_ticks_ / 2);
     send_waiting(link);
     if (std::exchange(link.failure_count, 0) != 0) {
       record_probe("client.link_recovered");

@@ -251,7 +251,7 @@ void Router::send_ping(Link& link) {
   if (link.is_ping_outstanding) return;
   if (link.outstanding_count == 0) link.progress_tick = tick_;
   link.is_ping_outstanding = true;
-  link.window.record_ping();
+  link.window.record_ping(tick_);
   get_channel(link).send(MessageType::kIoRequest, kPing);
 }
 

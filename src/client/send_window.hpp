@@ -11,7 +11,8 @@ namespace symblock {
 
 // Credits are per connection, so hundreds of hosts could queue seconds of requests ahead of a
 // shard's mirroring, handshakes and heartbeats (journal/hot-spot-at-scale.md). The windows of all
-// hosts that have a backlog for one shard add up to kShardBudget instead.
+// hosts that have a backlog for one shard add up to kShardBudget instead, or up to kMaxBudgetFactor
+// times that if the shard receives it within the target delay.
 //
 // Any reply proves that the shard has received the earlier requests of the stream. So a host with a
 // full window sends a ping, and requests that wait inside the shard never block others. The shard
@@ -32,17 +33,21 @@ class SendWindow {
   }
 
   // At most one ping is outstanding.
-  void record_ping() {
+  void record_ping(uint64_t tick) {
+    ping_tick_ = tick;
     ping_position_ = sent_position_;
     start_ping_count_ = newest_ping_count_;
   }
 
   // After an idle period the count spans more than a round trip, which the next ping corrects.
-  void record_ping_reply(uint32_t ping_count) {
+  void record_ping_reply(uint32_t ping_count, uint64_t tick, uint64_t target_delay_ticks) {
     record_reply(ping_position_, ping_count);
     const uint32_t competitor_count = std::max(ping_count - start_ping_count_, 1U);
-    size_ = std::clamp(kShardBudget / competitor_count, 1U,
-                       kGrowthFactor * std::max(size_, kInitialSize));
+    const uint64_t share = std::max(kShardBudget / competitor_count, 1U);
+    const uint64_t target_size =
+        size_ * target_delay_ticks / std::max<uint64_t>(tick - ping_tick_, 1);
+    const uint32_t max_size = std::min(kGrowthFactor * std::max(size_, kInitialSize), kShardBudget);
+    size_ = std::min<uint64_t>(std::clamp(target_size, share, kMaxBudgetFactor * share), max_size);
   }
 
   // Call it periodically while no request waits. All hosts may use their idle windows at once.
@@ -52,6 +57,7 @@ class SendWindow {
 
  private:
   static constexpr uint32_t kGrowthFactor = 4;
+  static constexpr uint64_t kMaxBudgetFactor = 4;
 
   uint64_t sent_position_ = 0;
   uint64_t received_position_ = 0;
@@ -59,6 +65,7 @@ class SendWindow {
   uint32_t newest_ping_count_ = 0;
   // When the outstanding ping was sent.
   uint64_t ping_position_ = 0;
+  uint64_t ping_tick_ = 0;
   uint32_t start_ping_count_ = 0;
 };
 

@@ -13,7 +13,7 @@ namespace symblock {
 // costs kBlockSize. One request of any cost is allowed when none is outstanding.
 inline constexpr uint32_t kMaxOutstandingRequests = 1024;
 inline constexpr uint32_t kMaxOutstandingBytes = 4 * kExtentSize;
-// What all hosts together may have in transit to one shard, and likewise all forwarders.
+// What all hosts together may have in transit to a slow shard, and likewise all forwarders.
 inline constexpr uint32_t kShardBudget = 2 * kMaxOutstandingBytes;
 // A session's request IDs are less than its watermark plus this.
 inline constexpr uint64_t kMaxRequestIdWindow = 16384;

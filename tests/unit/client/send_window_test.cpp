@@ -5,12 +5,15 @@
 namespace symblock {
 namespace {
 
+constexpr uint64_t kTargetDelayTicks = 5;
+
 // Fills `window`, and answers its ping with `ping_count`. Returns the number of blocks sent.
-uint32_t run_round_trip(SendWindow& window, uint32_t ping_count) {
+uint32_t run_round_trip(SendWindow& window, uint32_t ping_count,
+                        uint64_t delay_ticks = 10 * kTargetDelayTicks) {
   uint32_t block_count = 0;
   for (; window.is_open(); ++block_count) window.record_request(kBlockSize);
-  window.record_ping();
-  window.record_ping_reply(ping_count);
+  window.record_ping(0);
+  window.record_ping_reply(ping_count, delay_ticks, kTargetDelayTicks);
   return block_count;
 }
 
@@ -24,6 +27,14 @@ TEST(SendWindowTest, CompetitorsShareTheBudgetWhileTheCountWraps) {
     EXPECT_EQ(run_round_trip(window, ping_count += kHostCount),
               kShardBudget / kHostCount / kBlockSize);
   }
+}
+
+TEST(SendWindowTest, FastShardHasFourTimesTheBudget) {
+  constexpr uint32_t kHostCount = 512;
+  SendWindow window;
+  run_round_trip(window, kHostCount, 0);
+  EXPECT_EQ(run_round_trip(window, 2 * kHostCount), 4 * kShardBudget / kHostCount / kBlockSize);
+  EXPECT_EQ(run_round_trip(window, 3 * kHostCount), kShardBudget / kHostCount / kBlockSize);
 }
 
 TEST(SendWindowTest, AdmitsOneRequestWithAnyNumberOfCompetitors) {

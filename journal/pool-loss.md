@@ -38,3 +38,12 @@ its whole slice from loading. Its range is unknown, so that is a loss of the bas
 The first script for the retained copy passed, because its read never completed. With one replica, a
 write-through that could not be sent set the home's back-off flag at the start of every run, so the
 home never sent a read miss or a confirmation. Such a write now has its own flag.
+
+## A part applied twice
+
+Writing a part twice is harmless only while its lock exists, and a loss takes the lock. A script
+acknowledged a write, lost its coordinator before the unlock was mirrored, and lost both copies of the
+other part. After the loss was accepted and the block overwritten, the resumed intent wrote the old
+data again. Delaying the acceptance until older intents have ended would need a round over all homes,
+some of which may be offline. Skipping the part needs only the map: its write began before the loss, so
+it may count as lost with the range.

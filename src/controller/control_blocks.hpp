@@ -56,14 +56,20 @@ inline MapVersion get_loss_version(const ClusterMap& map, RoutingKey key, const 
                   volume.policy == WritePolicy::kWriteBack ? map.get_slice(key).loss_version : 0);
 }
 
-inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent) {
+// Returns the outcome of the part of `intent` at `key`.
+inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent,
+                                        RoutingKey key) {
   const Volume* volume = map.find_volume(intent.volume_id);
   if (volume == nullptr) return IntentOutcome::kAbandoned;
-  const MapVersion loss_version =
-      get_loss_version(map, get_routing_key(intent.volume_id, intent.anchor_block), *volume);
+  const MapVersion loss_version = get_loss_version(map, key, *volume);
   if (loss_version <= intent.map_version) return IntentOutcome::kCompletes;
   return loss_version > volume->accepted_loss_version ? IntentOutcome::kLost
                                                       : IntentOutcome::kAbandoned;
+}
+
+// The intent as a whole has the outcome of its anchor.
+inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent) {
+  return get_intent_outcome(map, intent, get_routing_key(intent.volume_id, intent.anchor_block));
 }
 
 }  // namespace symblock

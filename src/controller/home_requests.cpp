@@ -108,6 +108,13 @@ IoStatus SliceHome::check_access(const Request& request) const {
       return IoStatus::kRetry;
     }
     if (!is_current && is_rule_enabled("refuse_stale_parts")) return IoStatus::kRetry;
+    if (request.part.operation == PartOperation::kLockAndApply &&
+        get_intent_outcome(context_.get_map(), request.get_intent_id(), request.key) ==
+            IntentOutcome::kAbandoned &&
+        is_rule_enabled("skip_parts_before_loss")) {
+      // The loss may have taken this part's lock, and hosts have used the range since.
+      return IoStatus::kDataLost;
+    }
     return is_within_slice || is_auxiliary_block(request.first_block) ? IoStatus::kOk
                                                                       : IoStatus::kRetry;
   }

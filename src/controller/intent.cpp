@@ -143,6 +143,11 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
           make_pool_loss_transition(attempt_->key, home_.slice_.epoch, value_.id.map_version));
       attempt_->status = std::nullopt;
     }
+    if (operation == PartOperation::kLockAndApply && attempt_->status == IoStatus::kDataLost) {
+      record_probe("controller.part_skipped");
+      has_lost_part_ = true;
+      attempt_->status = IoStatus::kOk;
+    }
     if (attempt_->status == IoStatus::kOk &&
         (operation != PartOperation::kReadPayload || append_loaded_payload(*attempt_))) {
       position_ += attempt_->length;
@@ -259,7 +264,10 @@ bool Intent::append_loaded_payload(const Attempt& attempt) {
 
 // Every part is saved and locked, so the write is acknowledged here.
 bool Intent::unlock_anchor() {
-  if (request_ != nullptr) home_.context_.router.finish(*take_request(), IoStatus::kOk);
+  if (request_ != nullptr) {
+    home_.context_.router.finish(*take_request(),
+                                 has_lost_part_ ? IoStatus::kDataLost : IoStatus::kOk);
+  }
   loaded_payload_ = ByteVector();
   if (!home_.has_space(0)) return false;
   if (const LockValue* lock = find_anchor_lock()) home_.append_unlock(LockValue(*lock));

@@ -75,6 +75,7 @@ class Intent {
   Phase phase_;
   Request* request_ = nullptr;
   ByteVector loaded_payload_;
+  bool has_lost_part_ = false;  // A part was skipped, because the loss of its range is accepted.
   // Up to this position, the payload is read a block at a time, to find the one that failed.
   uint32_t single_block_read_end_ = 0;
   std::set<uint64_t> damaged_blocks_;  // The volume's blocks whose payload is corrupt.

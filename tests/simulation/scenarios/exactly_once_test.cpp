@@ -278,6 +278,56 @@ TEST(SpanningWrite, LockOnTheReplicaThatSurvivedALossDoesNotReturn) {
   run_scenario("skip_locks_before_loss", script, options, RuleKind::kLiveness);
 }
 
+TEST(SpanningWrite, ResumedPartDoesNotOverwriteARangeWhoseLossWasAccepted) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 6;
+  const auto script = [](Scenario& scenario) {
+    const auto list_copies = [&] {
+      const Slice anchor = scenario.get_slice();
+      const Slice part = scenario.get_slice(kNextBlock);
+      return std::array{anchor.mirror->shard.node, anchor.home->shard.node, part.home->shard.node,
+                        part.mirror->shard.node};
+    };
+    for (auto nodes = list_copies(); std::set(nodes.begin(), nodes.end()).size() < 4;
+         nodes = list_copies()) {
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+    }
+    const std::string anchor_host = scenario.get_home().get_host();
+    FrameTrap& reply = scenario.add_trap(
+        match_frames(MessageType::kIoReply, scenario.get_home(kNextBlock).get_host(), anchor_host));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(reply);
+    // The write is acknowledged, but the anchor's mirror never sees the unlock.
+    FrameTrap& unlock = scenario.add_trap(match_frames(MessageType::kMirrorRecord, anchor_host));
+    scenario.release_trap(reply);
+    scenario.wait_for(write);
+    scenario.wait_for_trap(unlock);
+
+    FrameTrap& parts = scenario.add_trap([](const Frame& frame) {
+      return match_frames(MessageType::kPartRequest)(frame) &&
+             load_value<PartHeader>(frame.body.data() + sizeof(IoRequest)).operation ==
+                 PartOperation::kLockAndApply;
+    });
+    const auto nodes = list_copies();
+    for (const NodeId node : std::span(nodes).subspan(1)) {
+      scenario.destroy_node(scenario.get_node(ShardId{node, 0}));
+    }
+    scenario.start_all();
+    scenario.wait_for(scenario.submit(1, kRead, kNextBlock), EIO);
+    scenario.wait_until("every loss is known", [&] {
+      return std::ranges::all_of(scenario.get_map()->get_slices(),
+                                 [](const Slice& slice) { return slice.home.has_value(); });
+    });
+    scenario.accept_loss(scenario.volume);
+    scenario.write(1, kNextBlock);
+    scenario.release_trap(parts);
+    scenario.read(2);
+    scenario.read(2, kNextBlock);
+    scenario.finish();
+  };
+  run_scenario("skip_parts_before_loss", script, options);
+}
+
 TEST(SpanningWrite, MissingPayloadIsALossInsteadOfZeros) {
   run_scenario("require_payload", [](Scenario& scenario) {
     scenario.write(0, kNextBlock);

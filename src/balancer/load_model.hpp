@@ -9,6 +9,7 @@
 
 #include "balancer/balancer_options.hpp"
 #include "balancer/load_messages.hpp"
+#include "balancer/speed_model.hpp"
 
 namespace symblock {
 
@@ -45,6 +46,8 @@ class LoadModel {
   [[nodiscard]] std::vector<HotBlock> list_hot_blocks(const ClusterMap& map) const;
   [[nodiscard]] const std::vector<SliceEstimate>& get_estimates() const { return estimates_; }
   [[nodiscard]] const BalancerOptions& get_options() const { return options_; }
+  [[nodiscard]] SpeedModel& get_speeds() { return speeds_; }
+  [[nodiscard]] const SpeedModel& get_speeds() const { return speeds_; }
   [[nodiscard]] uint32_t get_round_count() const { return round_count_; }
 
  private:
@@ -63,6 +66,7 @@ class LoadModel {
   BalancerOptions options_;
   std::vector<SliceEstimate> estimates_;  // Ordered by key.
   std::map<ShardId, float> forwarding_work_;
+  SpeedModel speeds_;
   Load latest_total_;
   Load latest_share_{options_.idle_rate, options_.idle_rate, 0};
   uint32_t round_count_ = 0;

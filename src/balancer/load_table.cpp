@@ -73,12 +73,14 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
   for (const SliceEstimate& estimate : model.get_estimates()) total += estimate.mean;
   float serving_count = 0;
   double forwarding_work = 0;
+  double total_penalty = 0;
   for (const ShardUsage& shard : layout.get_shards()) {
     if (shard.id.index == 0) controllers_.push_back({.shard_count = 1.0 * shard.node->shard_count});
     shards_.push_back(
         {.controller_index = controllers_.size() - 1, .is_draining = shard.node->is_draining});
     serving_count += shard.node->is_draining ? 0 : 1;
     forwarding_work += model.get_forwarding_work(shard.id);
+    total_penalty += shard.node->is_draining ? 0 : model.get_speeds().get_penalty(shard.id);
   }
   serving_count = std::max(serving_count, 1.0F);
 
@@ -93,8 +95,10 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardLoad& shard = shards_[index];
     const double share = shard.is_draining ? 0 : 1;
-    const double work = model.get_forwarding_work(layout.get_shards()[index].id) * scale[kWork];
-    add_load(index, {-share, work - share});
+    const ShardId id = layout.get_shards()[index].id;
+    const double penalty = model.get_speeds().get_penalty(id) - total_penalty / serving_count;
+    const double work = model.get_forwarding_work(id) * scale[kWork];
+    add_load(index, {-share, work + share * (penalty - 1)});
     for (const size_t dimension : {kOperations, kWork}) {
       shard.deviation[dimension] = std::sqrt(shard.deviation[dimension]) * scale[dimension];
     }

@@ -67,12 +67,18 @@ const LoadModel* LoadCollector::find_model() const {
 void LoadCollector::add_round(std::vector<NodeMetrics> metrics) {
   if (!model_) return;
   std::vector<LoadReport> reports;
+  std::map<ShardId, ShardActivity> activities;
   for (NodeMetrics& entry : metrics) {
     if (!entry.load) continue;
+    for (uint32_t index = 0; index < entry.shards.size(); ++index) {
+      const ShardSample& sample = entry.shards[index];
+      activities[{entry.node, index}] = {sample.busy_nanoseconds, sample.host_operation_count};
+    }
     entry.load->node = entry.node;
     reports.push_back(std::move(*entry.load));
   }
   model_->add_round(*context_.get_map(), reports);
+  model_->get_speeds().add_round(activities);
   update_clients(volumes_, reports, &LoadReport::volumes);
   update_clients(sessions_, reports, &LoadReport::sessions);
   update_status();

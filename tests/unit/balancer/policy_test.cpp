@@ -41,6 +41,52 @@ TEST(PolicyTest, SteadyTrafficCausesAlmostNoMoves) {
   EXPECT_LE(simulation.take_move_count(), 8);
 }
 
+// Returns the highest busy time over the mean in the next 5 rounds.
+double measure_busy_ratio(TrafficSimulation& simulation) {
+  const auto initial_activities = simulation.activities;
+  simulation.run_rounds(5);
+  uint64_t max_time = 0;
+  uint64_t total_time = 0;
+  for (const auto& [shard, activity] : simulation.activities) {
+    const uint64_t time = activity.busy_nanoseconds - initial_activities.at(shard).busy_nanoseconds;
+    max_time = std::max(max_time, time);
+    total_time += time;
+  }
+  return static_cast<double>(max_time * initial_activities.size()) /
+         static_cast<double>(total_time);
+}
+
+TEST(PolicyTest, SlowControllersGetLessWorkUntilTheyRecover) {
+  for (const std::map<NodeId, double>& cost_factors :
+       {std::map<NodeId, double>{{2, 1.6}}, {{1, 1.7}, {2, 1.7}, {3, 1.7}, {4, 1.7}}}) {
+    TrafficSimulation simulation(8, 1, 512);
+    simulation.set_traffic({kLog});
+    simulation.cost_factors = cost_factors;
+    simulation.set_paused(true);
+    simulation.run_rounds(1);
+    EXPECT_GT(measure_busy_ratio(simulation), 1.25);
+    simulation.set_paused(false);
+    simulation.run_rounds(20);
+    EXPECT_LE(measure_busy_ratio(simulation), 1.20);
+    EXPECT_LE(simulation.compute_balance().operations_ratio, 1.20);
+    simulation.take_move_count();
+    simulation.run_rounds(30);
+    EXPECT_LE(simulation.take_move_count(), 16);
+
+    simulation.cost_factors = {{1, 1}};
+    simulation.run_rounds(30);
+    expect_balance(simulation);
+  }
+}
+
+TEST(PolicyTest, HotSpotIsNotMistakenForASlowCore) {
+  TrafficSimulation simulation(8, 1, 512);
+  simulation.cost_factors = {{1, 1}};
+  simulation.set_traffic({kHotSpot});
+  simulation.run_rounds(10);
+  expect_balance(simulation);
+}
+
 TEST(PolicyTest, ShardsOfTwoControllersAreEvenedOut) {
   TrafficSimulation simulation(2, 4, 256);
   simulation.set_traffic({kHotSpot});

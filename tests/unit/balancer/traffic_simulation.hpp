@@ -79,6 +79,7 @@ class TrafficSimulation : public MapBuilder {
       sample.is_write = std::bernoulli_distribution(source.write_fraction)(random_);
       const ShardId home = get_map().get_slice(sample.key).home->shard;
       windows.at(home.node).add_sample(home.index, sample);
+      if (!cost_factors.empty()) record_activity(sample);
     }
     std::vector<LoadReport> reports;
     for (auto& [id, window] : windows) {
@@ -90,6 +91,7 @@ class TrafficSimulation : public MapBuilder {
       }
     }
     load_model.add_round(get_map(), reports);
+    load_model.get_speeds().add_round(activities);
   }
 
   // The exact expectations of the traffic. A ratio is the highest load over the mean.
@@ -157,8 +159,23 @@ class TrafficSimulation : public MapBuilder {
   bool is_mirror_work_ignored = false;
   std::map<DecisionKind, uint32_t> decision_counts;
   uint32_t copy_count = 0;
+  // A node's time per unit of work, 1 by default. If it is empty, no busy time is reported.
+  std::map<NodeId, double> cost_factors;
+  std::map<ShardId, ShardActivity> activities;
 
  private:
+  void record_activity(const RequestSample& sample) {
+    const Slice& slice = get_map().get_slice(sample.key);
+    const Load load = estimate_request_load(sample);
+    const auto add_work = [&](ShardId shard, double work) {
+      const double factor = cost_factors.try_emplace(shard.node, 1).first->second;
+      activities[shard].busy_nanoseconds += static_cast<uint64_t>(10'000 * work * factor);
+    };
+    ++activities[slice.home->shard].operation_count;
+    add_work(slice.home->shard, load.home_work);
+    if (slice.mirror) add_work(slice.mirror->shard, load.mirror_work);
+  }
+
   static RequestSample make_sample(const TrafficSource& source, uint64_t position) {
     const uint64_t block_index = position * source.alignment;
     return {.key = get_routing_key(source.volume_id, block_index),

@@ -1,0 +1,68 @@
+#include "balancer/speed_model.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace symblock {
+namespace {
+
+constexpr double kSmoothingFactor = 0.3;
+// Busy time is not proportional to load, so the penalty moves in steps until the ratio is between
+// these two (journal/load-balancing.md).
+constexpr double kMaxBusyRatio = 1.12;
+constexpr double kMinBusyRatio = 1.03;
+constexpr double kPenaltyStep = 0.04;
+// More would give the other shards too many requests.
+constexpr double kMaxPenalty = 0.4;
+// A shard whose busy ratio is within this of its operations ratio only has too many requests.
+constexpr double kMinUnexplainedRatio = 0.08;
+// Per shard and round. Below it, busy time is mostly that of timers.
+constexpr double kMinOperationCount = 500;
+
+}  // namespace
+
+void SpeedModel::Estimate::update(double latest_busy_ratio, double latest_operations_ratio) {
+  busy_ratio += kSmoothingFactor * (latest_busy_ratio - busy_ratio);
+  operations_ratio += kSmoothingFactor * (latest_operations_ratio - operations_ratio);
+  if (busy_ratio > std::max(kMaxBusyRatio, operations_ratio + kMinUnexplainedRatio)) {
+    penalty = std::min(penalty + kPenaltyStep, kMaxPenalty);
+  } else if (busy_ratio < kMinBusyRatio) {
+    penalty = std::max(penalty - kPenaltyStep / 2, 0.0);
+  }
+}
+
+void SpeedModel::add_round(const std::map<ShardId, ShardActivity>& activities) {
+  std::erase_if(estimates_, [&](const auto& entry) {
+    const auto activity = activities.find(entry.first);
+    return activity == activities.end() ||
+           activity->second.busy_nanoseconds < entry.second.activity.busy_nanoseconds ||
+           activity->second.operation_count < entry.second.activity.operation_count;
+  });
+  const auto get_increase = [&](ShardId shard, uint64_t ShardActivity::* counter) {
+    return static_cast<double>(activities.at(shard).*counter -
+                               estimates_.at(shard).activity.*counter);
+  };
+  const auto get_mean_increase = [&](uint64_t ShardActivity::* counter) {
+    double sum = 0;
+    for (const auto& [shard, estimate] : estimates_) sum += get_increase(shard, counter);
+    return sum / static_cast<double>(std::max<size_t>(estimates_.size(), 1));
+  };
+  const double mean_busy_time = get_mean_increase(&ShardActivity::busy_nanoseconds);
+  const double mean_count = get_mean_increase(&ShardActivity::operation_count);
+  for (auto& [shard, estimate] : estimates_) {
+    if (mean_count < kMinOperationCount || mean_busy_time == 0) {
+      estimate.update(1, 1);
+    } else {
+      estimate.update(get_increase(shard, &ShardActivity::busy_nanoseconds) / mean_busy_time,
+                      get_increase(shard, &ShardActivity::operation_count) / mean_count);
+    }
+  }
+  for (const auto& [shard, activity] : activities) estimates_[shard].activity = activity;
+}
+
+double SpeedModel::get_penalty(ShardId shard) const {
+  const auto entry = estimates_.find(shard);
+  return entry == estimates_.end() ? 0 : entry->second.penalty;
+}
+
+}  // namespace symblock

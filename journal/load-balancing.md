@@ -69,7 +69,17 @@ saturation: the others run smaller batches, which cost more per request. A polic
 would see almost nothing to fix, and could not tell which slice to move. So work is computed from
 request types and sizes. Its constants are estimates, not fits. They matter little, because small
 pieces give every shard the same mix of requests. The measured busy time then comes out within 1.01 at
-saturation, so no feedback from it was added.
+saturation.
+
+That holds only for cores of equal speed. On 128 machines the operations were within 1.19 of the mean
+and the busy time only within 1.33. So busy time is now a slow correction: a shard above 1.12, and more
+than 0.08 above its ratio of operations, gains a penalty of 0.04 shares of work per second, up to 0.4.
+Dividing busy time by work, the obvious estimate of a core's speed, was rejected on paper: beside a hot
+spot it makes every other shard look slow.
+
+To slow one real shard, `perf record -g -F 50000` sampled its thread, under `log-hot-spot` at 30,000
+ops/s. From 15 s its busy time was 1.33 to 1.37 of the mean without the correction, and at most 1.10
+with it. Operations stayed within 1.03 in both, since mirror work can move by itself.
 
 Per-slice counters on the data path were not built. A sample has everything that the slices, the
 split keys, and `top`'s volumes and hosts need, for one decrement per request: 1.1 ns per request in a

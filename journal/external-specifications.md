@@ -3,7 +3,8 @@
 ## Problem
 
 The simulator replaces etcd, the kernel and the disks with models, so it cannot find a wrong
-assumption about them. The code was therefore read against these sources.
+assumption about them. The code was therefore read against these sources, most recently at
+commit `c98b449`.
 
 | Subject | Source |
 |---|---|

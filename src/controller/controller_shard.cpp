@@ -69,7 +69,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.router.handle_map(previous);
     const bool has_resumed_slice = context_.slices.adopt_map(previous);
     context_.pool.handle_map();
-    for_each_link([](Link& link) { link.handle_map(); });
+    for_each_link([&](Link& link) { link.handle_map(previous); });
     for (SliceHome* home : context_.slices.get_homes()) home->handle_map();
     // Hosts learn of a planned move from the replies to their requests, which are forwarded.
     if (has_resumed_slice || (previous != nullptr && previous->nodes != map.nodes)) {

@@ -28,8 +28,13 @@ void Link::handle_close() {
   handle_disconnect();
 }
 
-void Link::handle_map() {
-  if (messenger_.get_map()->is_node_up(shard_.node)) return;
+void Link::handle_map(const ClusterMap* previous) {
+  const ClusterMap& map = *messenger_.get_map();
+  // After a cutoff, this shard's own connections are in TCP's retransmission back-off too.
+  const NodeId own_node = messenger_.get_identity().shard.node;
+  const bool is_newly_evicted =
+      previous != nullptr && previous->is_node_up(own_node) && !map.is_node_up(own_node);
+  if (map.is_node_up(shard_.node) && !is_newly_evicted) return;
   if (channel_ != nullptr) messenger_.close(*channel_);
   failure_count_ = 0;
   silent_tick_count_ = 0;

@@ -29,7 +29,7 @@ class Link {
     return handle_reply(message);
   }
   void handle_close();
-  void handle_map();
+  void handle_map(const ClusterMap* previous);
   // Returns whether the peer has been needed and silent for `timeout_tick_count` ticks.
   bool handle_tick(uint32_t timeout_tick_count);
 

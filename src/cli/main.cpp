@@ -1,6 +1,7 @@
 #include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/auxv.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -42,7 +43,8 @@ int report_parse_error(const CLI::App& root, const CLI::ParseError& error) {
 // option for huge pages only from the environment, so the process executes itself again.
 void restart_with_huge_pages(char** arguments) {
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
-  if (std::getenv("GLIBC_TUNABLES") != nullptr) return;
+  // glibc removes the variable for a binary with capabilities.
+  if (std::getenv("GLIBC_TUNABLES") != nullptr || getauxval(AT_SECURE) != 0) return;
   setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x4000000", 1);
   // NOLINTEND(concurrency-mt-unsafe)
   execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), arguments);

@@ -8,6 +8,7 @@
 #include "control/metrics_collector.hpp"
 #include "control/node_shutdown.hpp"
 #include "control/peer_monitor.hpp"
+#include "control/report_forwarder.hpp"
 #include "control/slow_controller_detector.hpp"
 #include "map/map_check.hpp"
 
@@ -39,6 +40,9 @@ class ControlLoop::Implementation final : private MessageHandler {
     context_.proposer.propose(std::move(transition), urgency);
   }
 
+  void report_slices(std::vector<SliceReport> reports) {
+    forwarder_.forward_reports(std::move(reports));
+  }
   void report_unresponsive(NodeId node) { monitor_.report_unresponsive(node); }
   void shut_down(std::function<void()> callback) { shutdown_.start(std::move(callback)); }
   [[nodiscard]] NodeMetrics read_metrics() const { return collector_.read_metrics(); }
@@ -50,6 +54,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     context_.handle_tick();
     collector_.handle_tick();
     shutdown_.handle_tick();
+    forwarder_.handle_tick();
     if (context_.get_map() == nullptr || !update_admission()) return;
     monitor_.handle_tick();
     slow_detector_.handle_tick();
@@ -142,6 +147,10 @@ class ControlLoop::Implementation final : private MessageHandler {
       case MessageType::kSessionRenewal:
         return handle_encoded<SessionRenewal>(
             message, [&](SessionRenewal body) { maintainer_.renew_sessions(std::move(body.ids)); });
+      case MessageType::kSliceReports:
+        return handle_encoded<SliceReports>(message, [&](SliceReports body) {
+          forwarder_.propose_reports(std::move(body.reports));
+        });
       case MessageType::kScrubRequest:
         if (context_.hooks.start_scrub) context_.hooks.start_scrub();
         return true;
@@ -166,6 +175,7 @@ class ControlLoop::Implementation final : private MessageHandler {
 
   ControlContext context_;
   Admission admission_{context_};
+  ReportForwarder forwarder_{context_};
   MetricsCollector collector_{context_};
   LoadCollector load_collector_{context_, collector_};
   MapMaintainer maintainer_{context_, load_collector_};
@@ -213,6 +223,12 @@ void ControlLoop::post_proposal(Transition transition, Urgency urgency) {
       [target = std::weak_ptr(implementation_), transition = std::move(transition), urgency] {
         if (const auto implementation = target.lock()) implementation->propose(transition, urgency);
       });
+}
+
+void ControlLoop::report_slices(std::vector<SliceReport> reports) {
+  reactor_.post([target = std::weak_ptr(implementation_), reports = std::move(reports)] {
+    if (const auto implementation = target.lock()) implementation->report_slices(reports);
+  });
 }
 
 void ControlLoop::report_unresponsive(NodeId node) {

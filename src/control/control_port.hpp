@@ -11,6 +11,7 @@
 #include "base/types.hpp"
 #include "control/shard_counters.hpp"
 #include "map/map_editor.hpp"
+#include "map/slice_report.hpp"
 
 namespace symblock {
 
@@ -34,6 +35,10 @@ class ControlPort {
   virtual void propose(Transition transition) = 0;
   // The same for a transition that hosts wait for: it is neither batched nor backed off.
   virtual void propose_urgently(Transition transition) { propose(std::move(transition)); }
+  // As propose, but another node may commit the reports.
+  virtual void report_slices(std::vector<SliceReport> reports) {
+    propose(make_report_transition(std::move(reports)));
+  }
   // A shard has waited for `node` for longer than the failure timeout, or cannot connect to it.
   // Repeated while that lasts.
   virtual void report_unresponsive(NodeId node) = 0;

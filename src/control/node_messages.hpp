@@ -6,6 +6,7 @@
 
 #include "base/serialization.hpp"
 #include "control/admin_messages.hpp"
+#include "map/slice_report.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
@@ -39,6 +40,11 @@ struct MetricsReply {
 // Forwarded to the controller that expires sessions.
 struct SessionRenewal {
   std::vector<SessionId> ids;
+};
+
+// Forwarded to the planner, which commits them.
+struct SliceReports {
+  std::vector<SliceReport> reports;
 };
 
 template <typename Body>

@@ -36,7 +36,7 @@ void SliceHome::advance_split() {
     if (mirror_.confirmed_ticket < marker_ticket_) return;
   }
   is_split_proposed_ = true;
-  context_.control.propose(make_split_transition(slice_.first_key, slice_.epoch));
+  context_.control.report_slices({{SliceStep::kSplit, slice_.first_key, slice_.epoch}});
 }
 
 // Activation needs the mirror's merged log to be a prefix of the home's. That holds while both

@@ -89,11 +89,10 @@ void SliceHome::finish_copy() {
   }
   is_copy_complete_ = true;
   record_probe("controller.copy_completed");
-  Transition transition = make_in_sync_transition(slice_.first_key, slice_.epoch);
   if (!has_mirror() && cache_.get_log().size() >= kUrgentRecordCount) {
-    context_.control.propose_urgently(std::move(transition));
+    context_.control.propose_urgently(make_in_sync_transition(slice_.first_key, slice_.epoch));
   } else {
-    context_.sync_scheduler.propose_in_sync(std::move(transition));
+    context_.sync_scheduler.report_copy({SliceStep::kCopy, slice_.first_key, slice_.epoch});
   }
 }
 

@@ -1,7 +1,6 @@
 #include "controller/sync_scheduler.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "controller/shard_context.hpp"
@@ -60,25 +59,17 @@ uint32_t SyncScheduler::get_send_limit() const {
   return *repair_time < kLongRepairTime ? limit : std::max(limit, kMinLongRepairBlockLimit);
 }
 
-void SyncScheduler::propose_in_sync(Transition transition) {
-  if (held_transitions_.empty()) proposal_time_ = context_.reactor.get_time() + kMaxHoldTime;
-  held_transitions_.push_back(std::move(transition));
+void SyncScheduler::report_copy(const SliceReport& report) {
+  if (held_reports_.empty()) report_time_ = context_.reactor.get_time() + kMaxHoldTime;
+  held_reports_.push_back(report);
 }
 
 void SyncScheduler::run() {
   if (!waiting_homes_.empty() || !copying_homes_.empty()) send_copies();
-  if (held_transitions_.empty()) return;
-  if (!is_repairing_ || context_.reactor.get_time() >= proposal_time_) propose_held_transitions();
-}
-
-void SyncScheduler::propose_held_transitions() {
-  context_.control.propose([transitions = std::exchange(held_transitions_, {})](MapEditor& editor) {
-    Result<void> result = transitions.front()(editor);
-    for (const Transition& transition : transitions | std::views::drop(1)) {
-      if (transition(editor)) result = {};
-    }
-    return result;
-  });
+  if (held_reports_.empty()) return;
+  if (!is_repairing_ || context_.reactor.get_time() >= report_time_) {
+    context_.control.report_slices(std::exchange(held_reports_, {}));
+  }
 }
 
 void SyncScheduler::send_copies() {

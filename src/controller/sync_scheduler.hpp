@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "controller/peer_link.hpp"
-#include "map/map_editor.hpp"
+#include "map/slice_report.hpp"
 
 namespace symblock {
 
@@ -19,8 +19,8 @@ class SyncScheduler {
   void enqueue(SliceHome& home);
   void add_in_flight(uint32_t block_count) { in_flight_block_count_ += block_count; }
   void remove_in_flight(uint32_t block_count) { in_flight_block_count_ -= block_count; }
-  // During a repair, the transitions wait to share a map version.
-  void propose_in_sync(Transition transition);
+  // During a repair, the reports wait to share a map version.
+  void report_copy(const SliceReport& report);
   void run();
 
   // Returns how long the shard has had slices without a mirror to copy, if it has any.
@@ -33,7 +33,6 @@ class SyncScheduler {
   [[nodiscard]] uint32_t get_send_limit() const;
   void send_copies();
   bool start_next_copy();
-  void propose_held_transitions();
 
   ShardContext& context_;
   std::vector<HomePointer> waiting_homes_;
@@ -41,8 +40,8 @@ class SyncScheduler {
   uint32_t in_flight_block_count_ = 0;
   bool is_repairing_ = false;
   Timestamp repair_start_time_{};
-  std::vector<Transition> held_transitions_;
-  Timestamp proposal_time_{};  // Of held_transitions_.
+  std::vector<SliceReport> held_reports_;
+  Timestamp report_time_{};  // Of held_reports_.
 };
 
 }  // namespace symblock

@@ -57,6 +57,7 @@ enum class MessageType : uint16_t {
   kMetricsReply = 101,
   kSessionRenewal = 102,
   kScrubRequest = 103,
+  kSliceReports = 104,
 };
 
 struct FrameHeader {

@@ -38,6 +38,14 @@ class SimulatedNode::Instance final : public ControlPort {
     set_proposals_held(are_proposals_held_);
   }
 
+  void report_slices(std::vector<SliceReport> reports) override {
+    if (are_proposals_held_ || control_loop_ == nullptr) {
+      ControlPort::report_slices(std::move(reports));
+    } else {
+      control_loop_->report_slices(std::move(reports));
+    }
+  }
+
   void report_unresponsive(NodeId node) override {
     if (control_loop_ != nullptr) control_loop_->report_unresponsive(node);
   }

@@ -33,6 +33,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "control.append_unknown",
                                        "control.link_eviction",
                                        "control.readmission",
+                                       "control.reports_forwarded",
                                        "controller.control_block_loaded",
                                        "controller.duplicate",
                                        "controller.duplicate_rewritten",

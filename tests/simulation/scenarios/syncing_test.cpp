@@ -195,5 +195,52 @@ TEST(Syncing, HomeThatSkippedTheVersionThatDroppedItDiscardsItsBlocks) {
   });
 }
 
+SimulatedNode& get_planner(Scenario& scenario) {
+  return scenario.get_node(
+      ShardId{scenario.get_map()->list_up_nodes(NodeRole::kController)[0]->id, 0});
+}
+
+// Starts a copy that the planner has no part in, and holds its report on the way there.
+FrameTrap& trap_copy_report(Scenario& scenario) {
+  SimulatedNode& planner = get_planner(scenario);
+  while (&scenario.get_home() == &planner || &scenario.get_mirror() == &planner) {
+    scenario.use_new_volume(WritePolicy::kWriteBack);
+  }
+  scenario.write(0);
+  FrameTrap& trap = scenario.add_trap(
+      match_frames(MessageType::kSliceReports, scenario.get_home().get_host(), planner.get_host()));
+  scenario.start_copy(scenario.get_uninvolved_node(&planner));
+  scenario.wait_for_trap(trap);
+  return trap;
+}
+
+ClusterOptions make_forwarding_options() {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 6;
+  options.control.max_direct_proposer_count = 0;
+  return options;
+}
+
+TEST(SliceReports, PlannerCommitsAnotherHomesCopy) {
+  const auto script = [](Scenario& scenario) {
+    scenario.release_trap(trap_copy_report(scenario));
+    scenario.run_for(kFailureTimeout);
+    Scenario::require(!scenario.get_slice().syncing, "that the copy is in sync before the timeout");
+    scenario.finish();
+  };
+  run_scenario("", script, make_forwarding_options());
+}
+
+TEST(SliceReports, HomeCommitsItsCopyIfThePlannerFails) {
+  const auto script = [](Scenario& scenario) {
+    trap_copy_report(scenario);
+    get_planner(scenario).kill();
+    scenario.wait_until("the copy is in sync", [&] { return !scenario.get_slice().syncing; });
+    scenario.finish();
+  };
+  run_scenario("control.propose_forwarded_reports", script, make_forwarding_options(),
+               RuleKind::kLiveness);
+}
+
 }  // namespace
 }  // namespace symblock::simulation

@@ -18,46 +18,99 @@ or `bench`'s verifier. It reuses only the harness and the campaign's means of in
 
 It applies only necessary conditions, so it reports no false violation but can miss one. Zeros do
 not name their trim, so a read of zeros that several trims could explain proves nothing. Reads
-between the acceptance of a loss and the trim that follows it are not checked. `test_promises.py`
-plants 18 violations, and runs a model disk with and without dropped sectors.
+between the acceptance of a loss and the trim that follows it have weaker rules of their own. `test_promises.py`
+plants 23 violations, and runs a model disk with and without dropped sectors.
 
 ## Findings
 
-All four were suspected from reading the code against the documents, and then reproduced on real
-processes. The random runs found nothing else. The fixes are e540339, dd6b585, 022fcb8 and 5b706eb.
+All five were suspected from reading the code against the documents, and then reproduced on real
+processes. The random runs found no other. The fixes are e540339, dd6b585, 022fcb8, 5b706eb and 8f6d5f5.
 
 | | Promise | Violation | Why the tests missed it |
 |---|---|---|---|
 | 1 | P1, P6 | All controllers are killed, and one restarts with an older cache file 4 s before the others. After 2 s it recovered its slices, and the intact copies were dropped. Acknowledged writes read as zeros. | The simulator rolled a cache back only while the other copy was reachable. The campaign restarted a node after copying its cache, so the copy never had a current epoch. |
 | 2 | A damaged block fails until it is overwritten | An unaligned write across slices began in a block that was damaged on both disks. It held its lock forever. The overwrite waited, and a restarted agent served nothing. | No test combined the two. |
 | 3 | P1, P6 | The fix of 2 stores a block with a wrong checksum. A pool node that restarted took the last group with such a block for torn, and dropped it. After killing every node right after a destage, 128 acknowledged blocks had old data. Without the damaged block, 0 of 8 attempts lost any. | The window is the time until the next superblock, at most 200 ms. |
-| 4 | P2 | After a loss in the pool was accepted, reads returned the controllers' clean blocks. The same 1,024 blocks read as zeros once the caches had been emptied. | This tool overwrites a volume after accepting its loss, so it misses this too. |
+| 4 | P2 | After a loss in the pool was accepted, reads returned the controllers' clean blocks. The same 1,024 blocks read as zeros once the caches had been emptied. | This tool overwrote a volume right after accepting its loss, so it missed this too. |
+| 5 | P6; no error while a copy survives | A block was damaged on one disk, and the other replica's node was down for 3 s. The rebuild stored the block as corrupt, and the intact retained replica was then dropped: `EIO` for good. | The simulator scrubs a damaged disk before the next fault. |
+
+For 5, the rebuild and reads of the block now wait until the node is back or removed. Keeping the
+retained replica after a completed rebuild would not delay redundancy, but needs a flag in the map and
+a second repair path. The wait delays only the batches with such a block, and the slice's new homes.
 
 Suspicions that did not hold: a pool node that restarts first with an old disk waits for the other
 replica, and a retained cache that is older than another one is completed by the pool.
 
+### Not fixed: starvation under contention
+
+On separate machines, 12 hosts kept hundreds of overlapping writes outstanding on a few blocks around
+an extent boundary, while those slices were moved. Such writes run one at a time. The range kept
+serving, but single writes waited for up to 198 s, and in seed 9401 a trim of all volumes exceeded the
+check's timeout of 120 s. All completed once the load ended. By the code, a home serves its waiting
+requests in order, but a move makes every host send its own again, so they lose their age. That cause
+was not confirmed by an experiment. A fix needs an age in each request.
+
 ## Runs
 
-One machine with 32 cores and heavy load from other work. Each run also ends with the destruction of
-caches and disks, which is not counted as a fault. Every run but the one that shows finding 1 passed.
+The final code is 3c81847. No run had a wrong answer. Requests are the successful ones, and fences
+include revocations.
 
-| Code | Runs | Faults | Successful requests | Abandoned | Fences and revocations | Moves / splits / merges |
+### One machine
+
+32 cores, with other work. Each run also ends with three losses, which are not counted as faults.
+
+| Code | Seeds | Faults | Requests | Abandoned | Fences | Moves / splits / merges |
 |---|---|---|---|---|---|---|
-| 645fbce to 5b706eb | 34 | 746 | 4,261,517 | 33,012 | 866 | 18,495 / 278 / 121 |
-| 72242a4, with all fixes | 3 | 131 | 579,071 | 5,528 | 143 | 3,184 / 58 / 35 |
+| 645fbce to 72242a4, `mixed` only | 37 runs | 877 | 4,840,588 | 38,540 | 1,009 | 21,679 / 336 / 156 |
+| d8712d5 to shortly before b53a306 | 8101 to 8107 | 403 | 930,896 | 10,659 | 437 | 8,067 / 34 / 3 |
+| e2cf063 | 9101 to 9104 | 113 | 361,334 | 6,428 | 163 | 2,584 / 35 / 3 |
+| 3c81847, 48 controllers | 9201 | 46 | 128,214 | 908 | 45 | 510 / 14 / 0 |
+| 3c81847 | 9202 | 79 | 324,583 | 2,301 | 81 | 1,528 / 28 / 20 |
 
-The runs had 3 to 5 controllers of 1 or 2 shards, caches of 20 to 64 MiB, and failure timeouts of 100
-to 500 ms. The reproductions of all four findings pass on 72242a4. Its runs were:
+The runs from 8101 on used all three workloads, 1 to 3 shards, caches of 18 to 96 MiB, failure timeouts
+of 100 to 500 ms, and up to 64 queues. Seeds 8105 and 8107 ran builds with one turn per batch and
+a budget of 16 KiB per shard, so that a modest load reaches the overload paths. In 9201, 18 of the 36
+faults of controllers hit the planner.
 
 ```sh
-python3 -m promise_check --dir D --seed 501 --rounds 44 --cache-size 48M --shards 2 --slices 128 --rate 500
-python3 -m promise_check --dir D --seed 602 --rounds 36 --overlap 4 --cache-size 24M --rate 500 \
-  --destage-age 500ms --failure-timeout 200ms
-python3 -m promise_check --dir D --seed 2 --rounds 4 --overlap 1 --etcd-members 1 \
-  --kinds all_controllers_crash_rollback_first all_pool_nodes_crash_rollback_first
+python3 -m promise_check --dir D --seed 9202 --rounds 52 --rate 300 --queues 16
+python3 -m promise_check --dir D --seed 9102 --rounds 18 --workload spanning --rate 200 --queues 64 \
+  --overlap 4 --cache-size 18M --controllers 5 --failure-timeout 200ms
 ```
 
-Not covered: separate machines, the loss of unsynced disk writes, a full pool, and P5.
+Three runs failed for other reasons than the product:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 8101 | A block seemed to change after an accepted loss. | The new rule took a write's blocks for one unit, but a loss may keep any of them. The same history passes the corrected rule. |
+| 8104 | `ENOSPC` | Failures and drains left two pool nodes of 400 MiB for 320 MiB of data. The history itself passed. |
+| 8106 | An NBD host never finished. | Its handshake waited on a half-open connection, which a separate script reproduced. It now has keepalives, and the seed was repeated. |
+
+P5 was measured from the controllers' counters of host operations, with 5 controllers at 6,000
+requests/s: 45% on 128 KiB, 15% on a log, and a Zipf exponent of 1.4. The worst 5 s window from 30 s
+after the start, a crash and a rejoin was 1.05 times the mean, at d8712d5 and at e2cf063.
+
+### Separate machines
+
+Six virtual machines in three failure domains each ran a controller and a pool node, and three more
+ran 12 hosts: library, agent and a controller's NBD port. They used the tool's recorder and checkers
+with all three workloads at once. Each host measured its clock against one reference, and every
+interval was widened by the uncertainty, about 2 ms. The driver is not in the repository, because the
+faults came from the machines' provider.
+
+| Code | Seed | Faults | Requests | Abandoned | Fences | Result |
+|---|---|---|---|---|---|---|
+| Shortly before b53a306 | 8401 | 14 | 175,932 | 6,963 | 81 | Passed. |
+| c98b449 | 9401 | 14 | 164,154 | 8,776 | 91 | The timeout above, after the last fault. The 98,967 requests before that fault passed, and the rest could not be checked. |
+| 3c81847 | 9501 | 10 | 76,830 | 2,966 | 36 | Passed. |
+
+Every run had power losses of a domain, silent or with its pool disks erased; two power losses of all
+machines, with and without their caches; paused domains; one-way and two-way partitions; and a slow
+link. The first two also had packet loss, a paused host, a power loss after `cluster stop`, and one
+while the last domain wrote through.
+
+Not covered: the loss of unsynced writes to the pool's log, because these power losses keep `O_DIRECT`
+writes; a full pool; and P5 on separate machines.
 
 ## Changes to existing fault tests
 
@@ -70,3 +123,11 @@ Not covered: separate machines, the loss of unsynced disk writes, a full pool, a
 | 9c2bce3 | `HomeOnAnOldMapCannotWriteBehindARebuild` repeats a read once after `kStale`. | As strict. The refusal of the write and the block's version are still asserted. |
 | 97b022e | `CompletesBeforeTheCloseOfItsSessionReturns` writes after an early close, instead of asserting that there is none. | It fails without `control.close_barrier`, and c64f5eb restores the assertion. |
 | 73f3144, a3052a4, fd3da5c, 4a8c980 | A shutdown message, an unmount retry, a new flag, and helper functions. | As strict. |
+| a3dcd04 | `client.forwarder_timeout` leaves the branches that random seeds must reach. | As strict. A script now waits for that branch. |
+| ee46147 | The same test runs its 2,000 seeds in batches. | As strict. The seeds, the branches and the early exit are the same. |
+| e8ebbd0 | The simulator reseeds etcd directly, as the command does. | As strict. The removed operation had no other caller. |
+| a273e5d | The simulator's checker allows `EIO` in blocks that a script has damaged on every disk. | As strict. Random seeds mark none, and the script asserts each block's result. |
+| 6cd0475 | The test of two lost caches names its volume to `recover`. | As strict. Without a name the list now has only 4 ranges. |
+| 76a28af, 6b80717, 9d4bdcf, 959b54c, 2d5b97c | Scripts and options move into shared functions. | As strict. |
+| 3c81847 | A third of the random seeds forward slice reports to the planner. | As strict. Their draws are the same, and the other seeds keep the direct path. |
+| 7f53bbc | Three reactor tests are deleted with the features that only they used. | No fault test. |

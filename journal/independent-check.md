@@ -46,7 +46,7 @@ replica, and a retained cache that is older than another one is completed by the
 On separate machines, 12 hosts kept hundreds of overlapping writes outstanding on a few blocks around
 an extent boundary, while those slices were moved. Such writes run one at a time. The range kept
 serving, but single writes waited for up to 198 s, and in seed 9401 a trim of all volumes exceeded the
-check's timeout of 120 s. All completed once the load ended. By the code, a home serves its waiting
+check's timeout of 120 s. The writes completed once the load ended. By the code, a home serves its waiting
 requests in order, but a move makes every host send its own again, so they lose their age. That cause
 was not confirmed by an experiment. A fix needs an age in each request.
 
@@ -100,8 +100,8 @@ faults came from the machines' provider.
 
 | Code | Seed | Faults | Requests | Abandoned | Fences | Result |
 |---|---|---|---|---|---|---|
-| Shortly before b53a306 | 8401 | 14 | 175,932 | 6,963 | 81 | Passed. |
-| c98b449 | 9401 | 14 | 164,154 | 8,776 | 91 | The timeout above, after the last fault. The 98,967 requests before that fault passed, and the rest could not be checked. |
+| Shortly before b53a306 | 8401 | 16 | 175,932 | 6,963 | 81 | Passed. |
+| c98b449 | 9401 | 16 | 164,154 | 8,776 | 91 | The timeout above, after the last fault. The 98,967 requests before that fault passed, and the rest could not be checked. |
 | 3c81847 | 9501 | 10 | 76,830 | 2,966 | 36 | Passed. |
 
 Every run had power losses of a domain, silent or with its pool disks erased; two power losses of all

@@ -147,6 +147,10 @@ void SliceHome::write_through(WriteVersion witnessed_version) {
     records.push_back(&record);
     size += record_size;
   }
+  // The pool may get a trim without the lock that precedes it, so a recovery must keep that lock.
+  if (has_mirror() && is_rule_enabled("share_before_write_through")) {
+    cache_.raise_shared_version(records.back()->header.version);
+  }
   const auto write_records = [&](std::byte* output) {
     for (const LogRecord* record : records) {
       output = encode_record(output, context_.cache.arena, *record);

@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/peer_messages.hpp"
 #include "map/pool_placement.hpp"
+#include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -326,6 +327,51 @@ TEST(SpanningWrite, ResumedPartDoesNotOverwriteARangeWhoseLossWasAccepted) {
     scenario.finish();
   };
   run_scenario("skip_parts_before_loss", script, options);
+}
+
+TEST(SpanningWrite, RecoveryKeepsTheLockOfATrimThatReachedThePool) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 6;
+  const auto script = [](Scenario& scenario) {
+    constexpr uint64_t kLastBlock = kNextBlock + kBlocksPerExtent;
+    const auto is_separate = [&](uint64_t block) {
+      const Slice part = scenario.get_slice(kNextBlock);
+      return !has_copy_on_node(scenario.get_slice(block), part.home->shard.node) &&
+             !has_copy_on_node(scenario.get_slice(block), part.mirror->shard.node);
+    };
+    while (!is_separate(kBlock) || !is_separate(kLastBlock)) {
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+    }
+    for (const uint64_t block : {kNextBlock, kLastBlock}) scenario.write(0, block);
+    SimulatedNode& home = scenario.get_home(kNextBlock);
+    SimulatedNode& mirror = scenario.get_node(scenario.get_slice(kNextBlock).mirror->shard);
+
+    // The lock is logged between two trims, and none commits. A new epoch sends both to the pool.
+    FrameTrap& reply =
+        scenario.add_trap(match_frames(MessageType::kPoolReply, {}, home.get_host()));
+    scenario.submit(0, kTrim, kNextBlock + 1);
+    scenario.run_for(kShortDelay);
+    scenario.submit(1, kTrim, kBlock, kBlocksPerExtent + 2);
+    scenario.run_for(kShortDelay);
+    scenario.propose(make_forced_split({scenario.get_key(kLastBlock - 1)}));
+    scenario.run_for(3 * kShortDelay);
+    FrameTrap& parts = scenario.add_trap(match_frames(MessageType::kPartRequest));
+    home.kill();
+    scenario.destroy_node(mirror);
+    scenario.release_trap(reply);
+    scenario.start_all();
+    scenario.wait_until("the slice has recovered", [&] {
+      const Slice slice = scenario.get_slice(kNextBlock);
+      return slice.home && !slice.may_be_dirty;
+    });
+    scenario.submit(2, kRead, kNextBlock);
+    scenario.run_for(4 * kShortDelay);
+    scenario.submit(2, kRead, kLastBlock);
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(parts);
+    scenario.finish();
+  };
+  run_scenario("share_before_write_through", script, options);
 }
 
 TEST(SpanningWrite, MissingPayloadIsALossInsteadOfZeros) {

@@ -212,9 +212,12 @@ Task<> PoolStore::run_checkpoint() {
   is_checkpoint_requested_ = false;
   record_probe("pool.checkpoint");
   is_checkpointing_ = true;
+  const uint64_t start_slot_count = log_.get_committed_slot_count();
   co_await write_checkpoint(scheduler_, index_, log_);
   is_checkpointing_ = false;
-  checkpointed_slot_count_ = static_cast<int64_t>(log_.get_committed_slot_count());
+  // A replay starts where the checkpoint began, so only the next one releases the writes since.
+  checkpointed_slot_count_ = static_cast<int64_t>(std::min<uint64_t>(
+      log_.get_committed_slot_count(), start_slot_count + get_checkpoint_slot_count()));
   is_maintenance_due_ = true;
   scheduler_.notify_change();
   sweep_replicas();

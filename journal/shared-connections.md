@@ -88,3 +88,17 @@ Twelve swaps per second at 100,000 ops/s put 1.3 to 2.8% of that second's reques
 the wait of a peer's frames for the version. Two changes showed no gain in that figure. Freeing the old
 map on the thread that builds the next was dropped. Encoding the stored map on the writer's thread was
 kept, because it had blocked every control loop for 6 ms of each 250.
+
+## Deep queues
+
+They reach 3.1 to 4.0 times Vitastor, and about 75% of the ceiling. A trace shows one shard at a time
+with batches of 2 to 3 ms, while the others poll for 17% of their time: a closed loop piles up behind
+the slowest vCPU, which changes within a second, faster than any balancing. That shard spends 4.6 µs
+per request in the kernel and 4.7 µs in symblock, where the largest item is the copy into a cold cache
+slot. Pinning gained 5% (849,000 to 891,000, switched each second), within the spread of the seconds.
+Non-temporal stores, zero-copy sends and prefetching are in [the request path](request-path.md).
+
+The rate at 1 ms was 140,000 against the ceiling's 242,000 before these changes, and 123,000 against
+162,000 after them, on the slower day. Side by side at 170,000 ops/s, the old code had 14.2% of its
+requests above 1 ms and the new code 7.5%. The gap to the ceiling is symblock's 6 µs per request, in
+about 25 cache misses of which none exceeds 0.7% of the profile.

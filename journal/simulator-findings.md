@@ -101,3 +101,13 @@ merge, and at its restart one piece had no write as new as that epoch, so the co
 and was discarded. It takes a crash within one map change and the destruction of the other cache, and
 about 300,000 earlier seeds had not met it. A merge now keeps the older epoch. That is safe, because
 the holder has adopted the newer one, or it would not be in sync for that piece.
+
+## Three seeds of 100,000 at 3c81847
+
+- **99945: a part of a trim was visible early.** Its lock waited in the log behind another trim, and
+  both trims went to the pool. A recovering home then dropped the uncommitted lock. A record that goes
+  to the pool now raises `shared_version` first.
+- **13121 and 58739: a pool shard stopped with a tenth of its file live.** A slow disk let the writes
+  during one checkpoint fill the file, and they counted as already released by it. The first guess, a
+  pool that was simply full, was wrong. Forcing a checkpoint in the stuck state ended both hangs. Only
+  these seeds cover the fix; it has no script.

@@ -30,8 +30,13 @@ Single runs of 3 s with 8 jobs by 256, beside other work:
 
 The first run suggested an easy factor of 5. It was the busy machine: on the idle one the defaults
 gave 254, 271 and 310, and the tuned configuration with the larger journal 280, 299 and 287.
-[Performance](../docs/performance.md#vitastor) uses the better of the two in each round, and the tuned
-one for latency. Against the defaults alone, the ratios would be 4.3, 4.5 and 3.4.
+symblock then had 1,080, 1,214 and 1,044.
+
+[Performance](../docs/performance.md#vitastor-and-ceph) has a later series with the tuned configuration,
+on a day when the VM was a third slower for both. Its first three rounds ran c98b449 and the last two
+3c81847, with short compiles beside them. It counts whole processes' CPU time, and tries symblock's
+depths 6 to 24. One more round overlapped a fault test and was discarded: symblock had 550 and Vitastor
+197. Two earlier single rounds of that day had 854 against 198, and 745 against 191.
 
 ## What limits symblock
 

@@ -73,8 +73,25 @@ its pieces have left it. They had done so after 21 s.
 | 64 controllers on one machine, slowed by sleeping per message | Showed the overshoot of the first window. It recovered in 12 s with the code of the fifth run, because etcd was not behind the flood. |
 | The simulator with one ingress queue per machine | Showed the forwarders. Its database is not behind that queue either. |
 
+## A slow etcd
+
+A seventh run, at c98b449, had an etcd that committed about 4 versions per second, with many timeouts.
+Admitting 256 nodes took 66 s instead of 10. The log left its home after 16 s, but 100 to 290 moves
+were in progress from then on, and the ratio was 1.5 to 2.3 from 30 s. Each finished copy needed its own
+home to win a compare-and-swap.
+
+Pausing every etcd member for 220 ms of each 240 reproduces that on one machine, with `vireo` at 40,000
+ops/s. Homes now send finished copies and splits to the planner (3c81847).
+
+| Busiest over the mean, operations | 10 to 15 s | 30 to 35 s | 40 to 45 s | Map versions |
+|---|---|---|---|---|
+| 64 controllers, before | 5.4 | 3.2 | 1.9 | 117 |
+| 64 controllers, after | 1.08 | 1.08 | 1.05 | 60 |
+| 128 controllers, after, two runs beside the test suite | 9.8, 10.2 | 10.0, 3.4 | 9.9, 3.4 | 52, 45 |
+
 ## Left
 
-The starvation is avoided, not removed: a repair's commits can still delay a flooded home's. Sending
-transitions to one node, which commits them in batches, would remove it, and the floor under
-[re-mirroring](eviction-at-scale.md) too.
+The runs with 128 controllers overloaded the VM, and the second had evictions, so they prove little. But
+in it the planner committed no decision for 22 s while other versions went through. Two suspects: homes
+propose their own reports after 2 s, which starves the planner just when it is slow, and every other
+controller also plans once in 2 s while the map changes. Repeat it on an idle machine first.

@@ -88,10 +88,11 @@ ops/s. Homes now send finished copies and splits to the planner (3c81847).
 | 64 controllers, before | 5.4 | 3.2 | 1.9 | 117 |
 | 64 controllers, after | 1.08 | 1.08 | 1.05 | 60 |
 | 128 controllers, after, two runs beside the test suite | 9.8, 10.2 | 10.0, 3.4 | 9.9, 3.4 | 52, 45 |
+| 128 controllers, after, with no other work | 2.1 | 1.14 | 1.09 | 128 |
 
 ## Left
 
-The runs with 128 controllers overloaded the VM, and the second had evictions, so they prove little. But
-in it the planner committed no decision for 22 s while other versions went through. Two suspects: homes
+The runs with 128 controllers overloaded the VM, and at least the last two had evictions that were not
+examined. In the second, the planner committed no decision for 22 s while other versions went through. Two suspects: homes
 propose their own reports after 2 s, which starves the planner just when it is slow, and every other
-controller also plans once in 2 s while the map changes. Repeat it on an idle machine first.
+controller also plans once in 2 s while the map changes.

@@ -27,9 +27,9 @@ class Target(Cluster):
         self.network = network
         self.peers: dict[str, Peer] = {}
 
-    def start_node(self, name: str) -> None:
+    def start_node(self, name: str, *options: str) -> None:
         with self.network.use_group(name) if self.network else contextlib.nullcontext():
-            super().start_node(name)
+            super().start_node(name, *options)
 
     def identify_nodes(self) -> None:
         """Restarts each node with its own group ID, and notes its listening ports."""

@@ -109,6 +109,12 @@ class Cluster:
                                f"expected {expected_status}:\n{result.stdout}{result.stderr}")
         return result
 
+    def start_command(self, *arguments: str) -> subprocess.Popen[bytes]:
+        """Starts `symblock ARGUMENTS` without waiting for it, and discards its output."""
+        return subprocess.Popen([find_binary(), *arguments], env=self.get_environment(),
+                                stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL,
+                                stderr=subprocess.DEVNULL)
+
     def run_query(self, *arguments: object) -> Any:
         return json.loads(self.run_command(*arguments, "--json").stdout)
 
@@ -182,8 +188,8 @@ class Cluster:
         for name in names:
             self.erase_storage(name)
 
-    def start_node(self, name: str) -> None:
-        self.run_command("start", "--dir", self.directory, name)
+    def start_node(self, name: str, *options: str) -> None:
+        self.run_command("start", "--dir", self.directory, name, *options)
 
     @contextlib.contextmanager
     def pause_node(self, name: str) -> Iterator[None]:

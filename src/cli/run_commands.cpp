@@ -104,7 +104,14 @@ void add_agent_command(CLI::App& noun) {
 void add_run_commands(CLI::App& root) {
   CLI::App& noun = add_noun(root, "run", "Run one node in the foreground");
   add_role_command(noun, "controller", "Run a controller", bind_ready_callback(run_controller));
-  add_role_command(noun, "pool", "Run a pool node", bind_ready_callback(run_pool));
+  const auto storage_id_path = std::make_shared<std::filesystem::path>();
+  add_role_command(noun, "pool", "Run a pool node",
+                   [storage_id_path](const ClusterConfig& config, std::string_view name) {
+                     return run_pool(config, name, *storage_id_path, notify_ready);
+                   })
+      .add_option("--storage-id-file", *storage_id_path,
+                  "A file outside the pool's disk; while it exists, other disks are refused")
+      ->type_name("FILE");
   add_agent_command(noun);
   const auto is_bootstrap = std::make_shared<bool>();
   add_role_command(noun, "etcd", "Run an etcd member",

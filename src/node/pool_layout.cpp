@@ -27,6 +27,16 @@ std::string describe_layout(const PoolLayout& layout) {
                      format_exact_size(layout.capacity), layout.shard_count);
 }
 
+// The free space that the node reports comes from its capacity, so no alert would precede ENOSPC.
+Result<void> check_file_system_size(const PoolConfig& pool) {
+  const uint64_t size = std::filesystem::space(pool.data_directory).capacity;
+  if (pool.capacity <= size) return {};
+  return make_error(ENOSPC,
+                    "capacity is {}, but the file system of data_dir {} has a size of {}; mount "
+                    "the pool's disk there, or lower the capacity",
+                    format_size(pool.capacity), pool.data_directory.string(), format_size(size));
+}
+
 }  // namespace
 
 Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool) {
@@ -34,6 +44,7 @@ Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool) {
   const auto body = load_stored_file(pool.data_directory, kLayoutFile);
   if (!body) return tl::unexpected(body.error());
   if (!*body) {
+    if (auto checked = check_file_system_size(pool); !checked) return checked;
     ByteVector contents(sizeof configured + pool.name.size());
     store_bytes(store_value(contents.data(), configured), as_byte_span(pool.name));
     return save_stored_file(pool.data_directory, kLayoutFile, contents);
@@ -50,6 +61,24 @@ Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool) {
                     "them, drain the node and erase the directory",
                     pool.data_directory.string(), describe_layout(stored),
                     describe_layout(configured));
+}
+
+Result<void> check_storage_id(const std::filesystem::path& path, const PoolConfig& pool,
+                              uint64_t storage_id) {
+  if (path.empty()) return {};
+  const std::filesystem::path directory = absolute(path).parent_path();
+  const std::string file_name = path.filename();
+  const StoredFileType type{.file_name = file_name, .magic = "SYMBLSID", .format_version = 1};
+  ByteVector expected(sizeof storage_id);
+  store_value(expected.data(), storage_id);
+  const auto body = load_stored_file(directory, type);
+  if (!body) return tl::unexpected(body.error());
+  if (!*body) return save_stored_file(directory, type, expected);
+  if (**body == expected) return {};
+  return make_error(ENODATA,
+                    "data_dir {} does not have the pool that this node last used; mount its disk, "
+                    "or if that was replaced or erased, delete {}",
+                    pool.data_directory.string(), path.string());
 }
 
 Result<std::unique_ptr<File>> open_shard_file(UringReactor& reactor, const PoolConfig& pool,

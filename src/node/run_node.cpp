@@ -82,6 +82,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
 }
 
 Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
+                        const std::filesystem::path& storage_id_path,
                         const ReadyCallback& on_ready) {
   const auto created_runtime = NodeRuntime::create(config, pool, NodeRole::kPool);
   if (!created_runtime) return tl::unexpected(created_runtime.error());
@@ -113,6 +114,7 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
     }
     storage_id ^= *disk_id;
   }
+  if (auto checked = check_storage_id(storage_id_path, pool, storage_id); !checked) return checked;
   const auto listen = [&](UringReactor& /*reactor*/, uint32_t index) {
     return shards[index]->listen(runtime.get_endpoint(index));
   };
@@ -172,9 +174,9 @@ Result<void> run_controller(const ClusterConfig& config, std::string_view name,
 }
 
 Result<void> run_pool(const ClusterConfig& config, std::string_view name,
-                      const ReadyCallback& on_ready) {
+                      const std::filesystem::path& storage_id_path, const ReadyCallback& on_ready) {
   return get_config(config.pools, "pool", name).and_then([&](const auto* pool) {
-    return serve_pool(config, *pool, on_ready);
+    return serve_pool(config, *pool, storage_id_path, on_ready);
   });
 }
 

@@ -17,8 +17,9 @@ using ReadyCallback = std::function<void()>;
 
 Result<void> run_controller(const ClusterConfig& config, std::string_view name,
                             const ReadyCallback& on_ready);
+// `storage_id_path` is for check_storage_id.
 Result<void> run_pool(const ClusterConfig& config, std::string_view name,
-                      const ReadyCallback& on_ready);
+                      const std::filesystem::path& storage_id_path, const ReadyCallback& on_ready);
 Result<void> run_agent(const ClusterConfig& config, std::string_view name,
                        const ReadyCallback& on_ready);
 // An agent that needs no cluster file, and has only the access of the client file's credential.

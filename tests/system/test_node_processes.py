@@ -1,11 +1,13 @@
 """The start and the exit of node processes."""
 
 import socket
+import subprocess
 import tomllib
+from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import find_binary, wait_until
 from harness.cluster import has_exited
 from volume_data import assert_contents, create_filled_volume, overwrite_volume
 
@@ -50,5 +52,39 @@ def test_a_changed_shard_count_is_refused_and_keeps_the_data(cluster):
     path.write_text(head + marker + tail)
     assert "shards = 1, but the cluster file has" in run_node_until_error(cluster, "pool-1")
     path.write_text(original_text)
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_pool_node_refuses_to_join_without_its_disk(cluster):
+    data = create_filled_volume(cluster, "disk")
+    names = cluster.get_node_names("pool")
+    cluster.stop()
+
+    def get_arguments(name):
+        return ("run", "pool", "--cluster-file", cluster.directory / "cluster.toml", name,
+                "--storage-id-file", cluster.directory / f"{name}.id")
+
+    def run_until_listening(name):
+        with subprocess.Popen([find_binary(), *get_arguments(name)], stderr=subprocess.PIPE,
+                              text=True) as process:
+            is_listening = any("listens at" in line for line in process.stderr)
+            process.kill()
+        assert is_listening
+
+    for name in names:
+        run_until_listening(name)
+        data_directory = Path(cluster.get_node(name).data_dir)
+        disk_directory = data_directory.rename(cluster.directory / "unmounted")
+        # The second start finds the files that the first one has left in the mount point.
+        for _ in range(2):
+            result = cluster.run_command(*get_arguments(name), expected_status=1)
+            assert "mount its disk" in result.stderr and f"{name}.id" in result.stderr
+        cluster.erase_storage(name)
+        disk_directory.rename(data_directory)
+        run_until_listening(name)
+    cluster.erase_storage(names[0])
+    (cluster.directory / f"{names[0]}.id").unlink()
+    run_until_listening(names[0])
     cluster.start()
     assert_contents(cluster, "disk", data)

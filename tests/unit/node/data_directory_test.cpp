@@ -65,6 +65,15 @@ TEST(PoolLayout, RefusesAChangedShardCountOrCapacity) {
   EXPECT_TRUE(check_pool_layout(7, pool));
 }
 
+TEST(PoolLayout, RefusesACapacityAboveTheFileSystemSize) {
+  const TemporaryDirectory directory;
+  PoolConfig pool{{.shard_count = 1, .data_directory = directory.get_path()},
+                  std::filesystem::space(directory.get_path()).capacity + 1};
+  EXPECT_THAT(check_pool_layout(7, pool).error().message, HasSubstr("mount the pool's disk"));
+  --pool.capacity;
+  EXPECT_TRUE(check_pool_layout(7, pool));
+}
+
 // Two nodes that started on each other's disks would discard both replicas of some slices.
 TEST(PoolLayout, RefusesTheDirectoryOfAnotherNode) {
   const TemporaryDirectory directory;

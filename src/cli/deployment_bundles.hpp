@@ -12,4 +12,7 @@ namespace symblock {
 // `directory`, whose contents are `config`. Returns one row per machine. Throws CommandError.
 Json write_bundles(const ClusterConfig& config, const std::filesystem::path& directory);
 
+// Whether `directory` is the output of write_bundles, or one bundle.
+bool has_deployment_files(const std::filesystem::path& directory);
+
 }  // namespace symblock

@@ -1,3 +1,4 @@
+#include <map>
 #include <set>
 
 #include "base/files.hpp"
@@ -46,6 +47,29 @@ void warn_about_few_domains(std::string_view description, const std::vector<Entr
       description, domains.size(), kRedundantDomainCount));
 }
 
+// A member's failure domain is that of its machine's other nodes, if it has any.
+void warn_about_etcd_quorum(const ClusterConfig& config, const std::vector<Machine>& machines) {
+  std::map<std::string, std::string> domains_by_address;
+  for (const NodeConfig& node : config.controllers) {
+    domains_by_address[node.control_endpoint.host] = node.failure_domain;
+  }
+  for (const NodeConfig& node : config.pools) {
+    domains_by_address[node.control_endpoint.host] = node.failure_domain;
+  }
+  std::map<std::string, size_t> member_counts;
+  for (const Machine& machine : machines) {
+    ++member_counts[domains_by_address.try_emplace(machine.address, machine.failure_domain)
+                        .first->second];
+  }
+  for (const auto& [domain, count] : member_counts) {
+    if (2 * count < machines.size()) continue;
+    print_message(
+        fmt::format("symblock: warning: failure domain {:?} has {} of {} etcd members; its loss "
+                    "stops takeovers",
+                    domain, count, machines.size()));
+  }
+}
+
 void create_deployment(const InitOptions& options, const std::filesystem::path& cluster_path) {
   ClusterConfig config{.cluster_id = generate_identifier()};
   require_success<UsageError>(add_machines(options.request, config));
@@ -82,6 +106,7 @@ void run_init(const InitOptions& options) {
               {{"MACHINE", "name"}, {"ROLES", "roles"}, {"BUNDLE", "bundle"}});
   warn_about_few_domains("controllers", config.controllers);
   warn_about_few_domains("pool nodes", config.pools);
+  warn_about_etcd_quorum(config, options.request.etcd_machines);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
+#include "cli/deployment_bundles.hpp"
 #include "cli/launcher.hpp"
 #include "cli/output.hpp"
 #include "cli/size_options.hpp"
@@ -30,6 +31,13 @@ void require_utf8_path(const std::filesystem::path& directory) {
   }
 }
 
+// These commands would start other machines' nodes here, or delete the cache of a running service.
+void refuse_deployment_directory(const std::filesystem::path& directory) {
+  if (!has_deployment_files(directory)) return;
+  throw CommandError("--dir {} has the files of 'symblock init', not those of a local cluster",
+                     directory.string());
+}
+
 CLI::App& add_local_command(CLI::App& root, const std::string& name, const std::string& description,
                             const std::shared_ptr<LocalOptions>& options,
                             void (*action)(const LocalOptions&)) {
@@ -40,6 +48,7 @@ CLI::App& add_local_command(CLI::App& root, const std::string& name, const std::
   command.callback([options, action] {
     options->directory = std::filesystem::weakly_canonical(absolute(options->directory));
     require_utf8_path(options->directory);
+    refuse_deployment_directory(options->directory);
     action(*options);
   });
   return command;

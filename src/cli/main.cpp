@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <exception>
 #include <filesystem>
+#include <span>
 
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
@@ -50,6 +51,14 @@ void restart_with_huge_pages(char** arguments) {
   execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), arguments);
 }
 
+// CLI11 would read "[a,b]" as two values, so that one name could select other volumes.
+void refuse_bracketed_arguments(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (!argument.starts_with('[') || !argument.ends_with(']')) continue;
+    throw UsageError("argument {:?} must not be enclosed in brackets", argument);
+  }
+}
+
 int run_command_line(int argument_count, char** arguments) {
   ClientOptions client;
   CLI::App root("Symmetric active-active block storage", "symblock");
@@ -77,6 +86,7 @@ int run_command_line(int argument_count, char** arguments) {
         [arguments](size_t) { restart_with_huge_pages(arguments); });
   }
   try {
+    refuse_bracketed_arguments(std::span(arguments, argument_count));
     root.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
     return root.exit(request);

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <arpa/inet.h>
 #include <sys/un.h>
 
@@ -142,6 +143,15 @@ class ClusterValidator {
     reserve_path("data_dir", member.address, member.data_directory);
   }
 
+  // Two spellings of one rack would let it hold both copies of a block.
+  void check_failure_domain(const std::string& domain) {
+    const std::string normalized = absl::AsciiStrToLower(absl::StripAsciiWhitespace(domain));
+    check_value(!normalized.empty(), "failure_domain", "''", "expected a name");
+    const std::string& first = domain_spellings_.try_emplace(normalized, domain).first->second;
+    check_value(domain == first, "failure_domain", fmt::format("{:?}", domain),
+                fmt::format("it differs from {:?} only in case or spaces", first));
+  }
+
   void check_node(std::string_view role, const NodeConfig& node) {
     begin_entry(role, node.name);
     const auto& [address, port] = node.control_endpoint;
@@ -153,7 +163,7 @@ class ClusterValidator {
     for (uint32_t offset = 1; offset <= node.shard_count && result_; ++offset) {
       reserve_port(fmt::format("port + {}", offset), address, port + offset);
     }
-    check_value(!node.failure_domain.empty(), "failure_domain", "''", "expected a name");
+    check_failure_domain(node.failure_domain);
     reserve_path("data_dir", address, node.data_directory);
     check_metrics_endpoint(node.metrics_endpoint);
     if (node.metrics_endpoint) reserve_port("metrics_listen", address, node.metrics_endpoint->port);
@@ -198,6 +208,7 @@ class ClusterValidator {
   std::string context_;
   std::string name_;
   std::set<std::string> names_;
+  std::map<std::string, std::string> domain_spellings_;
   std::map<std::pair<std::string, std::string>, std::string> resource_owners_;
 };
 

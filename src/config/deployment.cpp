@@ -164,6 +164,15 @@ Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& confi
     return make_error(EINVAL, "--slices {}: the slice count of an existing cluster is fixed",
                       *request.slice_count);
   }
+  // These options would otherwise appear to resize the existing nodes.
+  if (!is_new_cluster && request.controller_machines.empty() &&
+      (request.cache_size || request.shard_count)) {
+    return make_error(EINVAL, "--cache-size and --shards apply only to added controllers");
+  }
+  if (!is_new_cluster && request.pool_machines.empty() &&
+      (request.pool_capacity || request.pool_shard_count)) {
+    return make_error(EINVAL, "--pool-capacity and --pool-shards apply only to added pool nodes");
+  }
   if (auto added = add_controllers(request, config); !added) return added;
   if (auto added = add_pools(request, config); !added) return added;
   if (is_new_cluster) {

@@ -10,6 +10,7 @@ from volume_data import assert_contents, create_filled_volume
     ("volumes list", "volumes"),
     ("volume erase", "erase"),
     ("volume create disk", "--size"),
+    ("volume delete [a,b] --accept-data-loss", "[a,b]"),
     ("status --verbose", "--verbose"),
     ("up", "--dir"),
     ("up --dir {} --controllers 0", "--controllers"),

@@ -51,6 +51,13 @@ def test_etcd_members_are_in_different_failure_domains(deployment):
         assert not stat.S_IMODE(path.stat().st_mode) & 0o077, path
 
 
+def test_an_etcd_majority_in_one_failure_domain_is_reported(deployment):
+    result = run_init(deployment, *SIZES, *MACHINES, "d=10.0.0.4@a",
+                      "--etcd", "a=10.0.0.1", "b=10.0.0.2", "d=10.0.0.4")
+    assert result.stderr.count("warning") == 1
+    assert 'failure domain "a" has 2 of 3 etcd members' in result.stderr
+
+
 def test_update_keeps_comments_and_the_key(deployment):
     run_init(deployment, *SIZES, *MACHINES)
     cluster_path = deployment.directory / "cluster.toml"
@@ -75,6 +82,8 @@ def test_update_keeps_comments_and_the_key(deployment):
     ((*SIZES, *MACHINES, "a=10.0.0.4"), "name = a-controller: another entry"),
     ((*SIZES, *MACHINES, "../d=10.0.0.4"), "name = ../d-controller"),
     ((*SIZES, *MACHINES, "d=10.0.0.4@"), "failure_domain = ''"),
+    ((*SIZES, *MACHINES, "d=10.0.0.4@rack-1", "e=10.0.0.5@Rack-1 "),
+     'failure_domain = "Rack-1 ": it differs from "rack-1"'),
     ((*SIZES, *MACHINES, "--etcd", "a=10.0.0.9"), "two addresses, 10.0.0.1 and 10.0.0.9"),
     ((*SIZES, *MACHINES, "--controller", "d=10.0.0.4@x", "--pool", "d=10.0.0.4@y"),
      "two failure domains, 'x' and 'y'"),
@@ -96,9 +105,27 @@ def test_refused_changes_leave_the_files_unchanged(deployment):
             ((*SIZES, *MACHINES), 1, "already exists"),
             (("--update", "--pool", "a=10.0.0.4"), 2, "name = a-pool"),
             (("--update", "--etcd", "d=10.0.0.4"), 2, "--etcd d"),
+            (("--update", "--cache-size", "1G"), 2, "--cache-size"),
+            (("--update", "--controller", "d=10.0.0.4", "--pool-shards", 2), 2, "--pool-shards"),
             (("--update", "--slices", 64), 2, "--slices 64")):
         assert message in run_init(deployment, *arguments, expected_status=status).stderr
         assert read_all_files(deployment) == files
+
+
+def list_loopback_machines():
+    """The ports are fixed, so each run has its own addresses."""
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    return [f"{name}={network}.{index}" for index, name in enumerate("abcd", 1)]
+
+
+def test_commands_for_local_clusters_refuse_a_deployment(deployment):
+    run_init(deployment, *SIZES, "--storage", *list_loopback_machines())
+    files = read_all_files(deployment)
+    for directory in (deployment.directory, deployment.directory / "bundles" / "a"):
+        result = deployment.run_command("down", "--dir", directory, "--accept-data-loss",
+                                        expected_status=1)
+        assert "not those of a local cluster" in result.stderr
+    assert read_all_files(deployment) == files
 
 
 def start_node(stack, *arguments):
@@ -143,9 +170,7 @@ def is_ready(deployment, node_count):
 
 
 def test_bundles_form_a_cluster_that_a_new_machine_joins(deployment):
-    # The ports are fixed, so each run has its own addresses.
-    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
-    machines = [f"{name}={network}.{index}" for index, name in enumerate("abcd", 1)]
+    machines = list_loopback_machines()
     run_init(deployment, *SIZES, "--slices", 64, "--storage", *machines[:3])
     with contextlib.ExitStack() as stack:
         for name in "abc":

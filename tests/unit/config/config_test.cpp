@@ -131,6 +131,7 @@ TEST_F(ConfigTest, ErrorsNameTheKeyAndTheValue) {
       {"\"127.0.0.2\"", "\"storage-2\"", "address = storage-2: expected the numeric IP address"},
       {"capacity = 1073741824", "capacity = 1073741824\nfailure_domain = \"127.0.0.1\"",
        "failure domains = 1: expected at least 2"},
+      {"capacity =", "failure_domain = ' '\ncapacity =", "failure_domain = '': expected a name"},
       {"data_dir = \"controller-1\"", "data_dir = \"./etcd-1/\"", "'etcd-1' already uses it"},
       {"\"/srv/pool\"", "\"~/pool\"", "pool.data_dir = \"~/pool\": expected an absolute path"},
       {"[[agent]]", "[[nbd_client]]\naddress = 'FD00::1'\nhost = 'db'\n[[agent]]",

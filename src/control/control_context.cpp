@@ -7,6 +7,8 @@ namespace {
 
 // A longer gap between two ticks counts as a pause of this process.
 constexpr int kMaxCountedTicks = 3;
+// In rounds of load reports. It covers the replacement of a failed planner.
+constexpr int kPlannerTimeout = 3;
 
 Identity make_identity(const Node& node, const ControlOptions& options) {
   return {.cluster_id = options.cluster_id,
@@ -63,6 +65,17 @@ NodeId ControlContext::get_planner_id() const {
 bool ControlContext::is_planner() const {
   const NodeId self = get_admitted_id(*get_map());
   return self != 0 && self == get_planner_id();
+}
+
+bool ControlContext::can_rely_on_planner() const {
+  return running_time_ < planner_expiry_time_ && get_map() != nullptr &&
+         get_admitted_id(*get_map()) != 0 && !is_planner();
+}
+
+void ControlContext::record_planner_state(bool is_stalled) {
+  planner_expiry_time_ = running_time_;
+  if (!is_stalled)
+    planner_expiry_time_ += kPlannerTimeout * options.planner.balancer.round_interval;
 }
 
 Channel& ControlContext::get_channel(NodeId id) {

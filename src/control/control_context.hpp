@@ -31,6 +31,12 @@ class ControlContext {
   // Returns the controller with the lowest ID that is up, or 0.
   [[nodiscard]] NodeId get_planner_id() const;
   [[nodiscard]] bool is_planner() const;
+  [[nodiscard]] bool is_cluster_large() const {
+    return get_map()->nodes->size() > options.max_small_cluster_size;
+  }
+  // Whether this node is up, and another one is the planner and has recently said that it commits.
+  [[nodiscard]] bool can_rely_on_planner() const;
+  void record_planner_state(bool is_stalled);
 
   // Returns the outgoing channel to a node of the adopted map, and connects if there is none.
   Channel& get_channel(NodeId id);
@@ -55,6 +61,7 @@ class ControlContext {
 
   Timestamp tick_time_;
   Timestamp running_time_{};
+  Timestamp planner_expiry_time_{};
   std::vector<ShardProgress> shard_progress_;
   std::map<NodeId, ChannelId> channel_ids_;
 };

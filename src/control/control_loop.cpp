@@ -41,7 +41,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   }
 
   void report_slices(std::vector<SliceReport> reports) {
-    forwarder_.forward_reports(std::move(reports));
+    forwarder_.submit_reports(std::move(reports));
   }
   void report_unresponsive(NodeId node) { monitor_.report_unresponsive(node); }
   void shut_down(std::function<void()> callback) { shutdown_.start(std::move(callback)); }
@@ -103,7 +103,8 @@ class ControlLoop::Implementation final : private MessageHandler {
     if (std::exchange(announced_version_, map.version) == map.version && !is_proposer) return;
     const NodeId self = context_.get_admitted_id(map);
     if (self != 0) {
-      for (const NodeId id : list_announcement_targets(map, self, is_proposer)) {
+      for (const NodeId id :
+           list_announcement_targets(map, self, is_proposer, context_.is_cluster_large())) {
         context_.messenger.announce_map(context_.get_channel(id));
       }
     }
@@ -149,7 +150,7 @@ class ControlLoop::Implementation final : private MessageHandler {
             message, [&](SessionRenewal body) { maintainer_.renew_sessions(std::move(body.ids)); });
       case MessageType::kSliceReports:
         return handle_encoded<SliceReports>(message, [&](SliceReports body) {
-          forwarder_.propose_reports(std::move(body.reports));
+          forwarder_.handle_reports(std::move(body.reports));
         });
       case MessageType::kScrubRequest:
         if (context_.hooks.start_scrub) context_.hooks.start_scrub();
@@ -210,31 +211,29 @@ void ControlLoop::shut_down(std::function<void()> callback) {
 
 NodeMetrics ControlLoop::read_metrics() const { return implementation_->read_metrics(); }
 
-void ControlLoop::propose(Transition transition) {
-  post_proposal(std::move(transition), Urgency::kBatched);
-}
-
-void ControlLoop::propose_urgently(Transition transition) {
-  post_proposal(std::move(transition), Urgency::kImmediate);
-}
-
-void ControlLoop::post_proposal(Transition transition, Urgency urgency) {
+template <typename Method, typename... Arguments>
+void ControlLoop::post_call(Method method, Arguments... arguments) {
   reactor_.post(
-      [target = std::weak_ptr(implementation_), transition = std::move(transition), urgency] {
-        if (const auto implementation = target.lock()) implementation->propose(transition, urgency);
+      [target = std::weak_ptr(implementation_), method, ... arguments = std::move(arguments)] {
+        if (const auto implementation = target.lock())
+          std::invoke(method, *implementation, arguments...);
       });
 }
 
+void ControlLoop::propose(Transition transition) {
+  post_call(&Implementation::propose, std::move(transition), Urgency::kBatched);
+}
+
+void ControlLoop::propose_urgently(Transition transition) {
+  post_call(&Implementation::propose, std::move(transition), Urgency::kImmediate);
+}
+
 void ControlLoop::report_slices(std::vector<SliceReport> reports) {
-  reactor_.post([target = std::weak_ptr(implementation_), reports = std::move(reports)] {
-    if (const auto implementation = target.lock()) implementation->report_slices(reports);
-  });
+  post_call(&Implementation::report_slices, std::move(reports));
 }
 
 void ControlLoop::report_unresponsive(NodeId node) {
-  reactor_.post([target = std::weak_ptr(implementation_), node] {
-    if (const auto implementation = target.lock()) implementation->report_unresponsive(node);
-  });
+  post_call(&Implementation::report_unresponsive, node);
 }
 
 }  // namespace symblock

@@ -58,7 +58,9 @@ class ControlLoop final : public ControlPort {
  private:
   class Implementation;
 
-  void post_proposal(Transition transition, Urgency urgency);
+  // Calls `method` of the implementation on the loop's thread, unless the loop is destroyed first.
+  template <typename Method, typename... Arguments>
+  void post_call(Method method, Arguments... arguments);
 
   Reactor& reactor_;
   std::shared_ptr<Implementation> implementation_;

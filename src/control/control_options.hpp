@@ -63,8 +63,9 @@ struct ControlOptions {
 
   // The shards' transitions are batched for this long after each commit of their node.
   Duration batch_interval = std::chrono::milliseconds(25);
-  // With more nodes than this, the planner commits the other controllers' slice reports.
-  uint32_t max_direct_proposer_count = 48;
+  // With more nodes than this, the planner commits the other controllers' slice reports, and
+  // relays announce new map versions.
+  uint32_t max_small_cluster_size = 48;
   Duration database_poll_interval = std::chrono::seconds(1);
   Duration map_save_interval = std::chrono::milliseconds(250);
   uint32_t snapshot_interval = 64;  // In map versions.

@@ -6,18 +6,16 @@
 namespace symblock {
 namespace {
 
-constexpr size_t kMaxDirectNodeCount = 48;
 constexpr size_t kGroupSize = 16;
 
 }  // namespace
 
-std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self,
-                                              bool is_proposer) {
+std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self, bool is_proposer,
+                                              bool has_relays) {
   std::vector<NodeId> nodes;
   for (const auto& [id, node] : *map.nodes) {
     if (node.is_up) nodes.push_back(id);
   }
-  const bool has_relays = nodes.size() > kMaxDirectNodeCount;
   const size_t group_size = has_relays ? kGroupSize : nodes.size();
   std::vector<NodeId> targets;
   for (size_t first = 0; first < nodes.size(); first += group_size) {

@@ -9,6 +9,7 @@
 namespace symblock {
 
 // Returns the nodes to which `self`, which is up, announces `map`. They are up too.
-std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self, bool is_proposer);
+std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self, bool is_proposer,
+                                              bool has_relays);
 
 }  // namespace symblock

@@ -39,6 +39,7 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
       admission_time_ = map_time_;
     }
   }
+  context_.proposer.set_backoff_enabled(!context_.is_planner());
   if (!context_.is_planner()) renewal_times_.clear();
 }
 
@@ -46,10 +47,9 @@ void MapMaintainer::handle_tick() {
   const ClusterMap& map = *context_.get_map();
   const ControlOptions& options = context_.options;
   if (is_proposing_ || context_.node.role != NodeRole::kController ||
-      context_.get_admitted_id(map) == 0) {
+      context_.get_admitted_id(map) == 0 || context_.can_rely_on_planner()) {
     return;
   }
-  // The other controllers plan too, rarely, in case the planner cannot reach the database.
   Duration interval = context_.is_planner() ? options.planning_interval : options.startup_timeout;
   if (map.version == planned_version_ && has_recent_admission() == had_recent_admission_ &&
       get_load_round_count() == planned_round_count_) {
@@ -67,6 +67,7 @@ void MapMaintainer::handle_tick() {
 }
 
 Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
+  if (context_.can_rely_on_planner()) return make_error(EAGAIN, "the planner maintains the map");
   const ClusterMap& map = editor.get_map();
   // An admission that this loop has not adopted yet is as recent as any.
   const bool is_adopted = map.nodes == context_.get_map()->nodes;

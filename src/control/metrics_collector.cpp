@@ -76,7 +76,7 @@ NodeMetrics MetricsCollector::build_reply(const MetricsRequest& request) {
 
 void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
                                        const std::optional<LoadQuery>& load_query) {
-  const MetricsRequest request{next_round_id_++, load_query};
+  const MetricsRequest request{next_round_id_++, load_query, context_.proposer.is_stalled()};
   Round& round = rounds_[request.round_id];
   round.deadline = context_.get_running_time() + context_.options.failure_timeout / 2;
   round.callback = std::move(callback);
@@ -91,6 +91,7 @@ void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callbac
 }
 
 void MetricsCollector::handle_request(Channel& channel, const MetricsRequest& request) {
+  if (request.load_query) context_.record_planner_state(request.is_proposer_stalled);
   send_encoded(channel, MessageType::kMetricsReply,
                MetricsReply{request.round_id, build_reply(request)});
 }

@@ -30,6 +30,7 @@ struct HeartbeatReply {
 struct MetricsRequest {
   uint64_t round_id = 0;
   std::optional<LoadQuery> load_query;  // Only from the planner.
+  bool is_proposer_stalled = false;
 };
 
 struct MetricsReply {

@@ -1,6 +1,7 @@
 #include "control/report_forwarder.hpp"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/test_hooks.hpp"
 #include "control/node_messages.hpp"
@@ -9,17 +10,29 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxReportsPerMessage = 256;
-// In failure timeouts.
-constexpr int kForwardingTimeout = 4;
+constexpr int kResendInterval = 2;  // In failure timeouts.
 
 }  // namespace
 
-void ReportForwarder::forward_reports(std::vector<SliceReport> reports) {
-  const MapPointer& map = context_.get_map();
-  if (map == nullptr || map->nodes->size() <= context_.options.max_direct_proposer_count ||
-      context_.get_admitted_id(*map) == 0 || context_.is_planner()) {
-    return propose_reports(std::move(reports));
-  }
+bool ReportForwarder::should_forward() const {
+  return context_.can_rely_on_planner() && context_.is_cluster_large();
+}
+
+void ReportForwarder::submit_reports(std::vector<SliceReport> reports) {
+  if (should_forward()) return send_reports(std::move(reports));
+  // Proposals that outlast an outage of the database would all compete with the planner's.
+  const auto transition =
+      [this, apply_reports = make_report_transition(reports)](MapEditor& editor) -> Result<void> {
+    if (should_forward()) return make_error(EAGAIN, "the planner commits the reports");
+    return apply_reports(editor);
+  };
+  context_.proposer.propose(transition, Urgency::kBatched,
+                            [this, reports = std::move(reports)](const Result<void>& result) {
+                              if (!result && result.error().code == EAGAIN) submit_reports(reports);
+                            });
+}
+
+void ReportForwarder::send_reports(std::vector<SliceReport> reports) {
   record_probe("control.reports_forwarded");
   Channel& channel = context_.get_channel(context_.get_planner_id());
   for (auto first = reports.begin(); first != reports.end();) {
@@ -27,21 +40,25 @@ void ReportForwarder::forward_reports(std::vector<SliceReport> reports) {
     send_encoded(channel, MessageType::kSliceReports,
                  SliceReports{{std::exchange(first, last), last}});
   }
-  const Duration timeout = kForwardingTimeout * context_.options.failure_timeout;
-  forwarded_.push_back({context_.get_running_time() + timeout, std::move(reports)});
+  const Duration interval = kResendInterval * context_.options.failure_timeout;
+  forwarded_.push_back({context_.get_running_time() + interval, std::move(reports)});
 }
 
-void ReportForwarder::propose_reports(std::vector<SliceReport> reports) {
+void ReportForwarder::handle_reports(std::vector<SliceReport> reports) {
   context_.proposer.propose(make_report_transition(std::move(reports)), Urgency::kBatched);
 }
 
 void ReportForwarder::handle_tick() {
-  for (; !forwarded_.empty() && forwarded_.front().deadline <= context_.get_running_time();
+  std::vector<SliceReport> reports;
+  for (; !forwarded_.empty() && forwarded_.front().resend_time <= context_.get_running_time();
        forwarded_.pop_front()) {
-    if (is_rule_enabled("control.propose_forwarded_reports")) {
-      propose_reports(std::move(forwarded_.front().reports));
-    }
+    std::ranges::copy(forwarded_.front().reports, std::back_inserter(reports));
   }
+  if (reports.empty() || !is_rule_enabled("control.resubmit_forwarded_reports")) return;
+  // The store is never behind the shards, unlike this loop's adopted map.
+  MapEditor editor(context_.store.get_map());
+  std::erase_if(reports, [&](const SliceReport& report) { return !apply_report(editor, report); });
+  if (!reports.empty()) submit_reports(std::move(reports));
 }
 
 }  // namespace symblock

@@ -15,16 +15,20 @@ class ReportForwarder {
   explicit ReportForwarder(ControlContext& context) : context_(context) {}
 
   // `reports` are from this node's shards.
-  void forward_reports(std::vector<SliceReport> reports);
-  void propose_reports(std::vector<SliceReport> reports);
-  // Proposes the reports that the planner has had time to commit, in case it has not.
+  void submit_reports(std::vector<SliceReport> reports);
+  // `reports` are from another node.
+  void handle_reports(std::vector<SliceReport> reports);
+  // Submits again the forwarded reports that still apply.
   void handle_tick();
 
  private:
   struct ForwardedReports {
-    Timestamp deadline;
+    Timestamp resend_time;
     std::vector<SliceReport> reports;
   };
+
+  [[nodiscard]] bool should_forward() const;
+  void send_reports(std::vector<SliceReport> reports);
 
   ControlContext& context_;
   std::deque<ForwardedReports> forwarded_;

@@ -4,7 +4,6 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
-#include "map/slice_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -150,7 +149,7 @@ void SliceHome::advance_cleaning() {
   if (!std::exchange(is_metadata_encoded_, true)) unsent_metadata_ = encode_metadata();
   if (unsent_metadata_.empty()) {
     is_clean_proposed_ = true;
-    context_.control.propose(make_clean_transition(slice_.first_key, slice_.epoch));
+    context_.control.report_slices({{SliceStep::kCleaning, slice_.first_key, slice_.epoch}});
     return;
   }
   const ByteVector& records = unsent_metadata_.back();

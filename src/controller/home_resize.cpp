@@ -56,8 +56,8 @@ void SliceHome::advance_merge() {
   });
   context_.proposed_merges.push_back(
       {slice_.first_key, slice_.epoch, next.slice_.first_key, next.slice_.epoch});
-  context_.control.propose(
-      make_merge_transition(slice_.first_key, slice_.epoch, next.slice_.epoch));
+  context_.control.report_slices(
+      {{SliceStep::kMerge, slice_.first_key, slice_.epoch, next.slice_.epoch}});
 }
 
 // After a broken connection the slices would resend separately, so both wait for the outcome.

@@ -7,15 +7,25 @@
 
 namespace symblock {
 
+bool apply_report(MapEditor& editor, const SliceReport& report) {
+  const auto& [step, first_key, epoch, next_epoch] = report;
+  switch (step) {
+    case SliceStep::kCopy:
+      return make_in_sync_transition(first_key, epoch)(editor).has_value();
+    case SliceStep::kSplit:
+      return make_split_transition(first_key, epoch)(editor).has_value();
+    case SliceStep::kMerge:
+      return make_merge_transition(first_key, epoch, next_epoch)(editor).has_value();
+    case SliceStep::kCleaning:
+      return make_clean_transition(first_key, epoch)(editor).has_value();
+  }
+  return false;
+}
+
 Transition make_report_transition(std::vector<SliceReport> reports) {
   return [reports = std::move(reports)](MapEditor& editor) -> Result<void> {
     bool has_success = false;
-    for (const auto& [step, first_key, epoch] : reports) {
-      const Transition transition = step == SliceStep::kSplit
-                                        ? make_split_transition(first_key, epoch)
-                                        : make_in_sync_transition(first_key, epoch);
-      has_success |= transition(editor).has_value();
-    }
+    for (const SliceReport& report : reports) has_success |= apply_report(editor, report);
     if (has_success) return {};
     return make_error(ESTALE, "all {} reported slices have changed", reports.size());
   };

@@ -1,5 +1,5 @@
-// The steps of a move or a repair that only a slice's home can declare finished. Unlike a
-// Transition, a report can be sent to another node.
+// The steps that only a slice's home can declare finished. Unlike a Transition, a report can be
+// sent to another node.
 #pragma once
 
 #include <cstdint>
@@ -9,13 +9,17 @@
 
 namespace symblock {
 
-enum class SliceStep : uint8_t { kCopy, kSplit };
+enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning };
 
 struct SliceReport {
   SliceStep step{};
   RoutingKey first_key = 0;
   MapVersion epoch = 0;
+  MapVersion next_epoch = 0;  // Of the next slice, for kMerge.
 };
+
+// Returns false, without an edit, if the slice no longer has the report's epoch.
+bool apply_report(MapEditor& editor, const SliceReport& report);
 
 // Applies the reports whose slices still have their epoch, and fails if none does.
 Transition make_report_transition(std::vector<SliceReport> reports);

@@ -5,9 +5,12 @@ Prints one JSON line per case.
 """
 
 import argparse
+import contextlib
 import json
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -32,6 +35,8 @@ METRICS = ("host_ops", "busy_time")
 COUNTERS = ("swaps_total", "moves_total", "splits_total", "merges_total")
 TARGET_SECONDS = 10
 PROMISE_SECONDS = 30
+ETCD_PAUSE_SECONDS = 0.22
+ETCD_RUN_SECONDS = 0.02
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--shards", type=int, default=1, help="per controller")
     parser.add_argument("--cache-size", default="512M", help="per controller")
     parser.add_argument("--pool-capacity", default="8G", help="per pool node")
+    parser.add_argument("--failure-timeout", help="as for `symblock up`")
     parser.add_argument("--hosts", type=int, default=64)
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--rate", type=int, help="requests per second; saturation by default")
@@ -51,6 +57,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nbd", action="store_true", help="use the controllers' NBD ports")
     parser.add_argument("--kill-at", type=int, metavar="SECONDS",
                         help="kill the controller that runs the balancer, in every case")
+    parser.add_argument("--slow-etcd", action="store_true",
+                        help="pause etcd for 220 ms of every 240 during the traffic")
     parser.add_argument("--windows", action="store_true", help="also print every window")
     return parser.parse_args()
 
@@ -70,17 +78,44 @@ def list_bench_arguments(cluster: Cluster, case: str, arguments: argparse.Namesp
     return command
 
 
+@contextlib.contextmanager
+def throttle_etcd(cluster: Cluster, is_enabled: threading.Event) -> Iterator[None]:
+    """Lets etcd commit about four map versions per second, once `is_enabled` is set."""
+    is_finished = threading.Event()
+    process = cluster.find_process(cluster.get_node_names("etcd")[0])
+    assert process is not None
+
+    def pause_repeatedly() -> None:
+        while not is_finished.wait(ETCD_RUN_SECONDS):
+            if is_enabled.is_set():
+                process.suspend()
+                time.sleep(ETCD_PAUSE_SECONDS)
+                process.resume()
+
+    thread = threading.Thread(target=pause_repeatedly)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
 def run_bench(cluster: Cluster, case: str, arguments: argparse.Namespace) -> tuple[Any, list[Any]]:
     """Returns the report, and the balancer's status in each second of the traffic."""
     statuses = []
+    is_etcd_slow = threading.Event()
 
     def handle_second() -> None:
+        if arguments.slow_etcd:
+            is_etcd_slow.set()
         statuses.append(cluster.run_query("balancer", "status"))
         if len(statuses) == arguments.kill_at:
             cluster.kill_nodes(statuses[-1]["controller"])
 
     command = list_bench_arguments(cluster, case, arguments)
-    return run_observed_bench(cluster, command, handle_second), statuses
+    with throttle_etcd(cluster, is_etcd_slow):
+        return run_observed_bench(cluster, command, handle_second), statuses
 
 
 def find_worst_ratios(windows: list[Any], delay: int, arguments: argparse.Namespace) -> Any:
@@ -127,7 +162,8 @@ def main() -> None:
     arguments = parse_arguments()
     options = ClusterOptions(controllers=arguments.controllers, shards=arguments.shards,
                              cache_size=arguments.cache_size, pool_shards=None,
-                             pool_capacity=arguments.pool_capacity, slices=None)
+                             pool_capacity=arguments.pool_capacity, slices=None,
+                             failure_timeout=arguments.failure_timeout)
     with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory), options) as cluster:
         cluster.wait_for_health()
         if arguments.paused:

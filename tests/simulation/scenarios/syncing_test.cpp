@@ -217,7 +217,7 @@ FrameTrap& trap_copy_report(Scenario& scenario) {
 ClusterOptions make_forwarding_options() {
   ClusterOptions options = make_scenario_options();
   options.controller_count = 6;
-  options.control.max_direct_proposer_count = 0;
+  options.control.max_small_cluster_size = 0;
   return options;
 }
 
@@ -238,7 +238,7 @@ TEST(SliceReports, HomeCommitsItsCopyIfThePlannerFails) {
     scenario.wait_until("the copy is in sync", [&] { return !scenario.get_slice().syncing; });
     scenario.finish();
   };
-  run_scenario("control.propose_forwarded_reports", script, make_forwarding_options(),
+  run_scenario("control.resubmit_forwarded_reports", script, make_forwarding_options(),
                RuleKind::kLiveness);
 }
 

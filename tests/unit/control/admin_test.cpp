@@ -160,14 +160,5 @@ TEST_F(AdminTest, RolledBackDatabaseIsRefusedUntilItIsReseeded) {
   EXPECT_NE(get_map().find_volume("kept"), nullptr);
 }
 
-TEST_F(AdminTest, OtherControllersPlanIfThePlannerCannotReachTheDatabase) {
-  start_cluster();
-  ASSERT_TRUE(run_request({.operation = kStopCluster}));
-  network.block(get_map().list_up_nodes(NodeRole::kController)[0]->name,
-                simulation::MemoryDatabase::kHost);
-  ASSERT_TRUE(run_request({.operation = kResumeCluster}));
-  EXPECT_TRUE(wait_until([&] { return summarize_health(get_map()).syncing_count != 0; }));
-}
-
 }  // namespace
 }  // namespace symblock

@@ -57,6 +57,9 @@ class TestNode {
         std::exchange(handled_version_, map->version) == map->version) {
       return;
     }
+    if (auto reports = list_slice_reports(*map, *entry); !reports.empty()) {
+      loop.report_slices(std::move(reports));
+    }
     for (Transition& transition : list_shard_transitions(*map, *entry)) {
       loop.propose(std::move(transition));
     }
@@ -75,6 +78,7 @@ class ControlCluster {
  public:
   explicit ControlCluster(uint64_t seed = 1) : world(seed) {
     database.set_commit_observer([this](MapHead, ByteSpan delta) {
+      committed_bytes += delta.size();
       const MapPointer previous = history.get_map();
       const auto result =
           history.apply_update(delta).and_then([&] { return check_map(get_map()); });
@@ -162,6 +166,7 @@ class ControlCluster {
       .cluster_id = kTestClusterId, .base_slice_count = 64, .credential = {.key = {std::byte{1}}}};
   std::map<std::string, std::string> failure_domains;  // By node name, if not that name.
   MapStore history;                                    // Of the database's commits.
+  uint64_t committed_bytes = 0;
   std::vector<std::string> evicted_names;
 
  private:

@@ -13,6 +13,7 @@
 #include "map/node_transitions.hpp"
 #include "map/pool_placement.hpp"
 #include "map/resize_transitions.hpp"
+#include "map/slice_report.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
@@ -36,27 +37,33 @@ inline Node make_test_node(const std::string& name, NodeRole role, uint32_t shar
           .storage_id = 1};
 }
 
-// Returns what the shards of `node` would propose once their copies and destages had finished.
+// Returns what the homes on `node` would report once their copies and destages had finished.
+inline std::vector<SliceReport> list_slice_reports(const ClusterMap& map, const Node& node) {
+  std::vector<SliceReport> reports;
+  for (const Slice& slice : map.get_slices()) {
+    if (!slice.home || slice.home->shard.node != node.id) continue;
+    if (slice.syncing) {
+      reports.push_back({SliceStep::kCopy, slice.first_key, slice.epoch});
+    } else if (slice.may_be_dirty && !slice.mirror) {
+      reports.push_back({SliceStep::kCleaning, slice.first_key, slice.epoch});
+    } else if (slice.mirror && !slice.split_keys.empty()) {
+      reports.push_back({SliceStep::kSplit, slice.first_key, slice.epoch});
+    } else if (slice.merges_with_next && can_merge_with_next(map, slice)) {
+      reports.push_back({SliceStep::kMerge, slice.first_key, slice.epoch,
+                         map.get_slice(slice.last_key + 1).epoch});
+    }
+  }
+  return reports;
+}
+
+// Returns what the shards of `node` would propose for their retained copies and pool replicas.
 inline std::vector<Transition> list_shard_transitions(const ClusterMap& map, const Node& node) {
   std::vector<Transition> transitions;
   for (const Slice& slice : map.get_slices()) {
-    if (!slice.home) {
-      for (const CacheCopy& copy : slice.retained) {
-        if (copy.shard.node != node.id || copy.shared_version != 0) continue;
-        transitions.push_back(
-            make_retained_report_transition(slice.first_key, copy.shard, node.incarnation, 1));
-      }
-    } else if (slice.home->shard.node != node.id) {
-      continue;
-    } else if (slice.syncing) {
-      transitions.push_back(make_in_sync_transition(slice.first_key, slice.epoch));
-    } else if (slice.may_be_dirty && !slice.mirror) {
-      transitions.push_back(make_clean_transition(slice.first_key, slice.epoch));
-    } else if (slice.mirror && !slice.split_keys.empty()) {
-      transitions.push_back(make_split_transition(slice.first_key, slice.epoch));
-    } else if (slice.merges_with_next && can_merge_with_next(map, slice)) {
-      transitions.push_back(make_merge_transition(slice.first_key, slice.epoch,
-                                                  map.get_slice(slice.last_key + 1).epoch));
+    for (const CacheCopy& copy : slice.retained) {
+      if (slice.home || copy.shard.node != node.id || copy.shared_version != 0) continue;
+      transitions.push_back(
+          make_retained_report_transition(slice.first_key, copy.shard, node.incarnation, 1));
     }
   }
   std::map<ShardId, std::vector<ReplicaReport>> caught_up;
@@ -143,6 +150,9 @@ class MapBuilder {
     return commit([&](MapEditor& editor) {
       for (const auto& [id, node] : *get_map().nodes) {
         if (!node.is_up) continue;
+        for (const SliceReport& report : list_slice_reports(get_map(), node)) {
+          apply_report(editor, report);
+        }
         for (const Transition& transition : list_shard_transitions(get_map(), node)) {
           static_cast<void>(transition(editor));
         }

@@ -39,7 +39,6 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
       admission_time_ = map_time_;
     }
   }
-  context_.proposer.set_backoff_enabled(!context_.is_planner());
   if (!context_.is_planner()) renewal_times_.clear();
 }
 

@@ -37,7 +37,6 @@ uint64_t MapProposer::request_read() { return ++requested_ticket_; }
 
 void MapProposer::run_due_requests() {
   const Timestamp now = reactor_.get_time();
-  resume_after_announcement();
   if (should_read_before_retry_ && now >= next_batch_time_) {
     should_read_before_retry_ = false;
     if (!proposals_.empty()) is_synchronized_ = false;
@@ -60,15 +59,6 @@ void MapProposer::run_due_requests() {
   } else if (is_snapshot_due_ && now >= next_snapshot_time_) {
     store_snapshot();
   }
-}
-
-// The winner's announcement arrives long before the reply of a slow database.
-void MapProposer::resume_after_announcement() {
-  if (!is_awaiting_winner_ || store_.get_version() < batch_head_.version) return;
-  is_awaiting_winner_ = false;
-  should_read_before_retry_ = false;
-  is_synchronized_ = true;
-  resolve_append();
 }
 
 void MapProposer::read_database() {
@@ -94,7 +84,6 @@ void MapProposer::read_database() {
 
 void MapProposer::handle_history(MapVersion known_version, uint64_t ticket,
                                  const MapHistory& history) {
-  is_awaiting_winner_ = false;
   const Result<void> result = apply_history(known_version, history);
   set_database_error(result ? "" : result.error().message);
   is_synchronized_ = result && store_.get_version() >= history.head.version;
@@ -178,17 +167,12 @@ void MapProposer::handle_append(AppendOutcome outcome, const ByteVector& delta) 
   } else {
     // A winner that has announced its version saves the read.
     is_synchronized_ = store_.get_version() >= batch_head_.version;
-    is_awaiting_winner_ = !is_synchronized_;
-    if (is_backoff_enabled_) start_backoff();
+    should_read_before_retry_ = !is_synchronized_;
+    conflict_count_ = std::min(conflict_count_ + 1, kMaxBackoffExponent);
+    const uint64_t window = (options_.tick_interval * (1 << conflict_count_) / 2).count();
+    next_batch_time_ = reactor_.get_time() + Duration(reactor_.generate_random() % (window + 1));
   }
   resolve_append();
-}
-
-void MapProposer::start_backoff() {
-  should_read_before_retry_ = !is_synchronized_;
-  conflict_count_ = std::min(conflict_count_ + 1, kMaxBackoffExponent);
-  const uint64_t window = (options_.tick_interval * (1 << conflict_count_) / 2).count();
-  next_batch_time_ = reactor_.get_time() + Duration(reactor_.generate_random() % (window + 1));
 }
 
 // The hash tells whether the batch committed, whatever the database answered.

@@ -31,8 +31,6 @@ class MapProposer {
   void propose(Transition transition, Urgency urgency, Callback callback = {});
   // Holds the batched proposals for `duration`, so that they do not conflict with another node's.
   void defer_batches(Duration duration) { deferral_end_time_ = reactor_.get_time() + duration; }
-  // Only one node may disable it, and its batched proposals then win most conflicts.
-  void set_backoff_enabled(bool is_enabled) { is_backoff_enabled_ = is_enabled; }
   // Starts the database requests that are due. Call it after each batch of events.
   void run_due_requests();
 
@@ -62,11 +60,9 @@ class MapProposer {
   void handle_history(MapVersion known_version, uint64_t ticket, const MapHistory& history);
   Result<void> apply_history(MapVersion known_version, const MapHistory& history);
   void set_database_error(std::string message);
-  void resume_after_announcement();
   void append_batch();
   void append_delta(MapHead base, ByteVector delta);
   void handle_append(AppendOutcome outcome, const ByteVector& delta);
-  void start_backoff();
   void resolve_append();
   void complete_proposals(size_t count);
   void store_snapshot();
@@ -85,9 +81,6 @@ class MapProposer {
   // Nobody announces versions to a node that is not admitted, so after a back-off its store is
   // stale and its append would conflict again.
   bool should_read_before_retry_ = false;
-  // The newest append has failed, and neither a peer nor a read has supplied its version yet.
-  bool is_awaiting_winner_ = false;
-  bool is_backoff_enabled_ = true;
   bool is_snapshot_due_ = false;
   uint32_t conflict_count_ = 0;  // Consecutive.
   uint32_t read_failure_count_ = 0;

@@ -17,12 +17,6 @@ class MapCommitTest : public testing::Test, public ControlCluster {
     ASSERT_TRUE(run_request({.operation = kStopCluster}));
   }
 
-  // `delay` applies in each direction.
-  void slow_down_database(Duration delay) {
-    database.get_options() = {
-        .min_delay = delay, .max_delay = delay + 20ms, .request_timeout = 10s};
-  }
-
   [[nodiscard]] std::string get_planner_name() const {
     return get_map().list_up_nodes(NodeRole::kController).front()->name;
   }
@@ -45,13 +39,14 @@ class MapCommitTest : public testing::Test, public ControlCluster {
 TEST_F(MapCommitTest, NoControllerCompetesWithASlowPlanner) {
   start_stopped_cluster();
   world.run_for(3s);
-  slow_down_database(1200ms);
+  database.get_options() = {.min_delay = 1200ms, .max_delay = 1220ms, .request_timeout = 10s};
   const uint64_t conflicting_bytes = count_conflicting_bytes();
   nodes[get_planner_name()]->loop.propose([](MapEditor& editor) -> Result<void> {
     editor.edit_settings().is_stopping = false;
     return {};
   });
   ASSERT_TRUE(wait_until_mirrored());
+  world.run_for(5s);
   EXPECT_EQ(count_conflicting_bytes(), conflicting_bytes);
 }
 
@@ -60,24 +55,6 @@ TEST_F(MapCommitTest, OtherControllersCommitIfThePlannerCannotReachTheDatabase) 
   network.block(get_planner_name(), simulation::MemoryDatabase::kHost);
   ASSERT_TRUE(run_request({.operation = kResumeCluster}));
   EXPECT_TRUE(wait_until_mirrored());
-}
-
-TEST_F(MapCommitTest, PlannerWinsAgainstOtherProposers) {
-  start_cluster(16);
-  slow_down_database(100ms);
-  const auto create_version = [](MapEditor&) -> Result<void> { return {}; };
-  const std::string planner_name = get_planner_name();
-  for (const auto& [host, node] : nodes) {
-    if (host != planner_name) node->loop.propose(create_version);
-  }
-  ASSERT_TRUE(wait_until([&, version = get_map().version] { return get_map().version > version; }));
-  const MapVersion first_version = get_map().version;
-  nodes[planner_name]->loop.propose([](MapEditor& editor) -> Result<void> {
-    editor.edit_settings().is_balancer_paused = true;
-    return {};
-  });
-  ASSERT_TRUE(wait_until([&] { return get_map().settings.is_balancer_paused; }));
-  EXPECT_LE(get_map().version - first_version, 3);
 }
 
 }  // namespace

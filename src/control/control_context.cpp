@@ -33,7 +33,9 @@ ControlContext::ControlContext(Reactor& reactor, MapStore& store, MapDatabase& d
       messenger(reactor, store, make_identity(this->node, options), handler),
       proposer(reactor, store, database, this->options),
       tick_time_(reactor.get_time()),
-      shard_progress_(metrics.size()) {}
+      shard_progress_(metrics.size()) {
+  record_planner_state(false);
+}
 
 void ControlContext::handle_tick() {
   const Duration elapsed = reactor.get_time() - std::exchange(tick_time_, reactor.get_time());

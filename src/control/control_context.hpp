@@ -34,7 +34,7 @@ class ControlContext {
   [[nodiscard]] bool is_cluster_large() const {
     return get_map()->nodes->size() > options.max_small_cluster_size;
   }
-  // Whether this node is up, and another one is the planner and has recently said that it commits.
+  // Whether this node is up, and another one is the planner and is neither stalled nor silent.
   [[nodiscard]] bool can_rely_on_planner() const;
   void record_planner_state(bool is_stalled);
 

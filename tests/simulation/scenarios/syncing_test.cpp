@@ -231,7 +231,7 @@ TEST(SliceReports, PlannerCommitsAnotherHomesCopy) {
   run_scenario("", script, make_forwarding_options());
 }
 
-TEST(SliceReports, HomeCommitsItsCopyIfThePlannerFails) {
+TEST(SliceReports, HomeReportsItsCopyAgainIfThePlannerFails) {
   const auto script = [](Scenario& scenario) {
     trap_copy_report(scenario);
     get_planner(scenario).kill();

@@ -32,8 +32,9 @@ void Link::handle_map(const ClusterMap* previous) {
   const ClusterMap& map = *messenger_.get_map();
   // After a cutoff, this shard's own connections are in TCP's retransmission back-off too.
   const NodeId own_node = messenger_.get_identity().shard.node;
-  const bool is_newly_evicted =
-      previous != nullptr && previous->is_node_up(own_node) && !map.is_node_up(own_node);
+  const bool is_newly_evicted = previous != nullptr && previous->is_node_up(own_node) &&
+                                !map.is_node_up(own_node) &&
+                                is_rule_enabled("close_links_at_eviction");
   if (map.is_node_up(shard_.node) && !is_newly_evicted) return;
   if (channel_ != nullptr) messenger_.close(*channel_);
   failure_count_ = 0;

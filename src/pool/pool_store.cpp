@@ -216,8 +216,11 @@ Task<> PoolStore::run_checkpoint() {
   co_await write_checkpoint(scheduler_, index_, log_);
   is_checkpointing_ = false;
   // A replay starts where the checkpoint began, so only the next one releases the writes since.
-  checkpointed_slot_count_ = static_cast<int64_t>(std::min<uint64_t>(
-      log_.get_committed_slot_count(), start_slot_count + get_checkpoint_slot_count()));
+  uint64_t slot_count = log_.get_committed_slot_count();
+  if (is_rule_enabled("pool.repeat_checkpoint")) {
+    slot_count = std::min(slot_count, start_slot_count + get_checkpoint_slot_count());
+  }
+  checkpointed_slot_count_ = static_cast<int64_t>(slot_count);
   is_maintenance_due_ = true;
   scheduler_.notify_change();
   sweep_replicas();

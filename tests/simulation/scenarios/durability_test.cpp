@@ -109,6 +109,26 @@ TEST(Durability, LateReplyToAMissIsNotCached) {
   });
 }
 
+TEST(Durability, MissDoesNotShowPartOfAnUncommittedTrim) {
+  run_scenario("miss_awaits_pending_write", [](Scenario& scenario) {
+    scenario.write(0, kBlock - 1, 2);
+    scenario.empty_caches();
+    scenario.read(1, kBlock - 1);
+    // The miss goes to the other replica, which has the trim and has answered.
+    FrameTrap& reply =
+        scenario.add_trap(match_frames(MessageType::kPoolReply, scenario.get_replica(0).get_host(),
+                                       scenario.get_home().get_host()));
+    scenario.submit(0, kTrim, kBlock - 1, 2);
+    scenario.wait_for_trap(reply);
+    for (const uint64_t block : {kBlock, kBlock - 1}) {
+      scenario.run_for(kShortDelay);
+      scenario.submit(1, kRead, block);
+    }
+    scenario.run_for(kShortDelay);
+    scenario.finish();
+  });
+}
+
 TEST(Durability, DestageOfAPausedHomeDoesNotOverwriteNewerData) {
   ClusterOptions options = make_scenario_options();
   options.controller.max_dirty_age = 20ms;

@@ -58,5 +58,37 @@ TEST(Eviction, MachineWithASlowLinkEvictsNoHealthyNode) {
   run_scenario({}, script, make_congestion_options());
 }
 
+TEST(Eviction, ReadmittedControllerDoesNotWaitForItsEarlierConnections) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& home = scenario.get_home();
+    const auto is_pool_write = match_frames(MessageType::kPoolWrite, home.get_host());
+    std::set<StreamId> pool_streams;
+    FrameTrap& observer = scenario.add_trap([&](const Frame& frame) {
+      if (is_pool_write(frame)) pool_streams.insert(frame.stream.id);
+      return false;
+    });
+    scenario.trim(0);
+    observer.is_armed = false;
+    // The hold stands for TCP's retransmission back-off, which outlasts the cutoff.
+    for (const StreamId id : pool_streams) scenario.get_network().set_held(id, true);
+    scenario.get_network().set_isolated(home.get_host(), true);
+    scenario.wait_for_eviction(home);
+    scenario.get_network().set_isolated(home.get_host(), false);
+    scenario.wait_for_quiescence();
+    if (&scenario.get_mirror() == &home) {
+      scenario.swap_slice();
+    } else {
+      scenario.move_slice(home);
+    }
+    scenario.refresh_host_maps();
+    const RequestPointer trim = scenario.submit(0, RequestType::kTrim);
+    if (!scenario.run_until([&] { return trim->is_complete; }, kFailureTimeout / 2)) {
+      throw SimulationFailure("timeout: the trim waits for a connection from before the eviction");
+    }
+    scenario.finish();
+  };
+  run_scenario("close_links_at_eviction", script, make_scenario_options(), RuleKind::kLiveness);
+}
+
 }  // namespace
 }  // namespace symblock::simulation

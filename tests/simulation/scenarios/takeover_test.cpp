@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "map/node_transitions.hpp"
+#include "map/slice_transitions.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -71,13 +72,19 @@ TEST(Takeover, RecordLostWithAConnectionIsResent) {
   });
 }
 
+// Kills host 0 during a write that only the home has. Returns the trap that holds its record.
+FrameTrap& interrupt_write(Scenario& scenario) {
+  scenario.write(0);
+  FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kMirrorRecord));
+  scenario.submit(0, kWrite);
+  scenario.wait_for_trap(trap);
+  scenario.get_host(0).kill();
+  return trap;
+}
+
 TEST(Takeover, RecordThatOnlyTheFormerHomeHasNeverAppears) {
   run_scenario("truncate_at_activation", [](Scenario& scenario) {
-    scenario.write(0);
-    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kMirrorRecord));
-    scenario.submit(0, kWrite);
-    scenario.wait_for_trap(trap);
-    scenario.get_host(0).kill();
+    FrameTrap& trap = interrupt_write(scenario);
     scenario.swap_slice();
     scenario.run_for(kShortDelay);
     scenario.release_trap(trap);
@@ -85,6 +92,27 @@ TEST(Takeover, RecordThatOnlyTheFormerHomeHasNeverAppears) {
     scenario.wait_for_hosts();
     scenario.read(1);
     scenario.destroy_node(scenario.get_home());
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
+TEST(Takeover, RecordThatOnlyARetainedCopyHasNeverAppears) {
+  run_scenario("drop_unshared_records", [](Scenario& scenario) {
+    // A split slice raises no version floor in the pool, which would reject the record too.
+    scenario.split_slice();
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    interrupt_write(scenario);
+    // Without a new mirror, the map keeps the former home's copy.
+    mirror.set_proposals_held(true);
+    home.kill();
+    scenario.wait_for_home(mirror);
+    scenario.get_host(0).start();
+    scenario.wait_for_hosts();
+    scenario.read(1);
+    scenario.destroy_node(mirror);
+    scenario.start_all();
     scenario.read(1);
     scenario.finish();
   });
@@ -108,19 +136,36 @@ TEST(Takeover, HomeThatRestartsWithAnOlderCacheIsReplaced) {
   });
 }
 
+// Kills both holders, and leaves the home's cache without the last write. Returns the mirror.
+SimulatedNode& roll_back_home(Scenario& scenario) {
+  scenario.write(0);
+  SimulatedNode& home = scenario.get_home();
+  SimulatedNode& mirror = scenario.get_mirror();
+  const auto snapshot = home.take_storage_snapshot();
+  scenario.write(0);
+  home.kill();
+  mirror.kill();
+  home.roll_back_storage(snapshot);
+  return mirror;
+}
+
 TEST(Takeover, OlderCacheWaitsForTheOtherHolder) {
   run_scenario("control.modified_cache_waits", [](Scenario& scenario) {
-    scenario.write(0);
     SimulatedNode& home = scenario.get_home();
-    SimulatedNode& mirror = scenario.get_mirror();
-    const auto snapshot = home.take_storage_snapshot();
-    scenario.write(0);
-    home.kill();
-    mirror.kill();
-    home.roll_back_storage(snapshot);
+    SimulatedNode& mirror = roll_back_home(scenario);
     home.start();
     scenario.run_for(20 * kFailureTimeout);
     mirror.start();
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
+TEST(Takeover, OlderCacheThatRestartsWithTheOtherHolderIsNotChosen) {
+  run_scenario("control.newest_retained_copy", [](Scenario& scenario) {
+    roll_back_home(scenario);
+    scenario.run_for(5 * kFailureTimeout);
+    scenario.start_all();
     scenario.read(1);
     scenario.finish();
   });
@@ -309,6 +354,24 @@ TEST(Takeover, SliceIsMarkedCleanOnlyOnceItIsDestaged) {
     scenario.check_history();
   };
   run_scenario("destage_before_clean", script, options);
+}
+
+TEST(Takeover, LateProposalDoesNotMarkADirtySliceClean) {
+  run_scenario("map.conditional_on_epoch", [](Scenario& scenario) {
+    const Slice earlier = scenario.get_slice();
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    home.set_proposals_held(true);
+    mirror.kill();
+    scenario.wait_for_eviction(mirror);
+    scenario.propose(make_clean_transition(earlier.first_key, earlier.epoch));
+    scenario.run_for(kFailureTimeout);
+    scenario.destroy_node(home);
+    scenario.start_all();
+    scenario.read(1);
+    scenario.finish();
+  });
 }
 
 // Fills the caches of `volume`'s slices with dirty blocks, and leaves the writes in flight.

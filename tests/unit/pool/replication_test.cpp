@@ -37,6 +37,20 @@ class PoolReplication : public PoolFixture {
     EXPECT_EQ(run_without(""), std::set{expected});
   }
 
+  // Writes blocks 77 and 78, corrupts the first on one replica, and evicts the other replica.
+  // Returns their nodes in that order.
+  std::vector<NodeId> evict_only_intact_copy() {
+    start_cluster({.node_count = 3});
+    write_blocks(77, 1, 1);
+    write_blocks(78, 1, 1);
+    std::vector<NodeId> nodes = home->list_in_sync_nodes(77);
+    EXPECT_EQ(corrupt_data(nodes[0], 77), 1);
+    cluster->kill_node(nodes[1]);
+    cluster->evict(nodes[1]);
+    run_for(1s);
+    return nodes;
+  }
+
   void restart_with_disk(NodeId node, const simulation::Disk& disk) {
     cluster->kill_node(node);
     cluster->get_node(node).disk = disk;
@@ -69,6 +83,50 @@ TEST_F(PoolReplication, HomeOnAnOldMapCannotWriteBehindARebuild) {
   TestRead read = home->read_from(nodes[1], 0, 1);
   if (read.status == PoolStatus::kStale) read = home->read_from(nodes[1], 0, 1);
   EXPECT_EQ(read.versions, BlockVersions{1});
+}
+
+TEST_F(PoolReplication, WriteThatOmitsANewReplicaLeavesTheReplicasEqual) {
+  check_scenario(3, {"pool.pool_epoch_fence"}, 1, [&] {
+    write_blocks(0, 1, 1);
+    const std::vector<NodeId> nodes = home->list_in_sync_nodes(0);
+    home->stop_following_map();
+    cluster->evict(nodes[0]);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    run_for(10ms);
+    home->write_to(nodes[1], {{TestHome::make_put(0, 1, 2)}});
+  });
+}
+
+TEST_F(PoolReplication, RebuildCopiesAWriteThatItsSourceIsStillCommitting) {
+  check_scenario(3, {"pool.compare_barrier"}, 2, [&] {
+    write_blocks(0, 1, 1);
+    const std::vector<NodeId> nodes = home->list_in_sync_nodes(0);
+    simulation::DiskOptions& disk = cluster->get_node(nodes[1]).disk.get_options();
+    disk = {.min_delay = 100ms, .max_delay = 100ms};
+    const uint64_t tag = home->send_write(nodes[1], 0, {{TestHome::make_put(0, 1, 2)}});
+    run_for(2ms);
+    disk = {};
+    cluster->evict(nodes[0]);
+    EXPECT_EQ(home->wait_for_reply(tag).status, PoolStatus::kOk);
+  });
+}
+
+TEST_F(PoolReplication, WriteIsRepeatedAfterOneFailedSync) {
+  check_scenario(2, {"pool.failed_sync"}, 2, [&] {
+    write_blocks(0, 64, 1);
+    run_for(200ms);
+    simulation::DiskOptions& disk = cluster->get_node(1).disk.get_options();
+    disk = {.min_delay = 10ms, .max_delay = 10ms, .sync_error_probability = 1};
+    const TestWrite write{{TestHome::make_put(0, 64, 2)}};
+    const uint64_t tag = home->send_write(1, 0, write);
+    // The write takes 10 ms, and the first sync has failed after another 10 ms.
+    run_for(25ms);
+    disk = {};
+    if (home->wait_for_reply(tag).status != PoolStatus::kOk) {
+      EXPECT_EQ(home->write_to(1, write).status, PoolStatus::kOk);
+    }
+    restart_all([&] { cluster->get_node(2).disk.erase(); });
+  });
 }
 
 TEST_F(PoolReplication, RecoverCompletesAnInterruptedWrite) {
@@ -252,13 +310,7 @@ TEST_F(PoolReplication, ReadRepairsACorruptBlock) {
 TEST_F(PoolReplication, RebuildWaitsForTheOnlyIntactCopyOfABlock) {
   for (const std::string_view disabled_rule : {"pool.await_intact_copy", ""}) {
     test_hooks.disabled_rule = disabled_rule;
-    start_cluster({.node_count = 3});
-    write_blocks(77, 1, 1);
-    const std::vector<NodeId> nodes = home->list_in_sync_nodes(77);
-    ASSERT_EQ(corrupt_data(nodes[0], 77), 1);
-    cluster->kill_node(nodes[1]);
-    cluster->evict(nodes[1]);
-    run_for(1s);
+    const std::vector<NodeId> nodes = evict_only_intact_copy();
     cluster->start_node(nodes[1]);
     ASSERT_TRUE(cluster->wait_until_healthy());
     EXPECT_EQ(collect_versions(77), std::set<WriteVersion>{disabled_rule.empty() ? 1 : UINT64_MAX});
@@ -266,14 +318,7 @@ TEST_F(PoolReplication, RebuildWaitsForTheOnlyIntactCopyOfABlock) {
 }
 
 TEST_F(PoolReplication, CorruptBlockIsUnavailableUntilItsOtherReplicaIsRemoved) {
-  start_cluster({.node_count = 3});
-  write_blocks(77, 1, 1);
-  write_blocks(78, 1, 1);
-  const std::vector<NodeId> nodes = home->list_in_sync_nodes(77);
-  ASSERT_EQ(corrupt_data(nodes[0], 77), 1);
-  cluster->kill_node(nodes[1]);
-  cluster->evict(nodes[1]);
-  run_for(1s);
+  const std::vector<NodeId> nodes = evict_only_intact_copy();
   EXPECT_EQ(home->read_from(nodes[0], 77, 1).status, PoolStatus::kUnavailable);
   cluster->get_node(nodes[0]).shard->start_scrub();
   ASSERT_TRUE(

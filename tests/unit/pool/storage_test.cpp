@@ -241,6 +241,49 @@ TEST_F(PoolStorage, CorruptionAnywhereNeverGivesOldDataOrZeros) {
   EXPECT_EQ(outcomes.size(), 3);
 }
 
+TEST_F(PoolStorage, RefusesALogThatHasLostADurableGroup) {
+  for (const std::string_view disabled_rule : {"pool.detect_truncation", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(0, 1, 1);
+    simulation::Disk& disk = cluster->get_node(1).disk;
+    const uint64_t end_offset = disk.list_allocated_offsets().back();
+    write_blocks(0, 1, 2);
+    run_for(200ms);
+    cluster->cut_power(1);
+    cluster->cut_power(2);
+    for (const uint64_t offset : disk.list_allocated_offsets()) {
+      if (offset > end_offset) disk.corrupt_block(offset);
+    }
+    cluster->get_node(2).disk.erase();
+    cluster->start_node(2);
+    const std::string error = get_open_error(*cluster, 1);
+    if (disabled_rule.empty()) {
+      EXPECT_TRUE(error.starts_with("the pool log is corrupt: it ends with group")) << error;
+    } else {
+      ASSERT_TRUE(cluster->wait_until_healthy());
+      expect_versions(0, {1});
+    }
+  }
+}
+
+TEST_F(PoolStorage, WritesThatFillTheFileDuringACheckpointStartAnother) {
+  for (const std::string_view disabled_rule : {"pool.repeat_checkpoint", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(0, 200, 1);
+    // Each step of a checkpoint shares its group with all the writes that have queued up.
+    cluster->get_node(1).disk.get_options() = {.min_delay = 10ms, .max_delay = 10ms};
+    uint64_t tag = 0;
+    for (WriteVersion version = 2; version <= 60; ++version) {
+      tag = home->send_write(1, 0, {{TestHome::make_put(0, 200, version)}});
+    }
+    const bool has_timed_out = home->wait_for_reply(tag).is_closed;
+    EXPECT_EQ(has_timed_out, !disabled_rule.empty());
+  }
+  EXPECT_EQ(home->read_from(1, 0, 200).versions, BlockVersions(200, 60));
+}
+
 TEST_F(PoolStorage, RefusesAnotherFormatVersionClusterOrShard) {
   cluster->kill_node(1);
   edit_superblocks(*cluster, 1, [](pool::Superblock& superblock) { superblock.shard_index = 3; });

@@ -6,6 +6,7 @@
 #include "cli/cluster_status.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
+#include "map/drain_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -14,6 +15,17 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kProgressTimeout = std::chrono::seconds(30);
+
+std::vector<std::string> list_stall_causes(const ClusterStatus& status) {
+  std::vector<std::string> causes = status.list_risks();
+  if (const size_t count = count_up_domains(*status.map, NodeRole::kPool); count < 2) {
+    causes.insert(causes.begin(),
+                  fmt::format("A destage needs pool nodes in 2 failure domains, but has {}. Start "
+                              "another: a power-off would lose the data in the caches.",
+                              count));
+  }
+  return causes;
+}
 
 }  // namespace
 
@@ -34,7 +46,7 @@ void destage_cluster(ClusterConnection& connection) {
     if (std::exchange(last_counts, counts) != counts) progress_time = Clock::now();
     if (Clock::now() - progress_time > kProgressTimeout) {
       throw CommandError("no progress for {}, with {}\n  {}", format_duration(kProgressTimeout),
-                         state, fmt::join(status.list_risks(), "\n  "));
+                         state, fmt::join(list_stall_causes(status), "\n  "));
     }
   }
   require_success(**reply);

@@ -268,6 +268,20 @@ def test_the_cluster_stops_before_etcd_loses_its_quorum(start_cluster):
     assert_contents(cluster, "disk", data)
 
 
+def test_a_stop_with_one_pool_node_fails_and_keeps_both_cached_copies(start_cluster):
+    cluster = start_cluster(pool_nodes=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk", 8 * MIB)
+    cluster.kill_nodes("pool-1")
+    result = cluster.run_command("etcd", "prepare-exit", "--cluster-file",
+                                 cluster.directory / "cluster.toml", "etcd-1", expected_status=1)
+    assert "needs pool nodes in 2 failure domains, but has 1" in result.stderr
+    assert "down: pool-1" in result.stderr
+    cluster.kill_nodes(*cluster.get_node_names())
+    cluster.erase_storage("controller-1")
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
 def test_a_member_on_a_machine_that_shuts_down_does_not_count(start_cluster):
     """All nodes of a local cluster have one address."""
     cluster = start_cluster(etcd_members=3)

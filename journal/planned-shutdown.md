@@ -47,7 +47,15 @@ check, four machines lost all 64 slices. With it, three, four and five machines 
 
 Two members that probe each other at once would both see a quorum. So a member does not count if the
 map shows a node at its address shutting down, which that machine records before its own check. Members
-on machines without nodes keep this race. With only one pool node left, the stop cannot destage.
+on machines without nodes keep this race.
+
+With only one pool node left, the stop cannot destage. It fails after 30 s and keeps both cached
+copies, which the power-off then destroys. The units' order caused that itself: a machine's pool node
+exited before its member's check. With real processes and two pool nodes, one run each, that order
+left all 128 slices dirty and the volume returned `EIO`. With the check also before the pool node's
+exit, every block read back. If only one pool node is left before that machine shuts down, the dirty
+data is still lost. A destage to one replica would save it, but the loss accounting assumes two for
+every clean block. It was not built.
 
 ## Pool nodes
 

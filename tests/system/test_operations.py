@@ -253,16 +253,35 @@ def test_control_characters_in_a_node_name_are_escaped(cluster):
     assert result.stderr == "symblock: pool node 'x\\n\\x1by' does not exist\n"
 
 
+def prepare_exit(cluster, member_name, **options):
+    return cluster.run_command("etcd", "prepare-exit", "--cluster-file",
+                               cluster.directory / "cluster.toml", member_name, **options)
+
+
 def test_the_cluster_stops_before_etcd_loses_its_quorum(start_cluster):
     cluster = start_cluster(etcd_members=3, destage_age=LONG_DESTAGE_AGE)
     data = create_filled_volume(cluster, "disk", MIB)
-    arguments = ["etcd", "prepare-exit", "--cluster-file", cluster.directory / "cluster.toml"]
-    cluster.run_command(*arguments, "etcd-1")
+    prepare_exit(cluster, "etcd-1")
     assert not cluster.get_status()["is_stopping"]
     cluster.kill_nodes("etcd-1")
-    cluster.run_command(*arguments, "etcd-2")
+    prepare_exit(cluster, "etcd-2")
     cluster.kill_nodes("etcd-2")
-    cluster.run_command(*arguments, "etcd-3")
+    prepare_exit(cluster, "etcd-3")
+    cluster.destroy_nodes(*cluster.get_node_names("controller"))
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_the_cluster_stops_while_it_has_two_pool_nodes(start_cluster):
+    """The steps of the systemd units, on the second of three machines that power off in turn."""
+    cluster = start_cluster(etcd_members=3, pool_nodes=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk", 8 * MIB)
+    cluster.kill_nodes("etcd-1")
+    for name in ("controller-2", "pool-2"):
+        cluster.send_signal(name, signal.SIGTERM)
+        wait_until(lambda: cluster.find_process(name) is None, f"the exit of {name}")
+        prepare_exit(cluster, "etcd-2")
+    cluster.kill_nodes(*cluster.get_node_names())
     cluster.destroy_nodes(*cluster.get_node_names("controller"))
     cluster.start()
     assert_contents(cluster, "disk", data)
@@ -272,8 +291,7 @@ def test_a_stop_with_one_pool_node_fails_and_keeps_both_cached_copies(start_clus
     cluster = start_cluster(pool_nodes=2, destage_age=LONG_DESTAGE_AGE)
     data = create_filled_volume(cluster, "disk", 8 * MIB)
     cluster.kill_nodes("pool-1")
-    result = cluster.run_command("etcd", "prepare-exit", "--cluster-file",
-                                 cluster.directory / "cluster.toml", "etcd-1", expected_status=1)
+    result = prepare_exit(cluster, "etcd-1", expected_status=1)
     assert "needs pool nodes in 2 failure domains, but has 1" in result.stderr
     assert "down: pool-1" in result.stderr
     cluster.kill_nodes(*cluster.get_node_names())
@@ -287,6 +305,5 @@ def test_a_member_on_a_machine_that_shuts_down_does_not_count(start_cluster):
     cluster = start_cluster(etcd_members=3)
     cluster.send_signal("controller-1", signal.SIGTERM)
     cluster.wait_for_state("controller-1", "down")
-    cluster.run_command("etcd", "prepare-exit", "--cluster-file",
-                        cluster.directory / "cluster.toml", "etcd-1")
+    prepare_exit(cluster, "etcd-1")
     assert cluster.get_status()["is_stopping"]

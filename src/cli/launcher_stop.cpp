@@ -66,7 +66,7 @@ void stop_local_cluster(const std::filesystem::path& directory, bool accept_data
   LocalCluster cluster(directory);
   const FileDescriptor lock = lock_directory(directory);
   if (!accept_data_loss) {
-    if (!cluster.select_nodes(&LocalNode::has_cache_file).empty()) destage_local_cluster(cluster);
+    if (!cluster.select_nodes(&LocalNode::has_cache).empty()) destage_local_cluster(cluster);
     stop_nodes(cluster.select_nodes(&LocalNode::is_agent), SIGTERM);
     // Without etcd the map is final, so no node evicts another one that exits before it. SIGKILL
     // is safe for etcd, and skips the transfer of leadership to members that are exiting too.

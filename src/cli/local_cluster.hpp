@@ -34,6 +34,10 @@ struct LocalNode {
   [[nodiscard]] bool is_etcd() const { return role == "etcd"; }
   [[nodiscard]] bool is_agent() const { return role == "agent"; }
   [[nodiscard]] bool has_cache_file() const { return std::filesystem::exists(cache_path); }
+  // A running controller keeps a cache whose file was deleted, as by systemd-logind at a logout.
+  [[nodiscard]] bool has_cache() const {
+    return has_cache_file() || (!cache_path.empty() && process.is_running());
+  }
   // Whether the node listens on all its ports. Throws CommandError, with the end of the node's
   // log, if its process has exited.
   [[nodiscard]] bool is_listening() const;

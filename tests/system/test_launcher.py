@@ -61,6 +61,16 @@ def test_up_writes_the_node_list_and_restarts_with_the_same_settings(start_clust
     assert_contents(cluster, "disk", data)
 
 
+def test_down_destages_caches_whose_files_were_deleted(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    for node in cluster.get_nodes("controller"):
+        os.unlink(node.cache_path)
+    cluster.stop()
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
 def test_up_refuses_a_directory_that_is_not_utf8(define_cluster):
     cluster = define_cluster()
     directory = cluster.directory / os.fsdecode(b"\xff")

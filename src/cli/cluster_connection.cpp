@@ -21,10 +21,14 @@ ClusterConnection::ClusterConnection(const ClientConfig& config)
 ClusterConnection::PendingReply ClusterConnection::submit_request(AdminRequest request,
                                                                   Duration timeout) {
   auto reply = std::make_shared<std::optional<Result<AdminReply>>>();
-  client_.submit(std::move(request), timeout, [this, reply](Result<AdminReply> result) {
+  const bool is_status_request = request.operation == AdminOperation::kGetMetrics;
+  client_.submit(std::move(request), timeout, [=, this](Result<AdminReply> result) {
     if (!result && result.error().code == ETIMEDOUT) {
+      // A controller that starts answers nothing until etcd has admitted it.
       result.error().message +=
-          get_map() == nullptr ? "; is the cluster running?" : "; see 'symblock status'";
+          get_map() == nullptr || is_status_request
+              ? "; check that the controllers are running and that etcd has a quorum"
+              : "; see 'symblock status'";
     }
     *reply = std::move(result);
   });

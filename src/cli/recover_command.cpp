@@ -74,7 +74,8 @@ void recover_volumes(ClusterConnection& connection, const RecoverOptions& option
     throw CommandError("the command needs an administrator's client file, not that of host '{}'",
                        host_name);
   }
-  const MapPointer map = connection.fetch_map();
+  // Without etcd no loss is recorded, so an unconfirmed map would list none after a power loss.
+  const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
   const Json volumes = describe_affected_volumes(*map, options);
   if (options.accept_data_loss) {
     connection.apply_change(

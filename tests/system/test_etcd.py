@@ -55,6 +55,17 @@ def test_io_continues_while_every_member_is_down(start_cluster):
     assert_contents(cluster, "disk", data)
 
 
+def test_a_power_loss_is_not_reported_as_harmless_while_etcd_is_down(cluster):
+    create_filled_volume(cluster, "disk", 8 * MIB)
+    cluster.kill_nodes("etcd-1")
+    cluster.destroy_nodes(*cluster.get_node_names("controller"))
+    cluster.start_node("controller-1")
+    assert "etcd has a quorum" in cluster.run_command("status", expected_status=1).stderr
+    assert cluster.run_command("recover", expected_status=1).stdout == ""
+    cluster.start()
+    assert [volume["name"] for volume in cluster.run_query("recover")["volumes"]] == ["disk"]
+
+
 def test_a_takeover_completes_once_the_quorum_returns(start_cluster):
     cluster = start_cluster(etcd_members=3)
     data = create_filled_volume(cluster, "disk", 8 * MIB)

@@ -41,14 +41,14 @@ a second repair path. The wait delays only the batches with such a block, and th
 Suspicions that did not hold: a pool node that restarts first with an old disk waits for the other
 replica, and a retained cache that is older than another one is completed by the pool.
 
-### Not fixed: starvation under contention
+### Starvation under contention
 
 On separate machines, 12 hosts kept hundreds of overlapping writes outstanding on a few blocks around
 an extent boundary, while those slices were moved. Such writes run one at a time. The range kept
 serving, but single writes waited for up to 198 s, and in seed 9401 a trim of all volumes exceeded the
 check's timeout of 120 s. The writes completed once the load ended. By the code, a home serves its waiting
 requests in order, but a move makes every host send its own again, so they lose their age. That cause
-was not confirmed by an experiment. A fix needs an age in each request.
+was one of five: see [request-order.md](request-order.md), which also has the fix.
 
 ## Runs
 

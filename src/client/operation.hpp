@@ -31,6 +31,7 @@ struct Operation : OperationHook {
   MapVersion sent_map_version = 0;
   ShardId home;  // As of the last routing.
   uint64_t retry_tick = 0;
+  LogicalTime logical_time = 0;
 
   [[nodiscard]] bool is_mutation() const { return symblock::is_mutation(type); }
   [[nodiscard]] bool is_bulk() const { return get_request_cost(type, length) > kMaxSmallCost; }
@@ -38,6 +39,10 @@ struct Operation : OperationHook {
 
 using OperationList =
     boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>>;
+
+inline bool is_older(const Operation& left, const Operation& right) {
+  return left.logical_time < right.logical_time;
+}
 
 // Sets the type and range of `operation` to the part of `request` that begins `position` bytes into
 // it. A read or a query is cut at extents only: slices may change until it is sent.

@@ -24,6 +24,7 @@ Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId s
 
 void Router::dispatch(Operation& operation) {
   active_tick_ = tick_;
+  operation.logical_time = logical_time_;
   if (timer_ == nullptr) timer_ = reactor_.add_timer(retry_interval_, [this] { handle_tick(); });
   route(operation);
 }
@@ -59,10 +60,13 @@ void Router::route(Operation& operation) {
   if (link == nullptr) return defer(operation, silence_ticks_);
   if (link->waiting.empty() && link->window.is_open() && has_credits(*link, operation)) {
     send_operation(*link, operation);
-  } else {
-    link->waiting.push_back(operation);
-    send_waiting(*link);
+    return;
   }
+  OperationList& waiting = link->waiting;
+  const auto is_younger = [&](const Operation& other) { return is_older(operation, other); };
+  const bool is_last = waiting.empty() || !is_younger(waiting.back());
+  waiting.insert(is_last ? waiting.end() : std::ranges::find_if(waiting, is_younger), operation);
+  send_waiting(*link);
 }
 
 void Router::split_at_slice(Operation& operation, uint32_t block_count) {
@@ -70,7 +74,9 @@ void Router::split_at_slice(Operation& operation, uint32_t block_count) {
       static_cast<uint32_t>(block_count * kBlockSize - operation.offset % kBlockSize);
   if (operation.length <= length) return;
   record_probe("client.split_at_slice");
-  route(handler_.split_operation(operation, length));
+  Operation& remainder = handler_.split_operation(operation, length);
+  remainder.logical_time = operation.logical_time;
+  route(remainder);
 }
 
 Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
@@ -131,7 +137,8 @@ void Router::send_operation(Link& link, Operation& operation) {
                          .volume_id = operation.request->volume.id,
                          .offset = operation.offset,
                          .length = operation.length,
-                         .operation = operation.type};
+                         .operation = operation.type,
+                         .logical_time = operation.logical_time};
   std::byte* body = get_channel(link).append_frame(
       MessageType::kIoRequest, sizeof header + get_request_payload_size(operation));
   encode_request_payload(operation, store_value(body, header));
@@ -169,6 +176,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
 
   Link& link = *static_cast<Link*>(channel.context);
   link.progress_tick = tick_;
+  logical_time_ = std::max(logical_time_, reply->logical_time);
   if (reply->tag == kPing.tag) {
     link.has_replied = true;
     link.is_ping_outstanding = false;

@@ -57,7 +57,7 @@ class Router final : private MessageHandler {
     bool has_replied = false;  // On the current connection.
     bool is_ping_outstanding = false;
     uint64_t progress_tick = 0;  // Of the last input or connection event, or the end of idleness.
-    OperationList waiting;       // For credits or for the window.
+    OperationList waiting;       // For credits or for the window. Oldest first.
     SendWindow window;
     ShardId shard;
     size_t unsent_size = 0;  // At the last tick.
@@ -118,6 +118,7 @@ class Router final : private MessageHandler {
   RouterHandler& handler_;
   const uint32_t max_outstanding_requests_;
   const uint32_t max_outstanding_bytes_;
+  LogicalTime logical_time_ = 0;
   uint64_t tick_ = 0;
   uint64_t active_tick_ = 0;  // Of the last dispatch or unfinished operation.
   uint32_t tag_sequence_ = 0;

@@ -57,6 +57,7 @@ void Router::defer(Operation& operation, uint64_t delay_ticks) {
 void Router::route_deferred(uint64_t due_tick) {
   OperationList operations;
   operations.swap(deferred_);
+  if (!std::ranges::is_sorted(operations, is_older)) operations.sort(is_older);
   operations.clear_and_dispose([&](Operation* operation) {
     if (operation->retry_tick <= due_tick) return route(*operation);
     deferred_.push_back(*operation);
@@ -111,6 +112,7 @@ void Router::handle_map(const ClusterMap* previous) {
   if (is_session_closed_ || map.version < get_opening_version(session_id_)) return;
   if (map.find_session(session_id_) == nullptr) return close_session();
   map_ = &map;
+  logical_time_ = std::max(logical_time_, get_first_write_version(map.version));
   if (previous != nullptr && previous->nodes != map.nodes) {
     for (Link& link : links_) {
       if (is_shard_up(map, link.shard)) continue;

@@ -65,7 +65,7 @@ void SliceHome::close(RequestQueue& requests) {
   for (const auto& intent : intents_) {
     if (Request* request = intent->take_request()) requests.push_back(*request);
   }
-  context_.intent_count -= intents_.size();
+  context_.intent_budget.remove_intents(intents_.size());
   intents_.clear();
   fetching_requests_.clear_and_dispose([&](Request* request) {
     if (!request->queue_hook.is_linked()) requests.push_back(*request);

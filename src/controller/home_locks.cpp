@@ -10,9 +10,6 @@
 namespace symblock {
 namespace {
 
-// Control blocks cannot be evicted, so the number of intents is limited to a share of the cache.
-constexpr size_t kSlotsPerIntent = 128;
-
 bool is_covering(const LockValue& lock, VolumeId volume_id, uint64_t first_block,
                  uint64_t block_count) {
   return lock.intent.volume_id == volume_id && lock.first_block < first_block + block_count &&
@@ -61,7 +58,7 @@ void SliceHome::resume_intents() {
       intents_.push_back(Intent::undo(*this, lock.intent));
     }
   }
-  context_.intent_count += intents_.size();
+  context_.intent_budget.add_intents(intents_.size());
 }
 
 void SliceHome::advance_intents() {
@@ -75,7 +72,7 @@ void SliceHome::advance_intents() {
   if (locks_.size() > 1 && (!context_.has_home_space(1) || is_mirror_full)) coalesce_locks();
   const size_t finished_count =
       std::erase_if(intents_, [](const auto& intent) { return intent->advance(); });
-  context_.intent_count -= finished_count;
+  context_.intent_budget.remove_intents(finished_count);
   if (finished_count > 0) context_.has_new_space = true;
 }
 
@@ -151,6 +148,25 @@ SliceHome::Outcome SliceHome::wait_for_lock(Request& request, const LockValue& l
   return Outcome::kNeedsEvent;
 }
 
+// Whether a request that takes a lock or deletes blocks must let an older one go first. A lock
+// blocks that one, and a deletion invalidates its read from the pool.
+bool SliceHome::must_yield(const Request& request) const {
+  if (!is_rule_enabled("yield_to_older_requests")) return false;
+  const auto has_priority = [&](const Request& other) {
+    return other.is_older_than(request) && other.is_overlapping(request);
+  };
+  const auto is_fetching_with_priority = [&](const Request& other) {
+    return other.fetch.state == Fetch::State::kInFlight && has_priority(other);
+  };
+  // A waiting request may depend on a lock that the part's write holds, so a part waits only until
+  // the older ones have been tried again.
+  return (request.is_part() ? has_new_unlock_
+                            : std::ranges::any_of(waiting_requests_, has_priority)) ||
+         std::ranges::any_of(blocked_requests_, has_priority) ||
+         std::ranges::any_of(unconfirmed_reads_, has_priority) ||
+         std::ranges::any_of(fetching_requests_, is_fetching_with_priority);
+}
+
 SliceHome::Outcome SliceHome::try_start_intent(Request& request) {
   const IoRequest& header = request.header;
   const ClusterMap& map = context_.get_map();
@@ -172,16 +188,19 @@ SliceHome::Outcome SliceHome::try_start_intent(Request& request) {
     return Outcome::kNeedsEvent;
   }
   // Not kNeedsSpace, which would hold up the parts that other intents wait for.
-  if (context_.intent_count > context_.cache.arena.get_capacity() / kSlotsPerIntent) {
+  if (!context_.intent_budget.try_reserve(request)) {
     block_on_space();
     return Outcome::kNeedsEvent;
   }
+  if (must_yield(request)) return Outcome::kNeedsEvent;
   if (!has_space(1)) return Outcome::kNeedsSpace;
   record_probe("controller.intent_started");
   request.retain_payload();
   request.fetch_hook.unlink();
   intents_.push_back(Intent::start(*this, request));
-  ++context_.intent_count;
+  context_.intent_budget.cancel_reservation(request);
+  context_.intent_budget.add_intents(1);
+  context_.router.advance_logical_time();
   ++context_.metrics.host_operation_count;
   has_slow_work_ = true;
   schedule();
@@ -261,6 +280,7 @@ void SliceHome::append_lock(LockValue lock) {
 // lock ends here rather than at its commit.
 void SliceHome::append_unlock(const LockValue& lock) {
   erase_lock(locks_, lock.intent.volume_id, get_lock_block(lock));
+  has_new_unlock_ = true;
   append_without_data({.volume_id = lock.intent.volume_id,
                        .first_block = get_lock_block(lock),
                        .block_count = 1,

@@ -37,7 +37,7 @@ void SliceHome::submit(Request& request) {
   }
   if (request.header.operation == IoOperation::kWrite && !blocked_requests_.empty()) {
     request.retain_payload();
-    blocked_requests_.push_back(request);
+    insert_by_age(blocked_requests_, request);
     return;
   }
   execute(request);
@@ -49,10 +49,10 @@ void SliceHome::execute(Request& request) {
   request.retain_payload();
   if (outcome == Outcome::kNeedsSpace) {
     record_probe("controller.request_needs_space");
-    blocked_requests_.push_back(request);
+    insert_by_age(blocked_requests_, request);
     block_on_space();
   } else {
-    waiting_requests_.push_back(request);
+    insert_by_age(waiting_requests_, request);
     has_slow_work_ = true;
   }
 }
@@ -68,15 +68,17 @@ void SliceHome::run_requests() {
     }
     blocked_requests_.splice(blocked_requests_.end(), requests);
   }
-  if (!waiting_requests_.empty()) {
-    RequestQueue requests = std::exchange(waiting_requests_, {});
-    requests.clear_and_dispose([&](Request* request) { execute(*request); });
-  }
   const uint64_t confirmed_ticket = get_confirmed_ticket();
   while (!unconfirmed_reads_.empty() && unconfirmed_reads_.front().ticket <= confirmed_ticket) {
     Request& request = unconfirmed_reads_.front();
     unconfirmed_reads_.pop_front();
     if (request.fetch.state != Fetch::State::kInFlight) execute(request);
+  }
+  // Last, because these may have yielded to the others.
+  has_new_unlock_ = false;
+  if (!waiting_requests_.empty()) {
+    RequestQueue requests = std::exchange(waiting_requests_, {});
+    requests.clear_and_dispose([&](Request* request) { execute(*request); });
   }
 }
 
@@ -308,6 +310,7 @@ std::optional<SliceHome::Outcome> SliceHome::load_edge_blocks(Request& request, 
 SliceHome::Outcome SliceHome::append_request(Request& request) {
   const IoRequest& header = request.header;
   const bool is_trim = header.operation == IoOperation::kTrim;
+  if ((is_trim || request.is_part()) && must_yield(request)) return Outcome::kNeedsEvent;
   if (!has_space((is_trim ? 0 : request.block_count) + (request.is_part() ? 1 : 0))) {
     return Outcome::kNeedsSpace;
   }

@@ -11,7 +11,10 @@
 namespace symblock {
 
 Intent::Intent(SliceHome& home, const IntentValue& value, Phase phase)
-    : home_(home), value_(value), phase_(phase) {}
+    : home_(home),
+      value_(value),
+      phase_(phase),
+      logical_time_(get_first_write_version(static_cast<MapVersion>(value.id.map_version))) {}
 
 std::unique_ptr<Intent> Intent::start(SliceHome& home, Request& request) {
   const IoRequest& header = request.header;
@@ -21,6 +24,7 @@ std::unique_ptr<Intent> Intent::start(SliceHome& home, Request& request) {
       home, {id, header.offset, header.length, header.operation == IoOperation::kTrim ? 1U : 0U},
       Phase::kStoringPayload));
   intent->request_ = &request;
+  intent->logical_time_ = header.logical_time;
   home.append_lock({id, request.first_block, count_blocks_in_record(home.slice_, request.key)});
   return intent;
 }
@@ -197,7 +201,8 @@ void Intent::send_part(PartOperation operation) {
                    .request_id = id.request_id,
                    .volume_id = id.volume_id,
                    .offset = value_.offset + position_,
-                   .operation = value_.is_trim != 0 ? IoOperation::kTrim : IoOperation::kWrite};
+                   .operation = value_.is_trim != 0 ? IoOperation::kTrim : IoOperation::kWrite,
+                   .logical_time = logical_time_};
   const bool is_payload_read = operation == PartOperation::kReadPayload;
   const uint64_t first_block = is_payload_read ? id.anchor_block : header.offset / kBlockSize;
   const RoutingKey key = get_routing_key(id.volume_id, first_block);

@@ -74,6 +74,7 @@ class Intent {
   IntentValue value_;
   Phase phase_;
   Request* request_ = nullptr;
+  LogicalTime logical_time_;  // Of the request. A resumed intent has only its map version.
   ByteVector loaded_payload_;
   bool has_lost_part_ = false;  // A part was skipped, because the loss of its range is accepted.
   // Up to this position, the payload is read a block at a time, to find the one that failed.

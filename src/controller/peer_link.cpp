@@ -132,6 +132,7 @@ void PeerLink::handle_ack(const MirrorAck& ack) {
 }
 
 void PeerLink::handle_io_reply(const IoReply& reply, ByteSpan body) {
+  context_.router.observe_logical_time(reply.logical_time);
   auto entry = requests_.extract(reply.tag);
   if (!entry) return;
   request_bytes_ -= entry.mapped().cost;

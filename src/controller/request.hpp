@@ -5,6 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "base/intrusive_list.hpp"
+#include "base/test_hooks.hpp"
 #include "cache/shard_cache.hpp"
 #include "controller/control_blocks.hpp"
 #include "controller/peer_messages.hpp"
@@ -32,10 +33,11 @@ struct Request {
   RoutingKey key = 0;
   uint64_t first_block = 0;
   uint32_t block_count = 0;
-  MapVersion map_version = 0;  // Of the frame.
-  uint64_t ticket = 0;         // Orders a slice's reads for confirmation. 0 until it has one.
-  ByteSpan payload;            // In the received frame, or in payload_storage.
-  PartHeader part;             // The operation is 0 for a host request.
+  MapVersion map_version = 0;   // Of the frame.
+  uint64_t arrival_number = 0;  // In this shard.
+  uint64_t ticket = 0;          // Orders a slice's reads for confirmation. 0 until it has one.
+  ByteSpan payload;             // In the received frame, or in payload_storage.
+  PartHeader part;              // The operation is 0 for a host request.
   ByteVector payload_storage;
   Fetch fetch;
 
@@ -43,6 +45,17 @@ struct Request {
   [[nodiscard]] bool is_read_only() const {
     return header.operation == IoOperation::kRead ||
            header.operation == IoOperation::kQueryAllocation;
+  }
+  [[nodiscard]] bool is_older_than(const Request& other) const {
+    if (header.logical_time == other.header.logical_time || !is_rule_enabled("order_by_age")) {
+      return arrival_number < other.arrival_number;
+    }
+    return header.logical_time < other.header.logical_time;
+  }
+  [[nodiscard]] bool is_overlapping(const Request& other) const {
+    return header.volume_id == other.header.volume_id &&
+           first_block < other.first_block + other.block_count &&
+           other.first_block < first_block + block_count;
   }
   [[nodiscard]] IntentId get_intent_id() const {
     return {header.session_id, header.request_id, header.volume_id, part.anchor_block,
@@ -62,6 +75,13 @@ struct Request {
 };
 
 using RequestQueue = IntrusiveList<Request, &Request::queue_hook>;
+
+// Keeps `queue` sorted with the oldest request first.
+inline void insert_by_age(RequestQueue& queue, Request& request) {
+  auto position = queue.end();
+  while (position != queue.begin() && request.is_older_than(*std::prev(position))) --position;
+  queue.insert(position, request);
+}
 
 // Returns the bytes of `data`, which starts at `offset` of a volume, in its index-th touched block.
 inline ByteSpan get_block_fragment(ByteSpan data, uint64_t offset, uint32_t index) {

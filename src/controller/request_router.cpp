@@ -94,6 +94,11 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   Request& request = requests_.acquire();
   request.reply = reply;
   request.header = *header;
+  // A host that sends too high a time stops the clock only until the next map version.
+  request.header.logical_time =
+      std::min(header->logical_time, get_first_write_version(message.map_version + 1));
+  observe_logical_time(request.header.logical_time);
+  request.arrival_number = ++arrival_count_;
   request.part = *part;
   request.map_version = message.map_version;
   request.payload = body;
@@ -135,7 +140,7 @@ void RequestRouter::start(Request& request) {
 void RequestRouter::finish_batch() {
   if (bulk_queue_.finish_batch([this](Request& request) { start(request); })) {
     record_probe("controller.bulk_request_deferred");
-    context_.reactor.post([] {});  // Starts another batch.
+    context_.request_batch();
   }
   if (!unnotified_hosts_.empty()) send_map_notices();
 }
@@ -232,7 +237,7 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   }
   return store_value(
       requester.channel->append_frame(MessageType::kIoReply, sizeof(IoReply) + body_size),
-      IoReply{target.tag, status, ping_count_});
+      IoReply{target.tag, status, ping_count_, logical_time_});
 }
 
 void RequestRouter::finish(Request& request, IoStatus status) {
@@ -243,6 +248,7 @@ void RequestRouter::finish(Request& request, IoStatus status) {
 void RequestRouter::release(Request& request) {
   request.queue_hook.unlink();
   request.fetch_hook.unlink();
+  context_.intent_budget.cancel_reservation(request);
   recycle_buffer(request.payload_storage);
   recycle_buffer(request.fetch.reply);
   requests_.release(request);
@@ -296,7 +302,7 @@ void RequestRouter::send_map_notices() {
     context_.messenger.announce_map(*entry->second.channel);
     ++count;
   }
-  if (!unnotified_hosts_.empty()) context_.reactor.post([] {});  // Starts another batch.
+  if (!unnotified_hosts_.empty()) context_.request_batch();
 }
 
 }  // namespace symblock

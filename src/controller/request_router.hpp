@@ -41,6 +41,9 @@ class RequestRouter {
   void finish(Request& request, IoStatus status);
   void release(Request& request);
 
+  void observe_logical_time(LogicalTime time) { logical_time_ = std::max(logical_time_, time); }
+  void advance_logical_time() { ++logical_time_; }
+
   [[nodiscard]] const VolumeEntry* find_volume(VolumeId id) const {
     const auto entry = volumes_.find(id);
     return entry == volumes_.end() ? nullptr : &entry->second;
@@ -81,6 +84,8 @@ class RequestRouter {
   ObjectPool<Request> requests_;
   BulkQueue bulk_queue_;
   uint32_t ping_count_ = 0;
+  LogicalTime logical_time_ = 0;
+  uint64_t arrival_count_ = 0;
   // Per home. Hosts that time out on a flooded home must not flood it through the forwarders.
   size_t max_forwarded_bytes_ = 0;
   tsl::robin_map<ChannelId, Requester, IntegerHash> requesters_;

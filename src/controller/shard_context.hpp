@@ -8,6 +8,7 @@
 #include "cache/shard_cache.hpp"
 #include "controller/controller_shard.hpp"
 #include "controller/destage_scheduler.hpp"
+#include "controller/intent_budget.hpp"
 #include "controller/mirror_server.hpp"
 #include "controller/peer_link.hpp"
 #include "controller/pool_client.hpp"
@@ -34,6 +35,10 @@ struct ShardContext {
   [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }
   [[nodiscard]] ShardId get_shard_id() const { return messenger.get_identity().shard; }
   PeerLink& get_peer_link(ShardId shard);
+  // Makes the event loop run another batch without waiting for input.
+  void request_batch() {
+    reactor.post([] {});
+  }
 
   // Homes stop at 80% of the cache and mirrors' windows close at 88%. The rest absorbs the records
   // in flight, and keeps space for reads.
@@ -61,12 +66,12 @@ struct ShardContext {
   WriteVersion last_write_version = 0;
   uint64_t next_activation_tag = 1;
   size_t dirty_block_count = 0;  // Of the homes.
-  size_t intent_count = 0;
   std::vector<ProposedMerge> proposed_merges;
   bool has_new_space = false;
   bool has_lost_requester = false;
 
   ShardCache cache;
+  IntentBudget intent_budget{cache.arena.get_capacity()};
   RequestRouter router{*this};
   PoolClient pool{messenger};
   std::map<ShardId, std::unique_ptr<PeerLink>> peer_links;

@@ -108,7 +108,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   enum class Outcome : uint8_t {
     kHandled,     // Answered, logged, or owned by an intent or a pool read.
     kNeedsSpace,  // In this cache or in a follower's window.
-    kNeedsEvent,  // A commit, an unlock, the activation or a tick.
+    kNeedsEvent,  // A commit, an unlock, an older request, the activation or a tick.
   };
 
   struct BlockView {
@@ -182,6 +182,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   void coalesce_locks();
   [[nodiscard]] const LockValue* find_foreign_lock(const Request& request) const;
   Outcome wait_for_lock(Request& request, const LockValue& lock);
+  [[nodiscard]] bool must_yield(const Request& request) const;
   Outcome try_start_intent(Request& request);
   Outcome try_unlock(Request& request);
   void drop_superseded_parts(const Request& request);
@@ -226,12 +227,13 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   // Requests.
   uint64_t last_ticket_ = 0;
   RequestQueue unconfirmed_reads_;
-  RequestQueue blocked_requests_;  // Outcome::kNeedsSpace, in arrival order.
-  RequestQueue waiting_requests_;  // Outcome::kNeedsEvent.
+  RequestQueue blocked_requests_;  // Outcome::kNeedsSpace, oldest first.
+  RequestQueue waiting_requests_;  // Outcome::kNeedsEvent, oldest first.
   IntrusiveList<Request, &Request::fetch_hook> fetching_requests_;
   std::vector<LockValue> locks_;  // As of the end of the log.
   std::vector<std::unique_ptr<Intent>> intents_;
   bool are_intents_resumed_ = false;
+  bool has_new_unlock_ = false;  // Since waiting_requests_ were last tried.
 
   // Log.
   WriteVersion announced_commit_version_ = 0;

@@ -84,7 +84,7 @@ void SyncScheduler::send_copies() {
     if (home.is_closed() || !home.send_copy_chunk(kChunkBlockCount)) {
       ++index;
     } else if (is_paced) {
-      context_.reactor.post([] {});  // Starts another batch.
+      context_.request_batch();
       break;
     }
   }

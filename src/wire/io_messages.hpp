@@ -37,6 +37,10 @@ constexpr bool is_mutation(IoOperation operation) {
   return operation == IoOperation::kWrite || operation == IoOperation::kTrim;
 }
 
+// A Lamport clock that orders competing requests by age. It has the layout of a WriteVersion, and
+// its counter advances at each write that spans slices.
+using LogicalTime = uint64_t;
+
 struct IoRequest {
   uint64_t tag = 0;  // Returned in the reply.
   SessionId session_id = 0;
@@ -48,6 +52,7 @@ struct IoRequest {
   IoOperation operation{};
   uint8_t hop_count = 0;
   uint16_t reserved = 0;
+  LogicalTime logical_time = 0;  // The host's, at the first attempt. A part has that of its write.
 };
 
 enum class IoStatus : uint32_t {
@@ -66,7 +71,8 @@ enum class IoStatus : uint32_t {
 struct IoReply {
   uint64_t tag = 0;
   IoStatus status{};
-  uint32_t ping_count = 0;  // The pings that the shard has received, modulo 2^32.
+  uint32_t ping_count = 0;       // The pings that the shard has received, modulo 2^32.
+  LogicalTime logical_time = 0;  // The shard's.
 };
 
 // Bit i (word i / 64, bit i % 64) stands for the request's i-th block.

@@ -97,12 +97,21 @@ TEST(Durability, LateReplyToAMissIsNotCached) {
         scenario.get_replica(index).get_disks().front().get_options() = options;
       }
     };
+    // Only an older trim passes the read, so it is sent under an earlier map and delayed.
+    FrameTrap& trap =
+        scenario.add_trap(match_frames(MessageType::kIoRequest, scenario.get_host(0).get_name()));
+    const RequestPointer trim = scenario.submit(0, kTrim);
+    scenario.wait_for_trap(trap);
+    scenario.open_volume(scenario.get_host(1),
+                         scenario.create_volume("unused", kExtentSize, WritePolicy::kWriteBack));
     set_disk_options({.min_delay = 2 * kShortDelay, .max_delay = 2 * kShortDelay});
     const RequestPointer miss = scenario.submit(1, kRead);
     scenario.run_for(3ms);
     set_disk_options({});
     // A trim reaches the pool and leaves the caches at once.
-    scenario.trim(0);
+    scenario.release_trap(trap);
+    scenario.wait_for(trim);
+    Scenario::require(!miss->is_complete, "that the trim passes the read");
     scenario.wait_for(miss);
     scenario.read(1);
     scenario.finish();

@@ -181,7 +181,8 @@ void SimulatedNode::CacheDeleter::operator()(std::byte* memory) const { munmap(m
 
 void SimulatedNode::allocate_cache() {
   const size_t size = kBlockSize + description_.shard_count * environment_.options.shard_cache_size;
-  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   SYMBLOCK_CHECK(memory != MAP_FAILED);
   cache_ = {static_cast<std::byte*>(memory), CacheDeleter{size}};
 }
@@ -219,7 +220,8 @@ void SimulatedNode::shut_down() {
 void SimulatedNode::cut_power() {
   spdlog::info("cut the power of {}", get_name());
   environment_.world.get_network().set_powered(get_host(), false);
-  kill();
+  if (is_running()) instance_->process.kill();
+  instance_.reset();
   if (is_controller()) erase_storage();
   for (Disk& disk : disks_) disk.cut_power();
 }

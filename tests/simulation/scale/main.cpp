@@ -24,6 +24,7 @@ struct ScaleOptions {
   uint32_t host_count = 600;
   uint32_t volume_count = 3000;
   uint32_t slice_count = 4096;
+  uint32_t cache_mebibytes = 16;
   uint32_t rate = 120;
   uint32_t load_seconds = 10;
   uint32_t database_milliseconds = 2;
@@ -36,7 +37,7 @@ ClusterOptions make_cluster_options(const ScaleOptions& options) {
       .host_count = options.host_count,
       .has_shared_machines = true,
       .domain_count = options.domain_count,
-      .shard_cache_size = size_t{16} << 20,
+      .shard_cache_size = size_t{options.cache_mebibytes} << 20,
       .control = {.cluster_id = kClusterId,
                   .base_slice_count = options.slice_count,
                   .credential = kNodeCredential,
@@ -245,6 +246,9 @@ int main(int argument_count, char** arguments) try {
   add_option("--hosts", options.host_count, 1, "Hosts");
   add_option("--volumes", options.volume_count, 1, "Volumes");
   add_option("--slices", options.slice_count, 2, "Base slices");
+  parser.add_option("--cache-size", options.cache_mebibytes, "Of each controller, in MiB")
+      ->capture_default_str()
+      ->check(CLI::Range(16U, 1U << 20));
   add_option("--rate", options.rate, 1, "Requests per second and controller");
   add_option("--seconds", options.load_seconds, 1, "Of load before the power loss");
   add_option("--database-delay", options.database_milliseconds, 1,

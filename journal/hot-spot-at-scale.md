@@ -90,9 +90,38 @@ ops/s. Homes now send finished copies and splits to the planner (3c81847).
 | 128 controllers, after, two runs beside the test suite | 9.8, 10.2 | 10.0, 3.4 | 9.9, 3.4 | 52, 45 |
 | 128 controllers, after, with no other work | 2.1 | 1.14 | 1.09 | 128 |
 
+## The planner still lost
+
+The planner's commits were not enough at 128. In one run it committed no decision for 22 s while other
+versions went through. Two kinds of proposal competed with it, and both grew as it fell behind: homes
+proposed their own reports after 2 s, and each of the other 127 controllers planned every 2 s in case the
+planner could not reach etcd. A fresh proposer has the newest map, while a loser first reads etcd twice,
+so the planner lost nearly every race once it had lost one.
+
+Both fallbacks now need evidence: the planner says once per second whether it is stalled. A report that
+is overdue is sent again instead. Each row is one run of 128 controllers on 22 vCPUs, with etcd paused as above.
+
+| Busiest over the mean, operations | 10 to 15 s | 20 to 25 s | Worst from 30 s |
+|---|---|---|---|
+| 40,000 ops/s, before | 10.3 | 3.4 | 3.4 |
+| Reports are sent again, but every controller still plans | 3.6 | 2.0 | 1.13 |
+| Only the planner plans (chosen) | 1.14 | 1.08 | 1.10 |
+| And it has priority in conflicts | 1.19 | 1.08 | 1.11 |
+| Saturation, before | 10.0 | 8.0 | 2.8 |
+| Saturation, chosen | 1.45 | 1.09 | 1.07 |
+
+The priority was two changes: no back-off for the planner, and a retry as soon as the winner's version
+is announced, without a read. In the simulator, against 31 other proposers and a 220 ms round trip, a
+change of the planner waited for 16 versions without them, 11 with the first, 14 with the second, and 10
+with both. It is still waiting for its doomed append when the next race starts. They gained nothing above,
+so the commit "Remove the planner's priority in conflicts" took them out.
+
+The evictions of the earlier runs were not part of this. In the two runs whose logs I read, all came
+within 2 s of the first placement and before the load, when 128 processes on 22 vCPUs adopt 4,096 slices
+at once. These runs use `failure_timeout = "2s"`, as those on separate machines did, except for the
+first row.
+
 ## Left
 
-The runs with 128 controllers overloaded the VM, and at least the last two had evictions that were not
-examined. In the second, the planner committed no decision for 22 s while other versions went through. Two suspects: homes
-propose their own reports after 2 s, which starves the planner just when it is slow, and every other
-controller also plans once in 2 s while the map changes.
+The fix has not run with 128 controllers on separate machines. Admissions, admin requests and pool
+repairs still compete with the planner. They could be forwarded too.

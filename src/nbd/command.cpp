@@ -49,6 +49,8 @@ uint32_t translate_error(uint16_t command, int error) {
       return kErrorPermission;
     case ENOSPC:
       return kErrorNoSpace;
+    case EOVERFLOW:
+      return kErrorOverflow;
     default:
       return kErrorIo;
   }
@@ -60,12 +62,21 @@ std::byte* append_simple_reply(Connection& output, const RequestHeader& header, 
                      SimpleReply{kSimpleReplyMagic, error, header.cookie});
 }
 
-// Every structured reply is a single chunk.
 std::byte* append_chunk(Connection& output, const RequestHeader& header, uint16_t type,
-                        size_t length) {
+                        size_t length, uint16_t flags = kChunkDone) {
   return store_value(
       output.append_output(sizeof(ChunkHeader) + length),
-      ChunkHeader{kChunkMagic, kChunkDone, type, header.cookie, static_cast<uint32_t>(length)});
+      ChunkHeader{kChunkMagic, flags, type, header.cookie, static_cast<uint32_t>(length)});
+}
+
+void send_data_chunks(Connection& output, const RequestHeader& header, ByteSpan data) {
+  for (uint64_t offset = header.offset; !data.empty(); offset += kMaxPayloadSize) {
+    const ByteSpan part = data.first(std::min<size_t>(data.size(), kMaxPayloadSize));
+    data = data.subspan(part.size());
+    std::byte* payload = append_chunk(output, header, kChunkData, sizeof(Uint64) + part.size(),
+                                      data.empty() ? kChunkDone : 0);
+    store_bytes(store_value(payload, Uint64(offset)), part);
+  }
 }
 
 void send_block_status(Connection& output, const RequestHeader& header,
@@ -103,6 +114,10 @@ Result<void> check_command(const RequestHeader& header, const Export& target) {
   }
   if ((command == kCommandRead || command == kCommandWrite) && length > kMaxRequestSize) {
     return make_error(EINVAL, "length {} exceeds the maximum of {} bytes", length, kMaxRequestSize);
+  }
+  if ((header.flags & kFlagDontFragment) != 0 && length > kMaxPayloadSize) {
+    return make_error(EOVERFLOW, "length {} exceeds the maximum of {} bytes with NBD_CMD_FLAG_DF",
+                      length, kMaxPayloadSize);
   }
   if (target.is_read_only && is_mutation(command)) {
     return make_error(EACCES, "the export is read-only");
@@ -152,12 +167,9 @@ void send_result(Connection& output, const RequestHeader& header, const Export& 
                  const BlockRequest& request) {
   if (header.command == kCommandBlockStatus) return send_block_status(output, header, request);
   if (header.command != kCommandRead) return send_success(output, header);
-  std::byte* data =
-      target.has_structured_replies
-          ? store_value(append_chunk(output, header, kChunkData, sizeof(Uint64) + request.length),
-                        header.offset)
-          : append_simple_reply(output, header, 0, request.length);
-  store_bytes(data, {request.buffer, request.length});
+  const ByteSpan data(request.buffer, request.length);
+  if (target.has_structured_replies) return send_data_chunks(output, header, data);
+  store_bytes(append_simple_reply(output, header, 0, data.size()), data);
 }
 
 void send_success(Connection& output, const RequestHeader& header) {

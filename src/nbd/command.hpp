@@ -12,7 +12,8 @@
 namespace symblock::nbd {
 
 // Fails with EINVAL for an unknown command or flag, or a length that no buffer is allocated for.
-// Fails with EACCES for a change to a read-only export. The client core checks alignment and range.
+// Fails with EOVERFLOW for an unfragmented read above kMaxPayloadSize, and with EACCES for a change
+// to a read-only export. The client core checks alignment and range.
 Result<void> check_command(const RequestHeader& header, const Export& target);
 
 constexpr bool is_mutation(uint16_t command) {

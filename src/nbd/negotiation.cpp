@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <utility>
+
 #include "base/byte_string.hpp"
 
 namespace symblock::nbd {
@@ -19,6 +21,11 @@ std::optional<std::string_view> consume_string(ByteSpan& input) {
   const std::string_view text = as_string_view(input.first(*length));
   input = input.subspan(*length);
   return text;
+}
+
+bool is_supported(uint32_t option) {
+  return (option >= kOptionExportName && option <= kOptionList) ||
+         (option >= kOptionInfo && option <= kOptionSetMetaContext);
 }
 
 bool needs_map(uint32_t option) {
@@ -42,12 +49,12 @@ Negotiation::Step Negotiation::consume_input(ByteSpan& input, const VolumeView* 
   if (!header) return Step::kNeedsInput;
   if (header->magic != kOptionMagic) return Step::kClose;
   option_ = header->option;
-  if (header->length > kMaxOptionLength) {
+  if (header->length > kMaxOptionLength || !is_supported(option_)) {
     // NBD_OPT_EXPORT_NAME has no error reply.
     if (option_ == kOptionExportName) return Step::kClose;
     input = data;
     discard_length_ = header->length;
-    return Step::kContinue;
+    return discard_option(input);
   }
   if (data.size() < header->length) return Step::kNeedsInput;
   if (needs_map(option_) && view == nullptr) {
@@ -71,12 +78,17 @@ Negotiation::Step Negotiation::discard_option(ByteSpan& input) {
   input = input.subspan(length);
   discard_length_ -= length;
   if (discard_length_ != 0) return Step::kNeedsInput;
+  described_volume_id_ = 0;
+  if (!is_supported(option_)) {
+    return send_error(kReplyUnsupported, fmt::format("option {} is not supported", option_));
+  }
   if (option_ == kOptionSetMetaContext) context_export_name_.reset();
   return send_error(kReplyTooBig, fmt::format("option {} exceeds the maximum length of {} bytes",
                                               option_, kMaxOptionLength));
 }
 
 Negotiation::Step Negotiation::handle_option(ByteSpan data, const VolumeView* view) {
+  const VolumeId described_volume_id = std::exchange(described_volume_id_, 0);
   if ((option_ == kOptionList || option_ == kOptionStructuredReply) && !data.empty()) {
     return send_error(kReplyInvalid, fmt::format("option {} takes no data, but has {} bytes",
                                                  option_, data.size()));
@@ -91,25 +103,23 @@ Negotiation::Step Negotiation::handle_option(ByteSpan data, const VolumeView* vi
       return handle_list(*view);
     case kOptionInfo:
     case kOptionGo:
-      return handle_info(data, *view);
+      return handle_info(data, *view, described_volume_id);
     case kOptionStructuredReply:
       export_.has_structured_replies = true;
       return send_ack();
-    case kOptionListMetaContext:
-    case kOptionSetMetaContext:
+    default:  // kOptionListMetaContext or kOptionSetMetaContext.
       return handle_meta_context(data);
-    default:
-      return send_error(kReplyUnsupported, fmt::format("option {} is not supported", option_));
   }
 }
 
 Negotiation::Step Negotiation::handle_export_name(std::string_view name, const VolumeView& view) {
   const Volume* volume = view.get_volume(name).value_or(nullptr);
   if (volume == nullptr) return Step::kClose;
+  select_export(*volume, view);
   const size_t padding = (*client_flags_ & kHandshakeNoZeroes) != 0 ? 0 : kExportNamePadding;
   std::byte* reply = output_.append_output(sizeof(ExportDescription) + padding);
-  std::memset(store_value(reply, describe_export(*volume, view)), 0, padding);
-  return select_export(*volume, view);
+  std::memset(store_value(reply, describe_export()), 0, padding);
+  return Step::kTransmit;
 }
 
 Negotiation::Step Negotiation::handle_list(const VolumeView& view) {
@@ -120,7 +130,8 @@ Negotiation::Step Negotiation::handle_list(const VolumeView& view) {
   return send_ack();
 }
 
-Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view) {
+Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view,
+                                           VolumeId described_volume_id) {
   const auto name = consume_string(data);
   const auto request_count = consume_value<Uint16>(data);
   if (!name || !request_count || data.size() != *request_count * sizeof(Uint16)) {
@@ -133,18 +144,21 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
     return send_error(code == EACCES ? kReplyPolicy : kReplyUnknown, message);
   }
   const Volume* volume = *lookup;
+  // NBD_OPT_GO must repeat what the NBD_OPT_INFO before it said, even after a resize.
+  if (option_ == kOptionInfo || volume->id != described_volume_id) select_export(*volume, view);
+  described_volume_id_ = volume->id;
 
   while (const auto request = consume_value<Uint16>(data)) {
     if (*request != kInfoName) continue;
     send_reply(kReplyInfo, Uint16(kInfoName), as_byte_span(volume->name));
     break;
   }
-  const BlockSizes sizes{kSectorSize, kBlockSize, kExtentSize};
+  const BlockSizes sizes{kSectorSize, kBlockSize, kMaxPayloadSize};
   send_reply(kReplyInfo, Uint16(kInfoBlockSize), get_value_bytes(sizes));
-  const ExportDescription description = describe_export(*volume, view);
+  const ExportDescription description = describe_export();
   send_reply(kReplyInfo, Uint16(kInfoExport), get_value_bytes(description));
   send_ack();
-  return option_ == kOptionGo ? select_export(*volume, view) : Step::kContinue;
+  return option_ == kOptionGo ? Step::kTransmit : Step::kContinue;
 }
 
 Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
@@ -175,19 +189,17 @@ Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
   return send_ack();
 }
 
-Negotiation::Step Negotiation::select_export(const Volume& volume, const VolumeView& view) {
+void Negotiation::select_export(const Volume& volume, const VolumeView& view) {
   export_.volume = {volume.id, volume.size};
   export_.is_read_only = view.get_access(volume.id) == VolumeAccess::kReadOnly;
   export_.has_allocation_context = context_export_name_ == volume.name;
-  return Step::kTransmit;
 }
 
-ExportDescription Negotiation::describe_export(const Volume& volume, const VolumeView& view) const {
+ExportDescription Negotiation::describe_export() const {
   constexpr uint16_t kFlags = kExportHasFlags | kExportFlush | kExportFua | kExportTrim |
                               kExportWriteZeroes | kExportMultiConnection | kExportFastZero;
-  const bool is_read_only = view.get_access(volume.id) == VolumeAccess::kReadOnly;
-  return {volume.size,
-          static_cast<uint16_t>(kFlags | (is_read_only ? kExportReadOnly : 0) |
+  return {export_.volume.size,
+          static_cast<uint16_t>(kFlags | (export_.is_read_only ? kExportReadOnly : 0) |
                                 (export_.has_structured_replies ? kExportDontFragment : 0))};
 }
 

@@ -14,6 +14,9 @@
 
 namespace symblock::nbd {
 
+// The advertised maximum. Longer requests are served too, but no reply chunk may exceed it.
+inline constexpr uint32_t kMaxPayloadSize = kExtentSize;
+
 // The outcome of a negotiation.
 struct Export {
   VolumeHandle volume;
@@ -48,11 +51,10 @@ class Negotiation {
   Step handle_option(ByteSpan data, const VolumeView* view);
   Step handle_export_name(std::string_view name, const VolumeView& view);
   Step handle_list(const VolumeView& view);
-  Step handle_info(ByteSpan data, const VolumeView& view);
+  Step handle_info(ByteSpan data, const VolumeView& view, VolumeId described_volume_id);
   Step handle_meta_context(ByteSpan data);
-  Step select_export(const Volume& volume, const VolumeView& view);
-  [[nodiscard]] ExportDescription describe_export(const Volume& volume,
-                                                  const VolumeView& view) const;
+  void select_export(const Volume& volume, const VolumeView& view);
+  [[nodiscard]] ExportDescription describe_export() const;
 
   std::byte* append_reply(uint32_t type, size_t length);
   template <PackedValue Prefix>
@@ -63,7 +65,9 @@ class Negotiation {
   Connection& output_;
   std::optional<uint32_t> client_flags_;
   uint32_t option_ = 0;          // The one being handled.
-  uint32_t discard_length_ = 0;  // What remains of an oversized option.
+  uint32_t discard_length_ = 0;  // What remains of an oversized or unsupported option.
+  // The volume in export_, if the previous option was a successful NBD_OPT_INFO. Otherwise 0.
+  VolumeId described_volume_id_ = 0;
   bool has_listed_exports_ = false;
   // The export for which the client selected base:allocation.
   std::optional<std::string> context_export_name_;

@@ -118,6 +118,7 @@ inline constexpr uint32_t kErrorPermission = 1;
 inline constexpr uint32_t kErrorIo = 5;
 inline constexpr uint32_t kErrorInvalid = 22;
 inline constexpr uint32_t kErrorNoSpace = 28;
+inline constexpr uint32_t kErrorOverflow = 75;
 
 struct RequestHeader {
   Uint32 magic;

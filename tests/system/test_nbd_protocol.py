@@ -68,6 +68,18 @@ def test_negotiation_advertises_features_and_sees_catalog_changes(disk_cluster):
         assert handle.pread(1024, MIB - 512) == bytes(512) + b"x" * 512
 
 
+@pytest.mark.parametrize("has_intervening_option", [False, True])
+def test_go_repeats_the_size_of_the_info_directly_before_it(disk_cluster, has_intervening_option):
+    handle = connect(disk_cluster, "agent", is_negotiating=True)
+    handle.clear_meta_contexts()  # libnbd would select them again before NBD_OPT_GO.
+    handle.opt_info()
+    disk_cluster.run_command("volume", "resize", "disk", "--size", 2 * VOLUME_SIZE)
+    if has_intervening_option:
+        handle.opt_list(lambda name, description: None)
+    handle.opt_go()
+    assert handle.get_size() == (2 * VOLUME_SIZE if has_intervening_option else VOLUME_SIZE)
+
+
 def test_client_without_fixed_newstyle_is_served(disk_cluster):
     handle = nbd.NBD()
     handle.set_handshake_flags(0)

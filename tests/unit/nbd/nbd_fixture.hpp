@@ -94,11 +94,11 @@ class RawClient final : private StreamHandler {
     return reply.error;
   }
 
-  // Returns the type and the payload of a final chunk.
-  std::pair<uint16_t, std::string> receive_chunk() {
+  // Returns the type and the payload of a chunk.
+  std::pair<uint16_t, std::string> receive_chunk(uint16_t expected_flags = kChunkDone) {
     const auto header = receive_value<ChunkHeader>();
     EXPECT_EQ(header.magic, kChunkMagic);
-    EXPECT_EQ(header.flags, kChunkDone);
+    EXPECT_EQ(header.flags, expected_flags);
     EXPECT_EQ(header.cookie, cookie_);
     return {header.type, receive(header.length)};
   }

@@ -46,7 +46,9 @@ TEST_F(NegotiationTest, RefusedOptionsKeepTheFraming) {
     EXPECT_THAT(client.exchange_option(option, data), ElementsAre(FieldsAre(type, testing::_)));
   };
   expect_error(999, "payload", kReplyUnsupported);
-  expect_error(999, std::string(100000, 'x'), kReplyTooBig);
+  expect_error(999, "", kReplyUnsupported);
+  expect_error(999, std::string(100000, 'x'), kReplyUnsupported);
+  expect_error(kOptionGo, std::string(100000, 'x'), kReplyTooBig);
   expect_error(kOptionList, "x", kReplyInvalid);
   expect_error(kOptionStructuredReply, "x", kReplyInvalid);
   expect_error(kOptionGo, "", kReplyInvalid);

@@ -1,4 +1,5 @@
 #include "base/test_hooks.hpp"
+#include "nbd/negotiation.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
 
 namespace symblock::nbd {
@@ -105,6 +106,28 @@ TEST_F(TransmissionTest, StructuredRepliesCarryDataAndErrorMessages) {
   client.send_command(kCommandTrim, 0, 512);
   EXPECT_THAT(client.receive_chunk(),
               Pair(kChunkError, encode_text(ErrorChunk{kErrorNoSpace, 16}) + "the pool is full"));
+}
+
+TEST_F(TransmissionTest, NoChunkExceedsTheAdvertisedMaximumPayload) {
+  RawClient& client = open_structured_export();
+  const std::string data = convert_to_text(fake::make_pattern(2 * kMaxPayloadSize + 512, 1));
+  client.send_command(kCommandWrite, 512, data.size(), data);
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  const auto expect_chunk = [&](size_t position, uint16_t flags) {
+    const auto [type, payload] = client.receive_chunk(flags);
+    EXPECT_EQ(type, kChunkData);
+    EXPECT_TRUE(payload ==
+                encode_text(Uint64(512 + position)) + data.substr(position, kMaxPayloadSize));
+  };
+  client.send_command(kCommandRead, 512, data.size());
+  expect_chunk(0, 0);
+  expect_chunk(kMaxPayloadSize, 0);
+  expect_chunk(2 * kMaxPayloadSize, kChunkDone);
+  client.send_command(kCommandRead, 512, kMaxPayloadSize, {}, kFlagDontFragment);
+  expect_chunk(0, kChunkDone);
+  client.send_command(kCommandRead, 512, kMaxPayloadSize + 512, {}, kFlagDontFragment);
+  EXPECT_THAT(client.receive_chunk(),
+              Pair(kChunkError, testing::StartsWith(encode_text(Uint32(kErrorOverflow)))));
 }
 
 TEST_F(TransmissionTest, BlockStatusMergesRunsAndStaysWithinTheRequest) {

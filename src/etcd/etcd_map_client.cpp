@@ -83,14 +83,6 @@ class Transaction {
     request_["compare"].push_back(std::move(comparison));
   }
 
-  // `revision` is the head's mod_revision, or empty if there is no head.
-  void require_head_revision(const std::string& revision) {
-    request_["compare"].push_back({{"key", encode_key(kHeadKey)},
-                                   {"result", "EQUAL"},
-                                   {"target", "MOD"},
-                                   {"mod_revision", revision.empty() ? "0" : revision}});
-  }
-
   // `range` holds further fields of etcd's RangeRequest.
   void get_value(std::string_view key, Json range = Json::object()) {
     range["key"] = encode_key(key);
@@ -241,15 +233,9 @@ Result<void> EtcdMapClient::store_snapshot(MapHead head, ByteSpan snapshot,
   return response.map([](const Json& /*response*/) {});
 }
 
-// etcd may execute a request long after its timeout. Without the comparison, such a reseed would
-// discard the versions that followed its retry.
-Result<void> EtcdMapClient::reseed_history(MapHead head, ByteSpan snapshot) {
-  Transaction head_read(cluster_);
-  head_read.get_value(kHeadKey);
-  const auto previous = head_read.commit();
-  if (!previous) return tl::unexpected(previous.error());
+Result<void> EtcdMapClient::reseed_history(MapHead replaced_head, MapHead head, ByteSpan snapshot) {
   Transaction transaction(cluster_);
-  transaction.require_head_revision(get_range_revision(*previous));
+  transaction.require_head(replaced_head);
   transaction.replace_snapshot(head.version, snapshot, uint64_t{UINT32_MAX} + 1);
   transaction.put_value(kHeadKey, format_head(head));
   const auto response = transaction.commit();

@@ -43,8 +43,10 @@ class EtcdMapClient {
   Result<MapHistory> read_history(MapVersion known_version);
   // Also compacts etcd's own history up to the previous snapshot, which bounds its size.
   Result<void> store_snapshot(MapHead head, ByteSpan snapshot, MapVersion first_kept_version);
-  // Atomically sets the head and the snapshot, and discards all deltas. For `symblock etcd reseed`.
-  Result<void> reseed_history(MapHead head, ByteSpan snapshot);
+  // Atomically, if the head is `replaced_head`, sets the head and the snapshot and discards all
+  // deltas. Otherwise fails with ESTALE, because the caller's read may be stale, and etcd may
+  // execute a request long after its timeout. For `symblock etcd reseed`.
+  Result<void> reseed_history(MapHead replaced_head, MapHead head, ByteSpan snapshot);
 
  private:
   Result<void> download_history(const std::string& revision, MapVersion base_version,

@@ -131,7 +131,9 @@ Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignor
   }
   report.version = map->version;
   report.has_changed = true;
-  return client.reseed_history(map->get_head(), snapshot).map([&] { return report; });
+  return client.reseed_history(history->head, map->get_head(), snapshot).map([&] {
+    return report;
+  });
 }
 
 }  // namespace symblock

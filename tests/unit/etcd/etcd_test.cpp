@@ -126,7 +126,7 @@ TEST_F(EtcdTest, StoresValuesOfTheMaximumSize) {
 
 TEST_F(EtcdTest, ReseedReplacesALongerHistory) {
   append_versions(1, 5);
-  ASSERT_TRUE(client.reseed_history(make_head(3), copy_bytes("reseeded")));
+  ASSERT_TRUE(client.reseed_history(make_head(5), make_head(3), copy_bytes("reseeded")));
   const MapHistory history = client.read_history(1).value();
   EXPECT_EQ(history.head, make_head(3));
   EXPECT_EQ(history.snapshot, copy_bytes("reseeded"));
@@ -134,8 +134,17 @@ TEST_F(EtcdTest, ReseedReplacesALongerHistory) {
   EXPECT_EQ(append_version(4), AppendOutcome::kCommitted);
 }
 
+TEST_F(EtcdTest, ReseedKeepsVersionsThatFollowedItsRead) {
+  const MapHead examined_head = client.read_history(3).value().head;
+  ASSERT_TRUE(client.reseed_history(examined_head, make_head(3), copy_bytes("first")));
+  append_versions(4, 4);
+  EXPECT_EQ(client.reseed_history(examined_head, make_head(3), copy_bytes("second")).error().code,
+            ESTALE);
+  EXPECT_THAT(client.read_history(3).value().deltas, ElementsAre(make_delta(4)));
+}
+
 TEST_F(EtcdTest, ReseedFillsAnEmptyDatabase) {
-  ASSERT_TRUE(client.reseed_history(make_head(3), copy_bytes("reseeded")));
+  ASSERT_TRUE(client.reseed_history({}, make_head(3), copy_bytes("reseeded")));
   EXPECT_EQ(client.read_history(0).value().snapshot, copy_bytes("reseeded"));
 }
 

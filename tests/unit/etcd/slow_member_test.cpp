@@ -84,12 +84,12 @@ TEST_F(SlowMemberTest, DelayedReseedKeepsLaterVersions) {
   EtcdCluster cluster(etcd.get_config());
   slow_cluster.request_timeout = cluster.request_timeout = std::chrono::seconds(40);
   auto delayed_reseed = std::async(std::launch::async, [&] {
-    return EtcdMapClient(slow_cluster).reseed_history({1, 1}, snapshot);
+    return EtcdMapClient(slow_cluster).reseed_history({}, {1, 1}, snapshot);
   });
   ASSERT_TRUE(wait_until([this] { return proxy.has_held_piece.load(); }));
 
   EtcdMapClient client(cluster);
-  ASSERT_TRUE(client.reseed_history({1, 1}, snapshot));
+  ASSERT_TRUE(client.reseed_history({}, {1, 1}, snapshot));
   ASSERT_EQ(client.append_delta({1, 1}, {2, 2}, copy_bytes("delta")), AppendOutcome::kCommitted);
   proxy.min_held_size = SSIZE_MAX;
   EXPECT_FALSE(delayed_reseed.get());

@@ -5,12 +5,19 @@
 #include <cerrno>
 #include <climits>
 #include <deque>
+#include <utility>
 
 #include "base/files.hpp"
 #include "io/uring_loop.hpp"
 
 namespace symblock {
 namespace {
+
+int translate_result(int result, int expected_result) {
+  if (result == -EDQUOT || result == -EFBIG) return ENOSPC;
+  if (result < 0) return -result;
+  return result == expected_result ? 0 : EIO;
+}
 
 class UringFile final : public File {
  public:
@@ -24,41 +31,46 @@ class UringFile final : public File {
 
   [[nodiscard]] uint64_t get_size() const override { return size_; }
   void read(uint64_t offset, MutableByteSpan buffer, Callback callback) override {
-    io_uring_prep_read(add_operation(buffer.size(), std::move(callback)), file_.get(),
+    io_uring_prep_read(add_entry(create_operation(buffer.size(), std::move(callback))), file_.get(),
                        buffer.data(), buffer.size(), offset);
   }
   void write(uint64_t offset, ByteSpan buffer, Callback callback) override {
-    io_uring_prep_write(add_operation(buffer.size(), std::move(callback)), file_.get(),
-                        buffer.data(), buffer.size(), offset);
+    submit_write(create_operation(buffer.size(), std::move(callback)), offset, buffer);
   }
   void sync(Callback callback) override {
-    io_uring_prep_fsync(add_operation(0, std::move(callback)), file_.get(), IORING_FSYNC_DATASYNC);
+    io_uring_prep_fsync(add_entry(create_operation(0, std::move(callback))), file_.get(),
+                        IORING_FSYNC_DATASYNC);
   }
   void deallocate(uint64_t offset, uint64_t size, Callback callback) override {
-    io_uring_sqe* entry = add_operation(0, std::move(callback));
-    io_uring_prep_fallocate(entry, file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                            static_cast<off_t>(offset), static_cast<off_t>(size));
+    io_uring_prep_fallocate(add_entry(create_operation(0, std::move(callback))), file_.get(),
+                            FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                            static_cast<off_t>(size));
   }
 
  private:
   struct Operation final : CompletionTarget {
     void handle_completion(unsigned /*tag*/, int result, uint32_t /*flags*/) override {
+      // Only a write of the remainder tells whether a short write ran out of space.
+      if (result > 0 && std::cmp_less(result, write_buffer.size())) {
+        return file->submit_write(*this, write_offset + result, write_buffer.subspan(result));
+      }
       // The callback may destroy the file, and this operation with it.
       const Callback finished_callback = std::exchange(callback, nullptr);
       is_in_flight = false;
       file->free_operations_.push_back(this);
       file->loop_.record_input();
-      const int short_transfer_error = result == expected_result ? 0 : EIO;
-      finished_callback(result < 0 ? -result : short_transfer_error);
+      finished_callback(translate_result(result, expected_result));
     }
 
     UringFile* file = nullptr;
     Callback callback;
     int expected_result = 0;
     bool is_in_flight = false;
+    uint64_t write_offset = 0;
+    ByteSpan write_buffer;  // Empty unless this is a write.
   };
 
-  io_uring_sqe* add_operation(size_t transfer_size, Callback callback) {
+  Operation& create_operation(size_t transfer_size, Callback callback) {
     SYMBLOCK_CHECK(transfer_size <= INT_MAX);
     if (free_operations_.empty()) free_operations_.push_back(&operations_.emplace_back());
     Operation& operation = *free_operations_.back();
@@ -67,7 +79,19 @@ class UringFile final : public File {
     operation.callback = std::move(callback);
     operation.expected_result = static_cast<int>(transfer_size);
     operation.is_in_flight = true;
+    operation.write_buffer = {};
+    return operation;
+  }
+
+  io_uring_sqe* add_entry(Operation& operation) {
     return loop_.get_ring().add_operation(&operation);
+  }
+
+  void submit_write(Operation& operation, uint64_t offset, ByteSpan buffer) {
+    operation.expected_result = static_cast<int>(buffer.size());
+    operation.write_offset = offset;
+    operation.write_buffer = buffer;
+    io_uring_prep_write(add_entry(operation), file_.get(), buffer.data(), buffer.size(), offset);
   }
 
   UringLoop& loop_;
@@ -90,15 +114,15 @@ Result<std::unique_ptr<File>> UringLoop::open_file(const std::filesystem::path& 
   }
   const off_t existing_size = lseek(file.get(), 0, SEEK_END);
   if (existing_size < 0) return make_file_error("get the size of", path);
-  if (size > static_cast<uint64_t>(existing_size) &&
-      ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
+  if (existing_size != 0) {
+    size = existing_size;
+  } else if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
     return make_file_error(fmt::format("set a size of {} bytes for", size), path);
   }
   // Unconditional, because an earlier process may have died before it synced.
   if (fsync(file.get()) != 0) return make_file_error("sync", path);
   return sync_directory(std::filesystem::absolute(path).parent_path()).map([&] {
-    return std::unique_ptr<File>(std::make_unique<UringFile>(
-        *this, std::move(file), std::max(size, static_cast<uint64_t>(existing_size))));
+    return std::unique_ptr<File>(std::make_unique<UringFile>(*this, std::move(file), size));
   });
 }
 

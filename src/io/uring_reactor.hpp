@@ -61,8 +61,8 @@ class UringReactor : public Reactor {
   virtual Result<std::unique_ptr<Registration>> listen_round_robin(
       const Endpoint& endpoint, std::vector<AcceptTarget> targets) = 0;
 
-  // Opens `path` for direct I/O. A missing file is created with mode 0600, and one that is shorter
-  // than `size` is extended, sparsely and durably. A longer file keeps its size. The file is
+  // Opens `path` for direct I/O. A missing file is created with mode 0600, and an empty one is
+  // extended to `size`, sparsely and durably. Any other file keeps its size. The file is
   // locked until its last operation has ended, even if the process dies; fails with EWOULDBLOCK if
   // it is locked already.
   virtual Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path,

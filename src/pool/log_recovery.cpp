@@ -68,8 +68,8 @@ Result<Superblock> choose_superblock(ByteSpan bytes, const Superblock& initial) 
                       initial.shard_index);
   }
   if (newest->file_size != initial.file_size) {
-    return make_error(EINVAL, "the pool file was formatted with {} bytes, but has {}",
-                      newest->file_size, initial.file_size);
+    return make_corruption_error(fmt::format("its file was formatted with {} bytes, but has {}",
+                                             newest->file_size, initial.file_size));
   }
   if (!is_valid_segment_size(newest->slots_per_segment, newest->file_size)) {
     return make_corruption_error(fmt::format("slots_per_segment is {}", newest->slots_per_segment));

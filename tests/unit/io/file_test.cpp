@@ -1,7 +1,9 @@
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <optional>
 
 #include "base/file_descriptor.hpp"
@@ -56,6 +58,7 @@ TEST_P(FileTest, IsSparseAndKeepsItsDataAndSize) {
   EXPECT_LT(get_allocated_size(), kExtentSize);
 
   file.reset();
+  EXPECT_EQ(reactor->open_file(path, 2 * kFileSize).value()->get_size(), kFileSize);
   file = reactor->open_file(path, kBlockSize).value();
   EXPECT_EQ(file->get_size(), kFileSize);
   EXPECT_EQ(read_block(kFileSize - kBlockSize).bytes, written_block.bytes);
@@ -83,6 +86,20 @@ TEST_P(FileTest, ReportsShortReadsAndASecondOpen) {
   EXPECT_EQ(wait_for_result(), EIO);
   EXPECT_EQ(reactor->open_file(path, kFileSize).error().code, EWOULDBLOCK);
   EXPECT_EQ(reactor->open_file(path / "child", kFileSize).error().code, ENOTDIR);
+}
+
+TEST_P(FileTest, ReportsAWriteThatALimitCutsShortAsOutOfSpace) {
+  const std::array<Block, 2> blocks{written_block, written_block};
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit limit{kFileSize / 2, original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  file->write(limit.rlim_cur - kBlockSize, std::as_bytes(std::span(blocks)), record_result());
+  EXPECT_EQ(wait_for_result(), ENOSPC);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  std::signal(SIGXFSZ, original_handler);
+  EXPECT_EQ(read_block(limit.rlim_cur - kBlockSize).bytes, written_block.bytes);
 }
 
 TEST_P(FileTest, ReportsTheKernelsErrorFromASync) {

@@ -21,11 +21,21 @@ struct CacheHeader {
 
 }  // namespace
 
+Result<void> check_cache_format(ByteSpan first_block) {
+  const auto header = load_value<CacheHeader>(first_block.data());
+  if (header.magic == 0) return {};
+  if (header.magic != kCacheMagic) return make_error(EINVAL, "the file is not a symblock cache");
+  if (header.format_version == kCacheFormatVersion) return {};
+  return make_error(EINVAL, "the cache has format version {}, but this release reads only {}",
+                    header.format_version, kCacheFormatVersion);
+}
+
 Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdentity& identity) {
   if (identity.shard_count == 0 || memory.size() / identity.shard_count < 16 * size_t{kBlockSize}) {
     return make_error(EINVAL, "a cache of {} bytes is too small for {} shards", memory.size(),
                       identity.shard_count);
   }
+  if (auto checked = check_cache_format(memory); !checked) return tl::unexpected(checked.error());
   if (load_value<uint64_t>(memory.data()) == 0) {
     store_value(memory.data(), CacheHeader{0, kCacheFormatVersion, identity.shard_count,
                                            identity.cluster_id, identity.cache_id, memory.size()});
@@ -33,11 +43,6 @@ Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdent
     store_value(memory.data(), kCacheMagic);
   }
   const auto header = load_value<CacheHeader>(memory.data());
-  if (header.magic != kCacheMagic) return make_error(EINVAL, "the file is not a symblock cache");
-  if (header.format_version != kCacheFormatVersion) {
-    return make_error(EINVAL, "the cache has format version {}, but this release reads only {}",
-                      header.format_version, kCacheFormatVersion);
-  }
   if (header.cluster_id != identity.cluster_id) {
     return make_error(EINVAL, "the cache belongs to cluster {:016x}, not to {:016x}",
                       header.cluster_id, identity.cluster_id);

@@ -18,6 +18,9 @@ struct CacheIdentity {
   uint32_t shard_count = 0;
 };
 
+// Fails unless the cache is unformatted or has this release's format version.
+Result<void> check_cache_format(ByteSpan first_block);
+
 // Formats `memory` with `identity` if it is unformatted, in which case it must be all zeros, and
 // returns the stored identity. Fails for another format version, cluster, size or shard count.
 Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdentity& identity);

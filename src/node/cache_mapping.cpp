@@ -7,8 +7,10 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <thread>
@@ -16,6 +18,7 @@
 
 #include "base/files.hpp"
 #include "base/units.hpp"
+#include "cache/cache_file.hpp"
 #include "node/process.hpp"
 
 namespace symblock {
@@ -52,6 +55,16 @@ Result<void> check_file_system(const FileDescriptor& file, const std::filesystem
   return make_error(ENOSPC,
                     "not enough shared memory for {}: cache_size is {}, and {} is available",
                     path.string(), format_size(new_size), format_size(available_size));
+}
+
+// Reads the file instead of mapping it, which would change its stamp.
+Result<void> check_format(const FileDescriptor& file, const std::filesystem::path& path) {
+  std::array<std::byte, kBlockSize> block{};
+  if (pread(file.get(), block.data(), block.size(), 0) < 0) return make_file_error("read", path);
+  const Result<void> checked = check_cache_format(block);
+  if (checked) return {};
+  return make_error(checked.error().code, "cannot use cache_path {}: {}", path.string(),
+                    checked.error().message);
 }
 
 // Allocates and maps every page. Returns the number of huge pages that the kernel provided on
@@ -97,6 +110,9 @@ Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::
   if (!S_ISREG(status.st_mode) || status.st_uid != geteuid()) {
     return make_error(EACCES, "cache_path {} is not a regular file that user {} owns",
                       path.string(), geteuid());
+  }
+  if (auto checked = check_format(mapping->lock_, path); !checked) {
+    return tl::unexpected(checked.error());
   }
   const bool is_new = status.st_size == 0;
   if (!is_new && static_cast<uint64_t>(status.st_size) != size) {

@@ -47,10 +47,10 @@ TEST_F(CacheMappingTest, OnlyAnotherWriterChangesTheStamp) {
     return mapping->get_stamps().found == stamp;
   };
   std::this_thread::sleep_for(kClockTick);
-  std::ranges::fill(mapping->get_memory(), std::byte{7});
+  std::ranges::fill(mapping->get_memory().subspan(kBlockSize), std::byte{7});
   EXPECT_TRUE(reopen());
   std::this_thread::sleep_for(kClockTick);
-  std::ofstream(path, std::ios::in) << "old";
+  std::ofstream(path, std::ios::in).seekp(kBlockSize) << "old";
   EXPECT_FALSE(reopen());
 }
 
@@ -64,6 +64,11 @@ TEST_F(CacheMappingTest, RefusesAnotherSizeAndKeepsTheFile) {
   ASSERT_TRUE(CacheMapping::open(path, kSize));
   EXPECT_THAT(CacheMapping::open(path, 2 * kSize).error().message, HasSubstr("cache_size is 8MiB"));
   EXPECT_EQ(std::filesystem::file_size(path), kSize);
+}
+
+TEST_F(CacheMappingTest, DoesNotAdviseDeletingAFileThatIsNoCache) {
+  std::ofstream(path) << "text";
+  EXPECT_THAT(CacheMapping::open(path, kSize).error().message, HasSubstr("not a symblock cache"));
 }
 
 TEST_F(CacheMappingTest, TooLittleSharedMemoryLeavesNoFile) {

@@ -42,8 +42,9 @@ build/guest-kernel: | build packages-test
 	tools/download-guest-kernel $@
 
 # Writes this release's fixture of the stored formats.
-format-fixture: configure-tests
+format-fixture: build configure-tests
 	cmake --build build/test -j $(JOBS) --target format-fixture
+	PYTHONPATH=tools $(PYTHON) tests/system/cluster_fixture.py
 
 # Runs the fuzz targets side by side, each on one core.
 fuzz: packages-build packages-test packages-fuzz

@@ -4,12 +4,12 @@
 
 The simulator replaces etcd, the kernel and the disks with models, so it cannot find a wrong
 assumption about them. The code was therefore read against these sources, most recently at
-commit `c98b449`.
+commit `2c6af93`.
 
 | Subject | Source |
 |---|---|
 | NBD | `doc/proto.md` of NetworkBlockDevice/nbd at `d420410` |
-| etcd | The v3.4 documentation: system limits, API guarantees, maintenance, runtime reconfiguration. The source at `v3.4.23`: `etcdserver/{v3_server,apply,quota}.go`, `embed/serve.go`. |
+| etcd | The v3.4 documentation: system limits, API guarantees, maintenance, runtime reconfiguration. The source at `v3.4.23`: `etcdserver/{v3_server,apply,quota}.go`, `embed/serve.go`. The 3.4 changelog, for faults fixed since. |
 | io_uring | liburing 2.3's `io_uring_setup(2)`, `io_uring_enter(2)`, `io_uring_prep_{recv,accept,cancel}(3)`, `io_uring_register_buf_ring(3)`, `io_uring_queue_exit(3)`, and its issue tracker. The pages `io_uring_{provided_buffers,multishot,cancelation}(7)` at `d4aad7d0`. |
 | Sockets | Debian 12's `tcp(7)` |
 | Files | Debian 12's `fsync(2)`, `open(2)`, `write(2)`, `fallocate(2)`, `rename(2)` |
@@ -20,10 +20,15 @@ commit `c98b449`.
 |---|---|---|---|
 | etcd gives no bound on a request's latency. | It dropped the connection after 300 ms, handshake included. With 400 ms added to the handshake, or to each request, nothing committed in 40 s. | See below. | `SlowMemberTest.CommitsIf*` |
 | The same. | A member without data gave the others 1 s per request, for ever. | After 5 s the timeout doubles, up to 8 s. | `SlowClusterTest.*` |
-| A request that timed out may still execute. | A reseed was unconditional, so a delayed one could discard newer versions. | It compares the head's revision. | `SlowMemberTest.DelayedReseed*` |
+| A request that timed out may still execute. | A reseed was unconditional, so a delayed one could discard newer versions. | It compares the head. | `SlowMemberTest.DelayedReseed*` |
+| The same, and 3.4.23 can answer a linearizable read with stale data after a pause (changelog). | A reseed decided on one read and compared the result of a second, so it could discard the versions between them. | It compares the head that it examined. | `EtcdTest.ReseedKeepsVersions*` |
 | The same. | A snapshot that committed after its timeout was stored again every second, and never followed by a compaction. | An attempt detects its predecessor, and compacts whatever its outcome. | `EtcdTest.RepeatedSnapshot*`, `EtcdTest.SnapshotCompactsEven*` |
 | At 2 GiB, etcd raises an alarm and refuses puts until an operator clears it. | Reads would have succeeded, so `status` would have shown nothing while no takeover could commit. | The quota is off. | None: it would need 2 GiB. |
 | After `NBD_CMD_DISC` the server must finish outstanding requests. | A multishot receive delivered libnbd's half-close in the same batch, which closed the connection. A write before it failed with `ENOTCONN`. | A paused connection reports the end of the stream after it resumes. | `ConnectionTest.HalfCloseInTheBatch*`, `test_writes_before_a_disconnect_request_*` |
+| No NBD chunk may exceed the advertised maximum payload. | It advertised 1 MiB, and answered a read of 32 MiB with one chunk. | One chunk per MiB, and `EOVERFLOW` for a longer read with `DF`. | `TransmissionTest.NoChunkExceeds*` |
+| `NBD_OPT_GO` must repeat the answer to an `NBD_OPT_INFO` directly before it. | A resize between them changed the size. | It repeats the size and the flags. | `test_go_repeats_the_size_*` |
+| An unknown NBD option gets `NBD_REP_ERR_UNSUP`. | One above 64 KiB got `NBD_REP_ERR_TOO_BIG`. | Its length does not matter. | `NegotiationTest.RefusedOptions*` |
+| A write that runs out of space may be short, or fail with `EDQUOT` or `EFBIG`. | These counted as a failed disk, not as a full one. | The remainder is written, and both errors count as `ENOSPC`. | `FileTest.ReportsAWriteThatALimit*` |
 | `fsync` does not cover a directory's entry in its parent. | Only the last component of a new `data_dir` was synced. | Every new component is. | `DirectorySyncTest.*` |
 | An administrator can forbid `reno` for unprivileged processes. | Every process aborted at its first TCP socket. | The socket keeps the default algorithm. | `test_a_restricted_congestion_control_*` |
 | A cancelled operation that has started may end with `EINTR`. | That would have closed the connection. | It counts as a cancellation. | None: it could not be provoked. |
@@ -68,9 +73,23 @@ one of three members, 12 runs each, on loopback on a busy 32-vCPU VM:
   an emulated guest with Debian's kernel 6.1.0-61 and ext4, single-shot receives and offloaded sends
   included.
 - **Files.** A replaced file is synced, renamed, and its directory synced. The pool calls `fdatasync`
-  after its direct writes have completed, never retries a failed one, treats a short transfer as an
+  after its direct writes have completed, never retries a failed one, treats a short read as an
   error, and starts each group in a new 4 KiB block. It does not rely on the success or the durability
   of a hole punch.
+
+## Real file systems
+
+Each case ran on loop devices under Linux 7.3, with real processes. In the completed runs, every
+acknowledged write was read back.
+
+| Case | ext4 | XFS |
+|---|---|---|
+| The file system of all nodes is shut down without a journal flush under write-through load, and the caches are deleted. 5 times each. | 500 writes, none lost | 813 writes, none lost |
+| Both pool nodes' file systems fill, and space is freed later. | New writes get `ENOSPC`. An accepted write-through write waits. | The same |
+| The loop device of one pool node runs out of backing space. | The node is evicted, and one write waits 10 s with a `failure_timeout` of 2 s. It rejoins after a remount. | XFS reports `ENOSPC`, so the node counts as full and stays. The accepted write was still waiting when the run gave up after 120 s. |
+
+A shutdown drops unsynced metadata, but not the completed direct writes that a disk's volatile cache
+would lose. Only the simulator covers those.
 
 ## Stored formats
 
@@ -83,9 +102,15 @@ was refused with a message that names the version.
 | `etcd reseed` took a delta of an unknown version for a fork, and replaced it. | It refuses (`test_reseeding_refuses_a_delta_*`). |
 | The map stores a replica digest, and client files hold derived keys. A change of either function would have passed every test, and then reported a loss or locked out every host. | Both are documented, and the fixture pins them. |
 | The fixture had no TOML file, and no test spelled out all of etcd's keys. | Both are covered. |
+| A shard file was extended to the configured size before its version was read. A later format with a smaller file would have been refused, but also damaged. | Only an empty file is extended. |
+| A cache was mapped before its version was read, which changed the time stamp that vouches for its copies. With another size, the message advised deleting it and named no version. | The version is read first. |
+| Nothing pinned what joins the files: their names and sizes, the storage ID as an XOR, the split of a write version, or etcd's certificate authority. | A second fixture holds a whole cluster (`test_stored_formats.py`). |
+| The document omitted the base slice index, the order of a bitmap's bits, the cache file's size and the authority's key. | It has them. |
 
-A refused start updates the cache file's change time. At the next start, its copies therefore wait
-for another holder that is down, as those of a modified file do.
+A reader written from the tables of `docs/stored-formats.md` decoded a cluster that was killed after
+2,500 random writes and trims: six pool logs with checkpoints, three caches, the saved maps, 125
+deltas and a snapshot in etcd, and the keys. It rebuilt all 12,288 blocks of the volume correctly,
+once from the homes and the first replicas, and once from the mirrors and the second ones.
 
 ## Remaining differences
 
@@ -93,11 +118,14 @@ for another holder that is down, as those of a modified file do.
   volumes. For the others, two copies in RAM count as saved, which is the product's design.
 - NBD requires that `NO_HOLE` reserves space, and that a write to an allocated block cannot fail with
   `ENOSPC`. A log needs new space for every write.
+- NBD recommends that a server which shuts down first answers its outstanding requests. This one
+  closes the connections, and a client that reconnects repeats them.
 - A client that closes a Unix socket completely after `NBD_CMD_DISC` loses requests that had not
   started. They were never acknowledged, and running them could break the
   [order after a reconnection](nbd-write-order.md).
 - A snapshot is stored only while its version is the newest. A map that never stops changing for the
-  duration of one upload would let etcd grow. This was not observed.
+  duration of one upload would let etcd grow. With 24 clients that created and deleted volumes for 32 s,
+  at about 55 versions a second, etcd held at most 426 deltas in eight samples.
 - liburing's tracker reports three kernel faults, none of which was reproduced here. After an overflow
   of the completion queue, a multishot accept could return an invalid descriptor (1062; the stable
   kernels have had a fix for that overflow since February 2024). A multishot receive on a Unix socket

@@ -56,6 +56,13 @@ TEST(FormatFixtures, IncludeThisRelease) {
   EXPECT_THAT(list_releases(), testing::Contains(SYMBLOCK_VERSION)) << "run make format-fixture";
 }
 
+// Stored versions, sessions and auxiliary blocks are interpreted with these functions.
+TEST(FormatFixtures, SharedEncodingsAreUnchanged) {
+  EXPECT_EQ(get_first_write_version(3), uint64_t{3} << 34);
+  EXPECT_EQ(get_opening_version(0x9'0000'0001), 9U);
+  EXPECT_EQ(make_auxiliary_block(8, kFirstPayloadIndex), 0x8000'0000'0002'0100U);
+}
+
 TEST_P(FormatFixture, PoolIsReadWhole) {
   const ByteVector layout = load_file("layout");
   EXPECT_TRUE(check_pool_layout(kSampleClusterId, make_sample_pool_config(directory)));

@@ -1,0 +1,83 @@
+"""Real processes start from the files of each release, and refuse those of a later format."""
+
+import contextlib
+import hashlib
+import struct
+from pathlib import Path
+
+import pytest
+
+from cluster_fixture import (ARCHIVE_DIRECTORY, VOLUME_POLICIES, extract_cluster,
+                             get_expected_contents)
+from harness import find_binary
+from volume_data import BLOCK_SIZE, MIB, assert_contents, overwrite_volume, run_tool
+
+UNKNOWN_VERSION = 99
+
+
+@pytest.fixture(params=sorted(path.name for path in ARCHIVE_DIRECTORY.iterdir()))
+def stored_cluster(request, scratch_directory):
+    with extract_cluster(ARCHIVE_DIRECTORY / request.param, scratch_directory) as cluster:
+        yield cluster
+
+
+def assert_volumes_are_intact(cluster):
+    for name in VOLUME_POLICIES:
+        assert_contents(cluster, name, get_expected_contents(name))
+
+
+def describe_file(path):
+    """The change time of a cache tells the next start whether its copies can be trusted."""
+    return hashlib.sha256(path.read_bytes()).digest(), path.stat().st_ctime_ns
+
+
+@contextlib.contextmanager
+def store_unknown_version(path, offsets, size_change):
+    original = path.read_bytes()
+    contents = bytearray(original[:len(original) + size_change])
+    for offset in offsets:
+        struct.pack_into("<I", contents, offset, UNKNOWN_VERSION)
+    path.write_bytes(contents)
+    yield
+    path.write_bytes(original)
+
+
+def test_this_release_has_a_fixture():
+    version = run_tool(find_binary(), "--version").split()[-1]
+    assert (ARCHIVE_DIRECTORY / f"{version}.tar.gz").exists(), "run make format-fixture"
+
+
+def test_a_killed_cluster_of_each_release_starts_with_all_its_data(stored_cluster):
+    authority_path = stored_cluster.directory / "etcd-1" / "tls" / "ca.crt"
+    authority = authority_path.read_text()
+    with stored_cluster.run_nodes():
+        assert_volumes_are_intact(stored_cluster)
+        host_path = stored_cluster.directory / "host.toml"
+        volumes = stored_cluster.run_query("volume", "list", "--config", host_path)
+        assert [volume["name"] for volume in volumes] == ["back"]
+        assert_contents(stored_cluster, "through", overwrite_volume(stored_cluster, "through"))
+    # During an upgrade, the processes of both releases must trust each other's certificates.
+    assert authority_path.read_text() == authority
+
+
+def test_an_unknown_version_is_refused_and_its_file_is_unmodified(stored_cluster):
+    cache_path = Path(stored_cluster.config["controller"][0]["cache_path"])
+    # A later format may also have another size.
+    for role, file_name, offsets, size_change in [
+            ("controller", cache_path, [8], 0),
+            ("controller", cache_path, [8], -2 * MIB),
+            ("controller", "controller-1/map", [8], 0),
+            ("pool", "pool-1/map", [8], 0),
+            ("pool", "pool-1/layout", [8], 0),
+            ("pool", "pool-1.id", [8], 0),
+            ("pool", "pool-1/shard-1.pool", [4, BLOCK_SIZE + 4], 0),
+            ("pool", "pool-1/shard-1.pool", [4, BLOCK_SIZE + 4], -MIB)]:
+        path = stored_cluster.directory / file_name
+        with store_unknown_version(path, offsets, size_change):
+            description = describe_file(path)
+            result = stored_cluster.run_command(
+                *stored_cluster.get_run_arguments(role, f"{role}-1"), expected_status=1)
+            assert f"format version {UNKNOWN_VERSION}" in result.stderr
+            assert describe_file(path) == description, (file_name, size_change)
+    with stored_cluster.run_nodes():
+        assert_volumes_are_intact(stored_cluster)

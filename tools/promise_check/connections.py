@@ -1,6 +1,7 @@
 """A host's connection to all volumes, through the C library or through libnbd."""
 
 import ctypes
+import functools
 import itertools
 import select
 import socket
@@ -11,10 +12,12 @@ from typing import Any, Protocol
 import nbd
 
 from harness import find_binary
-from promise_check.history import Request
+from promise_check.history import SECTOR_SIZE, ZEROS, Request
 
 MAX_QUEUE_DEPTH = 512
 ERROR_SIZE = 512
+# One of this many reads over NBD is sent as a block status request.
+BLOCK_STATUS_INTERVAL = 4
 
 # (request, 0 or an errno value, the data of a read)
 Reply = tuple[Request, int, bytearray]
@@ -65,6 +68,11 @@ class LibraryConnection:
         if getattr(self.library, f"symblock_{name}")(*arguments, error) < 0:
             raise ConnectionError(f"symblock_{name}: {ctypes.string_at(ctypes.byref(error, 4))!r}")
 
+    def get_volume_size(self, volume_name: str) -> int:
+        size = ctypes.c_uint64()
+        self.call_function("get_volume_size", self.volumes[volume_name], ctypes.byref(size))
+        return size.value
+
     def submit_request(self, request: Request, data: bytearray) -> None:
         buffers = [ctypes.byref(ctypes.c_char.from_buffer(data))] if data else []
         self.call_function(f"submit_{request.kind}", next(self.next_queues),
@@ -103,6 +111,16 @@ def connect_with_keepalive(server_uri: str) -> int:
     return connection.detach()
 
 
+def record_zeros(request: Request, context_name: str, offset: int, entries: list[int],
+                 error: ctypes.c_int) -> int:
+    """entries has a length and flags for each extent. The last one may exceed the request."""
+    ends = itertools.accumulate(entries[::2], initial=offset)
+    request.runs = tuple((first // SECTOR_SIZE, min(end // SECTOR_SIZE, request.end_sector), ZEROS)
+                         for (first, end), flags in zip(itertools.pairwise(ends), entries[1::2])
+                         if flags & nbd.STATE_ZERO)
+    return 0
+
+
 class NbdConnection:
     def __init__(self, server_uri: str, volume_names: list[str]) -> None:
         self.handles = {name: nbd.NBD() for name in volume_names}
@@ -112,6 +130,7 @@ class NbdConnection:
                 # Allows requests above the advertised maximum, which docs/nbd.md says are served.
                 handle.set_strict_mode(0)
                 handle.set_export_name(name)
+                handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
                 handle.connect_socket(connect_with_keepalive(server_uri))
         except (nbd.Error, OSError) as error:
             raise ConnectionError(str(error)) from error
@@ -126,10 +145,16 @@ class NbdConnection:
             replies.append((request, error.value, buffer.to_bytearray() if is_read else data))
             return 1
 
+        request.is_block_status = (request.kind == "read"
+                                   and request.request_id % BLOCK_STATUS_INTERVAL == 0)
         submit = {"read": handle.aio_pread, "write": handle.aio_pwrite, "trim": handle.aio_trim}
         try:
-            submit[request.kind](request.get_length() if buffer is None else buffer,
-                                 request.get_offset(), completion=complete_request)
+            if request.is_block_status:
+                handle.aio_block_status(request.get_length(), request.get_offset(),
+                                        functools.partial(record_zeros, request), complete_request)
+            else:
+                submit[request.kind](request.get_length() if buffer is None else buffer,
+                                     request.get_offset(), completion=complete_request)
         except nbd.Error as error:
             raise ConnectionError(str(error)) from error
 

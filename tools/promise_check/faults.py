@@ -11,7 +11,7 @@ from pathlib import Path
 from fault_campaign import faults
 from fault_campaign.faults import ALL_CONTROLLERS, ALL_POOL_NODES, FaultKind, define_partition
 from fault_campaign.target import Target
-from harness import wait_until
+from promise_check.administration import ADMINISTRATION_KINDS
 from promise_check.history import SECTOR_SIZE
 
 # Lets a paused process's disk writes finish.
@@ -84,20 +84,6 @@ def roll_back_and_start_first(target: Target, names: list[str]) -> Iterator[None
         target.start_node(name)
 
 
-def repeat_command(target: Target, *arguments: str) -> None:
-    """A command may time out during a fault."""
-    wait_until(lambda: target.run_command(*arguments, expected_status=None).returncode == 0,
-               f"the success of {arguments}")
-
-
-@contextlib.contextmanager
-def stop_and_destroy_caches(target: Target, names: list[str]) -> Iterator[None]:
-    repeat_command(target, "cluster", "stop")
-    target.destroy_nodes(*names)
-    with faults.crash_nodes(target, target.get_node_names("pool") + names):
-        yield
-
-
 @contextlib.contextmanager
 def destroy_machine(target: Target, names: list[str]) -> Iterator[None]:
     with faults.crash_and_erase(target, names):
@@ -120,7 +106,7 @@ def damage_blocks(target: Target, names: list[str]) -> Iterator[None]:
     yield
 
 
-FAULT_KINDS = faults.FAULT_KINDS | {
+FAULT_KINDS = faults.FAULT_KINDS | ADMINISTRATION_KINDS | {
     "agent_crash": FaultKind(("agent",), faults.crash_nodes),
     "agent_pause": FaultKind(("agent",), faults.pause_node),
     "controller_short_pauses": FaultKind(("controller", "controller"), pause_repeatedly),
@@ -142,8 +128,6 @@ FAULT_KINDS = faults.FAULT_KINDS | {
         prepare=copy_running_storage),
     "last_copy_destroyed": FaultKind((ALL_CONTROLLERS,), destroy_last_copy, destroys_data=True),
     "machine_loss": FaultKind(("controller", "pool"), destroy_machine, destroys_data=True),
-    "cluster_stop": FaultKind((ALL_CONTROLLERS,), stop_and_destroy_caches, destroys_data=True,
-                              is_exclusive=True),
     "pool_damage": FaultKind(("pool",), damage_blocks, destroys_data=True),
     "pool_restart": FaultKind(("pool",), restart_at_once),
     "pool_shutdown": FaultKind(("pool",), shut_down_node),

@@ -32,6 +32,8 @@ class Request:
     connect_time: float = 0
     session_start_time: float = 0
     runs: tuple[Run, ...] = ()
+    # A read that was sent as NBD_CMD_BLOCK_STATUS. Its runs are the reported zeros only.
+    is_block_status: bool = False
 
     def get_offset(self) -> int:
         return self.first_sector * SECTOR_SIZE

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_campaign.target import Target
-from promise_check.faults import repeat_command
+from promise_check.administration import repeat_command
 from promise_check.history import Restriction
 from promise_check.recorder import HostProcess
 

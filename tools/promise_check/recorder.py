@@ -96,7 +96,8 @@ class Recorder:
 
     def record_reply(self, request: Request, data: bytearray) -> None:
         if request.result == 0 and request.kind == "read":
-            request.runs = decode_sectors(request.first_sector, data)
+            if not request.is_block_status:
+                request.runs = decode_sectors(request.first_sector, data)
         elif request.result == 0:
             # docs/nbd.md: a server holds a new connection's writes until the old ones are final.
             for write in self.abandoned_writes:

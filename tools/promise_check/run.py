@@ -17,13 +17,15 @@ from fault_campaign.slice_mover import SliceMover
 from fault_campaign.target import Target
 from harness import wait_until
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS
+from promise_check.administration import FILLER_NAME, repeat_command, stop_and_destroy_caches
 from promise_check.checker import Violation, check_history
 from promise_check.connections import LibraryConnection, NbdConnection
-from promise_check.faults import FAULT_KINDS, stop_and_destroy_caches
-from promise_check.history import SECTOR_SIZE, Kind, Loss, Request, Restriction
+from promise_check.faults import FAULT_KINDS
+from promise_check.history import SECTORS_PER_BLOCK, Kind, Loss, Request, Restriction
 from promise_check.loss_checker import check_accepted_loss
 from promise_check.operators import drain_node, repeat_in_background, restrict_host
 from promise_check.recorder import HostProcess, Recorder
+from promise_check.volume_lifecycle import VolumeLifecycle
 from promise_check.workload import WORKLOADS, generate_scan
 
 LIBRARY_HOST_NAMES = ("host-1", "host-2", "host-3")
@@ -63,26 +65,29 @@ class Run:
         self.remaining_kinds: list[str] = []
         self.fault_counts: collections.Counter[str] = collections.Counter()
         self.losses: list[Loss] = []
+        self.lifecycle = VolumeLifecycle(target, random.Random(f"{options.seed} lifecycle"))
+        # The start and the end of each period in which the pool may be full.
+        self.full_pool_times: list[tuple[float, float]] = []
 
     def record_history(self) -> None:
         with contextlib.ExitStack() as stack:
             self.start_hosts(stack)
             with contextlib.ExitStack() as operators:
                 self.start_operators(operators)
-                for _ in range(self.options.round_count):
-                    self.run_round()
+                with repeat_in_background(self.lifecycle.use_next_volume, self.lifecycle.generator):
+                    for _ in range(self.options.round_count):
+                        self.run_round()
                 self.destroy_random_copies("controller")
                 self.destroy_last_cache()
                 self.destroy_random_copies("pool")
             self.check_recovery()
             for host in self.hosts:
                 self.history += host.collect_history()
-        self.history += self.scanner.history
+        self.history += self.scanner.history + self.lifecycle.history
 
     def start_hosts(self, stack: contextlib.ExitStack) -> None:
         for volume in self.volumes:
-            self.target.create_volume(volume.name, volume.boundaries[-1] * SECTOR_SIZE,
-                                      volume.policy)
+            self.target.create_volume(volume.name, volume.get_size(), volume.policy)
         recorders = []
         for name in LIBRARY_HOST_NAMES:
             path = self.target.directory / f"{name}.toml"
@@ -137,8 +142,9 @@ class Run:
         plan = self.plan_round()
         # Other rounds interrupt the recovery from the previous one.
         if self.generator.random() < RECOVERY_PROBABILITY or any(
-                FAULT_KINDS[name].destroys_data for name in plan):
+                FAULT_KINDS[name].destroys_data or FAULT_KINDS[name].prepare for name in plan):
             self.check_recovery()
+        start_time = time.monotonic()
         for name, victims in plan.items():
             if prepare := FAULT_KINDS[name].prepare:
                 prepare(self.target, victims)
@@ -152,6 +158,14 @@ class Run:
             log_event(f"repair of {name}")
             faults[name].close()
             self.hold_state()
+        if "cluster_stop_canceled" in plan:
+            repeat_command(self.target, "cluster", "resume")
+        if "pool_full" in plan:
+            self.scan_volumes("read")
+            self.lifecycle.change_volume(FILLER_NAME, None, "delete", FILLER_NAME,
+                                         "--accept-data-loss")
+            self.check_recovery()
+            self.full_pool_times.append((start_time, time.monotonic()))
         if "pool_damage" in plan:
             self.check_recovery()
             self.target.run_command("pool", "scrub")
@@ -224,7 +238,7 @@ class Run:
         self.scan_volumes("read")
         if "cluster_stop" in self.options.kinds:
             # Shows whether the pool has the old data that the caches have returned.
-            with stop_and_destroy_caches(self.target, self.target.get_node_names("controller")):
+            with stop_and_destroy_caches(self.target, []):
                 pass
             self.scan_volumes("read")
         self.scan_volumes("trim")
@@ -244,6 +258,11 @@ class Run:
     def is_error_allowed(self, request: Request) -> bool:
         if request.result == errno.EIO:
             return any(loss.allows_error(request) for loss in self.losses)
+        if request.result == errno.ENOSPC:
+            is_aligned = not (request.first_sector | request.end_sector) % SECTORS_PER_BLOCK
+            needs_space = request.kind == "write" or (request.kind == "trim" and not is_aligned)
+            return needs_space and any(first < request.end_time and request.start_time < last
+                                       for first, last in self.full_pool_times)
         if request.result == errno.ENOTCONN:
             return request.host_name.startswith("nbd-")
         return request.result in (errno.EACCES, errno.ESHUTDOWN) and any(
@@ -262,4 +281,5 @@ class Run:
                     request.kind != "read" and request.start_time < loss.accept_time
                     and loss.preserves_write(request)
                     for loss in self.losses for request in self.history),
+                "short_lived_volumes": self.lifecycle.volume_count,
                 "restrictions": len(self.restrictions), "slice_changes": self.mover.counts}

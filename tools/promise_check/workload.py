@@ -31,6 +31,9 @@ class Volume:
     # Its share of the requests in even and in odd phases.
     weights: tuple[float, float]
 
+    def get_size(self) -> int:
+        return self.boundaries[-1] * SECTOR_SIZE
+
 
 def draw_boundaries(generator: random.Random, first_sector: int, end_sector: int,
                     count: int) -> list[int]:

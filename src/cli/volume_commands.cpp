@@ -73,13 +73,15 @@ void add_rename_command(CLI::App& noun, ClientOptions& client) {
   command.add_option("NEW_NAME", request.new_name, "Its new name")->required();
 }
 
-void require_empty_volumes(ClusterConnection& connection, const std::vector<std::string>& names) {
+// Binds the request to the IDs that its names have now, and refuses volumes that hold data.
+void prepare_deletion(ClusterConnection& connection, AdminRequest& request) {
   const MapPointer map = connection.fetch_map();
   std::vector<const Volume*> volumes;
-  volumes.reserve(names.size());
-  for (const std::string& name : names) {
+  for (const std::string& name : request.names) {
     volumes.push_back(&require_volume(*map, name));
+    request.ids.push_back(volumes.back()->id);
   }
+  if (request.accept_data_loss) return;
   if (const Result<void> result = check_volumes_empty(connection, volumes); !result) {
     throw CommandError("{}; to delete it anyway, add --accept-data-loss", result.error().message);
   }
@@ -90,9 +92,7 @@ void add_delete_command(CLI::App& noun, ClientOptions& client) {
   request->operation = AdminOperation::kDeleteVolumes;
   const auto delete_volumes = [request, &client](ClusterConnection& connection) {
     // The cluster refuses a host's request by itself.
-    if (!request->accept_data_loss && connection.get_host_name().empty()) {
-      require_empty_volumes(connection, request->names);
-    }
+    if (connection.get_host_name().empty()) prepare_deletion(connection, *request);
     connection.apply_change(*request);
     print_map_version(connection, client);
   };

@@ -33,11 +33,12 @@ enum class AdminOperation : uint8_t {
   kRenewSessions = 5,
   // names, size, policy. All or none. The IDs are consecutive, from AdminReply::first_id.
   kCreateVolumes = 6,
-  kResizeVolume = 7,   // name, size.
-  kRenameVolume = 8,   // name, new_name.
-  kDeleteVolumes = 9,  // names. All or none.
-  kAcceptLoss = 10,    // names of volumes. All or none.
-  kStopCluster = 11,   // Returns once every slice is clean.
+  kResizeVolume = 7,  // name, size.
+  kRenameVolume = 8,  // name, new_name.
+  // names, and optionally ids: the ID that each name must still have. All or none.
+  kDeleteVolumes = 9,
+  kAcceptLoss = 10,   // names of volumes. All or none.
+  kStopCluster = 11,  // Returns once every slice is clean.
   kResumeCluster = 12,
   kDrainNode = 13,   // name. Returns at once; the copies move in the background.
   kResumeNode = 14,  // name.

@@ -14,6 +14,30 @@ namespace {
 
 constexpr size_t kMaxReceiptMessageSize = 400;
 
+// A request whose sender has timed out may arrive after that administrator's later commands. It
+// must neither undo a newer restriction of a host, nor delete a newer volume of the same name.
+Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& envelope) {
+  const AdminRequest& request = envelope.request;
+  if (request.operation == AdminOperation::kDeleteVolumes) {
+    for (size_t index = 0; index < std::min(request.ids.size(), request.names.size()); ++index) {
+      const Volume* volume = map.find_volume(request.names[index]);
+      if (volume == nullptr || volume->id == request.ids[index]) continue;
+      return make_error(ECANCELED, "volume {:?} now has ID {} instead of {}, and was not deleted",
+                        volume->name, volume->id, request.ids[index]);
+    }
+  }
+  const bool is_widening_access = request.operation == AdminOperation::kUnfenceHost ||
+                                  request.operation == AdminOperation::kGrantVolumes;
+  const Host* host = is_widening_access ? map.find_host(request.host_name) : nullptr;
+  if (host != nullptr && envelope.base_version < host->restriction_version) {
+    return make_error(ESTALE,
+                      "host {:?} was created or restricted in map version {}, after the request "
+                      "was made in version {}; repeat the command if it still applies",
+                      host->name, host->restriction_version, envelope.base_version);
+  }
+  return {};
+}
+
 Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
                                uint64_t& first_id) {
   const AdminRequest& request = envelope.request;
@@ -111,7 +135,10 @@ bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope) {
   if (map.find_receipt(envelope.token) != nullptr || is_receipt_expired(map, envelope))
     return false;
   Receipt receipt{.id = envelope.token, .version = map.version};
-  if (const auto result = execute_operation(editor, envelope, receipt.first_id); !result) {
+  const Result<void> result = check_request_current(map, envelope).and_then([&] {
+    return execute_operation(editor, envelope, receipt.first_id);
+  });
+  if (!result) {
     receipt.error = {result.error().code, result.error().message.substr(0, kMaxReceiptMessageSize)};
   }
   editor.put_receipt(receipt);

@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "map/move_transitions.hpp"
 #include "map/pool_placement.hpp"
+#include "map/slice_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -50,10 +51,7 @@ const CacheCopy* choose_recovering_home(const SliceLayout& layout, const Slice& 
     }
   }
   if (best == nullptr || !is_holder_down) return best;
-  const bool may_be_rolled_back =
-      best->since_epoch < map.find_node(best->shard.node)->cache_modified_version &&
-      is_rule_enabled("control.modified_cache_waits");
-  return may_be_rolled_back || conditions.has_recent_admission ? nullptr : best;
+  return may_be_rolled_back(map, *best) || conditions.has_recent_admission ? nullptr : best;
 }
 
 void assign_homes(SliceLayout& layout, const PlanningConditions& conditions) {

@@ -162,6 +162,8 @@ struct Host {
   MapVersion key_version = 0;  // The map version that issued its key.
   bool is_fenced = false;      // It has no sessions, and can open none.
   std::vector<Grant> grants;   // Ordered by volume.
+  // The map version that created it, or last fenced it, revoked a grant or made one read-only.
+  MapVersion restriction_version = 0;
 
   [[nodiscard]] const Grant* find_grant(VolumeId volume_id) const;
 };

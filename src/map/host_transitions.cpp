@@ -78,7 +78,8 @@ Result<void> create_host(MapEditor& editor, const std::string& name) {
   }
   return check_name(name, "host").map([&] {
     const HostId id = editor.edit_settings().next_host_id++;
-    editor.put_host({.id = id, .name = name, .key_version = map.version});
+    editor.put_host(
+        {.id = id, .name = name, .key_version = map.version, .restriction_version = map.version});
   });
 }
 
@@ -100,6 +101,7 @@ Result<void> delete_host(MapEditor& editor, std::string_view name) {
 Result<void> fence_host(MapEditor& editor, std::string_view name) {
   return edit_host(editor, name, [&](Host& host) {
     host.is_fenced = true;
+    host.restriction_version = editor.get_map().version;
     close_host_sessions(editor, host.id);
     return Result<void>();
   });
@@ -124,6 +126,7 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
         if (auto result = check_sole_writer(map, host.id, ids); !result) return result;
       }
       const bool is_writable = mode != GrantMode::kReadOnly;
+      if (!is_writable) host.restriction_version = map.version;
       for (Grant& grant : host.grants) {
         if (ids.erase(grant.volume_id) != 0 && grant.is_writable != is_writable) {
           grant = {grant.volume_id, is_writable, map.version};
@@ -140,6 +143,7 @@ Result<void> revoke_volumes(MapEditor& editor, std::string_view host_name,
                             std::span<const std::string> volume_names) {
   return edit_host(editor, host_name, [&](Host& host) {
     return get_volume_ids(editor.get_map(), volume_names).map([&](const std::set<VolumeId>& ids) {
+      host.restriction_version = editor.get_map().version;
       std::erase_if(host.grants, [&](const Grant& grant) { return ids.contains(grant.volume_id); });
     });
   });

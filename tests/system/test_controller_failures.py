@@ -3,6 +3,7 @@
 import concurrent.futures
 import os
 import random
+import shutil
 import threading
 
 from harness import wait_until
@@ -188,3 +189,19 @@ def test_only_the_listed_ranges_fail_after_two_caches_are_lost(start_cluster):
             assert_read_fails(cluster, "disk", offset)
         else:
             assert disk.read(MIB, offset) == data[offset:offset + MIB]
+
+
+def test_the_only_current_cache_is_not_removed_without_consent(start_cluster, scratch_directory):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    cache_path = cluster.get_node("controller-1").cache_path
+    shutil.copyfile(cache_path, scratch_directory / "old-cache")
+    data = overwrite_volume(cluster, "disk")
+    cluster.kill_nodes("controller-1", "controller-2")
+    shutil.copyfile(scratch_directory / "old-cache", cache_path)
+    cluster.start_node("controller-1")
+    cluster.wait_for_state("controller-2", "down")
+    result = cluster.run_command("controller", "remove", "controller-2", expected_status=None)
+    cluster.start_node("controller-2")
+    assert_contents(cluster, "disk", data)
+    assert result.returncode == 1 and "--accept-data-loss" in result.stderr

@@ -86,6 +86,30 @@ TEST(Durability, WriteThroughVolumeStaysOnlineAfterASitePowerFailure) {
   });
 }
 
+TEST(Durability, RewrittenBlockIsDestagedInEveryPeriod) {
+  constexpr Duration kMaxDirtyAge = 400ms;
+  ClusterOptions options = make_scenario_options();
+  options.controller.max_dirty_age = kMaxDirtyAge;
+  const auto script = [&](Scenario& scenario) {
+    const auto get_destaged_bytes = [&]() -> uint64_t {
+      return scenario.get_home()
+          .get_metrics()[scenario.get_slice().home->shard.index]
+          .destaged_bytes;
+    };
+    scenario.write(0);
+    for (int period = 0; period < 4; ++period) {
+      const uint64_t initial_bytes = get_destaged_bytes();
+      for (Duration elapsed{}; elapsed < kMaxDirtyAge + 2 * kShortDelay; elapsed += kShortDelay) {
+        scenario.submit(0, kWrite);
+        scenario.run_for(kShortDelay);
+      }
+      Scenario::require(get_destaged_bytes() > initial_bytes, "the block was destaged");
+    }
+    scenario.finish();
+  };
+  run_scenario({}, script, options);
+}
+
 TEST(Durability, LateReplyToAMissIsNotCached) {
   run_scenario("invalidate_fetch", [](Scenario& scenario) {
     scenario.write(0);

@@ -80,6 +80,37 @@ TEST_F(CatalogTest, EvictionClosesTheControllersSessions) {
   EXPECT_EQ(run_request(request), EAGAIN);
 }
 
+TEST_F(CatalogTest, LateDeletionKeepsANewerVolumeOfTheSameName) {
+  create({"a", "b"});
+  const AdminRequest request{.operation = kDeleteVolumes, .names = {"a"}, .ids = {1}};
+  const AdminEnvelope delayed = make_envelope(request);
+  EXPECT_EQ(run_request(request), 0);
+  EXPECT_EQ(run_request({.operation = kRenameVolume, .name = "b", .new_name = "a"}), 0);
+  EXPECT_EQ(execute(delayed).error.code, ECANCELED);
+  EXPECT_NE(get_map().find_volume("a"), nullptr);
+}
+
+TEST_F(CatalogTest, LateRequestDoesNotUndoANewerRestriction) {
+  create({"a"});
+  const auto make_request = [](AdminOperation operation, GrantMode mode = GrantMode::kShared) {
+    return AdminRequest{
+        .operation = operation, .names = {"a"}, .host_name = "host", .grant_mode = mode};
+  };
+  run_request(make_request(kCreateHost));
+  for (const auto& [release, restriction] :
+       {std::pair(make_request(kUnfenceHost), make_request(kFenceHost)),
+        std::pair(make_request(kGrantVolumes), make_request(kRevokeVolumes)),
+        std::pair(make_request(kGrantVolumes),
+                  make_request(kGrantVolumes, GrantMode::kReadOnly))}) {
+    const AdminEnvelope delayed = make_envelope(release);
+    EXPECT_EQ(run_request(restriction), 0);
+    EXPECT_EQ(execute(delayed).error.code, ESTALE);
+    const Host& host = *get_map().find_host("host");
+    EXPECT_TRUE(host.is_fenced || host.grants.empty() || !host.grants.front().is_writable);
+    EXPECT_EQ(run_request(release), 0);
+  }
+}
+
 TEST_F(CatalogTest, LateDuplicateOfARequestHasNoEffect) {
   const AdminRequest request{.operation = kCreateVolumes, .names = {"a"}, .size = kBlockSize};
   const AdminEnvelope accepted = make_envelope(request);

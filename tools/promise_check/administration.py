@@ -21,6 +21,7 @@ FILLER_NAME = "filler"
 FILLER_WRITE_SIZE = 4 << 20
 # Longer than a failure's detection, so that a removal finds the node down.
 REMOVAL_SECONDS = 2
+RESUMED_SECONDS = 0.5
 STOP_SECONDS = 3
 
 
@@ -44,6 +45,17 @@ def crash_and_remove(target: Target, names: list[str], spared_count: int = 0) ->
     with crash_nodes(target, names[spared_count:]):
         try_removal(target, names[spared_count:])
         yield
+
+
+@contextlib.contextmanager
+def pause_and_remove(target: Target, names: list[str]) -> Iterator[None]:
+    """The removed process resumes with the requests that it had received."""
+    with target.pause_node(names[0]):
+        try_removal(target, names)
+        yield
+    time.sleep(RESUMED_SECONDS)
+    with crash_nodes(target, names):
+        pass
 
 
 @contextlib.contextmanager
@@ -135,11 +147,14 @@ ADMINISTRATION_KINDS = {
     "controller_removal": FaultKind(("controller",), crash_and_remove, destroys_data=True),
     "controller_drain_and_removal": FaultKind(("controller",), drain_and_remove,
                                               destroys_data=True),
+    "controller_pause_and_removal": FaultKind(("controller",), pause_and_remove,
+                                              destroys_data=True),
     "all_but_one_controller_removal": FaultKind(
         (ALL_CONTROLLERS,), functools.partial(crash_and_remove, spared_count=1),
         destroys_data=True),
     "pool_removal": FaultKind(("pool",), crash_and_remove, destroys_data=True),
     "pool_drain_and_removal": FaultKind(("pool",), drain_and_remove, destroys_data=True),
+    "pool_pause_and_removal": FaultKind(("pool",), pause_and_remove, destroys_data=True),
     "all_pool_nodes_removal": FaultKind((ALL_POOL_NODES,), crash_and_remove, destroys_data=True),
     "cluster_stop": FaultKind((), stop_and_destroy_caches, destroys_data=True, is_exclusive=True),
     "cluster_stop_with_crashes": FaultKind(("controller", "pool", ETCD_LEADER),

@@ -47,7 +47,8 @@ def restrict_host(target: Target, host: HostProcess, volume_names: list[str],
     if closes_sessions:
         restrict, release = ["fence", host.name], ["unfence", host.name]
     else:
-        restrict = ["grant", host.name, *volume_names, "--read-only"]
+        restrict = generator.choice([["grant", host.name, *volume_names, "--read-only"],
+                                     ["revoke", host.name, *volume_names]])
         release = ["grant", host.name, *volume_names, "--shared"]
     restriction = Restriction(host.name, closes_sessions, time.monotonic())
     with host.pause_process() if generator.random() < 0.5 else contextlib.nullcontext():

@@ -14,6 +14,9 @@ namespace {
 constexpr float kMinIdleFraction = 0.02F;
 constexpr Load kIdleRequestLoad{1, 1, 1};
 constexpr double kBottleneckShare = 2;
+// A controller's operations count further once they exceed its share by this fraction.
+constexpr double kOverloadFraction = 0.15;
+constexpr double kOverloadWeight = 32;
 
 struct LoadChange {
   size_t index = 0;
@@ -41,6 +44,13 @@ LoadChanges list_changes(const MovableSlice& slice, ShardPair target) {
 double compute_square_increase(const LoadVector& value, const LoadVector& change) {
   return change[kOperations] * (2 * value[kOperations] + change[kOperations]) +
          change[kWork] * (2 * value[kWork] + change[kWork]);
+}
+
+// With a few hot blocks, relieving a controller may leave the shards less even. The penalty gives
+// the controller priority. It is 0 with one shard, where the two do not conflict.
+double compute_overload_penalty(double excess_operations, double shard_count) {
+  const double overload = std::max(excess_operations / shard_count - kOverloadFraction, 0.0);
+  return kOverloadWeight * (shard_count - 1) * overload * overload;
 }
 
 bool is_awaiting_split(const Slice& slice, const SliceEstimate* estimate, const LoadModel& model) {
@@ -204,6 +214,9 @@ double LoadTable::compute_gain(const MovableSlice& slice, ShardPair target) cons
   for (const auto& [index, load] : controller_changes) {
     const ControllerLoad& controller = controllers_[index];
     increase += compute_square_increase(controller.excess, load) / controller.shard_count;
+    const double excess = controller.excess[kOperations];
+    increase += compute_overload_penalty(excess + load[kOperations], controller.shard_count) -
+                compute_overload_penalty(excess, controller.shard_count);
   }
   return -increase;
 }

@@ -71,8 +71,9 @@ class LoadTable {
   [[nodiscard]] LoadVector get_imbalance() const;
   [[nodiscard]] Placement get_placement(ShardPair shards) const;
 
-  // The imbalance is the sum of the squared excesses of all shards and all controllers. Returns how
-  // much it would fall if `slice` moved to `target`.
+  // The imbalance is the sum of the squared excesses of all shards and all controllers, plus a
+  // penalty for overloaded controllers. Returns how much it would fall if `slice` moved to
+  // `target`.
   [[nodiscard]] double compute_gain(const MovableSlice& slice, ShardPair target) const;
   // Returns the gain that the move would have if each shard's estimate were off, in the move's
   // favor, by `margin` plus `noise_factor` standard deviations.

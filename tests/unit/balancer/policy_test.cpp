@@ -277,6 +277,28 @@ TEST(PolicyTest, RestartedControllerGetsItsShareWhileSlicesAreBrieflyHot) {
   expect_balance(simulation, 1.25);
 }
 
+// A shard is the home of one or two of these blocks, so even shards do not give even controllers.
+TEST(PolicyTest, FewHotBlocksAreSpreadOverControllersWithSeveralShards) {
+  for (const auto& [controller_count, shard_count, block_count] :
+       {std::tuple(8, 2, 22), {6, 2, 16}}) {
+    SCOPED_TRACE(
+        fmt::format("{} x {} shards, {} blocks", controller_count, shard_count, block_count));
+    TrafficSimulation simulation(controller_count, shard_count, 256);
+    simulation.rate = 500.0 * controller_count * shard_count;
+    simulation.set_traffic({{.volume_id = kHot,
+                             .fraction = 0.9,
+                             .region_block_count = static_cast<uint32_t>(block_count),
+                             .write_fraction = 0.05}});
+    simulation.run_rounds(20);
+    EXPECT_LE(simulation.compute_balance().operations_ratio, 1.20);
+    simulation.evict("c1");
+    simulation.run_rounds(10);
+    simulation.restart("c1", true);
+    simulation.run_rounds(20);
+    EXPECT_LE(simulation.compute_balance().operations_ratio, 1.20);
+  }
+}
+
 TEST(PolicyTest, IntermittentHotSpotIsSplit) {
   TrafficSimulation simulation(4, 1, 128);
   simulation.set_traffic({{.volume_id = kHot, .fraction = 0.6}});

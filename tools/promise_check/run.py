@@ -161,7 +161,10 @@ class Run:
         if "cluster_stop_canceled" in plan:
             repeat_command(self.target, "cluster", "resume")
         if "pool_full" in plan:
-            self.scan_volumes("read")
+            # docs/failures.md: a slice that has lost both controllers waits until it is destaged.
+            victims = set(itertools.chain(*plan.values()))
+            if len(victims.intersection(self.target.get_node_names("controller"))) < 2:
+                self.scan_volumes("read")
             self.lifecycle.change_volume(FILLER_NAME, None, "delete", FILLER_NAME,
                                          "--accept-data-loss")
             self.check_recovery()

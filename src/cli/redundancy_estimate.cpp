@@ -5,7 +5,8 @@
 #include "base/units.hpp"
 #include "cli/output.hpp"
 #include "map/drain_transitions.hpp"
-#include "map/pool_placement.hpp"
+#include "map/pool_replicas.hpp"
+#include "map/shutdown_transitions.hpp"
 
 namespace symblock {
 namespace {

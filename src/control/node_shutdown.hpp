@@ -6,7 +6,7 @@
 
 #include "control/control_context.hpp"
 #include "control/map_maintainer.hpp"
-#include "map/drain_transitions.hpp"
+#include "map/shutdown_transitions.hpp"
 
 namespace symblock {
 

@@ -4,9 +4,8 @@
 #include <cerrno>
 #include <set>
 
-#include "base/test_hooks.hpp"
 #include "map/node_transitions.hpp"
-#include "map/pool_placement.hpp"
+#include "map/pool_replicas.hpp"
 
 namespace symblock {
 namespace {
@@ -18,80 +17,12 @@ bool is_drained_as_slow(const Node* node) {
 }
 
 template <typename Predicate>
-size_t count_slices(const ClusterMap& map, Predicate predicate) {
-  return std::ranges::count_if(map.get_slices(), predicate);
-}
-
-template <typename Predicate>
 size_t count_domains(const ClusterMap& map, NodeRole role, Predicate predicate) {
   std::set<std::string_view> domains;
   for (const Node* node : map.list_up_nodes(role)) {
     if (predicate(*node)) domains.insert(node->failure_domain);
   }
   return domains.size();
-}
-
-ShutdownStep wait_or_continue(size_t count, std::string_view description, ShutdownAction action) {
-  return count == 0 ? ShutdownStep{action}
-                    : ShutdownStep{ShutdownAction::kWait, description, count};
-}
-
-bool are_all_controllers_shutting_down(const ClusterMap& map) {
-  const std::vector<const Node*> controllers = map.list_up_nodes(NodeRole::kController);
-  return !controllers.empty() && std::ranges::all_of(controllers, &Node::is_shutting_down);
-}
-
-// Nothing is evicted from a stopped cluster, so that its restart rebuilds nothing.
-ShutdownStep plan_step_in_stopped_cluster(const ClusterMap& map) {
-  const auto can_be_destaged = [&](const Slice& slice) {
-    return slice.may_be_dirty && has_copy_if(slice, [&](const CacheCopy& copy) {
-             return map.is_node_up(copy.shard.node);
-           });
-  };
-  return wait_or_continue(count_slices(map, can_be_destaged), "slices to be destaged",
-                          ShutdownAction::kExit);
-}
-
-ShutdownStep plan_controller_step(const ClusterMap& map, const Node& node) {
-  if (are_all_controllers_shutting_down(map)) return {ShutdownAction::kStopCluster};
-  if (check_drain_targets(map, node)) {
-    return wait_or_continue(count_node_copies(map, node), "slice copies to move",
-                            ShutdownAction::kEvict);
-  }
-  const auto is_only_copy = [&](const Slice& slice) {
-    return slice.may_be_dirty && !slice.mirror &&
-           (slice.home ? slice.home->shard.node == node.id : has_copy_on_node(slice, node.id));
-  };
-  return wait_or_continue(count_slices(map, is_only_copy), "slices to be mirrored or destaged",
-                          ShutdownAction::kEvict);
-}
-
-ShutdownStep plan_pool_step(const ClusterMap& map, const Node& node) {
-  if (are_all_controllers_shutting_down(map)) {
-    return {ShutdownAction::kWait, "controllers to stop the cluster",
-            map.list_up_nodes(NodeRole::kController).size()};
-  }
-  const auto is_only_replica = [&](const auto& base) {
-    return count_pool_replicas(*base, ReplicaState::kInSync) == 1 &&
-           std::ranges::any_of(base->pool_replicas, [&](const PoolReplica& replica) {
-             return replica.shard.node == node.id && replica.state == ReplicaState::kInSync;
-           });
-  };
-  return wait_or_continue(std::ranges::count_if(map.base_slices, is_only_replica),
-                          "base slices to get a second replica", ShutdownAction::kEvict);
-}
-
-void begin_shutdown(MapEditor& editor, Node node) {
-  node.is_shutting_down = true;
-  if (node.role == NodeRole::kPool) {
-    // This node waits for second replicas, so their rebuild must not wait for another node.
-    cancel_awaited_restarts(editor);
-    node.is_restarting = true;
-  } else if (!node.is_draining || node.drain_reason == DrainReason::kSlow) {
-    node.is_draining = true;
-    node.drain_reason = DrainReason::kShutdown;
-  }
-  editor.put_node(node);
 }
 
 }  // namespace
@@ -103,12 +34,11 @@ std::string_view get_drain_reason_name(DrainReason reason) {
 
 size_t count_node_copies(const ClusterMap& map, const Node& node) {
   if (node.role == NodeRole::kController) {
-    return count_slices(map, [&](const Slice& slice) { return has_copy_on_node(slice, node.id); });
+    return std::ranges::count_if(
+        map.get_slices(), [&](const Slice& slice) { return has_copy_on_node(slice, node.id); });
   }
   return std::ranges::count_if(map.base_slices, [&](const auto& base) {
-    return std::ranges::any_of(base->pool_replicas, [&](const PoolReplica& replica) {
-      return replica.shard.node == node.id;
-    });
+    return std::ranges::any_of(base->pool_replicas, make_node_predicate(node.id));
   });
 }
 
@@ -156,80 +86,6 @@ Result<void> resume_slow_controller(MapEditor& editor, NodeId id) {
   const Node* node = editor.get_map().find_node(id);
   if (!is_drained_as_slow(node)) return make_error(ESTALE, "node {} is not drained as slow", id);
   return set_node_draining(editor, node->name, false);
-}
-
-ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node) {
-  if (!node.is_up) {
-    // The cache file backs these slices until their homes have destaged or re-mirrored them.
-    const auto is_retained = [&](const Slice& slice) {
-      return slice.home && has_copy_on_node(slice, node.id);
-    };
-    return wait_or_continue(count_slices(map, is_retained), "slices to be mirrored or destaged",
-                            ShutdownAction::kExit);
-  }
-  if (map.settings.is_stopping) return plan_step_in_stopped_cluster(map);
-  if (!node.is_shutting_down) return {ShutdownAction::kBegin};
-  return node.role == NodeRole::kPool ? plan_pool_step(map, node) : plan_controller_step(map, node);
-}
-
-Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction action) {
-  const Node* node = editor.get_map().find_node(id);
-  if (node == nullptr || plan_shutdown_step(editor.get_map(), *node).action != action) {
-    return make_error(ESTALE, "the next shutdown step of node {} has changed", id);
-  }
-  if (action == ShutdownAction::kBegin) {
-    begin_shutdown(editor, *node);
-  } else if (action == ShutdownAction::kStopCluster) {
-    record_probe("map.shutdown_stops_cluster");
-    stop_cluster(editor);
-    // This stop needs no restarts to end, only that no controller is shutting down anymore.
-    editor.edit_settings().stop_version = 0;
-  } else {
-    SYMBLOCK_CHECK(action == ShutdownAction::kEvict);
-    evict_node(editor, id);
-  }
-  return {};
-}
-
-bool is_restart_awaited(const Node& node) {
-  return node.is_restarting && !(node.is_up && node.is_shutting_down);
-}
-
-bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base, const PoolReplica& own) {
-  // With a fourth or a destroyed replica, the awaited one may itself be an unfinished replacement.
-  if (own.state != ReplicaState::kSyncing || base.pool_replicas.size() != 3 ||
-      base.destroyed_replica_count != 0) {
-    return false;
-  }
-  const std::string& own_domain = map.find_node(own.shard.node)->failure_domain;
-  return std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
-    const Node& node = *map.find_node(replica.shard.node);
-    // A replica cannot return while its replacement occupies its failure domain.
-    return is_restart_awaited(node) && replica.state != ReplicaState::kInSync &&
-           replica.since_epoch < own.since_epoch &&
-           (!node.is_up || node.failure_domain != own_domain);
-  });
-}
-
-bool cancel_awaited_restarts(MapEditor& editor) {
-  const ClusterMap& map = editor.get_map();
-  std::vector<Node> nodes;
-  std::ranges::copy_if(std::views::values(*map.nodes), std::back_inserter(nodes),
-                       is_restart_awaited);
-  if (nodes.empty()) return false;
-  // A new pool epoch makes the replacements examine their base slice again.
-  for (size_t index = 0; index < map.base_slices.size(); ++index) {
-    const BaseSlice& base = *map.base_slices[index];
-    const auto is_postponed = [&](const PoolReplica& replica) {
-      return is_rebuild_postponed(map, base, replica);
-    };
-    if (std::ranges::any_of(base.pool_replicas, is_postponed)) editor.edit_pool_placement(index);
-  }
-  for (Node& node : nodes) {
-    node.is_restarting = false;
-    editor.put_node(node);
-  }
-  return true;
 }
 
 }  // namespace symblock

@@ -1,4 +1,4 @@
-// The map's part in drains and planned shutdowns. docs/operations.md describes the behavior.
+// The map's part in drains. docs/operations.md describes the behavior.
 #pragma once
 
 #include <cstddef>
@@ -28,32 +28,5 @@ Result<void> drain_node(MapEditor& editor, std::string_view name);
 Result<void> drain_slow_controller(MapEditor& editor, NodeId id, bool is_backoff_reset);
 // Fails unless the controller is draining with DrainReason::kSlow.
 Result<void> resume_slow_controller(MapEditor& editor, NodeId id);
-
-enum class ShutdownAction : uint8_t {
-  kBegin,        // Set is_shutting_down, and drain a controller.
-  kWait,         // Exiting now would reduce redundancy or availability.
-  kStopCluster,  // Every controller is shutting down, so the dirty data must go to the pool.
-  kEvict,        // Other nodes have everything that they need to take over.
-  kExit,
-};
-
-struct ShutdownStep {
-  ShutdownAction action = ShutdownAction::kExit;
-  // For kWait: what is awaited, as a plural noun phrase, and how many of those remain.
-  std::string_view awaited_description;
-  size_t awaited_count = 0;
-};
-
-// Returns the next step of a node that is to exit.
-ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node);
-// Makes the map change of `action`. Fails with ESTALE unless that is the node's next step.
-Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction action);
-
-// Whether the node is a pool node that has shut down, and has time left to return and catch up.
-bool is_restart_awaited(const Node& node);
-// Whether `own` replaces the replica of such a node, and so takes writes but copies no old data.
-bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base, const PoolReplica& own);
-// Starts the postponed rebuilds. Returns false, without edits, if no restart is awaited.
-bool cancel_awaited_restarts(MapEditor& editor);
 
 }  // namespace symblock

@@ -5,7 +5,7 @@
 #include <set>
 #include <utility>
 
-#include "map/pool_placement.hpp"
+#include "map/pool_replicas.hpp"
 
 namespace symblock {
 namespace {

@@ -2,40 +2,14 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <map>
 #include <optional>
-#include <tuple>
 
-#include "base/hash.hpp"
 #include "base/test_hooks.hpp"
+#include "map/replica_planner.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
 namespace {
-
-constexpr size_t kReplicaCount = 2;
-constexpr size_t kMaxConcurrentMoves = 64;
-
-bool is_active(const PoolReplica& replica) { return replica.state != ReplicaState::kRetained; }
-
-bool is_complete(const PoolReplica& replica) {
-  return replica.state == ReplicaState::kInSync || replica.was_last_in_sync;
-}
-
-size_t count_active_replicas(const BaseSlice& base) {
-  return std::ranges::count_if(base.pool_replicas, is_active);
-}
-
-bool is_domain_in_use(const ClusterMap& map, const BaseSlice& base, const Node& node) {
-  return std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
-    return is_active(replica) &&
-           map.find_node(replica.shard.node)->failure_domain == node.failure_domain;
-  });
-}
-
-auto make_node_predicate(NodeId node) {
-  return [node](const PoolReplica& replica) { return replica.shard.node == node; };
-}
 
 std::vector<size_t> list_base_indexes(const ClusterMap& map, NodeId node) {
   std::vector<size_t> indexes;
@@ -47,153 +21,13 @@ std::vector<size_t> list_base_indexes(const ClusterMap& map, NodeId node) {
   return indexes;
 }
 
-void drop_unneeded_retained_replicas(BaseSlice& base) {
-  if (count_pool_replicas(base, ReplicaState::kInSync) < kReplicaCount) return;
-  std::erase_if(base.pool_replicas, std::not_fn(is_active));
-  base.destroyed_replica_count = 0;
-}
-
 // Every acknowledged write is on two listed replicas, so one destroyed disk loses nothing.
 bool is_data_lost_without(const BaseSlice& base, NodeId node) {
-  return base.destroyed_replica_count + 1 >= kReplicaCount &&
+  return base.destroyed_replica_count + 1 >= kPoolReplicaCount &&
          std::ranges::none_of(base.pool_replicas, [&](const PoolReplica& replica) {
            return replica.shard.node != node && is_complete(replica);
          });
 }
-
-// Chooses shards by the number of replicas that they hold. Valid until a node entry is edited.
-class ReplicaPlanner {
- public:
-  explicit ReplicaPlanner(MapEditor& editor) : editor_(editor), map_(editor.get_map()) {
-    for (const Node* node : map_.list_up_nodes(NodeRole::kPool)) {
-      for (uint32_t index = 0; index < node->shard_count; ++index) {
-        loads_[{node->id, index}].node = node;
-      }
-    }
-    for (const auto& base : map_.base_slices) add_load(*base, 1);
-  }
-
-  // A base slice without replicas has no data to copy, so its new replicas are in sync at once.
-  void add_missing_replicas(size_t base_index) {
-    const bool is_empty = get_base(base_index).pool_replicas.empty();
-    if (!is_empty && count_pool_replicas(get_base(base_index), ReplicaState::kInSync) == 0) return;
-    while (count_active_replicas(get_base(base_index)) < kReplicaCount) {
-      const auto shard = choose_shard(base_index);
-      if (!shard) return;
-      add_replica(base_index, *shard, is_empty ? ReplicaState::kInSync : ReplicaState::kSyncing);
-    }
-  }
-
-  // A move adds a third replica. drop_surplus_replicas completes it.
-  void start_moves() {
-    size_t move_count = 0;
-    for (const auto& base : map_.base_slices) {
-      if (count_pool_replicas(*base, ReplicaState::kSyncing) == 0) continue;
-      ++move_count;
-      if (count_pool_replicas(*base, ReplicaState::kInSync) == kReplicaCount) {
-        --get_load(choose_source(*base)).count;
-      }
-    }
-    if (move_count > kMaxConcurrentMoves / 2) return;
-    for (size_t index = 0; index < map_.base_slices.size(); ++index) {
-      if (start_move(index) && ++move_count == kMaxConcurrentMoves) return;
-    }
-  }
-
-  void drop_surplus_replicas(BaseSlice& base) {
-    if (count_pool_replicas(base, ReplicaState::kInSync) < kReplicaCount) return;
-    drop_unneeded_retained_replicas(base);
-    add_load(base, -1);
-    std::erase_if(base.pool_replicas, std::not_fn(is_complete));
-    if (base.pool_replicas.size() > kReplicaCount) {
-      const ShardId source = choose_source(base);
-      std::erase_if(base.pool_replicas, make_node_predicate(source.node));
-    }
-    add_load(base, 1);
-  }
-
- private:
-  struct ShardLoad {
-    const Node* node = nullptr;
-    int64_t count = 0;
-  };
-
-  [[nodiscard]] const BaseSlice& get_base(size_t index) const { return *map_.base_slices[index]; }
-  ShardLoad& get_load(ShardId shard) { return loads_.at(shard); }
-
-  // Other nodes of a failed domain may be down and not evicted yet.
-  void add_load(const BaseSlice& base, int64_t change) {
-    for (const PoolReplica& replica : base.pool_replicas) {
-      const auto entry = loads_.find(replica.shard);
-      if (is_active(replica) && entry != loads_.end()) entry->second.count += change;
-    }
-  }
-
-  // Ties are broken by a hash, so that the partners of a shard, and its rebuild, are spread.
-  [[nodiscard]] std::optional<ShardId> choose_shard(size_t base_index) const {
-    const BaseSlice& base = get_base(base_index);
-    std::optional<std::tuple<int64_t, size_t, ShardId>> best;
-    for (const auto& [shard, load] : loads_) {
-      const IntegerHash hash;
-      const std::tuple rank{load.count, hash(hash(hash(base_index + 1) + shard.node) + shard.index),
-                            shard};
-      if ((best && rank >= *best) || load.node->is_draining ||
-          std::ranges::any_of(base.pool_replicas, make_node_predicate(shard.node)) ||
-          is_domain_in_use(map_, base, *load.node)) {
-        continue;
-      }
-      best = rank;
-    }
-    return best ? std::optional(std::get<ShardId>(*best)) : std::nullopt;
-  }
-
-  // Returns the shard of the in-sync replica that a move should drop.
-  ShardId choose_source(const BaseSlice& base) {
-    const auto get_rank = [&](const PoolReplica& replica) {
-      if (replica.state != ReplicaState::kInSync) return std::pair{false, INT64_MIN};
-      const ShardLoad& load = get_load(replica.shard);
-      return std::pair{load.node->is_draining, load.count};
-    };
-    return std::ranges::max(base.pool_replicas, {}, get_rank).shard;
-  }
-
-  bool start_move(size_t base_index) {
-    const BaseSlice& base = get_base(base_index);
-    if (base.pool_replicas.size() != kReplicaCount ||
-        count_pool_replicas(base, ReplicaState::kInSync) != kReplicaCount) {
-      return false;
-    }
-    ShardLoad& source = get_load(choose_source(base));
-    const auto is_overloaded = [&](int64_t other_count) {
-      return source.node->is_draining || source.count > other_count + 2 + source.count / 20;
-    };
-    if (!min_count_) {
-      min_count_ = INT32_MAX;
-      for (const auto& [shard, load] : loads_) {
-        if (!load.node->is_draining) min_count_ = std::min(*min_count_, load.count);
-      }
-    }
-    if (!is_overloaded(*min_count_)) return false;
-    const auto target = choose_shard(base_index);
-    if (!target || !is_overloaded(get_load(*target).count)) return false;
-    --source.count;
-    add_replica(base_index, *target, ReplicaState::kSyncing);
-    return true;
-  }
-
-  void add_replica(size_t base_index, ShardId shard, ReplicaState state) {
-    BaseSlice& base = editor_.edit_pool_placement(base_index);
-    base.pool_replicas.push_back({.shard = shard, .state = state, .since_epoch = map_.version});
-    base.sole_replica_digest.reset();
-    drop_unneeded_retained_replicas(base);
-    ++get_load(shard).count;
-  }
-
-  MapEditor& editor_;
-  const ClusterMap& map_;
-  std::map<ShardId, ShardLoad> loads_;  // Of every pool shard that is up.
-  std::optional<int64_t> min_count_;    // Before the first move.
-};
 
 void add_missing_replicas(MapEditor& editor, const std::vector<size_t>& base_indexes) {
   if (base_indexes.empty()) return;
@@ -247,8 +81,9 @@ void check_sole_replica_digest(MapEditor& editor, size_t base_index, const PoolR
   if (!base.sole_replica_digest) return;
   const bool is_merging = &replica == find_merging_replica(base);
   if (is_merging &&
-      (digest == base.sole_replica_digest || !is_rule_enabled("pool.compare_sole_replica")))
+      (digest == base.sole_replica_digest || !is_rule_enabled("pool.compare_sole_replica"))) {
     return;
+  }
   base.sole_replica_digest.reset();
   if (is_merging && !replica.was_last_in_sync) declare_pool_loss(editor, base_index);
 }
@@ -270,28 +105,6 @@ void set_replica_state(const ClusterMap& map, BaseSlice& base, ShardId shard, Re
 }
 
 }  // namespace
-
-const PoolReplica* find_pool_replica(const BaseSlice& base, ShardId shard) {
-  const auto replica = std::ranges::find(base.pool_replicas, shard, &PoolReplica::shard);
-  return replica == base.pool_replicas.end() ? nullptr : &*replica;
-}
-
-const PoolReplica* find_merging_replica(const BaseSlice& base) {
-  if (base.pool_replicas.empty() || count_pool_replicas(base, ReplicaState::kInSync) != 0) {
-    return nullptr;
-  }
-  return &*std::ranges::min_element(base.pool_replicas, {}, [](const PoolReplica& replica) {
-    return std::pair{!replica.was_last_in_sync, replica.since_epoch};
-  });
-}
-
-size_t count_pool_replicas(const BaseSlice& base, ReplicaState state) {
-  return std::ranges::count(base.pool_replicas, state, &PoolReplica::state);
-}
-
-bool are_all_replicas_in_sync(const BaseSlice& base) {
-  return count_pool_replicas(base, ReplicaState::kInSync) == base.pool_replicas.size();
-}
 
 void evict_pool_replicas(MapEditor& editor, NodeId node) {
   const MapVersion version = editor.get_map().version;

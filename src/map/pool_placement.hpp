@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "map/map_editor.hpp"
+#include "map/pool_replicas.hpp"
 
 namespace symblock {
 
@@ -54,22 +55,5 @@ Transition make_sole_replica_transition(const ReplicaReport& report);
 // unusable. Declares its base slice lost, unless the slice has changed or a later loss covers that
 // data.
 Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t write_map_version);
-
-// Each returns null if there is no such replica.
-const PoolReplica* find_pool_replica(const BaseSlice& base, ShardId shard);
-// While no replica is in sync, this one merges the others and then becomes in sync.
-const PoolReplica* find_merging_replica(const BaseSlice& base);
-
-// A base slice is readable with one in-sync replica, and fully redundant with two.
-size_t count_pool_replicas(const BaseSlice& base, ReplicaState state);
-
-// Whether every replica can be asked for its copy of a corrupt block.
-bool are_all_replicas_in_sync(const BaseSlice& base);
-
-// Whether reads of `volume` in `base` fail, whatever its policy, until an operator accepts the
-// loss.
-constexpr bool is_pool_data_lost(const BaseSlice& base, const Volume& volume) {
-  return base.pool_loss_version > volume.accepted_loss_version;
-}
 
 }  // namespace symblock

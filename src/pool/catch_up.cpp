@@ -1,7 +1,7 @@
 #include "pool/catch_up.hpp"
 
 #include "base/test_hooks.hpp"
-#include "map/drain_transitions.hpp"
+#include "map/shutdown_transitions.hpp"
 
 namespace symblock::pool {
 namespace {

@@ -51,9 +51,6 @@ class LogWriter {
   [[nodiscard]] const LogPosition& get_durable_position() const { return durable_position_; }
   [[nodiscard]] uint64_t get_free_slot_count() const;
   [[nodiscard]] uint64_t get_open_slot_count() const { return open_group_.slot_count; }
-  [[nodiscard]] uint64_t get_pending_slot_count() const {
-    return open_group_.slot_count + sealed_group_.slot_count;
-  }
   [[nodiscard]] uint64_t get_committed_slot_count() const { return committed_slot_count_; }
   // An erasure does not commute with operations that repeat what the index holds.
   [[nodiscard]] bool has_pending_erasure() const {

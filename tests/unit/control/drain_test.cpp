@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "map/drain_transitions.hpp"
+#include "map/shutdown_transitions.hpp"
 #include "unit/control/control_cluster.hpp"
 
 namespace symblock {

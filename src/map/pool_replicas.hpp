@@ -1,0 +1,50 @@
+// The pool replicas of one base slice. docs/pool.md describes their states.
+#pragma once
+
+#include <cstddef>
+
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+inline constexpr size_t kPoolReplicaCount = 2;
+
+// Whether the replica takes writes.
+constexpr bool is_active(const PoolReplica& replica) {
+  return replica.state != ReplicaState::kRetained;
+}
+
+// Whether the replica has every acknowledged write.
+constexpr bool is_complete(const PoolReplica& replica) {
+  return replica.state == ReplicaState::kInSync || replica.was_last_in_sync;
+}
+
+inline auto make_node_predicate(NodeId node) {
+  return [node](const PoolReplica& replica) { return replica.shard.node == node; };
+}
+
+// Each returns null if there is no such replica.
+const PoolReplica* find_pool_replica(const BaseSlice& base, ShardId shard);
+// While no replica is in sync, this one merges the others and then becomes in sync.
+const PoolReplica* find_merging_replica(const BaseSlice& base);
+
+// A base slice is readable with one in-sync replica, and fully redundant with two.
+size_t count_pool_replicas(const BaseSlice& base, ReplicaState state);
+size_t count_active_replicas(const BaseSlice& base);
+
+// Whether every replica can be asked for its copy of a corrupt block.
+bool are_all_replicas_in_sync(const BaseSlice& base);
+
+// Whether reads of `volume` in `base` fail, whatever its policy, until an operator accepts the
+// loss.
+constexpr bool is_pool_data_lost(const BaseSlice& base, const Volume& volume) {
+  return base.pool_loss_version > volume.accepted_loss_version;
+}
+
+// Whether an active replica is in the failure domain of `node`.
+bool is_domain_in_use(const ClusterMap& map, const BaseSlice& base, const Node& node);
+
+// Does nothing unless the base slice is fully redundant.
+void drop_unneeded_retained_replicas(BaseSlice& base);
+
+}  // namespace symblock

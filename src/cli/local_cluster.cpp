@@ -12,7 +12,7 @@
 #include "cli/loopback_ports.hpp"
 #include "cli/output.hpp"
 #include "cli/polling.hpp"
-#include "config/endpoint_text.hpp"
+#include "io/endpoint_text.hpp"
 
 namespace symblock {
 namespace {

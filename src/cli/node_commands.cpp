@@ -6,7 +6,7 @@
 
 #include "cli/command_error.hpp"
 #include "cli/node_drain.hpp"
-#include "config/endpoint_text.hpp"
+#include "io/endpoint_text.hpp"
 #include "map/drain_transitions.hpp"
 
 namespace symblock {

@@ -2,7 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
-#include "config/endpoint_text.hpp"
+#include "io/endpoint_text.hpp"
 #include "node/run_node.hpp"
 
 namespace symblock {

@@ -7,9 +7,9 @@
 #include <climits>
 #include <cstdlib>
 
-#include "config/endpoint_text.hpp"
 #include "config/key_file.hpp"
 #include "config/toml_file.hpp"
+#include "io/endpoint_text.hpp"
 
 namespace symblock {
 namespace {

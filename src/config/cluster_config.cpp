@@ -4,9 +4,9 @@
 #include <bit>
 
 #include "base/units.hpp"
-#include "config/endpoint_text.hpp"
 #include "config/key_file.hpp"
 #include "config/toml_file.hpp"
+#include "io/endpoint_text.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {

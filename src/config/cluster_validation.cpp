@@ -11,7 +11,7 @@
 #include "base/units.hpp"
 #include "cache/cache_file.hpp"
 #include "config/cluster_config.hpp"
-#include "config/endpoint_text.hpp"
+#include "io/endpoint_text.hpp"
 #include "map/map_check.hpp"
 #include "pool/pool_options.hpp"
 

@@ -10,7 +10,7 @@
 
 #include "base/files.hpp"
 #include "base/units.hpp"
-#include "config/endpoint_text.hpp"
+#include "io/endpoint_text.hpp"
 
 namespace symblock {
 namespace {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/node_messages.hpp"
+#include "io/endpoint_text.hpp"
 
 namespace symblock {
 namespace {
@@ -165,7 +166,7 @@ void AdminClient::handle_close(Channel& channel, int error) {
   channel_id_ = 0;
   if (!is_channel_ready_) {
     last_failure_ =
-        fmt::format(" ({}:{}: {})", endpoint_.host, endpoint_.port, channel.get_close_reason());
+        fmt::format(" ({}: {})", format_endpoint_text(endpoint_), channel.get_close_reason());
   }
   if (error == EACCES || error == EKEYREVOKED) denial_ = last_failure_;
   if (requests_.empty()) return;

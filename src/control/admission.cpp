@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "io/endpoint_text.hpp"
 #include "map/node_transitions.hpp"
 
 namespace symblock {
@@ -75,8 +76,8 @@ Result<void> Admission::update_state() {
   if (entry == nullptr) {
     return make_error(ENOENT, "node {} has been removed from the cluster", context_.node.name);
   }
-  return make_error(EEXIST, "another process at {}:{} has been admitted as node {}",
-                    entry->control_endpoint.host, entry->control_endpoint.port, entry->name);
+  return make_error(EEXIST, "another process at {} has been admitted as node {}",
+                    format_endpoint_text(entry->control_endpoint), entry->name);
 }
 
 Result<void> Admission::request_first_admission(const ClusterMap& map) {
@@ -89,8 +90,8 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
     const PeerProbe::Outcome outcome = probe_.poll_nodes({&entry->id, 1});
     if (outcome == PeerProbe::Outcome::kPending) return {};
     if (outcome == PeerProbe::Outcome::kAccepted) {
-      return make_error(EEXIST, "node {} is already running at {}:{}", entry->name,
-                        entry->control_endpoint.host, entry->control_endpoint.port);
+      return make_error(EEXIST, "node {} is already running at {}", entry->name,
+                        format_endpoint_text(entry->control_endpoint));
     }
   }
   propose_admission();

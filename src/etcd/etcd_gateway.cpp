@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "config/endpoint_text.hpp"
+#include "io/endpoint_text.hpp"
 
 namespace symblock {
 namespace {

@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "base/files.hpp"
+#include "io/endpoint_text.hpp"
 
 namespace symblock {
 namespace {
@@ -99,13 +100,11 @@ Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buf
   if (!address) return tl::unexpected(address.error());
   Result<FileDescriptor> listener = create_socket(*address, buffer_size);
   if (!listener) return listener;
-  std::string name = endpoint.host;
+  const std::string name = endpoint.port == 0 ? endpoint.host : format_endpoint_text(endpoint);
   if (endpoint.port == 0) {
     remove_stale_socket(endpoint.host, *address);
     // bind gives the file the socket's mode.
     if (fchmod(listener->get(), 0600) != 0) return make_file_error("set the mode of", name);
-  } else {
-    name += fmt::format(":{}", endpoint.port);
   }
   if (bind(listener->get(), address->get(), address->size) != 0 ||
       listen(listener->get(), SOMAXCONN) != 0) {

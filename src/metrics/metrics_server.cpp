@@ -6,7 +6,7 @@
 
 #include <cerrno>
 
-#include "config/endpoint_text.hpp"
+#include "io/endpoint_text.hpp"
 
 namespace symblock {
 namespace {

@@ -11,6 +11,7 @@
 
 #include "base/file_descriptor.hpp"
 #include "base/files.hpp"
+#include "io/endpoint_text.hpp"
 
 namespace symblock {
 namespace {
@@ -44,8 +45,8 @@ Result<uid_t> get_socket_user(const Endpoint& source, const Endpoint& destinatio
     return make_file_error("query", "NETLINK_SOCK_DIAG");
   }
   if (reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
-    return make_error(ENOENT, "NETLINK_SOCK_DIAG finds no socket at {}:{}", source.host,
-                      source.port);
+    return make_error(ENOENT, "NETLINK_SOCK_DIAG finds no socket at {}",
+                      format_endpoint_text(source));
   }
   // A socket that its process has closed reports user 0.
   if (reply.body.idiag_state != TCP_ESTABLISHED) {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "config/endpoint_text.hpp"
+#include "io/endpoint_text.hpp"
 #include "node/loopback_user.hpp"
 
 namespace symblock {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "config/endpoint_text.hpp"
 #include "etcd/etcd_map_database.hpp"
+#include "io/endpoint_text.hpp"
 #include "node/process.hpp"
 
 namespace symblock {

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "io/endpoint_text.hpp"
 #include "wire/messenger_core.hpp"
 
 namespace symblock {
@@ -187,7 +188,7 @@ void MessengerCore::close_for_violation(ChannelState& channel, std::string reaso
       reactor_.get_time() >= next_warning_time_) {
     next_warning_time_ = reactor_.get_time() + kWarningInterval;
     const Endpoint endpoint = channel.connection->get_remote_endpoint();
-    spdlog::warn("closing the connection with {}:{}: {}", endpoint.host, endpoint.port, reason);
+    spdlog::warn("closing the connection with {}: {}", format_endpoint_text(endpoint), reason);
   }
   close_channel(channel, error, std::move(reason));
 }

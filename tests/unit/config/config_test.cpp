@@ -4,8 +4,8 @@
 #include "base/files.hpp"
 #include "config/client_config.hpp"
 #include "config/cluster_config.hpp"
-#include "config/endpoint_text.hpp"
 #include "config/key_file.hpp"
+#include "io/endpoint_text.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace symblock {

@@ -1,4 +1,4 @@
-#include "config/endpoint_text.hpp"
+#include "io/endpoint_text.hpp"
 
 #include <arpa/inet.h>
 

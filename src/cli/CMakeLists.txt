@@ -1,6 +1,3 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(symblock ${sources})
 target_link_libraries(symblock PRIVATE symblock_bench symblock_config symblock_control symblock_node)
-
-pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
-target_link_libraries(symblock PRIVATE PkgConfig::systemd)

@@ -20,7 +20,7 @@ void require_stopped_nodes(const ClusterConfig& config) {
 void add_rekey_command(CLI::App& noun) {
   const auto path = std::make_shared<std::filesystem::path>();
   CLI::App& command = *noun.add_subcommand("rekey", "Replace the key file of a stopped cluster");
-  command.add_option("--cluster-file", *path, "The cluster file")->type_name("FILE")->required();
+  add_cluster_file_option(command, *path)->required();
   command.add_flag("--revoke-all-keys")
       ->description("Confirm that all client files become invalid")
       ->required();

@@ -33,6 +33,10 @@ void add_json_flag(CLI::App& command, ClientOptions& client) {
   command.add_flag("--json", client.is_json, "Print JSON");
 }
 
+CLI::Option* add_cluster_file_option(CLI::App& command, std::filesystem::path& path) {
+  return command.add_option("--cluster-file", path, "The cluster file")->type_name("FILE");
+}
+
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              const std::string& description, ClientOptions& client,
                              std::function<void(ClusterConnection&)> action) {

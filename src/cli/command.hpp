@@ -40,6 +40,8 @@ CLI::App& add_noun(CLI::App& root, const std::string& name, const std::string& d
 void add_config_option(CLI::App& command, ClientOptions& client);
 void add_json_flag(CLI::App& command, ClientOptions& client);
 
+CLI::Option* add_cluster_file_option(CLI::App& command, std::filesystem::path& path);
+
 // Adds a command with --config and --json. `action` runs after parsing.
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              const std::string& description, ClientOptions& client,

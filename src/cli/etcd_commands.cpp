@@ -64,9 +64,7 @@ void add_prepare_exit_command(CLI::App& noun) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *noun.add_subcommand(
       "prepare-exit", "Run 'cluster stop' if etcd has no quorum without this member");
-  command.add_option("--cluster-file", arguments->cluster_path, "The cluster file")
-      ->type_name("FILE")
-      ->required();
+  add_cluster_file_option(command, arguments->cluster_path)->required();
   command.add_option("NAME", arguments->name, "The etcd member")->required();
   command.callback([arguments] {
     prepare_member_exit(require_success(load_cluster_config(arguments->cluster_path)),
@@ -86,8 +84,7 @@ void add_reseed_command(CLI::App& noun) {
                                            "is empty, behind or forked");
   CLI::App& source = *command.add_option_group("Cluster")->require_option(1);
   source.add_option("--dir", arguments->directory, "A local cluster's directory")->type_name("DIR");
-  source.add_option("--cluster-file", arguments->cluster_path, "The cluster file")
-      ->type_name("FILE");
+  add_cluster_file_option(source, arguments->cluster_path);
   command.add_flag("--ignore-unreachable", arguments->ignores_unreachable,
                    "Proceed without the maps of unreachable nodes, which may be newer");
   command.callback([arguments] {

@@ -12,6 +12,7 @@
 #include "cli/loopback_ports.hpp"
 #include "cli/output.hpp"
 #include "cli/polling.hpp"
+#include "cli/running_nodes.hpp"
 #include "io/endpoint_text.hpp"
 
 namespace symblock {
@@ -74,7 +75,8 @@ void check_resources(const LocalNodes& nodes) {
 
 bool LocalNode::is_listening() const {
   require_running();
-  return std::ranges::all_of(ports, is_port_listening);
+  return std::ranges::all_of(
+      ports, [](uint16_t port) { return is_endpoint_listening({kLoopbackAddress, port}); });
 }
 
 void LocalNode::require_running() const {

@@ -1,10 +1,9 @@
 #include "cli/local_settings.hpp"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <bit>
 
+#include "base/machine_resources.hpp"
 #include "base/units.hpp"
 #include "cache/cache_file.hpp"
 #include "cli/command_error.hpp"
@@ -20,13 +19,6 @@ constexpr uint32_t kDefaultPoolNodeCount = 3;
 constexpr uint32_t kDefaultEtcdMemberCount = 3;
 constexpr uint64_t kMaxDefaultCacheSize = 512 * kMebibyte;
 constexpr uint64_t kMaxDefaultPoolCapacity = uint64_t{64} << 30;
-
-// Returns 1 to `max_count` threads: one for every `cores_per_thread` cores.
-uint32_t choose_thread_count(uint32_t cores_per_thread, uint32_t max_count) {
-  cpu_set_t cores;
-  SYMBLOCK_CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
-  return std::clamp<uint32_t>(CPU_COUNT(&cores) / cores_per_thread, 1, max_count);
-}
 
 // All caches together take a quarter of the memory, which leaves room for other clusters.
 uint64_t choose_cache_size(uint32_t controller_count, uint32_t shard_count) {

@@ -1,6 +1,5 @@
 #include "cli/loopback_ports.hpp"
 
-#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <fstream>
@@ -9,6 +8,7 @@
 #include "base/files.hpp"
 #include "cli/command_error.hpp"
 #include "cli/lock_file.hpp"
+#include "io/sockets.hpp"
 
 namespace symblock {
 namespace {
@@ -29,17 +29,6 @@ PortRange get_allocatable_range() {
   const PortRange below{kMinPort, std::max(kMinPort, first_ephemeral)};
   const PortRange above{std::max(kMinPort, last_ephemeral + 1), UINT16_MAX + 1};
   return below.end - below.first >= above.end - above.first ? below : above;
-}
-
-// `operation` is bind or connect.
-bool probe_port(uint16_t port, int (*operation)(int, const sockaddr*, socklen_t)) {
-  const FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int is_enabled = 1;
-  setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  return operation(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) ==
-         0;
 }
 
 }  // namespace
@@ -70,8 +59,10 @@ uint16_t allocate_ports(uint32_t count) {
       first_port, end_port - 1);
 }
 
-bool is_port_free(uint16_t port) { return probe_port(port, bind); }
-
-bool is_port_listening(uint16_t port) { return probe_port(port, connect); }
+bool is_port_free(uint16_t port) {
+  const SocketAddress address = require_success(make_socket_address({kLoopbackAddress, port}));
+  const FileDescriptor probe = require_success(create_socket(address, 0));
+  return bind(probe.get(), address.get(), address.size) == 0;
+}
 
 }  // namespace symblock

@@ -15,6 +15,5 @@ uint16_t allocate_ports(uint32_t count);
 
 // Whether a server could listen on `port`.
 bool is_port_free(uint16_t port);
-bool is_port_listening(uint16_t port);
 
 }  // namespace symblock

@@ -1,5 +1,3 @@
-#include <systemd/sd-daemon.h>
-
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "io/endpoint_text.hpp"
@@ -21,14 +19,9 @@ struct HostAgentArguments {
   std::optional<std::string> metrics_endpoint;
 };
 
-// Does nothing unless systemd started the process.
-void notify_ready() { sd_notify(/*unset_environment=*/0, "READY=1"); }
-
 // Returns --cluster-file, which needs NAME.
 CLI::Option* add_node_options(CLI::App& command, NodeArguments& arguments) {
-  CLI::Option* file =
-      command.add_option("--cluster-file", arguments.cluster_path, "The cluster file")
-          ->type_name("FILE");
+  CLI::Option* file = add_cluster_file_option(command, arguments.cluster_path);
   CLI::Option* name =
       command.add_option("NAME", arguments.name, "The node's name in the cluster file");
   name->needs(file);
@@ -51,12 +44,6 @@ CLI::App& add_role_command(CLI::App& noun, const std::string& role, const std::s
   return command;
 }
 
-RoleFunction bind_ready_callback(decltype(&run_controller) run_role) {
-  return [run_role](const ClusterConfig& config, std::string_view name) {
-    return run_role(config, name, notify_ready);
-  };
-}
-
 void run_agent_of_client_file(const HostAgentArguments& arguments) {
   if (arguments.client_path.empty()) {
     throw UsageError("pass --config FILE and --socket PATH, or --cluster-file FILE and NAME");
@@ -69,7 +56,7 @@ void run_agent_of_client_file(const HostAgentArguments& arguments) {
     }
   }
   const ClientConfig config = require_success(load_client_config(arguments.client_path));
-  require_success(run_host_agent(config, arguments.nbd, metrics_endpoint, notify_ready));
+  require_success(run_host_agent(config, arguments.nbd, metrics_endpoint));
 }
 
 void add_agent_command(CLI::App& noun) {
@@ -94,7 +81,7 @@ void add_agent_command(CLI::App& noun) {
     if (node->cluster_path.empty()) {
       run_agent_of_client_file(*host);
     } else {
-      run_role_of_cluster_file(*node, bind_ready_callback(run_agent));
+      run_role_of_cluster_file(*node, run_agent);
     }
   });
 }
@@ -103,11 +90,11 @@ void add_agent_command(CLI::App& noun) {
 
 void add_run_commands(CLI::App& root) {
   CLI::App& noun = add_noun(root, "run", "Run one node in the foreground");
-  add_role_command(noun, "controller", "Run a controller", bind_ready_callback(run_controller));
+  add_role_command(noun, "controller", "Run a controller", run_controller);
   const auto storage_id_path = std::make_shared<std::filesystem::path>();
   add_role_command(noun, "pool", "Run a pool node",
                    [storage_id_path](const ClusterConfig& config, std::string_view name) {
-                     return run_pool(config, name, *storage_id_path, notify_ready);
+                     return run_pool(config, name, *storage_id_path);
                    })
       .add_option("--storage-id-file", *storage_id_path,
                   "A file outside the pool's disk; while it exists, other disks are refused")

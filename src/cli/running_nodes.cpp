@@ -7,9 +7,8 @@
 #include "io/sockets.hpp"
 
 namespace symblock {
-namespace {
 
-bool is_listening(const Endpoint& endpoint) {
+bool is_endpoint_listening(const Endpoint& endpoint) {
   const SocketAddress address = require_success(make_socket_address(endpoint));
   const FileDescriptor probe = require_success(create_socket(address, 0));
   constexpr timeval kConnectTimeout{.tv_sec = 1, .tv_usec = 0};
@@ -17,12 +16,10 @@ bool is_listening(const Endpoint& endpoint) {
   return connect(probe.get(), address.get(), address.size) == 0;
 }
 
-}  // namespace
-
 std::vector<std::string> list_running_nodes(const ClusterConfig& config) {
   std::map<std::string, std::future<bool>> probes;
   const auto start_probe = [&probes](const std::string& name, const Endpoint& endpoint) {
-    probes.emplace(name, std::async(std::launch::async, is_listening, endpoint));
+    probes.emplace(name, std::async(std::launch::async, is_endpoint_listening, endpoint));
   };
   for (const NodeConfig& node : config.controllers) start_probe(node.name, node.control_endpoint);
   for (const NodeConfig& node : config.pools) start_probe(node.name, node.control_endpoint);

@@ -8,8 +8,10 @@
 
 namespace symblock {
 
-// Returns the sorted names of the controllers, pool nodes and etcd members that accept a connection
-// within 1 s.
+// Whether `endpoint` accepts a connection within 1 s.
+bool is_endpoint_listening(const Endpoint& endpoint);
+
+// Returns the sorted names of the controllers, pool nodes and etcd members that listen.
 std::vector<std::string> list_running_nodes(const ClusterConfig& config);
 
 }  // namespace symblock

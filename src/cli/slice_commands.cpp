@@ -22,9 +22,7 @@ struct MoveOptions {
 
 void print_slices(const ClusterMap& map, bool is_json) {
   Json rows = Json::array();
-  for (const auto& base_slice : map.base_slices) {
-    for (const Slice& slice : base_slice->slices) rows.push_back(describe_slice(map, slice));
-  }
+  for (const Slice& slice : map.get_slices()) rows.push_back(describe_slice(map, slice));
   print_rows(rows,
              {{"FIRST KEY", "first_key"},
               {"EPOCH", "epoch"},

@@ -1,3 +1,4 @@
-add_symblock_library(node symblock_config symblock_etcd symblock_control symblock_controller
-                     symblock_metrics
-                     symblock_cache symblock_pool symblock_nbd symblock_wire symblock_map symblock_io)
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
+add_symblock_library(node symblock_cache symblock_config symblock_control symblock_controller
+                     symblock_etcd symblock_io symblock_map symblock_metrics symblock_nbd
+                     symblock_pool symblock_wire PkgConfig::systemd)

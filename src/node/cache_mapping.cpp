@@ -17,16 +17,17 @@
 #include <vector>
 
 #include "base/files.hpp"
+#include "base/machine_resources.hpp"
 #include "base/units.hpp"
 #include "cache/cache_file.hpp"
-#include "node/process.hpp"
+#include "node/storage_lock.hpp"
 
 namespace symblock {
 namespace {
 
 constexpr uint64_t kHugePageSize = uint64_t{2} << 20;
 constexpr uint64_t kMinBytesPerThread = uint64_t{128} << 20;
-constexpr uint64_t kMaxThreadCount = 16;
+constexpr uint64_t kMaxPopulationThreadCount = 16;
 
 uint64_t round_up_to_huge_page(uint64_t value) {
   return (value + kHugePageSize - 1) / kHugePageSize * kHugePageSize;
@@ -85,7 +86,7 @@ std::optional<uint64_t> populate_memory(MutableByteSpan memory) {
     }
   };
   const uint64_t thread_count =
-      std::min({1 + (memory.size() / kMinBytesPerThread), kMaxThreadCount,
+      std::min({1 + (memory.size() / kMinBytesPerThread), kMaxPopulationThreadCount,
                 std::max<uint64_t>(std::thread::hardware_concurrency(), 1)});
   std::vector<std::jthread> threads(thread_count);
   for (std::jthread& thread : threads) thread = std::jthread(populate_pages);

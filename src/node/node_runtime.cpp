@@ -5,6 +5,7 @@
 #include "etcd/etcd_map_database.hpp"
 #include "io/endpoint_text.hpp"
 #include "node/process.hpp"
+#include "node/storage_lock.hpp"
 
 namespace symblock {
 
@@ -99,7 +100,6 @@ MetricSources NodeRuntime::make_metric_sources() {
 }
 
 Result<void> NodeRuntime::serve_until_terminated(uint64_t storage_id, CacheStamps cache_stamps,
-                                                 const ReadyCallback& on_ready,
                                                  std::function<void()> start_scrub) {
   const auto metrics_server = start_metrics_server(metrics_endpoint_, make_metric_sources());
   if (!metrics_server) return tl::unexpected(metrics_server.error());
@@ -112,7 +112,7 @@ Result<void> NodeRuntime::serve_until_terminated(uint64_t storage_id, CacheStamp
     spdlog::info("symblock {} listens at {}, shards = {}, storage ID {:016x}", SYMBLOCK_VERSION,
                  format_endpoint_text(node_.control_endpoint), node_.shard_count, storage_id);
     has_served_ = true;
-    if (on_ready) on_ready();
+    notify_ready();
     result = wait_for_termination();
   }
   if (result) {

@@ -8,7 +8,6 @@
 #include "config/cluster_config.hpp"
 #include "control/control_loop.hpp"
 #include "metrics/metrics_server.hpp"
-#include "node/run_node.hpp"
 #include "node/stored_map.hpp"
 #include "node/thread_group.hpp"
 #include "wire/messenger.hpp"
@@ -29,7 +28,6 @@ class NodeRuntime {
   // recovered and listens. `storage_id` names the cache or the disk. `start_scrub` runs on the
   // control thread, and only during this call.
   Result<void> serve_until_terminated(uint64_t storage_id, CacheStamps cache_stamps,
-                                      const ReadyCallback& on_ready,
                                       std::function<void()> start_scrub = {});
 
   // Adds NBD counters to the metrics that serve_until_terminated serves.

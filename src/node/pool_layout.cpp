@@ -4,7 +4,7 @@
 
 #include "base/byte_string.hpp"
 #include "base/units.hpp"
-#include "node/process.hpp"
+#include "node/storage_lock.hpp"
 #include "node/stored_file.hpp"
 
 namespace symblock {

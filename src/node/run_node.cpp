@@ -17,6 +17,7 @@
 #include "node/node_runtime.hpp"
 #include "node/pool_layout.hpp"
 #include "node/process.hpp"
+#include "node/storage_lock.hpp"
 #include "pool/pool_shard.hpp"
 
 namespace symblock {
@@ -33,8 +34,7 @@ Result<const Entry*> get_config(const std::vector<Entry>& entries, std::string_v
                     name, role, fmt::join(names, ", "));
 }
 
-Result<void> serve_controller(const ClusterConfig& config, const ControllerConfig& controller,
-                              const ReadyCallback& on_ready) {
+Result<void> serve_controller(const ClusterConfig& config, const ControllerConfig& controller) {
   // Declared first, so that the sockets close before the cache is unmapped.
   Result<std::unique_ptr<CacheMapping>> cache;
   const auto created_runtime = NodeRuntime::create(config, controller, NodeRole::kController);
@@ -78,12 +78,11 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     if (!nbd) return tl::unexpected(nbd.error());
     runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
-  return runtime.serve_until_terminated(identity->cache_id, (*cache)->get_stamps(), on_ready);
+  return runtime.serve_until_terminated(identity->cache_id, (*cache)->get_stamps());
 }
 
 Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
-                        const std::filesystem::path& storage_id_path,
-                        const ReadyCallback& on_ready) {
+                        const std::filesystem::path& storage_id_path) {
   const auto created_runtime = NodeRuntime::create(config, pool, NodeRole::kPool);
   if (!created_runtime) return tl::unexpected(created_runtime.error());
   NodeRuntime& runtime = **created_runtime;
@@ -125,12 +124,12 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
     }
   };
   return run_on_threads(runtime.get_shard_threads(), listen).and_then([&] {
-    return runtime.serve_until_terminated(storage_id, {}, on_ready, start_scrub);
+    return runtime.serve_until_terminated(storage_id, {}, start_scrub);
   });
 }
 
 Result<void> serve_agent(
-    uint64_t cluster_id, const AgentConfig& agent, const ReadyCallback& on_ready,
+    uint64_t cluster_id, const AgentConfig& agent,
     const std::function<Result<std::unique_ptr<NbdService>>(MapStore&)>& start_nbd) {
   if (auto initialized = initialize_process(agent.name, agent.nbd.endpoint.port); !initialized) {
     return initialized;
@@ -141,7 +140,7 @@ Result<void> serve_agent(
   const auto metrics_server = start_metrics_server(
       agent.metrics_endpoint, {cluster_id, agent.name, &store, (*nbd)->list_metrics()});
   if (!metrics_server) return tl::unexpected(metrics_server.error());
-  if (on_ready) on_ready();
+  notify_ready();
   return wait_for_termination();
 }
 
@@ -166,33 +165,30 @@ Result<void> execute_etcd(const ClusterConfig& config, const EtcdConfig& member,
 
 }  // namespace
 
-Result<void> run_controller(const ClusterConfig& config, std::string_view name,
-                            const ReadyCallback& on_ready) {
+Result<void> run_controller(const ClusterConfig& config, std::string_view name) {
   return get_config(config.controllers, "controller", name).and_then([&](const auto* controller) {
-    return serve_controller(config, *controller, on_ready);
+    return serve_controller(config, *controller);
   });
 }
 
 Result<void> run_pool(const ClusterConfig& config, std::string_view name,
-                      const std::filesystem::path& storage_id_path, const ReadyCallback& on_ready) {
+                      const std::filesystem::path& storage_id_path) {
   return get_config(config.pools, "pool", name).and_then([&](const auto* pool) {
-    return serve_pool(config, *pool, storage_id_path, on_ready);
+    return serve_pool(config, *pool, storage_id_path);
   });
 }
 
-Result<void> run_agent(const ClusterConfig& config, std::string_view name,
-                       const ReadyCallback& on_ready) {
+Result<void> run_agent(const ClusterConfig& config, std::string_view name) {
   return get_config(config.agents, "agent", name).and_then([&](const auto* agent) {
-    return serve_agent(config.cluster_id, *agent, on_ready, [&](MapStore& store) {
+    return serve_agent(config.cluster_id, *agent, [&](MapStore& store) {
       return NbdService::start(config, agent->nbd, agent->name, /*incarnation=*/0, store);
     });
   });
 }
 
 Result<void> run_host_agent(const ClientConfig& config, const NbdConfig& nbd,
-                            const std::optional<Endpoint>& metrics_endpoint,
-                            const ReadyCallback& on_ready) {
-  return serve_agent(config.cluster_id, {config.host_name, nbd, metrics_endpoint}, on_ready,
+                            const std::optional<Endpoint>& metrics_endpoint) {
+  return serve_agent(config.cluster_id, {config.host_name, nbd, metrics_endpoint},
                      [&](MapStore& store) { return NbdService::start(config, nbd, store); });
 }
 

@@ -3,7 +3,6 @@
 // prevented its start.
 #pragma once
 
-#include <functional>
 #include <string_view>
 
 #include "base/result.hpp"
@@ -11,21 +10,14 @@
 
 namespace symblock {
 
-// Runs once, on the calling thread, when the node has recovered its storage and listens on all its
-// ports. Admission to the map follows as soon as etcd has a quorum.
-using ReadyCallback = std::function<void()>;
-
-Result<void> run_controller(const ClusterConfig& config, std::string_view name,
-                            const ReadyCallback& on_ready);
+Result<void> run_controller(const ClusterConfig& config, std::string_view name);
 // `storage_id_path` is for check_storage_id.
 Result<void> run_pool(const ClusterConfig& config, std::string_view name,
-                      const std::filesystem::path& storage_id_path, const ReadyCallback& on_ready);
-Result<void> run_agent(const ClusterConfig& config, std::string_view name,
-                       const ReadyCallback& on_ready);
+                      const std::filesystem::path& storage_id_path);
+Result<void> run_agent(const ClusterConfig& config, std::string_view name);
 // An agent that needs no cluster file, and has only the access of the client file's credential.
 Result<void> run_host_agent(const ClientConfig& config, const NbdConfig& nbd,
-                            const std::optional<Endpoint>& metrics_endpoint,
-                            const ReadyCallback& on_ready);
+                            const std::optional<Endpoint>& metrics_endpoint);
 
 // Replaces the process with etcd, so it returns only an error. Set `is_bootstrap` for every member
 // of a new etcd cluster. Without it, a member that has no data waits until the others have a

@@ -1,8 +1,6 @@
 #include "bench/benchmark.hpp"
 
 #include <fmt/format.h>
-#include <sched.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -10,6 +8,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/machine_resources.hpp"
 #include "base/units.hpp"
 #include "bench/state_file.hpp"
 #include "client/operation.hpp"
@@ -21,11 +20,9 @@ constexpr uint32_t kMaxDefaultThreadCount = 8;
 constexpr uint32_t kCoresPerDefaultThread = 4;
 constexpr uint64_t kCopyCount = 2;
 
-uint32_t choose_thread_count() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return std::clamp(static_cast<uint32_t>(CPU_COUNT(&cores)) / kCoresPerDefaultThread, 1U,
-                    kMaxDefaultThreadCount);
+uint32_t get_thread_count(const BenchOptions& options) {
+  return options.thread_count.value_or(
+      choose_thread_count(kCoresPerDefaultThread, kMaxDefaultThreadCount));
 }
 
 // Returns `first` if it failed, and then prints the error of `second`, if any.
@@ -46,7 +43,7 @@ Benchmark::Benchmark(const BenchOptions& options, ClusterAdmin& admin)
 
 void Benchmark::set_host_count(uint32_t host_count) {
   host_count_ = host_count;
-  thread_count_ = std::min(options_.thread_count.value_or(choose_thread_count()), host_count);
+  thread_count_ = std::min(get_thread_count(options_), host_count);
 }
 
 Result<void> Benchmark::run_workload(const Workload& workload) {
@@ -120,7 +117,7 @@ Result<void> Benchmark::verify_kept_volumes() {
     }
     volume_names_.push_back(volume->name);
   }
-  set_host_count(options_.thread_count.value_or(choose_thread_count()));
+  set_host_count(get_thread_count(options_));
   if (auto checked = check_open_file_limit(volume_names_.size(), false); !checked) return checked;
 
   Verifier verifier(std::move(*state));
@@ -181,16 +178,13 @@ Result<void> Benchmark::check_open_file_limit(size_t volume_count, bool has_bulk
                                         ? uint64_t{thread_count_} * volume_count
                                         : host_count_ * shard_count * (has_bulk_requests ? 2 : 1);
   const uint64_t other_file_count = 32 + (uint64_t{4} * thread_count_);
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  if (connection_count + other_file_count <= limit.rlim_max) return {};
-  return make_error(
-      EMFILE, "{} need {} connections, but the open-file limit is {}; raise it, or lower {}",
-      uses_nbd ? fmt::format("{} threads on {} volumes", thread_count_, volume_count)
-               : fmt::format("{} hosts on {} shards", host_count_, shard_count),
-      connection_count, limit.rlim_max, uses_nbd ? "--threads or --volumes" : "--hosts");
+  const uint64_t limit = raise_open_file_limit();
+  if (connection_count + other_file_count <= limit) return {};
+  return make_error(EMFILE,
+                    "{} need {} connections, but the open-file limit is {}; raise it, or lower {}",
+                    uses_nbd ? fmt::format("{} threads on {} volumes", thread_count_, volume_count)
+                             : fmt::format("{} hosts on {} shards", host_count_, shard_count),
+                    connection_count, limit, uses_nbd ? "--threads or --volumes" : "--hosts");
 }
 
 Result<std::vector<VolumeId>> Benchmark::create_volumes(const Workload& workload,

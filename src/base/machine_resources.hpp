@@ -1,0 +1,17 @@
+// The cores, memory and file descriptors that this process can use.
+#pragma once
+
+#include <cstdint>
+
+namespace symblock {
+
+// Returns 1 to `max_count` threads: one for every `cores_per_thread` cores of the affinity mask.
+uint32_t choose_thread_count(uint32_t cores_per_thread, uint32_t max_count);
+
+// Returns the bytes that the machine can allocate without swapping, by the kernel's estimate.
+uint64_t get_available_memory();
+
+// Raises the soft limit to the hard limit, and returns the latter.
+uint64_t raise_open_file_limit();
+
+}  // namespace symblock

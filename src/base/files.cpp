@@ -56,9 +56,12 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_size
 }
 
 Result<void> replace_file(const std::filesystem::path& path, std::string_view contents) {
-  const std::filesystem::path temporary_path = path.string() + ".new";
+  const std::filesystem::path temporary_path =
+      path.parent_path() / fmt::format(".{}.tmp", path.filename().string());
+  // An existing file would keep its mode and its owner.
+  ::unlink(temporary_path.c_str());
   const FileDescriptor file(
-      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0600));
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.is_open()) return make_file_error("create", temporary_path);
   while (!contents.empty()) {
     const ssize_t size = ::write(file.get(), contents.data(), contents.size());

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "base/byte_string.hpp"
 #include "base/files.hpp"
 #include "map/map_format.hpp"
@@ -14,6 +16,22 @@ namespace {
 using testing::HasSubstr;
 
 constexpr StoredFileType kTestFile{.file_name = "test", .magic = "TESTFILE", .format_version = 1};
+
+TEST(ReplaceFile, IsPrivateDespiteALeftoverAndKeepsOtherFiles) {
+  namespace fs = std::filesystem;
+  const TemporaryDirectory temporary_directory;
+  const fs::path& directory = temporary_directory.get_path();
+  for (const char* name : {".key.tmp", "key.new"}) {
+    std::ofstream(directory / name) << "other contents";
+    fs::permissions(directory / name, fs::perms::all);
+  }
+  ASSERT_TRUE(replace_file(directory / "key", "secret"));
+  EXPECT_EQ(read_file(directory / "key", 100).value(), "secret");
+  EXPECT_EQ(fs::status(directory / "key").permissions(),
+            fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_TRUE(fs::exists(directory / "key.new"));
+  EXPECT_FALSE(fs::exists(directory / ".key.tmp"));
+}
 
 TEST(StoredFile, RefusesOtherVersionsAndCorruption) {
   const TemporaryDirectory temporary_directory;

@@ -31,8 +31,7 @@ LocalNodes select_named_nodes(LocalCluster& cluster, const std::vector<std::stri
 }  // namespace
 
 void add_local_nodes(const fs::path& directory, NodeRole role, uint32_t count) {
-  require_success(load_cluster_config(get_cluster_file_path(directory)));
-  const FileDescriptor lock = lock_directory(directory);
+  const FileDescriptor lock = lock_existing_cluster(directory);
   const ClusterConfig old_config = LocalCluster(directory).get_config();
   ClusterConnection connection(make_client_config(old_config));
   connection.fetch_map();
@@ -54,8 +53,7 @@ void add_local_nodes(const fs::path& directory, NodeRole role, uint32_t count) {
 }
 
 void remove_local_nodes(const fs::path& directory, const std::vector<std::string>& names) {
-  require_success(load_cluster_config(get_cluster_file_path(directory)));
-  const FileDescriptor lock = lock_directory(directory);
+  const FileDescriptor lock = lock_existing_cluster(directory);
   LocalCluster cluster(directory);
   ClusterConfig config = cluster.get_config();
   for (const std::string& name : names) {

@@ -186,8 +186,8 @@ void start_local_cluster(const fs::path& directory, const LocalSettings& setting
 }
 
 void start_local_node(const fs::path& directory, const std::string& name, bool is_etcd_bootstrap) {
+  const FileDescriptor lock = lock_existing_cluster(directory);
   LocalCluster cluster(directory);
-  const FileDescriptor lock = lock_directory(directory);
   const LocalNodes nodes =
       cluster.select_nodes([&name](const LocalNode& node) { return node.name == name; });
   if (nodes.empty()) throw CommandError("{} has no node '{}'", directory.string(), name);

@@ -63,8 +63,8 @@ void destage_local_cluster(LocalCluster& cluster) {
 }  // namespace
 
 void stop_local_cluster(const std::filesystem::path& directory, bool accept_data_loss) {
+  const FileDescriptor lock = lock_existing_cluster(directory);
   LocalCluster cluster(directory);
-  const FileDescriptor lock = lock_directory(directory);
   if (!accept_data_loss) {
     if (!cluster.select_nodes(&LocalNode::has_cache).empty()) destage_local_cluster(cluster);
     stop_nodes(cluster.select_nodes(&LocalNode::is_agent), SIGTERM);

@@ -96,6 +96,11 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
   return acquire_lock_file(directory / "cluster.lock");
 }
 
+FileDescriptor lock_existing_cluster(const std::filesystem::path& directory) {
+  require_success(load_cluster_config(get_cluster_file_path(directory)));
+  return lock_directory(directory);
+}
+
 LocalCluster::LocalCluster(std::filesystem::path directory)
     : directory_(std::move(directory)),
       config_(require_success(load_cluster_config(get_cluster_file_path(directory_)))) {

@@ -50,6 +50,9 @@ using LocalNodes = std::vector<LocalNode*>;
 
 // Serializes the commands that start and stop the processes of `directory`.
 FileDescriptor lock_directory(const std::filesystem::path& directory);
+// Creates no lock file unless `directory` has a cluster. Construct the LocalCluster afterward,
+// because the lock's previous holder may have added or removed nodes.
+FileDescriptor lock_existing_cluster(const std::filesystem::path& directory);
 
 // Methods throw CommandError. Those that start or stop nodes need the directory's lock.
 class LocalCluster {

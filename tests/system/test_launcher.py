@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import errno
+import fcntl
 import json
 import os
 import random
@@ -171,6 +172,23 @@ def test_down_keeps_the_caches_if_it_cannot_destage(start_cluster):
     cluster.start()
     assert_contents(cluster, "disk", data)
     cluster.run_command("down", "--dir", cluster.directory, "--accept-data-loss")
+    assert_stopped(cluster)
+
+
+def test_down_stops_a_node_that_was_added_while_it_waited_for_the_lock(cluster):
+    lock_path = cluster.directory / "cluster.lock"
+    with lock_path.open() as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        down = psutil.Popen([find_binary(), "down", "--dir", cluster.directory])
+        wait_until(lambda: str(lock_path) in (file.path for file in down.open_files()),
+                   "`down` to open the lock file")
+        down.suspend()
+        wait_until(lambda: down.status() == psutil.STATUS_STOPPED, "`down` to be paused")
+    try:
+        cluster.run_command("add", "--dir", cluster.directory, "controller")
+    finally:
+        down.resume()
+    assert down.wait(TOOL_TIMEOUT_SECONDS) == 0
     assert_stopped(cluster)
 
 

@@ -1,6 +1,7 @@
 """Fixtures that start local clusters and destroy them after each test."""
 
 import contextlib
+import ctypes
 import itertools
 import shutil
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, ClusterOptions
+from library_host import LIBRARY_PATH
 
 LOG_TAIL_LINE_COUNT = 15
 
@@ -47,6 +49,11 @@ def start_cluster(define_cluster):
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster()
+
+
+@pytest.fixture(scope="session")
+def library():
+    return ctypes.CDLL(str(LIBRARY_PATH))
 
 
 @pytest.fixture

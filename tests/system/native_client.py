@@ -71,12 +71,3 @@ class NativeClient:
         self.send_frame(IO_REQUEST,
                         struct.pack("<6QIB11x", 1, session_id, 0, 0, volume_id, 0, 4096, READ))
         return struct.unpack_from("<QI", self.receive_frame(IO_REPLY))[1]
-
-
-def create_host(cluster, name, *volume_names):
-    """Returns the path of the new host's client file."""
-    config_path = cluster.directory / f"{name}.toml"
-    cluster.run_command("host", "create", name, "--output", config_path)
-    if volume_names:
-        cluster.run_command("host", "grant", name, *volume_names)
-    return config_path

@@ -16,8 +16,8 @@ import pytest
 from harness import find_binary, wait_until
 from harness.disk import Disk
 from harness.etcd import post_etcd_request, read_etcd_members
-from native_client import SESSION_CLOSED, NativeClient, create_host, get_shard_address
-from test_c_api import Host, expect_error, library  # noqa: F401
+from library_host import Host, expect_error
+from native_client import SESSION_CLOSED, NativeClient, get_shard_address
 from volume_data import BLOCK_SIZE, MIB, assert_contents, create_filled_volume, open_disk
 
 
@@ -38,8 +38,8 @@ def copy_config(source_path, name, **values):
 
 
 def test_wrong_and_revoked_credentials_are_refused(cluster):
-    host_path = create_host(cluster, "db-1")
-    create_host(cluster, "db-2")
+    host_path = cluster.create_host("db-1")
+    cluster.create_host("db-2")
     for source_path, values in [(cluster.config_path, {"key": "ab" * 32}),
                                 (host_path, {"host_name": "db-2"}),
                                 (host_path, {"role": "administrator", "key_version": None})]:
@@ -62,7 +62,7 @@ def test_wrong_and_revoked_credentials_are_refused(cluster):
 def test_new_cluster_key_revokes_all_keys_and_keeps_the_data(start_cluster):
     cluster = start_cluster(etcd_members=3)
     data = create_filled_volume(cluster, "disk", MIB)
-    old_paths = [copy_config(cluster.config_path, "old.toml"), create_host(cluster, "db-1", "disk")]
+    old_paths = [copy_config(cluster.config_path, "old.toml"), cluster.create_host("db-1", "disk")]
     arguments = ["cluster", "rekey", "--cluster-file", cluster.directory / "cluster.toml",
                  "--revoke-all-keys"]
     assert "must be stopped first: controller-1" in run_refused(cluster, *arguments)
@@ -81,7 +81,7 @@ def test_key_files_are_private(cluster):
     key_path = cluster.directory / "cluster.key"
     cluster_path = cluster.directory / "cluster.toml"
     for path, command in [
-            (create_host(cluster, "db-1"), ["volume", "list", "--config"]),
+            (cluster.create_host("db-1"), ["volume", "list", "--config"]),
             (cluster.config_path, ["volume", "list", "--config"]),
             (key_path, ["run", "pool", "pool-1", "--cluster-file"])]:
         assert path.stat().st_mode & 0o777 == 0o600
@@ -92,11 +92,11 @@ def test_key_files_are_private(cluster):
     assert [path for path in cluster.directory.glob("*.*") if key in path.read_text()] == [key_path]
 
 
-def test_host_reaches_only_its_grants(cluster, library):  # noqa: F811
+def test_host_reaches_only_its_grants(cluster, library):
     data = create_filled_volume(cluster, "disk", MIB)
     cluster.create_volume("other", MIB)
-    config_path = create_host(cluster, "db-1")
-    create_host(cluster, "db-2", "other")
+    config_path = cluster.create_host("db-1")
+    cluster.create_host("db-2", "other")
     with expect_error(errno.EACCES, "'disk' is not granted to host 'db-1'"):
         Host(library, config_path)
 
@@ -122,7 +122,7 @@ def test_host_reaches_only_its_grants(cluster, library):  # noqa: F811
 def test_host_cannot_use_the_session_of_another(cluster):
     create_filled_volume(cluster, "disk", MIB)
     volume_id = cluster.run_query("volume", "show", "disk")["id"]
-    client = NativeClient(get_shard_address(cluster), create_host(cluster, "db-1", "disk"))
+    client = NativeClient(get_shard_address(cluster), cluster.create_host("db-1", "disk"))
     # This range includes the open sessions of the agent and of the controllers.
     for version in range(1, cluster.get_status()["map_version"] + 1):
         for index in range(4):
@@ -131,8 +131,8 @@ def test_host_cannot_use_the_session_of_another(cluster):
 
 def test_volume_has_one_writer_unless_it_is_shared(cluster):
     cluster.create_volume("disk", MIB)
-    create_host(cluster, "db-1", "disk")
-    create_host(cluster, "db-2")
+    cluster.create_host("db-1", "disk")
+    cluster.create_host("db-2")
     assert 'host "db-1" can write volume "disk"' in run_refused(cluster, "host", "grant", "db-2",
                                                                 "disk")
     cluster.run_command("host", "grant", "db-2", "disk", "--read-only")
@@ -144,9 +144,9 @@ def test_volume_has_one_writer_unless_it_is_shared(cluster):
     assert [host["read_write_volumes"] for host in cluster.run_query("host", "list")] == [[], []]
 
 
-def test_fenced_host_does_no_io_until_it_is_unfenced(cluster, library):  # noqa: F811
+def test_fenced_host_does_no_io_until_it_is_unfenced(cluster, library):
     data = create_filled_volume(cluster, "disk", MIB)
-    config_path = create_host(cluster, "db-1", "disk")
+    config_path = cluster.create_host("db-1", "disk")
     host = Host(library, config_path)
     cluster.run_command("host", "fence", "db-1")
     with expect_error(errno.ESHUTDOWN, "closed"):
@@ -181,7 +181,7 @@ def run_host_agent(cluster, config_path):
 def test_agent_of_a_host_serves_its_grants_on_a_private_socket(cluster):
     data = create_filled_volume(cluster, "disk", MIB)
     cluster.create_volume("other", MIB)
-    with run_host_agent(cluster, create_host(cluster, "db-1", "disk")) as (socket_path, _):
+    with run_host_agent(cluster, cluster.create_host("db-1", "disk")) as (socket_path, _):
         uri = f"nbd+unix:///disk?socket={socket_path}"
         assert socket_path.stat().st_mode & 0o777 == 0o600
         with pytest.raises(nbd.Error, match="policy"):
@@ -196,7 +196,7 @@ def test_agent_of_a_host_serves_its_grants_on_a_private_socket(cluster):
 
 def test_agent_logs_that_its_key_was_replaced(cluster):
     create_filled_volume(cluster, "disk", MIB)
-    with run_host_agent(cluster, create_host(cluster, "db-1", "disk")) as (socket_path, log_path):
+    with run_host_agent(cluster, cluster.create_host("db-1", "disk")) as (socket_path, log_path):
         disk = Disk(f"nbd+unix:///disk?socket={socket_path}")
         disk.read(BLOCK_SIZE)
         cluster.run_command("host", "rekey", "db-1", "-o", cluster.directory / "new.toml")
@@ -220,8 +220,8 @@ def connect_nbd(cluster, node_name, source_address, volume_name):
 def test_nbd_clients_act_as_the_hosts_of_their_addresses(cluster, node_name):
     for name in ("first", "second", "shared"):
         cluster.create_volume(name, MIB)
-    create_host(cluster, "db-1", "first")
-    create_host(cluster, "db-2", "second")
+    cluster.create_host("db-1", "first")
+    cluster.create_host("db-2", "second")
     cluster.run_command("host", "grant", "db-1", "shared", "--read-only")
     cluster.stop()
     path = cluster.directory / "cluster.toml"

@@ -1,46 +1,33 @@
 """Load balancing and its commands. The tests wait for outcomes, and assert no speed."""
 
-import contextlib
 import os
 import pty
 import subprocess
 
 import pytest
 
-from fault_campaign.load import Load, LoadOptions
+from fault_campaign.load import LoadOptions
 from harness import wait_until
 from harness.cluster import find_binary
+from verified_load import LOAD_FAILURE_TIMEOUT, run_verified_loads
 from volume_data import LONG_DESTAGE_AGE, assert_contents, create_filled_volume
 
-# No node of an overloaded test machine is evicted by mistake, which would cause write-throughs.
-LONG_FAILURE_TIMEOUT = "20s"
 WINDOW_OPERATION_COUNT = 4000
 MAX_RATIO = 1.25
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(controllers=4, failure_timeout=LONG_FAILURE_TIMEOUT)
+    cluster = start_cluster(controllers=4, failure_timeout=LOAD_FAILURE_TIMEOUT)
     cluster.wait_for_health()
     return cluster
 
 
-@contextlib.contextmanager
 def run_hot_spot(cluster, hot_spot_size="1M"):
-    """On exit, requires that the recorded history has no error and no wrong answer."""
-    load = Load(cluster, "hot-spot", LoadOptions("narrow-hot-spot", "library", 1500),
-                ["--threads=1", "--hosts=4", "--volumes=256", "--set=hot_spot_fraction=0.6",
-                 f'--set=hot_spot_size="{hot_spot_size}"', '--set=hot_spot_jump_interval="0s"'])
-    try:
-        load.wait_for_traffic()
-        yield
-        load.check_running()
-        load.interrupt()
-        result = load.collect_result(allows_errors=False)
-        assert result["violations"] == []
-        assert (result["exit_status"], result["io_errors"], result["wrong_answers"]) == (0, 0, 0)
-    finally:
-        load.kill()
+    return run_verified_loads(
+        cluster, [LoadOptions("narrow-hot-spot", "library", 1500)],
+        ["--threads=1", "--hosts=4", "--volumes=256", "--set=hot_spot_fraction=0.6",
+         f'--set=hot_spot_size="{hot_spot_size}"', '--set=hot_spot_jump_interval="0s"'])
 
 
 def get_balancer(cluster):
@@ -134,7 +121,7 @@ def test_top_refreshes_on_a_terminal(cluster):
 
 def test_slice_move_keeps_dirty_data(start_cluster):
     cluster = start_cluster(controllers=4, shards=2, destage_age=LONG_DESTAGE_AGE,
-                            failure_timeout=LONG_FAILURE_TIMEOUT)
+                            failure_timeout=LOAD_FAILURE_TIMEOUT)
     cluster.wait_for_health()
     cluster.run_command("balancer", "pause")
     wait_until(lambda: not get_balancer(cluster)["moving_slice_count"], "the end of all moves")

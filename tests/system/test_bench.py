@@ -19,10 +19,6 @@ def run_bench(cluster, workload, *arguments):
     return cluster.run_query("bench", "--workload", workload, *SHORT_RUN, *arguments)
 
 
-def list_volume_names(cluster):
-    return [volume["name"] for volume in cluster.run_query("volume", "list")]
-
-
 def test_workloads_repeat_on_one_cluster_and_leave_other_volumes_alone(cluster):
     cluster.create_volume("bench-0", "1M")
     Disk(cluster.get_volume_uri("bench-0")).write(b"x" * 4096)
@@ -34,7 +30,7 @@ def test_workloads_repeat_on_one_cluster_and_leave_other_volumes_alone(cluster):
         assert report["p50_us"] <= report["p99_us"] <= report["p999_us"]
         assert report["p999_us"] <= report["longest_stall_us"]
         assert len(report["windows"]) == 1
-    assert list_volume_names(cluster) == ["bench-0"]
+    assert cluster.get_volume_names() == ["bench-0"]
     assert Disk(cluster.get_volume_uri("bench-0")).read(4096) == b"x" * 4096
 
 
@@ -73,7 +69,7 @@ def test_verify_detects_a_kept_block_that_was_rolled_back_or_damaged(cluster, sc
 
     disk.write(block)
     cluster.run_command("bench", "--verify", state_path, "--remove")
-    assert list_volume_names(cluster) == []
+    assert cluster.get_volume_names() == []
 
 
 def test_interrupt_reports_and_deletes_the_volumes(cluster):
@@ -86,7 +82,7 @@ def test_interrupt_reports_and_deletes_the_volumes(cluster):
         report = json.loads(process.communicate()[0])
     assert process.returncode == 0
     assert 1 <= report["duration_seconds"] < 3600
-    assert list_volume_names(cluster) == []
+    assert cluster.get_volume_names() == []
 
 
 def test_bad_input_is_refused_and_leaves_no_volume(cluster, scratch_directory):
@@ -104,7 +100,7 @@ def test_bad_input_is_refused_and_leaves_no_volume(cluster, scratch_directory):
         result = cluster.run_command("bench", "--workload", "uniform", *arguments,
                                      expected_status=status)
         assert message in result.stderr
-    assert list_volume_names(cluster) == []
+    assert cluster.get_volume_names() == []
 
 
 def test_too_many_connections_are_refused(cluster):
@@ -133,7 +129,7 @@ def test_parts_share_one_log_and_start_together(cluster, scratch_directory):
     merged = merge_reports(reports)
     assert (merged["hosts"], merged["volumes"], merged["wrong_answers"]) == (8, 6, 0)
     assert 700 < merged["count"] < 1300
-    assert list_volume_names(cluster) == ["log"]
+    assert cluster.get_volume_names() == ["log"]
     log = Disk(cluster.get_volume_uri("log")).read(1 << 20)
     assert all(any(log[offset:offset + 4096]) for offset in range(0, len(log), 4096))
 
@@ -149,4 +145,4 @@ def test_invalid_part_is_refused_and_leaves_no_volumes(cluster, arguments, messa
                *map(str, SHORT_RUN + arguments)]
     result = subprocess.run(command, env=cluster.get_environment(), capture_output=True, text=True)
     assert result.returncode != 0 and message in result.stderr
-    assert list_volume_names(cluster) == []
+    assert cluster.get_volume_names() == []

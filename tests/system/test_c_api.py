@@ -10,87 +10,12 @@ import subprocess
 import pytest
 
 from harness import find_binary
+from library_host import LIBRARY_PATH, Host, call_function, expect_error, open_handle
 
 BUILD_DIRECTORY = find_binary().parents[1]
-LIBRARY_PATH = BUILD_DIRECTORY / "lib" / "libsymblock.so"
 KIB = 1024
 MIB = 1024 * KIB
 VOLUME_SIZE = 128 * MIB
-
-
-class ErrorInfo(ctypes.Structure):
-    _fields_ = [("code", ctypes.c_int), ("message", ctypes.c_char * 508)]
-
-
-class Completion(ctypes.Structure):
-    _fields_ = [("user_data", ctypes.c_size_t), ("result", ctypes.c_int)]
-
-
-@pytest.fixture(scope="module")
-def library():
-    return ctypes.CDLL(str(LIBRARY_PATH))
-
-
-def call(function, *arguments):
-    """Passes integers as 64 bits, appends the error argument, and raises OSError on failure."""
-    error = ErrorInfo()
-    result = function(*(ctypes.c_uint64(argument) if isinstance(argument, int) else argument
-                        for argument in arguments), ctypes.byref(error))
-    if result < 0:
-        assert error.code == result
-        raise OSError(-result, error.message.decode())
-
-
-def open_handle(function, *arguments):
-    handle = ctypes.c_void_p()
-    call(function, *arguments, ctypes.byref(handle))
-    return handle
-
-
-def expect_error(code, text):
-    return pytest.raises(OSError, match=rf"Errno {code}\].*{text}")
-
-
-class Host:
-    """A cluster handle with the volume "disk" and one queue."""
-
-    DEPTH = 32
-
-    def __init__(self, library, config_path):
-        self.library = library
-        self.cluster = open_handle(library.symblock_open_cluster, os.fsencode(config_path))
-        self.volume = open_handle(library.symblock_open_volume, self.cluster, b"disk")
-        self.queue = open_handle(library.symblock_open_queue, self.cluster, self.DEPTH)
-
-    def close(self):
-        call(self.library.symblock_close_queue, self.queue)
-        self.library.symblock_close_volume(self.volume)
-        self.library.symblock_close_cluster(self.cluster)
-
-    def read(self, offset, length):
-        buffer = ctypes.create_string_buffer(length)
-        call(self.library.symblock_read, self.queue, self.volume, offset, length, buffer)
-        return buffer.raw
-
-    def write(self, offset, data):
-        call(self.library.symblock_write, self.queue, self.volume, offset, len(data), data)
-
-    def trim(self, offset, length):
-        call(self.library.symblock_trim, self.queue, self.volume, offset, length)
-
-    def submit_write(self, offset, data, user_data):
-        call(self.library.symblock_submit_write, self.queue, self.volume, offset, len(data), data,
-             user_data)
-
-    def poll_completions(self, capacity=DEPTH, timeout_ms=-1):
-        completions = (Completion * capacity)()
-        count = self.library.symblock_poll_completions(self.queue, completions, capacity,
-                                                       timeout_ms)
-        return [(completion.user_data, completion.result) for completion in completions[:count]]
-
-    def drain_completions(self):
-        return sorted(completion for batch in iter(self.poll_completions, [])
-                      for completion in batch)
 
 
 @pytest.fixture
@@ -148,9 +73,9 @@ def test_invalid_arguments_are_refused_and_change_nothing(library, host):
     with expect_error(errno.ERANGE, f"size {VOLUME_SIZE}"):
         host.write(VOLUME_SIZE - 512, b"x" * 1024)
     with expect_error(errno.EINVAL, "buffer is null"):
-        call(library.symblock_write, host.queue, host.volume, 0, 512, None)
+        call_function(library.symblock_write, host.queue, host.volume, 0, 512, None)
     with expect_error(errno.EINVAL, "volume is null"):
-        call(library.symblock_trim, host.queue, None, 0, 512)
+        call_function(library.symblock_trim, host.queue, None, 0, 512)
     with expect_error(errno.EINVAL, "depth 0"):
         open_handle(library.symblock_open_queue, host.cluster, 0)
     with expect_error(errno.ENOENT, "'other'"):
@@ -179,14 +104,14 @@ def test_descriptor_is_readable_while_completions_wait(library, host):
 def test_handle_follows_growth_and_never_reaches_a_successor(library, cluster, host):
     cluster.run_command("volume", "resize", "disk", "--size", 2 * VOLUME_SIZE)
     size = ctypes.c_uint64()
-    call(library.symblock_get_volume_size, host.volume, ctypes.byref(size))
+    call_function(library.symblock_get_volume_size, host.volume, ctypes.byref(size))
     assert size.value == 2 * VOLUME_SIZE
     host.write(VOLUME_SIZE, b"x" * 512)
 
     cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
     cluster.create_volume("disk", VOLUME_SIZE)
     with expect_error(errno.ENODEV, "deleted"):
-        call(library.symblock_get_volume_size, host.volume, ctypes.byref(size))
+        call_function(library.symblock_get_volume_size, host.volume, ctypes.byref(size))
     with expect_error(errno.ENODEV, "deleted"):
         host.write(0, b"x" * 512)
 

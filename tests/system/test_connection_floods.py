@@ -12,9 +12,9 @@ import urllib.parse
 import pytest
 
 from harness import wait_until
+from library_host import Host
 from native_client import (HEADER, HELLO, IO_REQUEST, PING_BODY, TIMEOUT_SECONDS, NativeClient,
-                           create_host, get_shard_address)
-from test_c_api import Host, library  # noqa: F401
+                           get_shard_address)
 from volume_data import LONG_FAILURE_TIMEOUT, MIB, assert_contents, create_filled_volume
 
 MAX_PENDING_HANDSHAKES = 1024
@@ -28,12 +28,12 @@ SPARE_DESCRIPTOR_COUNT = 100
 class Target:
     """controller-1 of a cluster that has the hosts "flooder" and "victim"."""
 
-    def __init__(self, cluster, library):  # noqa: F811
+    def __init__(self, cluster, library):
         self.cluster = cluster
         self.library = library
         self.data = create_filled_volume(cluster, "disk", 16 * MIB)
-        self.flooder_path = create_host(cluster, "flooder")
-        self.victim_path = create_host(cluster, "victim", "disk")
+        self.flooder_path = cluster.create_host("flooder")
+        self.victim_path = cluster.create_host("victim", "disk")
         self.address = get_shard_address(cluster)
         self.process = cluster.find_process("controller-1")
         self.initial_descriptor_count = self.process.num_fds()
@@ -71,7 +71,7 @@ class Target:
 
 
 @pytest.fixture
-def target(start_cluster, library):  # noqa: F811
+def target(start_cluster, library):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     # No eviction can route the victim's requests around the flooded controller.

@@ -10,36 +10,18 @@ from pathlib import Path
 
 import pytest
 
-from fault_campaign.load import Load, LoadOptions
+from fault_campaign.load import LoadOptions
 from harness import wait_until
 from harness.cluster import has_exited
+from verified_load import LOAD_FAILURE_TIMEOUT, run_verified_loads
 from volume_data import (LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
                          empty_caches, get_pool_used_bytes, overwrite_volume)
 
-# No node of an overloaded test machine is evicted by mistake, which would cost a copy.
-LONG_FAILURE_TIMEOUT = "20s"
 
-
-@contextlib.contextmanager
-def run_verified_load(cluster):
-    """On exit, requires that the recorded histories have no error and no wrong answer."""
-    with contextlib.ExitStack() as stack:
-        loads = []
-        for access, rate in (("library", 500), ("agent", 200)):
-            loads.append(Load(cluster, access, LoadOptions("vireo", access, rate),
-                              ["--threads=1", "--hosts=20"]))
-            stack.callback(loads[-1].kill)
-        for load in loads:
-            load.wait_for_traffic()
-        yield
-        for load in loads:
-            load.check_running()
-            load.interrupt()
-        for load in loads:
-            result = load.collect_result(allows_errors=False)
-            assert result["violations"] == []
-            assert result["exit_status"] == result["io_errors"] == result["wrong_answers"] == 0
-            assert result["operations"] > 0
+def run_vireo(cluster):
+    return run_verified_loads(
+        cluster, [LoadOptions("vireo", "library", 500), LoadOptions("vireo", "agent", 200)],
+        ["--threads=1", "--hosts=20"])
 
 
 @contextlib.contextmanager
@@ -78,8 +60,8 @@ def wait_for_homes(cluster, name):
 
 def test_rolling_restart_of_every_node_under_load(start_cluster):
     cluster = start_cluster(controllers=4, etcd_members=3,
-                            failure_timeout=LONG_FAILURE_TIMEOUT)
-    with run_verified_load(cluster):
+                            failure_timeout=LOAD_FAILURE_TIMEOUT)
+    with run_vireo(cluster):
         with assert_always_mirrored(cluster):
             for name in cluster.get_node_names("controller"):
                 terminate_nodes(cluster, name)
@@ -98,10 +80,10 @@ def test_rolling_restart_of_every_node_under_load(start_cluster):
 
 def test_growth_from_4_to_8_controllers_and_back_under_load(start_cluster):
     """The loads' client file lists only the controllers that are removed."""
-    cluster = start_cluster(controllers=4, failure_timeout=LONG_FAILURE_TIMEOUT)
+    cluster = start_cluster(controllers=4, failure_timeout=LOAD_FAILURE_TIMEOUT)
     old_names = cluster.get_node_names("controller")
     old_cache_paths = [node.cache_path for node in cluster.get_nodes("controller")]
-    with run_verified_load(cluster), assert_always_mirrored(cluster):
+    with run_vireo(cluster), assert_always_mirrored(cluster):
         new_names = cluster.run_command("add", "--dir", cluster.directory, "controller",
                                         "--count", 4).stdout.split()
         assert new_names == [f"controller-{number}" for number in range(5, 9)]
@@ -116,7 +98,7 @@ def test_growth_from_4_to_8_controllers_and_back_under_load(start_cluster):
 
 def test_replacing_a_pool_node_under_load(cluster):
     data = create_filled_volume(cluster, "disk", policy="write-through")
-    with run_verified_load(cluster):
+    with run_vireo(cluster):
         assert cluster.run_command("add", "--dir", cluster.directory, "pool").stdout == "pool-4\n"
         cluster.run_command("remove", "--dir", cluster.directory, "pool-1", "pool-2")
     cluster.options = dataclasses.replace(cluster.options, pool_nodes=2)
@@ -204,7 +186,7 @@ def test_sigterm_without_etcd_exits_and_keeps_the_cache(start_cluster):
 
 
 def test_a_pool_nodes_planned_restart_postpones_the_rebuild(start_cluster):
-    cluster = start_cluster(failure_timeout=LONG_FAILURE_TIMEOUT)
+    cluster = start_cluster(failure_timeout=LOAD_FAILURE_TIMEOUT)
     create_filled_volume(cluster, "disk", policy="write-through")
     replica_count = cluster.get_node_status("pool-1")["replica_slices"]
     terminate_nodes(cluster, "pool-1")
@@ -225,7 +207,7 @@ def test_a_pool_nodes_planned_restart_postpones_the_rebuild(start_cluster):
 
 def test_a_slow_controller_is_drained(start_cluster):
     """The controller runs for 10 ms at a time, and is never silent for the failure timeout."""
-    cluster = start_cluster(failure_timeout=LONG_FAILURE_TIMEOUT)
+    cluster = start_cluster(failure_timeout=LOAD_FAILURE_TIMEOUT)
     data = create_filled_volume(cluster, "disk")
 
     def is_drained():

@@ -10,17 +10,13 @@ from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, cre
                          get_pool_used_bytes, measure_disk_usage, open_disk)
 
 
-def list_volume_names(cluster):
-    return [volume["name"] for volume in cluster.run_query("volume", "list")]
-
-
 def test_resize_and_rename_keep_the_data(cluster):
     data = create_filled_volume(cluster, "old", 4 * MIB, "write-through")
     cluster.run_command("volume", "resize", "old", "--size", "6mib")
     cluster.run_command("volume", "rename", "old", "new")
     volume = cluster.run_query("volume", "show", "new")
     assert (volume["size_bytes"], volume["policy"]) == (6 * MIB, "write-through")
-    assert list_volume_names(cluster) == ["new"]
+    assert cluster.get_volume_names() == ["new"]
     assert "6 MiB" in cluster.run_command("volume", "list").stdout
     assert_contents(cluster, "new", data + bytes(2 * MIB))
 
@@ -84,10 +80,10 @@ def test_deleting_a_volume_with_data_needs_a_flag(cluster):
         cluster.start()
     result = cluster.run_command("volume", "delete", "huge", expected_status=1)
     assert "'huge' may hold data (only 1 TiB in total" in result.stderr
-    assert list_volume_names(cluster) == ["empty", "huge", "sparse"]
+    assert cluster.get_volume_names() == ["empty", "huge", "sparse"]
     cluster.run_command("volume", "delete", "empty")
     cluster.run_command("volume", "delete", "huge", "sparse", "--accept-data-loss")
-    assert list_volume_names(cluster) == []
+    assert cluster.get_volume_names() == []
 
 
 def test_a_reused_name_has_none_of_the_old_data(cluster):
@@ -123,7 +119,7 @@ def test_a_paused_controller_does_not_destage_a_deleted_volume(start_cluster):
     assert cluster.get_status()["dirty_bytes"] == 0
     wait_until(lambda: get_pool_used_bytes(cluster) - used_bytes < len(data) // 8,
                "the pool to free the deleted volume")
-    assert list_volume_names(cluster) == []
+    assert cluster.get_volume_names() == []
 
 
 def test_recover_does_not_claim_a_loss_in_a_healthy_cluster(cluster):

@@ -7,7 +7,6 @@ import json
 import operator
 import os
 import signal
-import subprocess
 import sys
 import tempfile
 import time
@@ -15,7 +14,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from harness import Cluster, CommandError, find_binary, wait_until
+from harness import Cluster, CommandError, wait_until
+from harness.bench import run_observed_bench
 
 CONTROLLER_COUNT = 8
 SATURATION_SECONDS = 5
@@ -48,7 +48,11 @@ def format_milliseconds(microseconds: int) -> str:
     return f"{microseconds / 1000:.2f} ms"
 
 
-def print_progress(window: Measurement) -> None:
+def print_progress(line: str) -> None:
+    if not line.startswith("{"):
+        print_line("  " + line.rstrip())
+        return
+    window = json.loads(line)
     print_line(f"  {window['phase']:<9} {window['elapsed_seconds']:4.0f} s"
                f" {window['ops_per_second']:>10,} ops/s"
                f"   p50 {format_milliseconds(window['p50_us']):>10}"
@@ -57,28 +61,13 @@ def print_progress(window: Measurement) -> None:
 
 
 def run_workload(cluster: Cluster, options: list[str],
-                 handle_progress: Callable[[Measurement], None] = lambda window: None,
+                 handle_second: Callable[[Measurement], None] = lambda window: None,
                  ) -> Measurement:
     """Runs `vireo` with options, printing its progress, and returns its report."""
     host_count = min(MAX_HOST_COUNT, HOSTS_PER_CORE * len(os.sched_getaffinity(0)))
-    command = [str(find_binary()), "bench", "--workload=vireo", "--json", "--progress=json",
-               f"--hosts={host_count}", f"--volumes={host_count * VOLUMES_PER_HOST}", *options]
-    with tempfile.TemporaryFile() as report_file, subprocess.Popen(
-            command, env=cluster.get_environment(), stdout=report_file, stderr=subprocess.PIPE,
-            text=True, start_new_session=True) as bench:
-        try:
-            for line in bench.stderr or ():
-                if line.startswith("{"):
-                    print_progress(window := json.loads(line))
-                    handle_progress(window)
-                else:
-                    print_line("  " + line.rstrip())
-            if bench.wait() != 0:
-                raise CommandError(f"symblock bench exited with status {bench.returncode}")
-        finally:
-            bench.kill()
-        report_file.seek(0)
-        return dict(json.load(report_file))
+    arguments = ["--workload=vireo", f"--hosts={host_count}",
+                 f"--volumes={host_count * VOLUMES_PER_HOST}", *options]
+    return dict(run_observed_bench(cluster, arguments, handle_second, print_progress))
 
 
 def crash_busiest_controller(cluster: Cluster) -> Crash:
@@ -104,9 +93,8 @@ def run_through_crash(cluster: Cluster, rate: int) -> tuple[Measurement, Crash]:
     crashes: list[concurrent.futures.Future[Crash]] = []
 
     def start_crash(window: Measurement) -> None:
-        if window["phase"] == "measure" and window["elapsed_seconds"] >= CRASH_SECOND:
-            if not crashes:
-                crashes.append(executor.submit(crash_busiest_controller, cluster))
+        if window["elapsed_seconds"] >= CRASH_SECOND and not crashes:
+            crashes.append(executor.submit(crash_busiest_controller, cluster))
 
     options = [f"--rate={rate}", f"--duration={CRASH_RUN_SECONDS}", "--read-back"]
     with executor:

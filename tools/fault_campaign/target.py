@@ -1,7 +1,6 @@
 """The cluster under test."""
 
 import contextlib
-import json
 import time
 from pathlib import Path
 
@@ -53,10 +52,8 @@ class Target(Cluster):
         for name in self.get_node_names():
             if self.find_process(name) is None:
                 raise NodeExitError(f"{name} exited; see {self.get_node(name).log_path}")
-        result = self.run_command("status", "--json", expected_status=None)
-        if not result.stdout:
+        if (status := self.try_get_status()) is None:
             return False
-        status = json.loads(result.stdout)
         nodes = status["controllers"] + status["pool_nodes"]
         return (status["health"] == "ok" and all(node["state"] == "up" for node in nodes)
                 and all(role is not None for role in self.get_etcd_roles().values()))
@@ -68,8 +65,7 @@ class Target(Cluster):
 
     def find_log_copies(self, offset: int = 0) -> list[str]:
         """Returns the home and the mirror of a load's log volume, if there is one."""
-        names = [volume["name"] for volume in self.run_query("volume", "list")]
-        for name in names:
+        for name in self.get_volume_names():
             if name.endswith("-log"):
                 location = self.locate_offset(name, offset)
                 return [location["home"], *location["mirrors"]]

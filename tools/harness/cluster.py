@@ -203,6 +203,11 @@ class Cluster:
     def get_status(self) -> Any:
         return self.run_query("status")
 
+    def try_get_status(self) -> Any:
+        """Returns None if no controller answers."""
+        output = self.run_command("status", "--json", expected_status=None).stdout
+        return json.loads(output) if output else None
+
     def get_node_status(self, name: str) -> Any:
         status = self.get_status()
         return {node["name"]: node for node in status["controllers"] + status["pool_nodes"]}[name]
@@ -222,6 +227,17 @@ class Cluster:
 
     def create_volume(self, name: str, size: int | str, policy: str = "write-back") -> None:
         self.run_command("volume", "create", name, "--size", size, "--policy", policy)
+
+    def get_volume_names(self) -> list[str]:
+        return [volume["name"] for volume in self.run_query("volume", "list")]
+
+    def create_host(self, name: str, *volume_names: str) -> Path:
+        """Grants it the volumes, and returns the path of its client file."""
+        config_path = self.directory / f"{name}.toml"
+        self.run_command("host", "create", name, "--output", config_path)
+        if volume_names:
+            self.run_command("host", "grant", name, *volume_names)
+        return config_path
 
     def locate_offset(self, volume_name: str, offset: int) -> Any:
         return self.run_query("volume", "locate", volume_name, offset)

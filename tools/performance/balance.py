@@ -15,8 +15,8 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+from harness.bench import run_observed_bench
 from harness.cluster import Cluster, ClusterOptions
-from performance.observed_bench import run_observed_bench
 
 # A workload and its overridden keys.
 CASES = {
@@ -106,7 +106,7 @@ def run_bench(cluster: Cluster, case: str, arguments: argparse.Namespace) -> tup
     statuses = []
     is_etcd_slow = threading.Event()
 
-    def handle_second() -> None:
+    def handle_second(window: Any) -> None:
         if arguments.slow_etcd:
             is_etcd_slow.set()
         statuses.append(cluster.run_query("balancer", "status"))

@@ -138,8 +138,7 @@ def run_fault(target: Target, fault: Fault) -> None:
     time.sleep(BASELINE_SECONDS)
 
     def get_redundant_status() -> Any:
-        result = target.run_command("status", "--json", expected_status=None)
-        status = json.loads(result.stdout) if result.stdout else None
+        status = target.try_get_status()
         is_evicted = status and any(node["state"] == "down" for node in status["controllers"])
         return status if is_evicted and status["health"] == "ok" else None
 

@@ -12,7 +12,7 @@ from typing import Any
 
 from fault_campaign.target import Target
 from harness import Cluster, ClusterOptions, find_binary
-from performance.observed_bench import run_observed_bench
+from harness.bench import run_observed_bench
 
 CEILING_SECONDS = 10
 
@@ -48,7 +48,7 @@ def run_bench(cluster: Cluster, options: Sequence[object],
     """Returns the report. Calls actions[N] once N seconds have been measured."""
     seconds = itertools.count(1)
 
-    def handle_second() -> None:
+    def handle_second(window: Any) -> None:
         if actions and (action := actions.get(next(seconds))):
             action()
 

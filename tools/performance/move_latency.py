@@ -11,8 +11,8 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
+from harness.bench import run_observed_bench
 from harness.cluster import Cluster, ClusterOptions
-from performance.observed_bench import run_observed_bench
 
 ACTIONS = ("none", "swap", "move")
 
@@ -43,10 +43,9 @@ def measure_moves(cluster: Cluster, arguments: argparse.Namespace) -> Any:
     actions = ["none"]
     log_names: list[str] = []
 
-    def handle_second() -> None:
+    def handle_second(window: Any) -> None:
         if not log_names:
-            log_names.extend(volume["name"] for volume in cluster.run_query("volume", "list")
-                             if volume["name"].endswith("-log"))
+            log_names.extend(name for name in cluster.get_volume_names() if name.endswith("-log"))
         actions.append(ACTIONS[len(actions) % len(ACTIONS)])
         if actions[-1] != "none" and len(actions) <= arguments.duration:
             move_log(cluster, log_names[0], actions[-1])

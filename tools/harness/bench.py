@@ -10,20 +10,22 @@ from harness.cluster import Cluster, CommandError, find_binary
 
 
 def run_observed_bench(cluster: Cluster, arguments: Sequence[object],
-                       handle_second: Callable[[], None]) -> Any:
-    """Calls handle_second at the end of each window, and returns the report."""
+                       handle_second: Callable[[Any], None],
+                       handle_line: Callable[[str], None] = lambda line: None) -> Any:
+    """Returns the report. Passes on each measured window, and each line of stderr."""
     command = [str(word) for word in
                (find_binary(), "bench", "--json", "--progress", "json", *arguments)]
     messages = []
     with tempfile.TemporaryFile("w+") as output, subprocess.Popen(
             command, env=cluster.get_environment(), stdout=output, stderr=subprocess.PIPE,
-            text=True) as process:
+            text=True, start_new_session=True) as process:
         try:
             for line in process.stderr or ():
+                handle_line(line)
                 if not line.startswith("{"):
                     messages.append(line)
-                elif json.loads(line)["phase"] == "measure":
-                    handle_second()
+                elif (window := json.loads(line))["phase"] == "measure":
+                    handle_second(window)
         except BaseException:
             process.kill()
             raise

@@ -82,15 +82,13 @@ def list_bench_arguments(cluster: Cluster, case: str, arguments: argparse.Namesp
 def throttle_etcd(cluster: Cluster, is_enabled: threading.Event) -> Iterator[None]:
     """Lets etcd commit about four map versions per second, once `is_enabled` is set."""
     is_finished = threading.Event()
-    process = cluster.find_process(cluster.get_node_names("etcd")[0])
-    assert process is not None
+    [name, *_] = cluster.get_node_names("etcd")
 
     def pause_repeatedly() -> None:
         while not is_finished.wait(ETCD_RUN_SECONDS):
             if is_enabled.is_set():
-                process.suspend()
-                time.sleep(ETCD_PAUSE_SECONDS)
-                process.resume()
+                with cluster.pause_node(name):
+                    time.sleep(ETCD_PAUSE_SECONDS)
 
     thread = threading.Thread(target=pause_repeatedly)
     thread.start()

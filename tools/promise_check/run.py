@@ -162,8 +162,8 @@ class Run:
             repeat_command(self.target, "cluster", "resume")
         if "pool_full" in plan:
             # docs/failures.md: a slice that has lost both controllers waits until it is destaged.
-            victims = set(itertools.chain(*plan.values()))
-            if len(victims.intersection(self.target.get_node_names("controller"))) < 2:
+            all_victims = set(itertools.chain(*plan.values()))
+            if len(all_victims.intersection(self.target.get_node_names("controller"))) < 2:
                 self.scan_volumes("read")
             self.lifecycle.change_volume(FILLER_NAME, None, "delete", FILLER_NAME,
                                          "--accept-data-loss")

@@ -138,3 +138,26 @@ that a shard needs to apply a delta. They now have separate locks.
 The lock's gain was not measured by itself: in between, hosts also stopped waiting for the map before
 they take a reply, and the event loop got faster. Single seconds still reach 8 to 9 ms, against 4.7 ms
 without a move. The cause of those is not known.
+
+## A few hot blocks on controllers with several shards
+
+The [independent check](independent-check.md) put 90% of the requests on 16 blocks, with 6 controllers
+of 2 shards. 30 s after a rejoin, one controller had 4 blocks and 1.35 times the mean, and three had 2.
+The balancer had given the other traffic to the shards with one block. Moving a block would then have
+raised the shards' squared excesses by about 0.20 and lowered the controllers' by 0.25, which is less
+gain than noise could explain.
+
+The sum now has a penalty for a controller's operations beyond 1.15 times its share. It is 0 with one
+shard. These are the highest ratios of `TrafficSimulation` after three restarts each:
+
+| Controllers x shards | Hot blocks | Without the penalty | With it |
+|---|---|---|---|
+| 6 x 2 | 16 | 1.35 | 1.07 |
+| 6 x 2 | 17 | 1.27 | 1.05 |
+| 4 x 2 | 11 | 1.31 | 1.06 |
+| 8 x 2 | 22 | 1.31 | 1.06 |
+| 6 x 3 | 23 | 1.18 | 1.18 |
+| 8 x 4 | 38 | 1.15 | 1.15 |
+
+In ten such cases, the moves in 30 rounds of steady traffic each totaled 259 without it and 263 with it.
+A larger weight for all controllers' squares was not tried, since it would also weigh their noise more.

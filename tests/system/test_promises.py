@@ -148,4 +148,4 @@ def test_hosts_observe_no_violation(tmp_path, kinds):
     assert result.returncode == 0
     summary = json.loads(result.stdout)
     assert set(summary["faults"]) == set(kinds)
-    assert len(summary["requests_by_host"]) == 7
+    assert len(summary["requests_by_host"]) == 8

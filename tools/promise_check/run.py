@@ -284,5 +284,8 @@ class Run:
                     request.kind != "read" and request.start_time < loss.accept_time
                     and loss.preserves_write(request)
                     for loss in self.losses for request in self.history),
+                "longest_wait_seconds": round(max(
+                    request.end_time - request.start_time for request in self.history
+                    if request.result is not None), 1),
                 "short_lived_volumes": self.lifecycle.volume_count,
                 "restrictions": len(self.restrictions), "slice_changes": self.mover.counts}

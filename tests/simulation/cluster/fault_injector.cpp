@@ -38,6 +38,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.move_slices", kTolerated, 20, &Self::move_slices},
       {"fault.interrupt_slice_change", kTolerated, 16, &Self::interrupt_slice_change},
       {"fault.drain_node", kTolerated, 3, &Self::drain_node},
+      {"fault.remove_node", kMultiple, 6, &Self::remove_node},
+      {"fault.stop_cluster", kStalling, 3, &Self::stop_cluster},
       {"fault.shut_down_node", kTolerated, 6, &Self::shut_down_node},
       {"fault.shut_down_several_nodes", kMultiple, 3, &Self::shut_down_several_nodes},
       {"fault.replace_volume", kTolerated, 2, &Self::replace_volume},
@@ -45,9 +47,9 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.take_snapshots", kTolerated, 1, &Self::take_snapshots},
       {"fault.run_planned_stop", kExclusive, 1, &Self::run_planned_stop},
       {"fault.roll_back_node", kExclusive, 3, &Self::roll_back_node},
-      {"fault.roll_back_one_of_all_caches", kExclusive, 1, &Self::roll_back_one_of_all_caches},
+      {"fault.roll_back_one_of_all_nodes", kExclusive, 3, &Self::roll_back_one_of_all_nodes},
       {"fault.roll_back_database", kExclusive, 1, &Self::roll_back_database},
-      {"fault.corrupt_disk", kExclusive, 1, &Self::corrupt_disk},
+      {"fault.corrupt_disk", kExclusive, 3, &Self::corrupt_disk},
   };
   return kinds;
 }
@@ -96,8 +98,9 @@ void FaultInjector::set_noise(bool is_enabled) {
 void FaultInjector::run_single_faults(int fault_count) {
   std::erase_if(weighted_kinds_,
                 [](const FaultKind* kind) { return kind->severity == Severity::kMultiple; });
-  // With two pool nodes, the failure of either leaves no room for two copies.
-  const bool has_spare_pool_node = cluster_.get_environment().options.pool_count >= 3;
+  // With two pool nodes or domains, the failure of either leaves no room for two copies.
+  const ClusterOptions& options = cluster_.get_environment().options;
+  const bool has_spare_pool_node = options.pool_count >= 3 && options.domain_count != 2;
   const bool requires_progress = has_spare_pool_node && random_.draw_chance(0.7);
   if (requires_progress) {
     // A delay beyond the failure timeout would be a second fault.

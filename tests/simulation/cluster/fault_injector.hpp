@@ -99,17 +99,20 @@ class FaultInjector {
 
   // operator_actions.cpp
   Undo drain_node();
+  Undo remove_node();
+  Undo stop_cluster();
   Undo shut_down_node();
   Undo shut_down_several_nodes();
   Undo replace_volume();
   Undo fence_host();
   Undo run_planned_stop();
   Undo roll_back_node();
-  Undo roll_back_one_of_all_caches();
+  Undo roll_back_one_of_all_nodes();
   Undo roll_back_database();
   Undo corrupt_disk();
   Undo take_snapshots();
   SimulatedNode::StorageSnapshot obtain_old_snapshot(const SimulatedNode& node);
+  Undo submit_with_inverse(AdminRequest request, AdminRequest inverse);
   void submit_in_background(AdminRequest request, std::function<void(bool)> callback = {});
 
   SimulatedCluster& cluster_;

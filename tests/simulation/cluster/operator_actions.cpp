@@ -18,16 +18,40 @@ void FaultInjector::submit_in_background(AdminRequest request, std::function<voi
       });
 }
 
+// Submits `inverse` after both the fault's end and the reply to `request`.
+FaultInjector::Undo FaultInjector::submit_with_inverse(AdminRequest request, AdminRequest inverse) {
+  auto finish = [this, inverse = std::move(inverse), count = std::make_shared<int>(0)] {
+    if (++*count == 2) submit_in_background(inverse);
+  };
+  submit_in_background(std::move(request), [finish](bool) { finish(); });
+  return finish;
+}
+
 FaultInjector::Undo FaultInjector::drain_node() {
   const std::string name = draw_node().get_name();
-  // The node resumes after both the fault's end and the reply.
-  auto finish = [this, name, count = std::make_shared<int>(0)] {
-    if (++*count == 2)
-      submit_in_background({.operation = AdminOperation::kResumeNode, .name = name});
-  };
-  submit_in_background({.operation = AdminOperation::kDrainNode, .name = name},
-                       [finish](bool) { finish(); });
-  return finish;
+  return submit_with_inverse({.operation = AdminOperation::kDrainNode, .name = name},
+                             {.operation = AdminOperation::kResumeNode, .name = name});
+}
+
+// The node is down or draining, and later joins as a new node, mostly with its old storage.
+FaultInjector::Undo FaultInjector::remove_node() {
+  SimulatedNode& node = draw_node();
+  Undo undo = random_.draw_chance(0.7)
+                  ? crash_node(node, random_.draw_chance(0.3))
+                  : submit_with_inverse(
+                        {.operation = AdminOperation::kDrainNode, .name = node.get_name()},
+                        {.operation = AdminOperation::kResumeNode, .name = node.get_name()});
+  workload_.submit_burst();
+  cluster_.run_for(random_.draw_duration(1ms, 3 * kFailureTimeout));
+  submit_in_background({.operation = AdminOperation::kRemoveNode,
+                        .name = node.get_name(),
+                        .accept_data_loss = random_.draw_chance(0.3)});
+  return undo;
+}
+
+FaultInjector::Undo FaultInjector::stop_cluster() {
+  return submit_with_inverse({.operation = AdminOperation::kStopCluster},
+                             {.operation = AdminOperation::kResumeCluster});
 }
 
 // The end of the fault is a second signal, which may interrupt any step of the shutdown.
@@ -121,10 +145,13 @@ FaultInjector::Undo FaultInjector::roll_back_node() {
   return nullptr;
 }
 
-FaultInjector::Undo FaultInjector::roll_back_one_of_all_caches() {
-  SimulatedNode& node = draw_node(NodeRole::kController);
+// All nodes of one role crash, and the one with old storage restarts first.
+FaultInjector::Undo FaultInjector::roll_back_one_of_all_nodes() {
+  SimulatedNode& node = draw_node();
   const SimulatedNode::StorageSnapshot snapshot = obtain_old_snapshot(node);
-  crash_all_controllers();
+  for (SimulatedNode& other : cluster_.get_nodes()) {
+    if (other.is_controller() == node.is_controller()) other.kill();
+  }
   node.roll_back_storage(snapshot);
   cluster_.run_for(random_.draw_duration(10us, 2 * kFailureTimeout));
   node.start();
@@ -159,6 +186,15 @@ FaultInjector::Undo FaultInjector::corrupt_disk() {
   for (int count = random_.draw_logarithmic(1, 30); count > 0; --count) node.corrupt_random_block();
   workload_.submit_burst();
   cluster_.run_for(random_.draw_duration(1ms, 2 * kFailureTimeout));
+  // The only intact copy of a block may then be on a node that is down.
+  for (int count = random_.draw_between(0, 3); count > 0; --count) {
+    SimulatedNode& other = draw_node();
+    if (&other != &node) other.kill();
+    workload_.submit_burst();
+    cluster_.run_for(random_.draw_duration(1ms, 4 * kFailureTimeout));
+  }
+  cluster_.start_all();
+  cluster_.wait_for_redundancy();
   if (random_.draw_chance(0.3)) {
     node.kill();
     node.start();

@@ -56,6 +56,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
     options.client.max_outstanding_requests = random.draw_between(1U, 4U);
     options.client.request_id_window = random.draw_between(2U, 16U);
   }
+  if (random.draw_chance(0.2)) options.domain_count = random.draw_between(2U, 3U);
   return options;
 }
 

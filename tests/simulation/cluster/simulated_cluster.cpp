@@ -63,6 +63,12 @@ void SimulatedCluster::handle_commit(MapHead head, ByteSpan delta) {
   if (spdlog::should_log(spdlog::level::info)) {
     spdlog::info(describe_map_change(previous.get(), *map));
   }
+  for (SimulatedNode& node : nodes_) {
+    const Node* entry = previous == nullptr ? nullptr : previous->find_node(node.get_name());
+    if (entry == nullptr || map->find_node(entry->id) != nullptr) continue;
+    record_probe("simulation.node_removed");
+    node.abandon_storage(entry->incarnation);
+  }
   checker_.add_map(map);
 }
 

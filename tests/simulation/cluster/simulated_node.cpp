@@ -132,19 +132,28 @@ class SimulatedNode::Instance final : public ControlPort {
     if (!is_transient && !node_.has_corrupt_blocks_) {
       return check_result<void>(tl::unexpected(error));
     }
+    schedule_restart(kFailureTimeout, !is_transient);
+  }
+
+  // The operator starts a removed node again.
+  void handle_fatal_error(const Error& error) {
+    if (error.code == ENOENT) return schedule_restart(1ms, false);
+    check_result<void>(tl::unexpected(error));
+  }
+
+  void schedule_restart(Duration delay, bool erases_storage) {
     environment_.world.schedule(
-        kFailureTimeout, [&node = node_, is_transient, reactor = process.get_reactors().front()] {
+        delay, [&node = node_, erases_storage, reactor = process.get_reactors().front()] {
           if (reactor->is_stopped()) return;
           node.kill();
-          if (!is_transient) node.erase_storage();
+          if (erases_storage) node.erase_storage();
           node.start();
         });
   }
 
   void start_control_loop(uint64_t storage_id) {
     ControlHooks hooks{
-        .handle_fatal_error =
-            [this](const Error& error) { check_result<void>(tl::unexpected(error)); },
+        .handle_fatal_error = [this](const Error& error) { handle_fatal_error(error); },
         .save_map =
             [this](const MapPointer& map) { node_.saved_map_ = encode_map_snapshot(*map); }};
     control_loop_ = std::make_unique<ControlLoop>(*process.get_reactors().back(), store, *database_,
@@ -237,6 +246,12 @@ void SimulatedNode::erase_storage() {
   for (Disk& disk : disks_) disk.erase();
   has_corrupt_blocks_ = false;
   storage_incarnations_.clear();
+}
+
+void SimulatedNode::abandon_storage(uint64_t removed_incarnation) {
+  const auto removed = std::ranges::find(storage_incarnations_, removed_incarnation);
+  if (removed == storage_incarnations_.end()) return;
+  storage_incarnations_.erase(storage_incarnations_.begin(), std::next(removed));
 }
 
 SimulatedNode::StorageSnapshot SimulatedNode::take_storage_snapshot() const {

@@ -37,6 +37,9 @@ class SimulatedNode {
   void erase_storage();
   void roll_back_storage(const StorageSnapshot& snapshot);
 
+  // After a removal from the map, what the node has stored until then counts as destroyed.
+  void abandon_storage(uint64_t removed_incarnation);
+
   [[nodiscard]] StorageSnapshot take_storage_snapshot() const;
   // Flips a bit in one stored block of a pool node.
   void corrupt_random_block();

@@ -68,6 +68,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "pool.revert_block",
                                        "pool.sole_replica_marked",
                                        "pool.write_below_floor",
+                                       "simulation.node_removed",
                                        "simulation.pool_loss",
                                        "simulation.written_through_block_checked"};
   // In batches, because a job of a long range runs many seeds before it reports one.

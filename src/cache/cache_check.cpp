@@ -16,7 +16,7 @@ tl::unexpected<Error> make_corruption_error(std::string_view detail) {
 Result<void> check_cells(ByteSpan page) {
   for (const Cell& cell :
        std::span(reinterpret_cast<const Cell*>(page.data()), CellTable::kCellsPerPage)) {
-    if (cell.kind > CellKind::kWatermark) {
+    if (cell.kind > CellKind::kControl) {
       return make_corruption_error(
           fmt::format("a cell has the kind {}", static_cast<uint64_t>(cell.kind)));
     }

@@ -14,6 +14,7 @@ class CacheRecovery {
   std::vector<std::unique_ptr<CachedSlice>> recover() {
     recover_ranges();
     recover_slots();
+    recover_control_cells();
     recover_completions();
     recover_logs();
     for (auto& [version, slots] : pending_slots_) {
@@ -55,11 +56,20 @@ class CacheRecovery {
         cache_.arena.release(slot);
       } else if (slot.state == SlotState::kPending) {
         pending_slots_[{slice->get_first_key(), slot.version}].push_back(&slot);
-      } else if (is_control_block(slot.address.block_index)) {
-        slice->control_.push_back(slot);
       } else {
         slice->dirty_.push_back(slot);
         ++slice->dirty_count_;
+      }
+    }
+  }
+
+  void recover_control_cells() {
+    for (const CellTable::Handle handle : cache_.cells.list_cells(CellKind::kControl)) {
+      const BlockAddress address = cache_.cells.get_cell(handle).control.address;
+      if (CachedSlice* slice = find_slice(address.volume_id, address.block_index)) {
+        slice->add_control_cell(handle);
+      } else {
+        cache_.cells.release(handle);
       }
     }
   }

@@ -1,7 +1,10 @@
 #include "cache/cached_slice.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
+
+#include "base/checksum.hpp"
 
 namespace symblock {
 namespace {
@@ -24,6 +27,15 @@ size_t move_from_key(List& source, List& target, RoutingKey key) {
                                  ++moved_count;
                                });
   return moved_count;
+}
+
+std::byte* encode_block(std::byte* output, const BlockAddress& address, WriteVersion version,
+                        uint32_t checksum, ByteSpan block) {
+  output = store_value(output, RecordHeader{.version = version,
+                                            .volume_id = address.volume_id,
+                                            .first_block = address.block_index,
+                                            .block_count = 1});
+  return store_bytes(store_value(output, checksum), block);
 }
 
 }  // namespace
@@ -97,8 +109,9 @@ void CachedSlice::commit_front(bool is_in_pool) {
 
 void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
   if (is_control_block(slot.address.block_index)) {
-    cache_.arena.publish(slot, SlotState::kDirty);
-    control_.push_back(slot);
+    add_control_cell(cache_.cells.store_control(
+        make_control_cell(slot.address, slot.version, cache_.arena.get_data(slot))));
+    cache_.arena.release(slot);
     return;
   }
   const SlotState state = is_clean ? SlotState::kClean : SlotState::kDirty;
@@ -117,12 +130,36 @@ void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
   dirty_.insert(position, slot);
 }
 
+void CachedSlice::add_control_cell(CellTable::Handle handle) {
+  const ControlCell& cell = cache_.cells.get_cell(handle).control;
+  const auto [entry, is_new] = control_cells_.emplace(cell.address, handle);
+  if (is_new) return;
+  if (find_version(cell.address) < cell.version) std::swap(entry->second, handle);
+  cache_.cells.release(handle);
+}
+
+std::vector<ControlCell> CachedSlice::list_control_cells() const {
+  std::vector<ControlCell> cells;
+  cells.reserve(control_cells_.size());
+  for (const auto& [address, handle] : control_cells_)
+    cells.push_back(cache_.cells.get_cell(handle).control);
+  return cells;
+}
+
+std::optional<WriteVersion> CachedSlice::find_version(const BlockAddress& address) const {
+  if (const Slot* slot = cache_.arena.find(address)) return slot->version;
+  const auto entry = control_cells_.find(address);
+  if (entry == control_cells_.end()) return std::nullopt;
+  return cache_.cells.get_cell(entry->second).control.version;
+}
+
 void CachedSlice::delete_blocks(const RecordHeader& header) {
   for (uint32_t index = 0; index < header.block_count; ++index) {
-    const uint64_t block_index = header.first_block + index;
-    Slot* slot = cache_.arena.find({header.volume_id, block_index});
+    const BlockAddress address{header.volume_id, header.first_block + index};
+    if (const auto entry = control_cells_.extract(address)) cache_.cells.release(entry.mapped());
+    Slot* slot = cache_.arena.find(address);
     if (slot == nullptr) continue;
-    if (slot->state == SlotState::kDirty && !is_control_block(block_index)) --dirty_count_;
+    if (slot->state == SlotState::kDirty) --dirty_count_;
     cache_.arena.release(*slot);
   }
 }
@@ -147,8 +184,7 @@ void CachedSlice::add_committed(const RecordView& record) {
   const RecordHeader& header = record.header;
   for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
     const BlockAddress address{header.volume_id, header.first_block + index};
-    const Slot* cached = cache_.arena.find(address);
-    if (cached != nullptr && cached->version >= header.version) continue;
+    if (find_version(address) >= header.version) continue;
     Slot& slot = allocate_slot(address, header.version);
     store_bytes(cache_.arena.get_data(slot).data(), record.get_block(index));
     slot.checksum = record.get_checksum(index);
@@ -203,7 +239,10 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
   next->dirty_count_ = move_from_key(dirty_, next->dirty_, key);
   dirty_count_ -= next->dirty_count_;
   move_from_key(clean_, next->clean_, key);
-  move_from_key(control_, next->control_, key);
+  for (const auto& [address, handle] : std::exchange(control_cells_, {})) {
+    const bool is_moved = get_routing_key(address.volume_id, address.block_index) >= key;
+    (is_moved ? next->control_cells_ : control_cells_).emplace(address, handle);
+  }
   // A record without blocks or a request has no key. It changes nothing, so either side may get it.
   move_from_key(log_, next->log_, key);
   return next;
@@ -222,14 +261,15 @@ void CachedSlice::merge_next(CachedSlice& next) {
     return left.header.version < right.header.version;
   });
   clean_.splice(clean_.end(), next.clean_);
-  control_.splice(control_.end(), next.control_);
+  control_cells_.merge(next.control_cells_);
 }
 
 void CachedSlice::clear() {
   cell_->shared_version = 0;
   order_stores();
   truncate_log(0);
-  control_.clear_and_dispose([&](Slot* slot) { cache_.arena.release(*slot); });
+  for (const auto& [address, handle] : std::exchange(control_cells_, {}))
+    cache_.cells.release(handle);
   dirty_.splice(dirty_.end(), clean_);
   cache_.arena.drop_slots(get_first_key(), get_last_key(), dirty_, std::exchange(dirty_count_, 0));
 }
@@ -247,11 +287,17 @@ std::byte* encode_record(std::byte* output, const SlotArena& arena, const LogRec
 }
 
 std::byte* encode_slot(std::byte* output, const SlotArena& arena, const Slot& slot) {
-  output = store_value(output, RecordHeader{.version = slot.version,
-                                            .volume_id = slot.address.volume_id,
-                                            .first_block = slot.address.block_index,
-                                            .block_count = 1});
-  return store_bytes(store_value(output, slot.checksum), arena.get_data(slot));
+  return encode_block(output, slot.address, slot.version, slot.checksum, arena.get_data(slot));
+}
+
+std::byte* encode_control_cell(std::byte* output, const ControlCell& cell) {
+  std::array<std::byte, kBlockSize> block{};
+  if (cell.is_lock()) {
+    store_value(block.data(), cell.get_lock());
+  } else {
+    store_value(block.data(), cell.get_intent());
+  }
+  return encode_block(output, cell.address, cell.version, compute_checksum(block), block);
 }
 
 }  // namespace symblock

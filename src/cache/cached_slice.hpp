@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cache/shard_cache.hpp"
@@ -44,7 +46,9 @@ class CachedSlice {
   // Oldest version first.
   [[nodiscard]] const SlotList& get_dirty_slots() const { return dirty_; }
   // Control blocks stay cached until they are deleted, and do not count as dirty.
-  [[nodiscard]] const SlotList& get_control_slots() const { return control_; }
+  [[nodiscard]] std::vector<ControlCell> list_control_cells() const;
+  // Returns the committed version of a block of this slice, if it is cached.
+  [[nodiscard]] std::optional<WriteVersion> find_version(const BlockAddress& address) const;
 
   // Appends a record. `fill_block(uint32_t index, MutableByteSpan block)` writes one of its blocks
   // and returns the checksum. Clean blocks may be evicted before it runs.
@@ -117,6 +121,8 @@ class CachedSlice {
   void prefetch_replaced_slot() const;
   void release_record(LogRecord& record);
   void publish_slot(Slot& slot, bool is_clean);
+  // Frees the cell of the block's previous version, or `handle` if that is newer.
+  void add_control_cell(CellTable::Handle handle);
   void keep_clean_slot(Slot& slot);
   void delete_blocks(const RecordHeader& header);
 
@@ -128,13 +134,14 @@ class CachedSlice {
   size_t dirty_count_ = 0;
   SlotList dirty_;
   SlotList clean_;
-  SlotList control_;
+  std::map<BlockAddress, CellTable::Handle> control_cells_;
   CellTable::Handle handle_;
 };
 
 // Each writes a record in its wire format and returns the address after it.
 std::byte* encode_record(std::byte* output, const SlotArena& arena, const LogRecord& record);
 std::byte* encode_slot(std::byte* output, const SlotArena& arena, const Slot& slot);
+std::byte* encode_control_cell(std::byte* output, const ControlCell& cell);
 
 inline constexpr size_t kEncodedSlotSize = RecordHeader{.block_count = 1}.get_encoded_size();
 

@@ -18,24 +18,27 @@ std::vector<CellTable::Handle> CellTable::list_cells(CellKind kind) const {
   return handles;
 }
 
-CellTable::Handle CellTable::store_slice(const SliceCell& slice) {
+template <typename Value>
+CellTable::Handle CellTable::store_cell(CellKind kind, Value Cell::* member, const Value& value) {
   const Handle handle = allocate();
   Cell& cell = get_cell(handle);
-  cell.slice = slice;
-  order_stores();
-  cell.kind = CellKind::kSlice;
-  order_stores();
-  return handle;
-}
-
-CellTable::Handle CellTable::store_record(CellKind kind, const RecordHeader& header) {
-  const Handle handle = allocate();
-  Cell& cell = get_cell(handle);
-  cell.record = header;
+  cell.*member = value;
   order_stores();
   cell.kind = kind;
   order_stores();
   return handle;
+}
+
+CellTable::Handle CellTable::store_slice(const SliceCell& slice) {
+  return store_cell(CellKind::kSlice, &Cell::slice, slice);
+}
+
+CellTable::Handle CellTable::store_record(CellKind kind, const RecordHeader& header) {
+  return store_cell(kind, &Cell::record, header);
+}
+
+CellTable::Handle CellTable::store_control(const ControlCell& control) {
+  return store_cell(CellKind::kControl, &Cell::control, control);
 }
 
 CellTable::Handle CellTable::store_watermark(Handle handle, const RecordHeader& header) {

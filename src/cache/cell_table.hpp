@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "cache/control_cell.hpp"
 #include "cache/slot_arena.hpp"
 #include "wire/completion_table.hpp"
 #include "wire/record.hpp"
@@ -16,6 +17,7 @@ enum class CellKind : uint64_t {
   kLogRecord = 2,  // Written after the record's slots, and freed after its commit.
   kCompletion = 3,
   kWatermark = 4,
+  kControl = 5,
 };
 
 struct SliceCell {
@@ -30,6 +32,7 @@ struct Cell {
   union {
     SliceCell slice;
     RecordHeader record;
+    ControlCell control;
   };
 };
 static_assert(sizeof(Cell) == 64);
@@ -49,12 +52,15 @@ class CellTable final : public CompletionTable::Storage {
   // Each may need one slot of the arena.
   Handle store_slice(const SliceCell& slice);
   Handle store_record(CellKind kind, const RecordHeader& header);
+  Handle store_control(const ControlCell& control);
   Handle store_watermark(Handle handle, const RecordHeader& header) override;
   Handle store_completion(const RecordHeader& header) override;
 
   void release(Handle handle) override;
 
  private:
+  template <typename Value>
+  Handle store_cell(CellKind kind, Value Cell::* member, const Value& value);
   Handle allocate();
   void add_page(Slot& slot);
 

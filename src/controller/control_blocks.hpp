@@ -1,48 +1,15 @@
-// The stored state of a write that spans slices. Each value is the start of an otherwise zero
-// block.
+// What a loss or a deleted volume means for a write that spans slices.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
 
 #include "base/types.hpp"
+#include "cache/control_cell.hpp"
 #include "map/cluster_map.hpp"
 #include "map/routing.hpp"
 
 namespace symblock {
-
-constexpr bool is_lock_block(uint64_t block_index) {
-  return is_control_block(block_index) && get_auxiliary_index(block_index) != kIntentIndex;
-}
-
-// Identifies the write.
-struct IntentId {
-  SessionId session_id = 0;
-  uint64_t request_id = 0;
-  VolumeId volume_id = 0;
-  uint64_t anchor_block = 0;
-  uint64_t map_version = 0;  // At which its coordinator took the first lock.
-
-  friend bool operator==(const IntentId&, const IntentId&) = default;
-};
-
-// In an auxiliary block of the first locked block.
-struct LockValue {
-  IntentId intent;
-  uint64_t first_block = 0;
-  uint64_t block_count = 0;
-  // A higher one, other than kIntentIndex, only if a lost intent's lock starts at the same block.
-  uint64_t auxiliary_index = kLockIndex;
-};
-
-// In auxiliary block kIntentIndex of the anchor. The payload is the write's `length` bytes, from
-// auxiliary block kFirstPayloadIndex on.
-struct IntentValue {
-  IntentId id;
-  uint64_t offset = 0;
-  uint32_t length = 0;
-  uint32_t is_trim = 0;
-};
 
 enum class IntentOutcome : uint8_t {
   kCompletes,

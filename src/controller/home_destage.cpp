@@ -175,8 +175,8 @@ std::vector<ByteVector> SliceHome::encode_metadata() const {
         slice_.first_key, slice_.last_key,
         [&](const RecordHeader& header) { store_value(reserve_bytes(sizeof header), header); });
   }
-  for (const Slot& slot : cache_.get_control_slots()) {
-    encode_slot(reserve_bytes(kEncodedSlotSize), context_.cache.arena, slot);
+  for (const ControlCell& cell : cache_.list_control_cells()) {
+    encode_control_cell(reserve_bytes(kEncodedSlotSize), cell);
   }
   return pieces;
 }

@@ -16,40 +16,34 @@ bool is_covering(const LockValue& lock, VolumeId volume_id, uint64_t first_block
          first_block < lock.first_block + lock.block_count;
 }
 
-uint64_t get_lock_block(const LockValue& lock) {
-  return make_auxiliary_block(lock.first_block, static_cast<uint32_t>(lock.auxiliary_index));
-}
-
 // Returns whether there was such a lock.
-bool erase_lock(std::vector<LockValue>& locks, VolumeId volume_id, uint64_t lock_block) {
-  return 0 != std::erase_if(locks, [&](const LockValue& lock) {
-           return lock.intent.volume_id == volume_id && get_lock_block(lock) == lock_block;
-         });
+bool erase_lock(std::vector<LockValue>& locks, const BlockAddress& address) {
+  return 0 !=
+         std::erase_if(locks, [&](const LockValue& lock) { return lock.get_address() == address; });
 }
 
 }  // namespace
 
 void SliceHome::load_locks() {
-  const auto add_lock = [&](const Slot& slot) {
-    locks_.push_back(load_value<LockValue>(view_slot(slot).data.data()));
-  };
-  for (const Slot& slot : cache_.get_control_slots()) {
-    if (is_lock_block(slot.address.block_index)) add_lock(slot);
+  for (const ControlCell& cell : cache_.list_control_cells()) {
+    if (cell.is_lock()) locks_.push_back(cell.get_lock());
   }
   for (const LogRecord& record : cache_.get_log()) {
     const RecordHeader& header = record.header;
     if (!is_lock_block(header.first_block) || header.block_count == 0) continue;
-    erase_lock(locks_, header.volume_id, header.first_block);
-    if (!header.is_deletion()) add_lock(record.slots.front());
+    erase_lock(locks_, {header.volume_id, header.first_block});
+    if (!header.is_deletion()) {
+      locks_.push_back(load_value<LockValue>(view_slot(record.slots.front()).data.data()));
+    }
   }
 }
 
 void SliceHome::resume_intents() {
   are_intents_resumed_ = true;
-  for (const Slot& slot : cache_.get_control_slots()) {
-    if (get_auxiliary_index(slot.address.block_index) != kIntentIndex) continue;
+  for (const ControlCell& cell : cache_.list_control_cells()) {
+    if (cell.is_lock()) continue;
     record_probe("controller.intent_resumed");
-    intents_.push_back(Intent::resume(*this, load_value<IntentValue>(view_slot(slot).data.data())));
+    intents_.push_back(Intent::resume(*this, cell.get_intent()));
   }
   for (const LockValue& lock : locks_) {
     const auto is_owner = [&](const auto& intent) { return intent->get_id() == lock.intent; };
@@ -67,9 +61,6 @@ void SliceHome::advance_intents() {
     resume_intents();
   }
   release_abandoned_locks();
-  const bool is_mirror_full =
-      has_mirror() && mirror_.link->is_window_closed() && is_rule_enabled("coalesce_for_mirror");
-  if (locks_.size() > 1 && (!context_.has_home_space(1) || is_mirror_full)) coalesce_locks();
   const size_t finished_count =
       std::erase_if(intents_, [](const auto& intent) { return intent->advance(); });
   context_.intent_budget.remove_intents(finished_count);
@@ -84,40 +75,6 @@ void SliceHome::release_abandoned_locks() {
       record_probe("controller.lock_abandoned");
       append_unlock(lock);
     }
-  }
-}
-
-// A write that crossed many small slices has a lock for each, and destage cannot free those. If
-// they fill the cache the write stops, until the idle slices have merged and their locks become
-// one.
-void SliceHome::coalesce_locks() {
-  if (!context_.cache.can_allocate(1) || !context_.has_write_version() ||
-      !is_rule_enabled("coalesce_locks")) {
-    return;
-  }
-  std::vector<LockValue> locks = locks_;
-  std::ranges::sort(locks, {}, &LockValue::first_block);
-  for (LockValue merged : locks) {
-    if (get_intent_outcome(context_.get_map(), merged.intent) != IntentOutcome::kCompletes)
-      continue;
-    // No lock may newly cross an extent or a requested split key.
-    const uint64_t max_block_count = count_blocks_in_record(
-        slice_, get_routing_key(merged.intent.volume_id, merged.first_block));
-    std::vector<LockValue> replaced_locks;
-    for (const LockValue& lock : locks) {
-      if (lock.intent != merged.intent || lock.first_block <= merged.first_block) continue;
-      const uint64_t offset = lock.first_block - merged.first_block;
-      if (offset > merged.block_count || offset + lock.block_count > max_block_count) continue;
-      merged.block_count = std::max(merged.block_count, offset + lock.block_count);
-      replaced_locks.push_back(lock);
-    }
-    if (replaced_locks.empty()) continue;
-    record_probe("controller.locks_coalesced");
-    append_lock(merged);
-    for (const LockValue& lock : replaced_locks) {
-      if (has_space(0)) append_unlock(lock);
-    }
-    return;
   }
 }
 
@@ -257,18 +214,18 @@ void SliceHome::append_lock(LockValue lock) {
   };
   if (std::ranges::any_of(locks_, is_containing)) return;
   const auto has_same_block = [&](const LockValue& held) {
-    return held.intent != lock.intent && held.intent.volume_id == lock.intent.volume_id &&
-           get_lock_block(held) == get_lock_block(lock);
+    return held.intent != lock.intent && held.get_address() == lock.get_address();
   };
   while (lock.auxiliary_index + 1 < kFirstPayloadIndex &&
          (lock.auxiliary_index == kIntentIndex || std::ranges::any_of(locks_, has_same_block))) {
     ++lock.auxiliary_index;
   }
-  const bool is_replacement = erase_lock(locks_, lock.intent.volume_id, get_lock_block(lock));
+  const bool is_replacement = erase_lock(locks_, lock.get_address());
   locks_.push_back(lock);
   has_slow_work_ = true;
-  append_control_block({.volume_id = lock.intent.volume_id, .first_block = get_lock_block(lock)},
-                       get_value_bytes(lock));
+  append_control_block(
+      {.volume_id = lock.intent.volume_id, .first_block = lock.get_address().block_index},
+      get_value_bytes(lock));
   // A lock grows after a merge. The pool may have the old one, so the unlock must go there too.
   if (is_replacement && is_rule_enabled("expose_replaced_lock")) {
     record_probe("controller.lock_replaced");
@@ -279,10 +236,10 @@ void SliceHome::append_lock(LockValue lock) {
 // Later requests are ordered after the unlock in the log, and the locked data has committed, so the
 // lock ends here rather than at its commit.
 void SliceHome::append_unlock(const LockValue& lock) {
-  erase_lock(locks_, lock.intent.volume_id, get_lock_block(lock));
+  erase_lock(locks_, lock.get_address());
   has_new_unlock_ = true;
   append_without_data({.volume_id = lock.intent.volume_id,
-                       .first_block = get_lock_block(lock),
+                       .first_block = lock.get_address().block_index,
                        .block_count = 1,
                        .flags = kRecordDeletes});
   schedule();

@@ -104,8 +104,8 @@ bool SliceHome::needs_pool(const LogRecord& record) const {
   if (!has_mirror()) return is_rule_enabled("write_through_without_mirror");
   if (!header.is_deletion() || &record != &cache_.get_log().front()) return false;
   for (uint32_t index = 0; index < header.block_count; ++index) {
-    const Slot* slot = context_.cache.arena.find({header.volume_id, header.first_block + index});
-    if (slot == nullptr || slot->version <= exposed_version_) return true;
+    const auto version = cache_.find_version({header.volume_id, header.first_block + index});
+    if (!version || *version <= exposed_version_) return true;
   }
   return false;
 }
@@ -177,7 +177,8 @@ WriteVersion SliceHome::get_version_floor() const {
     return 0;
   if (!is_rule_enabled("floor_below_dirty_blocks")) return cache_.get_commit_version();
   WriteVersion floor = cache_.get_clean_version();
-  for (const Slot& slot : cache_.get_control_slots()) floor = std::min(floor, slot.version - 1);
+  for (const ControlCell& cell : cache_.list_control_cells())
+    floor = std::min(floor, cell.version - 1);
   return floor;
 }
 

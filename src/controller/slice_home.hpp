@@ -179,7 +179,6 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   void resume_intents();
   void advance_intents();
   void release_abandoned_locks();
-  void coalesce_locks();
   [[nodiscard]] const LockValue* find_foreign_lock(const Request& request) const;
   Outcome wait_for_lock(Request& request, const LockValue& lock);
   [[nodiscard]] bool must_yield(const Request& request) const;

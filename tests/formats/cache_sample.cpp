@@ -9,7 +9,7 @@ namespace {
 constexpr CacheIdentity kIdentity{
     .cluster_id = kSampleClusterId, .cache_id = 0xcac4e, .shard_count = kSampleCacheShardCount};
 constexpr uint32_t kLockNumber = 2;
-constexpr uint64_t kLockBlock = make_auxiliary_block(8, kLockNumber);
+constexpr uint64_t kLockBlock = make_auxiliary_block(9, kLockNumber);
 constexpr uint64_t kIntentBlock = make_auxiliary_block(8, kIntentIndex);
 
 void append_record(CachedSlice& slice, RecordHeader header, ByteSpan value = {}) {
@@ -66,26 +66,26 @@ std::string describe_intent_id(const IntentId& id) {
 }
 
 std::string describe_slot(const SlotArena& arena, const Slot& slot) {
-  const ByteSpan data = arena.get_data(slot);
-  if (slot.address.block_index == kLockBlock) {
-    const auto lock = load_value<LockValue>(data.data());
-    return fmt::format("lock {}: {} of {:x}+{}", lock.auxiliary_index,
+  return describe_block(slot.address, slot.version, arena.get_data(slot), slot.checksum);
+}
+
+std::string describe_control_cell(const ControlCell& cell) {
+  if (cell.is_lock()) {
+    const LockValue lock = cell.get_lock();
+    return fmt::format("lock {} version {}: {} of {:x}+{}", lock.auxiliary_index, cell.version,
                        describe_intent_id(lock.intent), lock.first_block, lock.block_count);
   }
-  if (slot.address.block_index == kIntentBlock) {
-    const auto intent = load_value<IntentValue>(data.data());
-    return fmt::format("intent {} of {}+{} trim {}", describe_intent_id(intent.id), intent.offset,
-                       intent.length, intent.is_trim);
-  }
-  return describe_block(slot.address, slot.version, data, slot.checksum);
+  const IntentValue intent = cell.get_intent();
+  return fmt::format("intent {} of {}+{} trim {}", describe_intent_id(intent.id), intent.offset,
+                     intent.length, intent.is_trim);
 }
 
 void describe_slice(const SlotArena& arena, CachedSlice& slice, std::vector<std::string>& lines) {
   lines.push_back(fmt::format("slice {:x} to {:x} shared {}", slice.get_first_key(),
                               slice.get_last_key(), slice.get_shared_version()));
-  for (const SlotList* slots : {&slice.get_dirty_slots(), &slice.get_control_slots()}) {
-    for (const Slot& slot : *slots) lines.push_back(describe_slot(arena, slot));
-  }
+  for (const Slot& slot : slice.get_dirty_slots()) lines.push_back(describe_slot(arena, slot));
+  for (const ControlCell& cell : slice.list_control_cells())
+    lines.push_back(describe_control_cell(cell));
   for (const LogRecord& record : slice.get_log()) {
     const RecordHeader& header = record.header;
     lines.push_back(fmt::format("record {} of {}/{:x}+{} flags {} request {:x}/{} watermark {}",
@@ -131,8 +131,8 @@ std::vector<std::string> list_cache_sample_contents() {
           "slice 6e2fe159ca45ea00 to 6e2fe159ca45eaff shared 13",
           "block 3/0 version 10",
           "block 3/1 version 11",
-          "lock 2: 900000001/22 from 3/8 at map 6 of 9+247",
           "intent 900000001/22 from 3/8 at map 6 of 32768+1048576 trim 1",
+          "lock 2 version 12: 900000001/22 from 3/8 at map 6 of 9+247",
           "record 14 of 3/2+2 flags 0 request 900000001/23 watermark 20",
           "pending block 3/2 version 14",
           "pending block 3/3 version 14",

@@ -200,7 +200,7 @@ TEST(SliceChange, LockThatGrowsAfterAMergeIsDeletedFromThePool) {
 }
 
 // Trims 70 slices of one block each from `first_block` on, which are more than a cache has blocks.
-void trim_slices_and_merge_them(Scenario& scenario, uint64_t first_block) {
+void trim_small_slices(Scenario& scenario, uint64_t first_block) {
   constexpr uint64_t kSliceCount = 70;
   scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
   std::vector<uint64_t> split_blocks;
@@ -214,16 +214,7 @@ void trim_slices_and_merge_them(Scenario& scenario, uint64_t first_block) {
                         [&] { return scenario.get_slice(block).first_key == key; });
   }
   scenario.write(0, first_block + 1);
-  const RequestPointer trim = scenario.submit(0, kTrim, first_block, kSliceCount);
-  scenario.run_for(kFailureTimeout);
-  Scenario::require(!trim->is_complete, "that the locks fill the cache");
-  for (const uint64_t block : split_blocks) {
-    scenario.propose(make_forced_merge(scenario.get_key(block - 1)));
-    scenario.wait_until("the slices are merged", [&] {
-      return scenario.get_slice(block).first_key == scenario.get_slice(block - 1).first_key;
-    });
-  }
-  scenario.wait_for(trim);
+  scenario.wait_for(scenario.submit(0, kTrim, first_block, kSliceCount));
   scenario.finish();
 }
 
@@ -233,12 +224,12 @@ ClusterOptions make_small_cache_options() {
   return options;
 }
 
-TEST(SliceChange, TrimWhoseLocksFillTheCacheCompletesOnceItsSlicesMerge) {
-  const auto script = [](Scenario& scenario) { trim_slices_and_merge_them(scenario, 0); };
-  run_scenario("coalesce_locks", script, make_small_cache_options(), RuleKind::kLiveness);
+TEST(SliceChange, TrimWithMoreLocksThanItsHomeHasSlotsCompletes) {
+  const auto script = [](Scenario& scenario) { trim_small_slices(scenario, 0); };
+  run_scenario({}, script, make_small_cache_options());
 }
 
-TEST(SliceChange, TrimWhoseLocksFillTheMirrorOfTwoHomesCompletesOnceItsSlicesMerge) {
+TEST(SliceChange, TrimWithMoreLocksThanTheMirrorOfTwoHomesHasSlotsCompletes) {
   const auto script = [](Scenario& scenario) {
     const ShardId mirror = scenario.get_slice().mirror->shard;
     const auto has_same_mirror = [&] {
@@ -247,9 +238,9 @@ TEST(SliceChange, TrimWhoseLocksFillTheMirrorOfTwoHomesCompletesOnceItsSlicesMer
     if (!has_same_mirror())
       scenario.propose(make_forced_copy(scenario.get_key(kNextBlock), mirror));
     scenario.wait_until("both slices have the same mirror", has_same_mirror);
-    trim_slices_and_merge_them(scenario, kNextBlock - 35);
+    trim_small_slices(scenario, kNextBlock - 35);
   };
-  run_scenario("coalesce_for_mirror", script, make_small_cache_options(), RuleKind::kLiveness);
+  run_scenario({}, script, make_small_cache_options());
 }
 
 }  // namespace

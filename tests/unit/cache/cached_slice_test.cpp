@@ -159,6 +159,42 @@ TEST_F(CachedSliceTest, RestartKeepsDirtyBlocksLogAndCompletions) {
   EXPECT_EQ(read_block(*cache, 3), 3);
 }
 
+void commit_lock(CachedSlice& slice, WriteVersion version, uint64_t first_block,
+                 uint64_t block_count) {
+  const LockValue lock{
+      {.session_id = 5, .request_id = 6, .volume_id = kVolume}, first_block, block_count};
+  slice.append({.version = version,
+                .volume_id = kVolume,
+                .first_block = lock.get_address().block_index,
+                .block_count = 1},
+               [&](uint32_t, MutableByteSpan block) {
+                 store_value(block.data(), lock);
+                 return 0U;
+               });
+  slice.raise_shared_version(version);
+  slice.commit_front(false);
+}
+
+TEST_F(CachedSliceTest, LocksShareSlotsAndSurviveARestart) {
+  for (uint64_t block = 0; block < 200; ++block) commit_lock(get_slice(), block + 1, block, 1);
+  commit_lock(get_slice(), 201, 1, 9);
+  commit_write(get_slice(), {.version = 202,
+                             .first_block = make_auxiliary_block(0, kLockIndex),
+                             .block_count = 1,
+                             .flags = kRecordDeletes});
+  restart();
+  EXPECT_EQ(cache->arena.get_used_count(), 4);
+  const std::vector<ControlCell> locks = get_slice().list_control_cells();
+  ASSERT_EQ(locks.size(), 199);
+  EXPECT_EQ(locks.front().version, 201);
+  EXPECT_EQ(locks.front().get_lock().first_block, 1);
+  EXPECT_EQ(locks.front().get_lock().block_count, 9);
+  EXPECT_EQ(get_slice().split_at(get_routing_key(kVolume, 150))->list_control_cells().size(), 50);
+  get_slice().clear();
+  restart();
+  EXPECT_EQ(cache->cells.list_cells(CellKind::kControl).size(), 50);
+}
+
 TEST_F(CachedSliceTest, RestartDropsAnIncompleteCopy) {
   append_write(get_slice(), {.version = 1, .block_count = 8});
   get_slice().commit_front(false);

@@ -1,0 +1,97 @@
+// The locks and intents of writes that span slices. Records and the pool hold each value as the
+// start of an otherwise zero block. A cache keeps a committed one in a cell: it cannot be evicted,
+// and one write may have a lock for each of its 8,192 blocks.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.hpp"
+#include "base/types.hpp"
+#include "map/routing.hpp"
+
+namespace symblock {
+
+constexpr bool is_lock_block(uint64_t block_index) {
+  return is_control_block(block_index) && get_auxiliary_index(block_index) != kIntentIndex;
+}
+
+// Identifies the write.
+struct IntentId {
+  SessionId session_id = 0;
+  uint64_t request_id = 0;
+  VolumeId volume_id = 0;
+  uint64_t anchor_block = 0;
+  uint64_t map_version = 0;  // At which its coordinator took the first lock.
+
+  friend bool operator==(const IntentId&, const IntentId&) = default;
+};
+
+// In an auxiliary block of the first locked block.
+struct LockValue {
+  IntentId intent;
+  uint64_t first_block = 0;
+  uint64_t block_count = 0;
+  // A higher one, other than kIntentIndex, only if a lost intent's lock starts at the same block.
+  uint64_t auxiliary_index = kLockIndex;
+
+  [[nodiscard]] BlockAddress get_address() const {
+    return {intent.volume_id,
+            make_auxiliary_block(first_block, static_cast<uint32_t>(auxiliary_index))};
+  }
+};
+
+// In auxiliary block kIntentIndex of the anchor. The payload is the write's `length` bytes, from
+// auxiliary block kFirstPayloadIndex on.
+struct IntentValue {
+  IntentId id;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+  uint32_t is_trim = 0;
+};
+
+// Stored format.
+struct ControlCell {
+  BlockAddress address;
+  WriteVersion version;
+  SessionId session_id;
+  uint64_t request_id;
+  uint64_t position;  // A lock's anchor block, or an intent's offset.
+  MapVersion intent_map_version;
+  uint32_t size;  // A lock's block count, or an intent's length plus 1 for a trim.
+
+  [[nodiscard]] bool is_lock() const { return is_lock_block(address.block_index); }
+  [[nodiscard]] LockValue get_lock() const {
+    return {{session_id, request_id, address.volume_id, position, intent_map_version},
+            get_anchor_block(address.block_index),
+            size,
+            get_auxiliary_index(address.block_index)};
+  }
+  [[nodiscard]] IntentValue get_intent() const {
+    return {{session_id, request_id, address.volume_id, get_anchor_block(address.block_index),
+             intent_map_version},
+            position,
+            size - size % 2,
+            size % 2};
+  }
+};
+
+inline ControlCell make_control_cell(const BlockAddress& address, WriteVersion version,
+                                     ByteSpan block) {
+  const auto make_cell = [&](const IntentId& id, uint64_t position, uint64_t size) {
+    return ControlCell{address,
+                       version,
+                       id.session_id,
+                       id.request_id,
+                       position,
+                       static_cast<MapVersion>(id.map_version),
+                       static_cast<uint32_t>(size)};
+  };
+  if (is_lock_block(address.block_index)) {
+    const auto lock = load_value<LockValue>(block.data());
+    return make_cell(lock.intent, lock.intent.anchor_block, lock.block_count);
+  }
+  const auto intent = load_value<IntentValue>(block.data());
+  return make_cell(intent.id, intent.offset, intent.length + intent.is_trim);
+}
+
+}  // namespace symblock

@@ -112,6 +112,47 @@ while the last domain wrote through.
 Not covered: the loss of unsynced writes to the pool's log, because these power losses keep `O_DIRECT`
 writes; a full pool; and P5 on separate machines.
 
+## Second check: administration, full pools and P5
+
+This check added what an administrator does during faults: removals, an interrupted `cluster stop`, a
+reseed, a full pool, revocations, and volumes that are created, renamed, resized and deleted. NBD hosts
+also send block status requests. It ran on one machine, beside other work.
+
+| | Promise | Violation | Found by | Outcome |
+|---|---|---|---|---|
+| 6 | P6 | Both holders of dirty slices are down, and one returns with an older cache file. `controller remove` of the other needed no flag, and all 1,024 blocks then had old data. | Reading, then real processes | Fixed: a copy that may be rolled back does not count. |
+| 7 | Fencing; no loss without consent | A deletion, an unfence or a grant that had timed out could execute after later commands, against a new volume of that name or a newer restriction. | Reading; shown only on the map's transitions | Fixed. |
+| 8 | P5 | 16 hot blocks on 6 controllers of 2 shards gave 1.35 after a rejoin. | `promise_check.balance` | [Fixed](load-balancing.md#a-few-hot-blocks-on-controllers-with-several-shards). |
+| 9 | P5 | 8 hot blocks on 6 controllers give 1.36. No placement gives less than 1.35. | The same | The exception to P5 was too narrow, and is corrected. |
+| 10 | A full pool serves reads | The caches held more dirty data than the pool's reserve, and all controllers restarted. The recovering slices could not destage, and served nothing until a volume was deleted. | Seed 11005 | Not fixed. The documents state it, and the check no longer requires those reads. |
+| 11 | The destage age | Each shard has its own cursor, so a slice that moves can miss both. No test checked the age at all. | Reading | Not fixed. The documents state it, and a test covers a slice that stays. |
+
+A fix of 10 must either limit dirty data to the pool's free space, or let a recovering home serve. For
+11, a new home could destage at once, which adds a burst to every takeover. Cursors that follow the wall
+clock would not. None of these was built.
+
+| Code | Seed | Workload | Faults | Requests | Longest wait |
+|---|---|---|---|---|---|
+| 2c6af93 | 11002, 11003 | `mixed`, mostly administration | 97 | 253,041 | |
+| 2c6af93 | 9401 | `spanning`, 384 requests outstanding on one host | 13 | 117,701 | 102.6 s |
+| c61c2f2 | 9401 | The same, with [requests in order of age](request-order.md) | 13 | 114,721 | 20.0 s |
+| c61c2f2 | 11006 | `spanning`, 2 shards of 18 MiB | 32 | 147,744 | 21.3 s |
+| c61c2f2 | 11007 | `mixed`, 3 shards of 18 MiB | 77 | 224,881 | 14.5 s |
+| 76b187e | 11005 | `streaming`, 10 full pools | 38 | 55,651 | 6.4 s |
+| 17c203c | 11008 | `mixed`, a failure timeout of 200 ms | 80 | 275,210 | 9.5 s |
+
+None had a wrong answer. The waits include the faults. Seed 11004 reported one, wrongly: a trim of 40 MiB
+had failed with `ENOSPC` and was applied in part, which is allowed above 32 MiB.
+
+```sh
+python3 -m promise_check --dir D --seed 9401 --workload spanning --queues 96 --rate 2000 --rounds 10 \
+  --overlap 2 --controllers 6 --kinds controller_crash controller_pause controller_cutoff \
+  machine_loss pool_pause controller_packet_loss
+```
+
+P5 after the start, a crash and a rejoin: at most 1.04 for `one-volume` and `log-and-hot-spot`, and
+1.12 for `hot-reads` with the fix.
+
 ## Changes to existing fault tests
 
 | Commit | Change | Verdict |
@@ -131,3 +172,5 @@ writes; a full pool; and P5 on separate machines.
 | 76a28af, 6b80717, 9d4bdcf, 959b54c, 2d5b97c | Scripts and options move into shared functions. | As strict. |
 | 3c81847 | A third of the random seeds forward slice reports to the planner. | As strict. Their draws are the same, and the other seeds keep the direct path. |
 | 7f53bbc | Three reactor tests are deleted with the features that only they used. | No fault test. |
+| 523185f | `LateReplyToAMissIsNotCached` uses an older, delayed trim, since a younger one now waits. | As strict. It also requires that the trim passes the read. |
+| 17c203c | The two `SliceChange.TrimWithMoreLocks*` scripts no longer merge slices. | Stricter: the trim must complete without merges. |

@@ -116,6 +116,10 @@ change of the planner waited for 16 versions without them, 11 with the first, 14
 with both. It is still waiting for its doomed append when the next race starts. They gained nothing above,
 so the commit "Remove the planner's priority in conflicts" took them out.
 
+In `simulate_scale`, both changes to the commits together cut the map versions in 6 s of balancing from
+241 to 40 at 256 controllers. With a 45 ms round trip to etcd, they cut the repair after the loss of 30
+machines from 7 s and 171 versions to 0.42 s and 9.
+
 The evictions of the earlier runs were not part of this. In the two runs whose logs I read, all came
 within 2 s of the first placement and before the load, when 128 processes on 22 vCPUs adopt 4,096 slices
 at once. These runs use `failure_timeout = "2s"`, as those on separate machines did, except for the

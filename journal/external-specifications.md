@@ -4,7 +4,7 @@
 
 The simulator replaces etcd, the kernel and the disks with models, so it cannot find a wrong
 assumption about them. The code was therefore read against these sources, most recently at
-commit `2c6af93`.
+commit `17c203c`.
 
 | Subject | Source |
 |---|---|

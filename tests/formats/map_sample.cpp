@@ -109,13 +109,14 @@ ClusterMap make_sample_map() {
                                 .error = {.code = 17, .message = "the volume exists"}}}},
       .base_slices = {{.base_index = 0, .base_slice = make_first_base_slice()},
                       {.base_index = 1, .base_slice = make_second_base_slice()}},
-      .hosts = {.entries = {{.id = 11,
-                             .name = "host",
-                             .key_version = 13,
-                             .is_fenced = true,
-                             .grants = {{.volume_id = kSampleVolumeId,
-                                         .is_writable = true,
-                                         .since_version = 14}}}}}};
+      .hosts = {
+          .entries = {
+              {.id = 11,
+               .name = "host",
+               .key_version = 13,
+               .is_fenced = true,
+               .grants = {{.volume_id = kSampleVolumeId, .is_writable = true, .since_version = 14}},
+               .restriction_version = 38}}}};
   ClusterMap map{.version = 40, .hash = 0x4a54, .settings = change.settings};
   const auto make_table = []<typename Entry>(const TableChange<Entry>& table_change) {
     auto table = std::make_shared<std::map<decltype(Entry::id), Entry>>();

@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t kMaxCopyStallTickCount = 100;
 // All homes of a shard may start a pass in one iteration, and listing a block takes 150 ns.
 constexpr size_t kMaxCleaningPassBlockCount = 2048;
+// A full pool stays full for long, and retries at every tick would saturate it and the network.
+constexpr Duration kFullPoolRetryDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -28,9 +30,13 @@ bool SliceHome::is_destage_urgent() const {
          needs_destage(syncing_) || should_clean();
 }
 
+bool SliceHome::can_queue_destage() const {
+  return !is_destaging_ && !is_destage_queued_ && !is_pool_backing_off_ &&
+         context_.reactor.get_time() >= destage_retry_time_;
+}
+
 bool SliceHome::can_start_destage_pass() const {
-  return destage_blocks_.empty() && !is_destaging_ && !is_destage_queued_ &&
-         !is_pool_backing_off_ && cache_.get_dirty_count() != 0;
+  return destage_blocks_.empty() && cache_.get_dirty_count() != 0 && can_queue_destage();
 }
 
 void SliceHome::start_destage_pass(size_t block_count) {
@@ -58,8 +64,7 @@ void SliceHome::start_age_pass() {
 }
 
 void SliceHome::queue_destage() {
-  if (destage_blocks_.empty() || is_destaging_ || is_pool_backing_off_ || is_destage_queued_)
-    return;
+  if (destage_blocks_.empty() || !can_queue_destage()) return;
   is_destage_queued_ = true;
   context_.destage_scheduler.enqueue(*this, slice_.is_recovering && !waiting_requests_.empty());
 }
@@ -99,6 +104,9 @@ size_t SliceHome::send_destage_batch(size_t max_block_count) {
     if (status == PoolStatus::kOk) {
       finish_destage_batch(blocks);
       return;
+    }
+    if (status == PoolStatus::kNoSpace) {
+      destage_retry_time_ = context_.reactor.get_time() + kFullPoolRetryDelay;
     }
     for (const auto& [address, version] : blocks) destage_blocks_.push_back(address);
   });

@@ -191,6 +191,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
 
   // home_destage.cpp
   [[nodiscard]] bool should_clean() const;
+  [[nodiscard]] bool can_queue_destage() const;
   void queue_destage();
   void finish_destage_batch(const std::vector<std::pair<BlockAddress, WriteVersion>>& blocks);
   void advance_cleaning();
@@ -251,6 +252,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
 
   // Destage.
   std::vector<BlockAddress> destage_blocks_;  // Oldest last.
+  Timestamp destage_retry_time_{};
   std::vector<ByteVector> unsent_metadata_;
   bool is_destage_queued_ = false;
   bool is_destaging_ = false;

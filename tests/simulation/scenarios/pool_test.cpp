@@ -160,6 +160,27 @@ TEST(Pool, BlocksStayDirtyAfterAFailedSync) {
   run_scenario({}, script, make_two_replica_options());
 }
 
+TEST(Pool, DestageToAFullFileSystemIsRetriedOncePerSecond) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& replica = scenario.get_replica(0);
+    const auto count_written_blocks = [&] {
+      return replica.get_metrics().front().pool_written_bytes / kBlockSize;
+    };
+    DiskOptions& disk = replica.get_disks().front().get_options();
+    const DiskOptions original_disk = disk;
+    disk.write_error_probability = 1;
+    disk.error_code = ENOSPC;
+    scenario.write(0);
+    scenario.wait_until("a destage", [&] { return count_written_blocks() != 0; });
+    scenario.run_for(2500ms);
+    Scenario::require(count_written_blocks() == 3, "2 retries");
+    disk = original_disk;
+    scenario.wait_for_destage();
+    scenario.finish();
+  };
+  run_scenario({}, script, make_two_replica_options());
+}
+
 TEST(Pool, DestroyedReplicasFailInsteadOfReturningZeros) {
   run_scenario({}, [](Scenario& scenario) {
     scenario.write(0);

@@ -24,6 +24,26 @@ source, and then asked of each warning whether it excused an unsafe default. The
 An empty volume of 350 GiB still takes 1.9 s to delete without `--accept-data-loss`. Nothing counts
 blocks per volume, so the check queries every extent.
 
+## Operators' mistakes
+
+A later check made the mistakes that the guides warn about, instead of following them.
+
+| Mistake | Before | After |
+|---|---|---|
+| All pool nodes start with their disks unmounted | They joined as new disks, and the map declared every slice lost. Mounted again, the intact disks were erased. | The unit's `--storage-id-file` keeps them from joining. |
+| The same at the first start | 4 TiB of capacity on the root file system, with no alert before it is full | A capacity above the file system's size is refused. |
+| A user logs out, and systemd-logind deletes the cache files | `down` skipped the destage, lost the dirty data and exited with 0. | It destages while any controller runs. |
+| Something else fills the pool's file system | Destage was retried every 10 ms: about 4 GB/s for 66 MiB of dirty data. Reading 100 MiB did not finish in 20 s. | Every second: 130 MB/s, and 1.2 s for the read. |
+| `down --dir` with the directory of `init` | Treated it as a local cluster, whose cache files it deletes | Refused |
+| `recover` after a power loss, before etcd is back | "No range is lost", with a warning | Fails |
+| `volume delete '[a,b]'` | CLI11 read the name as two names. | Refused |
+| `rack-1` and `Rack-1` | Two failure domains | Refused |
+
+The map could refuse the admission that would lose a slice instead. That misses the first of two
+disks, whose replicas are dropped before any loss, and makes every real loss wait for an operator. A
+file on the machine catches both, and costs one `rm` when a disk is replaced. It is an option of the unit
+because only the unit knows a directory that is not on the pool's disk.
+
 ## Defaults that stay
 
 | Default | Why |

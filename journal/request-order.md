@@ -33,6 +33,12 @@ Parts must not yield to older requests that wait for a lock. After a merge, such
 an earlier lock of the part's own write. Plain reads and writes yield to nothing: they hold no lock, so
 they delay no other request.
 
+A home's queues were first sorted lists. After a takeover, thousands of requests arrive that are older
+than a list's end, which would take quadratic time, so they are now trees.
+
+4 KiB requests cost the controllers 9.8 to 10.6 us of CPU time before and 10.0 to 10.9 us with the
+clock, in four alternating runs of `uniform` on a busy machine: no difference above the noise.
+
 ## Real processes
 
 Four controllers on one busy machine, and 384 requests outstanding for 10 s on 12 queues. The volumes

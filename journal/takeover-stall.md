@@ -212,6 +212,10 @@ In the second run, rejoins after a cutoff stalled requests for 130, 1,417, 1,610
 probable cause was TCP's retransmission back-off on the victim's own connections. A shard now closes
 them when it learns of its eviction, and the third run had 211 to 347 ms.
 
+Another rejoin in the third run stalled requests for 991 ms, and its cause is not known. With 6
+controllers at 200,000 ops/s, rejoins after a crash, a pause and a cutoff stalled them for 80 to 97 ms,
+against 43 to 70 ms before each fault. The tool records the disk's latency only until the repair.
+
 The logs have several "evicted" lines per eviction, and none is false. Nodes that reach the same
 verdict compute the same version with the same hash, so each sees its proposal committed. The
 benchmark also restarts every node before a series with cutoffs. It now counts the line that a running

@@ -63,9 +63,13 @@ void Router::route(Operation& operation) {
     return;
   }
   OperationList& waiting = link->waiting;
-  const auto is_younger = [&](const Operation& other) { return is_older(operation, other); };
-  const bool is_last = waiting.empty() || !is_younger(waiting.back());
-  waiting.insert(is_last ? waiting.end() : std::ranges::find_if(waiting, is_younger), operation);
+  auto position = waiting.end();
+  if (!waiting.empty() && is_older(operation, waiting.back())) {
+    // A retry. Only other retries are older, so the search is short.
+    position = std::ranges::find_if_not(
+        waiting, [&](const Operation& other) { return is_older(other, operation); });
+  }
+  waiting.insert(position, operation);
   send_waiting(*link);
 }
 

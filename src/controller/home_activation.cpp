@@ -68,11 +68,13 @@ void SliceHome::close(RequestQueue& requests) {
   context_.intent_budget.remove_intents(intents_.size());
   intents_.clear();
   fetching_requests_.clear_and_dispose([&](Request* request) {
-    if (!request->queue_hook.is_linked()) requests.push_back(*request);
+    if (!request->is_queued()) requests.push_back(*request);
   });
-  for (RequestQueue* queue : {&waiting_requests_, &blocked_requests_, &unconfirmed_reads_}) {
-    requests.splice(requests.end(), *queue);
+  for (RequestsByAge* queue : {&waiting_requests_, &blocked_requests_}) {
+    for (Request& request : *queue) requests.push_back(request);
+    queue->clear();
   }
+  requests.splice(requests.end(), unconfirmed_reads_);
 }
 
 void SliceHome::schedule() {

@@ -188,7 +188,7 @@ void SliceHome::finish_fetch(Request& request, PoolStatus status, ByteSpan body)
     fetch.state = Fetch::State::kNone;
     is_pool_backing_off_ = true;
   }
-  if (!request.queue_hook.is_linked()) execute(request);
+  if (!request.is_queued()) execute(request);
 }
 
 void SliceHome::cache_fetched_blocks(const Request& request) {

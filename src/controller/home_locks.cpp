@@ -115,11 +115,13 @@ bool SliceHome::must_yield(const Request& request) const {
   const auto is_fetching_with_priority = [&](const Request& other) {
     return other.fetch.state == Fetch::State::kInFlight && has_priority(other);
   };
+  const auto has_older_overlap = [&](const RequestsByAge& queue) {
+    return std::any_of(queue.begin(), queue.lower_bound(request), has_priority);
+  };
   // A waiting request may depend on a lock that the part's write holds, so a part waits only until
   // the older ones have been tried again.
-  return (request.is_part() ? has_new_unlock_
-                            : std::ranges::any_of(waiting_requests_, has_priority)) ||
-         std::ranges::any_of(blocked_requests_, has_priority) ||
+  return (request.is_part() ? has_new_unlock_ : has_older_overlap(waiting_requests_)) ||
+         has_older_overlap(blocked_requests_) ||
          std::ranges::any_of(unconfirmed_reads_, has_priority) ||
          std::ranges::any_of(fetching_requests_, is_fetching_with_priority);
 }

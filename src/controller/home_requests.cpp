@@ -23,6 +23,12 @@ RecordHeader make_request_header(const Request& request, uint32_t block_count) {
   return record;
 }
 
+Request& take_oldest(RequestsByAge& requests) {
+  Request& request = *requests.begin();
+  requests.erase(requests.begin());
+  return request;
+}
+
 ByteSpan get_fragment(const Request& request, uint32_t index) {
   return get_block_fragment(request.get_data(), request.header.offset, index);
 }
@@ -37,36 +43,33 @@ void SliceHome::submit(Request& request) {
   }
   if (request.header.operation == IoOperation::kWrite && !blocked_requests_.empty()) {
     request.retain_payload();
-    insert_by_age(blocked_requests_, request);
+    blocked_requests_.insert(blocked_requests_.end(), request);
     return;
   }
   execute(request);
 }
 
-void SliceHome::execute(Request& request) {
+SliceHome::Outcome SliceHome::execute(Request& request) {
   const Outcome outcome = try_execute(request);
-  if (outcome == Outcome::kHandled) return;
+  if (outcome == Outcome::kHandled) return outcome;
   request.retain_payload();
   if (outcome == Outcome::kNeedsSpace) {
     record_probe("controller.request_needs_space");
-    insert_by_age(blocked_requests_, request);
+    blocked_requests_.insert(request);
     block_on_space();
   } else {
-    insert_by_age(waiting_requests_, request);
+    waiting_requests_.insert(waiting_requests_.end(), request);
     has_slow_work_ = true;
   }
+  return outcome;
 }
 
 void SliceHome::run_requests() {
   if (!is_active_) return;
-  if (!is_blocked_ && !blocked_requests_.empty()) {
-    RequestQueue requests = std::exchange(blocked_requests_, {});
-    while (!requests.empty() && blocked_requests_.empty()) {
-      Request& request = requests.front();
-      requests.pop_front();
-      execute(request);
+  if (!is_blocked_) {
+    while (!blocked_requests_.empty()) {
+      if (execute(take_oldest(blocked_requests_)) == Outcome::kNeedsSpace) break;
     }
-    blocked_requests_.splice(blocked_requests_.end(), requests);
   }
   const uint64_t confirmed_ticket = get_confirmed_ticket();
   while (!unconfirmed_reads_.empty() && unconfirmed_reads_.front().ticket <= confirmed_ticket) {
@@ -77,16 +80,17 @@ void SliceHome::run_requests() {
   // Last, because these may have yielded to the others.
   has_new_unlock_ = false;
   if (!waiting_requests_.empty()) {
-    RequestQueue requests = std::exchange(waiting_requests_, {});
-    requests.clear_and_dispose([&](Request* request) { execute(*request); });
+    RequestsByAge requests = std::exchange(waiting_requests_, {});
+    while (!requests.empty()) execute(take_oldest(requests));
   }
 }
 
 void SliceHome::drop_disconnected_requests() {
-  for (RequestQueue* queue : {&blocked_requests_, &waiting_requests_}) {
-    queue->remove_and_dispose_if(
-        [&](const Request& request) { return !context_.router.is_connected(request.reply); },
-        [&](Request* request) { context_.router.release(*request); });
+  for (RequestsByAge* queue : {&blocked_requests_, &waiting_requests_}) {
+    for (auto entry = queue->begin(); entry != queue->end();) {
+      Request& request = *entry++;
+      if (!context_.router.is_connected(request.reply)) context_.router.release(request);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 // A host request, or a part of a write that spans slices, inside a shard.
 #pragma once
 
+#include <boost/intrusive/set.hpp>
 #include <cstdint>
 
 #include "base/bytes.hpp"
@@ -26,6 +27,9 @@ struct Fetch {
 };
 
 struct Request {
+  using AgeHook =
+      boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
   ListHook queue_hook;
   ListHook fetch_hook;
   ReplyTarget reply;
@@ -40,7 +44,9 @@ struct Request {
   PartHeader part;              // The operation is 0 for a host request.
   ByteVector payload_storage;
   Fetch fetch;
+  AgeHook age_hook;
 
+  [[nodiscard]] bool is_queued() const { return queue_hook.is_linked() || age_hook.is_linked(); }
   [[nodiscard]] bool is_part() const { return part.operation != PartOperation{}; }
   [[nodiscard]] bool is_read_only() const {
     return header.operation == IoOperation::kRead ||
@@ -76,12 +82,16 @@ struct Request {
 
 using RequestQueue = IntrusiveList<Request, &Request::queue_hook>;
 
-// Keeps `queue` sorted with the oldest request first.
-inline void insert_by_age(RequestQueue& queue, Request& request) {
-  auto position = queue.end();
-  while (position != queue.begin() && request.is_older_than(*std::prev(position))) --position;
-  queue.insert(position, request);
-}
+struct AgeOrder {
+  bool operator()(const Request& left, const Request& right) const {
+    return left.is_older_than(right);
+  }
+};
+
+// Oldest first. A tree, because requests that are sent again are older than most of a long queue.
+using RequestsByAge = boost::intrusive::multiset<
+    Request, boost::intrusive::member_hook<Request, Request::AgeHook, &Request::age_hook>,
+    boost::intrusive::compare<AgeOrder>, boost::intrusive::constant_time_size<false>>;
 
 // Returns the bytes of `data`, which starts at `offset` of a volume, in its index-th touched block.
 inline ByteSpan get_block_fragment(ByteSpan data, uint64_t offset, uint32_t index) {

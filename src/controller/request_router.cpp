@@ -247,6 +247,7 @@ void RequestRouter::finish(Request& request, IoStatus status) {
 
 void RequestRouter::release(Request& request) {
   request.queue_hook.unlink();
+  request.age_hook.unlink();
   request.fetch_hook.unlink();
   context_.intent_budget.cancel_reservation(request);
   recycle_buffer(request.payload_storage);

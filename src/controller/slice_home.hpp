@@ -150,7 +150,7 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   PoolClient::Callback bind_pool_callback(auto callback);
 
   // home_requests.cpp
-  void execute(Request& request);
+  Outcome execute(Request& request);
   Outcome try_execute(Request& request);
   void run_requests();
   [[nodiscard]] IoStatus check_access(const Request& request) const;
@@ -227,8 +227,8 @@ class SliceHome : public boost::intrusive_ref_counter<SliceHome, boost::thread_u
   // Requests.
   uint64_t last_ticket_ = 0;
   RequestQueue unconfirmed_reads_;
-  RequestQueue blocked_requests_;  // Outcome::kNeedsSpace, oldest first.
-  RequestQueue waiting_requests_;  // Outcome::kNeedsEvent, oldest first.
+  RequestsByAge blocked_requests_;  // Outcome::kNeedsSpace.
+  RequestsByAge waiting_requests_;  // Outcome::kNeedsEvent.
   IntrusiveList<Request, &Request::fetch_hook> fetching_requests_;
   std::vector<LockValue> locks_;  // As of the end of the log.
   std::vector<std::unique_ptr<Intent>> intents_;

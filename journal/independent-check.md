@@ -140,6 +140,7 @@ clock would not. None of these was built.
 | c61c2f2 | 11007 | `mixed`, 3 shards of 18 MiB | 77 | 224,881 | 14.5 s |
 | 76b187e | 11005 | `streaming`, 10 full pools | 38 | 55,651 | 6.4 s |
 | 17c203c | 11008 | `mixed`, a failure timeout of 200 ms | 80 | 275,210 | 9.5 s |
+| 17c203c | 11009 | `spanning`, restarts from caches of 18 MiB | 20 | 97,989 | 31.2 s |
 
 None had a wrong answer. The waits include the faults. Seed 11004 reported one, wrongly: a trim of 40 MiB
 had failed with `ENOSPC` and was applied in part, which is allowed above 32 MiB.

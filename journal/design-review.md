@@ -3,8 +3,8 @@
 **Problem.** The code was written in parts. A reader who wrote none of it followed one write and one
 takeover, and then read the rest of `src/` and `tools/`. The two paths are now tables in
 `docs/architecture.md`. A second reading before the release found that the code still matches those
-tables, and left the data path unchanged. It did not cover `src/balancer`, `src/etcd`, half of
-`src/pool`, `tools/history` and most C++ tests, except with the duplicate detector.
+tables, and left the data path unchanged. Only the duplicate detector covered half of
+`src/balancer`, parts of `src/pool` and `src/io`, `tools/history` and most C++ tests.
 
 ## Changed after the first reading
 

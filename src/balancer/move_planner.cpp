@@ -88,7 +88,7 @@ std::optional<ShardPair> choose_drain_target(const LoadTable& table, const MoveG
                                              const MovableSlice& slice) {
   std::optional<ShardPair> best;
   double best_gain = -std::numeric_limits<double>::infinity();
-  const auto consider = [&](ShardPair target) {
+  const auto evaluate_target = [&](ShardPair target) {
     if (const double gain = table.compute_gain(slice, target); gain > best_gain) {
       best = target;
       best_gain = gain;
@@ -98,10 +98,10 @@ std::optional<ShardPair> choose_drain_target(const LoadTable& table, const MoveG
   const size_t kept = table.get_shard(home).is_draining ? mirror : home;
   const std::vector<ShardUsage>& shards = table.get_layout().get_shards();
   if (table.get_shard(kept).is_draining) {
-    generator.visit_least_loaded(consider);
+    generator.visit_least_loaded(evaluate_target);
     if (best) return best;
   } else {
-    generator.visit_partners(kept, consider);
+    generator.visit_partners(kept, evaluate_target);
     const auto is_serving = [](const auto& partner) { return !partner.usage->node->is_draining; };
     if (best || std::ranges::any_of(shards[kept].partners, is_serving)) return best;
   }
@@ -201,7 +201,7 @@ class LoadPlanner {
   [[nodiscard]] std::optional<size_t> find_outlier(ShardPair source, ShardPair target) const {
     std::optional<size_t> outlier;
     double max_excess = -1;
-    const auto consider = [&](size_t index, size_t counterpart) {
+    const auto evaluate_shard = [&](size_t index, size_t counterpart) {
       if (index == counterpart || !is_outlier_[index]) return;
       const LoadVector& excess = table_.get_shard(index).excess;
       const double magnitude = std::max(std::abs(excess[kOperations]), std::abs(excess[kWork]));
@@ -209,17 +209,17 @@ class LoadPlanner {
       max_excess = magnitude;
       outlier = index;
     };
-    consider(source.home, target.home);
-    consider(target.home, source.home);
-    consider(source.mirror, target.mirror);
-    consider(target.mirror, source.mirror);
+    evaluate_shard(source.home, target.home);
+    evaluate_shard(target.home, source.home);
+    evaluate_shard(source.mirror, target.mirror);
+    evaluate_shard(target.mirror, source.mirror);
     return outlier;
   }
 
   [[nodiscard]] std::optional<ShardPair> choose_target(const MovableSlice& slice, Pass pass) const {
     std::optional<ShardPair> best;
     double best_score = 0;
-    const auto consider = [&](ShardPair target) {
+    const auto evaluate_target = [&](ShardPair target) {
       if (!find_outlier(slice.shards, target) || !is_eligible(target.home) ||
           !is_eligible(target.mirror)) {
         return;
@@ -236,11 +236,11 @@ class LoadPlanner {
       best_score = score;
     };
     const auto [home, mirror] = slice.shards;
-    if (generator_.has_budget(mirror)) consider({mirror, home});
+    if (generator_.has_budget(mirror)) evaluate_target({mirror, home});
     if (pass == Pass::kSwaps) return best;
-    generator_.visit_partners(home, consider);
-    generator_.visit_partners(mirror, consider);
-    if (is_outlier_[home] || is_outlier_[mirror]) generator_.visit_least_loaded(consider);
+    generator_.visit_partners(home, evaluate_target);
+    generator_.visit_partners(mirror, evaluate_target);
+    if (is_outlier_[home] || is_outlier_[mirror]) generator_.visit_least_loaded(evaluate_target);
     return best;
   }
 

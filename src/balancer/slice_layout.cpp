@@ -111,7 +111,7 @@ const ShardUsage* SliceLayout::choose_home() const {
 const ShardUsage* SliceLayout::choose_mirror(const Slice& slice) const {
   const ShardUsage* best = nullptr;
   std::pair<bool, uint32_t> best_cost;
-  const auto consider = [&](const ShardUsage& shard, uint32_t mirror_count) {
+  const auto evaluate_shard = [&](const ShardUsage& shard, uint32_t mirror_count) {
     // Re-mirroring is spread evenly, since a shard with few copies would otherwise receive all of
     // it.
     const uint32_t count = slice.may_be_dirty ? shard.syncing_count : shard.copy_count;
@@ -124,10 +124,10 @@ const ShardUsage* SliceLayout::choose_mirror(const Slice& slice) const {
     }
   };
   for (const auto& partner : get_usage(slice.home->shard).partners) {
-    consider(*partner.usage, partner.mirror_count);
+    evaluate_shard(*partner.usage, partner.mirror_count);
   }
   if (best == nullptr || best->node->is_draining) {
-    for (const ShardUsage& shard : shards_) consider(shard, 0);
+    for (const ShardUsage& shard : shards_) evaluate_shard(shard, 0);
   }
   return best;
 }

@@ -177,9 +177,8 @@ class ReplicaPull {
     }
     const PeerReply reply = co_await resources_.peers.compare_replica(source_, request, digests);
     if (!is_current()) co_return PoolStatus::kStale;
-    co_return reply.status == PoolStatus::kOk&& decode_page(reply.payload, page)
-        ? PoolStatus::kOk
-        : PoolStatus::kUnavailable;
+    if (reply.status != PoolStatus::kOk) co_return PoolStatus::kUnavailable;
+    co_return decode_page(reply.payload, page) ? PoolStatus::kOk : PoolStatus::kUnavailable;
   }
 
   // `is_whole` states that the page lists all differences. `changes` carries those that are not

@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <arpa/inet.h>
 #include <sys/un.h>
 
@@ -88,9 +89,10 @@ class ClusterValidator {
   }
 
   void begin_entry(std::string_view role, const std::string& name) {
-    context_ = fmt::format("{} '{}': ", role, name);
+    const std::string escaped_name = absl::CHexEscape(name);
+    context_ = fmt::format("{} '{}': ", role, escaped_name);
     name_ = name;
-    check_value(is_valid_name(name), "name", name,
+    check_value(is_valid_name(name), "name", escaped_name,
                 fmt::format("expected 1 to {} letters, digits, '-', '_' or '.', starting with a "
                             "letter or a digit",
                             kMaxNameLength));

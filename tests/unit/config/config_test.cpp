@@ -128,6 +128,7 @@ TEST_F(ConfigTest, ErrorsNameTheKeyAndTheValue) {
       {"f00dfeedf00dfeed", "blue", "cluster_id = \"blue\": expected 1 to 16 hexadecimal digits"},
       {"pool-2", "pool-1", "name = pool-1: another entry has this name"},
       {"pool-2", "../pool", "name = ../pool: expected 1 to 63 letters"},
+      {"pool-2", "a\\nb", R"(pool 'a\nb': name = a\nb: expected 1 to 63 letters)"},
       {"\"127.0.0.2\"", "\"storage-2\"", "address = storage-2: expected the numeric IP address"},
       {"capacity = 1073741824", "capacity = 1073741824\nfailure_domain = \"127.0.0.1\"",
        "failure domains = 1: expected at least 2"},

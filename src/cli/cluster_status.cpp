@@ -141,7 +141,9 @@ std::vector<std::string> ClusterStatus::list_nodes_in_state(std::string_view sta
 
 Health ClusterStatus::get_health() const {
   const bool is_responsive = list_nodes_in_state("unresponsive").empty();
-  return std::max(summary.health, is_responsive ? Health::kOk : Health::kDegraded);
+  const bool can_take_over = std::ranges::all_of(
+      metrics, [](const NodeMetrics& node) { return node.database_error.empty(); });
+  return std::max(summary.health, is_responsive && can_take_over ? Health::kOk : Health::kDegraded);
 }
 
 uint64_t ClusterStatus::sum_metric(NodeRole role, uint64_t ShardSample::* field) const {

@@ -22,7 +22,7 @@ struct ClusterStatus {
   // Returns "up", "draining", "drained", "unresponsive" (up in the map, but silent) or "down".
   [[nodiscard]] std::string_view get_node_state(const Node& node) const;
   [[nodiscard]] std::vector<std::string> list_nodes_in_state(std::string_view state) const;
-  // The map's health, but at best degraded while a node is unresponsive.
+  // The map's health, but at best degraded while a node is unresponsive or cannot use etcd.
   [[nodiscard]] Health get_health() const;
   // Returns the sum of `field` over the nodes with `role`.
   [[nodiscard]] uint64_t sum_metric(NodeRole role, uint64_t ShardSample::* field) const;

@@ -51,7 +51,9 @@ def test_io_continues_while_every_member_is_down(start_cluster):
     for byte_value, disk in enumerate(disks * 2):
         data = rewrite_and_verify(disk, byte_value)
         cluster.wait_for_destage()
+    cluster.wait_for_health("degraded")
     cluster.start()
+    cluster.wait_for_health()
     assert_contents(cluster, "disk", data)
 
 

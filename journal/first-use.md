@@ -30,7 +30,7 @@ A later check made the mistakes that the guides warn about, instead of following
 
 | Mistake | Before | After |
 |---|---|---|
-| All pool nodes start with their disks unmounted | They joined as new disks, and the map declared every slice lost. Mounted again, the intact disks were erased. | The unit's `--storage-id-file` keeps them from joining. |
+| All pool nodes start with their disks unmounted | They joined as new disks, and the map declared every slice lost. Mounted again, the intact disks were erased. | Each node's storage ID file keeps it from joining. |
 | The same at the first start | 4 TiB of capacity on the root file system, with no alert before it is full | A capacity above the file system's size is refused. |
 | A user logs out, and systemd-logind deletes the cache files | `down` skipped the destage, lost the dirty data and exited with 0. | It destages while any controller runs. |
 | Something else fills the pool's file system | Destage was retried every 10 ms: about 4 GB/s for 66 MiB of dirty data. Reading 100 MiB did not finish in 20 s. | Every second: 130 MB/s, and 1.2 s for the read. |
@@ -41,8 +41,9 @@ A later check made the mistakes that the guides warn about, instead of following
 
 The map could refuse the admission that would lose a slice instead. That misses the first of two
 disks, whose replicas are dropped before any loss, and makes every real loss wait for an operator. A
-file on the machine catches both, and costs one `rm` when a disk is replaced. It is an option of the unit
-because only the unit knows a directory that is not on the pool's disk.
+file on the machine catches both, and costs one `rm` when a disk is replaced. By default it is beside the
+cluster file, which the node must have read in order to start. Beside `data_dir`, it would disappear
+with a disk that is mounted one level higher. The unit names another path, because its `/etc` is read-only.
 
 ## Defaults that stay
 

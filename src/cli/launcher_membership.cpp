@@ -78,6 +78,7 @@ void remove_local_nodes(const fs::path& directory, const std::vector<std::string
   save_membership(directory, config);
   for (const LocalNode* node : nodes) {
     if (node->has_cache_file()) fs::remove(node->cache_path);
+    fs::remove(node->storage_id_path);
     // An edited cluster file may name a directory that has other contents.
     if (node->data_directory == directory / node->name) fs::remove_all(node->data_directory);
   }

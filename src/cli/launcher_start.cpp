@@ -13,6 +13,7 @@
 #include "cli/output.hpp"
 #include "cli/polling.hpp"
 #include "config/key_file.hpp"
+#include "node/pool_layout.hpp"
 
 namespace symblock {
 namespace {
@@ -25,19 +26,21 @@ constexpr Duration kListenTimeout = std::chrono::minutes(10);
 constexpr Duration kEtcdListenTimeout = std::chrono::seconds(5);
 constexpr Duration kRedundancyTimeout = std::chrono::seconds(60);
 
-// A failed creation deletes the data directories, so none may exist beforehand.
+// A failed creation deletes the data directories and storage ID files, so none may exist
+// beforehand.
 void create_cluster_file(const fs::path& directory, const LocalSettings& settings) {
   const ClusterConfig config = make_local_config(settings, directory);
-  const auto check_absent = [&directory](const auto& nodes) {
-    for (const auto& node : nodes) {
-      if (!fs::exists(directory / node.data_directory)) continue;
-      throw CommandError("{} exists, but cluster.toml does not; use another --dir",
-                         (directory / node.data_directory).string());
-    }
+  const auto check_absent = [](const fs::path& path) {
+    if (!fs::exists(path)) return;
+    throw CommandError("{} exists, but cluster.toml does not; use another --dir", path.string());
   };
-  check_absent(config.controllers);
-  check_absent(config.pools);
-  check_absent(config.etcd_members);
+  for (const NodeConfig& node : config.controllers) check_absent(directory / node.data_directory);
+  for (const NodeConfig& node : config.pools) {
+    check_absent(directory / node.data_directory);
+    check_absent(get_storage_id_path(directory, node.name));
+  }
+  for (const EtcdConfig& member : config.etcd_members)
+    check_absent(directory / member.data_directory);
   require_success(
       save_cluster_key(directory / config.key_path, config.cluster_id, config.credential.key));
   require_success(save_cluster_config(config, get_cluster_file_path(directory)));
@@ -99,7 +102,10 @@ class ClusterStart {
     stop_nodes(started_nodes_, SIGKILL);
     for (const LocalNode* node : empty_cache_nodes_) fs::remove(node->cache_path);
     if (!is_new_) return;
-    for (const LocalNode* node : cluster_.get_nodes()) fs::remove_all(node->data_directory);
+    for (const LocalNode* node : cluster_.get_nodes()) {
+      fs::remove_all(node->data_directory);
+      fs::remove(node->storage_id_path);
+    }
     for (const char* name : {"nodes.json", "client.toml", "cluster.toml", "cluster.key"}) {
       fs::remove(cluster_.get_directory() / name);
     }

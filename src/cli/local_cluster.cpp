@@ -14,6 +14,7 @@
 #include "cli/polling.hpp"
 #include "cli/running_nodes.hpp"
 #include "io/endpoint_text.hpp"
+#include "node/pool_layout.hpp"
 
 namespace symblock {
 namespace {
@@ -111,7 +112,8 @@ LocalCluster::LocalCluster(std::filesystem::path directory)
     if (controller.nbd) set_nbd_endpoint(node, controller.nbd->endpoint);
   }
   for (const PoolConfig& pool : config_.pools) {
-    nodes_.push_back(make_storage_node(directory_, pool, "pool"));
+    LocalNode& node = nodes_.emplace_back(make_storage_node(directory_, pool, "pool"));
+    node.storage_id_path = get_storage_id_path(directory_, pool.name);
   }
   for (const EtcdConfig& member : config_.etcd_members) {
     LocalNode& node = nodes_.emplace_back(make_local_node(directory_, member.name, "etcd"));

@@ -1,6 +1,7 @@
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "io/endpoint_text.hpp"
+#include "node/pool_layout.hpp"
 #include "node/run_node.hpp"
 
 namespace symblock {
@@ -42,6 +43,26 @@ CLI::App& add_role_command(CLI::App& noun, const std::string& role, const std::s
     run_role_of_cluster_file(*arguments, run_role);
   });
   return command;
+}
+
+void add_pool_command(CLI::App& noun) {
+  const auto node = std::make_shared<NodeArguments>();
+  const auto storage_id_path = std::make_shared<std::filesystem::path>();
+  CLI::App& command = *noun.add_subcommand("pool", "Run a pool node");
+  add_node_options(command, *node)->required();
+  command
+      .add_option("--storage-id-file", *storage_id_path,
+                  "A file outside the pool's disk; while it exists, other disks are refused "
+                  "(default: NAME.id beside the cluster file)")
+      ->type_name("FILE");
+  command.callback([node, storage_id_path] {
+    if (storage_id_path->empty()) {
+      *storage_id_path = get_storage_id_path(node->cluster_path.parent_path(), node->name);
+    }
+    run_role_of_cluster_file(*node, [&](const ClusterConfig& config, std::string_view name) {
+      return run_pool(config, name, *storage_id_path);
+    });
+  });
 }
 
 void run_agent_of_client_file(const HostAgentArguments& arguments) {
@@ -91,14 +112,7 @@ void add_agent_command(CLI::App& noun) {
 void add_run_commands(CLI::App& root) {
   CLI::App& noun = add_noun(root, "run", "Run one node in the foreground");
   add_role_command(noun, "controller", "Run a controller", run_controller);
-  const auto storage_id_path = std::make_shared<std::filesystem::path>();
-  add_role_command(noun, "pool", "Run a pool node",
-                   [storage_id_path](const ClusterConfig& config, std::string_view name) {
-                     return run_pool(config, name, *storage_id_path);
-                   })
-      .add_option("--storage-id-file", *storage_id_path,
-                  "A file outside the pool's disk; while it exists, other disks are refused")
-      ->type_name("FILE");
+  add_pool_command(noun);
   add_agent_command(noun);
   const auto is_bootstrap = std::make_shared<bool>();
   add_role_command(noun, "etcd", "Run an etcd member",

@@ -63,9 +63,13 @@ Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool) {
                     describe_layout(configured));
 }
 
+std::filesystem::path get_storage_id_path(const std::filesystem::path& cluster_directory,
+                                          std::string_view name) {
+  return cluster_directory / fmt::format("{}.id", name);
+}
+
 Result<void> check_storage_id(const std::filesystem::path& path, const PoolConfig& pool,
                               uint64_t storage_id) {
-  if (path.empty()) return {};
   const std::filesystem::path directory = absolute(path).parent_path();
   const std::string file_name = path.filename();
   const StoredFileType type{.file_name = file_name, .magic = "SYMBLSID", .format_version = 1};
@@ -73,7 +77,13 @@ Result<void> check_storage_id(const std::filesystem::path& path, const PoolConfi
   store_value(expected.data(), storage_id);
   const auto body = load_stored_file(directory, type);
   if (!body) return tl::unexpected(body.error());
-  if (!*body) return save_stored_file(directory, type, expected);
+  if (!*body) {
+    const Result<void> saved = save_stored_file(directory, type, expected);
+    if (saved) return {};
+    return make_error(saved.error().code,
+                      "{}; pass --storage-id-file with a writable path outside the pool's disk",
+                      saved.error().message);
+  }
   if (**body == expected) return {};
   return make_error(ENODATA,
                     "data_dir {} does not have the pool that this node last used; mount its disk, "

@@ -66,16 +66,15 @@ class FixtureCluster(Cluster):
         return f"nbd://{self.config['agent'][0]['nbd_listen']}/{volume_name}"
 
     def get_run_arguments(self, role, name):
-        options = ["--storage-id-file", self.directory / f"{name}.id"] if role == "pool" else []
-        return ["run", role, "--cluster-file", self.directory / "cluster.toml", name, *options]
+        return ["run", role, "--cluster-file", self.directory / "cluster.toml", name]
 
     @contextlib.contextmanager
     def run_nodes(self):
         """Starts every node, waits until the cluster is healthy, and at the end kills them."""
         def is_healthy():
             assert [process.args for process in processes if process.poll() is not None] == []
-            status = self.run_command("status", "--json", expected_status=None).stdout
-            return re.search(r'"health": *"ok"', status) and subprocess.run(
+            status = self.try_get_status()
+            return status and status["health"] == "ok" and subprocess.run(
                 ["nbdinfo", "--size", self.get_volume_uri("back")], capture_output=True).stdout
 
         processes = []

@@ -88,8 +88,9 @@ def test_key_files_are_private(cluster):
         path.chmod(0o644)
         message = run_refused(cluster, *command, cluster_path if path == key_path else path)
         assert f"chmod 600 {path}" in message
-    key = tomllib.loads(key_path.read_text())["key"]
-    assert [path for path in cluster.directory.glob("*.*") if key in path.read_text()] == [key_path]
+    key = tomllib.loads(key_path.read_text())["key"].encode()
+    paths = cluster.directory.glob("*.*")
+    assert [path for path in paths if key in path.read_bytes()] == [key_path]
 
 
 def test_host_reaches_only_its_grants(cluster, library):

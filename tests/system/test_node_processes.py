@@ -1,5 +1,6 @@
 """The start and the exit of node processes."""
 
+import shutil
 import socket
 import subprocess
 import tomllib
@@ -56,14 +57,18 @@ def test_a_changed_shard_count_is_refused_and_keeps_the_data(cluster):
     assert_contents(cluster, "disk", data)
 
 
-def test_a_pool_node_refuses_to_join_without_its_disk(cluster):
+@pytest.mark.parametrize("is_path_default", [True, False])
+def test_a_pool_node_refuses_to_join_without_its_disk(cluster, is_path_default):
     data = create_filled_volume(cluster, "disk")
     names = cluster.get_node_names("pool")
     cluster.stop()
 
+    def get_id_path(name):
+        return cluster.directory / (f"{name}.id" if is_path_default else f"{name}.other")
+
     def get_arguments(name):
-        return ("run", "pool", "--cluster-file", cluster.directory / "cluster.toml", name,
-                "--storage-id-file", cluster.directory / f"{name}.id")
+        options = [] if is_path_default else ["--storage-id-file", get_id_path(name)]
+        return ("run", "pool", "--cluster-file", cluster.directory / "cluster.toml", name, *options)
 
     def run_until_listening(name):
         with subprocess.Popen([find_binary(), *get_arguments(name)], stderr=subprocess.PIPE,
@@ -79,12 +84,20 @@ def test_a_pool_node_refuses_to_join_without_its_disk(cluster):
         # The second start finds the files that the first one has left in the mount point.
         for _ in range(2):
             result = cluster.run_command(*get_arguments(name), expected_status=1)
-            assert "mount its disk" in result.stderr and f"{name}.id" in result.stderr
-        cluster.erase_storage(name)
+            assert "mount its disk" in result.stderr and get_id_path(name).name in result.stderr
+        shutil.rmtree(data_directory)
         disk_directory.rename(data_directory)
         run_until_listening(name)
     cluster.erase_storage(names[0])
-    (cluster.directory / f"{names[0]}.id").unlink()
+    get_id_path(names[0]).unlink(missing_ok=True)
     run_until_listening(names[0])
     cluster.start()
     assert_contents(cluster, "disk", data)
+
+
+def test_a_pool_node_that_cannot_record_its_storage_id_does_not_start(cluster):
+    cluster.kill_nodes("pool-1")
+    result = cluster.run_command(
+        "run", "pool", "--cluster-file", cluster.directory / "cluster.toml", "pool-1",
+        "--storage-id-file", cluster.directory / "missing" / "id", expected_status=1)
+    assert "pass --storage-id-file with a writable path" in result.stderr

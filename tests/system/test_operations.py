@@ -101,6 +101,7 @@ def test_replacing_a_pool_node_under_load(cluster):
     with run_vireo(cluster):
         assert cluster.run_command("add", "--dir", cluster.directory, "pool").stdout == "pool-4\n"
         cluster.run_command("remove", "--dir", cluster.directory, "pool-1", "pool-2")
+    assert {path.name for path in cluster.directory.glob("*.id")} == {"pool-3.id", "pool-4.id"}
     cluster.options = dataclasses.replace(cluster.options, pool_nodes=2)
     empty_caches(cluster)
     assert [node["name"] for node in cluster.get_status()["pool_nodes"]] == ["pool-3", "pool-4"]

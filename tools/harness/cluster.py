@@ -175,8 +175,9 @@ class Cluster:
         wait_until(lambda: all(map(has_exited, processes)), f"the exit of {names}")
 
     def erase_storage(self, name: str) -> None:
-        """Deletes a stopped node's cache file or data directory."""
+        """Deletes a stopped node's cache file or data directory, and its storage ID file."""
         node = self.get_node(name)
+        (self.directory / f"{name}.id").unlink(missing_ok=True)
         if node.cache_path:
             Path(node.cache_path).unlink(missing_ok=True)
         if node.data_dir:

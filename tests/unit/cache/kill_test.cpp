@@ -12,18 +12,21 @@ namespace symblock {
 namespace {
 
 constexpr uint64_t kBlockCount = 32;
+constexpr uint64_t kLockCount = 4;
 constexpr size_t kRegionSize = 256 * (kBlockSize + sizeof(Slot));
 constexpr SessionId kSession = 3;
 
 // The record of each version is a pure function of it, so the expected contents can be replayed.
 RecordHeader make_record(WriteVersion version) {
   const uint64_t random = IntegerHash()(version);
+  const bool is_lock = (random >> 24) % 2 == 0;
   return {.version = version,
-          .first_block = random % (kBlockCount - 8),
+          .first_block = is_lock ? make_auxiliary_block(random % kLockCount, kLockIndex)
+                                 : random % (kBlockCount - 8),
           .session_id = kSession,
           .request_id = version,
           .watermark = version - std::min<uint64_t>(version - 1, 5),
-          .block_count = static_cast<uint32_t>(1 + (random >> 8) % 8),
+          .block_count = static_cast<uint32_t>(is_lock ? 1 : 1 + (random >> 8) % 8),
           .flags = (random >> 16) % 8 == 0 ? kRecordDeletes : 0};
 }
 
@@ -83,6 +86,13 @@ TEST(CacheKillTest, RecoversAWholePrefixThatIncludesEveryAcknowledgedRecord) {
     for (uint64_t block = 0; block < kBlockCount; ++block) {
       ASSERT_EQ(read_block(cache, block), get_expected_block(block, last_version)) << block;
     }
+    for (uint64_t block = 0; block < kLockCount; ++block) {
+      const uint64_t lock_block = make_auxiliary_block(block, kLockIndex);
+      ASSERT_EQ(slice->find_version({kVolume, lock_block}),
+                get_expected_block(lock_block, last_version));
+    }
+    ASSERT_EQ(cache.cells.list_cells(CellKind::kControl).size(),
+              slice->list_control_cells().size());
     for (WriteVersion version = last_version - 10; version <= last_version + 1; ++version) {
       ASSERT_EQ(cache.is_duplicate(kSession, version), version <= last_version) << version;
     }

@@ -98,9 +98,9 @@ void FaultInjector::set_noise(bool is_enabled) {
 void FaultInjector::run_single_faults(int fault_count) {
   std::erase_if(weighted_kinds_,
                 [](const FaultKind* kind) { return kind->severity == Severity::kMultiple; });
-  // With two pool nodes or domains, the failure of either leaves no room for two copies.
+  // Two copies need pool nodes in two failure domains, also after the failure of any one node.
   const ClusterOptions& options = cluster_.get_environment().options;
-  const bool has_spare_pool_node = options.pool_count >= 3 && options.domain_count != 2;
+  const bool has_spare_pool_node = options.pool_count >= (options.domain_count == 2 ? 4U : 3U);
   const bool requires_progress = has_spare_pool_node && random_.draw_chance(0.7);
   if (requires_progress) {
     // A delay beyond the failure timeout would be a second fault.

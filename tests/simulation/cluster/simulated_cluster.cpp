@@ -63,13 +63,20 @@ void SimulatedCluster::handle_commit(MapHead head, ByteSpan delta) {
   if (spdlog::should_log(spdlog::level::info)) {
     spdlog::info(describe_map_change(previous.get(), *map));
   }
-  for (SimulatedNode& node : nodes_) {
+  std::vector<const Node*> removed_nodes;
+  for (const SimulatedNode& node : nodes_) {
     const Node* entry = previous == nullptr ? nullptr : previous->find_node(node.get_name());
-    if (entry == nullptr || map->find_node(entry->id) != nullptr) continue;
-    record_probe("simulation.node_removed");
-    node.abandon_storage(entry->incarnation);
+    if (entry != nullptr && map->find_node(entry->id) == nullptr) removed_nodes.push_back(entry);
   }
-  checker_.add_map(map);
+  // Removals without accept_data_loss may contribute to a later loss, but must not declare one.
+  const bool is_loss_accepted = std::ranges::any_of(
+      removed_nodes, [&](const Node* node) { return accepted_loss_nodes_.contains(node->name); });
+  if (!is_loss_accepted) checker_.add_map(map);
+  for (const Node* node : removed_nodes) {
+    record_probe("simulation.node_removed");
+    get_node(node->name).abandon_storage(node->incarnation);
+  }
+  if (is_loss_accepted) checker_.add_map(map);
 }
 
 SimulatedNode& SimulatedCluster::get_node(std::string_view name) {
@@ -217,6 +224,9 @@ void SimulatedCluster::scrub_node(SimulatedNode& node) {
 void SimulatedCluster::submit_admin_request(AdminRequest request, AdminClient::Callback callback) {
   spdlog::info("admin operation {} {}{}", static_cast<int>(request.operation), request.name,
                request.names.empty() ? "" : request.names.front());
+  if (request.operation == AdminOperation::kRemoveNode && request.accept_data_loss) {
+    accepted_loss_nodes_.insert(request.name);
+  }
   operator_host_.get_admin_client().submit(std::move(request), AdminClient::kNoTimeout,
                                            std::move(callback));
 }

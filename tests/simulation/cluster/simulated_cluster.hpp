@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -90,6 +91,8 @@ class SimulatedCluster {
   std::deque<SimulatedNode> nodes_;
   std::deque<SimulatedHost> hosts_;
   SimulatedHost operator_host_;
+  // The names of the nodes whose removal was ever requested with accept_data_loss.
+  std::set<std::string> accepted_loss_nodes_;
 };
 
 }  // namespace symblock::simulation

@@ -64,7 +64,7 @@ void CachedSlice::link_record(LogRecord& record, const RecordHeader& header,
   record.is_in_pool = false;
   log_.push_back(record);
   last_version_ = std::max(last_version_, header.version);
-  if (header.request_id != 0) cache_.logged_requests.insert({header.session_id, header.request_id});
+  if (header.request_id != 0) ++cache_.logged_requests[{header.session_id, header.request_id}];
 }
 
 LogRecord& CachedSlice::append(const RecordView& record) {
@@ -168,7 +168,8 @@ void CachedSlice::release_record(LogRecord& record) {
   cache_.cells.release(record.cell);
   record.slots.clear_and_dispose([&](Slot* slot) { cache_.arena.release(*slot); });
   if (record.header.request_id != 0) {
-    cache_.logged_requests.erase({record.header.session_id, record.header.request_id});
+    auto entry = cache_.logged_requests.find({record.header.session_id, record.header.request_id});
+    if (--entry.value() == 0) cache_.logged_requests.erase(entry->first);
   }
   record.hook.unlink();
   cache_.records.release(record);

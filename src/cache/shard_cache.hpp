@@ -1,7 +1,7 @@
 // The cache structures that all slices of a shard share.
 #pragma once
 
-#include <tsl/robin_set.h>
+#include <tsl/robin_map.h>
 
 #include <cstdint>
 #include <utility>
@@ -60,7 +60,8 @@ struct ShardCache {
   SlotArena arena;
   CellTable cells;
   CompletionTable completions;
-  tsl::robin_set<RequestKey, RequestKeyHash> logged_requests;
+  // The number of records of each request. A duplicate has one too, and may be truncated alone.
+  tsl::robin_map<RequestKey, uint32_t, RequestKeyHash> logged_requests;
   ObjectPool<LogRecord> records;
 };
 

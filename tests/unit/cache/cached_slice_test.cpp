@@ -55,6 +55,16 @@ TEST_F(CachedSliceTest, TruncatedRequestIsNoLongerADuplicate) {
   EXPECT_FALSE(cache->is_duplicate(5, 9));
 }
 
+TEST_F(CachedSliceTest, RequestStaysADuplicateIfOnlyItsDuplicateIsTruncated) {
+  append_write(get_slice(),
+               {.version = 1, .session_id = 5, .request_id = 9, .watermark = 1, .block_count = 1});
+  append_write(get_slice(), {.version = 2, .session_id = 5, .request_id = 9, .watermark = 1});
+  get_slice().truncate_log(1);
+  EXPECT_TRUE(cache->is_duplicate(5, 9));
+  get_slice().truncate_log(0);
+  EXPECT_FALSE(cache->is_duplicate(5, 9));
+}
+
 class DroppedCopyTest : public CachedSliceTest {
  protected:
   static constexpr uint64_t kDroppedCount = 50;

@@ -187,9 +187,22 @@ FaultInjector::Undo FaultInjector::corrupt_disk() {
   workload_.submit_burst();
   cluster_.run_for(random_.draw_duration(1ms, 2 * kFailureTimeout));
   // The only intact copy of a block may then be on a node that is down.
+  std::vector<BlockAddress> interrupted_blocks;
+  bool has_pool_crashed = false;
   for (int count = random_.draw_between(0, 3); count > 0; --count) {
     SimulatedNode& other = draw_node();
-    if (&other != &node) other.kill();
+    if (&other != &node) {
+      if (other.is_controller()) {
+        std::ranges::copy(cluster_.get_checker().list_blocks_in_flight(),
+                          std::back_inserter(interrupted_blocks));
+      }
+      has_pool_crashed |= !other.is_controller();
+      other.kill();
+    }
+    // An interrupted write may have replaced the only intact copy, and is undone after that crash.
+    for (const BlockAddress& address : interrupted_blocks) {
+      if (has_pool_crashed) cluster_.get_checker().allow_block_damage(address);
+    }
     workload_.submit_burst();
     cluster_.run_for(random_.draw_duration(1ms, 4 * kFailureTimeout));
   }

@@ -284,6 +284,17 @@ std::set<uint64_t> PromiseChecker::list_written_blocks(VolumeId volume_id) const
   return blocks;
 }
 
+std::vector<BlockAddress> PromiseChecker::list_blocks_in_flight() const {
+  std::vector<BlockAddress> blocks;
+  for (const Operation& operation : history_.get_operations()) {
+    if (!is_modification(operation) || operation.response_time != history::kNever) continue;
+    for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
+      blocks.push_back({operation.volume_id, block});
+    }
+  }
+  return blocks;
+}
+
 std::set<uint64_t> PromiseChecker::list_interrupted_blocks(const ClusterMap& map,
                                                            VolumeId volume_id) const {
   std::set<uint64_t> blocks;

@@ -61,6 +61,8 @@ class PromiseChecker {
   void check_history();
   [[nodiscard]] const history::History& get_history() const { return history_; }
   [[nodiscard]] std::set<uint64_t> list_written_blocks(VolumeId volume_id) const;
+  // Returns the blocks of the writes and trims that have no response.
+  [[nodiscard]] std::vector<BlockAddress> list_blocks_in_flight() const;
   // Returns the blocks of the unacknowledged writes and trims whose first block is lost in `map`.
   // That slice held the intent, so they may be half applied.
   [[nodiscard]] std::set<uint64_t> list_interrupted_blocks(const ClusterMap& map,

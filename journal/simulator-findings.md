@@ -111,3 +111,16 @@ the holder has adopted the newer one, or it would not be in sync for that piece.
   during one checkpoint fill the file, and they counted as already released by it. The first guess, a
   pool that was simply full, was wrong. Forcing a checkpoint in the stuck state ended both hangs. Only
   these seeds cover the fix; it has no script.
+
+## Two seeds of 60,000 at cf7893c
+
+- **331596: a write was applied twice.** A write waited in the log for a cut-off pool node, and its retry got an
+  empty record with the same request ID. A swap truncated only that record, which removed the ID from
+  the shard's set of logged requests. After a swap back, another retry counted as new, and overwrote a
+  later write. The set is now a count per request. The bug was older than that day's changes, and more
+  than 400,000 seeds had missed it.
+- **358648: `EIO` with one corrupt disk.** The first guess was that the other node had lost a destaged
+  block at its restart. In fact a write-through had reached only that node, and replaced its intact copy.
+  The home and the node then crashed, and the node undid the write when it returned. Keeping the write
+  would have shown a part of it, and the pool does not index overwritten versions. So the error is what
+  P6 requires, and the fault now allows it for blocks that are in flight at such crashes.

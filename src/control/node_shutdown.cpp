@@ -50,8 +50,9 @@ bool NodeShutdown::advance_shutdown() {
       spdlog::info("shutting down: waiting for {} {}", step_.awaited_count,
                    step_.awaited_description);
     }
-  } else if (!is_proposing_ && (step_.action != ShutdownAction::kEvict ||
-                                now - *start_time_ >= options.min_eviction_delay)) {
+  } else if (!is_proposing_ &&
+             (step_.action != ShutdownAction::kEvict ||
+              now - std::max(*start_time_, commit_time_) >= options.min_eviction_delay)) {
     propose_step(node->id, step_.action);
   }
   return false;
@@ -65,7 +66,11 @@ void NodeShutdown::record_progress(const ShutdownStep& step) {
   // A destage may clean no slice until it is nearly complete.
   const bool is_destaging = std::exchange(destaged_bytes_, destaged_bytes) != destaged_bytes &&
                             context_.get_map()->settings.is_stopping;
-  if (is_destaging || step.action != lowest_step_.action ||
+  // Nodes that got their signals together begin one per map version.
+  const auto stopping_count = std::ranges::count_if(std::views::values(*context_.get_map()->nodes),
+                                                    &Node::is_shutting_down);
+  const bool has_another_begun = std::exchange(stopping_count_, stopping_count) < stopping_count;
+  if (is_destaging || has_another_begun || step.action != lowest_step_.action ||
       step.awaited_description != lowest_step_.awaited_description ||
       step.awaited_count < lowest_step_.awaited_count) {
     lowest_step_ = step;

@@ -38,7 +38,8 @@ class NodeShutdown {
   Timestamp next_log_time_{};
   MapVersion planned_version_ = 0;
   ShutdownStep step_;
-  ShutdownStep lowest_step_;  // The lowest awaited_count so far of the current wait.
+  ShutdownStep lowest_step_;      // The lowest awaited_count so far of the current wait.
+  ptrdiff_t stopping_count_ = 0;  // Of all nodes that are shutting down.
   uint64_t destaged_bytes_ = 0;
   bool is_proposing_ = false;
   Timestamp restart_wait_start_time_{};

@@ -52,9 +52,14 @@ ShutdownStep plan_controller_step(const ClusterMap& map, const Node& node) {
 }
 
 ShutdownStep plan_pool_step(const ClusterMap& map, const Node& node) {
-  if (are_all_controllers_shutting_down(map)) {
-    return {ShutdownAction::kWait, "controllers to stop the cluster",
-            map.list_up_nodes(NodeRole::kController).size()};
+  // Each controller commits its own kBegin, so the first may be followed by all the others, whose
+  // destage needs this node.
+  std::vector<const Node*> controllers = map.list_up_nodes(NodeRole::kController);
+  std::erase_if(controllers, [](const Node* controller) { return !controller->is_shutting_down; });
+  if (!controllers.empty()) {
+    size_t copy_count = 0;
+    for (const Node* controller : controllers) copy_count += count_node_copies(map, *controller);
+    return {ShutdownAction::kWait, "slice copies on controllers that shut down", copy_count};
   }
   const auto is_only_replica = [&](const auto& base) {
     return count_pool_replicas(*base, ReplicaState::kInSync) == 1 &&

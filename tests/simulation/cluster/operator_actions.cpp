@@ -183,7 +183,10 @@ FaultInjector::Undo FaultInjector::roll_back_database() {
 
 FaultInjector::Undo FaultInjector::corrupt_disk() {
   SimulatedNode& node = draw_node(NodeRole::kPool);
-  for (int count = random_.draw_logarithmic(1, 30); count > 0; --count) node.corrupt_random_block();
+  std::set<BlockAddress> corrupt_blocks;
+  for (int count = random_.draw_logarithmic(1, 30); count > 0; --count) {
+    for (const BlockAddress& address : node.corrupt_random_block()) corrupt_blocks.insert(address);
+  }
   workload_.submit_burst();
   cluster_.run_for(random_.draw_duration(1ms, 2 * kFailureTimeout));
   // The only intact copy of a block may then be on a node that is down.
@@ -201,7 +204,8 @@ FaultInjector::Undo FaultInjector::corrupt_disk() {
     }
     // An interrupted write may have replaced the only intact copy, and is undone after that crash.
     for (const BlockAddress& address : interrupted_blocks) {
-      if (has_pool_crashed) cluster_.get_checker().allow_block_damage(address);
+      if (has_pool_crashed && corrupt_blocks.contains(address))
+        cluster_.get_checker().allow_block_damage(address);
     }
     workload_.submit_burst();
     cluster_.run_for(random_.draw_duration(1ms, 4 * kFailureTimeout));

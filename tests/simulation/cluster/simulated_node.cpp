@@ -175,6 +175,15 @@ class SimulatedNode::Instance final : public ControlPort {
   size_t open_disk_count_ = 0;
 };
 
+namespace {
+
+BlockAddress read_slot_address(Disk& disk, uint64_t slot_offset) {
+  const ByteSpan block = disk.get_block(slot_offset / kBlockSize * kBlockSize);
+  return load_value<pool::SlotHeader>(&block[slot_offset % kBlockSize]).address;
+}
+
+}  // namespace
+
 SimulatedNode::SimulatedNode(Environment& environment, Node description)
     : environment_(environment), description_(std::move(description)) {
   if (is_controller()) {
@@ -270,23 +279,29 @@ void SimulatedNode::roll_back_storage(const StorageSnapshot& snapshot) {
   storage_incarnations_.clear();
 }
 
-void SimulatedNode::corrupt_random_block() {
+std::vector<BlockAddress> SimulatedNode::corrupt_random_block() {
   Random& random = environment_.world.get_random();
   Disk& disk = random.draw_element(disks_);
   const std::vector<uint64_t> offsets = disk.list_allocated_offsets();
-  if (offsets.empty()) return;
+  if (offsets.empty()) return {};
   const uint64_t offset = random.draw_element(offsets);
   spdlog::info("corrupt offset {} of {}/{}", offset, get_name(), &disk - disks_.data());
+  std::vector<BlockAddress> addresses;
+  for (const uint64_t position : {offset, offset + kBlockSize - 1}) {
+    if (position < pool::kLogOffset) continue;
+    addresses.push_back(
+        read_slot_address(disk, position - (position - pool::kLogOffset) % pool::kSlotSize));
+  }
   disk.corrupt_block(offset);
   has_corrupt_blocks_ = true;
+  return addresses;
 }
 
 void SimulatedNode::corrupt_stored_block(const BlockAddress& address) {
   for (Disk& disk : disks_) {
     const uint64_t end_offset = disk.list_allocated_offsets().back() + kBlockSize;
     for (uint64_t offset = pool::kLogOffset; offset < end_offset; offset += pool::kSlotSize) {
-      const ByteSpan block = disk.get_block(offset / kBlockSize * kBlockSize);
-      if (load_value<pool::SlotHeader>(&block[offset % kBlockSize]).address != address) continue;
+      if (read_slot_address(disk, offset) != address) continue;
       disk.corrupt_byte(offset + sizeof(pool::SlotHeader), std::byte{1});
       has_corrupt_blocks_ = true;
     }

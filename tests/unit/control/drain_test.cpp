@@ -100,6 +100,16 @@ TEST_F(DrainTest, ShutdownOfAllNodesStopsTheCluster) {
   EXPECT_THAT(list_draining_nodes(), ElementsAre());
 }
 
+TEST_F(DrainTest, PoolNodesOutlastTheShutdownOfManyControllers) {
+  start_cluster(32);
+  database.get_options() = {.min_delay = 500ms, .max_delay = 600ms, .request_timeout = 10s};
+  const auto names = std::views::keys(nodes);
+  shut_down_nodes({names.begin(), names.end()});
+  EXPECT_TRUE(get_map().settings.is_stopping);
+  EXPECT_TRUE(std::ranges::none_of(get_map().get_slices(), &Slice::may_be_dirty));
+  EXPECT_EQ(get_map().list_up_nodes(NodeRole::kPool).size(), 3);
+}
+
 TEST_F(DrainTest, ShutdownTimesOutWithoutTheDatabase) {
   start_cluster();
   network.set_isolated("c1", true);

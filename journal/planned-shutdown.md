@@ -88,3 +88,13 @@ Destructive commands need a flag, but scripts that create and delete a scratch v
 learn to pass it everywhere. `volume delete` therefore asks the cluster whether any block is
 allocated, and needs `--accept-data-loss` only if one is, or if it cannot tell: above 1 TiB, or after 10 s. A trash
 with an expiry was the alternative. It would not free a full pool, which is when deletion is urgent.
+
+## Pool nodes that left before the last controller had begun
+
+The promise check sent SIGTERM to 48 controllers and 3 pool nodes, and erased the caches after they had
+exited: 272 slices were lost. Each node commits its own mark, one per map version, which took 4 s. A pool
+node waited only once all controllers were marked, so two left before that, and nothing could be destaged.
+
+A pool node now waits while any controller is marked, and its 500 ms delay counts from its own mark. A
+machine's pool node therefore also waits for its controller's drain. Forwarding the marks to the planner
+would be faster, but would only have made the race shorter.

@@ -52,7 +52,7 @@ was one of five: see [request-order.md](request-order.md), which also has the fi
 
 ## Runs
 
-The final code is 3c81847. No run had a wrong answer. Requests are the successful ones, and fences
+This check ended at 3c81847. No run had a wrong answer. Requests are the successful ones, and fences
 include revocations.
 
 ### One machine
@@ -154,6 +154,50 @@ python3 -m promise_check --dir D --seed 9401 --workload spanning --queues 96 --r
 P5 after the start, a crash and a rejoin: at most 1.04 for `one-volume` and `log-and-hot-spot`, and
 1.12 for `hot-reads` with the fix.
 
+## Third check: the final code
+
+The final code is 0ea8f82. These runs used new seeds on one machine, side by side, at load averages of
+up to 200 on 32 cores. None had a wrong answer, but two lost data before that commit.
+
+| | Promise | Violation | Found by | Outcome |
+|---|---|---|---|---|
+| 12 | After SIGTERM to all nodes, no cache is needed | 48 controllers took 4 s to commit their shutdowns, and two of three pool nodes left the map meanwhile. Nothing could be destaged, and the other nodes exited after their timeout. Without the caches, 272 slices were lost. | Seeds 12005 and 13008 | [Fixed](planned-shutdown.md) in 0ea8f82. |
+
+Before the fix, a pool node left early in all 4 such shutdowns of 48 controllers, and 2 of them lost
+data. After it, the pool nodes exited together in all 20 of seeds 14008 and 14011.
+
+| Code | Seed | Workload | Faults | Requests | Longest wait |
+|---|---|---|---|---|---|
+| 485ed1b | 12001 to 12004, 12007 | All three | 226 | 845,166 | 42.0 s |
+| 39d4b5c | 13001 to 13005, 13007, 13009, 13011 | All three | 273 | 1,016,271 | 47.8 s |
+| 0ea8f82 | 14001 | `mixed`, 4 faults at once, a failure timeout of 200 ms | 74 | 252,002 | 31.1 s |
+| 0ea8f82 | 14002 | `mixed`, 3 shards of 18 MiB, 4 pool nodes of 2 shards | 77 | 234,518 | 10.8 s |
+| 0ea8f82 | 14003 | `spanning`, 64 queues, 2 shards of 18 MiB | 36 | 130,857 | 53.1 s |
+| 0ea8f82 | 14004 | `streaming` | 31 | 110,698 | 12.8 s |
+| 0ea8f82 | 14005 | `mixed`, 48 controllers, no network faults | 16 | 95,611 | 23.6 s |
+| 0ea8f82 | 14008 | `mixed`, 48 controllers and 3 pool nodes, SIGTERM to all | 10 | 135,939 | 15.0 s |
+| 0ea8f82 | 14011 | The same with 2 pool nodes | 10 | 152,785 | 15.9 s |
+| 0ea8f82 | 14009 | `mixed`, shutdowns that overlap crashes and pauses | 34 | 94,185 | 13.3 s |
+
+The table omits the two failed runs, whose histories were not checked.
+
+```sh
+python3 -m promise_check --dir D --seed 14001 --rounds 45 --rate 200 --overlap 4 --queues 8 \
+  --controllers 5 --failure-timeout 200ms --pool-capacity 400M
+python3 -m promise_check --dir D --seed 14008 --controllers 48 --rounds 10 --rate 150 --overlap 1 \
+  --cache-size 36M --slices 256 --pool-capacity 400M --kinds all_storage_nodes_shutdown
+```
+
+P5 at 0ea8f82, as the busiest controller's load over the mean:
+
+| Skew | Seed | Start | Crash | Rejoin |
+|---|---|---|---|---|
+| `hot-reads` | 14006 | 1.08 | 1.12 | 1.07 |
+| `one-volume` | 14010 | 1.08 | 1.03 | 1.03 |
+| `log-and-hot-spot` | 14012 | 1.01 | 1.03 | 1.03 |
+
+The worst of the four runs on the two earlier commits was 1.15, with `hot-reads`.
+
 ## Changes to existing fault tests
 
 | Commit | Change | Verdict |
@@ -175,3 +219,8 @@ P5 after the start, a crash and a rejoin: at most 1.04 for `one-volume` and `log
 | 7f53bbc | Three reactor tests are deleted with the features that only they used. | No fault test. |
 | 523185f | `LateReplyToAMissIsNotCached` uses an older, delayed trim, since a younger one now waits. | As strict. It also requires that the trim passes the read. |
 | 17c203c | The two `SliceChange.TrimWithMoreLocks*` scripts no longer merge slices. | Stricter: the trim must complete without merges. |
+| 6bec439 | Single faults require progress in two failure domains that have at least 4 pool nodes. | Stricter. Each domain then has two, so any one may fail. Other seeds keep their draws. |
+| 6bec439 | A removal without `accept_data_loss` may not declare a loss. | Stricter. When every removal bypassed the guard, 2 of 400 seeds failed, and the old checker passes both. |
+| 485ed1b | The promise check reads a full pool whenever its reserve exceeds the caches. | Stricter. Seeds 12007 and 13007 made that read in 7 rounds that had crashed two or all controllers. |
+| 39d4b5c | `fault.corrupt_disk` allows `EIO` in the blocks in flight when a controller and a pool node crash. | Weaker than its cause requires: seed 358648 exempted 264 of 1,062 written blocks for one failed request. |
+| 0ea8f82 | That exemption covers only blocks that were corrupted. | Justified, since no copy of the acknowledged data is left. Random seeds still fail without `pool.await_intact_copy`. |

@@ -103,14 +103,32 @@ faults came from the machines' provider.
 | Shortly before b53a306 | 8401 | 16 | 175,932 | 6,963 | 81 | Passed. |
 | c98b449 | 9401 | 16 | 164,154 | 8,776 | 91 | The timeout above, after the last fault. The 98,967 requests before that fault passed, and the rest could not be checked. |
 | 3c81847 | 9501 | 10 | 76,830 | 2,966 | 36 | Passed. |
+| 0ea8f82 | 12101 | 20 | 113,456 | 5,813 | 66 | Passed. |
 
 Every run had power losses of a domain, silent or with its pool disks erased; two power losses of all
 machines, with and without their caches; paused domains; one-way and two-way partitions; and a slow
-link. The first two also had packet loss, a paused host, a power loss after `cluster stop`, and one
+link. All but 9501 also had packet loss, a paused host, a power loss after `cluster stop`, and one
 while the last domain wrote through.
 
+Seed 12101 added four partitions and a pause of the planner's machine, a power loss after SIGTERM to
+all controllers and pool nodes, 23 short-lived volumes, and 74 moves of the slices under the overlapping
+writes. Up to 437 writes across an extent boundary were outstanding, and the busiest machines used 98% of
+their CPU. No scan timed out, but the queues are still slow: 1,431 requests waited for more than 30 s.
+
+| Seed | Longest wait on `pair-through` | Overlapping writes completed meanwhile | Of those, started over 5 s later |
+|---|---|---|---|
+| 9401 | 167.9 s | 1,479 | 1,420 |
+| 12101 | 86.9 s, with three power losses of all storage machines | 428 | 117, none across the boundary |
+
+In the same run, 36 such later requests across the boundary passed one write to `pair`, which waited for
+38.2 s during partitions and pauses. The record does not show where it waited.
+
+P5 ran on the same machines at 0ea8f82, in a new cluster of 6 controllers with 2 shards: `hot-reads` at
+4,000 requests/s, seed 12102. The ratios were 1.09 after the start, 1.13 after a power loss of the planner's
+machine, and 1.07 after its rejoin. The 439,557 requests had no error and no violation.
+
 Not covered: the loss of unsynced writes to the pool's log, because these power losses keep `O_DIRECT`
-writes; a full pool; and P5 on separate machines.
+writes; a full pool; the loss of both pool replicas; node removals; and P5 with the other skews.
 
 ## Second check: administration, full pools and P5
 

@@ -28,3 +28,15 @@ Other figures from just before the tag:
 |---|---|
 | Creating 3,000 volumes of 350 GiB | 0.05 s, and no pool space |
 | `vireo-sustained` with 32 MiB caches and pool nodes of 1,280 MiB, for 75 s | 195,000 ops/s. Each pool node wrote 8 times its size, the controllers' private memory went from 675 to 679 MiB, and all data read back after `down` and `up`. |
+
+## Against the tag
+
+At c98b449, `performance.saturation` alternated with the tag `baseline` on one VM, with up to 23% steal time.
+
+| | k ops/s | The ceiling's | Controllers, µs/op |
+|---|---|---|---|
+| `baseline` | 275, 360, 445 | 414, 341, 615 | 20.8, 20.4, 17.2 |
+| c98b449 | 374, 543, 526 | 402, 520, 523 | 16.4, 14.4, 14.8 |
+
+The released code measured 1.01 million ops/s with deep queues, against 640,000 to 780,000 at that commit.
+That is the machine and not a gain: Vitastor rose from 200,000 to 260,000 in the same runs.

@@ -77,7 +77,8 @@ its pieces have left it. They had done so after 21 s.
 
 A seventh run, at c98b449, had an etcd that committed about 4 versions per second, with many timeouts.
 Admitting 256 nodes took 66 s instead of 10. The log left its home after 16 s, but 100 to 290 moves
-were in progress from then on, and the ratio was 1.5 to 2.3 from 30 s. Each finished copy needed its own
+were in progress from then on, and the ratio from 30 s was up to 2.30 in operations and 1.54 in busy time. A request
+waited for 36 s. Each finished copy needed its own
 home to win a compare-and-swap.
 
 Pausing every etcd member for 220 ms of each 240 reproduces that on one machine, with `vireo` at 40,000

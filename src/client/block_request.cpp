@@ -12,6 +12,11 @@ bool is_within(const BlockRequest& request, uint64_t volume_size) {
 }  // namespace
 
 Result<void> validate_request(const BlockRequest& request, const MapStore& store) {
+  if (request.type == RequestType::kFlush) {
+    if (request.offset == 0 && request.length == 0) return {};
+    return make_error(EINVAL, "a flush has offset {} and length {} instead of 0", request.offset,
+                      request.length);
+  }
   if (request.offset % kSectorSize != 0) {
     return make_error(EINVAL, "offset {} is not a multiple of {}", request.offset, kSectorSize);
   }

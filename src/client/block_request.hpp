@@ -27,6 +27,9 @@ enum class RequestType : uint8_t {
   // Any length. Sets bit i % 8 of buffer[i / 8] if the i-th touched block may hold data, and clears
   // it otherwise.
   kQueryAllocation,
+  // Completes once every write and trim of the volume that completed before it, through any client,
+  // is on two disks. It has no buffer, and its offset and length are 0.
+  kFlush,
 };
 
 struct BlockRequest;
@@ -49,6 +52,7 @@ class CompletionHandler {
 // destroyed. Derive from it to attach state.
 struct BlockRequest {
   RequestType type = RequestType::kRead;
+  bool is_fua = false;  // A write or a trim completes only once it is on two disks.
   VolumeHandle volume;
   uint64_t offset = 0;  // Offset and length are multiples of kSectorSize, and length is not 0.
   uint64_t length = 0;

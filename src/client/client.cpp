@@ -33,7 +33,8 @@ class Client::Implementation final : private RouterHandler {
       return make_error(ESHUTDOWN, "session {:#x} is closed", router_.get_session_id());
     }
     request.progress = {};
-    issue_operations(request);
+    issue_operation(request);
+    issue_remaining_operations(request);
     return {};
   }
 
@@ -49,21 +50,24 @@ class Client::Implementation final : private RouterHandler {
     return operation;
   }
 
-  void issue_operations(BlockRequest& request) {
-    BlockRequest::Progress& progress = request.progress;
-    while (progress.issued_length < request.length &&
-           progress.operation_count < kMaxOperationsPerRequest) {
-      Operation& operation = allocate_operation(request);
-      plan_operation(request, progress.issued_length, operation);
-      progress.issued_length += operation.length;
-      if (!operation.is_mutation()) {
-        router_.dispatch(operation);
-      } else if (window_.is_full()) {
-        record_probe("client.request_id_window_full");
-        unnumbered_.push_back(operation);
-      } else {
-        dispatch_mutation(operation);
-      }
+  void issue_remaining_operations(BlockRequest& request) {
+    while (request.progress.issued_length < request.length &&
+           request.progress.operation_count < kMaxOperationsPerRequest) {
+      issue_operation(request);
+    }
+  }
+
+  void issue_operation(BlockRequest& request) {
+    Operation& operation = allocate_operation(request);
+    plan_operation(request, request.progress.issued_length, operation);
+    request.progress.issued_length += operation.length;
+    if (!operation.is_mutation()) {
+      router_.dispatch(operation);
+    } else if (window_.is_full()) {
+      record_probe("client.request_id_window_full");
+      unnumbered_.push_back(operation);
+    } else {
+      dispatch_mutation(operation);
     }
   }
 
@@ -164,7 +168,7 @@ class Client::Implementation final : private RouterHandler {
     BlockRequest::Progress& progress = request.progress;
     --progress.operation_count;
     if (progress.error == 0) progress.error = error;
-    if (progress.error == 0) issue_operations(request);
+    if (progress.error == 0) issue_remaining_operations(request);
     if (progress.operation_count == 0) request.handler->handle_completion(request, progress.error);
   }
 

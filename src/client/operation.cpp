@@ -67,6 +67,9 @@ void plan_operation(BlockRequest& request, uint64_t position, Operation& operati
     case RequestType::kTrim:
       plan_trim(request.length, remaining_length, operation);
       break;
+    case RequestType::kFlush:
+      operation.type = IoOperation::kFlush;
+      break;
     case RequestType::kRead:
     case RequestType::kQueryAllocation:
       operation.type =
@@ -103,7 +106,7 @@ void encode_request_payload(const Operation& operation, std::byte* payload) {
 }
 
 size_t get_reply_payload_size(const Operation& operation) {
-  if (operation.is_mutation()) return 0;
+  if (!operation.has_reply_payload()) return 0;
   if (operation.type == IoOperation::kQueryAllocation) return sizeof(BlockBitmap);
   return count_touched_blocks(operation.offset, operation.length) * (sizeof(uint32_t) + kBlockSize);
 }

@@ -34,6 +34,10 @@ struct Operation : OperationHook {
   LogicalTime logical_time = 0;
 
   [[nodiscard]] bool is_mutation() const { return symblock::is_mutation(type); }
+  [[nodiscard]] bool has_reply_payload() const {
+    return type == IoOperation::kRead || type == IoOperation::kQueryAllocation;
+  }
+  [[nodiscard]] uint16_t get_flags() const { return is_mutation() && request->is_fua ? kIoFua : 0; }
   [[nodiscard]] bool is_bulk() const { return get_request_cost(type, length) > kMaxSmallCost; }
 };
 

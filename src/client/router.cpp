@@ -47,7 +47,7 @@ void Router::route(Operation& operation) {
   operation.home = map_->get_base_home(key);
   if (operation.home.node == 0) {
     const Slice& slice = map_->get_slice(key);
-    if (!operation.is_mutation()) split_at_slice(operation, count_blocks_in_slice(slice, key));
+    if (operation.has_reply_payload()) split_at_slice(operation, count_blocks_in_slice(slice, key));
     if (!slice.home) {
       record_probe("client.slice_without_home");
       return defer(operation, silence_ticks_);
@@ -142,6 +142,7 @@ void Router::send_operation(Link& link, Operation& operation) {
                          .offset = operation.offset,
                          .length = operation.length,
                          .operation = operation.type,
+                         .flags = operation.get_flags(),
                          .logical_time = operation.logical_time};
   std::byte* body = get_channel(link).append_frame(
       MessageType::kIoRequest, sizeof header + get_request_payload_size(operation));

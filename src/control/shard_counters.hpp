@@ -38,6 +38,14 @@ struct ShardCounters {
   Value pool_repaired_block_count{};
   Value pool_unrepairable_block_count{};
   Value pool_disk_error_count{};
+
+  // Controller shards.
+  Value flush_count{};
+  Value cache_repaired_block_count{};      // Damaged in this cache, and replaced by an intact copy.
+  Value cache_unrepairable_block_count{};  // Damaged in every cache that had the write.
+
+  // Both roles: messages that were refused because a block did not match its checksum.
+  Value damaged_message_count{};
 };
 
 // A reading of one shard's counters, or the sum of several readings. Serialized in replies.

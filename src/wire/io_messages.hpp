@@ -9,8 +9,8 @@
 
 namespace symblock {
 
-// A host's credits on one connection. A request costs its length, except that a trim or a query
-// costs kBlockSize. One request of any cost is allowed when none is outstanding.
+// A host's credits on one connection. A request costs its length, except that a trim, a query or a
+// flush costs kBlockSize. One request of any cost is allowed when none is outstanding.
 inline constexpr uint32_t kMaxOutstandingRequests = 1024;
 inline constexpr uint32_t kMaxOutstandingBytes = 4 * kExtentSize;
 // What all hosts together may have in transit to a slow shard, and likewise all forwarders.
@@ -31,7 +31,13 @@ enum class IoOperation : uint8_t {
   kQueryAllocation = 4,
   // Answered at once by any shard. Only the tag is used.
   kPing = 5,
+  // Sent to the home of the volume's first block, with an offset and a length of 0. Answered once
+  // every write to the volume that was acknowledged before it is on two disks.
+  kFlush = 6,
 };
+
+// Force unit access: a write or a trim is answered only once it is on two disks.
+inline constexpr uint16_t kIoFua = 1U << 0;
 
 constexpr bool is_mutation(IoOperation operation) {
   return operation == IoOperation::kWrite || operation == IoOperation::kTrim;
@@ -51,7 +57,7 @@ struct IoRequest {
   uint32_t length = 0;
   IoOperation operation{};
   uint8_t hop_count = 0;
-  uint16_t reserved = 0;
+  uint16_t flags = 0;
   LogicalTime logical_time = 0;  // The host's, at the first attempt. A part has that of its write.
 };
 

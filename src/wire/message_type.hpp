@@ -7,7 +7,7 @@
 
 namespace symblock {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 inline constexpr uint32_t kMaxFrameBodySize = kMaxRequestSize + kExtentSize;
 
 enum class MessageType : uint16_t {
@@ -36,6 +36,9 @@ enum class MessageType : uint16_t {
   kSyncRecords = 39,
   kSyncEnd = 40,
   kPartRequest = 41,
+  kVolumeProgress = 42,
+  kShardFlush = 43,
+  kBlockFetch = 44,
 
   // Controller shards to pool shards: wire/pool_messages.hpp.
   kPoolWrite = 64,

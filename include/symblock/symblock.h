@@ -25,6 +25,10 @@ extern "C" {
 /* The longest read or write, and the longest trim that is atomic. */
 #define SYMBLOCK_MAX_REQUEST_SIZE 33554432
 
+/* A flag of symblock_submit_write_with_flags: force unit access. The write is durable when it
+ * completes, as if a flush covered it. */
+#define SYMBLOCK_WRITE_FUA 0x1U
+
 typedef struct symblock_cluster symblock_cluster;
 typedef struct symblock_volume symblock_volume;
 typedef struct symblock_queue symblock_queue;
@@ -75,8 +79,9 @@ SYMBLOCK_API int symblock_close_queue(symblock_queue* queue, symblock_error* err
  * A request that is refused has no effect and no completion: -EAGAIN if the queue is full, -EINVAL
  * for a bad alignment or length, -ERANGE past the end of the volume, or -ENODEV.
  *
- * A completed write is saved; there is no flush. A trimmed range reads as zeros. Requests wait
- * through failovers without a timeout. */
+ * A completed write survives the failure of any one controller. It survives the loss of every
+ * cache once it is durable: see symblock_submit_flush. A trimmed range reads as zeros. Requests
+ * wait through failovers without a timeout. */
 SYMBLOCK_API int symblock_submit_read(symblock_queue* queue, const symblock_volume* volume,
                                       uint64_t offset, size_t length, void* buffer, void* user_data,
                                       symblock_error* error);
@@ -86,6 +91,15 @@ SYMBLOCK_API int symblock_submit_write(symblock_queue* queue, const symblock_vol
 SYMBLOCK_API int symblock_submit_trim(symblock_queue* queue, const symblock_volume* volume,
                                       uint64_t offset, uint64_t length, void* user_data,
                                       symblock_error* error);
+/* `flags` is 0 or SYMBLOCK_WRITE_FUA. Any other bit is refused with -EINVAL. */
+SYMBLOCK_API int symblock_submit_write_with_flags(symblock_queue* queue,
+                                                  const symblock_volume* volume, uint64_t offset,
+                                                  size_t length, const void* buffer, uint32_t flags,
+                                                  void* user_data, symblock_error* error);
+/* Makes durable every write and trim of `volume` that completed before this call, on any queue or
+ * host. Durable means on two disks, or in two caches if the volume's policy is battery-backed. */
+SYMBLOCK_API int symblock_submit_flush(symblock_queue* queue, const symblock_volume* volume,
+                                       void* user_data, symblock_error* error);
 
 /* Stores up to `capacity` completions and returns their number. Waits up to `timeout_ms` for the
  * first one, or without limit if `timeout_ms` is negative. Returns 0 at once if the queue is
@@ -104,6 +118,8 @@ SYMBLOCK_API int symblock_write(symblock_queue* queue, const symblock_volume* vo
                                 symblock_error* error);
 SYMBLOCK_API int symblock_trim(symblock_queue* queue, const symblock_volume* volume,
                                uint64_t offset, uint64_t length, symblock_error* error);
+SYMBLOCK_API int symblock_flush(symblock_queue* queue, const symblock_volume* volume,
+                                symblock_error* error);
 
 /* NOLINTEND(modernize-*,readability-identifier-naming) */
 

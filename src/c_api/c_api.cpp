@@ -163,8 +163,26 @@ int symblock_submit_read(symblock_queue* queue, const symblock_volume* volume, u
 int symblock_submit_write(symblock_queue* queue, const symblock_volume* volume, uint64_t offset,
                           size_t length, const void* buffer, void* user_data,
                           symblock_error* error) {
-  return run_request(queue, volume, make_request(RequestType::kWrite, offset, length, buffer),
-                     user_data, error);
+  return symblock_submit_write_with_flags(queue, volume, offset, length, buffer, 0, user_data,
+                                          error);
+}
+
+int symblock_submit_write_with_flags(symblock_queue* queue, const symblock_volume* volume,
+                                     uint64_t offset, size_t length, const void* buffer,
+                                     uint32_t flags, void* user_data, symblock_error* error) {
+  if ((flags & ~SYMBLOCK_WRITE_FUA) != 0) {
+    return run_checked(error, {}, [&]() -> Result<void> {
+      return make_error(EINVAL, "flags {:#x} has a bit other than SYMBLOCK_WRITE_FUA", flags);
+    });
+  }
+  symblock::BlockRequest request = make_request(RequestType::kWrite, offset, length, buffer);
+  request.is_fua = (flags & SYMBLOCK_WRITE_FUA) != 0;
+  return run_request(queue, volume, request, user_data, error);
+}
+
+int symblock_submit_flush(symblock_queue* queue, const symblock_volume* volume, void* user_data,
+                          symblock_error* error) {
+  return run_request(queue, volume, {.type = RequestType::kFlush}, user_data, error);
 }
 
 int symblock_submit_trim(symblock_queue* queue, const symblock_volume* volume, uint64_t offset,
@@ -200,4 +218,8 @@ int symblock_trim(symblock_queue* queue, const symblock_volume* volume, uint64_t
                   uint64_t length, symblock_error* error) {
   return run_request(queue, volume, make_request(RequestType::kTrim, offset, length, nullptr),
                      std::nullopt, error);
+}
+
+int symblock_flush(symblock_queue* queue, const symblock_volume* volume, symblock_error* error) {
+  return run_request(queue, volume, {.type = RequestType::kFlush}, std::nullopt, error);
 }

@@ -85,6 +85,9 @@ Result<void> RequestQueue::execute(const BlockRequest& request) {
   is_blocking_slot_complete_ = false;
   const int error = -blocking_slot_.completion.result;
   if (error == 0) return {};
+  if (request.type == RequestType::kFlush) {
+    return make_error(error, "flush failed: {}", describe_completion_error(error));
+  }
   return make_error(error, "request at offset {} with length {} failed: {}", request.offset,
                     request.length, describe_completion_error(error));
 }

@@ -8,6 +8,7 @@ import pytest
 from harness import find_binary
 
 LIBRARY_PATH = find_binary().parents[1] / "lib" / "libsymblock.so"
+WRITE_FUA = 0x1
 
 
 class ErrorInfo(ctypes.Structure):
@@ -68,6 +69,16 @@ class Host:
     def submit_write(self, offset, data, user_data):
         call_function(self.library.symblock_submit_write, self.queue, self.volume, offset,
                       len(data), data, user_data)
+
+    def submit_write_with_flags(self, offset, data, flags, user_data):
+        call_function(self.library.symblock_submit_write_with_flags, self.queue, self.volume,
+                      offset, len(data), data, flags, user_data)
+
+    def flush(self):
+        call_function(self.library.symblock_flush, self.queue, self.volume)
+
+    def submit_flush(self, user_data):
+        call_function(self.library.symblock_submit_flush, self.queue, self.volume, user_data)
 
     def poll_completions(self, capacity=DEPTH, timeout_ms=-1):
         completions = (Completion * capacity)()

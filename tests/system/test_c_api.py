@@ -76,6 +76,10 @@ def test_invalid_arguments_are_refused_and_change_nothing(library, host):
         call_function(library.symblock_write, host.queue, host.volume, 0, 512, None)
     with expect_error(errno.EINVAL, "volume is null"):
         call_function(library.symblock_trim, host.queue, None, 0, 512)
+    with expect_error(errno.EINVAL, "volume is null"):
+        call_function(library.symblock_flush, host.queue, None)
+    with expect_error(errno.EINVAL, "flags 0x3"):
+        host.submit_write_with_flags(0, b"x" * 512, 3, 0)
     with expect_error(errno.EINVAL, "depth 0"):
         open_handle(library.symblock_open_queue, host.cluster, 0)
     with expect_error(errno.ENOENT, "'other'"):

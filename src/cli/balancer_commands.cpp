@@ -37,7 +37,7 @@ void print_balancer(const ClusterStatus& status, const Json& balancer) {
 
 }  // namespace
 
-void add_balancer_commands(CLI::App& root, ClientOptions& client) {
+void add_balancer_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "balancer", "Inspect, pause or resume load balancing");
   add_client_command(noun, "status", "Show the balance, and recent moves with their reasons",
                      client, [&client](ClusterConnection& connection) {

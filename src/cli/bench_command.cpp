@@ -4,7 +4,7 @@
 
 namespace symblock {
 
-void add_bench_command(CLI::App& root, ClientOptions& client) {
+void add_bench_command(CLI::App& root, CommandOptions& client) {
   const auto options = std::make_shared<bench::BenchOptions>();
   CLI::App& command = *root.add_subcommand("bench", "Run a workload and verify every read");
   add_config_option(command, client);

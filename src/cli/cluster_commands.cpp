@@ -37,7 +37,7 @@ void add_rekey_command(CLI::App& noun) {
 
 }  // namespace
 
-void add_cluster_commands(CLI::App& root, ClientOptions& client) {
+void add_cluster_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "cluster", "Stop, resume or rekey the whole cluster");
   add_client_command(noun, "stop", "Destage everything, so that all machines can be powered off",
                      client, [](ClusterConnection& connection) {

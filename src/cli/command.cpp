@@ -24,12 +24,12 @@ CLI::App& add_noun(CLI::App& root, const std::string& name, const std::string& d
   return *root.add_subcommand(name, description)->require_subcommand(1);
 }
 
-void add_config_option(CLI::App& command, ClientOptions& client) {
+void add_config_option(CLI::App& command, CommandOptions& client) {
   command.add_option("--config", client.config_path, "Client file (default: $SYMBLOCK_CONFIG)")
       ->type_name("FILE");
 }
 
-void add_json_flag(CLI::App& command, ClientOptions& client) {
+void add_json_flag(CLI::App& command, CommandOptions& client) {
   command.add_flag("--json", client.is_json, "Print JSON");
 }
 
@@ -38,7 +38,7 @@ CLI::Option* add_cluster_file_option(CLI::App& command, std::filesystem::path& p
 }
 
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
-                             const std::string& description, ClientOptions& client,
+                             const std::string& description, CommandOptions& client,
                              std::function<void(ClusterConnection&)> action) {
   CLI::App& command = *parent.add_subcommand(name, description);
   add_config_option(command, client);
@@ -50,13 +50,13 @@ CLI::App& add_client_command(CLI::App& parent, const std::string& name,
   return command;
 }
 
-void print_map_version(const ClusterConnection& connection, const ClientOptions& client) {
+void print_map_version(const ClusterConnection& connection, const CommandOptions& client) {
   if (client.is_json) print_json({{"map_version", connection.get_map()->version}});
 }
 
 std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std::string& name,
                                                        const std::string& description,
-                                                       ClientOptions& client,
+                                                       CommandOptions& client,
                                                        AdminOperation operation) {
   const auto request = std::make_shared<AdminRequest>();
   request->operation = operation;

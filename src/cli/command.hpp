@@ -12,7 +12,7 @@
 namespace symblock {
 
 // The options that all client commands share. Outlives the command tree.
-struct ClientOptions {
+struct CommandOptions {
   std::filesystem::path config_path;
   bool is_json = false;
 };
@@ -21,40 +21,40 @@ void add_local_commands(CLI::App& root);
 void add_init_command(CLI::App& root);
 void add_run_commands(CLI::App& root);
 void add_etcd_commands(CLI::App& root);
-void add_status_command(CLI::App& root, ClientOptions& client);
-void add_volume_commands(CLI::App& root, ClientOptions& client);
-void add_host_commands(CLI::App& root, ClientOptions& client);
-void add_controller_commands(CLI::App& root, ClientOptions& client);
-void add_pool_commands(CLI::App& root, ClientOptions& client);
-void add_slice_commands(CLI::App& root, ClientOptions& client);
-void add_balancer_commands(CLI::App& root, ClientOptions& client);
-void add_top_command(CLI::App& root, ClientOptions& client);
-void add_cluster_commands(CLI::App& root, ClientOptions& client);
-void add_recover_command(CLI::App& root, ClientOptions& client);
-void add_bench_command(CLI::App& root, ClientOptions& client);
+void add_status_command(CLI::App& root, CommandOptions& client);
+void add_volume_commands(CLI::App& root, CommandOptions& client);
+void add_host_commands(CLI::App& root, CommandOptions& client);
+void add_controller_commands(CLI::App& root, CommandOptions& client);
+void add_pool_commands(CLI::App& root, CommandOptions& client);
+void add_slice_commands(CLI::App& root, CommandOptions& client);
+void add_balancer_commands(CLI::App& root, CommandOptions& client);
+void add_top_command(CLI::App& root, CommandOptions& client);
+void add_cluster_commands(CLI::App& root, CommandOptions& client);
+void add_recover_command(CLI::App& root, CommandOptions& client);
+void add_bench_command(CLI::App& root, CommandOptions& client);
 
 // Adds a command that requires a verb.
 CLI::App& add_noun(CLI::App& root, const std::string& name, const std::string& description);
 
 // --config and --json are accepted both before and after the command.
-void add_config_option(CLI::App& command, ClientOptions& client);
-void add_json_flag(CLI::App& command, ClientOptions& client);
+void add_config_option(CLI::App& command, CommandOptions& client);
+void add_json_flag(CLI::App& command, CommandOptions& client);
 
 CLI::Option* add_cluster_file_option(CLI::App& command, std::filesystem::path& path);
 
 // Adds a command with --config and --json. `action` runs after parsing.
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
-                             const std::string& description, ClientOptions& client,
+                             const std::string& description, CommandOptions& client,
                              std::function<void(ClusterConnection&)> action);
 
 // Adds a command that sends the returned request, once its options have filled it in.
 std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std::string& name,
                                                        const std::string& description,
-                                                       ClientOptions& client,
+                                                       CommandOptions& client,
                                                        AdminOperation operation);
 
 // Prints the result of a change, if it was asked for with --json.
-void print_map_version(const ClusterConnection& connection, const ClientOptions& client);
+void print_map_version(const ClusterConnection& connection, const CommandOptions& client);
 
 // Restricts a numeric option to the range from 1 to `max_count`, and returns it.
 CLI::Option* accept_count(CLI::Option* option, uint32_t max_count);

@@ -3,7 +3,7 @@
 
 namespace symblock {
 
-void add_controller_commands(CLI::App& root, ClientOptions& client) {
+void add_controller_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "controller", "Manage controllers");
   add_node_commands(noun, NodeRole::kController, client);
 }

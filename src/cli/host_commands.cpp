@@ -76,7 +76,7 @@ void issue_key(ClusterConnection& connection, const AdminRequest& request, const
 }
 
 void add_key_command(CLI::App& noun, const std::string& name, const std::string& description,
-                     ClientOptions& client, AdminOperation operation) {
+                     CommandOptions& client, AdminOperation operation) {
   const auto request = std::make_shared<AdminRequest>(AdminRequest{.operation = operation});
   const auto path = std::make_shared<fs::path>();
   CLI::App& command = add_client_command(
@@ -92,14 +92,14 @@ void add_key_command(CLI::App& noun, const std::string& name, const std::string&
 
 std::pair<CLI::App&, AdminRequest&> add_host_command(CLI::App& noun, const std::string& name,
                                                      const std::string& description,
-                                                     ClientOptions& client,
+                                                     CommandOptions& client,
                                                      AdminOperation operation) {
   const auto result = add_change_command(noun, name, description, client, operation);
   result.first.add_option("HOST", result.second.host_name, "The host's name")->required();
   return result;
 }
 
-void add_grant_command(CLI::App& noun, ClientOptions& client) {
+void add_grant_command(CLI::App& noun, CommandOptions& client) {
   const auto [command, request] =
       add_host_command(noun, "grant", "Give a host access to volumes, as their only writer", client,
                        AdminOperation::kGrantVolumes);
@@ -116,7 +116,7 @@ void add_grant_command(CLI::App& noun, ClientOptions& client) {
 
 }  // namespace
 
-void add_host_commands(CLI::App& root, ClientOptions& client) {
+void add_host_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "host", "Manage hosts and their access to volumes");
   add_key_command(noun, "create", "Create a host, and write its client file", client,
                   AdminOperation::kCreateHost);

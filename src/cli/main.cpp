@@ -60,7 +60,7 @@ void refuse_bracketed_arguments(std::span<char*> arguments) {
 }
 
 int run_command_line(int argument_count, char** arguments) {
-  ClientOptions client;
+  CommandOptions client;
   CLI::App root("Symmetric active-active block storage", "symblock");
   root.require_subcommand(1);
   root.set_version_flag("--version", "symblock " SYMBLOCK_VERSION);

@@ -74,7 +74,7 @@ Json describe_node(const ClusterStatus& status, const Node& node, const CopyCoun
   return row;
 }
 
-void add_drain_commands(CLI::App& noun, NodeRole role, ClientOptions& client) {
+void add_drain_commands(CLI::App& noun, NodeRole role, CommandOptions& client) {
   struct Arguments {
     std::vector<std::string> names;
     bool is_detached = false;
@@ -107,7 +107,7 @@ void add_drain_commands(CLI::App& noun, NodeRole role, ClientOptions& client) {
       ->required();
 }
 
-void add_remove_command(CLI::App& noun, NodeRole role, ClientOptions& client) {
+void add_remove_command(CLI::App& noun, NodeRole role, CommandOptions& client) {
   const auto request = std::make_shared<AdminRequest>();
   request->operation = AdminOperation::kRemoveNode;
   const auto remove_node = [request, role, &client](ClusterConnection& connection) {
@@ -155,7 +155,7 @@ std::vector<Column> get_node_columns(NodeRole role) {
           {"DIRTY", "dirty_bytes"},      {"CACHE", "capacity_bytes"}};
 }
 
-void add_node_commands(CLI::App& noun, NodeRole role, ClientOptions& client) {
+void add_node_commands(CLI::App& noun, NodeRole role, CommandOptions& client) {
   const auto print_nodes = [&client, role](ClusterConnection& connection) {
     std::vector<Column> columns = get_node_columns(role);
     columns.insert(columns.end(), {{"ENDPOINT", "endpoint"}, {"DOMAIN", "failure_domain"}});

@@ -13,6 +13,6 @@ std::vector<const Node*> list_nodes(const ClusterMap& map, NodeRole role);
 Json describe_nodes(const ClusterStatus& status, NodeRole role);
 std::vector<Column> get_node_columns(NodeRole role);
 
-void add_node_commands(CLI::App& noun, NodeRole role, ClientOptions& client);
+void add_node_commands(CLI::App& noun, NodeRole role, CommandOptions& client);
 
 }  // namespace symblock

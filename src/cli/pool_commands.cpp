@@ -77,7 +77,7 @@ void scrub_pool(ClusterConnection& connection, const std::string& name, bool is_
 
 }  // namespace
 
-void add_pool_commands(CLI::App& root, ClientOptions& client) {
+void add_pool_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "pool", "Manage pool nodes");
   add_node_commands(noun, NodeRole::kPool, client);
   const auto name = std::make_shared<std::string>();

@@ -90,7 +90,7 @@ void recover_volumes(ClusterConnection& connection, const RecoverOptions& option
 
 }  // namespace
 
-void add_recover_command(CLI::App& root, ClientOptions& client) {
+void add_recover_command(CLI::App& root, CommandOptions& client) {
   const auto options = std::make_shared<RecoverOptions>();
   CLI::App& command =
       add_client_command(root, "recover", "List lost and offline ranges, or accept their loss",

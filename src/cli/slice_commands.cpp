@@ -93,7 +93,7 @@ void move_slice(ClusterConnection& connection, const MoveOptions& options, bool 
 
 }  // namespace
 
-void add_slice_commands(CLI::App& root, ClientOptions& client) {
+void add_slice_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "slice", "Inspect and change the placement of slices");
   add_client_command(noun, "list", "List every slice and its copies", client,
                      [&client](ClusterConnection& connection) {

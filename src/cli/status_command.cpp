@@ -77,7 +77,7 @@ void print_status(const Json& status) {
 
 }  // namespace
 
-void add_status_command(CLI::App& root, ClientOptions& client) {
+void add_status_command(CLI::App& root, CommandOptions& client) {
   add_client_command(root, "status", "Show the cluster's health and what is at risk", client,
                      [&client](ClusterConnection& connection) {
                        const Json status =

@@ -136,7 +136,7 @@ void run_top(ClusterConnection& connection, const TopOptions& options, bool is_j
 
 }  // namespace
 
-void add_top_command(CLI::App& root, ClientOptions& client) {
+void add_top_command(CLI::App& root, CommandOptions& client) {
   const auto options = std::make_shared<TopOptions>();
   CLI::App& command = add_client_command(
       root, "top", "Show the busiest controllers, volumes, hosts and slices, every second", client,

@@ -44,7 +44,7 @@ void add_size_option(CLI::App& command, AdminRequest& request) {
                   ->required());
 }
 
-void add_create_command(CLI::App& noun, ClientOptions& client) {
+void add_create_command(CLI::App& noun, CommandOptions& client) {
   const auto [command, request] = add_change_command(
       noun, "create", "Create thin volumes, all or none", client, AdminOperation::kCreateVolumes);
   command.add_option("NAME", request.names, "The new volumes")->required();
@@ -59,14 +59,14 @@ void add_create_command(CLI::App& noun, ClientOptions& client) {
       ->check(CLI::IsMember({kWriteBackName, kWriteThroughName}));
 }
 
-void add_resize_command(CLI::App& noun, ClientOptions& client) {
+void add_resize_command(CLI::App& noun, CommandOptions& client) {
   const auto [command, request] =
       add_change_command(noun, "resize", "Grow a volume", client, AdminOperation::kResizeVolume);
   command.add_option("NAME", request.name, "The volume")->required();
   add_size_option(command, request);
 }
 
-void add_rename_command(CLI::App& noun, ClientOptions& client) {
+void add_rename_command(CLI::App& noun, CommandOptions& client) {
   const auto [command, request] =
       add_change_command(noun, "rename", "Rename a volume", client, AdminOperation::kRenameVolume);
   command.add_option("NAME", request.name, "The volume")->required();
@@ -87,7 +87,7 @@ void prepare_deletion(ClusterConnection& connection, AdminRequest& request) {
   }
 }
 
-void add_delete_command(CLI::App& noun, ClientOptions& client) {
+void add_delete_command(CLI::App& noun, CommandOptions& client) {
   const auto request = std::make_shared<AdminRequest>();
   request->operation = AdminOperation::kDeleteVolumes;
   const auto delete_volumes = [request, &client](ClusterConnection& connection) {
@@ -103,7 +103,7 @@ void add_delete_command(CLI::App& noun, ClientOptions& client) {
                    "Delete the volumes even if they hold data");
 }
 
-void add_show_command(CLI::App& noun, ClientOptions& client) {
+void add_show_command(CLI::App& noun, CommandOptions& client) {
   const auto name = std::make_shared<std::string>();
   const auto show_volume = [name, &client](ClusterConnection& connection) {
     const MapPointer map = connection.fetch_map();
@@ -116,7 +116,7 @@ void add_show_command(CLI::App& noun, ClientOptions& client) {
       ->required();
 }
 
-void add_locate_command(CLI::App& noun, ClientOptions& client) {
+void add_locate_command(CLI::App& noun, CommandOptions& client) {
   struct Arguments {
     std::string name;
     uint64_t offset = 0;
@@ -145,7 +145,7 @@ void add_locate_command(CLI::App& noun, ClientOptions& client) {
 
 }  // namespace
 
-void add_volume_commands(CLI::App& root, ClientOptions& client) {
+void add_volume_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "volume", "Manage volumes");
   add_create_command(noun, client);
   add_client_command(

@@ -57,6 +57,13 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
              write.base_index)) {
       return false;
     }
+    if (const auto index = record->find_checksum_mismatch();
+        index && is_rule_enabled("pool.verify_writes")) {
+      context_.record_damaged_message(origin.sender,
+                                      {header.volume_id, header.first_block + *index});
+      context_.send_reply(origin, PoolStatus::kChecksumMismatch);
+      return true;
+    }
     write.block_count += header.get_data_block_count();
     operation_count += (header.is_deletion() ? 1 : 0) + (header.session_id != 0 ? 1 : 0);
   }

@@ -55,6 +55,7 @@ Task<PeerReply> PeerLinks::fetch_blocks(ShardId peer, std::span<const StoredBloc
   for (size_t index = 0; is_valid && index < blocks.size(); ++index) {
     is_valid =
         reply.get_outcome(index) != FetchOutcome::kIntact || reply.get_block(index).is_intact();
+    if (!is_valid) context_.record_damaged_message(peer, blocks[index].address);
   }
   if (!is_valid) reply.status = PoolStatus::kUnavailable;
   co_return reply;

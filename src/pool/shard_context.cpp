@@ -1,7 +1,10 @@
 #include "pool/shard_context.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <cerrno>
 
+#include "base/test_hooks.hpp"
 #include "pool/replica_messages.hpp"
 
 namespace symblock::pool {
@@ -52,6 +55,16 @@ void ShardContext::encode_completions(const KeyRange& range, ByteVector& output)
   store.get_index().get_completions().for_each_record(
       range.first_key, range.last_key,
       [&](const RecordHeader& header) { append_value(output, header); });
+}
+
+void ShardContext::record_damaged_message(ShardId sender, const BlockAddress& address) {
+  record_probe("pool.damaged_message");
+  ++metrics.damaged_message_count;
+  if (!damaged_message_log_limiter.try_acquire(scheduler.get_time())) return;
+  const Node* node = get_map().find_node(sender.node);
+  spdlog::warn("refused a message from {}: block {} of volume {} does not match its checksum",
+               node != nullptr ? node->name : "a removed node", address.block_index,
+               address.volume_id);
 }
 
 std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus status,

@@ -1,6 +1,7 @@
 // What the parts of a pool shard share: its storage, and its view of its replicas in the map.
 #pragma once
 
+#include "base/log_limiter.hpp"
 #include "map/pool_placement.hpp"
 #include "pool/pool_store.hpp"
 #include "wire/messenger.hpp"
@@ -32,6 +33,7 @@ struct ShardContext {
   bool is_serving = false;
   // Limits the warning about corrupt blocks that wait for a node to one per map version.
   MapVersion corruption_log_version = 0;
+  LogLimiter damaged_message_log_limiter{};
 
   [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }
   [[nodiscard]] ShardId get_shard_id() const { return messenger.get_identity().shard; }
@@ -54,6 +56,9 @@ struct ShardContext {
   [[nodiscard]] uint64_t compute_swept_digest(uint32_t base_index) const;
   // Appends a RecordHeader for each watermark, and for each completion record in `range`.
   void encode_completions(const KeyRange& range, ByteVector& output) const;
+
+  // Counts and logs a message from `sender` in which `address` does not match its checksum.
+  void record_damaged_message(ShardId sender, const BlockAddress& address);
 
   // Returns the uninitialized payload of the reply, or null if the channel has closed.
   [[nodiscard]] std::byte* append_reply(const RequestOrigin& origin, PoolStatus status,

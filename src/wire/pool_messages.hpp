@@ -60,6 +60,9 @@ enum class PoolStatus : uint32_t {
   kNoSpace = 2,
   kUnavailable = 3,  // A disk error, or the replica cannot answer yet. The home retries.
   kCorrupt = 4,      // No replica has an intact copy of a requested block.
+  // A block of the write does not match its checksum, and nothing was applied. The home verifies
+  // its own copy and sends the write again.
+  kChecksumMismatch = 5,
 };
 
 // The shard is nearly full, so homes refuse new writes with ENOSPC until a reply lacks the flag.

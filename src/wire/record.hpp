@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.hpp"
+#include "base/checksum.hpp"
 #include "base/types.hpp"
 
 namespace symblock {
@@ -39,6 +40,22 @@ struct RecordHeader {
   }
 };
 
+enum class BlockIntegrity : uint8_t {
+  kIntact,
+  // The checksum is the complement of the contents' checksum: no intact copy of this version was
+  // left. The block is stored and copied like any other, and reading it fails.
+  kMarkedDamaged,
+  // The contents or the checksum have changed by accident. Another copy may be intact.
+  kChecksumMismatch,
+};
+
+inline BlockIntegrity verify_block(ByteSpan block, uint32_t checksum) {
+  const uint32_t computed_checksum = compute_checksum(block);
+  if (checksum == computed_checksum) return BlockIntegrity::kIntact;
+  return checksum == ~computed_checksum ? BlockIntegrity::kMarkedDamaged
+                                        : BlockIntegrity::kChecksumMismatch;
+}
+
 // A record in a buffer that outlives it.
 struct RecordView {
   RecordHeader header;
@@ -50,6 +67,17 @@ struct RecordView {
   [[nodiscard]] ByteSpan get_block(uint32_t index) const {
     return {payload + header.block_count * sizeof(uint32_t) + size_t{index} * kBlockSize,
             kBlockSize};
+  }
+  // Returns the index of the first block for which verify_block returns kChecksumMismatch. A
+  // receiver refuses such a record.
+  [[nodiscard]] std::optional<uint32_t> find_checksum_mismatch() const {
+    for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
+      if (verify_block(get_block(index), get_checksum(index)) ==
+          BlockIntegrity::kChecksumMismatch) {
+        return index;
+      }
+    }
+    return std::nullopt;
   }
 };
 

@@ -204,9 +204,22 @@ TEST_F(PoolStorage, CorruptBlockSurvivesCollectionAsAnError) {
   expect_versions(78, {2});
 }
 
-TEST_F(PoolStorage, BlockThatArrivedDamagedDoesNotMakeItsGroupLookTorn) {
+TEST_F(PoolStorage, WriteWithAChecksumMismatchIsRefusedWhole) {
   write_blocks(0, 3, 1);
-  ASSERT_EQ(home->write_all(0, {.records = {TestHome::make_put(0, 3, 2)}, .damaged_block = 2}),
+  TestWrite write{.records = {TestHome::make_put(0, 1, 2), TestHome::make_put(1, 2, 2)},
+                  .damaged_block = 2};
+  ASSERT_EQ(home->write_to(1, write).status, PoolStatus::kChecksumMismatch);
+  EXPECT_EQ(get_metrics(1).damaged_message_count, 1);
+  expect_versions(0, {1, 1, 1});
+  write.damaged_block = UINT64_MAX;
+  ASSERT_EQ(home->write_all(0, write), PoolStatus::kOk);
+  expect_versions(0, {2, 2, 2});
+  EXPECT_EQ(test_hooks.probe_counts["pool.read_corrupt_block"], 0);
+}
+
+TEST_F(PoolStorage, BlockThatIsMarkedDamagedDoesNotMakeItsGroupLookTorn) {
+  write_blocks(0, 3, 1);
+  ASSERT_EQ(home->write_all(0, {.records = {TestHome::make_put(0, 3, 2)}, .marked_block = 2}),
             PoolStatus::kOk);
   restart_all();
   expect_versions(0, {2, 2});

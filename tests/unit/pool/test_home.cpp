@@ -119,7 +119,8 @@ uint64_t TestHome::send_write(NodeId node, uint64_t block, const TestWrite& writ
     std::vector<Block> blocks;
     for (uint32_t index = 0; index < record.get_data_block_count(); ++index) {
       blocks.push_back(make_block(record.first_block + index, record.version));
-      append_value(body, compute_checksum(get_value_bytes(blocks.back())));
+      const uint32_t checksum = compute_checksum(get_value_bytes(blocks.back()));
+      append_value(body, write.marked_block == record.first_block + index ? ~checksum : checksum);
       if (write.damaged_block == record.first_block + index) blocks.back().back() ^= 1;
     }
     append_bytes(body, std::as_bytes(std::span(blocks)));

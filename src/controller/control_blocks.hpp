@@ -7,6 +7,7 @@
 #include "base/types.hpp"
 #include "cache/control_cell.hpp"
 #include "map/cluster_map.hpp"
+#include "map/data_loss.hpp"
 #include "map/routing.hpp"
 
 namespace symblock {
@@ -16,12 +17,6 @@ enum class IntentOutcome : uint8_t {
   kLost,       // Its state was destroyed, so its locked blocks may be half written.
   kAbandoned,  // Its loss was accepted or its volume deleted, so its locks are void.
 };
-
-// Returns the map version of the newest loss, in the caches or in the pool, of `volume` at `key`.
-inline MapVersion get_loss_version(const ClusterMap& map, RoutingKey key, const Volume& volume) {
-  return std::max(map.get_base_slice(key).pool_loss_version,
-                  volume.policy == WritePolicy::kWriteBack ? map.get_slice(key).loss_version : 0);
-}
 
 // Returns the outcome of the part of `intent` at `key`.
 inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent,

@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/data_loss.hpp"
 
 namespace symblock {
 namespace {
@@ -132,9 +133,8 @@ IoStatus SliceHome::check_access(const Request& request) const {
   if (header.offset + header.length > volume->size) return IoStatus::kOutOfRange;
   if (request.is_read_only() && !is_within_slice) return IoStatus::kRetry;
   if (RequestRouter::is_write_before_loss(request, *volume)) return IoStatus::kRetry;
-  const MapVersion loss_version =
-      std::max(pool_loss_version_, volume->is_write_through ? 0 : slice_.loss_version);
-  if (loss_version > volume->accepted_loss_version && is_rule_enabled("fail_lost_ranges")) {
+  if (is_range_lost({slice_.loss_version, pool_loss_version_}, volume->ignored_losses) &&
+      is_rule_enabled("fail_lost_ranges")) {
     return IoStatus::kDataLost;
   }
   return IoStatus::kOk;

@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/data_loss.hpp"
 
 namespace symblock {
 namespace {
@@ -265,7 +266,7 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
     volumes_.clear();
     for (const auto& [id, volume] : *map.volumes) {
       volumes_.emplace(id, VolumeEntry{volume.size, volume.accepted_loss_version,
-                                       volume.policy == WritePolicy::kWriteThrough});
+                                       !may_cache_writes(volume), get_ignored_losses(volume)});
     }
   }
   if (previous == nullptr || previous->nodes != map.nodes) {

@@ -20,6 +20,7 @@ class RequestRouter {
     uint64_t size = 0;
     MapVersion accepted_loss_version = 0;
     bool is_write_through = false;
+    LossVersions ignored_losses;
   };
 
   explicit RequestRouter(ShardContext& context) : context_(context) {}

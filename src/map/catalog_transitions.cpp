@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "map/data_loss.hpp"
 #include "map/host_transitions.hpp"
 #include "map/map_check.hpp"
 
@@ -52,6 +53,7 @@ Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> 
                       names.size(), map.volumes->size(), kMaxVolumeCount);
   }
   Volume volume{.size = size, .policy = policy, .accepted_loss_version = map.version};
+  if (policy != WritePolicy::kWriteThrough) volume.mark = DirtyMark::kSet;
   std::set<std::string_view> new_names;
   for (const std::string& name : names) {
     volume.name = name;
@@ -100,6 +102,8 @@ Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
   known_version = std::min(known_version, editor.get_map().version - 1);
   return get_volumes(editor.get_map(), names).map([&](std::vector<Volume> volumes) {
     for (Volume& volume : volumes) {
+      if (has_unaccepted_loss(editor.get_map(), volume))
+        volume.recovery_version = editor.get_map().version;
       volume.accepted_loss_version = std::max(volume.accepted_loss_version, known_version);
       editor.put_volume(volume);
     }

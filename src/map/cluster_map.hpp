@@ -136,7 +136,14 @@ struct BaseSlice {
   std::optional<uint64_t> sole_replica_digest;
 };
 
-enum class WritePolicy : uint8_t { kWriteBack, kWriteThrough };
+enum class WritePolicy : uint8_t { kWriteBack, kWriteThrough, kBatteryBacked };
+
+// Whether the caches may hold acknowledged writes of a volume that the pool does not.
+enum class DirtyMark : uint8_t {
+  kClear,     // They hold none. Writes go through to the pool.
+  kSet,       // Never with WritePolicy::kWriteThrough.
+  kClearing,  // They may hold some. Writes go through to the pool.
+};
 
 struct Volume {
   VolumeId id = 0;
@@ -145,6 +152,20 @@ struct Volume {
   WritePolicy policy = WritePolicy::kWriteBack;
   // Losses up to this map version do not affect the volume: it is newer, or they were accepted.
   MapVersion accepted_loss_version = 0;
+  DirtyMark mark = DirtyMark::kClear;
+  MapVersion marked_version = 0;    // The map version that last changed the mark from kClear.
+  MapVersion clearing_version = 0;  // The map version that last changed the mark to kClearing.
+  // The volume had no block in the range of any unaccepted loss up to this map version.
+  MapVersion exempt_loss_version = 0;
+  MapVersion recovery_version = 0;  // The map version that last accepted a loss that affected it.
+};
+
+// A map version for each kind of loss (map/data_loss.hpp).
+struct LossVersions {
+  MapVersion cache = 0;
+  MapVersion pool = 0;
+
+  friend bool operator==(const LossVersions&, const LossVersions&) = default;
 };
 
 using HostId = uint32_t;  // Starts at 1 and is never reused.
@@ -223,6 +244,8 @@ struct ClusterMap {
   // Derived, so that routing takes one memory access: the home of each base slice that is not
   // split, and otherwise node 0. Empty in a map under edit.
   std::vector<ShardId> base_homes;
+  // Derived: the maxima over all slices. A map under edit has its predecessor's.
+  LossVersions newest_losses;
 
   [[nodiscard]] MapHead get_head() const { return {version, hash}; }
   [[nodiscard]] size_t get_base_index(RoutingKey key) const {
@@ -294,12 +317,6 @@ constexpr uint32_t count_blocks_in_record(const Slice& slice, RoutingKey key) {
   return split_key == slice.split_keys.end()
              ? block_count
              : static_cast<uint32_t>(std::min<uint64_t>(block_count, *split_key - key));
-}
-
-// Whether requests to `volume` in `slice` fail until an operator accepts the loss.
-constexpr bool is_data_lost(const Slice& slice, const Volume& volume) {
-  return volume.policy == WritePolicy::kWriteBack &&
-         slice.loss_version > volume.accepted_loss_version;
 }
 
 }  // namespace symblock

@@ -147,9 +147,14 @@ Result<void> check_volume(const Volume& volume) {
     return make_error(EINVAL, "size {} of volume {:?} is not a multiple of {} from {} to {}",
                       volume.size, volume.name, kSectorSize, kSectorSize, kMaxVolumeSize);
   }
-  if (volume.policy > WritePolicy::kWriteThrough) {
+  if (volume.policy > WritePolicy::kBatteryBacked) {
     return make_error(EINVAL, "volume {:?} has the unknown policy {}", volume.name,
                       static_cast<int>(volume.policy));
+  }
+  if (volume.mark > DirtyMark::kClearing ||
+      (volume.mark == DirtyMark::kSet && volume.policy == WritePolicy::kWriteThrough)) {
+    return make_error(EINVAL, "volume {:?} with the policy {} has the invalid dirty mark {}",
+                      volume.name, static_cast<int>(volume.policy), static_cast<int>(volume.mark));
   }
   return {};
 }

@@ -4,6 +4,7 @@
 
 #include "base/checksum.hpp"
 #include "base/serialization.hpp"
+#include "map/data_loss.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -48,6 +49,13 @@ EntryTable<std::string, VolumeId> index_volume_names(const ClusterMap& map) {
   return volume_ids;
 }
 
+// Format version 1 has no dirty marks: a write-back volume could always be dirty.
+void add_dirty_marks(std::vector<Volume>& volumes) {
+  for (Volume& volume : volumes) {
+    if (volume.policy == WritePolicy::kWriteBack) volume.mark = DirtyMark::kSet;
+  }
+}
+
 }  // namespace
 
 ByteVector encode_map_delta(MapHead base, const MapChange& change) {
@@ -72,9 +80,11 @@ ByteVector encode_map_snapshot(const ClusterMap& map) {
 Result<EncodedMapChange> consume_map_change(ByteSpan& update) {
   ByteSpan body = update;
   const auto header = consume_value<MapChangeHeader>(body);
-  if (header && header->format_version != kMapFormatVersion) {
-    return make_error(EPROTO, "the map has format version {}, and this program supports only {}",
-                      header->format_version, kMapFormatVersion);
+  if (header && (header->format_version < kOldestMapFormatVersion ||
+                 header->format_version > kMapFormatVersion)) {
+    return make_error(EPROTO,
+                      "the map has format version {}, and this program supports only {} to {}",
+                      header->format_version, kOldestMapFormatVersion, kMapFormatVersion);
   }
   if (!header || header->body_size > body.size()) {
     return make_error(EBADMSG, "map update is truncated to {} bytes", update.size());
@@ -99,6 +109,7 @@ Result<EncodedMapChange> consume_map_change(ByteSpan& update) {
 Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChange& change) {
   auto body = decode_value<MapChange>(change.bytes.subspan(sizeof(MapChangeHeader)), "map change");
   if (!body) return tl::unexpected(body.error());
+  if (change.header.format_version == 1) add_dirty_marks(body->volumes.entries);
 
   if (change.header.base_version == 0) base = nullptr;
   auto map = std::make_shared<ClusterMap>(base == nullptr ? ClusterMap() : *base);
@@ -122,6 +133,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
     const std::vector<Slice>& slices = base_slice.slices;
     map->base_homes[base_index] =
         slices.size() == 1 && slices[0].home ? slices[0].home->shard : ShardId();
+    include_losses(map->newest_losses, base_slice);
     map->base_slices[base_index] = std::make_shared<const BaseSlice>(std::move(base_slice));
   }
   return check_map_structure(*map, base).map([&] { return MapPointer(std::move(map)); });

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "map/data_loss.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -16,16 +17,13 @@ size_t count_serving_replicas(const BaseSlice& base) {
   return count_pool_replicas(base, ReplicaState::kInSync);
 }
 
-bool is_lost(const BaseSlice& base, const Slice& slice, const Volume& volume) {
-  return is_data_lost(slice, volume) || is_pool_data_lost(base, volume);
-}
-
 bool has_serving_home(const Slice& slice) { return slice.home && !slice.is_recovering; }
 
 enum class RangeState : uint8_t { kOnline, kWaiting, kLost };
 
 RangeState get_range_state(const BaseSlice& base, const Slice& slice, const Volume& volume) {
-  if (is_lost(base, slice, volume)) return RangeState::kLost;
+  if (is_range_lost(get_range_losses(base, slice), get_ignored_losses(volume)))
+    return RangeState::kLost;
   const bool is_served = has_serving_home(slice) && count_serving_replicas(base) != 0;
   return is_served ? RangeState::kOnline : RangeState::kWaiting;
 }
@@ -68,23 +66,14 @@ std::string_view get_health_name(Health health) {
 
 HealthSummary summarize_health(const ClusterMap& map) {
   HealthSummary summary{.awaited_nodes = list_awaited_nodes(map)};
-  // A volume is affected by some loss if it is affected by the newest.
-  Slice newest_cache_loss;
-  BaseSlice newest_pool_loss;
-  for (const auto& base : map.base_slices) {
-    newest_pool_loss.pool_loss_version =
-        std::max(newest_pool_loss.pool_loss_version, base->pool_loss_version);
-    for (const Slice& slice : base->slices) {
-      newest_cache_loss.loss_version = std::max(newest_cache_loss.loss_version, slice.loss_version);
-    }
-  }
-  // Likewise, a loss affects some volume if it affects the one of its policy that accepted least.
-  std::map<WritePolicy, const Volume*> least_accepting;
+  // A loss affects some volume if it is newer than the oldest ones that a lost volume ignores.
+  LossVersions ignored_by_all = map.newest_losses;
   for (const auto& [id, volume] : *map.volumes) {
-    if (!is_lost(newest_pool_loss, newest_cache_loss, volume)) continue;
+    if (!has_unaccepted_loss(map, volume)) continue;
     summary.lost_volumes.push_back(id);
-    const Volume*& least = least_accepting.emplace(volume.policy, &volume).first->second;
-    if (volume.accepted_loss_version < least->accepted_loss_version) least = &volume;
+    const LossVersions ignored = get_ignored_losses(volume);
+    ignored_by_all = {.cache = std::min(ignored_by_all.cache, ignored.cache),
+                      .pool = std::min(ignored_by_all.pool, ignored.pool)};
   }
 
   for (const auto& base : map.base_slices) {
@@ -97,8 +86,7 @@ HealthSummary summarize_health(const ClusterMap& map) {
       summary.pool_degraded_count += replica_count == 1;
       summary.without_home_count += !has_serving_home(slice);
       summary.pool_offline_count += replica_count == 0;
-      summary.lost_count += std::ranges::any_of(
-          least_accepting, [&](const auto& entry) { return is_lost(*base, slice, *entry.second); });
+      summary.lost_count += is_range_lost(get_range_losses(*base, slice), ignored_by_all);
     }
   }
   if (summary.without_home_count + summary.pool_offline_count + summary.lost_count != 0) {
@@ -123,12 +111,12 @@ std::vector<AffectedRange> list_affected_ranges(const ClusterMap& map, const Vol
     length = std::min<uint64_t>(count_blocks_in_slice(slice, key) * kBlockSize, end - offset);
     const RangeState state = get_range_state(map.get_base_slice(key), slice, volume);
     if (state == RangeState::kOnline) continue;
-    const bool is_range_lost = state == RangeState::kLost;
-    if (!ranges.empty() && ranges.back().is_lost == is_range_lost &&
+    const bool is_lost = state == RangeState::kLost;
+    if (!ranges.empty() && ranges.back().is_lost == is_lost &&
         ranges.back().offset + ranges.back().length == offset) {
       ranges.back().length += length;
     } else if (ranges.size() < max_count) {
-      ranges.push_back({offset, length, is_range_lost});
+      ranges.push_back({offset, length, is_lost});
     } else {
       break;
     }

@@ -35,12 +35,6 @@ size_t count_active_replicas(const BaseSlice& base);
 // Whether every replica can be asked for its copy of a corrupt block.
 bool are_all_replicas_in_sync(const BaseSlice& base);
 
-// Whether reads of `volume` in `base` fail, whatever its policy, until an operator accepts the
-// loss.
-constexpr bool is_pool_data_lost(const BaseSlice& base, const Volume& volume) {
-  return base.pool_loss_version > volume.accepted_loss_version;
-}
-
 // Whether an active replica is in the failure domain of `node`.
 bool is_domain_in_use(const ClusterMap& map, const BaseSlice& base, const Node& node);
 

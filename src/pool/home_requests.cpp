@@ -1,6 +1,7 @@
 #include "pool/home_requests.hpp"
 
 #include "base/test_hooks.hpp"
+#include "map/data_loss.hpp"
 
 namespace symblock::pool {
 namespace {

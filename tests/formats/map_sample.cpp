@@ -98,7 +98,7 @@ ClusterMap make_sample_map() {
                                .size = uint64_t{1} << 40,
                                .policy = WritePolicy::kWriteThrough,
                                .accepted_loss_version = 17},
-                              {.id = 4, .name = "erased", .size = 512}}},
+                              {.id = 4, .name = "erased", .size = 512, .mark = DirtyMark::kSet}}},
       .sessions = {.entries = {{.id = kSampleSessionId,
                                 .owner_name = "host",
                                 .owner_node = 2,

@@ -8,6 +8,7 @@
 
 #include "base/test_hooks.hpp"
 #include "history/checker.hpp"
+#include "map/data_loss.hpp"
 #include "map/map_check.hpp"
 #include "map/pool_placement.hpp"
 
@@ -53,8 +54,7 @@ bool has_sole_replica_mark(const ClusterMap& previous, const ClusterMap& map, si
 bool is_block_lost(const ClusterMap& map, VolumeId volume_id, uint64_t block_index) {
   const Volume* volume = map.find_volume(volume_id);
   const RoutingKey key = get_routing_key(volume_id, block_index);
-  return volume != nullptr && (is_data_lost(map.get_slice(key), *volume) ||
-                               is_pool_data_lost(map.get_base_slice(key), *volume));
+  return volume != nullptr && is_range_lost(map, key, *volume);
 }
 
 void PromiseChecker::add_map(const MapPointer& map) {

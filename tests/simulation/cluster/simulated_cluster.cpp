@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.hpp"
+#include "map/data_loss.hpp"
 #include "map/pool_placement.hpp"
 
 namespace symblock::simulation {

@@ -79,7 +79,10 @@ Json describe_hot_blocks(const ClusterStatus& status) {
   for (const HotBlock& block : node->balancer->hot_blocks) {
     const Volume* volume = status.map->find_volume(block.volume_id);
     if (volume == nullptr) continue;
+    const Slice& slice = status.map->get_slice(get_routing_key(volume->id, block.block_index));
+    if (!slice.home) continue;
     rows.push_back({{"volume", volume->name},
+                    {"home", status.map->find_node(slice.home->shard.node)->name},
                     {"offset", block.block_index * kBlockSize},
                     {"ops_per_second", std::lround(block.operations)},
                     {"controller_shares", round_ratio(block.share)}});
@@ -116,9 +119,10 @@ std::vector<std::string> list_balance_risks(const ClusterStatus& status) {
     if (risks.size() == kMaxHotBlockRiskCount) break;
     risks.push_back(fmt::format(
         "The block at offset {} of volume {} gets {} requests per second, {:.1f} times a "
-        "controller's mean. One block cannot be balanced.",
+        "controller's mean, on {}. One block cannot be balanced.",
         block["offset"].get<uint64_t>(), block["volume"].get<std::string>(),
-        block["ops_per_second"].get<int64_t>(), block["controller_shares"].get<double>()));
+        block["ops_per_second"].get<int64_t>(), block["controller_shares"].get<double>(),
+        block["home"].get<std::string>()));
   }
   return risks;
 }

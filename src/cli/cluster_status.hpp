@@ -22,13 +22,13 @@ struct ClusterStatus {
   // Returns "up", "draining", "drained", "unresponsive" (up in the map, but silent) or "down".
   [[nodiscard]] std::string_view get_node_state(const Node& node) const;
   [[nodiscard]] std::vector<std::string> list_nodes_in_state(std::string_view state) const;
-  // The map's health, but at best degraded while a node is unresponsive or cannot use etcd.
+  // The worst of the map's health and that of the risks (cli/cluster_risks.hpp).
   [[nodiscard]] Health get_health() const;
   // Returns the sum of `field` over the nodes with `role`.
   [[nodiscard]] uint64_t sum_metric(NodeRole role, uint64_t ShardSample::* field) const;
   // Returns the bytes per second with which the nodes with `role` restore or move copies.
   [[nodiscard]] uint64_t get_copy_rate(NodeRole role) const;
-  // Returns one sentence per risk, most severe first, each with the operator's action if any.
+  // Returns one text per risk for a terminal, each with the operator's action if any.
   [[nodiscard]] std::vector<std::string> list_risks() const;
 };
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/units.hpp"
+#include "cli/cluster_risks.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/node_commands.hpp"
@@ -13,7 +14,7 @@ namespace {
 constexpr size_t kMaxControllerRowCount = 8;
 constexpr size_t kMaxPoolRowCount = 4;
 
-Json describe_status(const ClusterStatus& status) {
+Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
   const HealthSummary& summary = status.summary;
   const auto sum_controllers = [&status](uint64_t ShardSample::* field) {
     return status.sum_metric(NodeRole::kController, field);
@@ -36,7 +37,7 @@ Json describe_status(const ClusterStatus& status) {
             {"without_home", summary.without_home_count},
             {"pool_offline", summary.pool_offline_count},
             {"lost", summary.lost_count}}},
-          {"risks", status.list_risks()},
+          {"risks", find_risks(status).format_entries(is_abbreviated)},
           {"controllers", describe_nodes(status, NodeRole::kController)},
           {"pool_nodes", describe_nodes(status, NodeRole::kPool)}};
 }
@@ -80,8 +81,8 @@ void print_status(const Json& status) {
 void add_status_command(CLI::App& root, CommandOptions& client) {
   add_client_command(root, "status", "Show the cluster's health and what is at risk", client,
                      [&client](ClusterConnection& connection) {
-                       const Json status =
-                           describe_status(require_success(fetch_status(connection)));
+                       const Json status = describe_status(
+                           require_success(fetch_status(connection)), !client.is_json);
                        client.is_json ? print_json(status) : print_status(status);
                      });
 }

@@ -51,7 +51,7 @@ def test_a_write_is_repeated_after_a_failed_sync(cluster, failure_count):
         disk.write(data[offset:offset + MIB], offset)
         assert failure_count.value == 0
     wait_until(lambda: cluster.get_node_status("pool-1")["disk_errors_total"], "the error count")
-    assert "Disk errors or unrepairable blocks on pool-1" in cluster.run_command("status").stdout
+    assert "Disk errors or unrepairable blocks: pool-1" in cluster.run_command("status").stdout
     assert_contents_of_faulty_disk(cluster, data)
 
 

@@ -1,0 +1,169 @@
+#include "cli/cluster_risks.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/units.hpp"
+#include "cli/balancer_description.hpp"
+#include "cli/output.hpp"
+#include "cli/redundancy_estimate.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint64_t kPoolWarningPercent = 80;
+
+// The nodes whose copies slices lack or wait for.
+struct CopyHolders {
+  std::set<NodeId> recovering_homes;
+  std::set<NodeId> outdated_caches;
+  std::set<NodeId> outdated_replicas;
+};
+
+CopyHolders find_copy_holders(const ClusterMap& map) {
+  CopyHolders holders;
+  for (const auto& base : map.base_slices) {
+    for (const PoolReplica& replica : base->pool_replicas) {
+      if (replica.state != ReplicaState::kRetained) continue;
+      holders.outdated_replicas.insert(replica.shard.node);
+    }
+    for (const Slice& slice : base->slices) {
+      if (slice.home && slice.is_recovering)
+        holders.recovering_homes.insert(slice.home->shard.node);
+      for (const CacheCopy& copy : slice.retained) holders.outdated_caches.insert(copy.shard.node);
+    }
+  }
+  return holders;
+}
+
+// Adds `text`, followed by "LABEL: NODES." unless `nodes` is empty.
+void add_slice_risk(const ClusterMap& map, Health health, const std::string& text,
+                    std::string_view label, const std::set<NodeId>& nodes, RiskList& risks) {
+  if (nodes.empty()) risks.add_risk(health, text);
+  for (const NodeId id : nodes) {
+    risks.add_node_risk(health, map.find_node(id)->name, fmt::format("{} {}", text, label));
+  }
+}
+
+void add_offline_risks(const ClusterStatus& status, const CopyHolders& holders, RiskList& risks) {
+  const HealthSummary& summary = status.summary;
+  std::vector<std::string> volume_names;
+  volume_names.reserve(summary.lost_volumes.size());
+  for (const VolumeId id : summary.lost_volumes) {
+    volume_names.push_back(status.map->find_volume(id)->name);
+  }
+  if (!volume_names.empty()) {
+    risks.add_risk(
+        Health::kOffline,
+        fmt::format("{} slices lost every copy of some data, and return I/O errors in {}. Run "
+                    "'symblock recover'.",
+                    summary.lost_count, format_name_list(volume_names)));
+  }
+  if (summary.without_home_count > 0) {
+    add_slice_risk(*status.map, Health::kOffline,
+                   fmt::format("{} slices are offline until a controller has recovered them.",
+                               summary.without_home_count),
+                   "Recovering", holders.recovering_homes, risks);
+  }
+  if (summary.pool_offline_count > 0) {
+    add_slice_risk(*status.map, Health::kOffline,
+                   fmt::format("{} slices are offline without a pool replica in sync.",
+                               summary.pool_offline_count),
+                   "Out of sync", holders.outdated_replicas, risks);
+  }
+  for (const NodeId id : summary.awaited_nodes) {
+    risks.add_node_risk(Health::kOffline, status.map->find_node(id)->name,
+                        "Requests wait for the only copies", "Start those nodes.");
+  }
+}
+
+void add_redundancy_risks(const ClusterStatus& status, const CopyHolders& holders,
+                          RiskList& risks) {
+  const HealthSummary& summary = status.summary;
+  if (status.map->settings.is_stopping) {
+    risks.add_risk(
+        Health::kOk,
+        fmt::format(
+            "The cluster is stopped, with {} slices left to destage. Writes go through to the pool "
+            "until 'symblock cluster resume'.",
+            summary.dirty_count));
+  } else if (summary.unmirrored_count > 0) {
+    add_slice_risk(
+        *status.map, Health::kDegraded,
+        fmt::format(
+            "{} slices have no mirror ({} are re-mirroring): {} has a single copy, and new writes "
+            "go "
+            "through to the pool.",
+            summary.unmirrored_count, std::min(summary.syncing_count, summary.unmirrored_count),
+            format_size(status.sum_metric(NodeRole::kController, &ShardSample::single_copy_bytes))),
+        "Out of sync", holders.outdated_caches, risks);
+  }
+  if (summary.pool_degraded_count > 0) {
+    add_slice_risk(
+        *status.map, Health::kDegraded,
+        fmt::format("{} slices have only one pool replica in sync.", summary.pool_degraded_count),
+        "Out of sync", holders.outdated_replicas, risks);
+  }
+  if (RedundancyEstimate estimate = estimate_redundancy(status); !estimate.description.empty()) {
+    risks.add_risk(Health::kOk, std::move(estimate.description));
+  }
+}
+
+// Adds the risks that a node's own metrics show.
+void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& risks) {
+  const ShardSample& total = metrics.total;
+  if (node.is_draining && node.drain_reason == DrainReason::kSlow) {
+    risks.add_node_risk(Health::kOk, node.name, "Drained until they respond at normal speed");
+  }
+  if (total.pool_unrepairable_block_count + total.pool_disk_error_count != 0) {
+    risks.add_node_risk(Health::kOk, node.name, "Disk errors or unrepairable blocks",
+                        "See their logs.");
+  }
+  if (total.cache_repaired_block_count + total.cache_unrepairable_block_count != 0) {
+    risks.add_node_risk(Health::kOk, node.name, "Damaged blocks in the cache",
+                        "See their logs, and test their memory.");
+  }
+  if (total.damaged_message_count != 0) {
+    risks.add_node_risk(Health::kOk, node.name, "Received damaged blocks", "See their logs.");
+  }
+  if (node.role == NodeRole::kPool &&
+      total.used_bytes * 100 > total.capacity_bytes * kPoolWarningPercent) {
+    risks.add_node_risk(Health::kOk, node.name,
+                        fmt::format("More than {}% full", kPoolWarningPercent),
+                        "Delete or trim data, or add a pool node.");
+  }
+}
+
+void add_node_risks(const ClusterStatus& status, RiskList& risks) {
+  for (const std::string& name : status.list_nodes_in_state("unresponsive")) {
+    risks.add_node_risk(Health::kDegraded, name, "Nodes that are unresponsive");
+  }
+  for (const std::string& name : status.list_nodes_in_state("down")) {
+    risks.add_node_risk(Health::kOk, name, "Nodes that are down");
+  }
+  std::string database_error;  // One node's error stands for all.
+  for (const NodeMetrics& metrics : status.metrics) {
+    const Node& node = *status.map->find_node(metrics.node);
+    add_reported_risks(node, metrics, risks);
+    if (metrics.database_error.empty()) continue;
+    if (database_error.empty()) database_error = metrics.database_error;
+    risks.add_node_risk(
+        Health::kDegraded, node.name,
+        fmt::format("No takeover is possible without etcd ({}). Nodes that cannot use it",
+                    database_error));
+  }
+}
+
+}  // namespace
+
+RiskList find_risks(const ClusterStatus& status) {
+  RiskList risks;
+  const CopyHolders holders = find_copy_holders(*status.map);
+  add_offline_risks(status, holders, risks);
+  add_redundancy_risks(status, holders, risks);
+  add_node_risks(status, risks);
+  for (std::string& text : list_balance_risks(status)) risks.add_risk(Health::kOk, std::move(text));
+  return risks;
+}
+
+}  // namespace symblock

@@ -23,9 +23,9 @@ class ControlLoop::Implementation final : private MessageHandler {
       : context_(reactor, store, database, std::move(node), metrics, options, std::move(hooks),
                  *this) {}
 
-  Result<void> start(uint64_t storage_id, CacheStamps cache_stamps) {
+  Result<void> start(uint64_t storage_id, ChangeTimes cache_change_times) {
     context_.node.storage_id = storage_id;
-    context_.node.cache_stamps = cache_stamps;
+    context_.node.cache_change_times = cache_change_times;
     return check_node(context_.node)
         .and_then([&] { return check_base_slice_count(context_.options.base_slice_count); })
         .and_then([&] { return context_.messenger.listen(context_.node.control_endpoint); })
@@ -201,8 +201,8 @@ ControlLoop::ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& databas
 
 ControlLoop::~ControlLoop() = default;
 
-Result<void> ControlLoop::start(uint64_t storage_id, CacheStamps cache_stamps) {
-  return implementation_->start(storage_id, cache_stamps);
+Result<void> ControlLoop::start(uint64_t storage_id, ChangeTimes cache_change_times) {
+  return implementation_->start(storage_id, cache_change_times);
 }
 
 void ControlLoop::shut_down(std::function<void()> callback) {

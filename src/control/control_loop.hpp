@@ -43,7 +43,7 @@ class ControlLoop final : public ControlPort {
   ~ControlLoop() override;
 
   // Listens on the control endpoint and asks for admission. Call it once every shard listens.
-  Result<void> start(uint64_t storage_id, CacheStamps cache_stamps = {});
+  Result<void> start(uint64_t storage_id, ChangeTimes cache_change_times = {});
   // Hands the node's work to other nodes as far as possible, and then runs `callback`, which must
   // not destroy the loop. Call it at most once, after start, on the loop's thread.
   void shut_down(std::function<void()> callback);

@@ -20,6 +20,10 @@ struct ShardMetrics : ShardCounters<Counter> {
   Counter progress_count;   // Advances at least every 20 ms while the shard's event loop runs.
   RequestMetrics requests;  // Of hosts for a controller shard, and of homes for a pool shard.
 
+  // Pool shards: the fields of the log's durable SequenceNumber. Neither ever decreases.
+  Counter log_start_version;
+  Counter log_sequence;
+
   // Controller shards.
   // Every session closed up to this version is refused, and none has an unfinished write here.
   std::atomic<MapVersion> settled_map_version{0};

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <compare>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -24,10 +25,19 @@ enum class NodeRole : uint8_t { kController, kPool };
 // Only an administrator's drain outlasts a restart of the node.
 enum class DrainReason : uint8_t { kAdministrator, kShutdown, kSlow };
 
-// A cache file's stamp changes when anything but the running controller writes or replaces it.
-struct CacheStamps {
-  uint64_t found = 0;   // When the process started.
-  uint64_t opened = 0;  // Once it had opened the file.
+// Change times of a cache file. Another program has written or replaced the file if a process's
+// `found` differs from its predecessor's `opened`.
+struct ChangeTimes {
+  uint64_t found = 0;
+  uint64_t opened = 0;
+};
+
+// Orders the states of a cache or of a pool shard's file. Only a rollback lowers it.
+struct SequenceNumber {
+  MapVersion start_version = 0;  // The Node::start_version of the last process that advanced it.
+  uint64_t counter = 0;
+
+  friend auto operator<=>(const SequenceNumber&, const SequenceNumber&) = default;
 };
 
 struct Node {
@@ -49,10 +59,12 @@ struct Node {
   uint32_t slow_drain_count = 0;  // Recent drains of this incarnation with DrainReason::kSlow.
   // From a pool node's shutdown until a timeout, or a failure of its next process.
   bool is_restarting = false;
-  CacheStamps cache_stamps;
-  // The last admission that found another stamp than the previous process left. Copies that were
-  // added before it may have been rolled back.
+  ChangeTimes cache_change_times;
+  // The last admission that found the cache modified by another program (map/rollback.hpp).
   MapVersion cache_modified_version = 0;
+  // What this incarnation is known to have reached: one for a cache, or one for each pool shard.
+  std::vector<SequenceNumber> sequence_numbers;
+  MapVersion rollback_version = 0;  // The last admission that found a lower sequence number.
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;
@@ -119,6 +131,7 @@ struct PoolReplica {
   MapVersion since_epoch = 0;
   MapVersion retained_epoch = 0;  // If retained: the map version at which it stopped taking writes.
   bool was_last_in_sync = false;  // Retained, and no write has been acknowledged without it.
+  bool is_rolled_back = false;    // Retained, and counted as destroyed: its disk is an old copy.
 
   friend bool operator==(const PoolReplica&, const PoolReplica&) = default;
 };

@@ -131,7 +131,7 @@ Result<void> admit_node(MapEditor& editor, Node node) {
   node.start_version = is_same_process ? known->start_version : map.version;
   node.cache_modified_version = is_storage_new ? 0 : known->cache_modified_version;
   if (!is_storage_new && !is_same_process &&
-      known->cache_stamps.opened != node.cache_stamps.found) {
+      known->cache_change_times.opened != node.cache_change_times.found) {
     node.cache_modified_version = map.version;
   }
   node.unreachable_peer = 0;

@@ -34,7 +34,7 @@ uint64_t round_up_to_huge_page(uint64_t value) {
 }
 
 // No call can set the change time, and stores to pages that are mapped already do not update it.
-uint64_t get_stamp(const struct stat& status) {
+uint64_t get_change_time(const struct stat& status) {
   return (std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec)).count();
 }
 
@@ -58,7 +58,7 @@ Result<void> check_file_system(const FileDescriptor& file, const std::filesystem
                     path.string(), format_size(new_size), format_size(available_size));
 }
 
-// Reads the file instead of mapping it, which would change its stamp.
+// Reads the file instead of mapping it, which would update its change time.
 Result<void> check_format(const FileDescriptor& file, const std::filesystem::path& path) {
   std::array<std::byte, kBlockSize> block{};
   if (pread(file.get(), block.data(), block.size(), 0) < 0) return make_file_error("read", path);
@@ -126,9 +126,9 @@ Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::
     if (is_new) unlink(path.c_str());
     return tl::unexpected(mapped.error());
   }
-  mapping->stamps_.found = get_stamp(status);
+  mapping->change_times_.found = get_change_time(status);
   if (fstat(mapping->lock_.get(), &status) != 0) return make_file_error("inspect", path);
-  mapping->stamps_.opened = get_stamp(status);
+  mapping->change_times_.opened = get_change_time(status);
   return mapping;
 }
 

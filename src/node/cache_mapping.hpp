@@ -24,7 +24,7 @@ class CacheMapping {
   ~CacheMapping();
 
   [[nodiscard]] MutableByteSpan get_memory() const { return memory_; }
-  [[nodiscard]] CacheStamps get_stamps() const { return stamps_; }
+  [[nodiscard]] ChangeTimes get_change_times() const { return change_times_; }
 
  private:
   CacheMapping() = default;
@@ -34,7 +34,7 @@ class CacheMapping {
   FileDescriptor lock_;
   MutableByteSpan reservation_;  // Contains memory_, which is aligned for huge pages.
   MutableByteSpan memory_;
-  CacheStamps stamps_;
+  ChangeTimes change_times_;
 };
 
 }  // namespace symblock

@@ -78,7 +78,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     if (!nbd) return tl::unexpected(nbd.error());
     runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
-  return runtime.serve_until_terminated(identity->cache_id, (*cache)->get_stamps());
+  return runtime.serve_until_terminated(identity->cache_id, (*cache)->get_change_times());
 }
 
 Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,

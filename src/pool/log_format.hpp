@@ -36,6 +36,7 @@ struct Superblock {
   uint32_t slots_per_segment = 0;
   uint64_t durable_sequence = 0;  // A log that ends before this group is corrupt.
   LogPosition checkpoint;         // Replaying from here rebuilds the whole index.
+  uint64_t start_version = 0;     // The Node::start_version of the last process that appended.
 };
 
 // A slot is this header and one block. In a metadata slot only the checksum is not 0.

@@ -22,7 +22,7 @@ Node make_node(NodeId id, NodeRole role) {
           .is_shutting_down = id == 3,
           .slow_drain_count = 20 + id,
           .is_restarting = id == 5,
-          .cache_stamps = {.found = 3000 + id, .opened = 4000 + id},
+          .cache_change_times = {.found = 3000 + id, .opened = 4000 + id},
           .cache_modified_version = 5 + id};
 }
 

@@ -159,7 +159,8 @@ class SimulatedNode::Instance final : public ControlPort {
     control_loop_ = std::make_unique<ControlLoop>(*process.get_reactors().back(), store, *database_,
                                                   node_.description_, metrics,
                                                   environment_.options.control, std::move(hooks));
-    check_result(control_loop_->start(storage_id, {node_.cache_stamp_, node_.cache_stamp_}));
+    check_result(
+        control_loop_->start(storage_id, {node_.cache_change_time_, node_.cache_change_time_}));
   }
 
   SimulatedNode& node_;
@@ -272,7 +273,7 @@ void SimulatedNode::roll_back_storage(const StorageSnapshot& snapshot) {
   SYMBLOCK_CHECK(!is_running());
   spdlog::info("roll back the storage of {}", get_name());
   store_bytes(get_cache().data(), snapshot.cache);
-  ++cache_stamp_;
+  ++cache_change_time_;
   disks_ = snapshot.disks;
   for (Disk& disk : disks_) disk.get_options() = {};
   saved_map_ = snapshot.saved_map;

@@ -79,7 +79,7 @@ class SimulatedNode {
   Environment& environment_;
   Node description_;
   std::unique_ptr<std::byte, CacheDeleter> cache_;
-  uint64_t cache_stamp_ = 0;
+  uint64_t cache_change_time_ = 0;
   std::vector<Disk> disks_;
   ByteVector saved_map_;
   bool has_corrupt_blocks_ = false;

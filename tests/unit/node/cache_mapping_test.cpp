@@ -41,10 +41,10 @@ TEST_F(CacheMappingTest, OnlyAnotherWriterChangesTheStamp) {
   constexpr std::chrono::milliseconds kClockTick(20);
   auto mapping = CacheMapping::open(path, kSize).value();
   const auto reopen = [&] {
-    const uint64_t stamp = mapping->get_stamps().opened;
+    const uint64_t stamp = mapping->get_change_times().opened;
     mapping.reset();
     mapping = CacheMapping::open(path, kSize).value();
-    return mapping->get_stamps().found == stamp;
+    return mapping->get_change_times().found == stamp;
   };
   std::this_thread::sleep_for(kClockTick);
   std::ranges::fill(mapping->get_memory().subspan(kBlockSize), std::byte{7});

@@ -188,7 +188,7 @@ void LoadThread::record_operation(const Request& request, history::Outcome outco
                                                  ? history::OperationKind::kRead
                                                  : history::OperationKind::kWrite,
                                      .outcome = outcome,
-                                     .error_code = static_cast<uint16_t>(error),
+                                     .error_code = static_cast<uint8_t>(error),
                                      .length = request.plan.length,
                                      .volume_id = request.volume.id,
                                      .offset = request.offset,

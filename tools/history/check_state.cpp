@@ -10,6 +10,7 @@ namespace symblock::history {
 
 CheckState::CheckState(const History& history, size_t max_violation_count)
     : history_(history),
+      durability_(history),
       max_violation_count_(max_violation_count),
       deadlines_(history.get_operations().size()),
       effect_flags_(history.get_operations().size()) {
@@ -22,6 +23,11 @@ void CheckState::limit_deadline(OperationIndex write, OperationIndex evidence) {
 }
 
 void CheckState::confirm_effect(OperationIndex write, OperationIndex evidence) {
+  const OperationIndex loss = durability_.find_next_loss(get_operation(write));
+  if (loss != kNoOperation &&
+      get_operation(evidence).response_time >= get_operation(loss).invocation_time) {
+    return;
+  }
   effect_flags_[write] = true;
   limit_deadline(write, evidence);
 }

@@ -9,11 +9,9 @@
 
 #include "base/hash.hpp"
 #include "history/checker.hpp"
+#include "history/durability_index.hpp"
 
 namespace symblock::history {
-
-using OperationIndex = uint32_t;
-inline constexpr OperationIndex kNoOperation = UINT32_MAX;
 
 // A time, and the operation that proves it.
 struct TimeBound {
@@ -21,7 +19,7 @@ struct TimeBound {
   OperationIndex operation = kNoOperation;
 };
 
-// The bytes [begin, end) of a write, of a trim, or of a read that held one write or zeros.
+// The bytes [begin, end) of a write, a trim, a loss, or a read that held one write or zeros.
 struct Access {
   uint64_t begin = 0;
   uint64_t end = 0;
@@ -35,6 +33,7 @@ class CheckState {
   CheckState(const History& history, size_t max_violation_count);
 
   [[nodiscard]] const History& get_history() const { return history_; }
+  [[nodiscard]] const DurabilityIndex& get_durability() const { return durability_; }
   [[nodiscard]] const Operation& get_operation(OperationIndex index) const {
     return history_.get_operations()[index];
   }
@@ -48,7 +47,8 @@ class CheckState {
   [[nodiscard]] bool has_effect(OperationIndex write) const { return effect_flags_[write]; }
   // Lowers the deadline of `write` to the response of `evidence`.
   void limit_deadline(OperationIndex write, OperationIndex evidence);
-  // As limit_deadline, where `evidence` also proves that `write` took effect.
+  // As limit_deadline, where `evidence` also proves that `write` took effect. Ignores evidence
+  // that follows a loss of the write's range, which may have kept only some of its blocks.
   void confirm_effect(OperationIndex write, OperationIndex evidence);
 
   // Notes that `read` saw `later` on a sector that `earlier` had written, and reports a violation
@@ -64,6 +64,7 @@ class CheckState {
 
  private:
   const History& history_;
+  DurabilityIndex durability_;
   size_t max_violation_count_;
   std::vector<TimeBound> deadlines_;
   std::vector<bool> effect_flags_;

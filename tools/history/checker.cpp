@@ -15,14 +15,16 @@ namespace symblock::history {
 namespace {
 
 bool has_overlap(const Operation& operation, const Access& access) {
-  return operation.offset < access.end && access.begin < operation.offset + operation.length;
+  return operation.has_overlap(access.begin, access.end);
 }
 
 // Checks each operation by itself, and turns the history into accesses for the register check.
 class Checker {
  public:
   Checker(const History& history, const CheckOptions& options)
-      : options_(options), state_(history, options.max_violation_count) {}
+      : options_(options),
+        state_(history, options.max_violation_count),
+        seen_flags_(history.get_operations().size()) {}
 
   std::vector<Violation> find_violations() {
     const auto count = static_cast<OperationIndex>(state_.get_history().get_operations().size());
@@ -41,6 +43,12 @@ class Checker {
     std::vector<OperationIndex> trims;
   };
 
+  void add_access(OperationIndex index) {
+    const Operation& operation = state_.get_operation(index);
+    volumes_[operation.volume_id].accesses.push_back(
+        {operation.offset, operation.offset + operation.length, operation.invocation_time, index});
+  }
+
   void index_operation(OperationIndex index) {
     const Operation& operation = state_.get_operation(index);
     if (operation.kind == OperationKind::kWrite) {
@@ -50,6 +58,7 @@ class Checker {
                       {entry->second, index});
       }
     }
+    if (operation.is_loss()) add_access(index);
     if (operation.kind == OperationKind::kCloseSession && operation.outcome == Outcome::kOk) {
       OperationIndex& close = closes_.emplace(operation.session_id, index).first->second;
       if (operation.response_time < state_.get_operation(close).response_time) close = index;
@@ -104,32 +113,39 @@ class Checker {
   void resolve_read(OperationIndex index) {
     split_read(index);
     for (const Access& part : parts_) {
-      if (part.source != kNoOperation) state_.confirm_effect(part.source, index);
+      if (part.source == kNoOperation) continue;
+      seen_flags_[part.source] = true;
+      state_.confirm_effect(part.source, index);
     }
   }
 
   void add_write(OperationIndex index) {
     const Operation& write = state_.get_operation(index);
     const bool is_trim = write.kind == OperationKind::kTrim;
-    if (!is_trim && write.kind != OperationKind::kWrite) return;
+    if (!write.is_modification()) return;
     if (write.outcome == Outcome::kRejected || write.length == 0) return;
     if (write.outcome == Outcome::kOk) state_.confirm_effect(index, index);
     if (const auto close = closes_.find(write.session_id); close != closes_.end()) {
       if (write.invocation_time <= state_.get_operation(close->second).response_time) {
         state_.limit_deadline(index, close->second);
-      } else if (state_.has_effect(index)) {
+      } else if (write.outcome == Outcome::kOk || seen_flags_[index]) {
         state_.report(ViolationKind::kWriteAfterClose, "a closed session's write was accepted",
                       {close->second, index, state_.get_deadline(index).operation});
       } else {
         return;
       }
     }
-    // A write that was neither acknowledged nor seen constrains nothing.
-    if (!is_trim && !state_.has_effect(index)) return;
-    VolumeAccesses& volume = volumes_[write.volume_id];
-    volume.accesses.push_back(
-        {write.offset, write.offset + write.length, write.invocation_time, index});
-    if (is_trim) volume.trims.push_back(index);
+    const OperationIndex loss = state_.get_durability().find_next_loss(write);
+    if (loss == kNoOperation) {
+      // A write that was neither acknowledged nor seen constrains nothing.
+      if (!is_trim && !state_.has_effect(index)) return;
+    } else if (write.outcome == Outcome::kOk) {
+      state_.limit_deadline(index, index);
+    } else if (write.response_time < state_.get_operation(loss).invocation_time) {
+      state_.limit_deadline(index, loss);
+    }
+    add_access(index);
+    if (is_trim) volumes_[write.volume_id].trims.push_back(index);
   }
 
   void add_read(OperationIndex index) {
@@ -211,6 +227,7 @@ class Checker {
 
   const CheckOptions& options_;
   CheckState state_;
+  std::vector<bool> seen_flags_;  // By operation: whether a read saw the write.
   tsl::robin_map<WriteId, OperationIndex, IntegerHash> writes_by_id_;
   std::map<SessionId, OperationIndex> closes_;  // The first that returned.
   std::map<VolumeId, VolumeAccesses> volumes_;
@@ -227,7 +244,7 @@ std::string_view get_violation_name(ViolationKind kind) {
   static constexpr std::array kNames{"invalid_history",  "corrupt_data",   "invented_data",
                                      "stale_read",       "repeated_write", "partial_write",
                                      "torn_block",       "write_order",    "write_after_close",
-                                     "unexpected_error", "no_response"};
+                                     "unexpected_error", "no_response",    "lost_write"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

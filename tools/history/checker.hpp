@@ -23,6 +23,7 @@ enum class ViolationKind : uint8_t {
   kWriteAfterClose,  // A write took effect after the close of its session had returned.
   kUnexpectedError,
   kNoResponse,
+  kLostWrite,  // After a loss, a read saw a value that a durable write had replaced.
 };
 
 struct Violation {

@@ -13,15 +13,23 @@ constexpr size_t kMaxDescribedRuns = 12;
 
 std::string describe_request(const Operation& operation) {
   if (operation.kind == OperationKind::kCloseSession) return "close";
+  if (operation.kind == OperationKind::kFlush) {
+    return fmt::format("flush of volume {}", operation.volume_id);
+  }
   std::string name = operation.kind == OperationKind::kRead ? "read" : "trim";
   if (operation.kind == OperationKind::kWrite) name = describe_contents(operation.write_id);
+  if (operation.kind == OperationKind::kCacheLoss) name = "accepted cache loss";
+  if (operation.kind == OperationKind::kPoolLoss) name = "accepted pool loss";
   return fmt::format("{} of volume {} offset {} length {}", name, operation.volume_id,
                      operation.offset, operation.length);
 }
 
 std::string describe_response(const Operation& operation) {
   if (operation.response_time == kNever) return "no response";
-  if (operation.outcome == Outcome::kOk) return fmt::format("ok at {}", operation.response_time);
+  if (operation.outcome == Outcome::kOk) {
+    return fmt::format("{} at {}", operation.is_durable != 0 ? "durable" : "ok",
+                       operation.response_time);
+  }
   return fmt::format("{} with errno {} at {}",
                      operation.outcome == Outcome::kRejected ? "rejected" : "outcome unknown",
                      operation.error_code, operation.response_time);
@@ -41,7 +49,7 @@ void History::complete_operation(size_t index, EventTime response_time, Outcome 
   Operation& operation = operations_.at(index);
   operation.response_time = response_time;
   operation.outcome = outcome;
-  operation.error_code = static_cast<uint16_t>(error_code);
+  operation.error_code = static_cast<uint8_t>(error_code);
   if (operation.kind != OperationKind::kRead || outcome != Outcome::kOk) return;
   SYMBLOCK_CHECK(read_data.size() == operation.length);
   const size_t first_run = runs_.size();

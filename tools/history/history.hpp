@@ -16,11 +16,19 @@ namespace symblock::history {
 using EventTime = int64_t;
 inline constexpr EventTime kNever = INT64_MAX;
 
+using OperationIndex = uint32_t;
+inline constexpr OperationIndex kNoOperation = UINT32_MAX;
+
 enum class OperationKind : uint8_t {
   kRead = 1,
   kWrite = 2,
   kTrim = 3,          // Atomic like a write. Record a trim that is split as several operations.
   kCloseSession = 4,  // Of `session_id`, by anyone. Has no range.
+  kFlush = 5,  // Covers the volume's writes and trims that completed before it. Has no range.
+  // The acceptance of a loss. Each sector of the range takes a value that it has held since its
+  // last durable write. Losses of one sector are not concurrent.
+  kCacheLoss = 6,
+  kPoolLoss = 7,  // The same with any earlier value, or zeros.
 };
 
 enum class Outcome : uint8_t {
@@ -33,14 +41,26 @@ enum class Outcome : uint8_t {
 struct Operation {
   OperationKind kind = OperationKind::kRead;
   Outcome outcome = Outcome::kUnknown;
-  uint16_t error_code = 0;  // The errno value of the response, or 0.
-  uint32_t length = 0;      // Offset and length are multiples of kSectorSize.
+  uint8_t error_code = 0;  // The errno value of the response, or 0.
+  // 1 if the response promised that the write, the trim, or all that the flush covers, is on disk.
+  uint8_t is_durable = 0;
+  uint32_t length = 0;  // Offset and length are multiples of kSectorSize.
   VolumeId volume_id = 0;
   uint64_t offset = 0;
   SessionId session_id = 0;
   WriteId write_id = 0;  // Writes only.
   EventTime invocation_time = 0;
   EventTime response_time = kNever;
+
+  [[nodiscard]] bool is_modification() const {
+    return kind == OperationKind::kWrite || kind == OperationKind::kTrim;
+  }
+  [[nodiscard]] bool is_loss() const {
+    return kind == OperationKind::kCacheLoss || kind == OperationKind::kPoolLoss;
+  }
+  [[nodiscard]] bool has_overlap(uint64_t begin, uint64_t end) const {
+    return offset < end && begin < offset + length;
+  }
 };
 
 // Consecutive sectors of a read that held the same write. Also the stored format.
@@ -58,6 +78,7 @@ class History {
   // of a successful read, and is otherwise empty.
   void complete_operation(size_t index, EventTime response_time, Outcome outcome, int error_code,
                           ByteSpan read_data = {});
+  void mark_durable(size_t index) { operations_.at(index).is_durable = 1; }
 
   [[nodiscard]] const std::vector<Operation>& get_operations() const { return operations_; }
   [[nodiscard]] std::span<const SectorRun> get_runs(size_t index) const;

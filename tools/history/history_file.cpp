@@ -15,7 +15,7 @@ struct FileHeader {
 };
 
 bool is_valid(const Operation& operation) {
-  return operation.kind >= OperationKind::kRead && operation.kind <= OperationKind::kCloseSession &&
+  return operation.kind >= OperationKind::kRead && operation.kind <= OperationKind::kPoolLoss &&
          operation.outcome <= Outcome::kRejected && operation.offset % kSectorSize == 0 &&
          operation.length % kSectorSize == 0 && operation.offset <= kMaxVolumeSize &&
          operation.invocation_time <= operation.response_time;

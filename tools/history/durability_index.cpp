@@ -10,8 +10,6 @@ DurabilityIndex::DurabilityIndex(const History& history) : operations_(history.g
     if (operation.is_loss()) losses_[operation.volume_id].push_back(index);
     if (operation.kind != OperationKind::kFlush || operation.is_durable == 0) continue;
     flush_times_.emplace(operation.volume_id, operation.invocation_time);
-    EventTime& last_time = last_flush_times_[{operation.volume_id, operation.session_id}];
-    last_time = std::max(last_time, operation.invocation_time);
   }
   for (auto& [id, losses] : losses_) {
     std::ranges::sort(losses, {},
@@ -37,9 +35,7 @@ bool DurabilityIndex::has_flush(EventTime time, const Operation& loss) const {
 
 bool DurabilityIndex::is_durable(const Operation& write, const Operation& loss) const {
   if (write.outcome != Outcome::kOk || write.response_time >= loss.invocation_time) return false;
-  const auto own_flush = last_flush_times_.find({write.volume_id, write.session_id});
-  return write.is_durable != 0 || has_flush(write.response_time, loss) ||
-         (own_flush != last_flush_times_.end() && own_flush->second > write.response_time);
+  return write.is_durable != 0 || has_flush(write.response_time, loss);
 }
 
 }  // namespace symblock::history

@@ -18,15 +18,13 @@ class DurabilityIndex {
   [[nodiscard]] OperationIndex find_next_loss(const Operation& write) const;
   // Whether a successful flush of the volume was invoked after `time` and before `loss`.
   [[nodiscard]] bool has_flush(EventTime time, const Operation& loss) const;
-  // Whether the write or trim had to be on disk at `loss`. A flush of the write's own session
-  // counts even if it follows `loss`, because it must fail if the write was lost.
+  // Whether the write or trim had to be on disk at `loss`.
   [[nodiscard]] bool is_durable(const Operation& write, const Operation& loss) const;
 
  private:
   const std::vector<Operation>& operations_;
   std::map<VolumeId, std::vector<OperationIndex>> losses_;  // Sorted by invocation.
   std::set<std::pair<VolumeId, EventTime>> flush_times_;
-  std::map<std::pair<VolumeId, SessionId>, EventTime> last_flush_times_;
 };
 
 }  // namespace symblock::history

@@ -21,6 +21,9 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.crash_slice_holders", kMultiple, 3, &Self::crash_slice_holders},
       {"fault.crash_pool_replicas", kMultiple, 2, &Self::crash_pool_replicas},
       {"fault.cut_site_power", kMultiple, 1, &Self::cut_site_power},
+      {"fault.lose_slice_caches", kMultiple, 8, &Self::lose_slice_caches},
+      {"fault.lose_all_caches", kMultiple, 6, &Self::lose_all_caches},
+      {"fault.accept_losses", kMultiple, 4, &Self::accept_losses},
       {"fault.pause_process", kTolerated, 10, &Self::pause_process},
       {"fault.pause_reactor", kTolerated, 8, &Self::pause_reactor},
       {"fault.pause_host", kStalling, 3, &Self::pause_host},
@@ -206,7 +209,7 @@ void FaultInjector::recover_cluster() {
     return pending_admin_request_count_ == 0 && !workload_.is_replacing_volume();
   });
   cluster_.wait_for_redundancy();
-  cluster_.wait_for_hosts();
+  cluster_.refresh_host_maps();
   restore_lost_volumes();
 }
 
@@ -215,13 +218,10 @@ void FaultInjector::restore_lost_volumes() {
   if (lost_volumes.empty()) return;
   workload_.submit_burst();
   cluster_.run_for(5ms);
-  workload_.set_paused(true);
-  cluster_.wait_for_requests();
   for (const VolumeId id : lost_volumes) {
     const Volume volume = *cluster_.get_map()->find_volume(id);
     cluster_.restore_volume(volume);
   }
-  workload_.set_paused(false);
 }
 
 SimulatedNode& FaultInjector::draw_node() { return random_.draw_element(cluster_.get_nodes()); }

@@ -79,6 +79,13 @@ class FaultInjector {
   Undo change_disk_options(const DiskOptions& options);
   void restart_nodes_gradually();
 
+  // cache_losses.cpp
+  Undo lose_slice_caches();
+  Undo lose_all_caches();
+  Undo accept_losses();
+  void wait_for_durable_response();
+  void restart_and_accept_losses();
+
   // network_faults.cpp
   Undo isolate_machine();
   Undo block_link();

@@ -10,6 +10,7 @@
 #include "history/checker.hpp"
 #include "map/data_loss.hpp"
 #include "map/map_check.hpp"
+#include "map/map_health.hpp"
 #include "map/pool_placement.hpp"
 
 namespace symblock::simulation {
@@ -23,12 +24,9 @@ auto get_touched_blocks(uint64_t offset, uint64_t length) {
   return std::views::iota(offset / kBlockSize, (offset + length + kBlockSize - 1) / kBlockSize);
 }
 
-bool is_modification(const Operation& operation) {
-  return operation.kind == OperationKind::kWrite || operation.kind == OperationKind::kTrim;
-}
-
 OperationKind get_operation_kind(RequestType type) {
   if (type == RequestType::kWrite) return OperationKind::kWrite;
+  if (type == RequestType::kFlush) return OperationKind::kFlush;
   return type == RequestType::kTrim ? OperationKind::kTrim : OperationKind::kRead;
 }
 
@@ -66,6 +64,45 @@ void PromiseChecker::add_map(const MapPointer& map) {
   }
   check_cache_losses(*map);
   check_pool_losses(*map);
+  if (map->version == 1) return;
+  const ClusterMap& previous = *maps_[map->version - 2];
+  if (previous.volumes == map->volumes) return;
+  for (const auto& [id, volume] : *previous.volumes) {
+    const Volume* successor = map->find_volume(id);
+    if (successor != nullptr && successor->accepted_loss_version != volume.accepted_loss_version) {
+      record_accepted_loss(previous, volume);
+    }
+  }
+}
+
+// Only the modified blocks of the lost ranges matter. All others stay linearizable.
+void PromiseChecker::record_accepted_loss(const ClusterMap& lost_map, const Volume& volume) {
+  std::set<uint64_t> blocks;
+  for (const Operation& operation : history_.get_operations()) {
+    if (!operation.is_modification() || operation.volume_id != volume.id) continue;
+    for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
+      if (surviving_blocks_.contains({volume.id, block})) continue;
+      if (is_block_lost(lost_map, volume.id, block)) blocks.insert(block);
+    }
+  }
+  ++event_time_;
+  for (auto first = blocks.begin(); first != blocks.end();) {
+    uint64_t end_block = *first + 1;
+    while (end_block % kBlocksPerExtent != 0 && blocks.contains(end_block)) ++end_block;
+    const bool is_in_pool =
+        is_pool_data_lost(lost_map.get_base_slice(get_routing_key(volume.id, *first)), volume);
+    record_probe(is_in_pool ? "simulation.pool_loss_accepted" : "simulation.cache_loss_accepted");
+    const size_t index = history_.add_operation(
+        {.kind = is_in_pool ? OperationKind::kPoolLoss : OperationKind::kCacheLoss,
+         .outcome = Outcome::kOk,
+         .length = static_cast<uint32_t>((end_block - *first) * kBlockSize),
+         .volume_id = volume.id,
+         .offset = *first * kBlockSize,
+         .invocation_time = event_time_,
+         .response_time = event_time_});
+    spdlog::info(history_.describe_operation(index));
+    first = blocks.lower_bound(end_block);
+  }
 }
 
 size_t PromiseChecker::count_destroyed(const Incarnations& incarnations) const {
@@ -139,7 +176,10 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
 
 void PromiseChecker::begin_request(HostRequest& request) {
   request.invocation_time = ++event_time_;
-  if (request.is_unconstrained || request.type == RequestType::kQueryAllocation) return;
+  const auto change = policy_changes_.find(request.volume.id);
+  request.policy_version =
+      change == policy_changes_.end() ? get_map()->version : change->second.first_version;
+  if (request.type == RequestType::kQueryAllocation) return;
   Operation operation{.kind = get_operation_kind(request.type),
                       .length = static_cast<uint32_t>(request.length),
                       .volume_id = request.volume.id,
@@ -153,7 +193,8 @@ void PromiseChecker::begin_request(HostRequest& request) {
   }
   request.history_index = history_.add_operation(operation);
   if (spdlog::should_log(spdlog::level::info)) {
-    spdlog::info("invoke {} (slice {:016x})", history_.describe_operation(request.history_index),
+    spdlog::info("invoke {}{} (slice {:016x})", history_.describe_operation(request.history_index),
+                 request.is_fua ? ", FUA" : "",
                  get_map()
                      ->get_slice(get_routing_key(request.volume.id, request.offset / kBlockSize))
                      .first_key);
@@ -166,21 +207,65 @@ void PromiseChecker::end_request(const HostRequest& request) {
     environment_.report_failure("unexpected error: errno {} for volume {} offset {} length {}",
                                 request.error, request.volume.id, request.offset, request.length);
   }
-  if (request.is_unconstrained) return;
   if (request.type == RequestType::kQueryAllocation) return record_unallocated_blocks(request);
   const size_t index = request.history_index;
   history_.complete_operation(index, event_time_,
                               request.error == 0 ? Outcome::kOk : Outcome::kUnknown, request.error,
                               request.data);
+  if (request.error == 0 && request.type != RequestType::kRead) record_durability(request);
   if (spdlog::should_log(spdlog::level::info)) {
     spdlog::info("complete {}", history_.describe_operation(index));
   }
-  if (request.type == RequestType::kRead) return;
-  if (request.error == 0 && was_never_mirrored(request)) written_through_indexes_.insert(index);
-  if (request.error == EIO && is_block_lost(*maps_[request.host_map_version - 1], request.volume.id,
-                                            request.offset / kBlockSize)) {
-    refused_indexes_.insert(index);
+}
+
+// P4, P7 and the write-through policy.
+void PromiseChecker::record_durability(const HostRequest& request) {
+  const std::set<WritePolicy> policies = list_policies(request);
+  const bool is_flush = request.type == RequestType::kFlush;
+  if ((is_flush || request.is_fua) && !policies.contains(WritePolicy::kBatteryBacked)) {
+    ++durable_response_count_;
+    history_.mark_durable(request.history_index);
+  } else if (!is_flush &&
+             (policies == std::set{WritePolicy::kWriteThrough} || was_never_mirrored(request))) {
+    history_.mark_durable(request.history_index);
   }
+}
+
+std::set<WritePolicy> PromiseChecker::list_policies(const HostRequest& request) const {
+  std::set<WritePolicy> policies;
+  for (const MapPointer& map : get_maps_since(request.policy_version)) {
+    if (const Volume* volume = map->find_volume(request.volume.id)) policies.insert(volume->policy);
+  }
+  return policies;
+}
+
+void PromiseChecker::begin_policy_change(VolumeId volume_id) {
+  PolicyChange& change =
+      policy_changes_.try_emplace(volume_id, PolicyChange{get_map()->version}).first->second;
+  change.invocation_time = ++event_time_;
+}
+
+// A change to write-through is also a flush, unless it had to wait for the acceptance of a loss.
+void PromiseChecker::end_policy_change(VolumeId volume_id) {
+  const PolicyChange change = policy_changes_.extract(volume_id).mapped();
+  const Volume* volume = get_map()->find_volume(volume_id);
+  if (volume == nullptr || volume->policy != WritePolicy::kWriteThrough ||
+      was_volume_lost(volume_id, change.first_version)) {
+    return;
+  }
+  history_.add_operation({.kind = OperationKind::kFlush,
+                          .outcome = Outcome::kOk,
+                          .is_durable = 1,
+                          .volume_id = volume_id,
+                          .invocation_time = change.invocation_time,
+                          .response_time = ++event_time_});
+}
+
+// Whether `recover` would have named the volume.
+bool PromiseChecker::was_volume_lost(VolumeId volume_id, MapVersion first_version) const {
+  return std::ranges::any_of(get_maps_since(first_version), [&](const MapPointer& map) {
+    return std::ranges::count(summarize_health(*map).lost_volumes, volume_id) != 0;
+  });
 }
 
 // A block that the query reports as unallocated counts as a read of zeros.
@@ -214,12 +299,19 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
     case ENOSPC:
       return environment_.options.may_fill_pool;
     case EIO:
-      return std::ranges::any_of(
-          std::span(maps_).subspan(request.host_map_version - 1),
-          [&](const MapPointer& map) { return is_range_lost(*map, request); });
+      return is_io_error_justified(request);
     default:
       return false;
   }
+}
+
+bool PromiseChecker::is_io_error_justified(const HostRequest& request) const {
+  const bool has_damage =
+      std::ranges::count(damaged_blocks_, request.volume.id, &BlockAddress::volume_id) != 0;
+  if (!has_damage && !was_volume_lost(request.volume.id, request.host_map_version)) return false;
+  return request.type == RequestType::kFlush ||
+         std::ranges::any_of(get_maps_since(request.host_map_version),
+                             [&](const MapPointer& map) { return is_range_lost(*map, request); });
 }
 
 // The blocks of a write that spans slices stay locked, and fail, if its intent is lost.
@@ -233,7 +325,7 @@ bool PromiseChecker::is_range_lost(const ClusterMap& map, const HostRequest& req
   const auto has_lost_intent = [&](const Operation& operation) {
     const auto blocks = get_touched_blocks(operation.offset, operation.length);
     const auto request_blocks = get_touched_blocks(request.offset, request.length);
-    return is_modification(operation) && operation.volume_id == request.volume.id &&
+    return operation.is_modification() && operation.volume_id == request.volume.id &&
            blocks.front() <= request_blocks.back() && request_blocks.front() <= blocks.back() &&
            has_lost_block(operation.offset, kSectorSize);
   };
@@ -242,7 +334,7 @@ bool PromiseChecker::is_range_lost(const ClusterMap& map, const HostRequest& req
 }
 
 bool PromiseChecker::was_never_mirrored(const HostRequest& request) const {
-  for (const MapPointer& map : std::span(maps_).subspan(request.host_map_version - 1)) {
+  for (const MapPointer& map : get_maps_since(request.host_map_version)) {
     for (const uint64_t block_index : get_touched_blocks(request.offset, request.length)) {
       if (map->get_slice(get_routing_key(request.volume.id, block_index)).mirror) return false;
     }
@@ -287,52 +379,12 @@ std::set<uint64_t> PromiseChecker::list_written_blocks(VolumeId volume_id) const
 std::vector<BlockAddress> PromiseChecker::list_blocks_in_flight() const {
   std::vector<BlockAddress> blocks;
   for (const Operation& operation : history_.get_operations()) {
-    if (!is_modification(operation) || operation.response_time != history::kNever) continue;
+    if (!operation.is_modification() || operation.response_time != history::kNever) continue;
     for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
       blocks.push_back({operation.volume_id, block});
     }
   }
   return blocks;
-}
-
-std::set<uint64_t> PromiseChecker::list_interrupted_blocks(const ClusterMap& map,
-                                                           VolumeId volume_id) const {
-  std::set<uint64_t> blocks;
-  for (size_t index = 0; index < history_.get_operations().size(); ++index) {
-    const Operation& operation = history_.get_operations()[index];
-    if (!is_modification(operation) || operation.volume_id != volume_id ||
-        operation.outcome == Outcome::kOk || refused_indexes_.contains(index) ||
-        !is_block_lost(map, volume_id, operation.offset / kBlockSize)) {
-      continue;
-    }
-    for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
-      blocks.insert(block);
-    }
-  }
-  return blocks;
-}
-
-bool PromiseChecker::is_block_written_through(VolumeId volume_id, uint64_t block_index) const {
-  const uint64_t start = block_index * kBlockSize;
-  const uint64_t end = start + kBlockSize;
-  history::EventTime last_cached_response = 0;
-  history::EventTime last_durable_invocation = 0;
-  for (size_t index = 0; index < history_.get_operations().size(); ++index) {
-    const Operation& operation = history_.get_operations()[index];
-    const uint64_t operation_end = operation.offset + operation.length;
-    if (!is_modification(operation) || operation.volume_id != volume_id ||
-        operation.offset >= end || operation_end <= start || refused_indexes_.contains(index)) {
-      continue;
-    }
-    if (!written_through_indexes_.contains(index)) {
-      const bool is_acknowledged = operation.outcome == Outcome::kOk;
-      last_cached_response = std::max(last_cached_response,
-                                      is_acknowledged ? operation.response_time : history::kNever);
-    } else if (operation.offset <= start && operation_end >= end) {
-      last_durable_invocation = operation.invocation_time;
-    }
-  }
-  return last_durable_invocation > last_cached_response;
 }
 
 }  // namespace symblock::simulation

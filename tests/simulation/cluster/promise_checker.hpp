@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -17,12 +18,11 @@ struct HostRequest : BlockRequest {
   ByteVector data;
   SessionId session_id = 0;
   MapVersion host_map_version = 0;  // At the invocation.
-  // For a read of blocks whose loss was accepted: it must succeed, with any contents.
-  bool is_unconstrained = false;
-  bool may_be_denied = false;  // Whether the host may lack a grant for it.
+  bool may_be_denied = false;       // Whether the host may lack a grant for it.
   std::function<void(const HostRequest&)> callback;
 
   history::EventTime invocation_time = 0;
+  MapVersion policy_version = 0;  // The oldest map version whose policy may apply to it.
   size_t history_index = 0;
   bool is_complete = false;
   int error = 0;
@@ -40,6 +40,7 @@ class PromiseChecker {
       : environment_(environment), is_storage_destroyed_(std::move(is_storage_destroyed)) {}
 
   // Takes every version, in order. Checks its invariants, and that each loss it declares is real.
+  // Adds the losses that it accepts to the history.
   void add_map(const MapPointer& map);
   // Returns null before the first version.
   [[nodiscard]] MapPointer get_map() const { return maps_.empty() ? nullptr : maps_.back(); }
@@ -51,9 +52,15 @@ class PromiseChecker {
   // Returns the argument for end_session_close.
   size_t begin_session_close(SessionId session_id);
   void end_session_close(size_t history_index);
+  // Either policy may apply in between. A volume has one change at a time, and one that fails has
+  // no end.
+  void begin_policy_change(VolumeId volume_id);
+  void end_policy_change(VolumeId volume_id);
   void begin_volume_deletion(VolumeId volume_id) { deleted_volumes_.insert(volume_id); }
   // For a script that removes stored data of the base slice of `key` without destroying a disk.
   void allow_pool_loss(RoutingKey key) { damaged_bases_.insert(get_map()->get_base_index(key)); }
+  // For a script whose losses must not change the block, although it is in their range.
+  void require_block_survival(const BlockAddress& address) { surviving_blocks_.insert(address); }
   // For a script that corrupts every copy of the block.
   void allow_block_damage(const BlockAddress& address) { damaged_blocks_.insert(address); }
 
@@ -63,21 +70,28 @@ class PromiseChecker {
   [[nodiscard]] std::set<uint64_t> list_written_blocks(VolumeId volume_id) const;
   // Returns the blocks of the writes and trims that have no response.
   [[nodiscard]] std::vector<BlockAddress> list_blocks_in_flight() const;
-  // Returns the blocks of the unacknowledged writes and trims whose first block is lost in `map`.
-  // That slice held the intent, so they may be half applied.
-  [[nodiscard]] std::set<uint64_t> list_interrupted_blocks(const ClusterMap& map,
-                                                           VolumeId volume_id) const;
-  // P4: whether the block's last write was acknowledged while its slice had no mirror, so that it
-  // must survive the loss of every cache.
-  [[nodiscard]] bool is_block_written_through(VolumeId volume_id, uint64_t block_index) const;
+  // Counts the flushes and FUA requests that have promised durability.
+  [[nodiscard]] uint64_t get_durable_response_count() const { return durable_response_count_; }
 
  private:
   using Incarnations = std::set<std::pair<std::string, uint64_t>>;
+  struct PolicyChange {
+    MapVersion first_version = 0;
+    history::EventTime invocation_time = 0;
+  };
 
+  [[nodiscard]] std::span<const MapPointer> get_maps_since(MapVersion version) const {
+    return std::span(maps_).subspan(version - 1);
+  }
+  void record_accepted_loss(const ClusterMap& lost_map, const Volume& volume);
+  [[nodiscard]] bool was_volume_lost(VolumeId volume_id, MapVersion first_version) const;
+  [[nodiscard]] std::set<WritePolicy> list_policies(const HostRequest& request) const;
+  void record_durability(const HostRequest& request);
   void check_cache_losses(const ClusterMap& map);
   void check_pool_losses(const ClusterMap& map);
   [[nodiscard]] size_t count_destroyed(const Incarnations& incarnations) const;
   [[nodiscard]] bool is_error_justified(const HostRequest& request) const;
+  [[nodiscard]] bool is_io_error_justified(const HostRequest& request) const;
   [[nodiscard]] bool is_range_lost(const ClusterMap& map, const HostRequest& request) const;
   [[nodiscard]] bool was_never_mirrored(const HostRequest& request) const;
   void record_unallocated_blocks(const HostRequest& request);
@@ -93,12 +107,13 @@ class PromiseChecker {
   std::set<size_t> sole_replica_bases_;
   std::set<size_t> damaged_bases_;
   std::set<BlockAddress> damaged_blocks_;
+  std::set<BlockAddress> surviving_blocks_;
 
   history::History history_;
   history::EventTime event_time_ = 0;
   history::WriteId last_write_id_ = 0;
-  std::set<size_t> written_through_indexes_;
-  std::set<size_t> refused_indexes_;  // Writes to blocks that were lost already.
+  uint64_t durable_response_count_ = 0;
+  std::map<VolumeId, PolicyChange> policy_changes_;
   std::set<SessionId> closed_sessions_;
   std::set<VolumeId> deleted_volumes_;
 };

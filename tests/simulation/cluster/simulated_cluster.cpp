@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/test_hooks.hpp"
-#include "map/data_loss.hpp"
 #include "map/pool_placement.hpp"
 
 namespace symblock::simulation {
@@ -284,32 +283,8 @@ void SimulatedCluster::accept_loss(const Volume& volume) {
 }
 
 void SimulatedCluster::restore_volume(const Volume& volume) {
-  const MapPointer lost_map = get_map();
-  const Volume& lost_volume = *lost_map->find_volume(volume.id);
   accept_loss(volume);
-  SimulatedHost& host = hosts_.front();
-  const std::set<uint64_t> interrupted_blocks =
-      checker_.list_interrupted_blocks(*lost_map, volume.id);
-
-  std::vector<RequestPointer> rewrites;
-  for (const uint64_t block : checker_.list_written_blocks(volume.id)) {
-    const RequestPointer read =
-        make_request(RequestType::kRead, volume, block * kBlockSize, kBlockSize);
-    const BaseSlice& base = lost_map->get_base_slice(get_routing_key(volume.id, block));
-    read->is_unconstrained =
-        interrupted_blocks.contains(block) || is_pool_data_lost(base, lost_volume);
-    if (!read->is_unconstrained && is_block_lost(*lost_map, volume.id, block)) {
-      read->is_unconstrained = !checker_.is_block_written_through(volume.id, block);
-      if (!read->is_unconstrained) record_probe("simulation.written_through_block_checked");
-    }
-    if (read->is_unconstrained) {
-      rewrites.push_back(make_request(RequestType::kWrite, volume, block * kBlockSize, kBlockSize));
-    }
-    host.submit(read);
-  }
-  wait_for_requests();
-  for (const RequestPointer& rewrite : rewrites) host.submit(rewrite);
-  wait_for_requests();
+  read_back(volume);
 }
 
 void SimulatedCluster::check_history() {

@@ -71,8 +71,7 @@ class SimulatedCluster {
   // Reads every block that has been written. No range of the volume may be lost.
   void read_back(const Volume& volume);
   void accept_loss(const Volume& volume);
-  // Accepts the volume's loss, checks the blocks that must have survived, and rewrites the others.
-  // The volume has no pending requests.
+  // Accepts the volume's loss, and reads what has survived.
   void restore_volume(const Volume& volume);
   // Throws unless the history keeps the promises.
   void check_history();

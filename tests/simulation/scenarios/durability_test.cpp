@@ -28,6 +28,7 @@ TEST(Durability, WriteToASliceWithOneCopyIsInThePool) {
     scenario.write(0);
     copy.is_armed = false;
     lose_last_copy(scenario, home);
+    scenario.get_checker().require_block_survival({scenario.volume.id, kBlock});
     scenario.accept_loss(scenario.volume);
     scenario.finish();
   });
@@ -48,6 +49,7 @@ TEST(Durability, RetryThatOnlyThePromotedMirrorHadIsWrittenThrough) {
     scenario.destroy_node(home);
     scenario.wait_for(write);
     lose_last_copy(scenario, mirror);
+    scenario.get_checker().require_block_survival({scenario.volume.id, kBlock});
     scenario.accept_loss(scenario.volume);
     scenario.read(1);
     scenario.write(1, kBlock - 1);

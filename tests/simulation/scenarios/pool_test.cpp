@@ -270,6 +270,7 @@ TEST(Pool, InterruptedWriteThatANewHomeHasShownDoesNotVanishSilently) {
     scenario.wait_for_requests();
     scenario.check_history();
     // Only the interrupted write is gone.
+    scenario.get_checker().require_block_survival({scenario.volume.id, kBlock - 1});
     scenario.accept_loss(scenario.volume);
     scenario.read(1, kBlock - 1);
   };

@@ -68,9 +68,10 @@ TEST(Random, ReachesTheRareBranches) {
                                        "pool.revert_block",
                                        "pool.sole_replica_marked",
                                        "pool.write_below_floor",
+                                       "simulation.cache_loss_accepted",
                                        "simulation.node_removed",
                                        "simulation.pool_loss",
-                                       "simulation.written_through_block_checked"};
+                                       "simulation.pool_loss_accepted"};
   // In batches, because a job of a long range runs many seeds before it reports one.
   for (uint64_t first_seed = 1001; first_seed < 3001 && !missing_probes.empty();
        first_seed += kSeedsPerBatch) {

@@ -114,6 +114,18 @@ RequestPointer Scenario::submit(size_t host_index, RequestType type, uint64_t bl
   return request;
 }
 
+RequestPointer Scenario::submit_fua_write(size_t host_index, uint64_t block, uint64_t block_count) {
+  RequestPointer request =
+      make_request(RequestType::kWrite, volume, block * kBlockSize, block_count * kBlockSize);
+  request->is_fua = true;
+  get_host(host_index).submit(request);
+  return request;
+}
+
+RequestPointer Scenario::submit_flush(size_t host_index) {
+  return submit(host_index, RequestType::kFlush, 0, 0);
+}
+
 void Scenario::wait_for(const RequestPointer& request, int expected_error) {
   wait_until("the request completes", [&] { return request->is_complete; });
   check_history();
@@ -132,6 +144,8 @@ void Scenario::read(size_t host_index, uint64_t block) {
 void Scenario::trim(size_t host_index, uint64_t block) {
   wait_for(submit(host_index, RequestType::kTrim, block));
 }
+
+void Scenario::flush(size_t host_index) { wait_for(submit_flush(host_index)); }
 
 FrameTrap& Scenario::add_trap(std::function<bool(const Frame&)> matches) {
   return traps_.emplace_back(FrameTrap{std::move(matches)});
@@ -222,7 +236,18 @@ void Scenario::empty_caches() {
   refresh_host_maps();
 }
 
-void Scenario::finish() {
+void Scenario::lose_all_caches() {
+  for (SimulatedNode& node : get_nodes()) node.cut_power();
+  end_faults();
+  for (const VolumeId id : summarize_health(*get_map()).lost_volumes) {
+    accept_loss(Volume(*get_map()->find_volume(id)));
+  }
+  const MapPointer map = get_map();
+  for (const auto& [id, survivor] : *map->volumes) read_back(survivor);
+  check_history();
+}
+
+void Scenario::end_faults() {
   for (FrameTrap& trap : traps_) trap.is_armed = false;
   get_network().heal();
   start_all();
@@ -231,6 +256,10 @@ void Scenario::finish() {
     node.set_proposals_held(false);
   }
   wait_for_redundancy();
+}
+
+void Scenario::finish() {
+  end_faults();
   wait_for_requests();
   run_for(kShortDelay);
   read_back(volume);

@@ -58,11 +58,15 @@ class Scenario : public SimulatedCluster {
   void use_new_volume(WritePolicy policy);
   RequestPointer submit(size_t host_index, RequestType type, uint64_t block = kBlock,
                         uint64_t block_count = 1);
+  RequestPointer submit_fua_write(size_t host_index, uint64_t block = kBlock,
+                                  uint64_t block_count = 1);
+  RequestPointer submit_flush(size_t host_index);
   // Throws unless the request completes with `expected_error`.
   void wait_for(const RequestPointer& request, int expected_error = 0);
   void write(size_t host_index, uint64_t block = kBlock, uint64_t block_count = 1);
   void read(size_t host_index, uint64_t block = kBlock);
   void trim(size_t host_index, uint64_t block = kBlock);
+  void flush(size_t host_index);
 
   FrameTrap& add_trap(std::function<bool(const Frame&)> matches);
   // Waits for a match. Later frames of other streams then pass.
@@ -87,6 +91,8 @@ class Scenario : public SimulatedCluster {
   void split_slice();
   // Destages everything and restarts every node with an empty cache, so that reads reach the pool.
   void empty_caches();
+  // Cuts the power of every node, ends all faults, accepts the losses and checks what has survived.
+  void lose_all_caches();
 
   // Ends all faults, and checks recovery, every written block and the history.
   void finish();
@@ -96,6 +102,8 @@ class Scenario : public SimulatedCluster {
   Volume volume;
 
  private:
+  void end_faults();
+
   std::list<FrameTrap> traps_;
 };
 

@@ -16,14 +16,13 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Not;
 
-constexpr SessionId kOtherSessionId = kSessionId + 1;
 constexpr EventTime kLossTime = 100;
 
 class LossTest : public CheckerTest {
  protected:
-  void add_flush(Interval interval, SessionId session_id = kOtherSessionId) {
+  void add_flush(Interval interval) {
     Operation flush = make_operation(kFlush, interval);
-    flush.session_id = session_id;
+    flush.session_id = kSessionId + 1;
     history.mark_durable(history.add_operation(flush));
   }
   void add_loss(OperationKind kind = kCacheLoss, EventTime time = kLossTime) {
@@ -95,12 +94,12 @@ TEST_F(LossTest, ReadsOrderConcurrentWritesBeforeTheDurableOne) {
   EXPECT_THAT(list_accepted_values(), ElementsAre(3));
 }
 
-TEST_F(LossTest, LaterFlushOfTheWritersSessionDoesNotSucceedForALostWrite) {
+TEST_F(LossTest, FlushThatIsPendingAtTheLossDoesNotSucceedForALostWrite) {
   add_write(1, {10, 11});
   add_loss();
   add_flush({110, 111});
   EXPECT_THAT(list_accepted_values(), ElementsAre(0, 1));
-  add_flush({110, 111}, kSessionId);
+  add_flush({90, 111});
   EXPECT_THAT(list_accepted_values(), ElementsAre(1));
 }
 

@@ -9,6 +9,7 @@
 #include "balancer/load_messages.hpp"
 #include "base/types.hpp"
 #include "control/shard_counters.hpp"
+#include "map/attachments.hpp"
 #include "map/cluster_map.hpp"
 #include "map/host_transitions.hpp"
 
@@ -60,6 +61,9 @@ enum class AdminOperation : uint8_t {
   kUnfenceHost = 52,
   kGrantVolumes = 53,   // names, grant_mode. All or none.
   kRevokeVolumes = 54,  // names. All or none.
+
+  kUpdateAttachments = 80,  // ids (one session), attachments.
+  kDetachClients = 81,      // names of volumes or exports. Erases their interrupted attachments.
 };
 
 struct AdminRequest {
@@ -76,6 +80,7 @@ struct AdminRequest {
   Placement placement;
   std::string host_name;  // In a host's request, the controller sets it to that host.
   GrantMode grant_mode = GrantMode::kExclusive;
+  AttachmentUpdate attachments;
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

@@ -38,6 +38,19 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
   return {};
 }
 
+Result<void> execute_attachment_update(MapEditor& editor, const AdminRequest& request) {
+  if (request.ids.size() != 1) {
+    return make_error(EINVAL, "attachments need 1 session, not {}", request.ids.size());
+  }
+  const Session* session = editor.get_map().find_session(request.ids.front());
+  if (session != nullptr && !request.host_name.empty() &&
+      get_unfenced_host_id(editor.get_map(), request.host_name) != session->host_id) {
+    return make_error(EPERM, "session {:#x} does not belong to host {:?}", session->id,
+                      request.host_name);
+  }
+  return update_attachments(editor, request.ids.front(), request.attachments);
+}
+
 Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
                                uint64_t& first_id) {
   const AdminRequest& request = envelope.request;
@@ -108,6 +121,10 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return grant_volumes(editor, request.host_name, request.names, request.grant_mode);
     case AdminOperation::kRevokeVolumes:
       return revoke_volumes(editor, request.host_name, request.names);
+    case AdminOperation::kUpdateAttachments:
+      return execute_attachment_update(editor, request);
+    case AdminOperation::kDetachClients:
+      return detach_interrupted_clients(editor, request.names);
     default:
       return make_error(ENOTSUP, "admin operation {} is unknown",
                         static_cast<int>(request.operation));

@@ -19,7 +19,8 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
                                               AdminRequest& request) {
   const AdminOperation operation = request.operation;
   if (operation != AdminOperation::kFetchMap && operation != AdminOperation::kOpenSessions &&
-      operation != AdminOperation::kCloseSessions && operation != AdminOperation::kRenewSessions) {
+      operation != AdminOperation::kCloseSessions && operation != AdminOperation::kRenewSessions &&
+      operation != AdminOperation::kUpdateAttachments) {
     return make_error(EPERM,
                       "the command needs an administrator's client file, not that of host {:?}",
                       host.name);
@@ -32,17 +33,21 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
              .name = request.name.substr(0, kMaxOwnerNameSize + 1),
              .ids = std::move(request.ids),
              .count = request.count,
-             .host_name = host.name};
+             .host_name = host.name,
+             .attachments = std::move(request.attachments)};
   if (operation == AdminOperation::kRenewSessions && request.ids.empty()) return {};
   if (pending_count >= kMaxBurstCount) {
     return make_error(EBUSY, "host {:?} has {} unanswered requests", host.name, pending_count);
   }
   if (operation == AdminOperation::kFetchMap) return {};
 
-  Timestamp& sustained_time = sustained_times_.try_emplace(host.host_id, now).first->second;
+  const bool is_attachment = operation == AdminOperation::kUpdateAttachments;
+  Timestamp& sustained_time =
+      sustained_times_.try_emplace({host.host_id, is_attachment}, now).first->second;
   if (sustained_time - now >= static_cast<int>(kMaxBurstCount) * kChangeInterval) {
-    return make_error(EBUSY, "host {:?} opens or closes sessions more than {} times per second",
-                      host.name, std::chrono::seconds(1) / kChangeInterval);
+    return make_error(EBUSY, "host {:?} opens or closes {} more than {} times per second",
+                      host.name, is_attachment ? "NBD connections" : "sessions",
+                      std::chrono::seconds(1) / kChangeInterval);
   }
   sustained_time = std::max(sustained_time, now) + kChangeInterval;
   return {};

@@ -17,7 +17,8 @@ class HostRequestFilter {
 
  private:
   // The time by which a host's past changes would have been made at the sustained rate.
-  std::map<HostId, Timestamp> sustained_times_;
+  // Attachments are counted apart from sessions: their key has `true`.
+  std::map<std::pair<HostId, bool>, Timestamp> sustained_times_;
 };
 
 }  // namespace symblock

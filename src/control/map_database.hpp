@@ -11,8 +11,8 @@
 namespace symblock {
 
 // Deltas and snapshots are opaque to the database and at most this large. The limits on slices,
-// volumes and sessions ensure that. It exceeds etcd's default --max-request-bytes.
-inline constexpr size_t kMaxMapValueSize = size_t{10} << 20;
+// volumes, sessions and attachments ensure that. It exceeds etcd's default --max-request-bytes.
+inline constexpr size_t kMaxMapValueSize = size_t{13} << 20;
 
 enum class AppendOutcome : uint8_t {
   kCommitted,

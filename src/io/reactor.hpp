@@ -44,6 +44,8 @@ class Connection {
   // pointer is valid until the next call on this connection or the end of the callback.
   virtual std::byte* append_output(size_t size) = 0;
   [[nodiscard]] virtual size_t get_unsent_size() const = 0;
+  // Returns the number of bytes that this machine has received and not yet passed to handle_input.
+  virtual size_t measure_undelivered_input() = 0;
   // Input that was already received may still be delivered after pausing. So is the rest of the
   // input once the connection is reset or fully closed, and then handle_close.
   virtual void set_input_paused(bool is_paused) = 0;

@@ -1,6 +1,7 @@
 // Stream sockets: one multishot receive, and at most one send in flight, because concurrent sends
 // on a socket may interleave.
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <cerrno>
 
@@ -26,6 +27,7 @@ class StreamSocket final : public UringSocket, private TurnQueue::Member {
 
   void start_connecting(const Endpoint& endpoint);
   void shut_down();
+  size_t measure_undelivered_input();
 
   std::byte* append_output(size_t size) {
     if (output_error_ != 0) output_.consume(output_.size());
@@ -117,6 +119,15 @@ void StreamSocket::shut_down() {
   leave_queue();
   // The descriptor closes once the operations have ended, but the peer is told now.
   if (socket_.is_open()) shutdown(socket_.get(), SHUT_RDWR);
+}
+
+// Receives are deferred to this thread's calls of io_uring_enter, so no byte moves from the socket
+// to the ring between the two measurements.
+size_t StreamSocket::measure_undelivered_input() {
+  const size_t ring_size = loop_.get_ring().count_undispatched_bytes(*this);
+  int socket_size = 0;
+  if (is_connected_) SYMBLOCK_CHECK(ioctl(socket_.get(), FIONREAD, &socket_size) == 0);
+  return ring_size + socket_size;
 }
 
 void StreamSocket::start_receiving() {
@@ -238,6 +249,7 @@ class UringConnection final : public Connection {
 
   std::byte* append_output(size_t size) override { return socket_->append_output(size); }
   [[nodiscard]] size_t get_unsent_size() const override { return socket_->get_unsent_size(); }
+  size_t measure_undelivered_input() override { return socket_->measure_undelivered_input(); }
   void set_input_paused(bool is_paused) override { socket_->set_input_paused(is_paused); }
   void lower_priority() override { socket_->lower_priority(); }
   void set_handler(StreamHandler& handler) override { socket_->set_handler(handler); }

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "map/attachments.hpp"
 #include "map/data_loss.hpp"
 #include "map/host_transitions.hpp"
 #include "map/map_check.hpp"
@@ -62,6 +63,8 @@ Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> 
       return make_error(EINVAL, "volume name {:?} is given twice", name);
     }
   }
+  if (auto result = check_names_unreserved(map, names, 0); !result)
+    return tl::unexpected(result.error());
   const VolumeId first_id = map.settings.next_volume_id;
   for (const std::string& name : names) {
     volume.id = editor.edit_settings().next_volume_id++;
@@ -85,7 +88,10 @@ Result<void> resize_volume(MapEditor& editor, std::string_view name, uint64_t si
 Result<void> rename_volume(MapEditor& editor, std::string_view name, const std::string& new_name) {
   return get_volume(editor.get_map(), name).and_then([&](Volume volume) {
     volume.name = new_name;
-    return check_new_volume(editor.get_map(), volume).map([&] { editor.put_volume(volume); });
+    return check_new_volume(editor.get_map(), volume)
+        .and_then(
+            [&] { return check_names_unreserved(editor.get_map(), {&new_name, 1}, volume.id); })
+        .map([&] { editor.put_volume(volume); });
   });
 }
 

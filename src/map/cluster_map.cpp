@@ -45,6 +45,10 @@ const Host* ClusterMap::find_host(std::string_view name) const {
   return find_named_entry(hosts, name);
 }
 
+const Attachment* ClusterMap::find_attachment(AttachmentId id) const {
+  return find_entry(attachments, id);
+}
+
 const Receipt* ClusterMap::find_receipt(uint64_t token) const {
   return find_entry(receipts, token);
 }

@@ -209,6 +209,20 @@ struct Session {
   HostId host_id = 0;      // The host whose grants apply. With 0, it reaches every volume.
 };
 
+using AttachmentId = uint64_t;  // Random.
+
+// An NBD connection, until its client has closed it or reconnected (map/attachments.hpp).
+struct Attachment {
+  AttachmentId id = 0;
+  SessionId session_id = 0;  // May be closed.
+  HostId host_id = 0;        // The session's.
+  VolumeId volume_id = 0;    // May be deleted.
+  std::string export_name;   // As the client sent it.
+  bool is_writable = false;
+  MapVersion since_version = 0;  // The map version that added it.
+  bool is_dropped = false;       // The connection has ended, although its client did not close it.
+};
+
 // The outcome of a recent admin request, which its retries get instead of being executed again.
 struct Receipt {
   uint64_t id = 0;  // The request's token.
@@ -250,6 +264,7 @@ struct ClusterMap {
   EntryTable<SessionId, Session> sessions;  // The open sessions.
   EntryTable<uint64_t, Receipt> receipts;
   EntryTable<HostId, Host> hosts;
+  EntryTable<AttachmentId, Attachment> attachments;
   EntryTable<std::string, VolumeId> volume_ids;  // By name; derived from `volumes`.
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
   // across a snapshot.
@@ -290,6 +305,7 @@ struct ClusterMap {
   [[nodiscard]] const Session* find_session(SessionId id) const;
   [[nodiscard]] const Host* find_host(HostId id) const;
   [[nodiscard]] const Host* find_host(std::string_view name) const;
+  [[nodiscard]] const Attachment* find_attachment(AttachmentId id) const;
   [[nodiscard]] const Receipt* find_receipt(uint64_t token) const;
 
   [[nodiscard]] bool is_node_up(NodeId id) const;

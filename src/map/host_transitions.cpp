@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <set>
 
+#include "map/attachments.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/map_check.hpp"
 
@@ -94,6 +95,7 @@ Result<void> rekey_host(MapEditor& editor, std::string_view name) {
 Result<void> delete_host(MapEditor& editor, std::string_view name) {
   return get_host(editor.get_map(), name).map([&](const Host* host) {
     close_host_sessions(editor, host->id);
+    erase_attachments(editor, [&](const Attachment& entry) { return entry.host_id == host->id; });
     editor.erase_host(host->id);
   });
 }

@@ -115,6 +115,16 @@ void MapEditor::put_host(const Host& host) {
   edit_table(&ClusterMap::hosts)[host.id] = host;
 }
 
+void MapEditor::put_attachment(const Attachment& attachment) {
+  edited_attachments_.insert(attachment.id);
+  edit_table(&ClusterMap::attachments)[attachment.id] = attachment;
+}
+
+void MapEditor::erase_attachment(AttachmentId id) {
+  edited_attachments_.insert(id);
+  edit_table(&ClusterMap::attachments).erase(id);
+}
+
 void MapEditor::erase_host(HostId id) {
   edited_hosts_.insert(id);
   edit_table(&ClusterMap::hosts).erase(id);
@@ -155,7 +165,8 @@ ByteVector MapEditor::encode_delta() const {
                    .volumes = collect_table_change(map_.volumes, edited_volumes_),
                    .sessions = collect_table_change(map_.sessions, edited_sessions_),
                    .receipts = collect_table_change(map_.receipts, edited_receipts_),
-                   .hosts = collect_table_change(map_.hosts, edited_hosts_)};
+                   .hosts = collect_table_change(map_.hosts, edited_hosts_),
+                   .attachments = collect_table_change(map_.attachments, edited_attachments_)};
   for (uint32_t index = 0; index < map_.base_slices.size(); ++index) {
     if (map_.base_slices[index] != predecessor_->base_slices[index]) {
       change.base_slices.push_back({index, *map_.base_slices[index]});

@@ -46,6 +46,8 @@ class MapEditor {
   void put_session(const Session& session);
   void put_receipt(const Receipt& receipt);
   void put_host(const Host& host);
+  void put_attachment(const Attachment& attachment);
+  void erase_attachment(AttachmentId id);
   void erase_host(HostId id);
   void erase_node(NodeId id);
   void erase_volume(VolumeId id);
@@ -72,6 +74,7 @@ class MapEditor {
   std::set<SessionId> edited_sessions_;
   std::set<uint64_t> edited_receipts_;
   std::set<HostId> edited_hosts_;
+  std::set<AttachmentId> edited_attachments_;
   uint32_t allocated_session_count_ = 0;
   uint64_t edit_count_ = 0;
 };

@@ -70,7 +70,8 @@ ByteVector encode_map_snapshot(const ClusterMap& map) {
                    .volumes = list_entries(map.volumes),
                    .sessions = list_entries(map.sessions),
                    .receipts = list_entries(map.receipts),
-                   .hosts = list_entries(map.hosts)};
+                   .hosts = list_entries(map.hosts),
+                   .attachments = list_entries(map.attachments)};
   for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
     change.base_slices.push_back({index, *map.base_slices[index]});
   }
@@ -121,6 +122,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   apply_table_change(map->sessions, body->sessions);
   apply_table_change(map->receipts, body->receipts);
   apply_table_change(map->hosts, body->hosts);
+  apply_table_change(map->attachments, body->attachments);
   if (base == nullptr || map->volumes != base->volumes) map->volume_ids = index_volume_names(*map);
 
   if (base == nullptr) map->base_slices.resize(body->base_slices.size());

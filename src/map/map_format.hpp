@@ -51,6 +51,7 @@ struct MapChange {
   TableChange<Receipt> receipts;
   std::vector<BaseSliceChange> base_slices;  // A snapshot has all of them.
   TableChange<Host> hosts;
+  TableChange<Attachment> attachments;
 };
 
 // One change of an update, whose checksum has been verified.

@@ -61,6 +61,7 @@ enum class MessageType : uint16_t {
   kSessionRenewal = 102,
   kScrubRequest = 103,
   kSliceReports = 104,
+  kWriteBarrier = 112,  // control/barrier_message.hpp
 };
 
 struct FrameHeader {

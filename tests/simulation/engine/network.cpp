@@ -80,6 +80,15 @@ class Network::SimulatedConnection final : public Connection {
   [[nodiscard]] size_t get_unsent_size() const override {
     return socket_->output.size() - socket_->sent_output_size;
   }
+  size_t measure_undelivered_input() override {
+    if (socket_->is_held) return 0;
+    size_t size = 0;
+    for (const Segment& segment : socket_->input) {
+      if (segment.arrival_time > network_.world_.get_time()) break;
+      size += segment.bytes.size() - segment.delivered_size;
+    }
+    return size;
+  }
   void set_input_paused(bool is_paused) override {
     socket_->is_input_paused = is_paused;
     network_.schedule_delivery(socket_);

@@ -32,6 +32,8 @@ class StreamHandler {
   virtual void handle_input(ByteSpan bytes) = 0;
   // The last callback. `error` is an errno value, such as ECONNREFUSED, or 0 at end of stream.
   virtual void handle_close(int error) = 0;
+  // The last chance to change the bytes of the last append_output. Must not call the connection.
+  virtual void finish_output() {}
   // All output has been passed to the kernel.
   virtual void handle_drain() {}
 };
@@ -41,7 +43,7 @@ class Connection {
  public:
   virtual ~Connection() = default;
   // Appends `size` uninitialized bytes to the output, which is sent at the end of the batch. The
-  // pointer is valid until the next call on this connection or the end of the callback.
+  // pointer is valid until the next append_output, or until finish_output or handle_close returns.
   virtual std::byte* append_output(size_t size) = 0;
   [[nodiscard]] virtual size_t get_unsent_size() const = 0;
   // Returns the number of bytes that this machine has received and not yet passed to handle_input.

@@ -138,6 +138,7 @@ void StreamSocket::start_receiving() {
 }
 
 void StreamSocket::add_operations() {
+  if (handler_ != nullptr) handler_->finish_output();
   Ring& ring = loop_.get_ring();
   const bool needs_poll = handler_ != nullptr && !needs_input();
   if (is_receiving_ && (!needs_input() || is_waiting())) ring.cancel_operation(*this, kReceiveTag);
@@ -218,6 +219,7 @@ void StreamSocket::complete_send(int result) {
   } else if (!is_cancellation(result)) {
     output_error_ = -result;
     is_broken_ = true;
+    if (handler_ != nullptr) handler_->finish_output();
     output_.consume(output_.size());
     shutdown(socket_.get(), SHUT_RDWR);
   }

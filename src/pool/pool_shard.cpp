@@ -17,7 +17,8 @@ class PoolShard::Implementation final : public MessageHandler {
         store_(*file_, scheduler_, metrics, options_),
         messenger_(reactor, map_store, std::move(identity), *this,
                    {.handshake_timeout = 10 * options.failure_timeout,
-                    .catch_up_timeout = 10 * options.failure_timeout}),
+                    .catch_up_timeout = 10 * options.failure_timeout,
+                    .damaged_frame_count = &metrics.damaged_message_count}),
         context_{scheduler_, store_, messenger_, control, metrics, options_},
         timer_(reactor.add_timer(scheduler_.get_tick_interval(), [this] { handle_tick(); })),
         batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {}

@@ -26,6 +26,8 @@ std::byte* Channel::append_held_output(size_t size) {
 
 void ChannelState::handle_input(ByteSpan bytes) { core->handle_input(*this, bytes); }
 
+void ChannelState::finish_output() { MessengerCore::finish_output(*this); }
+
 void ChannelState::handle_close(int error) {
   core->close_channel(
       *this, error,
@@ -134,6 +136,7 @@ ChannelState& MessengerCore::add_channel() {
   channels_[index] = std::make_unique<ChannelState>();
   ChannelState& channel = *channels_[index];
   channel.core = this;
+  channel.is_host_channel_ = identity_.kind == PeerKind::kHost;
   channel.adopted_stamp_ = &adopted_stamp_;
   channel.id_ = (++channel_count_ << kChannelIndexBits) | index;
   channel.handshake_timer = add_timeout(channel, options_.handshake_timeout, "the handshake");
@@ -172,6 +175,7 @@ void MessengerCore::close_channel(ChannelState& channel, int error, std::string 
     channel.close_error = error;
     channel.close_reason_ = std::move(reason);
   }
+  channel.finish_frame();
   channel.output_ = nullptr;
   remove_pending_channel(channel);
   remove_host_channel(channel);

@@ -7,6 +7,7 @@
 //   node reaches the incarnation that the map named, and closes when the map names another.
 // - Of the connections that one shard opened to another or got from connect_shared, only the newest
 //   delivers frames.
+// - A frame that fails its checksums is not delivered, and closes the channel.
 // - Peers of another cluster, protocol version or map history are refused.
 // - Both ends have proven the connecting side's credential. A host's channel carries only block and
 //   admin requests, and closes when the map revokes its key.
@@ -18,13 +19,16 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "base/bytes.hpp"
+#include "base/counter.hpp"
 #include "base/result.hpp"
 #include "io/byte_buffer.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
 #include "security/credential.hpp"
+#include "wire/frame_checksums.hpp"
 #include "wire/message_type.hpp"
 
 namespace symblock {
@@ -94,10 +98,7 @@ class Channel {
   // caller fills before the next call on this channel.
   std::byte* append_frame(MessageType type, size_t body_size) {
     SYMBLOCK_CHECK(body_size <= kMaxFrameBodySize);
-    const size_t frame_size = sizeof(FrameHeader) + body_size;
-    std::byte* frame =
-        output_ != nullptr ? output_->append_output(frame_size) : append_held_output(frame_size);
-    return store_value(frame, adopted_stamp_->make_header(type, body_size));
+    return begin_frame(output_, type, body_size);
   }
 
   template <PackedValue Header>
@@ -115,11 +116,33 @@ class Channel {
  private:
   friend class MessengerCore;
 
+  // Appends to `output`, or to held_output_ if that is null.
+  std::byte* begin_frame(Connection* output, MessageType type, size_t body_size) {
+    finish_frame();
+    const size_t header_size = get_frame_header_size(type);
+    const size_t frame_size = header_size + body_size;
+    std::byte* frame =
+        output != nullptr ? output->append_output(frame_size) : append_held_output(frame_size);
+    store_value(frame, adopted_stamp_->make_header(type, body_size));
+    if (has_frame_checksums(type)) {
+      unfinished_frame_ = {frame, frame_size};
+      checksum_limit_ = choose_checksum_limit(type, is_host_channel_);
+    }
+    return frame + header_size;
+  }
+  // Runs before the last frame is sent, moved or freed.
+  void finish_frame() {
+    if (unfinished_frame_.empty()) return;
+    store_frame_checksums(std::exchange(unfinished_frame_, {}), checksum_limit_);
+  }
   std::byte* append_held_output(size_t size);
 
   Connection* output_ = nullptr;  // Null before the handshake and after the close.
   const MapStamp* adopted_stamp_ = nullptr;
+  MutableByteSpan unfinished_frame_;  // The last frame, until it has its checksums.
   ChannelId id_ = 0;
+  uint32_t checksum_limit_ = 0;   // Of unfinished_frame_.
+  bool is_host_channel_ = false;  // Either end is a host.
   bool is_outgoing_ = false;
   bool is_established_ = false;
   bool is_closed_ = false;
@@ -145,6 +168,7 @@ class MessageHandler {
   //   EAGAIN        The map has not admitted the node yet.
   //   ESTALE        The map names another incarnation of either end.
   //   EPROTO        Another cluster, protocol version or map history, or a malformed frame.
+  //   EBADMSG       A frame was damaged in transit.
   //   EACCES        The node does not accept this process's key.
   //   EKEYREVOKED   The host was deleted or has a newer key.
   // An incoming channel that was never established is not reported.
@@ -173,6 +197,7 @@ struct MessengerOptions {
   size_t max_pending_handshakes = 1024;
   size_t max_host_connections = 512;          // Per host.
   size_t max_host_bytes = size_t{256} << 20;  // Per host: buffered input, requests and output.
+  Counter* damaged_frame_count = nullptr;     // If not null, it outlives the Messenger.
 };
 
 class MessengerCore;

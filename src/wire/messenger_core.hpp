@@ -34,6 +34,7 @@ struct HostUsage {
 struct ChannelState final : Channel, StreamHandler {
   void handle_input(ByteSpan bytes) override;
   void handle_close(int error) override;
+  void finish_output() override;
 
   MessengerCore* core = nullptr;
   ChannelPhase phase = ChannelPhase::kGreeting;
@@ -86,6 +87,7 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
 
   // messenger_framing.cpp
   void handle_input(ChannelState& channel, ByteSpan bytes);
+  static void finish_output(Channel& channel) { channel.finish_frame(); }
 
  private:
   struct NewestConnection {
@@ -106,6 +108,7 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
 
   // messenger_framing.cpp
   size_t get_frame_size(ChannelState& channel, ByteSpan prefix);
+  void close_for_damage(ChannelState& channel, std::string_view part);
   void route_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body);
   void deliver_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body);
   void deliver_message(ChannelState& channel, const FrameHeader& header, ByteSpan body);

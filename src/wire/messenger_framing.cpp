@@ -10,6 +10,10 @@ MapStamp get_stamp(const FrameHeader& header) { return {header.map_version, head
 
 bool is_handler_message(MessageType type) { return type >= MessageType::kIoRequest; }
 
+bool needs_verification(const FrameHeader& header) {
+  return has_frame_checksums(header.type) && is_rule_enabled("messenger.verify_frames");
+}
+
 // Whether a host may send the frame, which is not a kIoRequest.
 bool is_host_control_frame(const FrameHeader& header) {
   return header.body_size <= kMaxHostControlBodySize &&
@@ -26,7 +30,11 @@ void MessengerCore::handle_input(ChannelState& channel, ByteSpan bytes) {
       bytes, [&](ByteSpan prefix) { return get_frame_size(channel, prefix); },
       [&](ByteSpan frame) {
         const auto header = load_value<FrameHeader>(frame.data());
-        const ByteSpan body = frame.subspan(sizeof header);
+        if (needs_verification(header) && !is_frame_body_intact(frame)) [[unlikely]] {
+          close_for_damage(channel, "body");
+          return false;
+        }
+        const ByteSpan body = frame.last(header.body_size);
         if (channel.phase == ChannelPhase::kEstablished && is_handler_message(header.type) &&
             get_stamp(header) == channel.verified_stamp && channel.deferred_frames.empty())
             [[likely]] {
@@ -43,6 +51,15 @@ void MessengerCore::handle_input(ChannelState& channel, ByteSpan bytes) {
 inline size_t MessengerCore::get_frame_size(ChannelState& channel, ByteSpan prefix) {
   if (prefix.size() < sizeof(FrameHeader)) return sizeof(FrameHeader);
   const auto header = load_value<FrameHeader>(prefix.data());
+  const size_t header_size = get_frame_header_size(header.type);
+  // Before the handshake, the size limit identifies another protocol better than a checksum does.
+  if (channel.phase != ChannelPhase::kGreeting || header.body_size <= kMaxHandshakeBodySize) {
+    if (prefix.size() < header_size) return header_size;
+    if (needs_verification(header) && !is_frame_header_intact(prefix)) [[unlikely]] {
+      close_for_damage(channel, "header");
+      return 0;
+    }
+  }
   if (header.type != MessageType::kIoRequest && channel.host_usage != nullptr &&
       !is_host_control_frame(header)) [[unlikely]] {
     close_for_violation(
@@ -55,12 +72,21 @@ inline size_t MessengerCore::get_frame_size(ChannelState& channel, ByteSpan pref
       (header.type == MessageType::kMapUpdate && channel.requested_version != 0);
   const uint32_t limit = may_be_large ? kMaxFrameBodySize : kMaxHandshakeBodySize;
   if (header.body_size <= limit) [[likely]] {
-    return sizeof header + header.body_size;
+    return header_size + header.body_size;
   }
   close_for_violation(
       channel, fmt::format("a frame of {} bytes exceeds the limit of {}{}", header.body_size, limit,
                            may_be_large ? "" : "; is the peer a symblock process?"));
   return 0;
+}
+
+void MessengerCore::close_for_damage(ChannelState& channel, std::string_view part) {
+  record_probe("messenger.damaged_frame");
+  if (options_.damaged_frame_count != nullptr) ++*options_.damaged_frame_count;
+  close_for_violation(channel,
+                      fmt::format("the {} of a frame from {:?} does not match its checksum", part,
+                                  channel.peer_.name),
+                      EBADMSG);
 }
 
 void MessengerCore::route_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
@@ -130,8 +156,8 @@ void MessengerCore::deliver_message(ChannelState& channel, const FrameHeader& he
 
 std::byte* MessengerCore::append_internal_frame(ChannelState& channel, MessageType type,
                                                 size_t body_size) {
-  std::byte* frame = channel.connection->append_output(sizeof(FrameHeader) + body_size);
-  return store_value(frame, adopted_stamp_.make_header(type, body_size));
+  return channel.begin_frame(channel.is_closed_ ? nullptr : channel.connection.get(), type,
+                             body_size);
 }
 
 }  // namespace symblock

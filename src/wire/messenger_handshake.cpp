@@ -225,6 +225,8 @@ void MessengerCore::establish_channel(ChannelState& channel) {
   channel.is_established_ = true;
   channel.handshake_timer.reset();
   remove_pending_channel(channel);
+  channel.is_host_channel_ |= channel.peer_.kind == PeerKind::kHost;
+  channel.finish_frame();
   channel.output_ = channel.connection.get();
   const ByteBuffer held_output = std::move(channel.held_output_);
   if (!held_output.empty()) {

@@ -85,11 +85,12 @@ class FramePeer final : public Peer, private MessageHandler {
   void send_frames(ByteSpan bytes) {
     Channel* channel =
         target_.node == 0 ? messenger_.find_channel(incoming_id_) : get_outgoing_channel();
-    if (channel == nullptr || !channel->is_established() || bytes.size() < sizeof(FrameHeader)) {
+    if (channel == nullptr || !channel->is_established() ||
+        bytes.size() < sizeof(ChecksummedHeader)) {
       return;
     }
-    std::byte* body = channel->append_frame({}, bytes.size() - sizeof(FrameHeader));
-    store_bytes(body - sizeof(FrameHeader), bytes);
+    std::byte* body = channel->append_frame({}, bytes.size() - sizeof(ChecksummedHeader));
+    store_bytes(body - sizeof(ChecksummedHeader), bytes);
   }
 
   bool handle_message(Channel& channel, const Message& message) override {

@@ -6,6 +6,7 @@
 #include "fuzz/native_peer.hpp"
 #include "pool/replica_messages.hpp"
 #include "simulation/engine/network.hpp"
+#include "unit/support/frame_encoding.hpp"
 #include "wire/handshake_messages.hpp"
 #include "wire/pool_messages.hpp"
 
@@ -240,10 +241,11 @@ void add_handshake_seeds(std::vector<ByteVector>& seeds) {
                         .get_bytes());
   }
   const MapStamp stamp{2, static_cast<uint16_t>(store.get_map()->hash)};
+  ByteVector frames = encode_frame(stamp.make_header(kPoolPing, sizeof(PoolPingRequest)),
+                                   pack_values(PoolPingRequest{}));
+  append_bytes(frames, encode_frame(stamp.make_header(kMapNotice, 0)));
   seeds.push_back(Seed(ComponentKind::kPoolShard)
-                      .add_step(Action::kSendFrames, PeerId::kController, {},
-                                pack_values(stamp.make_header(kPoolPing, sizeof(PoolPingRequest)),
-                                            PoolPingRequest{}, stamp.make_header(kMapNotice, 0)))
+                      .add_step(Action::kSendFrames, PeerId::kController, {}, frames)
                       .get_bytes());
 }
 

@@ -1,5 +1,6 @@
 """The native protocol as docs/wire-format.md describes it, for peers that the product never is."""
 
+import ctypes
 import hmac
 import os
 import socket
@@ -7,12 +8,26 @@ import struct
 import tomllib
 
 HEADER = struct.Struct("<IHHI")
-HELLO, HELLO_REPLY, CHALLENGE, PROOF, IO_REQUEST, IO_REPLY = 1, 2, 7, 8, 16, 17
+CHECKSUMS_SIZE = 12
+HELLO, HELLO_REPLY, REFUSAL, CHALLENGE, PROOF, IO_REQUEST, IO_REPLY = 1, 2, 6, 7, 8, 16, 17
 HOST_ROLE = 2
 READ = 1
 PING_BODY = struct.pack("<52xB11x", 5)
 SESSION_CLOSED = 5
 TIMEOUT_SECONDS = 30
+ISAL = ctypes.CDLL("libisal.so.2")
+
+
+def compute_checksum(data):
+    return ~ISAL.crc32_iscsi(data, len(data), -1) & 0xffffffff
+
+
+def encode_frame(frame_type, body):
+    header = HEADER.pack(len(body), frame_type, 0, 0)
+    if frame_type != HELLO:
+        header += struct.pack("<II", len(body), compute_checksum(body))
+        header += struct.pack("<I", compute_checksum(header))
+    return header + body
 
 
 def compute_mac(key, label, *parts):
@@ -31,7 +46,7 @@ class NativeClient:
     def __init__(self, address, config_path):
         config = tomllib.loads(config_path.read_text())
         self.socket = socket.create_connection(address, TIMEOUT_SECONDS)
-        body = struct.pack("<IIQ16x32xB3xI", 1, 0, int(config["cluster_id"], 16), HOST_ROLE,
+        body = struct.pack("<IIQ16x32xB3xI", 2, 0, int(config["cluster_id"], 16), HOST_ROLE,
                            config["key_version"]) + os.urandom(32) + config["host_name"].encode()
         secret = compute_mac(bytes.fromhex(config["key"]), b"symblock hello",
                              self.send_frame(HELLO, body))
@@ -45,7 +60,7 @@ class NativeClient:
 
     def send_frame(self, frame_type, body):
         """Returns the frame."""
-        frame = HEADER.pack(len(body), frame_type, 0, 0) + body
+        frame = encode_frame(frame_type, body)
         self.socket.sendall(frame)
         return frame
 
@@ -62,6 +77,8 @@ class NativeClient:
         size = 0
         while size == 0:
             size, frame_type, _, _ = HEADER.unpack(self.receive_bytes(HEADER.size))
+            if frame_type != REFUSAL:
+                self.receive_bytes(CHECKSUMS_SIZE)
         body = self.receive_bytes(size)
         assert frame_type == expected_type, body
         return body

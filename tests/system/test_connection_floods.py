@@ -14,7 +14,7 @@ import pytest
 from harness import wait_until
 from library_host import Host
 from native_client import (HEADER, HELLO, IO_REQUEST, PING_BODY, TIMEOUT_SECONDS, NativeClient,
-                           get_shard_address)
+                           encode_frame, get_shard_address)
 from volume_data import LONG_FAILURE_TIMEOUT, MIB, assert_contents, create_filled_volume
 
 MAX_PENDING_HANDSHAKES = 1024
@@ -96,7 +96,7 @@ def test_idle_connections_of_a_host(target):
 
 
 def test_unfinished_requests_of_a_host(target):
-    partial_frame = HEADER.pack(32 * MIB, IO_REQUEST, 0, 0) + bytes(31 * MIB)
+    partial_frame = encode_frame(IO_REQUEST, bytes(32 * MIB))[:-MIB]
     for _ in range(40):
         with contextlib.suppress(ConnectionError):
             target.authenticate().socket.sendall(partial_frame)
@@ -104,7 +104,7 @@ def test_unfinished_requests_of_a_host(target):
 
 
 def test_host_that_sends_requests_and_reads_no_replies(target):
-    pings = (HEADER.pack(len(PING_BODY), IO_REQUEST, 0, 0) + PING_BODY) * 20000
+    pings = encode_frame(IO_REQUEST, PING_BODY) * 20000
     counts = collections.Counter()
     is_finished = threading.Event()
 

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdio>
 
+#include "wire/frame_checksums.hpp"
 #include "wire/io_messages.hpp"
 #include "wire/pool_messages.hpp"
 #include "wire/record.hpp"
@@ -134,12 +135,20 @@ void FrameTap::handle_bytes(const StreamInfo& stream, ByteSpan bytes) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
   ByteSpan remainder = buffer;
   for (ByteSpan input = remainder; const auto header = consume_value<FrameHeader>(input);) {
-    if (input.size() < header->body_size) break;
-    const Frame frame{stream, *header, input.first(header->body_size)};
+    const size_t size = get_frame_header_size(header->type) + header->body_size;
+    if (remainder.size() < size) break;
+    const Frame frame{stream, *header, remainder.first(size).last(header->body_size),
+                      remainder.size() - size};
     for (const Observer& observer : observers_) observer(frame);
-    remainder = input = input.subspan(header->body_size);
+    remainder = input = remainder.subspan(size);
   }
   buffer.erase(buffer.begin(), buffer.end() - static_cast<ptrdiff_t>(remainder.size()));
+}
+
+size_t Frame::get_size() const { return get_frame_header_size(header.type) + body.size(); }
+
+void flip_frame_bit(Network& network, const Frame& frame, size_t bit_index) {
+  network.flip_bit(frame.stream.id, 8 * (frame.get_size() + frame.trailing_size) - 1 - bit_index);
 }
 
 std::string describe_frame(const Frame& frame) {

@@ -25,6 +25,9 @@ struct Frame {
   StreamInfo stream;
   FrameHeader header;
   ByteSpan body;
+  size_t trailing_size = 0;  // The bytes that follow the frame in the same send.
+
+  [[nodiscard]] size_t get_size() const;
 };
 
 // Reassembles the frames of every stream as they are sent. Construct it before any connection.
@@ -42,6 +45,10 @@ class FrameTap {
   std::vector<Observer> observers_;
   std::map<StreamId, ByteVector> partial_frames_;
 };
+
+// For an observer of `frame`. `bit_index` counts from the start of its header. If an earlier send
+// had that bit, another one is flipped.
+void flip_frame_bit(Network& network, const Frame& frame, size_t bit_index);
 
 std::string describe_frame(const Frame& frame);
 // Returns one line for each entry that differs from `previous`, which may be null.

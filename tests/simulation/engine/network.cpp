@@ -45,6 +45,7 @@ struct Network::Socket {
   bool is_reset = false;             // The rest of the input is delivered even while it is paused.
   bool is_delivery_pending = false;  // In the world's queue, the reactor's, or blocked_sockets_.
   bool is_send_requested = false;
+  std::optional<size_t> flipped_bit_distance;  // For the next segment of the input.
 
   [[nodiscard]] StreamInfo describe_input() const {
     return {input_id, peer->reactor.get(), reactor.get(), &machine->host};
@@ -179,6 +180,11 @@ void Network::set_held(StreamId id, bool is_held) {
   if (!is_held) retry_blocked_sockets();
 }
 
+void Network::flip_bit(StreamId id, size_t bit_distance) {
+  if (const SocketPointer receiver = find_receiver(id))
+    receiver->flipped_bit_distance = bit_distance;
+}
+
 void Network::reset_connection(StreamId id) {
   for (const StreamId direction : {id, id ^ 1}) {
     if (const SocketPointer receiver = find_receiver(direction)) {
@@ -273,6 +279,7 @@ void Network::send_output(const SocketPointer& sender) {
   sender->is_send_requested = false;
   const SocketPointer receiver(sender, sender->peer);
   if (sender->is_closed || receiver->reactor == nullptr || receiver->has_input_end) return;
+  sender->handler->finish_output();
   const size_t free_size =
       options_.socket_buffer_size - std::min(options_.socket_buffer_size, receiver->input_size);
   const ByteSpan unsent = ByteSpan(sender->output).subspan(sender->sent_output_size);
@@ -302,6 +309,11 @@ void Network::send_output(const SocketPointer& sender) {
   } else {
     segment.bytes.assign(bytes.begin(), bytes.end());
     sender->sent_output_size += bytes.size();
+  }
+  if (const auto distance = std::exchange(receiver->flipped_bit_distance, std::nullopt)) {
+    const size_t bit_distance = *distance % (8 * segment.bytes.size());
+    segment.bytes[segment.bytes.size() - 1 - bit_distance / 8] ^=
+        std::byte{0x80} >> bit_distance % 8;
   }
   receiver->input.push_back(std::move(segment));
   schedule_delivery(receiver);

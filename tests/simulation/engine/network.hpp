@@ -1,4 +1,4 @@
-// Simulated TCP. Streams are ordered and intact, and otherwise as unreliable as TCP permits.
+// Simulated TCP. Streams are ordered, and otherwise as unreliable as TCP permits.
 #pragma once
 
 #include <cstdint>
@@ -67,6 +67,9 @@ class Network {
   [[nodiscard]] std::vector<StreamInfo> list_streams() const;
   // A held stream delivers nothing, also after its sender has closed it or died.
   void set_held(StreamId id, bool is_held);
+  // Damages the stream's next send, or the current one if the send observer calls it.
+  // `bit_distance` counts back from its last bit, modulo its size.
+  void flip_bit(StreamId id, size_t bit_distance);
   // Each direction loses a random suffix. Both ends then get ECONNRESET.
   void reset_connection(StreamId id);
   // `observer` sees the bytes of every stream when they are sent, and may hold the stream.

@@ -190,8 +190,7 @@ TEST_F(AuthenticationTest, HostsConnectionsShareOneMemoryLimit) {
   for (const char* name : {"first", "first", "second", "second", "first"}) {
     run_for(1ms);
     EXPECT_TRUE(server.closes.empty());
-    store_value(establish_host(name).connection->append_output(sizeof(FrameHeader)),
-                FrameHeader{kExtentSize, kTestMessage});
+    establish_host(name).send_bytes(encode_frame({kExtentSize, kTestMessage}));
   }
   expect_close(server, EPROTO, "the connections of host \"first\" hold more than");
 }

@@ -40,10 +40,28 @@ TEST_F(FramingTest, AcceptsTheLargestFrameAndNoLargerOne) {
   Peer& server = start_node(1);
   const ScriptedPeer& host = establish_scripted_peer(1, {.cluster_id = kClusterId});
   host.send_frame(kTestMessage, *history.get_map(), ByteVector(kMaxFrameBodySize));
-  store_value(host.connection->append_output(sizeof(FrameHeader)),
-              FrameHeader{kMaxFrameBodySize + 1, kTestMessage});
+  host.send_bytes(encode_frame({kMaxFrameBodySize + 1, kTestMessage}));
   expect_close(server, EPROTO, "a frame of 34603009 bytes exceeds the limit");
   EXPECT_EQ(server.messages.at(0).body.size(), kMaxFrameBodySize);
+}
+
+TEST_F(FramingTest, EveryFlippedBitClosesTheChannelAndIsCounted) {
+  Counter damaged_frame_count;
+  options.damaged_frame_count = &damaged_frame_count;
+  Peer& server = start_node(1);
+  const ByteVector body(8);
+  const ByteVector intact_frame = encode_frame({8, kTestMessage}, body);
+  for (size_t bit_index = 0; bit_index < 8 * intact_frame.size(); ++bit_index) {
+    SCOPED_TRACE(bit_index);
+    ByteVector frame = intact_frame;
+    frame[bit_index / 8] ^= std::byte{1} << bit_index % 8;
+    const ScriptedPeer& host = establish_scripted_peer(1, {.cluster_id = kClusterId});
+    host.send_bytes(intact_frame);
+    host.send_bytes(frame);
+    expect_close(server, EBADMSG, "does not match its checksum");
+    ASSERT_EQ(server.messages.size(), bit_index + 1);
+    ASSERT_EQ(damaged_frame_count, bit_index + 1);
+  }
 }
 
 TEST_F(FramingTest, NothingIsDeliveredAfterARejectedMessage) {

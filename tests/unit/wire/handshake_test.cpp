@@ -13,7 +13,7 @@ TEST_F(HandshakeTest, IdentifiesBothEndsAndDeliversFramesSentBeforeIt) {
   Channel& channel = client.messenger->connect(get_shard(1));
   channel.send(kTestMessage, 1U);
   EXPECT_FALSE(channel.is_established());
-  EXPECT_EQ(channel.get_unsent_size(), sizeof(FrameHeader) + 4);
+  EXPECT_EQ(channel.get_unsent_size(), sizeof(ChecksummedHeader) + 4);
   wait_for_messages(server, 1);
 
   Channel& incoming = *server.messenger->find_channel(server.messages[0].channel_id);
@@ -146,8 +146,8 @@ TEST_F(HandshakeTest, OnlyTheNewestConnectionOfAShardDelivers) {
 
 TEST_F(HandshakeTest, ClosesForMalformedInputBeforeIt) {
   Peer& server = start_node(1);
-  store_value(connect_scripted_peer(1).connection->append_output(sizeof(FrameHeader)),
-              FrameHeader{kMaxHandshakeBodySize + 1, MessageType::kHello});
+  connect_scripted_peer(1).send_bytes(
+      encode_frame({kMaxHandshakeBodySize + 1, MessageType::kHello}));
   connect_scripted_peer(1).send_value(MessageType::kHello, {}, kProtocolVersion);
   for (const MessageType type : {MessageType::kHelloReply, MessageType::kMapRequest,
                                  MessageType::kMapUpdate, MessageType::kRefusal, kTestMessage}) {

@@ -10,6 +10,7 @@
 #include "map/map_editor.hpp"
 #include "map/map_format.hpp"
 #include "unit/io/reactor_fixture.hpp"
+#include "unit/support/frame_encoding.hpp"
 #include "wire/handshake_messages.hpp"
 #include "wire/messenger.hpp"
 
@@ -82,12 +83,12 @@ struct ScriptedPeer final : StreamHandler {
 
   void handle_input(ByteSpan bytes) override {
     const auto get_size = [](ByteSpan prefix) {
-      return sizeof(FrameHeader) +
-             consume_value<FrameHeader>(prefix).value_or(FrameHeader{}).body_size;
+      const auto header = consume_value<FrameHeader>(prefix);
+      return header ? get_frame_header_size(header->type) + header->body_size : sizeof(FrameHeader);
     };
     assembler.consume_input(bytes, get_size, [&](ByteSpan frame) {
-      frames.push_back({load_value<FrameHeader>(frame.data()),
-                        {frame.begin() + sizeof(FrameHeader), frame.end()}});
+      const auto header = load_value<FrameHeader>(frame.data());
+      frames.push_back({header, {frame.end() - header.body_size, frame.end()}});
       answer_authentication(frames.back());
       return true;
     });
@@ -109,10 +110,12 @@ struct ScriptedPeer final : StreamHandler {
                          load_value<Challenge>(challenge.body.data()).nonce);
   }
 
+  void send_bytes(ByteSpan bytes) const {
+    store_bytes(connection->append_output(bytes.size()), bytes);
+  }
   void send_frame(MessageType type, const ClusterMap& map, ByteSpan body) const {
     const MapStamp stamp{map.version, static_cast<uint16_t>(map.hash)};
-    std::byte* frame = connection->append_output(sizeof(FrameHeader) + body.size());
-    store_bytes(store_value(frame, stamp.make_header(type, body.size())), body);
+    send_bytes(encode_frame(stamp.make_header(type, body.size()), body));
   }
   template <PackedValue Body>
   void send_value(MessageType type, const ClusterMap& map, const Body& body) const {

@@ -1,0 +1,72 @@
+// One bit of a message's fields is flipped in transit.
+#include <gtest/gtest.h>
+
+#include <cstddef>
+
+#include "controller/peer_messages.hpp"
+#include "simulation/scenarios/scenario.hpp"
+#include "wire/frame_checksums.hpp"
+#include "wire/pool_messages.hpp"
+#include "wire/record.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+static_assert(sizeof(IoRequest) <= kRequestPathChecksumLimit);
+static_assert(sizeof(IoReply) + sizeof(BlockBitmap) <= kRequestPathChecksumLimit);
+static_assert(sizeof(SliceProgress) + sizeof(RecordHeader) <= kRequestPathChecksumLimit);
+
+// Flips the lowest bit of the byte at `body_offset` in each of the next `frame_count` frames of
+// `type` that carry a block.
+void damage_frames(Scenario& scenario, MessageType type, size_t body_offset, int frame_count = 1) {
+  scenario.add_trap([=, &scenario](const Frame& frame) mutable {
+    if (frame.header.type == type && frame.body.size() > kBlockSize && frame_count-- > 0) {
+      flip_frame_bit(scenario.get_network(), frame, 8 * (sizeof(ChecksummedHeader) + body_offset));
+    }
+    return false;
+  });
+}
+
+TEST(DamagedFrame, WriteDoesNotReachAnotherOffset) {
+  run_scenario("messenger.verify_frames", [](Scenario& scenario) {
+    damage_frames(scenario, MessageType::kIoRequest, offsetof(IoRequest, offset) + 2);
+    scenario.write(0);
+    scenario.finish();
+  });
+}
+
+TEST(DamagedFrame, MirrorDoesNotStoreARecordAtAnotherBlock) {
+  run_scenario("messenger.verify_frames", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.wait_for_quiescence();
+    damage_frames(scenario, MessageType::kMirrorRecord,
+                  sizeof(SliceProgress) + offsetof(RecordHeader, first_block));
+    scenario.write(0);
+    scenario.destroy_node(scenario.get_home());
+    scenario.finish();
+  });
+}
+
+TEST(DamagedFrame, PoolDoesNotStoreARecordAtAnotherBlock) {
+  run_scenario("messenger.verify_frames", [](Scenario& scenario) {
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    damage_frames(scenario, MessageType::kPoolWrite,
+                  sizeof(PoolWriteRequest) + offsetof(RecordHeader, first_block), 2);
+    scenario.write(0);
+    scenario.empty_caches();
+    scenario.finish();
+  });
+}
+
+TEST(DamagedFrame, HomeDoesNotCacheADamagedBlockFromThePool) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.empty_caches();
+    damage_frames(scenario, MessageType::kPoolReply, kBlockSize);
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
+}  // namespace
+}  // namespace symblock::simulation

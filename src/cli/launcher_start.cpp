@@ -116,7 +116,7 @@ class ClusterStart {
   // a map, they refuse the empty etcd until it is reseeded.
   bool has_no_history() {
     const auto has_history = [](const LocalNode& node) {
-      return node.is_etcd() && fs::exists(node.data_directory / "member");
+      return node.is_etcd() && fs::exists(node.data_directory / "member" / "wal");
     };
     return cluster_.select_nodes(has_history).empty();
   }

@@ -24,7 +24,7 @@ std::vector<std::string> list_running_nodes(const ClusterConfig& config) {
   for (const NodeConfig& node : config.controllers) start_probe(node.name, node.control_endpoint);
   for (const NodeConfig& node : config.pools) start_probe(node.name, node.control_endpoint);
   for (const EtcdConfig& member : config.etcd_members) {
-    start_probe(member.name, {member.address, member.peer_port});
+    start_probe(member.name, {member.address, member.client_port});
   }
   std::vector<std::string> names;
   for (auto& [name, probe] : probes) {

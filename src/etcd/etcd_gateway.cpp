@@ -59,6 +59,18 @@ std::string get_peer_url(const EtcdConfig& member) {
   return "https://" + format_endpoint_text({member.address, member.peer_port});
 }
 
+std::string get_member_name_suffix(const ClusterConfig& config) {
+  return fmt::format("@{:016x}", config.cluster_id);
+}
+
+std::map<std::string, std::string> get_names_by_peer_url(const ClusterConfig& config) {
+  std::map<std::string, std::string> names;
+  for (const EtcdConfig& member : config.etcd_members) {
+    names[get_peer_url(member)] = member.name + get_member_name_suffix(config);
+  }
+  return names;
+}
+
 std::chrono::milliseconds get_election_timeout(const ClusterConfig& config) {
   using std::chrono::milliseconds;
   return std::clamp(duration_cast<milliseconds>(config.failure_timeout), milliseconds(500),
@@ -110,8 +122,9 @@ Result<Json> EtcdGateway::post_request(const std::string& member_url, std::strin
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
   Json response = Json::parse(transfer.response, nullptr, /*allow_exceptions=*/false);
   if (status != 200 || !get_field(response, "/header").is_object()) {
-    return make_error(EIO, "etcd at {} answered {} with HTTP status {}: {:.200}", member_url,
-                      method, status, transfer.response);
+    return make_error(status == 404 ? ENOENT : EIO,
+                      "etcd at {} answered {} with HTTP status {}: {:.200}", member_url, method,
+                      status, transfer.response);
   }
   return response;
 }

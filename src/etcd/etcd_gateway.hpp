@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <stop_token>
 #include <string>
@@ -21,6 +22,11 @@ using Json = nlohmann::json;
 
 std::string get_client_url(const EtcdConfig& member);
 std::string get_peer_url(const EtcdConfig& member);
+// Follows the member's name in etcd, which keeps it from joining another cluster on a reused port.
+std::string get_member_name_suffix(const ClusterConfig& config);
+// Returns etcd's names of the members.
+std::map<std::string, std::string> get_names_by_peer_url(const ClusterConfig& config);
+constexpr size_t get_quorum_size(size_t member_count) { return (member_count / 2) + 1; }
 // A network that needs a long failure_timeout delays etcd's messages too. A new leader takes 1 to 2
 // election timeouts, which by default leaves a takeover half of its 2 s.
 std::chrono::milliseconds get_election_timeout(const ClusterConfig& config);
@@ -32,7 +38,8 @@ class EtcdGateway {
   explicit EtcdGateway(const Credential& node_credential, std::stop_token stop_token = {});
 
   // Posts `request` to /v3/`method`, at most once, and returns the response object. The error code
-  // is ECONNREFUSED if nothing was sent. After any other error the request may take effect.
+  // is ECONNREFUSED if nothing was sent, and ENOENT if the server has no such method. After any
+  // other error the request may take effect.
   Result<Json> post_request(const std::string& member_url, std::string_view method,
                             const Json& request, Duration timeout);
 

@@ -1,216 +1,147 @@
 #include "etcd/etcd_member.hpp"
 
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <thread>
 
-#include "base/files.hpp"
-#include "control/map_database.hpp"
-#include "etcd/etcd_gateway.hpp"
+#include "etcd/etcd_map_client.hpp"
+#include "etcd/member_data.hpp"
+#include "etcd/member_data_reader.hpp"
+#include "etcd/membership_client.hpp"
 
 namespace symblock {
 namespace {
 
-constexpr Duration kMinRequestTimeout = std::chrono::seconds(1);
-constexpr Duration kMaxRequestTimeout = std::chrono::seconds(8);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 // How long a member with data waits for running members to elect a leader without it.
 constexpr Duration kQuorumTimeout = std::chrono::seconds(5);
-
-// Returns the entry of a member list that has `peer_url`, or null.
-const Json* find_member(const Json& member_list, const std::string& peer_url) {
-  for (const Json& entry : get_field(member_list, "/members")) {
-    if (get_field(entry, "/peerURLs/0") == peer_url) return &entry;
-  }
-  return nullptr;
-}
-
-std::string get_tls_path(const EtcdConfig& member, std::string_view file_name) {
-  return member.data_directory / "tls" / file_name;
-}
-
-Result<void> write_tls_files(const ClusterConfig& config, const EtcdConfig& member) {
-  const TlsIdentity identity = issue_tls_identity(config.credential, member.address);
-  const auto write_file = [&member](std::string_view file_name, const std::string& text) {
-    return replace_file(get_tls_path(member, file_name), text);
-  };
-  return create_private_directory(get_tls_path(member, ""))
-      .and_then([&] { return write_file("ca.crt", identity.authority_certificate); })
-      .and_then([&] { return write_file("member.crt", identity.certificate); })
-      .and_then([&] { return write_file("member.key", identity.private_key); });
-}
+constexpr Duration kWarningInterval = std::chrono::seconds(30);
 
 class MemberStarter {
  public:
-  MemberStarter(const ClusterConfig& config, const EtcdConfig& member)
-      : config_(config), member_(member), gateway_(config.credential) {}
+  MemberStarter(const ClusterConfig& config, const EtcdConfig& member,
+                const MemberCommandBuilder& builder, const HistoryRestorer& restore_history)
+      : config_(config),
+        member_(member),
+        builder_(builder),
+        restore_history_(restore_history),
+        membership_(config, member),
+        data_(inspect_member_data(member)) {}
 
-  Result<std::vector<std::string>> prepare_command(bool is_bootstrap) {
-    if (config_.etcd_members.size() == 1 || (is_bootstrap && !has_data())) {
-      return make_command("new", config_.etcd_members);
+  Result<CommandLine> prepare_command(bool is_bootstrap) {
+    if (config_.etcd_members.size() == 1 || (is_bootstrap && !data_.has_data)) {
+      return builder_.make_member_command("new", get_names_by_peer_url(config_));
     }
     const auto deadline = std::chrono::steady_clock::now() + kQuorumTimeout;
-    bool has_logged = false;
+    auto warning_time = deadline;
     for (;; std::this_thread::sleep_for(kRetryInterval)) {
-      const auto joined_members = rejoin_cluster();
-      if (joined_members) return make_command("existing", *joined_members);
-      const Error& error = joined_members.error();
-      if (error.code != ECONNREFUSED && error.code != EAGAIN) return tl::unexpected(error);
-      const bool is_past_deadline = std::chrono::steady_clock::now() > deadline;
-      if (has_data() && (error.code == ECONNREFUSED || is_past_deadline)) {
-        spdlog::info("starting from the stored data: {}", error.message);
-        return make_command("existing", config_.etcd_members);
+      const auto quorum = membership_.find_quorum();
+      const auto now = std::chrono::steady_clock::now();
+      if (!quorum && quorum.error().code == EAGAIN && now < deadline) continue;
+      auto command = quorum ? join_quorum(*quorum) : start_from_data(quorum.error());
+      if (command || command.error().code != EAGAIN) return command;
+      if (now >= deadline && (quorum || quorum.error().code == EAGAIN)) {
+        membership_.lengthen_timeout();
       }
-      // The other members may be slow rather than down.
-      if (is_past_deadline) request_timeout_ = std::min(2 * request_timeout_, kMaxRequestTimeout);
-      if (is_past_deadline && !std::exchange(has_logged, true)) {
-        spdlog::warn(
-            "{} has no data and waits for the other members: {}. If a majority has lost its data, "
-            "erase every member's data_dir, start them with --bootstrap and reseed the map",
-            member_.name, error.message);
-      }
+      if (now < warning_time) continue;
+      spdlog::warn("{} waits: {}", member_.name, command.error().message);
+      warning_time = now + kWarningInterval;
     }
   }
 
  private:
-  // The cluster ID in the name keeps a member from joining another cluster on a reused port.
-  [[nodiscard]] std::string get_member_name(const EtcdConfig& member) const {
-    return fmt::format("{}@{:016x}", member.name, config_.cluster_id);
+  // A failure is final.
+  Result<void> start_reader() {
+    if (reader_ && !*reader_) reader_ = MemberDataReader::start(config_, member_, builder_);
+    return reader_.map([](const auto& /*reader*/) {});
   }
 
-  [[nodiscard]] bool has_data() const {
-    std::error_code error;
-    return std::filesystem::exists(member_.data_directory / "member" / "wal", error);
+  Result<CommandLine> start_from_data(const Error& quorum_error) {
+    if (!data_.has_data) {
+      return make_error(
+          EAGAIN,
+          "it has no data and waits for the other members: {}. If a majority has lost "
+          "its data, see \"After a rollback or a total loss\" in etcd.md",
+          quorum_error.message);
+    }
+    if (!data_.previous_peer_url.empty()) {
+      return make_error(EAGAIN,
+                        "its URL has changed from {} to {}, but {}. Start them, or restore the "
+                        "address; only one member can change at a time",
+                        data_.previous_peer_url, get_peer_url(member_), quorum_error.message);
+    }
+    if (data_.is_modified) {
+      const auto checked = start_reader().and_then([&] { return membership_.check_start_order(); });
+      if (!checked) {
+        return make_error(EAGAIN, "data_dir {} was copied or restored, and {}",
+                          member_.data_directory.string(), checked.error().message);
+      }
+    }
+    spdlog::info("starting from the stored data: {}", quorum_error.message);
+    return builder_.make_member_command("existing", get_names_by_peer_url(config_));
   }
 
-  Result<Json> post_request(const EtcdConfig& peer, std::string_view method,
-                            const Json& request = Json::object()) {
-    return gateway_.post_request(get_client_url(peer), method, request, request_timeout_);
+  // The quorum may consist of members that were rolled back without evidence.
+  Result<void> restore_stored_history(const Quorum& quorum) {
+    if (auto started = start_reader(); !started) return started;
+    ClusterConfig config = config_;
+    config.etcd_members = {{.address = member_.address, .client_port = member_.peer_port}};
+    EtcdCluster stored_cluster(config);
+    config.etcd_members = {quorum.peer};
+    EtcdCluster quorum_cluster(config);
+    stored_cluster.request_timeout = quorum_cluster.request_timeout = kQuorumTimeout;
+    EtcdMapClient stored_client(stored_cluster);
+    EtcdMapClient quorum_client(quorum_cluster);
+    auto restored = restore_history_(stored_client, quorum_client);
+    reader_->reset();
+    return restored;
   }
 
-  // Returns the member list of `peer` if it is part of a quorum.
-  Result<Json> list_members(const EtcdConfig& peer) {
-    auto list = post_request(peer, "kv/range", make_linearizable_read())
-                    .and_then([&](const Json& /*linearizable_read*/) {
-                      return post_request(peer, "cluster/member/list");
-                    });
-    if (!list) return list;
-    const Json* entry = find_member(*list, get_peer_url(peer));
-    if (entry == nullptr || get_field(*entry, "/name") != get_member_name(peer)) {
-      return make_error(ECONNREFUSED, "{} is not member {}", get_client_url(peer), peer.name);
-    }
-    return list;
+  // Each step can be repeated, and the data stays usable until the removal has committed.
+  Result<CommandLine> join_quorum(const Quorum& quorum) {
+    const auto predecessor_id = membership_.find_predecessor(quorum);
+    if (!predecessor_id) return tl::unexpected(predecessor_id.error());
+    const auto restored = data_.has_data ? restore_stored_history(quorum) : Result<void>();
+    if (!restored && restored.error().code == EAGAIN) return tl::unexpected(restored.error());
+    auto removed = predecessor_id->empty() ? Result<void>()
+                                           : membership_.remove_member(quorum, *predecessor_id);
+    return removed.and_then([&] { return discard_data(restored); })
+        .and_then([&] { return membership_.add_member(quorum); })
+        .map([this](const auto& names) { return builder_.make_member_command("existing", names); });
   }
 
-  // Returns the members after the change. Fails with ECONNREFUSED if too few members run for a
-  // quorum, and with EAGAIN if another attempt may succeed.
-  Result<std::vector<EtcdConfig>> rejoin_cluster() {
-    size_t running_count = 0;
-    std::string failure;
-    for (const EtcdConfig& peer : config_.etcd_members) {
-      if (peer.name == member_.name) continue;
-      const auto list = list_members(peer);
-      if (list) return replace_member(peer, *list);
-      if (list.error().code != ECONNREFUSED) ++running_count;
-      failure = list.error().message;
-    }
-    return make_error(running_count > config_.etcd_members.size() / 2 ? EAGAIN : ECONNREFUSED,
-                      "the other members have no quorum ({})", failure);
-  }
-
-  // Each step can be repeated, and the data is erased only once the removal has committed.
-  Result<std::vector<EtcdConfig>> replace_member(const EtcdConfig& peer, const Json& list) {
-    const std::string peer_url = get_peer_url(member_);
-    if (const Json* entry = find_member(list, peer_url)) {
-      const auto removed =
-          post_request(peer, "cluster/member/remove", {{"ID", get_field(*entry, "/ID")}});
-      if (!removed) return make_error(EAGAIN, "{}", removed.error().message);
-    }
-    std::error_code error;
-    std::filesystem::remove_all(member_.data_directory / "member", error);
-    if (error) {
-      return make_error(EIO, "cannot erase {}: {}", member_.data_directory.string(),
-                        error.message());
-    }
-    const auto added =
-        post_request(peer, "cluster/member/add", {{"peerURLs", Json::array({peer_url})}});
-    if (!added) return make_error(EAGAIN, "{}", added.error().message);
-    spdlog::info("{} joins as a new member with ID {}", member_.name,
-                 get_string_field(*added, "/member/ID"));
-
-    std::vector<EtcdConfig> members;
-    for (const EtcdConfig& other : config_.etcd_members) {
-      if (find_member(*added, get_peer_url(other)) == nullptr) continue;
-      members.push_back(other);
-      // etcd exits if the peer that it asks for the member list has not applied the change. A
-      // linearizable read waits for that, and a peer that fails it is down.
-      if (other.name != member_.name) (void)list_members(other);
-    }
-    return members;
-  }
-
-  [[nodiscard]] std::vector<std::string> make_command(
-      std::string_view cluster_state, const std::vector<EtcdConfig>& members) const {
-    std::vector<std::string> peers;
-    peers.reserve(members.size());
-    for (const EtcdConfig& member : members) {
-      peers.push_back(fmt::format("{}={}", get_member_name(member), get_peer_url(member)));
-    }
-    return {
-        "etcd",
-        "--name=" + get_member_name(member_),
-        "--data-dir=" + member_.data_directory.string(),
-        "--listen-client-urls=" + get_client_url(member_),
-        "--advertise-client-urls=" + get_client_url(member_),
-        "--listen-peer-urls=" + get_peer_url(member_),
-        "--initial-advertise-peer-urls=" + get_peer_url(member_),
-        fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-        fmt::format("--initial-cluster-state={}", cluster_state),
-        fmt::format("--initial-cluster-token=symblock-{:016x}", config_.cluster_id),
-        // This flag alone requires client certificates. --client-cert-auth would add a log line per
-        // request.
-        "--trusted-ca-file=" + get_tls_path(member_, "ca.crt"),
-        "--cert-file=" + get_tls_path(member_, "member.crt"),
-        "--key-file=" + get_tls_path(member_, "member.key"),
-        "--peer-client-cert-auth=true",
-        "--peer-trusted-ca-file=" + get_tls_path(member_, "ca.crt"),
-        "--peer-cert-file=" + get_tls_path(member_, "member.crt"),
-        "--peer-key-file=" + get_tls_path(member_, "member.key"),
-        // A machine with several addresses may connect from another one than it listens on.
-        "--experimental-peer-skip-client-san-verification=true",
-        fmt::format("--heartbeat-interval={}", get_election_timeout(config_).count() / 10),
-        fmt::format("--election-timeout={}", get_election_timeout(config_).count()),
-        // A member that returns from a partition does not depose the leader.
-        "--pre-vote=true",
-        // The check refuses member changes for 5 s after any member has connected.
-        "--strict-reconfig-check=false",
-        fmt::format("--max-request-bytes={}", kMaxMapValueSize + (size_t{2} << 20)),
-        // Compaction bounds the size. The quota's alarm would refuse every map change, and the
-        // snapshot that frees the space, until an operator clears it.
-        "--quota-backend-bytes=-1",
-        // The default keeps 100,000 deltas in memory.
-        "--snapshot-count=1000",
-        "--logger=zap",
-        "--log-level=warn",
-    };
+  // Erases the data only if the quorum is known to have it.
+  Result<void> discard_data(const Result<void>& restored) {
+    if (!data_.has_data) return {};
+    return detach_member_data(member_).and_then([&](const auto& directory) -> Result<void> {
+      data_ = {};
+      if (restored) return remove_directory_tree(directory);
+      spdlog::warn("the previous data of {} is kept in {}: {}", member_.name, directory.string(),
+                   restored.error().message);
+      return {};
+    });
   }
 
   const ClusterConfig& config_;
   const EtcdConfig& member_;
-  EtcdGateway gateway_;
-  Duration request_timeout_ = kMinRequestTimeout;
+  const MemberCommandBuilder& builder_;
+  const HistoryRestorer& restore_history_;
+  MembershipClient membership_;
+  MemberDataState data_;
+  Result<std::unique_ptr<MemberDataReader>> reader_;  // Null while it is not needed.
 };
 
 }  // namespace
 
-Result<std::vector<std::string>> prepare_etcd_member(const ClusterConfig& config,
-                                                     const EtcdConfig& member, bool is_bootstrap) {
-  return write_tls_files(config, member).and_then([&] {
-    return MemberStarter(config, member).prepare_command(is_bootstrap);
-  });
+Result<CommandLine> prepare_etcd_member(const ClusterConfig& config, const EtcdConfig& member,
+                                        bool is_bootstrap, const HistoryRestorer& restore_history) {
+  const auto builder = MemberCommandBuilder::create(config, member);
+  if (!builder) return tl::unexpected(builder.error());
+  auto command =
+      MemberStarter(config, member, *builder, restore_history).prepare_command(is_bootstrap);
+  if (!command) return command;
+  return record_member_start(member).map([&command] { return std::move(*command); });
 }
 
 }  // namespace symblock

@@ -1,21 +1,27 @@
-// Starting an etcd member so that it never votes with a log that it has lost part of.
+// Starting an etcd member so that it never votes with a log that it has lost part of, and never
+// erases data that the other members lack. docs/etcd.md has the rules.
 #pragma once
 
-#include <string>
-#include <vector>
+#include <functional>
 
 #include "base/result.hpp"
 #include "config/cluster_config.hpp"
+#include "etcd/etcd_process.hpp"
 
 namespace symblock {
 
-// Writes the certificates of `member`, which must not be running, and returns its command line.
+class EtcdMapClient;
+
+// Ensures that `quorum` has the history that a member has `stored`. Fails with EAGAIN if another
+// attempt may succeed. After any other error, the member's data is kept in another directory.
+using HistoryRestorer = std::function<Result<void>(EtcdMapClient& stored, EtcdMapClient& quorum)>;
+
+// Blocks until `member`, which must not be running, may start, and returns its command line.
 //
-// A member cannot tell whether its data directory is current. So if the other members have a
-// quorum, this removes the member, erases its data and adds it under a new ID. Otherwise it starts
-// from its data. If it has none, this blocks until the others have a quorum, unless `is_bootstrap`
-// is set or it is the only member.
-Result<std::vector<std::string>> prepare_etcd_member(const ClusterConfig& config,
-                                                     const EtcdConfig& member, bool is_bootstrap);
+// If the other members have a quorum, it joins them under a new ID and without its data. Otherwise
+// it starts from its data, unless there is evidence that the data is an old copy. Without data, it
+// starts only if `is_bootstrap` is set or it is the only member.
+Result<CommandLine> prepare_etcd_member(const ClusterConfig& config, const EtcdConfig& member,
+                                        bool is_bootstrap, const HistoryRestorer& restore_history);
 
 }  // namespace symblock

@@ -1,11 +1,13 @@
 #include "node/reseed.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <list>
 
+#include "etcd/etcd_gateway.hpp"
 #include "etcd/etcd_map_client.hpp"
 #include "io/uring_reactor.hpp"
 #include "map/map_format.hpp"
@@ -97,11 +99,66 @@ Result<void> check_format_versions(const MapHistory& history) {
 bool extends_history(const MapHistory& history, MapStore& store) {
   ByteVector update = history.snapshot;
   for (const ByteVector& delta : history.deltas) append_bytes(update, delta);
-  return (update.empty() || store.apply_update(update)) &&
+  return (update.empty() || store.apply_update(update)) && store.get_map() != nullptr &&
          store.get_map()->get_head() == history.head;
 }
 
+std::vector<std::string> list_members_outside_quorum(const ClusterConfig& config) {
+  EtcdGateway gateway(config.credential);
+  std::vector<std::string> names;
+  for (const EtcdConfig& member : config.etcd_members) {
+    const auto response = gateway.post_request(get_client_url(member), "kv/range",
+                                               make_linearizable_read(), kEtcdTimeout);
+    if (!response) names.push_back(member.name);
+  }
+  return names;
+}
+
+// Whether the deltas of `client` show that its history does not pass through `head`.
+bool has_forked_from(EtcdMapClient& client, MapHead head) {
+  const auto history = client.read_history(head.version);
+  if (!history || history->deltas.empty()) return false;
+  ByteSpan bytes = history->deltas.front();
+  const auto change = consume_map_change(bytes);
+  return change && change->header.base_version == head.version &&
+         change->header.get_base_head() != head;
+}
+
 }  // namespace
+
+Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& stored,
+                                    EtcdMapClient& quorum) {
+  const auto stored_history = stored.read_history(0);
+  if (!stored_history) return tl::unexpected(stored_history.error());
+  const MapVersion stored_version = stored_history->head.version;
+  if (stored_version == 0) return {};
+  MapStore store;
+  if (!extends_history(*stored_history, store)) {
+    return make_error(EBADMSG, "its map version {} cannot be decoded", stored_version);
+  }
+  const auto history = quorum.read_history(stored_version);
+  if (!history) return make_error(EAGAIN, "{}", history.error().message);
+  const bool is_quorum_behind = history->head.version < stored_version;
+  if (is_quorum_behind ? has_forked_from(stored, history->head)
+                       : !extends_history(*history, store)) {
+    return make_error(EPROTO, "its map version {} and the quorum's version {} have forked",
+                      stored_version, history->head.version);
+  }
+  if (!is_quorum_behind) return {};
+
+  // A member that was killed may not have recorded that its last changes were committed.
+  MapStore node_store;
+  const auto unreachable_nodes = collect_maps(config, node_store);
+  if (unreachable_nodes && unreachable_nodes->empty()) {
+    if (auto applied = store.apply_update(node_store.encode_update(0)); !applied) return applied;
+  }
+  const auto reseeded =
+      quorum.reseed_history(history->head, store.get_map()->get_head(), store.encode_update(0));
+  if (!reseeded) return make_error(EAGAIN, "{}", reseeded.error().message);
+  spdlog::warn("the other members had rolled back to map version {}; restored version {}",
+               history->head.version, store.get_version());
+  return {};
+}
 
 Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignores_unreachable) {
   MapStore store;
@@ -123,6 +180,8 @@ Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignor
                       .version = history->head.version,
                       .unreachable_nodes = std::move(*unreachable_nodes)};
   if (extends_history(*history, store)) return report;
+  std::ranges::move(list_members_outside_quorum(config),
+                    std::back_inserter(report.unreachable_nodes));
   if (!report.unreachable_nodes.empty() && !ignores_unreachable) {
     return make_error(EHOSTUNREACH,
                       "{} provided no map, and may have a newer one than version {}; start them, "

@@ -9,6 +9,8 @@
 
 namespace symblock {
 
+class EtcdMapClient;
+
 struct ReseedReport {
   MapVersion previous_version = 0;  // etcd's; 0 if it was empty.
   MapVersion version = 0;
@@ -18,7 +20,14 @@ struct ReseedReport {
 
 // Writes the newest map of the controllers and pool nodes to etcd, unless etcd has that map or a
 // successor. A node's map comes from its process, or from its data directory on this machine. Fails
-// if some node has neither, since it may have a newer map, unless `ignores_unreachable` is set.
+// if some node has neither, or an etcd member is outside the quorum, since those may have a newer
+// map, unless `ignores_unreachable` is set.
 Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignores_unreachable);
+
+// The HistoryRestorer of a starting etcd member: if the quorum is behind the member's stored map,
+// writes that map to it, or the nodes' if all of them provide theirs and one is newer. Fails if the
+// histories have forked.
+Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& stored,
+                                    EtcdMapClient& quorum);
 
 }  // namespace symblock

@@ -17,6 +17,7 @@
 #include "node/node_runtime.hpp"
 #include "node/pool_layout.hpp"
 #include "node/process.hpp"
+#include "node/reseed.hpp"
 #include "node/storage_lock.hpp"
 #include "pool/pool_shard.hpp"
 
@@ -150,17 +151,11 @@ Result<void> execute_etcd(const ClusterConfig& config, const EtcdConfig& member,
   // etcd inherits the lock, which keeps a second start from replacing a running member.
   const auto lock = lock_data_directory(member.data_directory);
   if (!lock) return tl::unexpected(lock.error());
-  SYMBLOCK_CHECK(fcntl(lock->get(), F_SETFD, 0) == 0);
-  auto command = prepare_etcd_member(config, member, is_bootstrap);
+  auto command = prepare_etcd_member(config, member, is_bootstrap,
+                                     std::bind_front(restore_member_history, std::cref(config)));
   if (!command) return tl::unexpected(command.error());
-
-  std::vector<char*> arguments;
-  for (std::string& argument : *command) arguments.push_back(argument.data());
-  arguments.push_back(nullptr);
-  // etcd would take flags from ETCD_* variables, and send its peer traffic through HTTP_PROXY.
-  std::array<char*, 1> empty_environment{};
-  execvpe(arguments.front(), arguments.data(), empty_environment.data());
-  return make_file_error("execute", "etcd (Debian's package is etcd-server)");
+  SYMBLOCK_CHECK(fcntl(lock->get(), F_SETFD, 0) == 0);
+  return execute_etcd_command(std::move(*command));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ import zlib
 import pytest
 
 from harness import wait_until
-from harness.etcd import post_etcd_request
+from harness.etcd import post_etcd_request, wait_for_etcd_member
 from volume_data import MIB, assert_contents, create_filled_volume, open_disk
 
 
@@ -18,10 +18,7 @@ def post_request(cluster, member_name, method, request):
 
 
 def wait_for_member(cluster, member_name):
-    """Waits until the member is part of a quorum, and returns its status."""
-    return wait_until(lambda: post_request(cluster, member_name, "kv/range", {"key": "AA=="})
-                      and post_request(cluster, member_name, "maintenance/status", {}),
-                      f"{member_name} to serve reads")
+    return wait_for_etcd_member(cluster.directory, member_name)
 
 
 def find_leader(cluster):

@@ -7,6 +7,8 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
+from harness.waiting import wait_until
+
 TIMEOUT_SECONDS = 2
 
 
@@ -30,3 +32,10 @@ def post_etcd_request(directory: Path, member_name: str, method: str, request: A
             return json.load(response)
     except OSError:
         return None
+
+
+def wait_for_etcd_member(directory: Path, member_name: str) -> Any:
+    """Waits until the member is part of a quorum, and returns its status."""
+    return wait_until(lambda: post_etcd_request(directory, member_name, "kv/range", {"key": "AA=="})
+                      and post_etcd_request(directory, member_name, "maintenance/status", {}),
+                      f"{member_name} to serve reads")

@@ -282,9 +282,8 @@ TEST_F(ReplicatedEtcdTest, MemberWithAnEmptyDiskWaitsForAQuorumOfTheOthers) {
   std::filesystem::remove_all(get_data_directory(1));
   etcd.start_member(2);
 
-  auto command = std::async(std::launch::async, [this] {
-    return prepare_etcd_member(etcd.get_config(), etcd.get_config().etcd_members[1], false);
-  });
+  auto command =
+      std::async(std::launch::async, [this] { return prepare_test_member(etcd.get_config(), 1); });
   EXPECT_EQ(command.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
   etcd.start_member(0);
   EXPECT_TRUE(command.get());
@@ -303,7 +302,7 @@ TEST_F(ReplicatedEtcdTest, MemberDoesNotJoinAnotherClusterOnTheSamePorts) {
   const Json members = list_members();
   ClusterConfig other_config = etcd.get_config();
   other_config.cluster_id = 2;
-  ASSERT_TRUE(prepare_etcd_member(other_config, other_config.etcd_members[2], false));
+  ASSERT_TRUE(prepare_test_member(other_config, 2));
   EXPECT_EQ(list_members(), members);
   EXPECT_TRUE(std::filesystem::exists(get_data_directory(2) / "member"));
 }

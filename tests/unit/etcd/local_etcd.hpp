@@ -10,10 +10,24 @@
 #include <vector>
 
 #include "etcd/etcd_gateway.hpp"
+#include "etcd/etcd_map_client.hpp"
 #include "etcd/etcd_member.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace symblock {
+
+// The tests' deltas are no maps, so this only compares the versions.
+inline Result<CommandLine> prepare_test_member(const ClusterConfig& config, size_t index,
+                                               bool is_bootstrap = false) {
+  const auto check_history = [](EtcdMapClient& stored, EtcdMapClient& quorum) -> Result<void> {
+    const auto stored_history = stored.read_history(UINT32_MAX);
+    const auto history = quorum.read_history(UINT32_MAX);
+    if (!stored_history || !history) return make_error(EAGAIN, "a read has failed");
+    SYMBLOCK_CHECK(stored_history->head.version <= history->head.version);
+    return {};
+  };
+  return prepare_etcd_member(config, config.etcd_members[index], is_bootstrap, check_history);
+}
 
 // Real etcd members, on a loopback address that is derived from the test's process ID.
 class LocalEtcd {
@@ -40,7 +54,7 @@ class LocalEtcd {
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
 
   void start_member(size_t index, bool is_bootstrap = false) {
-    auto command = prepare_etcd_member(config_, config_.etcd_members[index], is_bootstrap).value();
+    auto command = prepare_test_member(config_, index, is_bootstrap).value();
     command.emplace_back("--log-outputs=/dev/null");
     std::vector<char*> arguments(command.size() + 1);
     std::ranges::transform(command, arguments.begin(), [](auto& text) { return text.data(); });

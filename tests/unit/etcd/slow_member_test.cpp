@@ -111,7 +111,7 @@ TEST(SlowClusterTest, MemberWithAnEmptyDiskJoins) {
     proxies.emplace_back(Endpoint{member.address, member.client_port}, server).connect_delay =
         std::chrono::milliseconds(1100);
   }
-  EXPECT_TRUE(prepare_etcd_member(config, config.etcd_members[2], false));
+  EXPECT_TRUE(prepare_test_member(config, 2));
 }
 
 }  // namespace

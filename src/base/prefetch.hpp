@@ -4,14 +4,20 @@
 
 namespace symblock {
 
-// Starts loading all of `*object` into the CPU's cache. `object` may be null.
+// Starts loading the bytes from `begin` to `end` into the CPU's cache.
+inline void prefetch_range(const void* begin, const void* end) {
+  constexpr ptrdiff_t kCacheLineSize = 64;
+  const auto* bytes = static_cast<const std::byte*>(begin);
+  const ptrdiff_t size = static_cast<const std::byte*>(end) - bytes;
+  for (ptrdiff_t offset = 0; offset < size; offset += kCacheLineSize) {
+    __builtin_prefetch(bytes + offset);
+  }
+}
+
+// Starts loading all of `*object`, which may be null.
 template <typename Object>
 void prefetch_object(const Object* object) {
-  constexpr size_t kCacheLineSize = 64;
-  if (object == nullptr) return;
-  for (size_t offset = 0; offset < sizeof(Object); offset += kCacheLineSize) {
-    __builtin_prefetch(reinterpret_cast<const std::byte*>(object) + offset);
-  }
+  if (object != nullptr) prefetch_range(object, object + 1);
 }
 
 }  // namespace symblock

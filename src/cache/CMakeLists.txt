@@ -1,1 +1,2 @@
-add_symblock_library(cache symblock_base)
+find_package(absl REQUIRED)
+add_symblock_library(cache symblock_base absl::btree)

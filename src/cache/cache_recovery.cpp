@@ -58,7 +58,7 @@ class CacheRecovery {
         pending_slots_[{slice->get_first_key(), slot.version}].push_back(&slot);
       } else {
         slice->dirty_.push_back(slot);
-        ++slice->dirty_count_;
+        slice->dirty_index_.add_block(slot.address);
       }
     }
   }
@@ -115,10 +115,8 @@ class CacheRecovery {
     LogRecord& record = cache_.records.acquire();
     for (Slot* slot : slots) record.slots.push_back(*slot);
     slice.link_record(record, header, handle);
-    // Only a commit takes slots from a record that still has its cell, so this is the oldest one.
-    while (slots.size() < header.get_data_block_count() && !slice.log_.empty()) {
-      slice.commit_front(false);
-    }
+    // Only a commit takes slots from a record that still has its cell.
+    if (slots.size() < header.get_data_block_count()) slice.commit_record(record, false);
   }
 
   ShardCache& cache_;

@@ -17,16 +17,11 @@ RoutingKey get_key(const LogRecord& record) {
   return get_routing_key(record.header.volume_id, record.header.first_block);
 }
 
-// Moves the elements at or after `key` to `target`, in order, and returns their count.
+// Moves the elements at or after `key` to `target`, in order.
 template <typename List>
-size_t move_from_key(List& source, List& target, RoutingKey key) {
-  size_t moved_count = 0;
+void move_from_key(List& source, List& target, RoutingKey key) {
   source.remove_and_dispose_if([&](const auto& element) { return get_key(element) >= key; },
-                               [&](auto* element) {
-                                 target.push_back(*element);
-                                 ++moved_count;
-                               });
-  return moved_count;
+                               [&](auto* element) { target.push_back(*element); });
 }
 
 std::byte* encode_block(std::byte* output, const BlockAddress& address, WriteVersion version,
@@ -47,6 +42,7 @@ CachedSlice::CachedSlice(ShardCache& cache, CellTable::Handle handle)
     : cache_(cache),
       cell_(&cache.cells.get_cell(handle).slice),
       last_version_(cell_->shared_version),
+      dirty_index_(cache.dirty_volumes, cell_->first_key),
       handle_(handle) {}
 
 Slot& CachedSlice::allocate_slot(const BlockAddress& address, WriteVersion version) {
@@ -60,8 +56,7 @@ void CachedSlice::link_record(LogRecord& record, const RecordHeader& header,
                               CellTable::Handle cell) {
   record.header = header;
   record.cell = cell;
-  record.reply = {};
-  record.is_in_pool = false;
+  record.state = {};
   log_.push_back(record);
   last_version_ = std::max(last_version_, header.version);
   if (header.request_id != 0) ++cache_.logged_requests[{header.session_id, header.request_id}];
@@ -99,8 +94,7 @@ void CachedSlice::prefetch_replaced_slot() const {
   cache_.arena.prefetch_slot({header.volume_id, header.first_block});
 }
 
-void CachedSlice::commit_front(bool is_in_pool) {
-  LogRecord& record = log_.front();
+void CachedSlice::commit_record(LogRecord& record, bool is_in_pool) {
   if (record.header.is_deletion()) delete_blocks(record.header);
   record.slots.clear_and_dispose([&](Slot* slot) { publish_slot(*slot, is_in_pool); });
   cache_.completions.add(record.header);
@@ -115,12 +109,13 @@ void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
     return;
   }
   const SlotState state = is_clean ? SlotState::kClean : SlotState::kDirty;
-  if (cache_.arena.publish(slot, state) == SlotState::kDirty) --dirty_count_;
+  const bool was_dirty = cache_.arena.publish(slot, state) == SlotState::kDirty;
   if (is_clean) {
+    if (was_dirty) dirty_index_.remove_block(slot.address);
     keep_clean_slot(slot);
     return;
   }
-  ++dirty_count_;
+  if (!was_dirty) dirty_index_.add_block(slot.address);
   // A slice copy arrives newest first, and after a merge the two logs commit slightly out of order.
   auto position = dirty_.end();
   if (!dirty_.empty() && dirty_.back().version > slot.version) {
@@ -153,13 +148,26 @@ std::optional<WriteVersion> CachedSlice::find_version(const BlockAddress& addres
   return cache_.cells.get_cell(entry->second).control.version;
 }
 
+Slot* CachedSlice::find_slot(const BlockAddress& address, WriteVersion version) {
+  if (Slot* slot = cache_.arena.find(address); slot != nullptr && slot->version == version) {
+    return slot;
+  }
+  for (LogRecord& record : log_) {
+    if (record.header.version != version) continue;
+    for (Slot& slot : record.slots) {
+      if (slot.address == address) return &slot;
+    }
+  }
+  return nullptr;
+}
+
 void CachedSlice::delete_blocks(const RecordHeader& header) {
   for (uint32_t index = 0; index < header.block_count; ++index) {
     const BlockAddress address{header.volume_id, header.first_block + index};
     if (const auto entry = control_cells_.extract(address)) cache_.cells.release(entry.mapped());
     Slot* slot = cache_.arena.find(address);
     if (slot == nullptr) continue;
-    if (slot->state == SlotState::kDirty) --dirty_count_;
+    if (slot->state == SlotState::kDirty) dirty_index_.remove_block(address);
     cache_.arena.release(*slot);
   }
 }
@@ -205,8 +213,8 @@ void CachedSlice::add_clean(const BlockAddress& address, ByteSpan block, uint32_
 void CachedSlice::mark_clean(Slot& slot) {
   cache_.arena.mark_clean(slot);
   slot.list_hook.unlink();
+  dirty_index_.remove_block(slot.address);
   keep_clean_slot(slot);
-  --dirty_count_;
 }
 
 // A block that was read from the pool has version 0.
@@ -237,8 +245,9 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
   cell_->last_key = key - 1;
   next->last_version_ = last_version_;
   next->pool_loss_version_ = pool_loss_version_;
-  next->dirty_count_ = move_from_key(dirty_, next->dirty_, key);
-  dirty_count_ -= next->dirty_count_;
+  next->destage_deadline_ = destage_deadline_;
+  move_from_key(dirty_, next->dirty_, key);
+  dirty_index_.move_blocks(key, next->dirty_index_);
   move_from_key(clean_, next->clean_, key);
   for (const auto& [address, handle] : std::exchange(control_cells_, {})) {
     const bool is_moved = get_routing_key(address.volume_id, address.block_index) >= key;
@@ -255,7 +264,8 @@ void CachedSlice::merge_next(CachedSlice& next) {
   cell_->last_key = next.get_last_key();
   cache_.cells.release(next.handle_);
   last_version_ = std::max(last_version_, next.last_version_);
-  dirty_count_ += next.dirty_count_;
+  destage_deadline_ = std::min(destage_deadline_, next.destage_deadline_);
+  next.dirty_index_.move_blocks(0, dirty_index_);
   dirty_.merge(next.dirty_,
                [](const Slot& left, const Slot& right) { return left.version < right.version; });
   log_.merge(next.log_, [](const LogRecord& left, const LogRecord& right) {
@@ -272,7 +282,8 @@ void CachedSlice::clear() {
   for (const auto& [address, handle] : std::exchange(control_cells_, {}))
     cache_.cells.release(handle);
   dirty_.splice(dirty_.end(), clean_);
-  cache_.arena.drop_slots(get_first_key(), get_last_key(), dirty_, std::exchange(dirty_count_, 0));
+  cache_.arena.drop_slots(get_first_key(), get_last_key(), dirty_, get_dirty_count());
+  dirty_index_.clear();
 }
 
 void CachedSlice::discard() {

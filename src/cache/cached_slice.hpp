@@ -12,11 +12,7 @@
 
 namespace symblock {
 
-constexpr bool is_overlapping(const RecordHeader& header, VolumeId volume_id, uint64_t first_block,
-                              uint32_t block_count) {
-  return header.volume_id == volume_id && header.first_block < first_block + block_count &&
-         first_block < header.first_block + header.block_count;
-}
+inline constexpr Timestamp kNoDestageDeadline = Timestamp::max();
 
 class CachedSlice {
  public:
@@ -41,14 +37,21 @@ class CachedSlice {
     const WriteVersion commit_version = get_commit_version();
     return dirty_.empty() ? commit_version : std::min(commit_version, dirty_.front().version - 1);
   }
-  [[nodiscard]] size_t get_dirty_count() const { return dirty_count_; }
+  [[nodiscard]] size_t get_dirty_count() const { return dirty_index_.get_block_count(); }
+  [[nodiscard]] const DirtyBlockIndex& get_dirty_index() const { return dirty_index_; }
   [[nodiscard]] RecordList& get_log() { return log_; }
   // Oldest version first.
   [[nodiscard]] const SlotList& get_dirty_slots() const { return dirty_; }
+  [[nodiscard]] SlotList& get_dirty_slots() { return dirty_; }
   // Control blocks stay cached until they are deleted, and do not count as dirty.
   [[nodiscard]] std::vector<ControlCell> list_control_cells() const;
   // Returns the committed version of a block of this slice, if it is cached.
   [[nodiscard]] std::optional<WriteVersion> find_version(const BlockAddress& address) const;
+  // Returns the committed or logged slot that has this version of a block, or null.
+  [[nodiscard]] Slot* find_slot(const BlockAddress& address, WriteVersion version);
+  // When the slice's next destage by age is due. A mirror has it too, so it outlasts a move.
+  [[nodiscard]] Timestamp get_destage_deadline() const { return destage_deadline_; }
+  void set_destage_deadline(Timestamp deadline) { destage_deadline_ = deadline; }
 
   // Appends a record. `fill_block(uint32_t index, MutableByteSpan block)` writes one of its blocks
   // and returns the checksum. Clean blocks may be evicted before it runs.
@@ -79,8 +82,9 @@ class CachedSlice {
       }
     }
   }
-  // Commits the oldest record. Its blocks are clean if the pool has them.
-  void commit_front(bool is_in_pool);
+  // Commits the oldest record of a volume. Its blocks are clean if the pool has them.
+  void commit_record(LogRecord& record, bool is_in_pool);
+  void commit_front(bool is_in_pool) { commit_record(log_.front(), is_in_pool); }
   void truncate_log(WriteVersion last_version);
 
   // Adds blocks and completions that are already committed elsewhere. Takes constant time per
@@ -131,10 +135,11 @@ class CachedSlice {
   RecordList log_;
   WriteVersion last_version_ = 0;
   WriteVersion pool_loss_version_ = 0;
-  size_t dirty_count_ = 0;
   SlotList dirty_;
+  DirtyBlockIndex dirty_index_;
   SlotList clean_;
   std::map<BlockAddress, CellTable::Handle> control_cells_;
+  Timestamp destage_deadline_ = kNoDestageDeadline;
   CellTable::Handle handle_;
 };
 

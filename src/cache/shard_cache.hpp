@@ -8,6 +8,7 @@
 
 #include "base/object_pool.hpp"
 #include "cache/cell_table.hpp"
+#include "cache/dirty_block_index.hpp"
 #include "cache/slot_arena.hpp"
 
 namespace symblock {
@@ -22,14 +23,22 @@ struct ReplyTarget {
   uint32_t is_write : 1 = 0;
 };
 
+// What a home knows of an uncommitted record. It is neither stored nor mirrored.
+struct RecordState {
+  ReplyTarget reply;
+  bool is_in_pool = false;
+  // The record is all of a host's write or trim, and has no data of an earlier record.
+  bool is_self_contained = false;
+  bool needs_flush = false;  // The reply also waits for a flush of the volume.
+};
+
 // An uncommitted record.
 struct LogRecord {
   ListHook hook;
   RecordHeader header;
   SlotList slots;
   CellTable::Handle cell = 0;
-  ReplyTarget reply;
-  bool is_in_pool = false;
+  RecordState state;
 };
 
 using RecordList = IntrusiveList<LogRecord, &LogRecord::hook>;
@@ -63,6 +72,7 @@ struct ShardCache {
   // The number of records of each request. A duplicate has one too, and may be truncated alone.
   tsl::robin_map<RequestKey, uint32_t, RequestKeyHash> logged_requests;
   ObjectPool<LogRecord> records;
+  DirtyVolumeIndex dirty_volumes;
 };
 
 }  // namespace symblock

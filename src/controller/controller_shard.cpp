@@ -33,6 +33,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     if (channel.get_peer().kind != PeerKind::kNode) return false;
     switch (message.type) {
       case MessageType::kPartRequest:
+      case MessageType::kShardFlush:
         return context_.router.handle_message(channel, message);
       case MessageType::kIoReply:
       case MessageType::kActivateReply:
@@ -71,6 +72,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.pool.handle_map();
     for_each_link([&](Link& link) { link.handle_map(previous); });
     for (SliceHome* home : context_.slices.get_homes()) home->handle_map();
+    context_.flush_coordinator.retry_flushes();
     // Hosts learn of a planned move from the replies to their requests, which are forwarded.
     if (has_resumed_slice || (previous != nullptr && previous->nodes != map.nodes)) {
       context_.router.announce_map_to_hosts();
@@ -94,6 +96,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       }
     });
     tick_homes();
+    context_.flush_coordinator.retry_flushes();
     context_.cache.arena.release_dropped_batch();
     context_.destage_scheduler.handle_tick();
     context_.has_new_space = true;
@@ -103,7 +106,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   void tick_homes() {
     const auto& homes = context_.slices.get_homes();
     if (std::exchange(context_.has_lost_requester, false)) {
-      for (SliceHome* home : homes) home->drop_disconnected_requests();
+      for (SliceHome* home : homes) home->get_executor().drop_disconnected_requests();
     }
     for (const HomePointer& home : std::exchange(context_.ticking_homes, {})) {
       if (!home->is_closed()) home->handle_tick();
@@ -118,26 +121,29 @@ class ControllerShard::Implementation final : public MessageHandler {
     if (!is_admitted_) return;
     context_.mirror_server.commit_records();
     context_.router.finish_batch();
+    context_.flusher.start_rounds();
     if (std::exchange(context_.has_new_space, false)) wake_blocked_homes();
     CachedSlice::prefetch_commits(context_.runnable_homes, &SliceHome::find_cache);
     // NOLINTNEXTLINE(modernize-loop-convert): running a home may append to the vector.
     for (size_t index = 0; index < context_.runnable_homes.size(); ++index) {
       const HomePointer home = std::move(context_.runnable_homes[index]);
-      if (!home->is_closed()) home->run();
+      if (!home->is_closed()) home->run_components();
     }
     context_.runnable_homes.clear();
-    context_.destage_scheduler.run();
-    context_.sync_scheduler.run();
+    context_.destage_scheduler.send_batches();
+    context_.sync_scheduler.advance_copies();
     context_.mirror_server.announce_space();
     for (PeerLink* link : context_.barrier_links) link->flush_barrier();
     context_.barrier_links.clear();
+    if (!context_.runnable_homes.empty()) context_.request_batch();
   }
 
   // The slice that has gone longest without a write gets the space first.
   void wake_blocked_homes() {
     auto& homes = context_.blocked_homes;
     std::erase_if(homes, [](const HomePointer& home) { return home->is_closed(); });
-    std::ranges::stable_sort(homes, {}, &SliceHome::get_last_version);
+    std::ranges::stable_sort(
+        homes, {}, [](const HomePointer& home) { return home->cache.get_last_version(); });
     for (const HomePointer& home : homes) home->handle_new_space();
     homes.clear();
   }
@@ -147,12 +153,12 @@ class ControllerShard::Implementation final : public MessageHandler {
     uint64_t single_copy_count = 0;
     uint64_t inactive_count = 0;
     for (const HomePointer& home : context_.ticking_homes) {
-      if (!home->has_mirror()) single_copy_count += home->get_dirty_count();
+      if (!home->has_mirror()) single_copy_count += home->cache.get_dirty_count();
       if (!home->is_active()) ++inactive_count;
     }
     const MapVersion map_version = context_.get_map().version;
     if (metrics.settled_map_version < map_version &&
-        std::ranges::all_of(context_.slices.get_homes(), &SliceHome::is_settled)) {
+        std::ranges::none_of(context_.slices.get_homes(), &SliceHome::may_apply_revoked_write)) {
       metrics.settled_map_version = map_version;
     }
     metrics.dirty_bytes = context_.dirty_block_count * kBlockSize;

@@ -10,6 +10,9 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxInFlightBlockCount = 2048;
+// Flushes have this much more, so that they never wait for the replies to other destage.
+constexpr size_t kFlushReserveBlockCount = 512;
+constexpr size_t kFlushBatchSize = 64;
 // Without pressure, small limits keep destage from delaying host requests (journal/destage.md).
 constexpr size_t kMaxBackgroundBlockCount = 256;
 constexpr size_t kMinBatchSize = 16;
@@ -25,14 +28,18 @@ constexpr int kRepairPauseDivisor = 10;
 }  // namespace
 
 DestageScheduler::DestageScheduler(ShardContext& context)
-    : context_(context),
-      background_batch_size_(kMinBatchSize),
-      age_cursor_time_(context.reactor.get_time()) {}
+    : context_(context), background_batch_size_(kMinBatchSize) {}
 
 DestageScheduler::~DestageScheduler() = default;
 
-void DestageScheduler::enqueue(SliceHome& home, bool is_urgent) {
-  queue_.insert(is_urgent ? queue_.begin() : queue_.end(), &home);
+void DestageScheduler::enqueue_home(SliceHome& home) {
+  home.get_destager().get_pass()->is_queued = true;
+  queue_.insert(home.is_destage_awaited() ? queue_.begin() : queue_.end(), &home);
+}
+
+void DestageScheduler::enqueue_flush(SliceHome& home, const PassPointer& pass) {
+  pass->is_queued = true;
+  flush_queue_.emplace_back(&home, pass);
 }
 
 void DestageScheduler::handle_batch_end(size_t block_count) {
@@ -55,27 +62,28 @@ bool DestageScheduler::is_background_paused() const {
   return repair_time && *repair_time < context_.options.max_dirty_age / kRepairPauseDivisor;
 }
 
-// A cursor crosses the key space once per max_dirty_age, and each slice that it reaches destages
-// all of its dirty blocks. That bounds their age and spreads the work evenly over time.
+// Each slice destages all of its dirty blocks once per max_dirty_age, which bounds their age.
 void DestageScheduler::start_age_passes() {
-  const Timestamp now = context_.reactor.get_time();
-  const Duration elapsed = now - std::exchange(age_cursor_time_, now);
-  const Duration period = context_.options.max_dirty_age;
-  if (is_background_paused()) return;
-  const RoutingKey distance =
-      elapsed >= period ? UINT64_MAX : UINT64_MAX / period.count() * elapsed.count();
-  const auto& homes = context_.slices.get_homes();
-  const size_t first_index =
-      std::ranges::lower_bound(homes, age_cursor_, {}, &SliceHome::get_first_key) - homes.begin();
-  for (size_t count = 0; count < homes.size(); ++count) {
-    SliceHome& home = *homes[(first_index + count) % homes.size()];
-    if (home.get_first_key() - age_cursor_ >= distance) break;
-    home.start_age_pass();
-  }
-  age_cursor_ += distance;
+  if (context_.reactor.get_time() < next_deadline_) return;
+  next_deadline_ = Timestamp::max();
+  for (SliceHome* home : context_.slices.get_homes()) home->get_destager().check_deadline();
 }
 
-void DestageScheduler::run() {
+void DestageScheduler::send_flush_batches() {
+  while (!flush_queue_.empty() &&
+         in_flight_block_count_ < kMaxInFlightBlockCount + kFlushReserveBlockCount) {
+    const HomePointer home = std::move(flush_queue_.front().first);
+    const PassPointer pass = flush_queue_.front().second.lock();
+    flush_queue_.pop_front();
+    if (!pass || home->is_closed()) continue;
+    pass->is_queued = false;
+    in_flight_block_count_ += home->get_destager().send_batch(pass, kFlushBatchSize);
+    if (home->get_destager().can_queue_pass(*pass)) enqueue_flush(*home, pass);
+  }
+}
+
+void DestageScheduler::send_batches() {
+  send_flush_batches();
   ++run_count_;
   const auto& arena = context_.cache.arena;
   const double threshold =
@@ -107,7 +115,10 @@ void DestageScheduler::run() {
     const size_t batch_size = std::min<size_t>(
         is_background ? background_batch_size_ * queue_.size() : SIZE_MAX, kBlocksPerExtent);
     queue_.pop_front();
-    const size_t block_count = home->is_closed() ? 0 : home->send_destage_batch(batch_size);
+    const PassPointer& pass = home->get_destager().get_pass();
+    // A home that has moved to the front is in the queue twice.
+    if (home->is_closed() || !std::exchange(pass->is_queued, false)) continue;
+    const size_t block_count = home->get_destager().send_batch(pass, batch_size);
     in_flight_block_count_ += block_count;
     may_send_background &= block_count == 0;
   }
@@ -122,8 +133,8 @@ bool DestageScheduler::start_pressure_pass() {
   if (!should_check_pressure_) return false;
   candidates_.clear();
   for (SliceHome* home : context_.slices.get_homes()) {
-    if (home->can_start_destage_pass() && home->is_destage_urgent()) {
-      candidates_.emplace_back(home->get_clean_version(), home);
+    if (home->get_destager().can_start_pass() && home->is_destage_urgent()) {
+      candidates_.emplace_back(home->cache.get_clean_version(), home);
     }
   }
   const auto get_rank = [](const Candidate& candidate) {
@@ -133,8 +144,8 @@ bool DestageScheduler::start_pressure_pass() {
       std::span(candidates_).first((candidates_.size() + kHomeDivisor - 1) / kHomeDivisor);
   std::ranges::partial_sort(candidates_, candidates_.begin() + std::ssize(chosen), {}, get_rank);
   for (const auto& [version, home] : chosen) {
-    home->start_destage_pass(
-        std::min<size_t>(home->get_dirty_count() / kBlockDivisor + 1, kBlocksPerExtent));
+    home->get_destager().start_oldest_blocks_pass(
+        std::min<size_t>(home->cache.get_dirty_count() / kBlockDivisor + 1, kBlocksPerExtent));
   }
   should_check_pressure_ = !chosen.empty();
   return should_check_pressure_;

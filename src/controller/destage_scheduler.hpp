@@ -1,8 +1,10 @@
 // Decides which homes of a shard destage, and bounds the batches in flight.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <deque>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -10,6 +12,8 @@
 #include "controller/peer_link.hpp"
 
 namespace symblock {
+
+struct DestagePass;
 
 class DestageScheduler {
  public:
@@ -20,29 +24,34 @@ class DestageScheduler {
   // Makes the next run look for homes whose cache or mirror holds too much dirty data.
   void check_pressure() { should_check_pressure_ = true; }
 
-  // `home` has a batch to send. An urgent one goes first.
-  void enqueue(SliceHome& home, bool is_urgent);
+  // The pass of `home` has a batch to send. It goes first if requests wait for it.
+  void enqueue_home(SliceHome& home);
+  // Flushes go before all other destage, and take turns.
+  void enqueue_flush(SliceHome& home, const std::shared_ptr<DestagePass>& pass);
+  // Has every home check its destage deadline at that time.
+  void add_deadline(Timestamp deadline) { next_deadline_ = std::min(next_deadline_, deadline); }
   void handle_batch_end(size_t block_count);
 
   void handle_tick();
-  void run();
+  void send_batches();
 
  private:
   using Candidate = std::pair<WriteVersion, SliceHome*>;
 
   [[nodiscard]] bool is_background_paused() const;
   void start_age_passes();
+  void send_flush_batches();
   bool start_pressure_pass();
 
   ShardContext& context_;
   std::deque<HomePointer> queue_;
+  std::deque<std::pair<HomePointer, std::weak_ptr<DestagePass>>> flush_queue_;
   std::vector<Candidate> candidates_;  // Only to reuse its memory.
   size_t in_flight_block_count_ = 0;
   size_t background_batch_size_;
   size_t run_count_ = 0;          // Since the last tick.
   uint64_t operation_count_ = 0;  // At the last tick.
-  RoutingKey age_cursor_ = 0;
-  Timestamp age_cursor_time_;
+  Timestamp next_deadline_ = Timestamp::max();
   bool is_under_pressure_ = false;
   bool should_check_pressure_ = false;
 };

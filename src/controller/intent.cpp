@@ -10,37 +10,40 @@
 
 namespace symblock {
 
-Intent::Intent(SliceHome& home, const IntentValue& value, Phase phase)
-    : home_(home),
+Intent::Intent(const IntentAnchor& anchor, const IntentValue& value, Phase phase)
+    : home_(anchor.home),
+      log_(anchor.log),
+      locks_(anchor.locks),
       value_(value),
       phase_(phase),
       logical_time_(get_first_write_version(static_cast<MapVersion>(value.id.map_version))) {}
 
-std::unique_ptr<Intent> Intent::start(SliceHome& home, Request& request) {
+std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& request) {
   const IoRequest& header = request.header;
   const IntentId id{header.session_id, header.request_id, header.volume_id, request.first_block,
-                    home.context_.get_map().version};
+                    anchor.home.shard.get_map().version};
   std::unique_ptr<Intent> intent(new Intent(
-      home, {id, header.offset, header.length, header.operation == IoOperation::kTrim ? 1U : 0U},
+      anchor, {id, header.offset, header.length, header.operation == IoOperation::kTrim ? 1U : 0U},
       Phase::kStoringPayload));
   intent->request_ = &request;
   intent->logical_time_ = header.logical_time;
-  home.append_lock({id, request.first_block, count_blocks_in_record(home.slice_, request.key)});
+  anchor.locks.append_lock(
+      {id, request.first_block, count_blocks_in_record(anchor.home.slice, request.key)});
   return intent;
 }
 
-std::unique_ptr<Intent> Intent::resume(SliceHome& home, const IntentValue& value) {
-  std::unique_ptr<Intent> intent(new Intent(home, value, Phase::kLoadingPayload));
+std::unique_ptr<Intent> Intent::resume(const IntentAnchor& anchor, const IntentValue& value) {
+  std::unique_ptr<Intent> intent(new Intent(anchor, value, Phase::kLoadingPayload));
   if (intent->find_anchor_lock() == nullptr && is_rule_enabled("apply_only_under_anchor_lock")) {
     intent->phase_ = Phase::kUnlockingParts;
   }
   return intent;
 }
 
-std::unique_ptr<Intent> Intent::undo(SliceHome& home, const IntentId& id) {
+std::unique_ptr<Intent> Intent::undo(const IntentAnchor& anchor, const IntentId& id) {
   // The payload's size is unknown, so the largest is deleted.
   return std::unique_ptr<Intent>(
-      new Intent(home, {.id = id, .length = kMaxRequestSize}, Phase::kDeleting));
+      new Intent(anchor, {.id = id, .length = kMaxRequestSize}, Phase::kDeleting));
 }
 
 ByteSpan Intent::get_payload() const {
@@ -48,10 +51,10 @@ ByteSpan Intent::get_payload() const {
 }
 
 const LockValue* Intent::find_anchor_lock() const {
-  const auto lock = std::ranges::find_if(home_.locks_, [&](const LockValue& candidate) {
+  const auto lock = std::ranges::find_if(locks_.get_locks(), [&](const LockValue& candidate) {
     return candidate.intent == value_.id && candidate.first_block == value_.id.anchor_block;
   });
-  return lock == home_.locks_.end() ? nullptr : &*lock;
+  return lock == locks_.get_locks().end() ? nullptr : &*lock;
 }
 
 void Intent::enter_phase(Phase phase) {
@@ -61,13 +64,14 @@ void Intent::enter_phase(Phase phase) {
 }
 
 bool Intent::advance() {
-  const IntentOutcome outcome = get_intent_outcome(home_.context_.get_map(), value_.id);
+  const IntentOutcome outcome = get_intent_outcome(home_.shard.get_map(), value_.id);
   if (outcome != IntentOutcome::kCompletes && phase_ < Phase::kDeleting) {
     record_probe("controller.intent_dropped");
     if (request_ != nullptr) {
-      RequestRouter& router = home_.context_.router;
+      RequestRouter& router = home_.shard.router;
       const bool has_volume = router.find_volume(value_.id.volume_id) != nullptr;
-      router.finish(*take_request(), has_volume ? IoStatus::kDataLost : IoStatus::kNoVolume);
+      router.finish_request(*take_request(),
+                            has_volume ? IoStatus::kDataLost : IoStatus::kNoVolume);
     }
     enter_phase(Phase::kDeleting);
   }
@@ -77,7 +81,7 @@ bool Intent::advance() {
 }
 
 bool Intent::take_step() {
-  if (home_.cache_.get_commit_version() < awaited_version_) return false;
+  if (home_.cache.get_commit_version() < awaited_version_) return false;
   switch (phase_) {
     case Phase::kStoringPayload:
       return store_payload();
@@ -102,7 +106,7 @@ bool Intent::store_payload() {
   if (!is_rule_enabled("store_payload")) position_ = get_payload_size();
   const uint32_t size = std::min(get_payload_size() - position_, kExtentSize);
   const uint32_t block_count = size == 0 ? 1 : count_touched_blocks(0, size);
-  if (!home_.has_space(block_count)) {
+  if (!log_.has_space(block_count)) {
     home_.block_on_space();
     return false;
   }
@@ -112,21 +116,21 @@ bool Intent::store_payload() {
                               .session_id = id.session_id,
                               .request_id = id.request_id,
                               .watermark = request_->header.watermark};
-    awaited_version_ = home_.append_control_block(header, get_value_bytes(value_)).header.version;
+    awaited_version_ = log_.append_control_block(header, get_value_bytes(value_)).header.version;
     enter_phase(Phase::kAwaitingCommit);
     return true;
   }
   const ByteSpan chunk = get_payload().subspan(position_, size);
   const uint32_t first_index = kFirstPayloadIndex + position_ / kBlockSize;
-  home_.append_record({.volume_id = id.volume_id,
-                       .first_block = make_auxiliary_block(id.anchor_block, first_index),
-                       .block_count = block_count},
-                      [&](uint32_t index, MutableByteSpan block) {
-                        std::byte* end =
-                            store_bytes(block.data(), get_block_fragment(chunk, 0, index));
-                        std::fill(end, block.data() + block.size(), std::byte{0});
-                        return compute_checksum(block);
-                      });
+  log_.append_record({.volume_id = id.volume_id,
+                      .first_block = make_auxiliary_block(id.anchor_block, first_index),
+                      .block_count = block_count},
+                     [&](uint32_t index, MutableByteSpan block) {
+                       std::byte* end =
+                           store_bytes(block.data(), get_block_fragment(chunk, 0, index));
+                       std::fill(end, block.data() + block.size(), std::byte{0});
+                       return compute_checksum(block);
+                     });
   position_ += size;
   return true;
 }
@@ -134,7 +138,7 @@ bool Intent::store_payload() {
 // Sends the parts one after another, in address order, which keeps the locks free of deadlock.
 bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phase) {
   if (attempt_) {
-    const ShardContext& context = home_.context_;
+    const ShardContext& context = home_.shard;
     if (operation == PartOperation::kReadPayload && attempt_->status == IoStatus::kDataLost) {
       if (attempt_->length > kBlockSize) {
         single_block_read_end_ = position_ + attempt_->length;
@@ -144,7 +148,7 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
       // Some parts may have been written, so the intent can neither complete nor be undone.
       record_probe("controller.payload_missing");
       context.control.propose(
-          make_pool_loss_transition(attempt_->key, home_.slice_.epoch, value_.id.map_version));
+          make_pool_loss_transition(attempt_->key, home_.slice.epoch, value_.id.map_version));
       attempt_->status = std::nullopt;
     }
     if (operation == PartOperation::kLockAndApply && attempt_->status == IoStatus::kDataLost) {
@@ -195,13 +199,14 @@ uint32_t Intent::choose_part_length(PartOperation operation, uint64_t max_block_
 }
 
 void Intent::send_part(PartOperation operation) {
-  ShardContext& context = home_.context_;
+  ShardContext& context = home_.shard;
   const IntentId& id = value_.id;
   IoRequest header{.session_id = id.session_id,
                    .request_id = id.request_id,
                    .volume_id = id.volume_id,
                    .offset = value_.offset + position_,
                    .operation = value_.is_trim != 0 ? IoOperation::kTrim : IoOperation::kWrite,
+                   .flags = request_ != nullptr ? request_->header.flags : uint16_t{0},
                    .logical_time = logical_time_};
   const bool is_payload_read = operation == PartOperation::kReadPayload;
   const uint64_t first_block = is_payload_read ? id.anchor_block : header.offset / kBlockSize;
@@ -228,19 +233,18 @@ void Intent::send_part(PartOperation operation) {
 
   auto attempt = std::make_shared<Attempt>(
       Attempt{key, context.get_map().version, context.reactor.get_time(), length});
-  const auto handle_reply = [attempt, home = HomePointer(&home_)](IoStatus status, ByteSpan body) {
+  const auto handle_reply = [attempt](IoStatus status, ByteSpan body) {
     attempt->status = status;
     attempt->body.assign(body.begin(), body.end());
-    if (!home->is_closed()) home->schedule();
   };
   const bool is_damaged =
       damaged_blocks_.contains(first_block) && is_rule_enabled("mark_damaged_parts");
   const PartHeader part{id.anchor_block, static_cast<MapVersion>(id.map_version), operation,
                         static_cast<uint16_t>(is_damaged)};
-  std::byte* output =
-      context.get_peer_link(slice.home->shard)
-          .send_request(MessageType::kPartRequest, header,
-                        sizeof part + block_count * sizeof(uint32_t) + data.size(), handle_reply);
+  std::byte* output = context.get_peer_link(slice.home->shard)
+                          .send_request(MessageType::kPartRequest, header,
+                                        sizeof part + block_count * sizeof(uint32_t) + data.size(),
+                                        home_.bind_callback(handle_reply));
   if (output == nullptr) return;
   output = store_value(output, part);
   for (uint32_t index = 0; index < block_count; ++index) {
@@ -270,25 +274,25 @@ bool Intent::append_loaded_payload(const Attempt& attempt) {
 // Every part is saved and locked, so the write is acknowledged here.
 bool Intent::unlock_anchor() {
   if (request_ != nullptr) {
-    home_.context_.router.finish(*take_request(),
-                                 has_lost_part_ ? IoStatus::kDataLost : IoStatus::kOk);
+    home_.shard.router.finish_request(*take_request(),
+                                      has_lost_part_ ? IoStatus::kDataLost : IoStatus::kOk);
   }
   loaded_payload_ = ByteVector();
-  if (!home_.has_space(0)) return false;
-  if (const LockValue* lock = find_anchor_lock()) home_.append_unlock(LockValue(*lock));
-  awaited_version_ = home_.cache_.get_last_version();
+  if (!log_.has_space(0)) return false;
+  if (const LockValue* lock = find_anchor_lock()) locks_.append_unlock(*lock);
+  awaited_version_ = home_.cache.get_last_version();
   enter_phase(Phase::kUnlockingParts);
   return true;
 }
 
 bool Intent::delete_blocks() {
-  if (!home_.has_space(0)) return false;
+  if (!log_.has_space(0)) return false;
   const IntentId& id = value_.id;
   const auto delete_range = [&](uint32_t first_index, uint32_t block_count) {
-    home_.append_without_data({.volume_id = id.volume_id,
-                               .first_block = make_auxiliary_block(id.anchor_block, first_index),
-                               .block_count = block_count,
-                               .flags = kRecordDeletes});
+    log_.append_without_data({.volume_id = id.volume_id,
+                              .first_block = make_auxiliary_block(id.anchor_block, first_index),
+                              .block_count = block_count,
+                              .flags = kRecordDeletes});
   };
   if (const uint32_t size = std::min(get_payload_size() - position_, kExtentSize); size != 0) {
     delete_range(kFirstPayloadIndex + position_ / kBlockSize, count_touched_blocks(0, size));
@@ -298,7 +302,7 @@ bool Intent::delete_blocks() {
   delete_range(kIntentIndex, 1);
   // An undone or dropped intent may still have its first lock.
   const LockValue* lock = find_anchor_lock();
-  if (lock != nullptr) home_.append_unlock(LockValue(*lock));
+  if (lock != nullptr) locks_.append_unlock(*lock);
   enter_phase(Phase::kFinished);
   return true;
 }

@@ -6,21 +6,27 @@
 #include <vector>
 
 #include "controller/control_blocks.hpp"
+#include "controller/lock_table.hpp"
 #include "controller/peer_messages.hpp"
 #include "controller/request.hpp"
 
 namespace symblock {
 
-class SliceHome;
+// The components of the home that coordinates an intent.
+struct IntentAnchor {
+  HomeContext& home;
+  ReplicatedLog& log;
+  LockTable& locks;
+};
 
 class Intent {
  public:
   // Takes over `request`, and locks its first part.
-  static std::unique_ptr<Intent> start(SliceHome& home, Request& request);
+  static std::unique_ptr<Intent> start(const IntentAnchor& anchor, Request& request);
   // Continues a committed intent that an earlier activation left.
-  static std::unique_ptr<Intent> resume(SliceHome& home, const IntentValue& value);
+  static std::unique_ptr<Intent> resume(const IntentAnchor& anchor, const IntentValue& value);
   // Removes the first lock and the payload of an intent that was never stored.
-  static std::unique_ptr<Intent> undo(SliceHome& home, const IntentId& id);
+  static std::unique_ptr<Intent> undo(const IntentAnchor& anchor, const IntentId& id);
 
   [[nodiscard]] const IntentId& get_id() const { return value_.id; }
   // Returns the host's request if it is still unanswered.
@@ -51,7 +57,7 @@ class Intent {
     ByteVector body;
   };
 
-  Intent(SliceHome& home, const IntentValue& value, Phase phase);
+  Intent(const IntentAnchor& anchor, const IntentValue& value, Phase phase);
 
   [[nodiscard]] uint32_t get_payload_size() const {
     return value_.is_trim != 0 ? 0 : value_.length;
@@ -70,7 +76,9 @@ class Intent {
   void send_part(PartOperation operation);
   [[nodiscard]] bool append_loaded_payload(const Attempt& attempt);
 
-  SliceHome& home_;
+  HomeContext& home_;
+  ReplicatedLog& log_;
+  LockTable& locks_;
   IntentValue value_;
   Phase phase_;
   Request* request_ = nullptr;

@@ -8,13 +8,22 @@ namespace {
 
 constexpr size_t kMaxWindowBlockCount = 8192;
 
+void commit_mirrored_record(CachedSlice& cache, LogRecord& record) {
+  cache.commit_record(record, (record.header.flags & kRecordNeedsPool) != 0);
+}
+
 }  // namespace
 
 bool MirrorServer::handle_message(Channel& channel, const Message& message) {
   switch (message.type) {
     case MessageType::kMirrorRecord:
+      return handle_record(channel, message);
     case MessageType::kSliceProgress:
       return handle_progress(channel, message);
+    case MessageType::kVolumeProgress:
+      return handle_volume_progress(channel, message);
+    case MessageType::kBlockFetch:
+      return handle_block_fetch(channel, message.body);
     case MessageType::kMirrorBarrier:
       return handle_barrier(channel, message.body);
     case MessageType::kActivate:
@@ -96,7 +105,7 @@ void MirrorServer::commit_records() {
   for (const auto& [cache, version] : pending_commits_) {
     for (RecordList& log = cache->get_log();
          !log.empty() && log.front().header.version <= version;) {
-      cache->commit_front((log.front().header.flags & kRecordNeedsPool) != 0);
+      commit_mirrored_record(*cache, log.front());
     }
   }
   pending_commits_.clear();
@@ -110,16 +119,62 @@ bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
   if (copy == nullptr) return true;
   CachedSlice& cache = *copy->cache;
   pending_commits_.push_back({&cache, progress->commit_version});
-  if (progress->clean_version != 0) {
-    commit_records();
-    cache.mark_clean_through(progress->clean_version);
-    context_.has_new_space = true;
-  }
-  if (message.type == MessageType::kSliceProgress) return true;
+  commit_records();
+  cache.mark_clean_through(progress->clean_version);
+  cache.set_destage_deadline(
+      context_.reactor.get_time() +
+      std::clamp(progress->destage_delay, {}, context_.options.max_dirty_age));
+  context_.has_new_space = true;
+  return true;
+}
 
+bool MirrorServer::handle_volume_progress(Channel& channel, const Message& message) {
+  ByteSpan body = message.body;
+  const auto progress = consume_value<VolumeProgress>(body);
+  if (!progress) return false;
+  const LocalCopy* copy = find_current_copy(channel, message, progress->slice_key);
+  if (copy == nullptr || !is_rule_enabled("mirror_commits_per_volume")) return true;
+  RecordList& log = copy->cache->get_log();
+  for (auto position = log.begin();
+       position != log.end() && position->header.version <= progress->commit_version;) {
+    LogRecord& record = *position++;
+    if (record.header.volume_id == progress->volume_id)
+      commit_mirrored_record(*copy->cache, record);
+  }
+  context_.has_new_space = true;
+  return true;
+}
+
+bool MirrorServer::handle_block_fetch(Channel& channel, ByteSpan body) {
+  const auto request = consume_value<IoRequest>(body);
+  const auto fetch = consume_value<BlockFetch>(body);
+  if (!request || !fetch) return false;
+  const LocalCopy* copy = context_.slices.find_copy(
+      get_routing_key(fetch->address.volume_id, fetch->address.block_index));
+  const Slot* slot =
+      copy != nullptr ? copy->cache->find_slot(fetch->address, fetch->version) : nullptr;
+  if (slot == nullptr) {
+    channel.send(MessageType::kIoReply, IoReply{request->tag, IoStatus::kDataLost});
+    return true;
+  }
+  std::byte* output = channel.append_frame(MessageType::kIoReply,
+                                           sizeof(IoReply) + sizeof slot->checksum + kBlockSize);
+  output = store_value(store_value(output, IoReply{request->tag}), slot->checksum);
+  store_bytes(output, context_.cache.arena.get_data(*slot));
+  return true;
+}
+
+bool MirrorServer::handle_record(Channel& channel, const Message& message) {
+  ByteSpan body = message.body;
+  const auto header = consume_value<MirrorRecordHeader>(body);
+  if (!header) return false;
+  const LocalCopy* copy = find_current_copy(channel, message, header->slice_key);
+  if (copy == nullptr) return true;
+  CachedSlice& cache = *copy->cache;
+  pending_commits_.push_back({&cache, header->commit_version});
   const auto record = consume_record(body);
   if (!record || record->header.version <= cache.get_last_version()) return false;
-  if (!reserve_space(channel, record->header)) return true;
+  if (!accept_record(channel, *record)) return true;
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
   ++context_.metrics.mirrored_record_count;
@@ -142,15 +197,26 @@ bool MirrorServer::handle_sync(Channel& channel, const Message& message) {
   while (!body.empty()) {
     const auto record = consume_record(body);
     if (!record) return false;
-    if (!reserve_space(channel, record->header)) return true;
+    if (!accept_record(channel, *record)) return true;
     cache.add_committed(*record);
   }
   return true;
 }
 
-bool MirrorServer::reserve_space(Channel& channel, const RecordHeader& header) {
-  if (context_.cache.can_allocate(header.get_data_block_count())) return true;
-  record_probe("mirror.cache_overflow");
+bool MirrorServer::accept_record(Channel& channel, const RecordView& record) {
+  const RecordHeader& header = record.header;
+  if (const auto index = record.find_checksum_mismatch();
+      index && is_rule_enabled("mirror_verifies_blocks")) [[unlikely]] {
+    record_probe("mirror.damaged_record");
+    ++context_.metrics.damaged_message_count;
+    context_.log_damaged_block({header.volume_id, header.first_block + *index},
+                               fmt::format("in a message from node {}, which sends it again",
+                                           channel.get_peer().shard.node));
+  } else if (context_.cache.can_allocate(header.get_data_block_count())) {
+    return true;
+  } else {
+    record_probe("mirror.cache_overflow");
+  }
   context_.messenger.close(channel);
   return false;
 }

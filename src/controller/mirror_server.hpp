@@ -39,8 +39,11 @@ class MirrorServer {
   bool handle_activation(Channel& channel, const Message& message);
   bool handle_progress(Channel& channel, const Message& message);
   bool handle_sync(Channel& channel, const Message& message);
-  // Closes the channel if the cache cannot take the record. The home then sends it again.
-  bool reserve_space(Channel& channel, const RecordHeader& header);
+  bool handle_record(Channel& channel, const Message& message);
+  bool handle_volume_progress(Channel& channel, const Message& message);
+  bool handle_block_fetch(Channel& channel, ByteSpan body);
+  // Closes the channel if the record is damaged or the cache is full. The home then sends it again.
+  bool accept_record(Channel& channel, const RecordView& record);
 
   ShardContext& context_;
   std::map<ChannelId, Stream> streams_;

@@ -60,6 +60,18 @@ void PeerLink::flush_barrier() {
   }
 }
 
+void PeerLink::await_barrier(BarrierCallback callback) {
+  barrier_callbacks_.emplace_back(sent_barrier_number_ + 1, std::move(callback));
+  request_barrier();
+}
+
+void PeerLink::run_barrier_callbacks(uint64_t barrier_number, IoStatus status) {
+  for (; !barrier_callbacks_.empty() && barrier_callbacks_.front().first <= barrier_number;
+       barrier_callbacks_.pop_front()) {
+    barrier_callbacks_.front().second(status);
+  }
+}
+
 void PeerLink::send_probe() {
   request_barrier();
   if (get_silent_tick_count() >= kMaxCongestedTickCount) answer_pings(UINT64_MAX);
@@ -106,7 +118,7 @@ bool PeerLink::handle_reply(const Message& message) {
     const auto reply = consume_value<Activation>(body);
     if (!reply) return false;
     if (SliceHome* home = context_.slices.find_home(reply->slice_key)) {
-      home->handle_activation_reply(*this, *reply);
+      home->get_log().handle_activation_reply(*this, *reply);
     }
     return true;
   }
@@ -128,6 +140,7 @@ void PeerLink::handle_ack(const MirrorAck& ack) {
     if (!waiter.home->is_closed()) waiter.home->handle_acknowledgement(*this, waiter);
   }
   answer_pings(ack.barrier_number);
+  run_barrier_callbacks(ack.barrier_number, IoStatus::kOk);
   if (!had_window && has_window()) context_.has_new_space = true;
 }
 
@@ -143,6 +156,7 @@ void PeerLink::handle_disconnect() {
   while (!waiters_.empty()) pop_waiter();
   acknowledged_barrier_number_ = sent_barrier_number_;
   answer_pings(UINT64_MAX);
+  run_barrier_callbacks(UINT64_MAX, IoStatus::kRetry);
   window_ = 0;
   // The peer may have closed the connection because it had no room.
   if (context_.get_map().is_node_up(get_shard().node)) context_.destage_scheduler.check_pressure();

@@ -21,14 +21,15 @@ class PeerLink final : public Link {
  public:
   // `body` is what follows the IoReply. A broken connection gives kRetry.
   using ReplyCallback = std::function<void(IoStatus status, ByteSpan body)>;
+  using BarrierCallback = std::function<void(IoStatus status)>;
 
   // What a home learns when the peer has handled everything sent so far.
   struct Waiter {
     HomePointer home;
-    WriteVersion version = 0;  // The peer has the slice's records up to this one.
-    uint64_t ticket = 0;       // The peer confirms the slice's reads up to this one.
-    uint32_t block_count = 0;  // Charged to the window.
-    bool is_copy = false;      // The blocks belong to a slice copy.
+    WriteVersion version = 0;    // The peer has the slice's records up to this one.
+    uint64_t read_sequence = 0;  // The peer confirms the slice's reads up to this one.
+    uint32_t block_count = 0;    // Charged to the window.
+    bool is_copy = false;        // The blocks belong to a slice copy.
     uint64_t barrier_number = 0;
 
     [[nodiscard]] bool is_bulk() const { return block_count > kMaxSmallBlockCount && !is_copy; }
@@ -52,6 +53,14 @@ class PeerLink final : public Link {
   // Asks for an acknowledgement, and so for the window, at the end of the batch.
   void request_barrier();
   void flush_barrier();
+  // Calls `callback` with kOk once the peer has handled everything sent so far, or with kRetry if
+  // the connection breaks. Requires an open channel.
+  void await_barrier(BarrierCallback callback);
+
+  // Whether the peer is a witness of any slice whose home is this shard.
+  [[nodiscard]] bool is_witness() const { return witnessed_slice_count_ != 0; }
+  void add_witnessed_slice() { ++witnessed_slice_count_; }
+  void remove_witnessed_slice() { --witnessed_slice_count_; }
 
   // Returns false unless many blocks are queued for a peer that is making progress. The ping is
   // then answered once they are acknowledged, which keeps its host's send window from reopening.
@@ -81,11 +90,14 @@ class PeerLink final : public Link {
   void handle_ack(const MirrorAck& ack);
   void handle_io_reply(const IoReply& reply, ByteSpan body);
   Waiter pop_waiter();
+  void run_barrier_callbacks(uint64_t barrier_number, IoStatus status);
   void answer_pings(uint64_t barrier_number);
 
   ShardContext& context_;
   boost::circular_buffer<Waiter> waiters_;
   std::deque<DeferredPing> deferred_pings_;
+  std::deque<std::pair<uint64_t, BarrierCallback>> barrier_callbacks_;  // By barrier number.
+  size_t witnessed_slice_count_ = 0;
   uint64_t sent_barrier_number_ = 0;
   uint64_t acknowledged_barrier_number_ = 0;
   uint32_t unacknowledged_block_count_ = 0;

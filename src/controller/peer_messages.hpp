@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/types.hpp"
+#include "map/routing.hpp"
 #include "wire/io_messages.hpp"
 
 namespace symblock {
@@ -16,11 +17,35 @@ struct Activation {
   WriteVersion last_version = 0;
 };
 
-// kSliceProgress. It is also the start of kMirrorRecord, which continues with one record.
+// kMirrorRecord: followed by one record.
+struct MirrorRecordHeader {
+  RoutingKey slice_key = 0;
+  WriteVersion commit_version = 0;
+};
+
+// kSliceProgress.
 struct SliceProgress {
   RoutingKey slice_key = 0;
   WriteVersion commit_version = 0;
-  WriteVersion clean_version = 0;  // 0 if unchanged.
+  WriteVersion clean_version = 0;
+  Duration destage_delay{};  // Until the slice's next destage by age.
+};
+
+// kVolumeProgress: a volume's records have committed while those of another wait for the pool.
+struct VolumeProgress {
+  RoutingKey slice_key = 0;
+  VolumeId volume_id = 0;
+  WriteVersion commit_version = 0;
+};
+
+// kShardFlush is an IoRequest with a volume. A successful kIoReply covers each slice whose home is
+// the receiver and whose epoch, in the reply's map, is not newer than the request's map version.
+
+// kBlockFetch: an IoRequest, of which only the tag is used, and this. Any shard answers it. A
+// successful kIoReply has the checksum and the contents that its cache has for that version.
+struct BlockFetch {
+  BlockAddress address;
+  WriteVersion version = 0;
 };
 
 // kSyncBegin, kSyncEnd, and the start of kSyncRecords, which continues with committed records.

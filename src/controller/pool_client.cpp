@@ -76,15 +76,17 @@ uint64_t PoolClient::add_operation(Operation operation, RoutingKey key, Callback
   return next_tag_++;
 }
 
-bool PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
+bool PoolClient::can_write(RoutingKey key) {
+  const auto operation = address_all_replicas(key);
+  return operation &&
+         (operation->pending_links.size() >= 2 || !is_rule_enabled("two_pool_replicas"));
+}
+
+void PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
                             const PayloadWriter& write_payload, Callback callback) {
   auto operation = address_all_replicas(request.slice_key);
-  if (!operation) return false;
-  if (!is_rule_enabled("two_pool_replicas")) {
-    operation->pending_links = {operation->source};
-  } else if (operation->pending_links.size() < 2) {
-    return false;
-  }
+  SYMBLOCK_CHECK(operation);
+  if (!is_rule_enabled("two_pool_replicas")) operation->pending_links = {operation->source};
   request.tag = next_tag_;
   for (PoolLink* link : operation->pending_links) {
     write_payload(store_value(
@@ -92,7 +94,6 @@ bool PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
         request));
   }
   add_operation(std::move(*operation), request.slice_key, std::move(callback));
-  return true;
 }
 
 bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback callback) {

@@ -25,9 +25,12 @@ class PoolClient {
 
   explicit PoolClient(Messenger& messenger) : messenger_(messenger) {}
 
+  // Whether every replica that takes writes can be reached now, and there are at least two.
+  [[nodiscard]] bool can_write(RoutingKey key);
+  // Requires can_write.
+  void send_write(PoolWriteRequest request, size_t payload_size, const PayloadWriter& write_payload,
+                  Callback callback);
   // Each returns false, and drops `callback`, if the replicas that it needs cannot be reached now.
-  [[nodiscard]] bool send_write(PoolWriteRequest request, size_t payload_size,
-                                const PayloadWriter& write_payload, Callback callback);
   [[nodiscard]] bool send_read(RoutingKey key, PoolReadRequest request, Callback callback);
   [[nodiscard]] bool send_ping(RoutingKey key, Callback callback);
   [[nodiscard]] bool send_recover(RoutingKey key, Callback callback);

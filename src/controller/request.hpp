@@ -7,6 +7,7 @@
 #include "base/bytes.hpp"
 #include "base/intrusive_list.hpp"
 #include "base/test_hooks.hpp"
+#include "cache/block_range.hpp"
 #include "cache/shard_cache.hpp"
 #include "controller/control_blocks.hpp"
 #include "controller/peer_messages.hpp"
@@ -39,7 +40,7 @@ struct Request {
   uint32_t block_count = 0;
   MapVersion map_version = 0;   // Of the frame.
   uint64_t arrival_number = 0;  // In this shard.
-  uint64_t ticket = 0;          // Orders a slice's reads for confirmation. 0 until it has one.
+  uint64_t read_sequence = 0;   // Orders a slice's reads for confirmation. 0 until it has one.
   ByteSpan payload;             // In the received frame, or in payload_storage.
   PartHeader part;              // The operation is 0 for a host request.
   ByteVector payload_storage;
@@ -48,20 +49,15 @@ struct Request {
 
   [[nodiscard]] bool is_queued() const { return queue_hook.is_linked() || age_hook.is_linked(); }
   [[nodiscard]] bool is_part() const { return part.operation != PartOperation{}; }
-  [[nodiscard]] bool is_read_only() const {
-    return header.operation == IoOperation::kRead ||
-           header.operation == IoOperation::kQueryAllocation;
-  }
+  [[nodiscard]] bool is_read_only() const { return !is_mutation(header.operation); }
   [[nodiscard]] bool is_older_than(const Request& other) const {
     if (header.logical_time == other.header.logical_time || !is_rule_enabled("order_by_age")) {
       return arrival_number < other.arrival_number;
     }
     return header.logical_time < other.header.logical_time;
   }
-  [[nodiscard]] bool is_overlapping(const Request& other) const {
-    return header.volume_id == other.header.volume_id &&
-           first_block < other.first_block + other.block_count &&
-           other.first_block < first_block + block_count;
+  [[nodiscard]] BlockRange get_range() const {
+    return {header.volume_id, first_block, block_count};
   }
   [[nodiscard]] IntentId get_intent_id() const {
     return {header.session_id, header.request_id, header.volume_id, part.anchor_block,

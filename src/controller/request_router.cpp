@@ -19,11 +19,16 @@ constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
 
 bool is_well_formed(const Request& request) {
   const IoRequest& header = request.header;
+  if ((header.flags & ~kIoFua) != 0) return false;
+  if (header.operation == IoOperation::kFlush) {
+    return !request.is_part() && request.payload.empty() && header.offset == 0 &&
+           header.length == 0;
+  }
   if (header.length == 0 || header.length > kMaxRequestSize || header.offset > kMaxVolumeSize ||
       header.offset % kSectorSize != 0 || header.length % kSectorSize != 0) {
     return false;
   }
-  if (request.is_read_only()) {
+  if (header.operation == IoOperation::kRead || header.operation == IoOperation::kQueryAllocation) {
     return request.payload.empty() && header.offset % kExtentSize + header.length <= kExtentSize;
   }
   if (!request.is_part() && (header.watermark == 0 || header.request_id < header.watermark ||
@@ -77,12 +82,17 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   if (!header || !part) return false;
   const uint32_t cost =
       std::min(get_request_cost(header->operation, header->length), kMaxRequestSize);
-  const ReplyTarget reply{
-      channel.get_id(), header->tag, header->operation == IoOperation::kPing ? 0 : cost,
-      measure_microseconds(context_.reactor, 0), is_mutation(header->operation) ? 1U : 0U};
+  const bool is_write = is_mutation(header->operation) || header->operation == IoOperation::kFlush;
+  const ReplyTarget reply{channel.get_id(), header->tag,
+                          header->operation == IoOperation::kPing ? 0 : cost,
+                          measure_microseconds(context_.reactor, 0), is_write ? 1U : 0U};
   if (!charge_credits(channel, reply.cost)) return false;
   if (header->operation == IoOperation::kPing) {
     handle_ping(reply);
+    return true;
+  }
+  if (message.type == MessageType::kShardFlush) {
+    context_.flusher.add_request(reply, header->volume_id);
     return true;
   }
 
@@ -109,7 +119,7 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   }
   request.block_count = count_touched_blocks(header->offset, header->length);
   request.key = get_routing_key(header->volume_id, request.first_block);
-  if (!bulk_queue_.try_defer(request)) start(request);
+  if (!bulk_queue_.try_defer(request)) start_request(request);
   return true;
 }
 
@@ -121,25 +131,30 @@ void RequestRouter::handle_ping(const ReplyTarget& reply) {
   send_reply(reply, IoStatus::kOk);
 }
 
-void RequestRouter::start(Request& request) {
+void RequestRouter::start_request(Request& request) {
   // These misses overlap with each other and with the checksum.
   context_.cache.arena.prefetch_bucket({request.header.volume_id, request.first_block});
   if (const LocalCopy* copy = context_.slices.find_copy(request.key)) {
-    prefetch_object(copy->home.get());
+    if (copy->home) copy->home->prefetch_request_path();
     prefetch_object(copy->cache.get());
   }
-  if (const IoStatus status = validate(request); status != IoStatus::kOk) {
-    return finish(request, status);
+  if (const IoStatus status = validate_request(request); status != IoStatus::kOk) {
+    if (status == IoStatus::kChecksumMismatch) {
+      ++context_.metrics.damaged_message_count;
+      context_.log_damaged_block({request.header.volume_id, request.first_block},
+                                 "in a write request, which its sender repeats");
+    }
+    return finish_request(request, status);
   }
-  // Not in route: a backlog would be counted again at each change of its slice.
+  // Not in route_request: a backlog would be counted again at each change of its slice.
   if (RequestSampler& sampler = context_.metrics.sampler; sampler.count_request()) {
     sampler.push_sample(make_sample(request, context_.slices.find_home(request.key) == nullptr));
   }
-  route(request);
+  route_request(request);
 }
 
 void RequestRouter::finish_batch() {
-  if (bulk_queue_.finish_batch([this](Request& request) { start(request); })) {
+  if (bulk_queue_.finish_batch([this](Request& request) { start_request(request); })) {
     record_probe("controller.bulk_request_deferred");
     context_.request_batch();
   }
@@ -171,7 +186,7 @@ size_t RequestRouter::get_held_bytes(const Channel& channel) const {
   return entry->second.cost + size_t{entry->second.request_count} * kBlockSize;
 }
 
-IoStatus RequestRouter::validate(const Request& request) const {
+IoStatus RequestRouter::validate_request(const Request& request) const {
   if (!is_well_formed(request)) return IoStatus::kInvalid;
   if (request.header.operation == IoOperation::kWrite && !has_valid_checksums(request)) {
     return IoStatus::kChecksumMismatch;
@@ -179,31 +194,31 @@ IoStatus RequestRouter::validate(const Request& request) const {
   return IoStatus::kOk;
 }
 
-void RequestRouter::route(Request& request) {
-  request.ticket = 0;
+void RequestRouter::route_request(Request& request) {
+  request.read_sequence = 0;
   request.fetch.state = Fetch::State::kNone;
   if (SliceHome* home = context_.slices.find_home(request.key)) {
-    home->submit(request);
+    home->submit_request(request);
   } else {
-    forward(request);
+    forward_request(request);
   }
 }
 
-void RequestRouter::forward(Request& request) {
+void RequestRouter::forward_request(Request& request) {
   const auto& home = context_.get_map().get_slice(request.key).home;
   if (request.is_part() || !home || request.header.hop_count >= kMaxHopCount) {
-    finish(request, IoStatus::kRetry);
+    finish_request(request, IoStatus::kRetry);
     return;
   }
   // The forwarded frame has this shard's map version, so the home cannot see the original's age.
   if (const IoStatus status = check_permission(request);
       status == IoStatus::kRetry || status == IoStatus::kAccessDenied) {
-    finish(request, status);
+    finish_request(request, status);
     return;
   }
   if (const auto* volume = find_volume(request.header.volume_id);
       volume != nullptr && is_write_before_loss(request, *volume)) {
-    finish(request, IoStatus::kRetry);
+    finish_request(request, IoStatus::kRetry);
     return;
   }
   PeerLink& link = context_.get_peer_link(home->shard);
@@ -216,13 +231,13 @@ void RequestRouter::forward(Request& request) {
                           : link.send_request(MessageType::kIoRequest, request.header,
                                               request.payload.size(), relay_reply);
   if (output == nullptr) {
-    finish(request, IoStatus::kRetry);
+    finish_request(request, IoStatus::kRetry);
     return;
   }
   record_probe("controller.request_forwarded");
   store_bytes(output, request.payload);
   ++context_.metrics.forwarded_request_count;
-  release(request);
+  release_request(request);
 }
 
 std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status, size_t body_size) {
@@ -241,12 +256,12 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
       IoReply{target.tag, status, ping_count_, logical_time_});
 }
 
-void RequestRouter::finish(Request& request, IoStatus status) {
+void RequestRouter::finish_request(Request& request, IoStatus status) {
   send_reply(request.reply, status);
-  release(request);
+  release_request(request);
 }
 
-void RequestRouter::release(Request& request) {
+void RequestRouter::release_request(Request& request) {
   request.queue_hook.unlink();
   request.age_hook.unlink();
   request.fetch_hook.unlink();
@@ -265,8 +280,10 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
   if (previous == nullptr || previous->volumes != map.volumes) {
     volumes_.clear();
     for (const auto& [id, volume] : *map.volumes) {
-      volumes_.emplace(id, VolumeEntry{volume.size, volume.accepted_loss_version,
-                                       !may_cache_writes(volume), get_ignored_losses(volume)});
+      volumes_.emplace(
+          id,
+          VolumeEntry{volume.size, volume.accepted_loss_version, may_cache_writes(volume),
+                      volume.policy == WritePolicy::kBatteryBacked, get_ignored_losses(volume)});
     }
   }
   if (previous == nullptr || previous->nodes != map.nodes) {

@@ -19,13 +19,14 @@ class RequestRouter {
   struct VolumeEntry {
     uint64_t size = 0;
     MapVersion accepted_loss_version = 0;
-    bool is_write_through = false;
+    bool may_cache_writes = false;
+    bool is_battery_backed = false;
     LossVersions ignored_losses;
   };
 
   explicit RequestRouter(ShardContext& context) : context_(context) {}
 
-  // Handles kIoRequest and kPartRequest.
+  // Handles kIoRequest, kPartRequest and kShardFlush.
   bool handle_message(Channel& channel, const Message& message);
   void handle_close(Channel& channel);
   void handle_map(const ClusterMap* previous);
@@ -33,14 +34,14 @@ class RequestRouter {
   void finish_batch();
 
   // Passes `request` to its slice's home, here or elsewhere.
-  void route(Request& request);
+  void route_request(Request& request);
 
   // Returns the `body_size` bytes after the IoReply for the caller to fill, or null if the
   // requester is gone.
   std::byte* send_reply(const ReplyTarget& target, IoStatus status, size_t body_size = 0);
   // Answers and releases `request`.
-  void finish(Request& request, IoStatus status);
-  void release(Request& request);
+  void finish_request(Request& request, IoStatus status);
+  void release_request(Request& request);
 
   void observe_logical_time(LogicalTime time) { logical_time_ = std::max(logical_time_, time); }
   void advance_logical_time() { ++logical_time_; }
@@ -76,10 +77,10 @@ class RequestRouter {
 
   bool charge_credits(Channel& channel, uint32_t cost);
   void handle_ping(const ReplyTarget& reply);
-  void start(Request& request);
+  void start_request(Request& request);
   void send_map_notices();
-  [[nodiscard]] IoStatus validate(const Request& request) const;
-  void forward(Request& request);
+  [[nodiscard]] IoStatus validate_request(const Request& request) const;
+  void forward_request(Request& request);
 
   ShardContext& context_;
   ObjectPool<Request> requests_;

@@ -1,5 +1,7 @@
 #include "controller/shard_context.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "controller/slice_home.hpp"
 
 namespace symblock {
@@ -15,6 +17,14 @@ ShardContext::ShardContext(Reactor& shard_reactor, Messenger& shard_messenger,
       cache(cache_region) {}
 
 ShardContext::~ShardContext() = default;
+
+void ShardContext::log_damaged_block(const BlockAddress& address, std::string_view detail) {
+  if (!damage_log_limiters[std::string(detail)].try_acquire(reactor.get_time())) return;
+  const Volume* volume = get_map().find_volume(address.volume_id);
+  spdlog::warn("the block at offset {} of volume {:?} is damaged {}",
+               get_anchor_block(address.block_index) * kBlockSize,
+               volume != nullptr ? volume->name : "", detail);
+}
 
 PeerLink& ShardContext::get_peer_link(ShardId shard) {
   auto& link = peer_links[shard];

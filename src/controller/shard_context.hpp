@@ -3,16 +3,21 @@
 
 #include <map>
 #include <memory>
+#include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/log_limiter.hpp"
 #include "cache/shard_cache.hpp"
 #include "controller/controller_shard.hpp"
 #include "controller/destage_scheduler.hpp"
+#include "controller/flush_coordinator.hpp"
 #include "controller/intent_budget.hpp"
 #include "controller/mirror_server.hpp"
 #include "controller/peer_link.hpp"
 #include "controller/pool_client.hpp"
 #include "controller/request_router.hpp"
+#include "controller/shard_flusher.hpp"
 #include "controller/slice_table.hpp"
 #include "controller/sync_scheduler.hpp"
 
@@ -35,6 +40,8 @@ struct ShardContext {
   [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }
   [[nodiscard]] ShardId get_shard_id() const { return messenger.get_identity().shard; }
   PeerLink& get_peer_link(ShardId shard);
+  // Logs that a block is damaged, followed by `detail`, at a limited rate.
+  void log_damaged_block(const BlockAddress& address, std::string_view detail);
   // Makes the event loop run another batch without waiting for input.
   void request_batch() {
     reactor.post([] {});
@@ -69,6 +76,7 @@ struct ShardContext {
   std::vector<ProposedMerge> proposed_merges;
   bool has_new_space = false;
   bool has_lost_requester = false;
+  std::map<std::string, LogLimiter, std::less<>> damage_log_limiters;  // By detail.
 
   ShardCache cache;
   IntentBudget intent_budget{cache.arena.get_capacity()};
@@ -78,10 +86,13 @@ struct ShardContext {
   std::vector<PeerLink*> barrier_links;     // Send a barrier at the end of the batch.
   std::vector<HomePointer> runnable_homes;  // Run at the end of the batch.
   std::vector<HomePointer> blocked_homes;   // Run when has_new_space is set.
-  // The homes that may have to retry something. It includes those that are inactive or unmirrored.
+  // The homes that may have to retry something. It includes those that are inactive, are
+  // unmirrored or have inherited records.
   std::vector<HomePointer> ticking_homes;
   DestageScheduler destage_scheduler{*this};
   SyncScheduler sync_scheduler{*this};
+  ShardFlusher flusher{*this};
+  FlushCoordinator flush_coordinator{*this};
   MirrorServer mirror_server{*this};
   SliceTable slices{*this};
 };

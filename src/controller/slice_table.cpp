@@ -156,7 +156,7 @@ std::unique_ptr<CachedSlice> SliceTable::take_range(Bucket& copies, const Slice&
 
 void SliceTable::refuse_logged_requests(CachedSlice& cache) {
   for (LogRecord& record : cache.get_log()) {
-    context_.router.send_reply(std::exchange(record.reply, {}), IoStatus::kRetry);
+    context_.router.send_reply(std::exchange(record.state.reply, {}), IoStatus::kRetry);
   }
 }
 
@@ -171,11 +171,11 @@ void SliceTable::report_retained_copy(const Slice& slice, const CacheCopy& entry
 }
 
 void SliceTable::restart_homes_using(const PeerLink& link) {
-  for (const SliceHome* home : homes_) {
-    if (!home->is_using(link)) continue;
+  for (SliceHome* home : homes_) {
+    if (!home->get_log().is_using(link)) continue;
     record_probe("controller.home_restarted");
     LocalCopy& copy = *find_copy(home->get_first_key());
-    const bool is_copy_complete = home->is_copy_complete();
+    const bool is_copy_complete = home->get_copier().is_copy_complete();
     close_home(copy);
     copy.home = new SliceHome(context_, *copy.cache, is_copy_complete);
   }
@@ -194,7 +194,8 @@ void SliceTable::finish_changes() {
       if (copy.home) homes_.push_back(copy.home.get());
     }
   }
-  displaced_requests_.clear_and_dispose([&](Request* request) { context_.router.route(*request); });
+  displaced_requests_.clear_and_dispose(
+      [&](Request* request) { context_.router.route_request(*request); });
 }
 
 }  // namespace symblock

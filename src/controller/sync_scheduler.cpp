@@ -25,6 +25,16 @@ constexpr uint32_t kMinLongRepairBlockLimit = 128;
 // Every node and host adopts each map version, so a repair makes few of them.
 constexpr Duration kMaxHoldTime = std::chrono::milliseconds(100);
 constexpr uint32_t kChunkBlockCount = 16;
+// A copy's metadata and map change cost about as much as this many blocks.
+constexpr size_t kCopyOverheadBlockCount = 64;
+
+// Slices with one copy come before planned moves. Among them, the most requests per copied block
+// come first, which ends the most write-through soonest.
+std::pair<bool, float> get_copy_priority(SliceHome& home) {
+  return {!home.has_mirror(),
+          static_cast<float>(home.get_executor().get_request_count() + 1) /
+              static_cast<float>(home.cache.get_dirty_count() + kCopyOverheadBlockCount)};
+}
 
 }  // namespace
 
@@ -64,7 +74,7 @@ void SyncScheduler::report_copy(const SliceReport& report) {
   held_reports_.push_back(report);
 }
 
-void SyncScheduler::run() {
+void SyncScheduler::advance_copies() {
   if (!waiting_homes_.empty() || !copying_homes_.empty()) send_copies();
   if (held_reports_.empty()) return;
   if (!is_repairing_ || context_.reactor.get_time() >= report_time_) {
@@ -81,15 +91,16 @@ void SyncScheduler::send_copies() {
   for (size_t index = 0;
        in_flight_block_count_ < limit && (index < copying_homes_.size() || start_next_copy());) {
     SliceHome& home = *copying_homes_[index];
-    if (home.is_closed() || !home.send_copy_chunk(kChunkBlockCount)) {
+    if (home.is_closed() || !home.get_copier().send_copy_chunk(kChunkBlockCount)) {
       ++index;
     } else if (is_paced) {
       context_.request_batch();
       break;
     }
   }
-  std::erase_if(copying_homes_,
-                [](const HomePointer& home) { return home->is_closed() || !home->is_copying(); });
+  std::erase_if(copying_homes_, [](const HomePointer& home) {
+    return home->is_closed() || !home->get_copier().is_copying();
+  });
   is_repairing_ = is_repairing_ && !(std::ranges::all_of(copying_homes_, &SliceHome::has_mirror) &&
                                      std::ranges::all_of(waiting_homes_, &SliceHome::has_mirror));
   context_.reactor.set_send_offload(is_repairing_);
@@ -98,14 +109,12 @@ void SyncScheduler::send_copies() {
 bool SyncScheduler::start_next_copy() {
   auto best = waiting_homes_.end();
   for (auto home = waiting_homes_.begin(); home != waiting_homes_.end(); ++home) {
-    if ((*home)->can_start_copy() &&
-        (best == waiting_homes_.end() ||
-         (*home)->get_copy_priority() > (*best)->get_copy_priority())) {
+    if ((*home)->get_copier().can_start_copy() &&
+        (best == waiting_homes_.end() || get_copy_priority(**home) > get_copy_priority(**best))) {
       best = home;
     }
   }
-  if (best == waiting_homes_.end()) return false;
-  (*best)->start_copy();
+  if (best == waiting_homes_.end() || !(*best)->get_copier().start_copy()) return false;
   copying_homes_.push_back(*best);
   waiting_homes_.erase(best);
   return true;

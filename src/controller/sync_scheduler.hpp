@@ -21,7 +21,7 @@ class SyncScheduler {
   void remove_in_flight(uint32_t block_count) { in_flight_block_count_ -= block_count; }
   // During a repair, the reports wait to share a map version.
   void report_copy(const SliceReport& report);
-  void run();
+  void advance_copies();
 
   // Returns how long the shard has had slices without a mirror to copy, if it has any.
   [[nodiscard]] std::optional<Duration> get_repair_time() const;

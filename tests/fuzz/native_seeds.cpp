@@ -92,7 +92,7 @@ void add_controller_seeds(std::vector<ByteVector>& seeds) {
       Seed(ComponentKind::kControllerShard)
           .send(home, kActivate, pack_values(Activation{1, key, kVersion - 1}))
           .send(home, kMirrorRecord,
-                pack_values(SliceProgress{key}, make_record(BaseRole::kMirror, kVersion),
+                pack_values(MirrorRecordHeader{key}, make_record(BaseRole::kMirror, kVersion),
                             kConstantChecksum),
                 kSectorsPerBlock)
           .send(home, kSliceProgress, pack_values(SliceProgress{key, kVersion, 1}))

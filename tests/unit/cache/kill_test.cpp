@@ -6,6 +6,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "cache/block_range.hpp"
 #include "cache_fixture.hpp"
 
 namespace symblock {
@@ -54,7 +55,7 @@ std::unique_ptr<CachedSlice> recover_slice(ShardCache& cache) {
 std::optional<WriteVersion> get_expected_block(uint64_t block, WriteVersion last_version) {
   for (WriteVersion version = last_version; version > 0; --version) {
     const RecordHeader record = make_record(version);
-    if (!is_overlapping(record, 0, block, 1)) continue;
+    if (!get_range(record).is_overlapping({0, block, 1})) continue;
     return record.is_deletion() ? std::nullopt : std::optional(version);
   }
   return std::nullopt;

@@ -1,4 +1,5 @@
-// Finding a block's contents at its home: in the log, in the cache, or by a read from the pool.
+#include "controller/block_reader.hpp"
+
 #include <algorithm>
 #include <array>
 
@@ -38,22 +39,21 @@ bool is_complete_reply(const Request& request, ByteSpan body) {
 
 }  // namespace
 
-const LogRecord* SliceHome::find_logged_record(VolumeId volume_id, uint64_t first_block,
-                                               uint32_t block_count) const {
-  const RecordList& log = cache_.get_log();
+LogRecord* BlockReader::find_logged_record(const BlockAddress& address) const {
+  RecordList& log = home_.cache.get_log();
   const auto newest = std::find_if(log.rbegin(), log.rend(), [&](const LogRecord& record) {
-    return is_overlapping(record.header, volume_id, first_block, block_count);
+    return get_range(record.header).is_overlapping({address.volume_id, address.block_index, 1});
   });
   return newest == log.rend() ? nullptr : &*newest;
 }
 
-SliceHome::BlockView SliceHome::view_slot(const Slot& slot) const {
-  return {context_.cache.arena.get_data(slot), slot.checksum};
+BlockView BlockReader::view_slot(Slot& slot) const {
+  return {home_.shard.cache.arena.get_data(slot), slot.checksum, true, &slot};
 }
 
-std::optional<SliceHome::BlockView> SliceHome::find_committed_block(const Request& request,
-                                                                    uint64_t block_index) {
-  if (Slot* slot = context_.cache.arena.find({request.header.volume_id, block_index})) {
+std::optional<BlockView> BlockReader::find_committed_block(const Request& request,
+                                                           uint64_t block_index) {
+  if (Slot* slot = home_.shard.cache.arena.find({request.header.volume_id, block_index})) {
     if (request.fetch.state != Fetch::State::kDone) slot->record_use();
     return view_slot(*slot);
   }
@@ -71,9 +71,9 @@ std::optional<SliceHome::BlockView> SliceHome::find_committed_block(const Reques
   return BlockView{blocks.get_block(position), blocks.get_checksum(position)};
 }
 
-std::optional<SliceHome::BlockView> SliceHome::find_newest_block(const Request& request,
-                                                                 uint64_t block_index) {
-  const LogRecord* record = find_logged_record(request.header.volume_id, block_index, 1);
+std::optional<BlockView> BlockReader::find_newest_block(const Request& request,
+                                                        uint64_t block_index) {
+  LogRecord* record = find_logged_record({request.header.volume_id, block_index});
   if (record == nullptr) return find_committed_block(request, block_index);
   if (record->header.is_deletion()) return BlockView{kZeroBlock, get_zero_checksum(), false};
   const auto index = static_cast<ptrdiff_t>(block_index - record->header.first_block);
@@ -81,12 +81,12 @@ std::optional<SliceHome::BlockView> SliceHome::find_newest_block(const Request& 
 }
 
 // Reads missing blocks while the read is being confirmed.
-void SliceHome::prefetch_blocks(Request& request) {
+void BlockReader::prefetch_blocks(Request& request) {
   const bool is_query = request.header.operation == IoOperation::kQueryAllocation;
   uint32_t first_missing = UINT32_MAX;
   uint32_t last_missing = 0;
   for (uint32_t index = 0; index < request.block_count; ++index) {
-    if (is_query || context_.cache.arena.find(
+    if (is_query || home_.shard.cache.arena.find(
                         {request.header.volume_id, request.first_block + index}) == nullptr) {
       first_missing = std::min(first_missing, index);
       last_missing = index;
@@ -96,8 +96,7 @@ void SliceHome::prefetch_blocks(Request& request) {
   start_fetch(request, request.first_block + first_missing, last_missing - first_missing + 1);
 }
 
-SliceHome::Outcome SliceHome::start_fetch(Request& request, uint64_t first_block,
-                                          uint32_t block_count) {
+bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t block_count) {
   Fetch& fetch = request.fetch;
   // Blocks that were cached at the first attempt may have been evicted since.
   if (fetch.state == Fetch::State::kDone) {
@@ -111,31 +110,32 @@ SliceHome::Outcome SliceHome::start_fetch(Request& request, uint64_t first_block
   const auto handle_reply = [this, &request](PoolStatus status, ByteSpan body) {
     finish_fetch(request, status, body);
   };
-  if (is_pool_backing_off_ ||
-      !context_.pool.send_read(request.key, {0, volume_id, first_block, block_count, flags},
-                               bind_pool_callback(handle_reply))) {
-    return Outcome::kNeedsEvent;
+  if (home_.is_pool_backing_off() ||
+      !home_.shard.pool.send_read(request.key, {0, volume_id, first_block, block_count, flags},
+                                  home_.bind_pool_callback(handle_reply))) {
+    return false;
   }
-  ++context_.metrics.read_miss_count;
+  ++home_.shard.metrics.read_miss_count;
   request.retain_payload();
   fetch.state = Fetch::State::kInFlight;
   fetch.first_block = first_block;
   fetch.block_count = block_count;
   fetch.valid_blocks = {};
   for (uint32_t index = 0; index < block_count; ++index) {
-    const Slot* slot = context_.cache.arena.find({volume_id, first_block + index});
+    const Slot* slot = home_.shard.cache.arena.find({volume_id, first_block + index});
     if (slot == nullptr || slot->state == SlotState::kClean) fetch.valid_blocks.set(index);
   }
   if (is_rule_enabled("miss_awaits_pending_write")) {
-    for (const LogRecord& record : cache_.get_log()) invalidate_fetch(request, record.header);
+    for (const LogRecord& record : home_.cache.get_log()) invalidate_fetch(request, record.header);
   }
   if (!request.fetch_hook.is_linked()) fetching_requests_.push_back(request);
-  return Outcome::kHandled;
+  return true;
 }
 
-void SliceHome::invalidate_fetch(Request& request, const RecordHeader& header) {
+void BlockReader::invalidate_fetch(Request& request, const RecordHeader& header) {
   Fetch& fetch = request.fetch;
-  if (!is_overlapping(header, request.header.volume_id, fetch.first_block, fetch.block_count) ||
+  if (!get_range(header).is_overlapping(
+          {request.header.volume_id, fetch.first_block, fetch.block_count}) ||
       !is_rule_enabled("invalidate_fetch")) {
     return;
   }
@@ -148,33 +148,32 @@ void SliceHome::invalidate_fetch(Request& request, const RecordHeader& header) {
   }
 }
 
-void SliceHome::finish_fetch(Request& request, PoolStatus status, ByteSpan body) {
+void BlockReader::finish_fetch(Request& request, PoolStatus status, ByteSpan body) {
   Fetch& fetch = request.fetch;
   // A part cannot fail, because other parts of its write may have been applied.
   if (status == PoolStatus::kCorrupt && !request.is_part()) {
-    finish(request, IoStatus::kDataLost);
+    home_.shard.router.finish_request(request, IoStatus::kDataLost);
     return;
   }
   // In a lost range it completes a partly written block with zeros. No host reads those until the
   // loss is accepted.
   const BlockBitmap no_blocks;
-  const auto* volume = context_.router.find_volume(request.header.volume_id);
+  const Volume* volume = home_.shard.get_map().find_volume(request.header.volume_id);
   if (status == PoolStatus::kCorrupt && request.part.operation == PartOperation::kLockAndApply &&
-      volume != nullptr && pool_loss_version_ > volume->accepted_loss_version) {
+      volume != nullptr && is_pool_data_lost(home_.get_base_slice(), *volume)) {
     record_probe("controller.part_in_lost_range");
     status = PoolStatus::kOk;
     body = get_value_bytes(no_blocks);
   }
   // A block that is damaged on every replica stays damaged, and the rest of the part is written.
   static const ByteVector damaged_block_reply = encode_damaged_block_reply();
-  if (status == PoolStatus::kCorrupt &&
-      are_all_replicas_in_sync(context_.get_map().get_base_slice(request.key))) {
+  if (status == PoolStatus::kCorrupt && are_all_replicas_in_sync(home_.get_base_slice())) {
     if (fetch.block_count == 1) {
       record_probe("controller.part_in_damaged_block");
       status = PoolStatus::kOk;
       body = damaged_block_reply;
     } else if (request.part.operation == PartOperation::kReadPayload) {
-      finish(request, IoStatus::kDataLost);
+      home_.shard.router.finish_request(request, IoStatus::kDataLost);
       return;
     }
   }
@@ -186,18 +185,20 @@ void SliceHome::finish_fetch(Request& request, PoolStatus status, ByteSpan body)
     }
   } else {
     fetch.state = Fetch::State::kNone;
-    is_pool_backing_off_ = true;
+    home_.start_pool_backoff();
   }
-  if (!request.is_queued()) execute(request);
+  home_.get_home().get_executor().resume_request(request);
 }
 
-void SliceHome::cache_fetched_blocks(const Request& request) {
+void BlockReader::cache_fetched_blocks(const Request& request) {
   const Fetch& fetch = request.fetch;
-  for (uint32_t index = 0; index < fetch.block_count && context_.cache.can_allocate(1); ++index) {
+  for (uint32_t index = 0; index < fetch.block_count && home_.shard.cache.can_allocate(1);
+       ++index) {
     const BlockAddress address{request.header.volume_id, fetch.first_block + index};
-    if (!fetch.valid_blocks.test(index) || context_.cache.arena.find(address) != nullptr) continue;
+    if (!fetch.valid_blocks.test(index) || home_.shard.cache.arena.find(address) != nullptr)
+      continue;
     if (const auto block = find_committed_block(request, address.block_index)) {
-      cache_.add_clean(address, block->data, block->checksum);
+      home_.cache.add_clean(address, block->data, block->checksum);
     }
   }
 }

@@ -1,0 +1,44 @@
+// Finds a volume's dirty blocks without visiting those of other volumes or slices that have none.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "map/routing.hpp"
+
+namespace symblock {
+
+// Pairs each volume with the first key of each copy in a shard that has dirty blocks of it.
+using DirtyVolumeIndex = absl::btree_set<std::pair<VolumeId, RoutingKey>>;
+
+// The addresses of one copy's dirty blocks. It maintains the copy's entries in the shard's index.
+class DirtyBlockIndex {
+ public:
+  DirtyBlockIndex(DirtyVolumeIndex& volume_index, RoutingKey first_key)
+      : volume_index_(volume_index), first_key_(first_key) {}
+
+  [[nodiscard]] size_t get_block_count() const { return addresses_.size(); }
+  [[nodiscard]] std::vector<VolumeId> list_volumes() const;
+  // In ascending order, without auxiliary blocks.
+  [[nodiscard]] std::vector<BlockAddress> list_data_blocks(VolumeId volume_id) const;
+
+  void add_block(const BlockAddress& address);
+  void remove_block(const BlockAddress& address);
+  // Moves the blocks whose routing key is at least `first_key` to `target`.
+  void move_blocks(RoutingKey first_key, DirtyBlockIndex& target);
+  void clear();
+
+ private:
+  using AddressSet = absl::btree_set<BlockAddress>;
+
+  [[nodiscard]] bool is_only_block_of_volume(AddressSet::const_iterator position) const;
+
+  AddressSet addresses_;
+  DirtyVolumeIndex& volume_index_;
+  RoutingKey first_key_;
+};
+
+}  // namespace symblock

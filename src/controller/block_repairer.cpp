@@ -1,0 +1,152 @@
+#include "controller/block_repairer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kCopySize = sizeof(uint32_t) + kBlockSize;
+
+bool is_damaged(const SlotArena& arena, const Slot& slot) {
+  return verify_block(arena.get_data(slot), slot.checksum) == BlockIntegrity::kChecksumMismatch;
+}
+
+}  // namespace
+
+bool BlockRepairer::verify_slot(Slot& slot) {
+  ShardContext& shard = home_.shard;
+  if (!is_damaged(shard.cache.arena, slot) || !is_rule_enabled("repair_cached_blocks")) [[likely]] {
+    return true;
+  }
+  if (slot.state == SlotState::kClean) {
+    record_probe("controller.damaged_clean_block_dropped");
+    shard.log_damaged_block(slot.address, "in this cache, and is read from the pool again");
+    ++shard.metrics.cache_repaired_block_count;
+    shard.cache.arena.release(slot);
+    home_.schedule_full_run();
+  } else if (const auto [entry, is_new] = repairs_.try_emplace({slot.address, slot.version});
+             is_new) {
+    start_attempt(entry->first, entry->second);
+    home_.schedule_full_run();
+  }
+  return false;
+}
+
+bool BlockRepairer::verify_record(LogRecord& record) {
+  return std::ranges::all_of(record.slots, [this](Slot& slot) { return verify_slot(slot); });
+}
+
+bool BlockRepairer::verify_records_after(WriteVersion version) {
+  return std::ranges::all_of(home_.cache.get_log(), [&](LogRecord& record) {
+    return record.header.version <= version || verify_record(record);
+  });
+}
+
+Slot* BlockRepairer::find_damaged_slot(const BlockVersion& block) const {
+  Slot* slot = home_.cache.find_slot(block.first, block.second);
+  return slot != nullptr && is_damaged(home_.shard.cache.arena, *slot) ? slot : nullptr;
+}
+
+void BlockRepairer::retry_repairs() {
+  std::erase_if(repairs_, [this](const auto& entry) {
+    return entry.second.awaited_reply_count == 0 && find_damaged_slot(entry.first) == nullptr;
+  });
+  for (auto& [block, repair] : repairs_) {
+    if (repair.awaited_reply_count == 0) start_attempt(block, repair);
+  }
+}
+
+void BlockRepairer::start_attempt(const BlockVersion& block, Repair& repair) {
+  repair = {};
+  const auto count_request = [&](bool is_sent) {
+    repair.awaited_reply_count += is_sent ? 1 : 0;
+    repair.has_unreachable_copy |= !is_sent;
+  };
+  const Slice& slice = home_.slice;
+  if (slice.mirror) count_request(ask_cache(block, slice.mirror->shard));
+  if (slice.syncing) count_request(ask_cache(block, slice.syncing->shard));
+  // A retained copy has no record of this epoch.
+  if (get_map_version(block.second) < slice.epoch) {
+    for (const CacheCopy& copy : slice.retained) count_request(ask_cache(block, copy.shard));
+  }
+  count_request(ask_pool(block));
+}
+
+bool BlockRepairer::ask_cache(const BlockVersion& block, ShardId shard_id) {
+  ShardContext& shard = home_.shard;
+  const auto handle_cache_reply = [this, block](IoStatus status, ByteSpan body) {
+    handle_reply(block, status != IoStatus::kRetry, body);
+  };
+  const BlockFetch fetch{block.first, block.second};
+  std::byte* output = shard.get_peer_link(shard_id).send_request(
+      MessageType::kBlockFetch, {}, sizeof fetch, home_.bind_callback(handle_cache_reply));
+  if (output != nullptr) {
+    store_value(output, fetch);
+  } else if (const Node& node = *shard.get_map().find_node(shard_id.node); !node.is_up) {
+    record_probe("controller.repair_awaits_copy");
+    shard.log_damaged_block(
+        block.first, fmt::format("in this cache, and waits for the copy of controller {:?}: start "
+                                 "that controller, or remove it, which loses the block",
+                                 node.name));
+  }
+  return output != nullptr;
+}
+
+bool BlockRepairer::ask_pool(const BlockVersion& block) {
+  // The pool returns no version, so a checksum must show that its block is the same write: the
+  // stored one if the contents are damaged, and that of the contents if the stored one is.
+  const auto handle_pool_reply = [this, block](PoolStatus status, ByteSpan body) {
+    const Slot* slot = find_damaged_slot(block);
+    ByteSpan copy;
+    if (slot != nullptr && body.size() == sizeof(BlockBitmap) + kCopySize) {
+      const auto checksum = load_value<uint32_t>(body.last(kCopySize).data());
+      if (checksum == slot->checksum ||
+          checksum == compute_checksum(home_.shard.cache.arena.get_data(*slot))) {
+        copy = body.last(kCopySize);
+      }
+    }
+    handle_reply(block, status == PoolStatus::kOk || status == PoolStatus::kCorrupt, copy);
+  };
+  const auto [volume_id, block_index] = block.first;
+  return home_.shard.pool.send_read(get_routing_key(volume_id, block_index),
+                                    {0, volume_id, block_index, 1, 0},
+                                    home_.bind_callback(handle_pool_reply));
+}
+
+void BlockRepairer::handle_reply(const BlockVersion& block, bool is_answered, ByteSpan copy) {
+  ShardContext& shard = home_.shard;
+  const RecordView view{{.block_count = 1}, copy.data()};
+  if (Slot* slot = find_damaged_slot(block);
+      slot != nullptr && copy.size() == kCopySize &&
+      verify_block(view.get_block(0), view.get_checksum(0)) == BlockIntegrity::kIntact) {
+    record_probe("controller.block_repaired");
+    store_bytes(shard.cache.arena.get_data(*slot).data(), view.get_block(0));
+    slot->checksum = view.get_checksum(0);
+    ++shard.metrics.cache_repaired_block_count;
+    shard.log_damaged_block(block.first, "in this cache, and was repaired from another copy");
+  }
+  Repair& repair = repairs_.at(block);
+  repair.has_unreachable_copy |= !is_answered;
+  if (--repair.awaited_reply_count == 0) finish_attempt(block);
+}
+
+void BlockRepairer::finish_attempt(const BlockVersion& block) {
+  Slot* slot = find_damaged_slot(block);
+  if (slot != nullptr) {
+    if (repairs_.at(block).has_unreachable_copy && is_rule_enabled("await_intact_copy")) return;
+    record_probe("controller.block_unrepairable");
+    ShardContext& shard = home_.shard;
+    slot->checksum = ~compute_checksum(shard.cache.arena.get_data(*slot));
+    ++shard.metrics.cache_unrepairable_block_count;
+    shard.log_damaged_block(block.first, "in every copy, and fails reads until it is overwritten");
+  }
+  repairs_.erase(block);
+}
+
+}  // namespace symblock

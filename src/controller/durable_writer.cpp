@@ -1,0 +1,53 @@
+#include "controller/durable_writer.hpp"
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+
+bool DurableWriter::can_send() const { return home_.shard.pool.can_write(home_.get_first_key()); }
+
+void DurableWriter::send_records(bool is_urgent, size_t size,
+                                 const PoolClient::PayloadWriter& write_records,
+                                 PoolClient::Callback callback) {
+  const PoolWriteRequest request{.slice_key = home_.get_first_key(),
+                                 .version_floor = get_version_floor(),
+                                 .flags = is_urgent ? kPoolWriteIsUrgent : 0};
+  home_.shard.pool.send_write(request, size, write_records, std::move(callback));
+}
+
+void DurableWriter::expose_block(const BlockAddress& address, WriteVersion version) {
+  if (!is_auxiliary_block(address.block_index)) return;
+  WriteVersion& exposed_version = exposed_versions_[address.volume_id];
+  exposed_version = std::max(exposed_version, version);
+}
+
+bool DurableWriter::is_auxiliary_block_exposed(const BlockAddress& address) const {
+  const auto version = home_.cache.find_version(address);
+  const auto exposed = exposed_versions_.find(address.volume_id);
+  return !version || *version <= log_.get_inherited_version() ||
+         (exposed != exposed_versions_.end() && *version <= exposed->second);
+}
+
+void DurableWriter::release_tombstones() {
+  if (tombstone_version_ == 0 || !can_send()) return;
+  const auto handle_reply = [this, floor = get_version_floor()](PoolStatus status, ByteSpan) {
+    if (status == PoolStatus::kOk && tombstone_version_ <= floor) tombstone_version_ = 0;
+  };
+  send_records(false, 0, [](std::byte*) {}, home_.bind_pool_callback(handle_reply));
+}
+
+WriteVersion DurableWriter::get_version_floor() const {
+  if (!home_.is_active() || home_.get_base_slice().slices.size() > 1) return 0;
+  if (!is_rule_enabled("floor_below_dirty_blocks")) return home_.cache.get_commit_version();
+  WriteVersion floor = home_.cache.get_clean_version();
+  for (const ControlCell& cell : home_.cache.list_control_cells()) {
+    floor = std::min(floor, cell.version - 1);
+  }
+  return floor;
+}
+
+}  // namespace symblock

@@ -1,0 +1,111 @@
+#include "controller/flush_coordinator.hpp"
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+#include "map/data_loss.hpp"
+
+namespace symblock {
+
+void FlushCoordinator::start_flush(const FlushRequest& request) {
+  const MapVersion version = context_.get_map().version;
+  if (std::exchange(all_ranges_version_, version) != version) {
+    all_ranges_ = group_ranges({{0, UINT64_MAX}}, 0);
+  }
+  send_requests(std::make_shared<PendingFlush>(PendingFlush{request}), all_ranges_);
+}
+
+FlushCoordinator::RangesByShard FlushCoordinator::group_ranges(const KeyRanges& ranges,
+                                                               MapVersion covered_version) const {
+  RangesByShard ranges_by_shard;
+  for (auto [first_key, last_key] : ranges) {
+    for (bool is_last = false; !is_last;) {
+      const Slice& slice = context_.get_map().get_slice(first_key);
+      if (slice.epoch > covered_version || !slice.home) {
+        auto& shard_ranges = ranges_by_shard[slice.home ? slice.home->shard : ShardId{}];
+        if (!shard_ranges) shard_ranges = std::make_shared<KeyRanges>();
+        shard_ranges->emplace_back(first_key, std::min(last_key, slice.last_key));
+      }
+      is_last = slice.last_key >= last_key;
+      first_key = slice.last_key + 1;
+    }
+  }
+  return ranges_by_shard;
+}
+
+void FlushCoordinator::send_requests(const FlushPointer& flush,
+                                     const RangesByShard& ranges_by_shard) {
+  const IoRequest header{.volume_id = flush->request.volume_id, .operation = IoOperation::kFlush};
+  for (const auto& [shard, ranges] : ranges_by_shard) {
+    const auto handle_shard_reply =
+        [this, flush, sent_ranges = ranges, version = context_.get_map().version](
+            IoStatus status, ByteSpan) { handle_reply(flush, *sent_ranges, version, status); };
+    if (shard.node != 0 &&
+        context_.get_peer_link(shard).send_request(MessageType::kShardFlush, header, 0,
+                                                   handle_shard_reply) != nullptr) {
+      ++flush->awaited_reply_count;
+    } else if (is_rule_enabled("flush_awaits_offline_ranges")) {
+      defer_ranges(flush, *ranges);
+    }
+  }
+  if (flush->awaited_reply_count == 0 && flush->deferred_ranges.empty()) {
+    finish_flush(flush->request);
+  }
+}
+
+// This shard has adopted the reply's map. A slice with the same epoch in it had the same home
+// throughout.
+void FlushCoordinator::handle_reply(const FlushPointer& flush, const KeyRanges& ranges,
+                                    MapVersion sent_version, IoStatus status) {
+  --flush->awaited_reply_count;
+  if (!context_.router.is_connected(flush->request.reply)) return;
+  if (status == IoStatus::kRetry) {
+    defer_ranges(flush, ranges);
+  } else if (status != IoStatus::kOk) {
+    context_.router.send_reply(std::exchange(flush->request.reply, {}), status);
+  } else if (context_.get_map().version != sent_version &&
+             is_rule_enabled("flush_follows_slices")) {
+    record_probe("controller.flush_across_map_versions");
+    send_requests(flush, group_ranges(ranges, sent_version));
+  } else {
+    send_requests(flush, {});
+  }
+}
+
+void FlushCoordinator::defer_ranges(const FlushPointer& flush, const KeyRanges& ranges) {
+  record_probe("controller.flush_deferred");
+  if (flush->deferred_ranges.empty()) deferred_flushes_.push_back(flush);
+  flush->deferred_ranges.insert(flush->deferred_ranges.end(), ranges.begin(), ranges.end());
+}
+
+void FlushCoordinator::retry_flushes() {
+  for (const FlushPointer& flush : std::exchange(deferred_flushes_, {})) {
+    if (const IoStatus status = check_flush(flush->request); status != IoStatus::kOk) {
+      context_.router.send_reply(std::exchange(flush->request.reply, {}), status);
+    } else if (context_.router.is_connected(flush->request.reply)) {
+      send_requests(flush, group_ranges(std::exchange(flush->deferred_ranges, {}), 0));
+    }
+  }
+}
+
+IoStatus FlushCoordinator::check_flush(const FlushRequest& request) const {
+  const IoStatus status = context_.router.get_access_table().check_request(
+      request.session_id, request.volume_id, false, request.map_version);
+  if (status != IoStatus::kOk) return status;
+  const Volume* volume = context_.get_map().find_volume(request.volume_id);
+  if (volume == nullptr) return IoStatus::kNoVolume;
+  if (!is_rule_enabled("flush_fails_after_loss")) return IoStatus::kOk;
+  return has_unaccepted_loss(context_.get_map(), *volume) ||
+                 is_opened_before_recovery(*volume, request.map_version)
+             ? IoStatus::kDataLost
+             : IoStatus::kOk;
+}
+
+void FlushCoordinator::finish_flush(const FlushRequest& request) {
+  ++context_.metrics.flush_count;
+  context_.router.send_reply(request.reply, check_flush(request));
+}
+
+}  // namespace symblock

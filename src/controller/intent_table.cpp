@@ -1,0 +1,88 @@
+#include "controller/intent_table.hpp"
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+
+void IntentTable::load_volumes() {
+  CachedSlice& cache = anchor_.home.cache;
+  for (const ControlCell& cell : cache.list_control_cells()) {
+    unresumed_volumes_.insert(cell.address.volume_id);
+  }
+  for (const LogRecord& record : cache.get_log()) {
+    if (is_auxiliary_block(record.header.first_block)) {
+      unresumed_volumes_.insert(record.header.volume_id);
+    }
+  }
+}
+
+void IntentTable::resume_intents(VolumeId volume_id) {
+  const size_t previous_count = intents_.size();
+  for (const ControlCell& cell : anchor_.home.cache.list_control_cells()) {
+    if (cell.is_lock() || cell.address.volume_id != volume_id) continue;
+    record_probe("controller.intent_resumed");
+    intents_.push_back(Intent::resume(anchor_, cell.get_intent()));
+  }
+  for (const LockValue& lock : anchor_.locks.get_locks()) {
+    const auto is_owner = [&](const auto& intent) { return intent->get_id() == lock.intent; };
+    if (lock.intent.volume_id == volume_id && lock.first_block == lock.intent.anchor_block &&
+        std::ranges::none_of(intents_, is_owner)) {
+      record_probe("controller.intent_undone");
+      intents_.push_back(Intent::undo(anchor_, lock.intent));
+    }
+  }
+  anchor_.home.shard.intent_budget.add_intents(intents_.size() - previous_count);
+}
+
+void IntentTable::advance_intents() {
+  std::erase_if(unresumed_volumes_, [this](VolumeId volume_id) {
+    if (anchor_.log.has_inherited_record(volume_id)) return false;
+    resume_intents(volume_id);
+    return true;
+  });
+  anchor_.locks.release_abandoned_locks(unresumed_volumes_);
+  const size_t finished_count =
+      std::erase_if(intents_, [](const auto& intent) { return intent->advance(); });
+  anchor_.home.shard.intent_budget.remove_intents(finished_count);
+  if (finished_count > 0) anchor_.home.shard.has_new_space = true;
+}
+
+void IntentTable::close(RequestQueue& requests) {
+  for (const auto& intent : intents_) {
+    if (Request* request = intent->take_request()) requests.push_back(*request);
+  }
+  anchor_.home.shard.intent_budget.remove_intents(intents_.size());
+  intents_.clear();
+}
+
+bool IntentTable::may_have_revoked_intent() const {
+  const AccessTable& access = anchor_.home.shard.router.get_access_table();
+  return !unresumed_volumes_.empty() || std::ranges::any_of(intents_, [&](const auto& intent) {
+    return access.is_write_revoked(intent->get_id().session_id, intent->get_id().volume_id);
+  });
+}
+
+bool IntentTable::is_anchor_free(const BlockAddress& anchor) const {
+  return !unresumed_volumes_.contains(anchor.volume_id) &&
+         std::ranges::none_of(intents_, [&](const auto& intent) {
+           return BlockAddress{intent->get_id().volume_id, intent->get_id().anchor_block} == anchor;
+         });
+}
+
+void IntentTable::start_intent(Request& request) {
+  record_probe("controller.intent_started");
+  ShardContext& shard = anchor_.home.shard;
+  request.retain_payload();
+  request.fetch_hook.unlink();
+  intents_.push_back(Intent::start(anchor_, request));
+  shard.intent_budget.cancel_reservation(request);
+  shard.intent_budget.add_intents(1);
+  shard.router.advance_logical_time();
+  anchor_.home.schedule_full_run();
+}
+
+}  // namespace symblock

@@ -1,0 +1,163 @@
+#include "controller/record_committer.hpp"
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+namespace {
+
+bool is_self_contained(const LogRecord* record) {
+  return record->state.is_self_contained || !is_rule_enabled("order_dependent_records");
+}
+
+}  // namespace
+
+// For a deletion of auxiliary blocks, the answer is exact only once the volume's earlier records
+// have committed.
+bool RecordCommitter::needs_pool(const RecordHeader& header) const {
+  if ((header.flags & kRecordNeedsPool) != 0) return true;
+  if (!home_.has_mirror()) return is_rule_enabled("write_through_without_mirror");
+  for (uint32_t index = 0; header.is_deletion() && index < header.block_count; ++index) {
+    if (writer_.is_auxiliary_block_exposed({header.volume_id, header.first_block + index})) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void RecordCommitter::commit_records() {
+  RecordList& records = home_.cache.get_log();
+  if (records.empty()) return;
+  const WriteVersion replicated_version = log_.get_replicated_version();
+  auto position = is_waiting_for_pool() ? std::next(records.iterator_to(*newest_waiting_record_))
+                                        : records.begin();
+  while (position != records.end() && position->header.version <= replicated_version) {
+    LogRecord& record = *position++;
+    const VolumeId volume_id = record.header.volume_id;
+    const bool is_behind_volume = is_waiting_for_pool() && queues_.contains(volume_id);
+    record.state.is_in_pool = false;
+    if (is_behind_volume || needs_pool(record.header)) {
+      VolumeQueue& queue = queues_[volume_id];
+      if (!is_behind_volume) queue.attempt_id = ++last_attempt_id_;
+      queue.records.push_back(&record);
+      newest_waiting_record_ = &record;
+    } else if (!is_waiting_for_pool() || is_rule_enabled("commit_per_volume")) {
+      commit_record(record);
+    } else {
+      break;
+    }
+  }
+  if (!is_waiting_for_pool() || home_.is_pool_backing_off()) return;
+  for (auto& [volume_id, queue] : queues_) write_through(volume_id, queue);
+}
+
+void RecordCommitter::commit_record(LogRecord& record) {
+  const RecordHeader header = record.header;
+  const RecordState state = record.state;
+  if (state.is_in_pool && header.is_deletion()) writer_.add_tombstones(header.version);
+  RecordList& records = home_.cache.get_log();
+  const bool is_oldest = &record == &records.front();
+  if (!is_oldest) early_commits_[header.volume_id] = header.version;
+  if (&record == newest_waiting_record_) {
+    newest_waiting_record_ = is_oldest ? nullptr : &*std::prev(records.iterator_to(record));
+  }
+  home_.cache.raise_shared_version(header.version);
+  home_.cache.commit_record(record, state.is_in_pool);
+  if (state.needs_flush) [[unlikely]] {
+    home_.shard.flush_coordinator.start_flush(
+        {state.reply, header.session_id, header.volume_id, get_map_version(header.version)});
+  } else {
+    home_.shard.router.send_reply(state.reply, IoStatus::kOk);
+  }
+}
+
+void RecordCommitter::announce_early_commits() {
+  for (const auto& [volume_id, version] : std::exchange(early_commits_, {})) {
+    if (version > home_.cache.get_commit_version()) log_.send_volume_progress(volume_id, version);
+  }
+}
+
+// An interrupted write-through leaves any subset of the writes in flight in the pool. That is
+// harmless for self-contained records. Any other may depend on an earlier one, as data does on its
+// lock, so it shares a write with that one or waits for it.
+std::vector<LogRecord*> RecordCommitter::select_records(const VolumeQueue& queue, size_t& end) {
+  std::vector<LogRecord*> records;
+  for (size_t size = 0; end < queue.records.size(); ++end) {
+    LogRecord* record = queue.records[end];
+    if (!needs_pool(record->header)) {
+      if (record->header.is_deletion()) break;
+      continue;
+    }
+    size += record->header.get_encoded_size();
+    const bool may_overtake = queue.is_pipelining && is_self_contained(record);
+    if (size > kMaxPoolWriteSize || (queue.in_flight_count != 0 && !may_overtake) ||
+        !repairer_.verify_record(*record)) {
+      break;
+    }
+    records.push_back(record);
+  }
+  return records;
+}
+
+void RecordCommitter::write_through(VolumeId volume_id, VolumeQueue& queue) {
+  while (queue.sent_count < queue.records.size() && writer_.can_send()) {
+    const std::vector<LogRecord*> records = select_records(queue, queue.sent_count);
+    if (records.empty()) return;
+    // The pool may get a trim without the lock that precedes it, so a recovery must keep that lock.
+    if (home_.has_mirror() && is_rule_enabled("share_before_write_through")) {
+      home_.cache.raise_shared_version(records.back()->header.version);
+    }
+    size_t size = 0;
+    for (const LogRecord* record : records) {
+      const RecordHeader& header = record->header;
+      size += header.get_encoded_size();
+      if (header.is_deletion()) continue;
+      writer_.expose_block({header.volume_id, header.first_block}, header.version);
+    }
+    const auto write_records = [&](std::byte* output) {
+      for (const LogRecord* record : records) {
+        output = encode_record(output, home_.shard.cache.arena, *record);
+      }
+    };
+    const auto handle_reply = [=, this, attempt_id = queue.attempt_id](PoolStatus status,
+                                                                       ByteSpan) {
+      finish_write(volume_id, attempt_id, records, status);
+    };
+    record_probe(queue.in_flight_count == 0 ? "controller.write_through"
+                                            : "controller.write_through_pipelined");
+    writer_.send_records(true, size, write_records, home_.bind_pool_callback(handle_reply));
+    ++queue.in_flight_count;
+    queue.is_pipelining = std::ranges::all_of(records, is_self_contained);
+  }
+}
+
+// The records of the current attempt stay in the log until this reply, unless the home closes.
+void RecordCommitter::finish_write(VolumeId volume_id, uint64_t attempt_id,
+                                   const std::vector<LogRecord*>& records, PoolStatus status) {
+  const auto entry = queues_.find(volume_id);
+  if (entry == queues_.end() || entry->second.attempt_id != attempt_id) return;
+  VolumeQueue& queue = entry->second;
+  if (status != PoolStatus::kOk) {
+    // Also those that the pool has, since other replicas may be listed by now.
+    for (LogRecord* record : queue.records) record->state.is_in_pool = false;
+    queue.sent_count = queue.in_flight_count = 0;
+    queue.attempt_id = ++last_attempt_id_;
+    return;
+  }
+  --queue.in_flight_count;
+  for (LogRecord* record : records) record->state.is_in_pool = true;
+  home_.shard.metrics.write_through_count += records.size();
+  for (; !queue.records.empty(); queue.records.pop_front()) {
+    LogRecord& record = *queue.records.front();
+    if (!record.state.is_in_pool && needs_pool(record.header)) return;
+    if (queue.sent_count != 0) --queue.sent_count;
+    commit_record(record);
+  }
+  SYMBLOCK_CHECK(queue.in_flight_count == 0);
+  queues_.erase(entry);
+}
+
+}  // namespace symblock

@@ -1,0 +1,53 @@
+// Commits a slice's replicated records, in order per volume, and writes those through to the pool
+// that need it. A record that waits for the pool delays no other volume.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "controller/durable_writer.hpp"
+
+namespace symblock {
+
+class RecordCommitter {
+ public:
+  RecordCommitter(HomeContext& home, ReplicatedLog& log, DurableWriter& writer,
+                  BlockRepairer& repairer)
+      : home_(home), log_(log), writer_(writer), repairer_(repairer) {}
+
+  void commit_records();
+  [[nodiscard]] bool is_waiting_for_pool() const { return newest_waiting_record_ != nullptr; }
+  // Tells the followers of the commits above the slice's commit version, which frees their space.
+  void announce_early_commits();
+
+ private:
+  // A volume's replicated records, from the first that waits for the pool.
+  struct VolumeQueue {
+    std::deque<LogRecord*> records;
+    size_t sent_count = 0;       // The leading records that were sent or do not need the pool.
+    size_t in_flight_count = 0;  // Of pool writes.
+    bool is_pipelining = false;  // Every record in flight is self-contained.
+    uint64_t attempt_id = 0;     // A failed write voids the others in flight.
+  };
+
+  [[nodiscard]] bool needs_pool(const RecordHeader& header) const;
+  void commit_record(LogRecord& record);
+  void write_through(VolumeId volume_id, VolumeQueue& queue);
+  // Returns the records of the next pool write, and advances `end` past them in the queue.
+  std::vector<LogRecord*> select_records(const VolumeQueue& queue, size_t& end);
+  void finish_write(VolumeId volume_id, uint64_t attempt_id, const std::vector<LogRecord*>& records,
+                    PoolStatus status);
+
+  HomeContext& home_;
+  ReplicatedLog& log_;
+  // The records of `queues_` are a prefix of the log, which ends here.
+  LogRecord* newest_waiting_record_ = nullptr;
+  DurableWriter& writer_;
+  BlockRepairer& repairer_;
+  uint64_t last_attempt_id_ = 0;
+  std::map<VolumeId, VolumeQueue> queues_;
+  std::map<VolumeId, WriteVersion> early_commits_;  // Since they were last announced.
+};
+
+}  // namespace symblock

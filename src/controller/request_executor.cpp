@@ -1,0 +1,498 @@
+#include "controller/request_executor.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "base/checksum.hpp"
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+#include "map/data_loss.hpp"
+
+namespace symblock {
+namespace {
+
+RecordHeader make_request_header(const Request& request, uint32_t block_count) {
+  const IoRequest& header = request.header;
+  RecordHeader record{.volume_id = header.volume_id,
+                      .first_block = request.first_block,
+                      .block_count = block_count};
+  if (!request.is_part()) {
+    record.session_id = header.session_id;
+    record.request_id = header.request_id;
+    record.watermark = header.watermark;
+  }
+  return record;
+}
+
+bool is_within_slice(const Request& request, const Slice& slice) {
+  return request.block_count <= count_blocks_in_slice(slice, request.key);
+}
+
+Request& take_oldest(RequestsByAge& requests) {
+  Request& request = *requests.begin();
+  requests.erase(requests.begin());
+  return request;
+}
+
+ByteSpan get_fragment(const Request& request, uint32_t index) {
+  return get_block_fragment(request.get_data(), request.header.offset, index);
+}
+
+}  // namespace
+
+RequestExecutor::RequestExecutor(HomeContext& home, BlockReader& reader, BlockRepairer& repairer,
+                                 ReplicatedLog& log, LockTable& locks, IntentTable& intents)
+    : home_(home),
+      reader_(reader),
+      repairer_(repairer),
+      log_(log),
+      locks_(locks),
+      intents_(intents) {
+  handle_map();
+}
+
+void RequestExecutor::close(RequestQueue& requests) {
+  reader_.get_fetching_requests().clear_and_dispose([&](Request* request) {
+    if (!request->is_queued()) requests.push_back(*request);
+  });
+  for (RequestsByAge* queue : {&waiting_requests_, &blocked_requests_}) {
+    for (Request& request : *queue) requests.push_back(request);
+    queue->clear();
+  }
+  requests.splice(requests.end(), unconfirmed_reads_);
+}
+
+void RequestExecutor::handle_map() {
+  losses_ = get_range_losses(home_.get_base_slice(), home_.slice);
+}
+
+void RequestExecutor::submit_request(Request& request) {
+  ++request_count_;
+  if (request.is_part()) drop_superseded_parts(request);
+  if (request.header.operation == IoOperation::kWrite && !blocked_requests_.empty()) {
+    request.retain_payload();
+    blocked_requests_.insert(blocked_requests_.end(), request);
+    return;
+  }
+  execute_request(request);
+}
+
+RequestExecutor::Outcome RequestExecutor::execute_request(Request& request) {
+  const Outcome outcome = try_execute(request);
+  if (outcome == Outcome::kHandled) return outcome;
+  request.retain_payload();
+  if (outcome == Outcome::kNeedsSpace) {
+    record_probe("controller.request_needs_space");
+    blocked_requests_.insert(request);
+    home_.block_on_space();
+  } else {
+    waiting_requests_.insert(waiting_requests_.end(), request);
+    home_.request_full_run();
+  }
+  return outcome;
+}
+
+void RequestExecutor::run_requests() {
+  if (!home_.is_blocked_on_space()) {
+    while (!blocked_requests_.empty()) {
+      if (execute_request(take_oldest(blocked_requests_)) == Outcome::kNeedsSpace) break;
+    }
+  }
+  const uint64_t confirmed_sequence = log_.get_confirmed_read_sequence();
+  while (!unconfirmed_reads_.empty() &&
+         unconfirmed_reads_.front().read_sequence <= confirmed_sequence) {
+    Request& request = unconfirmed_reads_.front();
+    unconfirmed_reads_.pop_front();
+    if (request.fetch.state != Fetch::State::kInFlight) execute_request(request);
+  }
+  // Last, because these may have yielded to the others.
+  locks_.clear_new_unlock();
+  if (!waiting_requests_.empty()) {
+    RequestsByAge requests = std::exchange(waiting_requests_, {});
+    while (!requests.empty()) execute_request(take_oldest(requests));
+  }
+}
+
+void RequestExecutor::drop_disconnected_requests() {
+  for (RequestsByAge* queue : {&blocked_requests_, &waiting_requests_}) {
+    for (auto entry = queue->begin(); entry != queue->end();) {
+      Request& request = *entry++;
+      if (!home_.shard.router.is_connected(request.reply))
+        home_.shard.router.release_request(request);
+    }
+  }
+}
+
+RequestExecutor::Outcome RequestExecutor::finish_request(Request& request, IoStatus status) {
+  home_.shard.router.finish_request(request, status);
+  return Outcome::kHandled;
+}
+
+IoStatus RequestExecutor::check_part(const Request& request) const {
+  const ClusterMap& map = home_.shard.get_map();
+  const IntentId intent = request.get_intent_id();
+  // A loss in the pool ends an intent without a new epoch.
+  if (get_intent_outcome(map, intent) != IntentOutcome::kCompletes &&
+      is_rule_enabled("refuse_lost_parts")) {
+    return IoStatus::kRetry;
+  }
+  const Slice& anchor_slice = map.get_slice(get_routing_key(intent.volume_id, intent.anchor_block));
+  const bool is_current = std::max(home_.slice.epoch, anchor_slice.epoch) <= request.map_version &&
+                          home_.shard.router.is_connected(request.reply);
+  if (!is_current && is_rule_enabled("refuse_stale_parts")) return IoStatus::kRetry;
+  if (request.part.operation == PartOperation::kLockAndApply &&
+      get_intent_outcome(map, intent, request.key) == IntentOutcome::kAbandoned &&
+      is_rule_enabled("skip_parts_before_loss")) {
+    // The loss may have taken this part's lock, and hosts have used the range since.
+    return IoStatus::kDataLost;
+  }
+  return is_within_slice(request, home_.slice) || is_auxiliary_block(request.first_block)
+             ? IoStatus::kOk
+             : IoStatus::kRetry;
+}
+
+IoStatus RequestExecutor::check_host_request(const Request& request) const {
+  const IoRequest& header = request.header;
+  if (const IoStatus status = home_.shard.router.check_permission(request);
+      status != IoStatus::kOk) {
+    return status;
+  }
+  const auto* volume = home_.shard.router.find_volume(header.volume_id);
+  if (volume == nullptr) return IoStatus::kNoVolume;
+  if (header.offset + header.length > volume->size) return IoStatus::kOutOfRange;
+  if (request.is_read_only() && !is_within_slice(request, home_.slice)) return IoStatus::kRetry;
+  if (RequestRouter::is_write_before_loss(request, *volume)) return IoStatus::kRetry;
+  if (is_range_lost(losses_, volume->ignored_losses) && is_rule_enabled("fail_lost_ranges")) {
+    return IoStatus::kDataLost;
+  }
+  return IoStatus::kOk;
+}
+
+RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {
+  if (const IoStatus status = request.is_part() ? check_part(request) : check_host_request(request);
+      status != IoStatus::kOk) {
+    return finish_request(request, status);
+  }
+  if (!home_.is_active()) return Outcome::kNeedsEvent;
+  if (request.header.operation == IoOperation::kFlush) return try_flush(request);
+  if (request.is_read_only() && request.read_sequence == 0) return confirm_read(request);
+  if (request.part.operation == PartOperation::kUnlock) return try_unlock(request);
+  if (!locks_.get_locks().empty()) {
+    if (const LockValue* lock = locks_.find_foreign_lock(request))
+      return wait_for_lock(request, *lock);
+  }
+  if (!request.is_read_only()) return try_write(request);
+  if (log_.has_inherited_records() && log_.has_inherited_record(request.get_range()) &&
+      is_rule_enabled("await_inherited")) {
+    return Outcome::kNeedsEvent;
+  }
+  return request.header.operation == IoOperation::kRead ? try_read(request) : try_query(request);
+}
+
+RequestExecutor::Outcome RequestExecutor::confirm_read(Request& request) {
+  if (home_.slice.has_pre_loss_copies && !request.is_part() &&
+      is_rule_enabled("await_pre_loss_copies")) {
+    return Outcome::kNeedsEvent;
+  }
+  request.read_sequence = log_.allocate_read_sequence();
+  unconfirmed_reads_.push_back(request);
+  reader_.prefetch_blocks(request);
+  return Outcome::kHandled;
+}
+
+// A former home may have missed the end of the battery-backed policy, so that needs a confirmation.
+RequestExecutor::Outcome RequestExecutor::try_flush(Request& request) {
+  const FlushRequest flush{request.reply, request.header.session_id, request.header.volume_id,
+                           request.map_version};
+  if (!is_battery_backed(request)) {
+    home_.shard.flush_coordinator.start_flush(flush);
+  } else if (request.read_sequence == 0) {
+    return confirm_read(request);
+  } else {
+    home_.shard.flush_coordinator.finish_flush(flush);
+  }
+  home_.shard.router.release_request(request);
+  return Outcome::kHandled;
+}
+
+bool RequestExecutor::is_battery_backed(const Request& request) const {
+  return home_.shard.router.find_volume(request.header.volume_id)->is_battery_backed;
+}
+
+bool RequestExecutor::needs_disks(const Request& request) const {
+  return (request.header.flags & kIoFua) != 0 && !is_battery_backed(request) &&
+         is_rule_enabled("fua_awaits_pool");
+}
+
+RequestExecutor::Outcome RequestExecutor::start_fetch(Request& request, uint64_t first_block,
+                                                      uint32_t block_count) {
+  return reader_.start_fetch(request, first_block, block_count) ? Outcome::kHandled
+                                                                : Outcome::kNeedsEvent;
+}
+
+RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
+  boost::container::small_vector<BlockView, 16> blocks;
+  uint32_t first_missing = UINT32_MAX;
+  uint32_t last_missing = 0;
+  for (uint32_t index = 0; index < request.block_count; ++index) {
+    if (const auto block = reader_.find_committed_block(request, request.first_block + index)) {
+      // Unlike a data block, a payload block that was never written does not stand for zeros.
+      if (request.is_part() && !block->is_stored && is_rule_enabled("require_payload")) {
+        return finish_request(request, IoStatus::kDataLost);
+      }
+      if (block->slot != nullptr && !repairer_.verify_slot(*block->slot))
+        return Outcome::kNeedsEvent;
+      blocks.push_back(*block);
+      continue;
+    }
+    // The pool may hold a logged record before it commits.
+    if (reader_.find_logged_record({request.header.volume_id, request.first_block + index}) !=
+            nullptr &&
+        is_rule_enabled("miss_awaits_pending_write")) {
+      record_probe("controller.miss_awaits_write");
+      return Outcome::kNeedsEvent;
+    }
+    first_missing = std::min(first_missing, index);
+    last_missing = index;
+  }
+  if (first_missing != UINT32_MAX) {
+    return start_fetch(request, request.first_block + first_missing,
+                       last_missing - first_missing + 1);
+  }
+  const size_t size = blocks.size() * (sizeof(uint32_t) + kBlockSize);
+  if (std::byte* output = home_.shard.router.send_reply(request.reply, IoStatus::kOk, size)) {
+    for (const BlockView& block : blocks) output = store_value(output, block.checksum);
+    for (const BlockView& block : blocks) output = store_bytes(output, block.data);
+  }
+  if (!request.is_part()) ++home_.shard.metrics.host_operation_count;
+  home_.shard.router.release_request(request);
+  return Outcome::kHandled;
+}
+
+RequestExecutor::Outcome RequestExecutor::try_query(Request& request) {
+  const Fetch& fetch = request.fetch;
+  if (fetch.state != Fetch::State::kDone) {
+    return start_fetch(request, request.first_block, request.block_count);
+  }
+  auto bitmap = load_value<BlockBitmap>(fetch.reply.data());
+  for (uint32_t index = 0; index < request.block_count; ++index) {
+    if (!fetch.valid_blocks.test(index)) bitmap.set(index);
+  }
+  if (std::byte* output =
+          home_.shard.router.send_reply(request.reply, IoStatus::kOk, sizeof bitmap)) {
+    store_value(output, bitmap);
+  }
+  ++home_.shard.metrics.host_operation_count;
+  home_.shard.router.release_request(request);
+  return Outcome::kHandled;
+}
+
+RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
+  const IoRequest& header = request.header;
+  if (request.is_part()) return append_request(request);
+  if (home_.shard.cache.is_duplicate(header.session_id, header.request_id) &&
+      is_rule_enabled("refuse_duplicates")) {
+    return try_duplicate(request);
+  }
+  if (header.operation == IoOperation::kWrite && home_.shard.pool.is_full(request.key)) {
+    return finish_request(request, IoStatus::kNoSpace);
+  }
+  if (request.block_count > count_blocks_in_record(home_.slice, request.key)) {
+    return try_start_intent(request);
+  }
+  return append_request(request);
+}
+
+// A duplicate is answered like a new write, by a record that follows the original. Without a mirror
+// the original may have only one copy left, so the blocks' newest contents are written again.
+RequestExecutor::Outcome RequestExecutor::try_duplicate(Request& request) {
+  const VolumeId volume_id = request.header.volume_id;
+  std::vector<const Slot*> slots;
+  if (!home_.has_mirror() && is_rule_enabled("rewrite_duplicate")) {
+    const uint32_t block_count =
+        std::min(request.block_count, count_blocks_in_slice(home_.slice, request.key));
+    for (uint64_t block = request.first_block; block < request.first_block + block_count; ++block) {
+      Slot* slot = home_.shard.cache.arena.find({volume_id, block});
+      if (slot != nullptr && slot->state == SlotState::kDirty &&
+          reader_.find_logged_record({volume_id, block}) == nullptr) {
+        if (!repairer_.verify_slot(*slot)) return Outcome::kNeedsEvent;
+        slots.push_back(slot);
+      }
+    }
+  }
+  if (!log_.has_space(slots.size())) return Outcome::kNeedsSpace;
+  record_probe(slots.empty() ? "controller.duplicate" : "controller.duplicate_rewritten");
+  for (const Slot* slot : slots) {
+    log_.append_record(
+        {.volume_id = volume_id, .first_block = slot->address.block_index, .block_count = 1},
+        [&](uint32_t, MutableByteSpan block) {
+          store_bytes(block.data(), home_.shard.cache.arena.get_data(*slot));
+          return slot->checksum;
+        });
+  }
+  // The original may have spanned slices, and an intent that is resumed does not know of FUA.
+  log_.append_without_data(make_request_header(request, 0)).state = {
+      .reply = request.reply,
+      .needs_flush = request.block_count > 1 && needs_disks(request) &&
+                     is_rule_enabled("flush_fua_duplicate")};
+  home_.shard.router.release_request(request);
+  return Outcome::kHandled;
+}
+
+// The previous contents of a write's first and last block, where it covers only a part of them.
+// They are copied before the record is appended, since appending may evict them.
+struct RequestExecutor::EdgeBlocks {  // NOLINT(*-member-init)
+  std::array<std::array<std::byte, kBlockSize>, 2> contents;
+  std::array<bool, 2> is_damaged{};
+
+  // Stores the write's index-th block in `block`, and returns its checksum.
+  uint32_t fill_block(const Request& request, uint32_t index, MutableByteSpan block) const {
+    const ByteSpan fragment = get_fragment(request, index);
+    if (fragment.size() == kBlockSize) {
+      store_bytes(block.data(), fragment);
+      return request.part.is_damaged != 0 ? ~request.get_checksum(index)
+                                          : request.get_checksum(index);
+    }
+    const size_t edge = index == 0 ? 0 : 1;
+    store_bytes(block.data(), contents[edge]);
+    store_bytes(block.data() + (index == 0 ? request.header.offset % kBlockSize : 0), fragment);
+    return is_damaged[edge] || request.part.is_damaged != 0 ? ~compute_checksum(block)
+                                                            : compute_checksum(block);
+  }
+};
+
+// Returns the request's outcome if it has failed or must wait for the pool.
+std::optional<RequestExecutor::Outcome> RequestExecutor::load_edge_blocks(Request& request,
+                                                                          EdgeBlocks& edges) {
+  const std::array indexes{0U, request.block_count - 1};
+  std::array<bool, 2> is_missing{};
+  for (size_t edge = 0; edge < indexes.size(); ++edge) {
+    if (get_fragment(request, indexes[edge]).size() == kBlockSize) continue;
+    const auto block = reader_.find_newest_block(request, request.first_block + indexes[edge]);
+    is_missing[edge] = !block;
+    if (!block) continue;
+    if (block->slot != nullptr && !repairer_.verify_slot(*block->slot)) return Outcome::kNeedsEvent;
+    edges.is_damaged[edge] = compute_checksum(block->data) != block->checksum;
+    if (edges.is_damaged[edge] && !request.is_part())
+      return finish_request(request, IoStatus::kDataLost);
+    store_bytes(edges.contents[edge].data(), block->data);
+  }
+  if (!is_missing[0] && !is_missing[1]) return std::nullopt;
+  return start_fetch(request, request.first_block + indexes[is_missing[0] ? 0 : 1],
+                     is_missing[0] && is_missing[1] ? request.block_count : 1);
+}
+
+RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
+  const IoRequest& header = request.header;
+  const bool is_trim = header.operation == IoOperation::kTrim;
+  if ((is_trim || request.is_part()) && must_yield(request)) return Outcome::kNeedsEvent;
+  if (!log_.has_space((is_trim ? 0 : request.block_count) + (request.is_part() ? 1 : 0))) {
+    return Outcome::kNeedsSpace;
+  }
+  EdgeBlocks edges;
+  const bool is_aligned = (header.offset | header.length) % kBlockSize == 0;
+  if (!is_aligned) {
+    if (const auto outcome = load_edge_blocks(request, edges)) return *outcome;
+  }
+  request.fetch_hook.unlink();
+  if (request.is_part()) {
+    locks_.append_lock({request.get_intent_id(), request.first_block, request.block_count});
+  } else {
+    ++home_.shard.metrics.host_operation_count;
+  }
+  RecordHeader record = make_request_header(request, request.block_count);
+  record.flags = (is_trim ? kRecordDeletes : 0) | (needs_disks(request) ? kRecordNeedsPool : 0);
+  log_.append_record(record,
+                     [&](uint32_t index, MutableByteSpan block) {
+                       return edges.fill_block(request, index, block);
+                     })
+      .state = {.reply = request.reply, .is_self_contained = is_aligned && !request.is_part()};
+  home_.shard.router.release_request(request);
+  return Outcome::kHandled;
+}
+
+RequestExecutor::Outcome RequestExecutor::wait_for_lock(Request& request, const LockValue& lock) {
+  if (!request.is_part() &&
+      get_intent_outcome(home_.shard.get_map(), lock.intent) == IntentOutcome::kLost) {
+    return finish_request(request, IoStatus::kDataLost);
+  }
+  record_probe("controller.request_awaits_lock");
+  return Outcome::kNeedsEvent;
+}
+
+// Whether a request that takes a lock or deletes blocks must let an older one go first. A lock
+// blocks that one, and a deletion invalidates its read from the pool.
+bool RequestExecutor::must_yield(const Request& request) const {
+  if (!is_rule_enabled("yield_to_older_requests")) return false;
+  const auto has_priority = [&](const Request& other) {
+    return other.is_older_than(request) && other.get_range().is_overlapping(request.get_range());
+  };
+  const auto is_fetching_with_priority = [&](const Request& other) {
+    return other.fetch.state == Fetch::State::kInFlight && has_priority(other);
+  };
+  const auto has_older_overlap = [&](const RequestsByAge& queue) {
+    return std::any_of(queue.begin(), queue.lower_bound(request), has_priority);
+  };
+  // A waiting request may depend on a lock that the part's write holds, so a part waits only until
+  // the older ones have been tried again.
+  return (request.is_part() ? locks_.has_new_unlock() : has_older_overlap(waiting_requests_)) ||
+         has_older_overlap(blocked_requests_) ||
+         std::ranges::any_of(unconfirmed_reads_, has_priority) ||
+         std::ranges::any_of(reader_.get_fetching_requests(), is_fetching_with_priority);
+}
+
+RequestExecutor::Outcome RequestExecutor::try_start_intent(Request& request) {
+  const IoRequest& header = request.header;
+  const ClusterMap& map = home_.shard.get_map();
+  const Volume& volume = *map.find_volume(header.volume_id);
+  const uint64_t end_block = request.first_block + request.block_count;
+  for (uint64_t block = request.first_block; block < end_block;) {
+    const RoutingKey key = get_routing_key(header.volume_id, block);
+    if (is_range_lost(map, key, volume)) {
+      return finish_request(request, IoStatus::kDataLost);
+    }
+    block += count_blocks_in_slice(map.get_slice(key), key);
+  }
+  if (!intents_.is_anchor_free({header.volume_id, request.first_block}))
+    return Outcome::kNeedsEvent;
+  // Not kNeedsSpace, which would hold up the parts that other intents wait for.
+  if (!home_.shard.intent_budget.try_reserve(request)) {
+    home_.block_on_space();
+    return Outcome::kNeedsEvent;
+  }
+  if (must_yield(request)) return Outcome::kNeedsEvent;
+  if (!log_.has_space(1)) return Outcome::kNeedsSpace;
+  intents_.start_intent(request);
+  ++home_.shard.metrics.host_operation_count;
+  return Outcome::kHandled;
+}
+
+RequestExecutor::Outcome RequestExecutor::try_unlock(Request& request) {
+  if (!log_.has_space(0)) return Outcome::kNeedsEvent;
+  locks_.release_locks(request);
+  // The answer also waits for an unlock that an earlier attempt logged.
+  log_.append_without_data(make_request_header(request, 0)).state.reply = request.reply;
+  home_.shard.router.release_request(request);
+  return Outcome::kHandled;
+}
+
+// A coordinator repeats a part only after it has abandoned the previous attempt, which must then
+// not run after the unlock.
+void RequestExecutor::drop_superseded_parts(const Request& request) {
+  if (request.part.operation == PartOperation::kReadPayload) return;
+  const auto supersede = [&](Request& other) {
+    if (other.part.operation == PartOperation::kLockAndApply &&
+        other.get_intent_id() == request.get_intent_id() &&
+        other.map_version <= request.map_version &&
+        home_.shard.router.is_connected(request.reply)) {
+      record_probe("controller.part_superseded");
+      home_.shard.router.send_reply(std::exchange(other.reply, {}), IoStatus::kRetry);
+    }
+  };
+  std::ranges::for_each(waiting_requests_, supersede);
+  std::ranges::for_each(blocked_requests_, supersede);
+  std::ranges::for_each(reader_.get_fetching_requests(), supersede);
+}
+
+}  // namespace symblock

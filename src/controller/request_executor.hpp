@@ -1,0 +1,74 @@
+// Executes reads, writes, trims and the parts of writes across slices at their slice's home.
+#pragma once
+
+#include <optional>
+
+#include "controller/intent_table.hpp"
+
+namespace symblock {
+
+class RequestExecutor {
+ public:
+  RequestExecutor(HomeContext& home, BlockReader& reader, BlockRepairer& repairer,
+                  ReplicatedLog& log, LockTable& locks, IntentTable& intents);
+  // Moves the requests that are not in the log to `requests`.
+  void close(RequestQueue& requests);
+  void handle_map();
+
+  void submit_request(Request& request);
+  // Continues a request whose read from the pool has ended.
+  void resume_request(Request& request) {
+    if (!request.is_queued()) execute_request(request);
+  }
+  // Tries the requests that were waiting. Requires an active home.
+  void run_requests();
+  void drop_disconnected_requests();
+
+  [[nodiscard]] bool has_waiting_requests() const { return !waiting_requests_.empty(); }
+  [[nodiscard]] uint32_t get_request_count() const { return request_count_; }
+
+ private:
+  enum class Outcome : uint8_t {
+    kHandled,     // Answered, logged, or owned by an intent, a flush or a pool read.
+    kNeedsSpace,  // In this cache or in a follower's window.
+    kNeedsEvent,  // A commit, an unlock, an older request, a repair, the activation or a tick.
+  };
+
+  struct EdgeBlocks;
+
+  Outcome execute_request(Request& request);
+  Outcome try_execute(Request& request);
+  [[nodiscard]] IoStatus check_part(const Request& request) const;
+  [[nodiscard]] IoStatus check_host_request(const Request& request) const;
+  Outcome finish_request(Request& request, IoStatus status);
+  Outcome confirm_read(Request& request);
+  Outcome try_read(Request& request);
+  Outcome try_query(Request& request);
+  Outcome try_flush(Request& request);
+  Outcome try_write(Request& request);
+  Outcome try_duplicate(Request& request);
+  Outcome try_start_intent(Request& request);
+  Outcome try_unlock(Request& request);
+  Outcome start_fetch(Request& request, uint64_t first_block, uint32_t block_count);
+  Outcome wait_for_lock(Request& request, const LockValue& lock);
+  std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
+  Outcome append_request(Request& request);
+  [[nodiscard]] bool is_battery_backed(const Request& request) const;
+  [[nodiscard]] bool needs_disks(const Request& request) const;
+  [[nodiscard]] bool must_yield(const Request& request) const;
+  void drop_superseded_parts(const Request& request);
+
+  HomeContext& home_;
+  BlockReader& reader_;
+  BlockRepairer& repairer_;
+  ReplicatedLog& log_;
+  LockTable& locks_;
+  IntentTable& intents_;
+  LossVersions losses_;  // Those of the pool change without a new epoch.
+  uint32_t request_count_ = 0;
+  RequestQueue unconfirmed_reads_;
+  RequestsByAge blocked_requests_;  // Outcome::kNeedsSpace.
+  RequestsByAge waiting_requests_;  // Outcome::kNeedsEvent.
+};
+
+}  // namespace symblock

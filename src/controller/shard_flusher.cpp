@@ -1,0 +1,62 @@
+#include "controller/shard_flusher.hpp"
+
+#include <utility>
+
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+
+void ShardFlusher::add_request(const ReplyTarget& reply, VolumeId volume_id) {
+  const auto [entry, is_new] = next_replies_.try_emplace(volume_id);
+  entry->second.push_back(reply);
+  if (is_new) ready_volumes_.push_back(volume_id);
+}
+
+void ShardFlusher::start_rounds() {
+  for (const VolumeId volume_id : std::exchange(ready_volumes_, {})) {
+    start_round(std::make_shared<FlushRound>(
+        FlushRound{volume_id, std::exchange(next_replies_.at(volume_id), {}), 1}));
+  }
+}
+
+// Most slices have no dirty block of the volume, and are not visited: one barrier per link confirms
+// them all. That leaves those whose witnesses or acknowledged writes are not all known here.
+void ShardFlusher::start_round(const RoundPointer& round) {
+  const DirtyVolumeIndex& index = context_.cache.dirty_volumes;
+  for (auto entry = index.lower_bound({round->volume_id, 0});
+       entry != index.end() && entry->first == round->volume_id; ++entry) {
+    if (SliceHome* home = context_.slices.find_home(entry->second)) {
+      home->get_flusher().start_flush(round);
+    }
+  }
+  for (const HomePointer& home : context_.ticking_homes) {
+    if (!home->is_closed() && (!home->is_active() || !home->has_mirror() ||
+                               home->get_log().has_inherited_record(round->volume_id))) {
+      home->get_flusher().start_flush(round);
+    }
+  }
+  for (const auto& [shard, link] : context_.peer_links) {
+    if (!link->is_witness() || !is_rule_enabled("confirm_flushes")) continue;
+    ++round->pending_part_count;
+    link->await_barrier([this, round](IoStatus status) { finish_part(*round, status); });
+  }
+  finish_part(*round, IoStatus::kOk);
+}
+
+void ShardFlusher::finish_part(FlushRound& round, IoStatus status) {
+  if (round.is_finished() || (--round.pending_part_count != 0 && status == IoStatus::kOk)) return;
+  for (const ReplyTarget& reply : std::exchange(round.replies, {})) {
+    context_.router.send_reply(reply, status);
+  }
+  const auto next = next_replies_.find(round.volume_id);
+  if (next->second.empty()) {
+    next_replies_.erase(next);
+  } else {
+    ready_volumes_.push_back(round.volume_id);
+    context_.request_batch();
+  }
+}
+
+}  // namespace symblock

@@ -1,0 +1,45 @@
+// Answers kShardFlush: flushes one volume in all the slices whose home is this shard.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cache/shard_cache.hpp"
+#include "wire/io_messages.hpp"
+
+namespace symblock {
+
+struct ShardContext;
+
+// One flush of a volume, for all the requests that arrived before it started.
+struct FlushRound {
+  VolumeId volume_id = 0;
+  std::vector<ReplyTarget> replies;
+  size_t pending_part_count = 0;
+
+  [[nodiscard]] bool is_finished() const { return replies.empty(); }
+};
+
+using RoundPointer = std::shared_ptr<FlushRound>;
+
+class ShardFlusher {
+ public:
+  explicit ShardFlusher(ShardContext& context) : context_(context) {}
+
+  void add_request(const ReplyTarget& reply, VolumeId volume_id);
+  // Runs at the end of each batch, before the homes.
+  void start_rounds();
+  // The last part ends the round, and so does any failure.
+  void finish_part(FlushRound& round, IoStatus status);
+
+ private:
+  void start_round(const RoundPointer& round);
+
+  ShardContext& context_;
+  // The requests of the next round, for each volume that is ready or has a round in progress.
+  std::map<VolumeId, std::vector<ReplyTarget>> next_replies_;
+  std::vector<VolumeId> ready_volumes_;
+};
+
+}  // namespace symblock

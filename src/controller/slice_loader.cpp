@@ -1,0 +1,58 @@
+#include "controller/slice_loader.hpp"
+
+#include "base/test_hooks.hpp"
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+#include "map/pool_placement.hpp"
+
+namespace symblock {
+
+void SliceLoader::load_from_pool() {
+  // The pool has the whole slice only if it is clean.
+  if (is_loading_ || home_.is_pool_backing_off() || home_.slice.may_be_dirty) return;
+  if (home_.get_base_slice().pool_epoch == deferred_pool_epoch_) return;
+  const auto handle_reply = [this](PoolStatus status, ByteSpan records) {
+    is_loading_ = false;
+    if (status != PoolStatus::kOk) return;
+    // In both cases a replica has proposed the change that starts the next pool epoch.
+    if (is_awaiting_replacement(home_.get_base_slice()) ||
+        needs_sole_replica_mark(home_.get_base_slice())) {
+      record_probe("controller.load_deferred");
+      deferred_pool_epoch_ = home_.get_base_slice().pool_epoch;
+      return;
+    }
+    if (!add_loaded_records(records)) {
+      home_.start_pool_backoff();
+      return;
+    }
+    log_.finish_loading();
+  };
+  is_loading_ =
+      home_.shard.pool.send_recover(home_.slice.first_key, home_.bind_pool_callback(handle_reply));
+}
+
+bool SliceLoader::add_loaded_records(ByteSpan records) {
+  while (!records.empty()) {
+    const auto record = consume_record(records);
+    if (!record || !home_.shard.cache.can_allocate(record->header.get_data_block_count())) {
+      home_.cache.clear();
+      home_.cache.release_dropped_slots();
+      return false;
+    }
+    // The replica that survived a loss may have missed an unlock, which nothing would repeat.
+    if (record->header.block_count != 0 && is_lock_block(record->header.first_block) &&
+        record->header.version <
+            get_first_write_version(home_.get_base_slice().pool_loss_version) &&
+        is_rule_enabled("skip_locks_before_loss")) {
+      record_probe("controller.lock_before_loss");
+      continue;
+    }
+    if (record->header.block_count != 0) record_probe("controller.control_block_loaded");
+    if (record->header.block_count != 0 || is_rule_enabled("load_completions")) {
+      home_.cache.add_committed(*record);
+    }
+  }
+  return true;
+}
+
+}  // namespace symblock

@@ -1,0 +1,21 @@
+// What a slice has besides its blocks, as records for a syncing copy or for the pool.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "controller/home_context.hpp"
+
+namespace symblock {
+
+using VolumeFilter = std::function<bool(VolumeId)>;
+
+// Each returns pieces of whole records, of at most kMaxPoolWriteSize.
+
+// The watermarks, and the completion records of the selected volumes.
+std::vector<ByteVector> encode_completions(const HomeContext& home,
+                                           const VolumeFilter& is_selected);
+// The watermarks, all completion records, and the control blocks.
+std::vector<ByteVector> encode_metadata(const HomeContext& home);
+
+}  // namespace symblock

@@ -9,6 +9,10 @@ namespace {
 // After this many bytes, requests are at most a few blocks long. That bounds the time per seed.
 constexpr uint64_t kLargeRequestBudget = 24 * uint64_t{kExtentSize};
 
+bool is_modification(RequestType type) {
+  return type == RequestType::kWrite || type == RequestType::kTrim;
+}
+
 }  // namespace
 
 RandomWorkload::RandomWorkload(SimulatedCluster& cluster)
@@ -31,8 +35,9 @@ uint64_t RandomWorkload::draw_cold_radius() {
 }
 
 WritePolicy RandomWorkload::draw_policy() {
-  return random_.draw_chance(write_through_probability_) ? WritePolicy::kWriteThrough
-                                                         : WritePolicy::kWriteBack;
+  if (random_.draw_chance(write_through_probability_)) return WritePolicy::kWriteThrough;
+  return random_.draw_chance(battery_backed_probability_) ? WritePolicy::kBatteryBacked
+                                                          : WritePolicy::kWriteBack;
 }
 
 void RandomWorkload::schedule_next_request() {
@@ -63,6 +68,8 @@ std::set<RoutingKey> RandomWorkload::draw_keys() {
 
 void RandomWorkload::submit_random_request() {
   const Volume& volume = random_.draw_element(volumes_);
+  if (random_.draw_chance(flush_probability_))
+    return submit_request(RequestType::kFlush, volume, {});
   const RequestType type = draw_type();
   submit_request(type, volume, draw_range(type, volume));
 }
@@ -72,6 +79,7 @@ void RandomWorkload::submit_request(RequestType type, const Volume& volume, Rang
   if (is_paused_ || host.get_pending_requests().size() >= queue_depth_) return;
   if (!host.open_volume(volume)) return;
   const RequestPointer request = make_request(type, volume, range.offset, range.length);
+  request->is_fua = is_modification(type) && random_.draw_chance(fua_probability_);
   request->callback = [this, volume](const HostRequest& completed) {
     submit_follow_up(volume, completed);
   };
@@ -80,9 +88,13 @@ void RandomWorkload::submit_request(RequestType type, const Volume& volume, Rang
 }
 
 // A read right after a response finds stale data, and a write finds a duplicate that is applied
-// late.
+// late. A flush finds a write whose parts are not all committed yet.
 void RandomWorkload::submit_follow_up(const Volume& volume, const HostRequest& request) {
-  if (request.error != 0 || !random_.draw_chance(0.5)) return;
+  if (request.error != 0 || request.type == RequestType::kFlush) return;
+  if (is_modification(request.type) && random_.draw_chance(flush_probability_)) {
+    submit_request(RequestType::kFlush, volume, {});
+  }
+  if (random_.draw_chance(0.5)) return;
   Range range{request.offset, request.length};
   if (range.length > 4 * kBlockSize || random_.draw_chance(0.3)) {
     range.offset += random_.draw_below(range.length);

@@ -57,6 +57,9 @@ class RandomWorkload {
   const double unaligned_probability_ = random_.draw_value({0.0, 0.2, 0.6});
   const double multi_block_probability_ = random_.draw_value({0.0, 0.2, 0.6});
   const double write_through_probability_ = random_.draw_value({0.0, 0.0, 0.3, 0.7});
+  const double battery_backed_probability_ = random_.draw_value({0.0, 0.0, 0.3});
+  const double flush_probability_ = random_.draw_value({0.0, 0.01, 0.05, 0.2});
+  const double fua_probability_ = random_.draw_value({0.0, 0.05, 0.4});
   const size_t queue_depth_ = random_.draw_logarithmic(2U, 32U);
 };
 

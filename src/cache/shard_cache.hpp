@@ -29,7 +29,8 @@ struct RecordState {
   bool is_in_pool = false;
   // The record is all of a host's write or trim, and has no data of an earlier record.
   bool is_self_contained = false;
-  bool needs_flush = false;  // The reply also waits for a flush of the volume.
+  // If not 0, the reply also waits for a flush of this many blocks, from the record's first.
+  uint32_t flush_block_count = 0;
 };
 
 // An uncommitted record.

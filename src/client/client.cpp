@@ -125,10 +125,12 @@ class Client::Implementation final : private RouterHandler {
   // learned of the volume or of its growth from a map that the router had not adopted yet.
   void handle_volume_error(Operation& operation) {
     BlockRequest request = *operation.request;
+    if (store_.get_map()->find_volume(request.volume.id) == nullptr) {
+      return finish_operation(operation, ENODEV);
+    }
     request.volume.size = 0;
-    const Result<void> validation = validate_request(request, store_);
-    if (validation) return router_.retry(operation);
-    finish_operation(operation, validation.error().code == ENODEV ? ENODEV : EINVAL);
+    if (validate_request(request, store_)) return router_.retry(operation);
+    finish_operation(operation, EINVAL);
   }
 
   // As for a volume error, the store's map may have a grant that the replier's did not.

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/types.hpp"
+#include "cache/block_range.hpp"
 #include "cache/control_cell.hpp"
 #include "map/cluster_map.hpp"
 #include "map/data_loss.hpp"
@@ -17,6 +18,17 @@ enum class IntentOutcome : uint8_t {
   kLost,       // Its state was destroyed, so its locked blocks may be half written.
   kAbandoned,  // Its loss was accepted or its volume deleted, so its locks are void.
 };
+
+// The volume of `range` must exist.
+inline bool has_lost_block(const ClusterMap& map, const BlockRange& range) {
+  const Volume& volume = *map.find_volume(range.volume_id);
+  for (uint64_t block = range.first_block; block < range.get_end_block();) {
+    const RoutingKey key = get_routing_key(range.volume_id, block);
+    if (is_range_lost(map, key, volume)) return true;
+    block += count_blocks_in_slice(map.get_slice(key), key);
+  }
+  return false;
+}
 
 // Returns the outcome of the part of `intent` at `key`.
 inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent,

@@ -95,7 +95,8 @@ void DestageScheduler::send_batches() {
 
   bool may_send_background = !is_background_paused();
   while (in_flight_block_count_ < kMaxInFlightBlockCount) {
-    if (queue_.empty() && !(should_check_pressure_ && start_pressure_pass())) break;
+    if (queue_.empty() && should_check_pressure_) start_pressure_pass();
+    if (queue_.empty()) break;
     const HomePointer home = queue_.front();
     const bool is_background = !home->is_closed() && !home->is_destage_urgent();
     if (is_background &&

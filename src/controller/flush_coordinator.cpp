@@ -10,11 +10,23 @@
 namespace symblock {
 
 void FlushCoordinator::start_flush(const FlushRequest& request) {
+  const auto flush = std::make_shared<PendingFlush>(PendingFlush{request});
+  if (const auto& blocks = request.blocks) {
+    KeyRanges ranges;
+    for (uint64_t block = blocks->first_block; block < blocks->get_end_block();) {
+      const uint64_t block_count =
+          std::min(blocks->get_end_block() - block, kBlocksPerExtent - block % kBlocksPerExtent);
+      const RoutingKey key = get_routing_key(request.volume_id, block);
+      ranges.emplace_back(key, key + block_count - 1);
+      block += block_count;
+    }
+    return send_requests(flush, group_ranges(ranges, 0));
+  }
   const MapVersion version = context_.get_map().version;
   if (std::exchange(all_ranges_version_, version) != version) {
     all_ranges_ = group_ranges({{0, UINT64_MAX}}, 0);
   }
-  send_requests(std::make_shared<PendingFlush>(PendingFlush{request}), all_ranges_);
+  send_requests(flush, all_ranges_);
 }
 
 FlushCoordinator::RangesByShard FlushCoordinator::group_ranges(const KeyRanges& ranges,
@@ -97,10 +109,10 @@ IoStatus FlushCoordinator::check_flush(const FlushRequest& request) const {
   const Volume* volume = context_.get_map().find_volume(request.volume_id);
   if (volume == nullptr) return IoStatus::kNoVolume;
   if (!is_rule_enabled("flush_fails_after_loss")) return IoStatus::kOk;
-  return has_unaccepted_loss(context_.get_map(), *volume) ||
-                 is_opened_before_recovery(*volume, request.map_version)
-             ? IoStatus::kDataLost
-             : IoStatus::kOk;
+  const bool is_lost = request.blocks ? has_lost_block(context_.get_map(), *request.blocks)
+                                      : has_unaccepted_loss(context_.get_map(), *volume);
+  return is_lost || is_opened_before_recovery(*volume, request.map_version) ? IoStatus::kDataLost
+                                                                            : IoStatus::kOk;
 }
 
 void FlushCoordinator::finish_flush(const FlushRequest& request) {

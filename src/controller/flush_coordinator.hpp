@@ -3,9 +3,11 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
+#include "cache/block_range.hpp"
 #include "cache/shard_cache.hpp"
 #include "wire/io_messages.hpp"
 
@@ -17,7 +19,8 @@ struct FlushRequest {
   ReplyTarget reply;
   SessionId session_id = 0;
   VolumeId volume_id = 0;
-  MapVersion map_version = 0;  // Of the request's frame.
+  MapVersion map_version = 0;        // Of the request's frame.
+  std::optional<BlockRange> blocks;  // If only these, and not the whole volume, must be covered.
 };
 
 class FlushCoordinator {

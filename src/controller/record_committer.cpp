@@ -66,9 +66,10 @@ void RecordCommitter::commit_record(LogRecord& record) {
   }
   home_.cache.raise_shared_version(header.version);
   home_.cache.commit_record(record, state.is_in_pool);
-  if (state.needs_flush) [[unlikely]] {
+  if (state.flush_block_count != 0) [[unlikely]] {
     home_.shard.flush_coordinator.start_flush(
-        {state.reply, header.session_id, header.volume_id, get_map_version(header.version)});
+        {state.reply, header.session_id, header.volume_id, get_map_version(header.version),
+         BlockRange{header.volume_id, header.first_block, state.flush_block_count}});
   } else {
     home_.shard.router.send_reply(state.reply, IoStatus::kOk);
   }

@@ -332,10 +332,10 @@ RequestExecutor::Outcome RequestExecutor::try_duplicate(Request& request) {
         });
   }
   // The original may have spanned slices, and an intent that is resumed does not know of FUA.
+  const bool needs_flush =
+      request.block_count > 1 && needs_disks(request) && is_rule_enabled("flush_fua_duplicate");
   log_.append_without_data(make_request_header(request, 0)).state = {
-      .reply = request.reply,
-      .needs_flush = request.block_count > 1 && needs_disks(request) &&
-                     is_rule_enabled("flush_fua_duplicate")};
+      .reply = request.reply, .flush_block_count = needs_flush ? request.block_count : 0};
   home_.shard.router.release_request(request);
   return Outcome::kHandled;
 }
@@ -444,15 +444,8 @@ bool RequestExecutor::must_yield(const Request& request) const {
 
 RequestExecutor::Outcome RequestExecutor::try_start_intent(Request& request) {
   const IoRequest& header = request.header;
-  const ClusterMap& map = home_.shard.get_map();
-  const Volume& volume = *map.find_volume(header.volume_id);
-  const uint64_t end_block = request.first_block + request.block_count;
-  for (uint64_t block = request.first_block; block < end_block;) {
-    const RoutingKey key = get_routing_key(header.volume_id, block);
-    if (is_range_lost(map, key, volume)) {
-      return finish_request(request, IoStatus::kDataLost);
-    }
-    block += count_blocks_in_slice(map.get_slice(key), key);
+  if (has_lost_block(home_.shard.get_map(), request.get_range())) {
+    return finish_request(request, IoStatus::kDataLost);
   }
   if (!intents_.is_anchor_free({header.volume_id, request.first_block}))
     return Outcome::kNeedsEvent;

@@ -22,6 +22,7 @@ struct symblock_volume {
   symblock::ClusterHandle* cluster = nullptr;
   symblock::VolumeId id = 0;
   std::atomic<uint64_t> size;
+  symblock::OpenVolumePointer open_volume;
 };
 
 struct symblock_queue {
@@ -73,7 +74,8 @@ int run_request(symblock_queue* queue, const symblock_volume* volume, BlockReque
     if (volume->cluster != &requests.get_cluster()) {
       return make_error(EINVAL, "volume and queue belong to different cluster handles");
     }
-    request.volume = {volume->id, volume->size.load(std::memory_order_relaxed)};
+    request.volume = {volume->id, volume->size.load(std::memory_order_relaxed),
+                      volume->open_volume->open_version};
     return user_data ? requests.submit(request, *user_data) : requests.execute(request);
   });
 }
@@ -119,7 +121,9 @@ int symblock_open_volume(symblock_cluster* cluster, const char* name, symblock_v
     return cluster->handle->fetch_map().and_then([&](const MapPointer& map) {
       const symblock::VolumeView view(*map, cluster->handle->get_identity().get_host_name());
       return view.get_volume(name).map([&](const symblock::Volume* entry) {
-        *volume = new symblock_volume{cluster->handle.get(), entry->id, entry->size};
+        *volume = new symblock_volume{
+            cluster->handle.get(), entry->id, entry->size,
+            cluster->handle->get_open_volume_reporter().add_open_volume(entry->id, map->version)};
       });
     });
   });

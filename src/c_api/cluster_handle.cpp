@@ -31,11 +31,16 @@ ClusterHandle::ClusterHandle(const ClientConfig& config, std::unique_ptr<Reactor
     admin_client_ =
         std::make_unique<AdminClient>(thread_->get_reactor(), store_, identity_,
                                       AdminClientOptions{.endpoints = config.controller_endpoints});
+    open_volume_reporter_ =
+        std::make_unique<OpenVolumeReporter>(thread_->get_reactor(), *admin_client_, "");
   });
 }
 
 ClusterHandle::~ClusterHandle() {
-  thread_->run_and_wait([this] { admin_client_.reset(); });
+  thread_->run_and_wait([this] {
+    open_volume_reporter_.reset();
+    admin_client_.reset();
+  });
 }
 
 Result<MapPointer> ClusterHandle::fetch_map() {

@@ -6,6 +6,7 @@
 
 #include "config/client_config.hpp"
 #include "control/admin_client.hpp"
+#include "control/open_volume_reporter.hpp"
 #include "io/reactor_thread.hpp"
 #include "map/map_store.hpp"
 
@@ -24,6 +25,7 @@ class ClusterHandle {
   // After a success, no write of the session can take effect any more.
   Result<void> close_session(SessionId id);
 
+  OpenVolumeReporter& get_open_volume_reporter() { return *open_volume_reporter_; }
   MapStore& get_store() { return store_; }
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
   [[nodiscard]] const std::vector<Endpoint>& get_control_endpoints() const {
@@ -38,6 +40,7 @@ class ClusterHandle {
   MapStore store_;
   std::unique_ptr<ReactorThread> thread_;
   std::unique_ptr<AdminClient> admin_client_;  // Belongs to the thread.
+  std::unique_ptr<OpenVolumeReporter> open_volume_reporter_;
 };
 
 }  // namespace symblock

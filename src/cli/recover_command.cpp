@@ -1,6 +1,11 @@
+#include <absl/strings/escaping.h>
+
+#include "cli/attached_hosts.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
+#include "map/attachments.hpp"
+#include "map/data_loss.hpp"
 #include "map/map_health.hpp"
 
 namespace symblock {
@@ -8,7 +13,9 @@ namespace {
 
 struct RecoverOptions {
   std::vector<std::string> volume_names;
+  bool selects_all = false;
   bool accept_data_loss = false;
+  bool ignores_attached = false;
   std::optional<size_t> max_range_count;
 };
 
@@ -24,24 +31,72 @@ std::vector<const Volume*> select_volumes(const ClusterMap& map, const RecoverOp
   return volumes;
 }
 
-Json describe_affected_volumes(const ClusterMap& map, const RecoverOptions& options) {
+Json describe_affected_volumes(const ClusterMap& map, const RecoverOptions& options,
+                               std::map<VolumeId, AttachedHosts> attached_hosts) {
   Json volumes = Json::array();
-  const std::vector<const Volume*> selection = select_volumes(map, options);
   if (summarize_health(map).health != Health::kOffline) return volumes;
   const size_t max_count = options.max_range_count.value_or(options.volume_names.empty() ? 4 : 64);
-  for (const Volume* volume : selection) {
+  // The map also has the NBD clients of hosts that have crashed.
+  for (const auto& [id, attachment] : *map.attachments) {
+    attached_hosts[attachment.volume_id].names.insert(get_client_name(map, attachment));
+  }
+  for (const Volume* volume : select_volumes(map, options)) {
     Json::array_t ranges;
     for (const auto& range : list_affected_ranges(map, *volume, max_count + 1)) {
       ranges.push_back({{"offset", range.offset},
                         {"length", range.length},
                         {"state", range.is_lost ? "lost" : "waiting"}});
     }
-    if (ranges.empty()) continue;
-    const bool is_truncated = ranges.size() > max_count;
-    if (is_truncated) ranges.pop_back();
-    volumes.push_back({{"name", volume->name}, {"ranges", ranges}, {"is_truncated", is_truncated}});
+    const bool has_loss = has_unaccepted_loss(map, *volume);
+    if (ranges.empty() && !has_loss) continue;
+    const bool is_truncated = ranges.size() > max_count || ranges.empty();
+    if (ranges.size() > max_count) ranges.pop_back();
+    volumes.push_back({{"name", volume->name},
+                       {"ranges", ranges},
+                       {"is_truncated", is_truncated},
+                       {"has_lost_data", has_loss},
+                       {"attached_hosts", attached_hosts[volume->id].names}});
   }
   return volumes;
+}
+
+// A process with an administrator's client file chooses its own name.
+std::string format_host_names(const std::set<std::string>& names) {
+  std::vector<std::string> escaped_names;
+  escaped_names.reserve(names.size());
+  for (const std::string& name : names) escaped_names.push_back(absl::CHexEscape(name));
+  return names.empty() ? "-" : fmt::to_string(fmt::join(escaped_names, ", "));
+}
+
+void print_hosts(const Json& volumes) {
+  Json rows = Json::array();
+  for (const Json& volume : volumes) {
+    if (!volume["has_lost_data"] || volume["attached_hosts"].empty()) continue;
+    rows.push_back(
+        {{"name", volume["name"]}, {"hosts", format_host_names(volume["attached_hosts"])}});
+  }
+  if (rows.empty()) return;
+  fmt::print("\nOnce a loss is accepted, attached hosts get I/O errors until they attach again.\n");
+  print_table(rows, {{"VOLUME", "name"}, {"ATTACHED HOSTS", "hosts"}});
+}
+
+// An old connection only gets errors, but a client that reconnects by itself would miss the
+// rollback.
+void require_detachment(const ClusterMap& map,
+                        const std::map<VolumeId, AttachedHosts>& attached_hosts) {
+  std::string lines;
+  for (const auto& [id, hosts] : attached_hosts) {
+    if (hosts.pre_loss_names.empty()) continue;
+    lines += fmt::format("  volume '{}': {}\n", map.find_volume(id)->name,
+                         format_host_names(hosts.pre_loss_names));
+  }
+  if (lines.empty()) return;
+  throw CommandError(
+      "no loss was accepted, because these hosts have stayed attached since before it:\n{}"
+      "Unmount and disconnect the volumes there, or run 'symblock host fence', and repeat the "
+      "command. "
+      "If none of their clients reconnects by itself, you can add --ignore-attached instead.",
+      lines);
 }
 
 void print_affected_volumes(const Json& volumes) {
@@ -67,8 +122,8 @@ void print_affected_volumes(const Json& volumes) {
 }
 
 void recover_volumes(ClusterConnection& connection, const RecoverOptions& options, bool is_json) {
-  if (options.accept_data_loss && options.volume_names.empty()) {
-    throw UsageError("--accept-data-loss requires the names of the volumes");
+  if (options.accept_data_loss && options.volume_names.empty() && !options.selects_all) {
+    throw UsageError("--accept-data-loss requires the names of the volumes, or --all");
   }
   if (const std::string host_name = connection.get_host_name(); !host_name.empty()) {
     throw CommandError("the command needs an administrator's client file, not that of host '{}'",
@@ -76,16 +131,31 @@ void recover_volumes(ClusterConnection& connection, const RecoverOptions& option
   }
   // Without etcd no loss is recorded, so an unconfirmed map would list none after a power loss.
   const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
-  const Json volumes = describe_affected_volumes(*map, options);
-  if (options.accept_data_loss) {
-    connection.apply_change(
-        {.operation = AdminOperation::kAcceptLoss, .names = options.volume_names});
+  std::set<VolumeId> lost_ids;
+  std::vector<std::string> lost_names;
+  for (const Volume* volume : select_volumes(*map, options)) {
+    if (has_unaccepted_loss(*map, *volume) && lost_ids.insert(volume->id).second) {
+      lost_names.push_back(volume->name);
+    }
+  }
+  const bool needs_detachment = options.accept_data_loss && !options.ignores_attached;
+  // Another connection keeps this one at `map`, so that no later loss is accepted unseen.
+  ClusterConnection query_connection(connection.get_config());
+  const auto attached_hosts = fetch_attached_hosts(query_connection, lost_ids, needs_detachment);
+  if (needs_detachment) require_detachment(*map, attached_hosts);
+  const Json volumes = describe_affected_volumes(*map, options, attached_hosts);
+  const bool accepts_loss = options.accept_data_loss && !lost_names.empty();
+  if (accepts_loss) {
+    connection.apply_change({.operation = AdminOperation::kAcceptLoss, .names = lost_names});
   }
   if (is_json) return print_json({{"volumes", volumes}, {"accepted", options.accept_data_loss}});
-  const bool has_loss = summarize_health(*map).lost_count != 0;
-  if (!options.accept_data_loss || !has_loss) return print_affected_volumes(volumes);
-  fmt::print("Accepted the loss in {}. Check the file systems before use.\n",
-             format_name_list(options.volume_names));
+  if (accepts_loss) {
+    fmt::print("Accepted the loss in {}. Check the file systems before use.\n",
+               fmt::join(lost_names, ", "));
+  } else {
+    print_affected_volumes(volumes);
+  }
+  print_hosts(volumes);
 }
 
 }  // namespace
@@ -97,9 +167,14 @@ void add_recover_command(CLI::App& root, CommandOptions& client) {
                          client, [options, &client](ClusterConnection& connection) {
                            recover_volumes(connection, *options, client.is_json);
                          });
-  command.add_option("VOLUME", options->volume_names, "The volumes (default: list all)");
+  CLI::Option* names =
+      command.add_option("VOLUME", options->volume_names, "The volumes (default: list all)");
+  command.add_flag("--all", options->selects_all, "Select every volume that has lost data")
+      ->excludes(names);
   command.add_flag("--accept-data-loss", options->accept_data_loss,
                    "Bring the volumes online without their lost writes");
+  command.add_flag("--ignore-attached", options->ignores_attached,
+                   "Accept the loss even if hosts have stayed attached since before it");
   command
       .add_option("--max-ranges", options->max_range_count,
                   "Ranges to list per volume (default: 64 if volumes are named, otherwise 4)")

@@ -41,7 +41,7 @@ class AllocationScanner final : private CompletionHandler {
     bitmap_.assign(kQueryLength / kBlockSize / 8, std::byte{});
     error_.reset();
     request_ = {.type = RequestType::kQueryAllocation,
-                .volume = {volume.id, volume.size},
+                .volume = {volume.id, volume.size, volume.recovery_version},
                 .offset = offset,
                 .length = std::min(kQueryLength, volume.size - offset),
                 .buffer = bitmap_.data(),

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
@@ -10,15 +11,17 @@
 namespace symblock {
 namespace {
 
-constexpr const char* kWriteBackName = "write-back";
-constexpr const char* kWriteThroughName = "write-through";
+// Indexed by WritePolicy and by DirtyMark.
+constexpr std::array kPolicyNames{"write-back", "write-through", "battery-backed"};
+constexpr std::array kMarkNames{"clear", "set", "clearing"};
 
 Json describe_volume(const Volume& volume, const HealthSummary& summary) {
   const bool is_lost = std::ranges::count(summary.lost_volumes, volume.id) > 0;
   return {{"name", volume.name},
           {"id", volume.id},
           {"size_bytes", volume.size},
-          {"policy", volume.policy == WritePolicy::kWriteBack ? kWriteBackName : kWriteThroughName},
+          {"policy", kPolicyNames.at(static_cast<size_t>(volume.policy))},
+          {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
           {"has_lost_data", is_lost}};
 }
 
@@ -44,19 +47,43 @@ void add_size_option(CLI::App& command, AdminRequest& request) {
                   ->required());
 }
 
+CLI::Option* add_policy_option(CLI::App& command, AdminRequest& request) {
+  const auto set_policy = [&policy = request.policy](const std::string& name) {
+    policy = static_cast<WritePolicy>(std::ranges::find(kPolicyNames, name) - kPolicyNames.begin());
+  };
+  return command
+      .add_option_function<std::string>(
+          "--policy", set_policy,
+          "What waits for the pool: flush and FUA (write-back, the default for new volumes), every "
+          "write (write-through), or neither (battery-backed)")
+      ->check(CLI::IsMember(std::vector<std::string>(kPolicyNames.begin(), kPolicyNames.end())));
+}
+
 void add_create_command(CLI::App& noun, CommandOptions& client) {
   const auto [command, request] = add_change_command(
       noun, "create", "Create thin volumes, all or none", client, AdminOperation::kCreateVolumes);
   command.add_option("NAME", request.names, "The new volumes")->required();
   add_size_option(command, request);
-  const auto set_policy = [&policy = request.policy](const std::string& name) {
-    policy = name == kWriteBackName ? WritePolicy::kWriteBack : WritePolicy::kWriteThrough;
+  add_policy_option(command, request);
+}
+
+void add_set_command(CLI::App& noun, CommandOptions& client) {
+  const auto request = std::make_shared<AdminRequest>();
+  request->operation = AdminOperation::kSetVolumePolicy;
+  const auto set_policy = [request, &client](ClusterConnection& connection) {
+    // The change has no timeout, because it may destage, so check first that the cluster answers.
+    connection.apply_change({.operation = AdminOperation::kFetchMap});
+    const auto reply = connection.submit_request(*request, AdminClient::kNoTimeout);
+    while (!connection.wait_for_reply(reply, kAdminTimeout)) {
+      print_message("Waiting for every slice to apply the policy; see 'symblock status'.");
+    }
+    require_success(**reply);
+    print_map_version(connection, client);
   };
-  command
-      .add_option_function<std::string>(
-          "--policy", set_policy,
-          "Writes are acknowledged from two caches (default), or once they are in the pool too")
-      ->check(CLI::IsMember({kWriteBackName, kWriteThroughName}));
+  CLI::App& command = add_client_command(noun, "set", "Change the policy of volumes, all or none",
+                                         client, set_policy);
+  command.add_option("NAME", request->names, "The volumes")->required();
+  add_policy_option(command, *request)->required();
 }
 
 void add_resize_command(CLI::App& noun, CommandOptions& client) {
@@ -153,6 +180,7 @@ void add_volume_commands(CLI::App& root, CommandOptions& client) {
         print_volumes(*connection.fetch_map(), connection.get_host_name(), client.is_json);
       });
   add_show_command(noun, client);
+  add_set_command(noun, client);
   add_resize_command(noun, client);
   add_rename_command(noun, client);
   add_delete_command(noun, client);

@@ -15,6 +15,9 @@ namespace symblock {
 struct VolumeHandle {
   VolumeId id = 0;
   uint64_t size = 0;
+  // The map version at which the user opened the volume. Requests fail with EIO once a later
+  // version has accepted a loss of the volume.
+  MapVersion open_version = 0;
 };
 
 enum class RequestType : uint8_t {

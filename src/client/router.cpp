@@ -143,7 +143,8 @@ void Router::send_operation(Link& link, Operation& operation) {
                          .length = operation.length,
                          .operation = operation.type,
                          .flags = operation.get_flags(),
-                         .logical_time = operation.logical_time};
+                         .logical_time = operation.logical_time,
+                         .open_version = operation.request->volume.open_version};
   std::byte* body = get_channel(link).append_frame(
       MessageType::kIoRequest, sizeof header + get_request_payload_size(operation));
   encode_request_payload(operation, store_value(body, header));

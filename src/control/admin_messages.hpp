@@ -16,6 +16,19 @@
 namespace symblock {
 
 inline constexpr size_t kMaxAdminRequestSize = size_t{6} << 20;
+inline constexpr Duration kOpenVolumeReportInterval = std::chrono::milliseconds(500);
+inline constexpr Duration kOpenVolumeTimeout = 6 * kOpenVolumeReportInterval;
+
+// An NBD connection to a volume, or a library's handle of it.
+struct OpenVolume {
+  VolumeId volume_id = 0;
+  MapVersion open_version = 0;
+};
+
+struct HostOpenVolume {
+  std::string host_name;
+  OpenVolume open_volume;
+};
 
 // Each operation names the fields of AdminRequest that it uses.
 enum class AdminOperation : uint8_t {
@@ -47,6 +60,11 @@ enum class AdminOperation : uint8_t {
   kRemoveNode = 15,
   // name of a pool node, or empty for all. Starts a scrub, and replies with those nodes' metrics.
   kScrubPool = 17,
+  // names, policy. All or none. Returns once every home applies the policy and, for
+  // WritePolicy::kWriteThrough, all earlier writes are in the pool.
+  kSetVolumePolicy = 24,
+  // open_volumes, host_name. Replaces the connection's previous report, and changes no map.
+  kReportOpenVolumes = 25,
   kPauseBalancer = 32,
   kResumeBalancer = 33,
   // ids (one routing key), placement. Returns at once; the slice moves in the background.
@@ -81,6 +99,7 @@ struct AdminRequest {
   std::string host_name;  // In a host's request, the controller sets it to that host.
   GrantMode grant_mode = GrantMode::kExclusive;
   AttachmentUpdate attachments;
+  std::vector<OpenVolume> open_volumes;
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it
@@ -103,6 +122,9 @@ struct NodeMetrics {
   uint64_t copy_bytes_per_second = 0;
   std::optional<LoadReport> load;          // Only in a reply to the planner's load query.
   std::optional<BalancerStatus> balancer;  // Only from the planner.
+  // The lowest of the shards', or 0 if one of them is newer than the frame's map version.
+  MapVersion stored_map_version = 0;
+  std::vector<HostOpenVolume> lost_open_volumes;  // Of volumes with an unaccepted loss.
 };
 
 // The body of kAdminReply.

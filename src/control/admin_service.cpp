@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.hpp"
 #include "control/admin_transition.hpp"
+#include "map/data_loss.hpp"
 
 namespace symblock {
 namespace {
@@ -28,7 +29,31 @@ bool needs_settlement(const AdminRequest& request) {
   return operation == AdminOperation::kCloseSessions || operation == AdminOperation::kRekeyHost ||
          operation == AdminOperation::kDeleteHost || operation == AdminOperation::kFenceHost ||
          operation == AdminOperation::kRevokeVolumes ||
+         operation == AdminOperation::kSetVolumePolicy ||
          (operation == AdminOperation::kGrantVolumes && request.grant_mode == GrantMode::kReadOnly);
+}
+
+// Returns nothing while a volume that has become write-through may still be dirty.
+std::optional<AdminReply> find_policy_outcome(const ClusterMap& map, const AdminRequest& request) {
+  bool is_destaging = false;
+  for (const std::string& name : request.names) {
+    const Volume* volume = map.find_volume(name);
+    if (volume == nullptr || volume->policy != request.policy) {
+      return AdminReply{
+          .error = make_error(ECANCELED, "another command has changed volume {:?} meanwhile", name)
+                       .value()};
+    }
+    if (volume->policy != WritePolicy::kWriteThrough || volume->mark == DirtyMark::kClear) continue;
+    if (has_unaccepted_loss(map, *volume)) {
+      return AdminReply{.error = make_error(EIO,
+                                            "the policy is set, but volume {:?} has lost earlier "
+                                            "writes; see 'symblock recover'",
+                                            name)
+                                     .value()};
+    }
+    is_destaging = true;
+  }
+  return is_destaging ? std::nullopt : std::optional(AdminReply{});
 }
 
 }  // namespace
@@ -52,6 +77,11 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
       break;
     case AdminOperation::kRenewSessions:
       maintainer_.renew_sessions(std::move(envelope.request.ids));
+      send_reply(channel_id, {.token = envelope.token});
+      break;
+    case AdminOperation::kReportOpenVolumes:
+      context_.open_volumes.record_report(channel_id, *context_.get_map(), channel.get_peer(),
+                                          envelope.request, context_.reactor.get_time());
       send_reply(channel_id, {.token = envelope.token});
       break;
     case AdminOperation::kFetchMap:
@@ -80,6 +110,7 @@ Result<void> AdminService::admit_request(const Identity& peer, AdminRequest& req
 }
 
 void AdminService::handle_close(const Channel& channel) {
+  context_.open_volumes.erase_report(channel.get_id());
   std::erase_if(requests_, [&](const PendingRequest& request) {
     return request.channel_id == channel.get_id();
   });
@@ -165,6 +196,9 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
     awaited_settled_version_ = std::max(awaited_settled_version_, receipt->version);
     return std::nullopt;
   }
+  if (operation == AdminOperation::kSetVolumePolicy && receipt->error.code == 0) {
+    return find_policy_outcome(map, request.envelope.request);
+  }
   if (operation == AdminOperation::kStopCluster) {
     if (!map.settings.is_stopping) {
       return AdminReply{.error = {ECANCELED, "the cluster was resumed before it had stopped"}};
@@ -185,8 +219,6 @@ void AdminService::handle_tick() {
                              });
 }
 
-// A report counts for a slice only if it is at least as new as the slice's epoch, because a swap or
-// a takeover can hand an unfinished write to a shard that has already reported.
 void AdminService::update_settled_version(const std::vector<NodeMetrics>& metrics) {
   const ClusterMap& map = *context_.get_map();
   std::map<NodeId, MapVersion> node_versions;
@@ -195,20 +227,9 @@ void AdminService::update_settled_version(const std::vector<NodeMetrics>& metric
     node_versions[report.node] = report.settled_map_version;
     if (!report.is_ahead_of_reply) home_versions[report.node] = report.settled_map_version;
   }
-  MapVersion settled_version = map.version;
+  MapVersion settled_version = settled_barrier_.add_reports(map, home_versions);
   for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
     settled_version = std::min(settled_version, node_versions[node->id]);
-  }
-  base_settled_versions_.resize(map.base_slices.size());
-  for (size_t index = 0; index < map.base_slices.size(); ++index) {
-    MapVersion base_version = map.version;
-    for (const Slice& slice : map.base_slices[index]->slices) {
-      const bool is_served = slice.home && !slice.is_recovering;
-      const MapVersion version = is_served ? home_versions[slice.home->shard.node] : 0;
-      base_version = std::min(base_version, version >= slice.epoch ? version : 0);
-    }
-    base_settled_versions_[index] = std::max(base_settled_versions_[index], base_version);
-    settled_version = std::min(settled_version, base_settled_versions_[index]);
   }
   settled_version_ = std::max(settled_version_, settled_version);
 }

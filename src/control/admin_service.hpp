@@ -9,6 +9,7 @@
 #include "control/host_requests.hpp"
 #include "control/map_maintainer.hpp"
 #include "control/metrics_collector.hpp"
+#include "control/version_barrier.hpp"
 
 namespace symblock {
 
@@ -48,7 +49,7 @@ class AdminService {
 
   // No write of a session that was closed up to this version can take effect.
   MapVersion settled_version_ = 0;
-  std::vector<MapVersion> base_settled_versions_;  // The same for each base slice.
+  VersionBarrier settled_barrier_;
   MapVersion awaited_settled_version_ = 0;
   bool is_collecting_ = false;
 };

@@ -6,6 +6,8 @@
 
 #include "map/catalog_transitions.hpp"
 #include "map/drain_transitions.hpp"
+#include "map/loss_transitions.hpp"
+#include "map/mark_transitions.hpp"
 #include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
 
@@ -15,7 +17,8 @@ namespace {
 constexpr size_t kMaxReceiptMessageSize = 400;
 
 // A request whose sender has timed out may arrive after that administrator's later commands. It
-// must neither undo a newer restriction of a host, nor delete a newer volume of the same name.
+// must neither undo a newer policy or restriction of a host, nor delete a newer volume of the same
+// name.
 Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& envelope) {
   const AdminRequest& request = envelope.request;
   if (request.operation == AdminOperation::kDeleteVolumes) {
@@ -24,6 +27,16 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
       if (volume == nullptr || volume->id == request.ids[index]) continue;
       return make_error(ECANCELED, "volume {:?} now has ID {} instead of {}, and was not deleted",
                         volume->name, volume->id, request.ids[index]);
+    }
+  }
+  if (request.operation == AdminOperation::kSetVolumePolicy) {
+    for (const std::string& name : request.names) {
+      const Volume* volume = map.find_volume(name);
+      if (volume == nullptr || envelope.base_version >= volume->policy_version) continue;
+      return make_error(ESTALE,
+                        "the policy of volume {:?} was set in map version {}, after the request "
+                        "was made in version {}; repeat the command if it still applies",
+                        name, volume->policy_version, envelope.base_version);
     }
   }
   const bool is_widening_access = request.operation == AdminOperation::kUnfenceHost ||
@@ -79,6 +92,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return rename_volume(editor, request.name, request.new_name);
     case AdminOperation::kDeleteVolumes:
       return delete_volumes(editor, request.names);
+    case AdminOperation::kSetVolumePolicy:
+      return set_volume_policy(editor, request.names, request.policy);
     case AdminOperation::kAcceptLoss:
       return accept_loss(editor, request.names, envelope.base_version);
     case AdminOperation::kStopCluster:

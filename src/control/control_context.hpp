@@ -7,6 +7,7 @@
 
 #include "control/control_loop.hpp"
 #include "control/map_proposer.hpp"
+#include "control/open_volume_table.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
@@ -52,6 +53,7 @@ class ControlContext {
   const ControlHooks hooks;
   Messenger messenger;
   MapProposer proposer;
+  OpenVolumeTable open_volumes;
 
  private:
   struct ShardProgress {

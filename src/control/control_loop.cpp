@@ -5,6 +5,7 @@
 #include "control/control_context.hpp"
 #include "control/map_announcement.hpp"
 #include "control/map_maintainer.hpp"
+#include "control/mark_maintainer.hpp"
 #include "control/metrics_collector.hpp"
 #include "control/node_shutdown.hpp"
 #include "control/peer_monitor.hpp"
@@ -40,6 +41,9 @@ class ControlLoop::Implementation final : private MessageHandler {
     context_.proposer.propose(std::move(transition), urgency);
   }
 
+  void report_written_volumes(const std::vector<VolumeId>& ids) {
+    marks_.submit_written_volumes(ids);
+  }
   void report_slices(std::vector<SliceReport> reports) {
     forwarder_.submit_reports(std::move(reports));
   }
@@ -152,6 +156,9 @@ class ControlLoop::Implementation final : private MessageHandler {
         return handle_encoded<SliceReports>(message, [&](SliceReports body) {
           forwarder_.handle_reports(std::move(body.reports));
         });
+      case MessageType::kWrittenVolumes:
+        return handle_encoded<WrittenVolumes>(
+            message, [&](const WrittenVolumes& body) { marks_.record_written_volumes(body.ids); });
       case MessageType::kScrubRequest:
         if (context_.hooks.start_scrub) context_.hooks.start_scrub();
         return true;
@@ -171,6 +178,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   void handle_map(const ClusterMap* previous) override {
     monitor_.handle_map();
     maintainer_.handle_map(previous);
+    marks_.handle_map(previous);
     if (is_running()) update_admission();
   }
 
@@ -180,6 +188,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   MetricsCollector collector_{context_};
   LoadCollector load_collector_{context_, collector_};
   MapMaintainer maintainer_{context_, load_collector_};
+  MarkMaintainer marks_{context_, collector_};
   PeerMonitor monitor_{context_, maintainer_};
   SlowControllerDetector slow_detector_{context_};
   NodeShutdown shutdown_{context_, maintainer_};
@@ -226,6 +235,10 @@ void ControlLoop::propose(Transition transition) {
 
 void ControlLoop::propose_urgently(Transition transition) {
   post_call(&Implementation::propose, std::move(transition), Urgency::kImmediate);
+}
+
+void ControlLoop::report_written_volumes(const std::vector<VolumeId>& ids) {
+  post_call(&Implementation::report_written_volumes, ids);
 }
 
 void ControlLoop::report_slices(std::vector<SliceReport> reports) {

@@ -53,6 +53,7 @@ class ControlLoop final : public ControlPort {
   void propose(Transition transition) override;
   void propose_urgently(Transition transition) override;
   void report_slices(std::vector<SliceReport> reports) override;
+  void report_written_volumes(const std::vector<VolumeId>& ids) override;
   void report_unresponsive(NodeId node) override;
 
  private:

@@ -8,6 +8,9 @@
 
 namespace symblock {
 
+// Keeps a short destage age from changing the map at every pause of a writer.
+inline constexpr Duration kMinMarkIdleTimeout = std::chrono::seconds(1);
+
 struct PlannerOptions {
   uint32_t partner_count = 8;  // The shards with which one shard shares slices, approximately.
   // The moves in progress and the swaps of one map change that may involve a shard. 0 turns the
@@ -73,6 +76,10 @@ struct ControlOptions {
   Duration max_map_age = std::chrono::hours(1);
   // A host's session is closed if it has not been renewed for this long.
   Duration session_timeout = std::chrono::hours(24);
+  // A volume's dirty mark is cleared once it has had no plain write for this long.
+  Duration mark_idle_timeout = std::chrono::seconds(30);
+  Duration mark_interval =
+      std::chrono::milliseconds(100);  // Between map versions that change marks.
   ShutdownOptions shutdown;
   SlowDrainOptions slow_drain;
 };

@@ -11,6 +11,7 @@
 #include "base/types.hpp"
 #include "control/shard_counters.hpp"
 #include "map/map_editor.hpp"
+#include "map/mark_transitions.hpp"
 #include "map/slice_report.hpp"
 
 namespace symblock {
@@ -27,6 +28,8 @@ struct ShardMetrics : ShardCounters<Counter> {
   // Controller shards.
   // Every session closed up to this version is refused, and none has an unfinished write here.
   std::atomic<MapVersion> settled_map_version{0};
+  // The homes of this version have stored all volumes that await destage in it.
+  std::atomic<MapVersion> stored_map_version{0};
   mutable RequestSampler sampler;  // Draining it changes none of the figures above.
 };
 
@@ -42,6 +45,13 @@ class ControlPort {
   // As propose, but another node may commit the reports.
   virtual void report_slices(std::vector<SliceReport> reports) {
     propose(make_report_transition(std::move(reports)));
+  }
+  // The volumes have had plain writes, so they need their dirty marks. Repeated while that lasts.
+  virtual void report_written_volumes(const std::vector<VolumeId>& ids) {
+    propose([ids](MapEditor& editor) -> Result<void> {
+      set_marks(editor, ids);
+      return {};
+    });
   }
   // A shard has waited for `node` for longer than the failure timeout, or cannot connect to it.
   // Repeated while that lasts.

@@ -18,6 +18,10 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
                                               size_t pending_count, Timestamp now,
                                               AdminRequest& request) {
   const AdminOperation operation = request.operation;
+  if (operation == AdminOperation::kReportOpenVolumes) {
+    request.host_name = host.name;
+    return {};
+  }
   if (operation != AdminOperation::kFetchMap && operation != AdminOperation::kOpenSessions &&
       operation != AdminOperation::kCloseSessions && operation != AdminOperation::kRenewSessions &&
       operation != AdminOperation::kUpdateAttachments) {

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "map/loss_transitions.hpp"
 #include "map/map_check.hpp"
 #include "map/map_format.hpp"
 
@@ -144,6 +145,7 @@ void MapProposer::append_batch() {
     complete_proposals(batch_size_);
     return;
   }
+  exempt_unaffected_volumes(editor);
   // Every node would refuse such a version, and nothing could follow it.
   if (const auto result = check_map_structure(editor.get_map(), base.get()); !result) {
     fail_check(result.error().message.c_str(), __FILE__, __LINE__);

@@ -41,7 +41,8 @@ NodeMetrics MetricsCollector::read_metrics() const {
   const MapVersion map_version = context_.get_map() == nullptr ? 0 : context_.get_map()->version;
   NodeMetrics metrics{.node = context_.messenger.get_identity().shard.node,
                       .settled_map_version = map_version,
-                      .database_error = context_.proposer.get_database_error()};
+                      .database_error = context_.proposer.get_database_error(),
+                      .stored_map_version = map_version};
   for (uint32_t index = 0; index < context_.metrics.size(); ++index) {
     const ShardMetrics& source = context_.metrics[index];
     ShardSample& sample = metrics.shards.emplace_back();
@@ -54,6 +55,9 @@ NodeMetrics MetricsCollector::read_metrics() const {
     const MapVersion settled_version = source.settled_map_version.load();
     metrics.is_ahead_of_reply |= settled_version > map_version;
     metrics.settled_map_version = std::min(metrics.settled_map_version, settled_version);
+    const MapVersion stored_version = source.stored_map_version.load();
+    metrics.stored_map_version =
+        stored_version > map_version ? 0 : std::min(metrics.stored_map_version, stored_version);
   }
   if (copy_samples_.size() > 1) {
     const auto& [first_time, first_bytes] = copy_samples_.front();
@@ -68,8 +72,12 @@ NodeMetrics MetricsCollector::build_reply(const MetricsRequest& request) {
   NodeMetrics metrics = read_metrics();
   if (request.load_query) {
     metrics.load = load_reporter_.take_report(*request.load_query);
-  } else if (balancer_source_) {
-    metrics.balancer = balancer_source_();
+    return metrics;
+  }
+  if (balancer_source_) metrics.balancer = balancer_source_();
+  if (const MapPointer& map = context_.get_map()) {
+    metrics.lost_open_volumes =
+        context_.open_volumes.list_lost_open_volumes(*map, context_.reactor.get_time());
   }
   return metrics;
 }

@@ -48,6 +48,11 @@ struct SliceReports {
   std::vector<SliceReport> reports;
 };
 
+// Forwarded to the planner, which maintains the dirty marks.
+struct WrittenVolumes {
+  std::vector<VolumeId> ids;
+};
+
 template <typename Body>
 void send_encoded(Channel& channel, MessageType type, const Body& body) {
   const ByteVector bytes = encode_value(body);

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "map/attachments.hpp"
-#include "map/data_loss.hpp"
 #include "map/host_transitions.hpp"
 #include "map/map_check.hpp"
 
@@ -99,20 +98,6 @@ Result<void> delete_volumes(MapEditor& editor, std::span<const std::string> name
   return get_volumes(editor.get_map(), names).map([&](const std::vector<Volume>& volumes) {
     for (const Volume& volume : volumes) editor.erase_volume(volume.id);
     erase_grants_of_deleted_volumes(editor);
-  });
-}
-
-Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
-                         MapVersion known_version) {
-  // A loss that is recorded later in this version is not one that the operator saw.
-  known_version = std::min(known_version, editor.get_map().version - 1);
-  return get_volumes(editor.get_map(), names).map([&](std::vector<Volume> volumes) {
-    for (Volume& volume : volumes) {
-      if (has_unaccepted_loss(editor.get_map(), volume))
-        volume.recovery_version = editor.get_map().version;
-      volume.accepted_loss_version = std::max(volume.accepted_loss_version, known_version);
-      editor.put_volume(volume);
-    }
   });
 }
 

@@ -17,10 +17,6 @@ Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> 
 Result<void> resize_volume(MapEditor& editor, std::string_view name, uint64_t size);
 Result<void> rename_volume(MapEditor& editor, std::string_view name, const std::string& new_name);
 Result<void> delete_volumes(MapEditor& editor, std::span<const std::string> names);
-// Brings the volumes online in the slices that had been lost by `known_version`, the map version
-// that the operator saw.
-Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
-                         MapVersion known_version);
 
 // Returns the first of the consecutive IDs of the new sessions. Without a `host_name` they reach
 // every volume.

@@ -171,6 +171,8 @@ struct Volume {
   // The volume had no block in the range of any unaccepted loss up to this map version.
   MapVersion exempt_loss_version = 0;
   MapVersion recovery_version = 0;  // The map version that last accepted a loss that affected it.
+  MapVersion policy_version =
+      0;  // The map version that last set the policy of the existing volume.
 };
 
 // A map version for each kind of loss (map/data_loss.hpp).

@@ -66,6 +66,14 @@ inline MapVersion get_loss_version(const ClusterMap& map, RoutingKey key, const 
   return std::max(losses.pool, losses.cache > get_last_clear_version(volume) ? losses.cache : 0);
 }
 
+// Whether `volume` has an unaccepted loss that is newer than the map version `open_version`.
+inline bool is_opened_before_loss(const ClusterMap& map, const Volume& volume,
+                                  MapVersion open_version) {
+  const LossVersions ignored = get_ignored_losses(volume);
+  return is_range_lost(map.newest_losses, {.cache = std::max(ignored.cache, open_version),
+                                           .pool = std::max(ignored.pool, open_version)});
+}
+
 // Whether a loss of `volume` was accepted after a user opened it at the map version `open_version`.
 // That user may have seen data that is now rolled back, so all its requests must fail.
 constexpr bool is_opened_before_recovery(const Volume& volume, MapVersion open_version) {

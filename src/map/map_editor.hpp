@@ -20,6 +20,7 @@ class MapEditor {
   // The successor, with the edits so far. Its version is the predecessor's plus 1. An edit
   // invalidates references to the base slice or the table that it changes.
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] const ClusterMap& get_predecessor() const { return *predecessor_; }
 
   // Returns the first keys of the slices for which `predicate` holds.
   template <typename Predicate>

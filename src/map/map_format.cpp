@@ -49,6 +49,14 @@ EntryTable<std::string, VolumeId> index_volume_names(const ClusterMap& map) {
   return volume_ids;
 }
 
+bool keeps_volume_names(const ClusterMap& base, const TableChange<Volume>& change) {
+  return change.erased_ids.empty() &&
+         std::ranges::all_of(change.entries, [&](const Volume& volume) {
+           const Volume* previous = base.find_volume(volume.id);
+           return previous != nullptr && previous->name == volume.name;
+         });
+}
+
 // Format version 1 has no dirty marks: a write-back volume could always be dirty.
 void add_dirty_marks(std::vector<Volume>& volumes) {
   for (Volume& volume : volumes) {
@@ -117,13 +125,14 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   map->version = change.header.version;
   map->hash = change.header.hash;
   map->settings = body->settings;
+  const bool has_same_names = base != nullptr && keeps_volume_names(*base, body->volumes);
   apply_table_change(map->nodes, body->nodes);
   apply_table_change(map->volumes, body->volumes);
   apply_table_change(map->sessions, body->sessions);
   apply_table_change(map->receipts, body->receipts);
   apply_table_change(map->hosts, body->hosts);
   apply_table_change(map->attachments, body->attachments);
-  if (base == nullptr || map->volumes != base->volumes) map->volume_ids = index_volume_names(*map);
+  if (!has_same_names) map->volume_ids = index_volume_names(*map);
 
   if (base == nullptr) map->base_slices.resize(body->base_slices.size());
   map->base_homes.resize(map->base_slices.size());

@@ -15,6 +15,8 @@ class VolumeView {
   VolumeView(const ClusterMap& map, std::string_view host_name)
       : map_(map), is_restricted_(!host_name.empty()), host_(map.find_host(host_name)) {}
 
+  [[nodiscard]] MapVersion get_map_version() const { return map_.version; }
+
   // Whether the host is fenced or does not exist, and so can have no session.
   [[nodiscard]] bool is_blocked() const {
     return is_restricted_ && (host_ == nullptr || host_->is_fenced);

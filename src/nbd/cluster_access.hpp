@@ -8,6 +8,7 @@
 
 #include "client/client.hpp"
 #include "control/admin_client.hpp"
+#include "control/open_volume_reporter.hpp"
 #include "nbd/nbd_server.hpp"
 
 namespace symblock::nbd {
@@ -30,6 +31,7 @@ class ClusterAccess {
   // Returns null while there is no session.
   [[nodiscard]] Client* get_client() const { return client_.get(); }
   [[nodiscard]] const std::string& get_host_name() const { return host_name_; }
+  OpenVolumeReporter& get_open_volume_reporter() { return open_volume_reporter_; }
   // Thread-safe.
   [[nodiscard]] bool has_session() const { return has_session_; }
 
@@ -55,6 +57,7 @@ class ClusterAccess {
   const bool is_startup_owner_;
   const std::function<void()> handle_session_close_;
   AdminClient admin_client_;
+  OpenVolumeReporter open_volume_reporter_{reactor_, admin_client_, host_name_};
   bool is_request_pending_ = false;
   SessionId closed_session_id_ = 0;  // Its writes may still take effect.
   std::unique_ptr<Client> client_;

@@ -110,6 +110,8 @@ bool NbdConnection::negotiate(ByteSpan& input) {
         return false;
       case Negotiation::Step::kTransmit:
         const Export& target = negotiation_.get_export();
+        open_volume_ = context_.cluster.get_open_volume_reporter().add_open_volume(
+            target.volume.id, target.volume.open_version);
         transmission_.emplace(
             *socket_, target, *client, context_.pool, context_.store,
             WriteOrder::create(context_.write_orders, context_.reactor, target.volume.id),
@@ -148,6 +150,7 @@ void NbdConnection::close() {
   if (socket_ == nullptr) return;
   if (transmission_) transmission_->close_output();
   socket_.reset();
+  open_volume_.reset();
   unlink();
 }
 

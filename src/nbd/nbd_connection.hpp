@@ -66,6 +66,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   std::unique_ptr<Connection> socket_;  // Null once closed.
   Negotiation negotiation_;
   std::optional<Transmission> transmission_;
+  OpenVolumePointer open_volume_;
   ByteBuffer backlog_;  // Input that could not be handled on arrival.
   size_t backlog_position_ = 0;
   uint64_t fetch_number_ = 0;  // Of the negotiation's newest map fetch.

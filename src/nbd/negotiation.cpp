@@ -190,7 +190,7 @@ Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
 }
 
 void Negotiation::select_export(const Volume& volume, const VolumeView& view) {
-  export_.volume = {volume.id, volume.size};
+  export_.volume = {volume.id, volume.size, view.get_map_version()};
   export_.is_read_only = view.get_access(volume.id) == VolumeAccess::kReadOnly;
   export_.has_allocation_context = context_export_name_ == volume.name;
 }

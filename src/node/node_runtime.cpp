@@ -71,6 +71,7 @@ void NodeRuntime::create_control_loop() {
                                                                       config_.pools.size()),
                          .failure_timeout = config_.failure_timeout};
   options.heartbeat_interval = std::min(options.heartbeat_interval, config_.failure_timeout / 10);
+  options.mark_idle_timeout = std::max(config_.max_dirty_age, kMinMarkIdleTimeout);
   ControlHooks hooks{
       .handle_fatal_error = terminate_with_error,
       .save_map = [this](MapPointer map) { map_writer_.submit_map(std::move(map)); },

@@ -59,6 +59,8 @@ struct IoRequest {
   uint8_t hop_count = 0;
   uint16_t flags = 0;
   LogicalTime logical_time = 0;  // The host's, at the first attempt. A part has that of its write.
+  MapVersion open_version = 0;   // Of the VolumeHandle. Unused in a part.
+  uint32_t reserved = 0;
 };
 
 enum class IoStatus : uint32_t {

@@ -62,6 +62,7 @@ enum class MessageType : uint16_t {
   kScrubRequest = 103,
   kSliceReports = 104,
   kWriteBarrier = 112,  // control/barrier_message.hpp
+  kWrittenVolumes = 120,
 };
 
 struct FrameHeader {

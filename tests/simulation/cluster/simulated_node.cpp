@@ -38,6 +38,10 @@ class SimulatedNode::Instance final : public ControlPort {
     set_proposals_held(are_proposals_held_);
   }
 
+  void report_written_volumes(const std::vector<VolumeId>& ids) override {
+    if (control_loop_ != nullptr) control_loop_->report_written_volumes(ids);
+  }
+
   void report_slices(std::vector<SliceReport> reports) override {
     if (are_proposals_held_ || control_loop_ == nullptr) {
       ControlPort::report_slices(std::move(reports));

@@ -42,6 +42,7 @@ class TestNode {
   std::optional<Error> fatal_error;
   bool is_shard_hung = false;
   bool has_unfinished_write = false;
+  bool has_unstored_volume = false;
   std::vector<NodeId> awaited_nodes;  // The shard reports these nodes as unresponsive.
 
  private:
@@ -52,6 +53,7 @@ class TestNode {
     const MapPointer map = store.get_map();
     if (map == nullptr) return;
     if (!has_unfinished_write) metrics.settled_map_version = map->version;
+    if (!has_unstored_volume) metrics.stored_map_version = map->version;
     const Node* entry = map->find_node(node_.name);
     if (entry == nullptr || !entry->is_up || entry->incarnation != node_.incarnation ||
         std::exchange(handled_version_, map->version) == map->version) {

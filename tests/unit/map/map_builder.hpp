@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/repair_planner.hpp"
+#include "map/loss_transitions.hpp"
 #include "map/map_check.hpp"
 #include "map/map_format.hpp"
 #include "map/map_store.hpp"
@@ -100,6 +101,7 @@ class MapBuilder {
     MapEditor editor(store.get_map());
     edit(editor);
     if (editor.get_edit_count() == 0) return false;
+    exempt_unaffected_volumes(editor);
     const auto result =
         store.apply_update(editor.encode_delta()).and_then([&] { return check_map(get_map()); });
     EXPECT_TRUE(result) << result.error().message;

@@ -1,0 +1,39 @@
+// Tells a controller which volumes a host has open, so that `recover` can name that host. No
+// promise depends on these reports.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "control/admin_client.hpp"
+
+namespace symblock {
+
+// The volume is reported for as long as this exists. It may outlive the reporter.
+using OpenVolumePointer = std::shared_ptr<const OpenVolume>;
+
+class OpenVolumeReporter {
+ public:
+  // `client` belongs to `reactor` and is destroyed with the reporter. An empty `host_name` stands
+  // for the name in the client's identity.
+  OpenVolumeReporter(Reactor& reactor, AdminClient& client, std::string host_name);
+
+  // Thread-safe.
+  [[nodiscard]] OpenVolumePointer add_open_volume(VolumeId volume_id, MapVersion open_version);
+
+ private:
+  std::vector<OpenVolume> list_open_volumes();
+  void send_report();
+
+  AdminClient& client_;
+  const std::string host_name_;
+  std::mutex mutex_;  // For open_volumes_.
+  std::vector<std::weak_ptr<const OpenVolume>> open_volumes_;
+  bool is_report_pending_ = false;
+  bool was_last_report_empty_ = true;
+  std::unique_ptr<Registration> timer_;
+};
+
+}  // namespace symblock

@@ -1,0 +1,32 @@
+#include "control/version_barrier.hpp"
+
+#include <algorithm>
+
+namespace symblock {
+namespace {
+
+// A report counts for a slice only if it is at least as new as the slice's epoch, because a swap or
+// a takeover can hand unfinished work to a shard that has already reported.
+MapVersion get_slice_version(const Slice& slice,
+                             const std::map<NodeId, MapVersion>& node_versions) {
+  if (!slice.home || slice.is_recovering) return 0;
+  const auto report = node_versions.find(slice.home->shard.node);
+  return report != node_versions.end() && report->second >= slice.epoch ? report->second : 0;
+}
+
+}  // namespace
+
+MapVersion VersionBarrier::add_reports(const ClusterMap& map,
+                                       const std::map<NodeId, MapVersion>& node_versions) {
+  base_versions_.resize(map.base_slices.size());
+  for (size_t index = 0; index < map.base_slices.size(); ++index) {
+    MapVersion base_version = map.version;
+    for (const Slice& slice : map.base_slices[index]->slices) {
+      base_version = std::min(base_version, get_slice_version(slice, node_versions));
+    }
+    base_versions_[index] = std::max(base_versions_[index], base_version);
+  }
+  return std::ranges::min(base_versions_);
+}
+
+}  // namespace symblock

@@ -64,6 +64,7 @@ lint: configure-tests packages-lint
 	@clang-format-19 --dry-run --Werror $(call find_sources,c h cpp hpp,$(SOURCE_DIRECTORIES))
 	$(PYTHON) -m flake8 $(SOURCE_DIRECTORIES)
 	MYPYPATH=tools $(PYTHON) -m mypy --explicit-package-bases $(call find_sources,py,tools)
+	$(PYTHON) tools/check_definitions.py src tools tests/simulation
 	run-clang-tidy-19 -p build/test -j $(JOBS) -quiet
 
 format: packages-lint

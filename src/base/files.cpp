@@ -6,9 +6,9 @@
 #include <array>
 #include <cerrno>
 #include <cstdio>
-#include <system_error>
 
 #include "base/file_descriptor.hpp"
+#include "base/resource_shortage.hpp"
 
 namespace symblock {
 namespace {
@@ -38,7 +38,7 @@ tl::unexpected<Error> make_file_error(std::string_view operation,
                                       const std::filesystem::path& path) {
   const int code = errno;
   return make_error(code, "cannot {} {}: {}", operation, path.string(),
-                    std::generic_category().message(code));
+                    describe_system_error(code));
 }
 
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_size) {

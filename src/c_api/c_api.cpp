@@ -6,6 +6,7 @@
 #include <new>
 #include <system_error>
 
+#include "base/resource_shortage.hpp"
 #include "c_api/cluster_handle.hpp"
 #include "c_api/request_queue.hpp"
 #include "map/volume_access.hpp"
@@ -60,7 +61,7 @@ int run_checked(symblock_error* error, std::initializer_list<RequiredArgument> a
   } catch (const std::bad_alloc&) {
     return report_error(error, ENOMEM, "out of memory");
   } catch (const std::system_error& exception) {
-    return report_error(error, exception.code().value(), exception.what());
+    return report_error(error, exception.code().value(), describe_exception(exception).c_str());
   } catch (const std::exception& exception) {
     return report_error(error, EIO, exception.what());
   }

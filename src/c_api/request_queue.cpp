@@ -1,9 +1,9 @@
 #include "c_api/request_queue.hpp"
+#include "base/resource_shortage.hpp"
 
 #include <sys/eventfd.h>
 
 #include <cerrno>
-#include <system_error>
 #include <utility>
 
 namespace symblock {
@@ -15,8 +15,7 @@ Result<std::unique_ptr<RequestQueue>> RequestQueue::open(ClusterHandle& cluster,
   FileDescriptor event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!event.is_open()) {
     const int error = errno;
-    return make_error(error, "cannot create an eventfd: {}",
-                      std::generic_category().message(error));
+    return make_error(error, "cannot create an eventfd: {}", describe_system_error(error));
   }
   auto thread = ReactorThread::start("symblock-queue", {.receive_buffer_count = 256});
   if (!thread) return tl::unexpected(thread.error());

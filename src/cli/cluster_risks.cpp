@@ -112,6 +112,11 @@ void add_redundancy_risks(const ClusterStatus& status, const CopyHolders& holder
 // Adds the risks that a node's own metrics show.
 void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& risks) {
   const ShardSample& total = metrics.total;
+  if (!metrics.resource_shortage.empty()) {
+    risks.add_node_risk(Health::kDegraded, node.name,
+                        fmt::format("Out of {}", metrics.resource_shortage),
+                        "New connections wait until the limit is raised.");
+  }
   if (node.is_draining && node.drain_reason == DrainReason::kSlow) {
     risks.add_node_risk(Health::kOk, node.name, "Drained until they respond at normal speed");
   }

@@ -8,8 +8,10 @@
 #include <cstdlib>
 #include <exception>
 #include <filesystem>
+#include <new>
 #include <span>
 
+#include "base/resource_shortage.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
@@ -23,6 +25,12 @@ constexpr int kUsageStatus = 2;
 int report_error(std::string_view message, int exit_status) {
   print_message(fmt::format("symblock: {}", message));
   return exit_status;
+}
+
+// No thread can continue without memory, and unwinding its stack would allocate more.
+[[noreturn]] void exit_without_memory() {
+  std::fputs("symblock: out of memory (free RAM, ulimit -v, or MemoryMax in systemd)\n", stderr);
+  std::_Exit(kFailureStatus);
 }
 
 // CLI11 reports a missing subcommand before the unknown word that was meant to be one.
@@ -95,7 +103,7 @@ int run_command_line(int argument_count, char** arguments) {
   } catch (const UsageError& error) {
     return report_error(error.what(), kUsageStatus);
   } catch (const std::exception& error) {
-    return report_error(error.what(), kFailureStatus);
+    return report_error(describe_exception(error), kFailureStatus);
   }
   return std::fflush(stdout) == 0 ? 0 : report_error("cannot write to stdout", kFailureStatus);
 }
@@ -109,6 +117,7 @@ int main(int argument_count, char** arguments) {
   // values.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  std::set_new_handler(symblock::exit_without_memory);
   // stdout is for results. `run` installs the logger of its role.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("command"));
   spdlog::set_level(spdlog::level::err);

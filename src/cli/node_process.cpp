@@ -10,6 +10,7 @@
 #include <deque>
 #include <fstream>
 
+#include "base/resource_shortage.hpp"
 #include "cli/command_error.hpp"
 #include "cli/lock_file.hpp"
 
@@ -50,7 +51,7 @@ void execute_child(const SpawnContext& context) {
 pid_t fork_child(const SpawnContext& context) {
   std::array<int, 2> pipe_descriptors{};
   if (pipe2(pipe_descriptors.data(), O_CLOEXEC) != 0) {
-    throw CommandError("cannot create a pipe: {}", std::strerror(errno));
+    throw CommandError("cannot create a pipe: {}", describe_system_error(errno));
   }
   const FileDescriptor reader(pipe_descriptors[0]);
   FileDescriptor writer(pipe_descriptors[1]);
@@ -63,7 +64,7 @@ pid_t fork_child(const SpawnContext& context) {
   int error = errno;
   writer = {};
   if (pid < 0 || TEMP_FAILURE_RETRY(read(reader.get(), &error, sizeof error)) != 0) {
-    throw CommandError("cannot run {}: {}", context.arguments[0], std::strerror(error));
+    throw CommandError("cannot run {}: {}", context.arguments[0], describe_spawn_error(error));
   }
   return pid;
 }

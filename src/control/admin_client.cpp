@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <set>
 
+#include "base/resource_shortage.hpp"
 #include "control/node_messages.hpp"
 #include "io/endpoint_text.hpp"
 
@@ -11,6 +12,7 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxTimeoutExponent = 8;
+constexpr Duration kReportInterval = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -120,6 +122,7 @@ bool AdminClient::handle_message(Channel& /*channel*/, const Message& message) {
   is_channel_ready_ = true;
   failure_count_ = 0;
   last_failure_.clear();
+  is_failure_specific_ = false;
   denial_.clear();
   if (reply->token != 0) handle_reply(std::move(*reply));
   send_requests();
@@ -164,17 +167,24 @@ void AdminClient::complete_request(std::list<PendingRequest>::iterator request,
 
 void AdminClient::handle_close(Channel& channel, int error) {
   channel_id_ = 0;
-  if (!is_channel_ready_) {
+  const bool is_denial = error == EACCES || error == EKEYREVOKED;
+  const bool is_specific = is_denial || error == EPROTO || is_resource_shortage(error);
+  if (!is_channel_ready_ && (is_specific || !is_failure_specific_)) {
+    is_failure_specific_ = is_specific;
     last_failure_ =
         fmt::format(" ({}: {})", format_endpoint_text(endpoint_), channel.get_close_reason());
   }
-  if (error == EACCES || error == EKEYREVOKED) denial_ = last_failure_;
+  if (is_denial) denial_ = last_failure_;
   if (requests_.empty()) return;
   // After a whole round of failures, the timer starts the next attempt.
   if (++failure_count_ % std::max<size_t>(list_endpoints().size(), 1) != 0) {
     connect_next_controller();
   } else if (!denial_.empty()) {
     deny_unsent_requests();
+  } else if (options_.report_failure && !is_channel_ready_ &&
+             reactor_.get_time() >= next_report_time_) {
+    next_report_time_ = reactor_.get_time() + kReportInterval;
+    options_.report_failure(fmt::format("no controller is reachable{}", last_failure_));
   }
 }
 

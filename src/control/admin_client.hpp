@@ -24,6 +24,8 @@ struct AdminClientOptions {
   Duration retry_interval = std::chrono::milliseconds(50);
   // Must be well below ControlOptions::session_timeout.
   Duration session_renewal_interval = std::chrono::minutes(1);
+  // If set, gets the cause at most every 10 s while requests wait and no controller is reachable.
+  std::function<void(std::string_view)> report_failure;
 };
 
 // Belongs to one reactor. It renews the sessions that it opened for as long as it exists.
@@ -77,6 +79,8 @@ class AdminClient final : private MessageHandler {
   Endpoint endpoint_;         // Of the newest attempt.
   size_t failure_count_ = 0;  // Consecutive attempts without a reply.
   std::string last_failure_;
+  bool is_failure_specific_ = false;  // last_failure_ says more than that a controller is down.
+  Timestamp next_report_time_{};
   std::string denial_;  // The last failure of this round that was a refused key.
   std::unique_ptr<Registration> timeout_timer_;
   std::unique_ptr<Registration> renewal_timer_;

@@ -116,7 +116,8 @@ struct NodeMetrics {
   bool is_ahead_of_reply = false;      // A shard has settled a map version newer than the frame's.
   // Why the node cannot use the map database. Empty if it can.
   std::string database_error;
-  ShardSample total;  // The sum over the shards.
+  std::string resource_shortage;  // The local resource that the node has run out of, if any.
+  ShardSample total;              // The sum over the shards.
   std::vector<ShardSample> shards;
   // Sent to syncing cached copies, or received by pool replicas, over at most the last 5 s.
   uint64_t copy_bytes_per_second = 0;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 
 #include "control/admin_messages.hpp"
 #include "control/control_options.hpp"
@@ -28,6 +29,8 @@ struct ControlHooks {
   std::function<Duration(uint32_t shard_index)> get_busy_time;
   // Starts a scrub on every shard of a pool node.
   std::function<void()> start_scrub;
+  // Returns the local resource that the process has run out of, or "".
+  std::function<std::string()> get_resource_shortage = [] { return std::string(); };
 };
 
 // Needs a reactor that no shard shares, so that heartbeats never queue behind data.

@@ -145,11 +145,16 @@ HeartbeatReply FailureDetector::observe_suspects(std::span<const NodeId> suspect
     const Peer* peer = monitor_node(id);
     if (peer == nullptr) continue;
     if (is_suspect(*peer)) {
-      reply.failed_nodes.push_back(id);
+      // Without a connection, the silence may be due to this process alone.
+      if (!is_exhausted_ || peer->has_replied || peer->is_refused) reply.failed_nodes.push_back(id);
     } else if (is_responsive(*peer)) {
       reply.responsive_nodes.push_back(id);
+      if (std::ranges::count(peer->reply.exhausted_nodes, id) != 0) {
+        reply.exhausted_nodes.push_back(id);
+      }
     }
   }
+  if (is_exhausted_) reply.exhausted_nodes.push_back(self_);
   if (self_ != 0) reply.late_link_count = history_.count_late_machines(*map_);
   return reply;
 }
@@ -250,8 +255,22 @@ int FailureDetector::get_eviction_cost(NodeId node) const {
   return map_->list_up_nodes(NodeRole::kController).size() > 1 ? 0 : kLastControllerCost;
 }
 
+bool FailureDetector::is_exhausted(NodeId node) const {
+  return std::ranges::any_of(std::views::values(peers_), [&](const Peer& observer) {
+    return is_responsive(observer) && std::ranges::count(observer.reply.exhausted_nodes, node) != 0;
+  });
+}
+
+// If only one end of the link to `node` is out of a local resource, that end is at fault.
+std::optional<Eviction> FailureDetector::choose_exhausted_end(NodeId node) const {
+  if (is_exhausted_ == is_exhausted(node)) return std::nullopt;
+  constexpr std::string_view kReason = "is out of a local resource, and cannot reach another node";
+  return is_exhausted_ ? make_eviction(self_, node, kReason) : make_eviction(node, self_, kReason);
+}
+
 // Both ends are healthy for other observers, so evicting either one removes the link from use.
 Eviction FailureDetector::choose_link_eviction(NodeId node) const {
+  if (const auto eviction = choose_exhausted_end(node)) return *eviction;
   const auto get_rank = [&](NodeId id, uint32_t late_link_count) {
     const int cost = get_eviction_cost(id);
     const uint32_t eviction_count = history_.has_eviction_on_machine(*map_, id) ? 1 : 0;
@@ -279,10 +298,10 @@ std::optional<Eviction> FailureDetector::choose_stall_eviction(NodeId node,
       (is_ambiguous ? kAmbiguousStallTimeout : kStallTimeout) * timeout_) {
     return std::nullopt;
   }
-  const Eviction eviction =
+  const Eviction eviction = choose_exhausted_end(node).value_or(
       own_count > std::max(peer_count, 1U) && get_eviction_cost(self_) != kLastControllerCost
           ? make_eviction(self_, node, "gets no answers to its shards' requests")
-          : make_eviction(node, self_, "does not answer the shards' requests");
+          : make_eviction(node, self_, "does not answer the shards' requests"));
   // With fewer than two pool nodes left, writes would wait anyway.
   if (map_->find_node(eviction.node)->role == NodeRole::kPool &&
       map_->list_up_nodes(NodeRole::kPool).size() <= 2) {

@@ -29,6 +29,8 @@ class FailureDetector {
   void set_time(Timestamp running_time);
   // `self` is 0 while this process is not admitted, and nothing is then monitored.
   void set_map(MapPointer map, NodeId self);
+  // While this process is out of a local resource, it may be unable to open or accept connections.
+  void set_exhausted(bool is_exhausted) { is_exhausted_ = is_exhausted; }
 
   void record_reply(NodeId node, HeartbeatReply reply);
   void record_refusal(NodeId node);
@@ -83,6 +85,8 @@ class FailureDetector {
   [[nodiscard]] bool is_eviction_due(std::span<const Eviction> evictions) const;
   [[nodiscard]] size_t get_ring_distance(NodeId node) const;
   [[nodiscard]] int get_eviction_cost(NodeId node) const;
+  [[nodiscard]] bool is_exhausted(NodeId node) const;
+  [[nodiscard]] std::optional<Eviction> choose_exhausted_end(NodeId node) const;
   [[nodiscard]] Eviction choose_link_eviction(NodeId node) const;
   [[nodiscard]] std::optional<Eviction> choose_stall_eviction(NodeId node, const Peer& peer) const;
 
@@ -92,6 +96,7 @@ class FailureDetector {
   Timestamp now_{};
   std::optional<Timestamp> startup_end_;
   bool is_cluster_stopped_ = false;
+  bool is_exhausted_ = false;
   Duration timeout_{};
   std::vector<NodeId> ring_;  // The other nodes that are up, in hash order, from this one on.
   std::vector<NodeId> neighbors_;

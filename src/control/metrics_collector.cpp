@@ -43,6 +43,7 @@ NodeMetrics MetricsCollector::read_metrics() const {
                       .settled_map_version = map_version,
                       .database_error = context_.proposer.get_database_error(),
                       .stored_map_version = map_version};
+  metrics.resource_shortage = context_.hooks.get_resource_shortage();
   for (uint32_t index = 0; index < context_.metrics.size(); ++index) {
     const ShardMetrics& source = context_.metrics[index];
     ShardSample& sample = metrics.shards.emplace_back();

@@ -25,6 +25,8 @@ struct HeartbeatReply {
   std::vector<NodeId> responsive_nodes;
   int64_t send_nanoseconds = 0;  // Of the heartbeat.
   uint32_t late_link_count = 0;  // The machines to which the sender's links were recently late.
+  // Those of the suspects and the sender that have run out of a local resource.
+  std::vector<NodeId> exhausted_nodes;
 };
 
 struct MetricsRequest {

@@ -29,6 +29,8 @@ PeerMonitor::PeerMonitor(ControlContext& context, MapMaintainer& maintainer)
 
 void PeerMonitor::handle_tick() {
   detector_.set_time(context_.get_running_time());
+  detector_.set_exhausted(!context_.hooks.get_resource_shortage().empty() &&
+                          is_rule_enabled("control.blame_exhausted_node"));
   const Heartbeat heartbeat{detector_.list_suspects()};
   defer_batches_to_eviction(heartbeat.suspects.size());
   if (context_.get_running_time() >= next_heartbeat_time_) {

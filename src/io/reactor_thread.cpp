@@ -1,5 +1,6 @@
 #include "io/reactor_thread.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
 #include <csignal>
@@ -21,23 +22,22 @@ ReactorThread::ReactorThread(std::unique_ptr<UringReactor> reactor, const std::s
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const absl::Cleanup restore_signals = [&] {
+    pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  };
   thread_ = std::jthread([this, short_name = name.substr(0, 15)] {
     pthread_setname_np(pthread_self(), short_name.c_str());
     reactor_->run();
   });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
 ReactorThread::~ReactorThread() { reactor_->stop(); }
 
 void ReactorThread::run_and_wait(const Reactor::Task& task) const {
-  const auto promise = std::make_shared<std::promise<void>>();
-  const std::future<void> future = promise->get_future();
-  reactor_->post([&task, promise] {
-    task();
-    promise->set_value();
-  });
-  future.wait();
+  const auto packaged_task = std::make_shared<std::packaged_task<void()>>(std::cref(task));
+  std::future<void> future = packaged_task->get_future();
+  reactor_->post([packaged_task] { (*packaged_task)(); });
+  future.get();  // Rethrows the task's exception, such as that of a thread that could not start.
 }
 
 }  // namespace symblock

@@ -8,6 +8,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/resource_shortage.hpp"
+
 namespace symblock {
 namespace {
 
@@ -31,7 +33,8 @@ Result<std::unique_ptr<ReceiveBuffers>> ReceiveBuffers::create(uint32_t max_coun
   void* address =
       mmap(nullptr, mapping_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) {
-    return make_error(ENOMEM, "cannot allocate {} bytes of receive buffers", mapping_size);
+    return make_error(ENOMEM, "cannot allocate {} bytes of receive buffers: {}", mapping_size,
+                      describe_system_error(ENOMEM));
   }
   madvise(address, mapping_size, MADV_HUGEPAGE);
   return std::unique_ptr<ReceiveBuffers>(

@@ -5,6 +5,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/resource_shortage.hpp"
+
 namespace symblock {
 namespace {
 
@@ -23,8 +25,13 @@ tl::unexpected<Error> make_setup_error(int code) {
   const char* advice =
       "symblock needs Linux 6.1 or newer, with io_uring allowed by the sysctl "
       "kernel.io_uring_disabled and by any seccomp profile";
-  if (code == ENOMEM) advice = "raise the limit on locked memory (ulimit -l)";
-  if (code == EMFILE) advice = "raise the limit on open files (ulimit -n)";
+  if (code == ENOMEM) {
+    advice =
+        "each instance needs locked memory, so raise that limit (ulimit -l, or LimitMEMLOCK in "
+        "systemd)";
+  } else if (is_resource_shortage(code)) {
+    return make_error(code, "cannot set up io_uring: {}", describe_system_error(code));
+  }
   return make_error(code, "cannot set up io_uring: {}; {}", std::generic_category().message(code),
                     advice);
 }
@@ -32,8 +39,11 @@ tl::unexpected<Error> make_setup_error(int code) {
 void check_enter_result(int result) {
   // EEXIST means that a second thread has used a reactor that is bound to the first.
   SYMBLOCK_CHECK(result != -EEXIST);
-  SYMBLOCK_CHECK(result >= 0 || result == -ETIME || result == -EINTR || result == -EAGAIN ||
-                 result == -EBUSY);
+  // The kernel could not allocate a request. The operations stay queued for the next call.
+  if (result == -EAGAIN || result == -ENOMEM) [[unlikely]] {
+    return report_resource_shortage(ENOMEM, "submit operations to io_uring");
+  }
+  SYMBLOCK_CHECK(result >= 0 || result == -ETIME || result == -EINTR || result == -EBUSY);
 }
 
 }  // namespace

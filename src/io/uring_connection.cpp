@@ -5,6 +5,8 @@
 
 #include <cerrno>
 
+#include "base/resource_shortage.hpp"
+#include "io/endpoint_text.hpp"
 #include "io/sockets.hpp"
 #include "io/uring_loop.hpp"
 
@@ -70,6 +72,7 @@ class StreamSocket final : public UringSocket, private TurnQueue::Member {
   }
   void start_receiving();
   void complete_connect(int result);
+  void fail_connect(int error);
   void complete_receive(int result, uint32_t flags);
   void complete_send(int result);
   void complete_poll(int result, uint32_t flags);
@@ -108,7 +111,7 @@ void StreamSocket::open_socket() {
     attempt.address = address;
     return create_socket(address, loop_.get_options().socket_buffer_size);
   });
-  if (!socket) return report_close(socket.error().code);
+  if (!socket) return fail_connect(socket.error().code);
   socket_ = std::move(*socket);
   loop_.schedule_socket(*this);
 }
@@ -180,12 +183,16 @@ void StreamSocket::handle_completion(unsigned tag, int result, uint32_t flags) {
 
 void StreamSocket::complete_connect(int result) {
   is_connecting_ = false;
-  if (result < 0) {
-    socket_ = FileDescriptor();
-    return report_close(-result);
-  }
+  if (result < 0) return fail_connect(-result);
   is_connected_ = true;
   loop_.schedule_socket(*this);
+}
+
+void StreamSocket::fail_connect(int error) {
+  socket_ = FileDescriptor();
+  report_resource_shortage(error,
+                           "connect to " + format_endpoint_text(connection_attempt_->endpoint));
+  report_close(error);
 }
 
 void StreamSocket::complete_receive(int result, uint32_t flags) {

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/resource_shortage.hpp"
 #include "io/endpoint_text.hpp"
 #include "io/sockets.hpp"
 #include "io/uring_loop.hpp"
@@ -60,7 +61,9 @@ class ListeningSocket final : public UringSocket {
  private:
   // Without free descriptors, accept fails at once. Connections wait in the backlog meanwhile.
   void delay_accepting(int error) {
-    if (!std::exchange(is_failing_, true)) {
+    if (is_resource_shortage(error)) {
+      report_resource_shortage(error, "accept connections on " + format_endpoint_text(endpoint_));
+    } else if (!std::exchange(is_failing_, true)) {
       spdlog::warn("cannot accept connections on {}: {}", format_endpoint_text(endpoint_),
                    std::generic_category().message(error));
     }

@@ -19,7 +19,9 @@ ClusterAccess::ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions
       startup_(startup),
       is_startup_owner_(!startup.is_claimed.exchange(true)),
       handle_session_close_(std::move(handle_session_close)),
-      admin_client_(reactor, store, get_identity(), {.endpoints = options.control_endpoints}),
+      admin_client_(reactor, store, get_identity(),
+                    {.endpoints = options.control_endpoints,
+                     .report_failure = [](std::string_view cause) { spdlog::warn("{}", cause); }}),
       map_subscription_(store.subscribe(reactor, [this] { maintain_session(); })) {}
 
 Identity ClusterAccess::get_identity() const {

@@ -14,7 +14,8 @@
 #include <charconv>
 #include <csignal>
 #include <string_view>
-#include <system_error>
+
+#include "base/resource_shortage.hpp"
 
 namespace symblock {
 namespace {
@@ -100,8 +101,7 @@ Result<void> start_crash_guard(uint16_t control_port) {
   const int code = errno;
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   if (has_started) return {};
-  return make_error(code, "cannot start the crash guard process: {}",
-                    std::generic_category().message(code));
+  return make_error(code, "cannot start the crash guard process: {}", describe_spawn_error(code));
 }
 
 }  // namespace symblock

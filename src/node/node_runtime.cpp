@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/resource_shortage.hpp"
 #include "etcd/etcd_map_database.hpp"
 #include "io/endpoint_text.hpp"
 #include "node/process.hpp"
@@ -81,6 +82,7 @@ void NodeRuntime::create_control_loop() {
           [this] {
             if (start_scrub_) start_scrub_();
           }};
+  hooks.get_resource_shortage = get_recent_resource_shortage;
   control_thread_->run_and_wait([&] {
     Reactor& reactor = control_thread_->get_reactor();
     database_ = std::make_unique<EtcdMapDatabase>(reactor, config_);

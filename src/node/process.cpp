@@ -11,6 +11,7 @@
 #include <random>
 
 #include "base/machine_resources.hpp"
+#include "base/resource_shortage.hpp"
 #include "node/crash_guard.hpp"
 
 namespace symblock {
@@ -34,6 +35,7 @@ void configure_logging(std::string_view node_name) {
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%f %n %l: %v");
   spdlog::set_level(spdlog::level::info);
   spdlog::cfg::load_env_levels();
+  set_resource_shortage_logger([](std::string_view line) { spdlog::error("{}", line); });
 }
 
 Result<void> initialize_process(std::string_view node_name, uint16_t control_port) {

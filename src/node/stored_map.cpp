@@ -47,12 +47,16 @@ void MapWriter::write_snapshots(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "map-writer");
   std::unique_lock lock(mutex_);
   const auto has_map = [this] { return pending_map_ != nullptr; };
+  int previous_error = 0;
   while (map_condition_.wait(lock, stop_token, has_map)) {
     MapPointer map = std::exchange(pending_map_, nullptr);
     lock.unlock();
     const auto saved = save_stored_file(data_directory_, kMapFile, encode_map_snapshot(*map));
     map.reset();
-    if (!saved) spdlog::error("cannot store the map: {}", saved.error().message);
+    const int error = saved ? 0 : saved.error().code;
+    if (std::exchange(previous_error, error) != error && !saved) {
+      spdlog::error("cannot store the map: {}", saved.error().message);
+    }
     lock.lock();
   }
 }

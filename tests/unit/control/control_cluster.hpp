@@ -29,7 +29,8 @@ class TestNode {
               .save_map =
                   [&saved_map](const MapPointer& map) { saved_map = encode_map_snapshot(*map); },
               .get_busy_time = [](uint32_t) { return 5ns; },
-              .start_scrub = [this] { ++metrics.pool_scrub_count; }}) {
+              .start_scrub = [this] { ++metrics.pool_scrub_count; },
+              .get_resource_shortage = [this] { return resource_shortage; }}) {
     SYMBLOCK_CHECK(store.apply_update(saved_map));
     SYMBLOCK_CHECK(loop.start(node.storage_id));
     timer_ = reactor.add_timer(20ms, [this] { run_shard(); });
@@ -40,6 +41,7 @@ class TestNode {
   MapStore store;
   ShardMetrics metrics;
   std::optional<Error> fatal_error;
+  std::string resource_shortage;
   bool is_shard_hung = false;
   bool has_unfinished_write = false;
   bool has_unstored_volume = false;

@@ -125,6 +125,31 @@ TEST_F(FailureDetectionTest, BrokenLinkToAPoolNodeEvictsTheController) {
   EXPECT_THAT(evicted_names, ElementsAre("c3"));
 }
 
+TEST_F(FailureDetectionTest, BrokenLinkEvictsTheEndThatIsOutOfAResource) {
+  start_cluster();
+  nodes["p1"]->resource_shortage = "file descriptors";
+  network.block("p1", "c3");
+  world.run_for(10s);
+  EXPECT_THAT(evicted_names, ElementsAre("p1"));
+}
+
+TEST_F(FailureDetectionTest, ShardReportsOfANodeThatIsOutOfAResourceEvictOnlyThatNode) {
+  start_cluster();
+  nodes["c1"]->resource_shortage = "file descriptors";
+  await_nodes("c1", {"p2"});
+  EXPECT_TRUE(wait_for_eviction("c1", 5s));
+  EXPECT_THAT(evicted_names, ElementsAre("c1"));
+}
+
+TEST_F(FailureDetectionTest, ShortageOnEveryNodeEvictsNobodyAndAllowsTakeovers) {
+  start_cluster();
+  for (auto& [host, node] : nodes) node->resource_shortage = "file descriptors";
+  world.run_for(10s);
+  nodes["c2"]->process.cut_power();
+  EXPECT_TRUE(wait_for_eviction("c2", 700ms));
+  EXPECT_THAT(evicted_names, ElementsAre("c2"));
+}
+
 TEST_F(FailureDetectionTest, OnlyPersistentShardReportsEvictAResponsiveNode) {
   start_cluster();
   await_nodes("c1", {"p2"});

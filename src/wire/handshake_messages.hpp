@@ -17,8 +17,11 @@ inline constexpr size_t kMaxPeerNameSize = 512;
 
 // kHelloReply, and the start of kHello. Both end with the sender's name.
 struct Greeting {
-  uint32_t protocol_version = kProtocolVersion;  // The first field in every protocol version.
-  uint32_t is_node = 0;
+  // The first field in every protocol version. The sender's highest in kHello, and the agreed one
+  // in kHelloReply.
+  uint32_t protocol_version = kProtocolVersion;
+  uint16_t is_node = 0;
+  uint16_t min_protocol_version = kMinProtocolVersion;  // 0 in protocol version 1.
   uint64_t cluster_id = 0;
   ShardId shard;
   uint64_t incarnation = 0;

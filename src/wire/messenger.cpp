@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <system_error>
 
+#include "base/resource_shortage.hpp"
 #include "io/endpoint_text.hpp"
 #include "wire/messenger_core.hpp"
 
@@ -29,9 +29,8 @@ void ChannelState::handle_input(ByteSpan bytes) { core->handle_input(*this, byte
 void ChannelState::finish_output() { MessengerCore::finish_output(*this); }
 
 void ChannelState::handle_close(int error) {
-  core->close_channel(
-      *this, error,
-      error == 0 ? "the peer closed the connection" : std::generic_category().message(error));
+  core->close_channel(*this, error,
+                      error == 0 ? "the peer closed the connection" : describe_system_error(error));
 }
 
 Messenger::Messenger(Reactor& reactor, MapStore& store, Identity identity, MessageHandler& handler,
@@ -186,14 +185,19 @@ void MessengerCore::close_channel(ChannelState& channel, int error, std::string 
   }
 }
 
-void MessengerCore::close_for_violation(ChannelState& channel, std::string reason, int error) {
+void MessengerCore::log_warning(const ChannelState& channel, std::string_view action,
+                                std::string_view reason) {
   // A host's Messenger may run in an application, which has not asked for log output.
   if (identity_.kind == PeerKind::kNode && !channel.is_closed_ &&
       reactor_.get_time() >= next_warning_time_) {
     next_warning_time_ = reactor_.get_time() + kWarningInterval;
     const Endpoint endpoint = channel.connection->get_remote_endpoint();
-    spdlog::warn("closing the connection with {}: {}", format_endpoint_text(endpoint), reason);
+    spdlog::warn("{} the connection with {}: {}", action, format_endpoint_text(endpoint), reason);
   }
+}
+
+void MessengerCore::close_for_violation(ChannelState& channel, std::string reason, int error) {
+  log_warning(channel, "closing", reason);
   close_channel(channel, error, std::move(reason));
 }
 

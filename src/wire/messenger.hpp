@@ -8,7 +8,7 @@
 // - Of the connections that one shard opened to another or got from connect_shared, only the newest
 //   delivers frames.
 // - A frame that fails its checksums is not delivered, and closes the channel.
-// - Peers of another cluster, protocol version or map history are refused.
+// - Peers of another cluster or map history, or without a common protocol version, are refused.
 // - Both ends have proven the connecting side's credential. A host's channel carries only block and
 //   admin requests, and closes when the map revokes its key.
 //
@@ -84,6 +84,8 @@ class Channel {
   [[nodiscard]] bool is_established() const { return is_established_; }
   // Valid once established.
   [[nodiscard]] const Identity& get_peer() const { return peer_; }
+  // The version that both ends have agreed on. Valid once established.
+  [[nodiscard]] uint32_t get_protocol_version() const { return protocol_version_; }
   [[nodiscard]] size_t get_unsent_size() const {
     return output_ != nullptr ? output_->get_unsent_size() : held_output_.size();
   }
@@ -146,6 +148,7 @@ class Channel {
   bool is_outgoing_ = false;
   bool is_established_ = false;
   bool is_closed_ = false;
+  uint32_t protocol_version_ = 0;
   Identity peer_;
   ByteBuffer held_output_;
   std::string close_reason_;
@@ -198,6 +201,8 @@ struct MessengerOptions {
   size_t max_host_connections = 512;          // Per host.
   size_t max_host_bytes = size_t{256} << 20;  // Per host: buffered input, requests and output.
   Counter* damaged_frame_count = nullptr;     // If not null, it outlives the Messenger.
+  uint16_t min_protocol_version = kMinProtocolVersion;
+  uint32_t max_protocol_version = kProtocolVersion;
 };
 
 class MessengerCore;

@@ -101,6 +101,7 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
   ChannelState& add_channel();
   [[nodiscard]] std::unique_ptr<Registration> add_timeout(ChannelState& channel, Duration timeout,
                                                           const char* operation);
+  void log_warning(const ChannelState& channel, std::string_view action, std::string_view reason);
   void close_for_violation(ChannelState& channel, std::string reason, int error = EPROTO);
   void schedule_event();
   void run_event();
@@ -131,6 +132,7 @@ class MessengerCore : public std::enable_shared_from_this<MessengerCore> {
   // Returns the frame's body.
   ByteSpan send_greeting(ChannelState& channel, MessageType type, ByteSpan request);
   bool handle_hello(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  void refuse_protocol_version(ChannelState& channel, RefusalCode code, uint32_t peer_version);
   void accept_hello(ChannelState& channel);
   void verify_hello(ChannelState& channel, MapVersion peer_version);
   bool replace_older_connection(ChannelState& channel);

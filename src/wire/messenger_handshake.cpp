@@ -10,6 +10,10 @@
 namespace symblock {
 namespace {
 
+// Release 0.1.0 speaks only this version, and ends its refusal of any other with this text.
+constexpr uint32_t kFirstProtocolVersion = 1;
+constexpr std::string_view kFirstVersionRefusalSuffix = "is not supported, expected version 1";
+
 // Keeps only printable ASCII, so that a peer cannot forge log lines or drive a terminal.
 std::string decode_text(ByteSpan bytes) {
   std::string text(as_string_view(bytes));
@@ -40,8 +44,13 @@ int get_refusal_error(RefusalCode code) {
 }  // namespace
 
 ByteSpan MessengerCore::send_greeting(ChannelState& channel, MessageType type, ByteSpan request) {
-  const Greeting greeting{kProtocolVersion, identity_.kind == PeerKind::kNode, identity_.cluster_id,
-                          identity_.shard, identity_.incarnation};
+  const Greeting greeting{.protocol_version = channel.is_outgoing_ ? options_.max_protocol_version
+                                                                   : channel.protocol_version_,
+                          .is_node = identity_.kind == PeerKind::kNode,
+                          .min_protocol_version = options_.min_protocol_version,
+                          .cluster_id = identity_.cluster_id,
+                          .shard = identity_.shard,
+                          .incarnation = identity_.incarnation};
   const ByteSpan name = as_byte_span(std::string_view(identity_.name).substr(0, kMaxPeerNameSize));
   std::byte* body =
       append_internal_frame(channel, type, sizeof greeting + request.size() + name.size());
@@ -49,13 +58,6 @@ ByteSpan MessengerCore::send_greeting(ChannelState& channel, MessageType type, B
 }
 
 bool MessengerCore::handle_hello(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
-  if (body.size() < sizeof kProtocolVersion) return false;
-  if (const auto version = load_value<uint32_t>(body.data()); version != kProtocolVersion) {
-    refuse_channel(channel, RefusalCode::kIncompatible,
-                   fmt::format("protocol version {} is not supported, expected version {}", version,
-                               kProtocolVersion));
-    return true;
-  }
   ByteSpan name = body;
   const auto greeting = consume_value<Greeting>(name);
   const auto hello = consume_value<HelloRequest>(name);
@@ -69,11 +71,36 @@ bool MessengerCore::handle_hello(ChannelState& channel, const FrameHeader& heade
                                identity_.cluster_id, greeting->cluster_id));
     return true;
   }
+  const uint32_t version = std::min(greeting->protocol_version, options_.max_protocol_version);
+  if (version >= std::max(greeting->min_protocol_version, options_.min_protocol_version)) {
+    channel.protocol_version_ = version;
+  } else if (version != kFirstProtocolVersion || greeting->is_node != 0) {
+    refuse_protocol_version(channel, RefusalCode::kIncompatible,
+                            std::max<uint32_t>(version, greeting->min_protocol_version));
+    return true;
+  }
   return send_challenge(channel, body);
+}
+
+// `peer_version` is the peer's nearest to the range of this process.
+void MessengerCore::refuse_protocol_version(ChannelState& channel, RefusalCode code,
+                                            uint32_t peer_version) {
+  const std::string reason = fmt::format(
+      "protocol version {}{} of {:?} is not supported: the node speaks versions {} to {}; upgrade "
+      "{}",
+      peer_version, peer_version == kFirstProtocolVersion ? " (symblock 0.1.0)" : "",
+      channel.peer_.name, options_.min_protocol_version, options_.max_protocol_version,
+      peer_version > options_.max_protocol_version ? "the node" : "that peer and restart it");
+  log_warning(channel, "refusing", reason);
+  refuse_channel(channel, code, reason);
 }
 
 // The peer is authenticated.
 void MessengerCore::accept_hello(ChannelState& channel) {
+  if (channel.protocol_version_ == 0) {
+    // An agent or a library of release 0.1.0 retries silently after any refusal but this one.
+    return refuse_protocol_version(channel, RefusalCode::kRevokedKey, kFirstProtocolVersion);
+  }
   adopt_newest_map();
   if (channel.is_closed_ || refuse_revoked_key(channel)) return;
   const HelloRequest& hello = channel.hello;
@@ -161,7 +188,8 @@ bool MessengerCore::replace_older_connection(ChannelState& channel) {
 bool MessengerCore::handle_hello_reply(ChannelState& channel, const FrameHeader& header,
                                        ByteSpan body) {
   const auto greeting = consume_value<Greeting>(body);
-  if (!greeting || greeting->protocol_version != kProtocolVersion || greeting->is_node == 0 ||
+  if (!greeting || greeting->protocol_version < options_.min_protocol_version ||
+      greeting->protocol_version > options_.max_protocol_version || greeting->is_node == 0 ||
       greeting->cluster_id != identity_.cluster_id || header.map_version == 0) {
     return false;
   }
@@ -172,6 +200,7 @@ bool MessengerCore::handle_hello_reply(ChannelState& channel, const FrameHeader&
     return false;
   }
   channel.peer_ = decode_identity(*greeting, body);
+  channel.protocol_version_ = greeting->protocol_version;
   if (channel.identity_version <= adopted_stamp_.version &&
       !is_incarnation_current(channel.peer_)) {
     close_channel(channel, ESTALE,
@@ -190,6 +219,9 @@ bool MessengerCore::handle_refusal(ChannelState& channel, const FrameHeader& hea
   const int error = get_refusal_error(*code);
   std::string reason = decode_text(body);
   if (reason.empty()) return false;
+  if (reason.ends_with(kFirstVersionRefusalSuffix)) {
+    reason += "; that node runs symblock 0.1.0, and must be upgraded";
+  }
   if (error == EPROTO || channel.phase == ChannelPhase::kGreeting) {
     close_for_violation(channel, std::move(reason));
     return true;

@@ -46,7 +46,7 @@ class NativeClient:
     def __init__(self, address, config_path):
         config = tomllib.loads(config_path.read_text())
         self.socket = socket.create_connection(address, TIMEOUT_SECONDS)
-        body = struct.pack("<IIQ16x32xB3xI", 2, 0, int(config["cluster_id"], 16), HOST_ROLE,
+        body = struct.pack("<IHHQ16x32xB3xI", 2, 0, 2, int(config["cluster_id"], 16), HOST_ROLE,
                            config["key_version"]) + os.urandom(32) + config["host_name"].encode()
         secret = compute_mac(bytes.fromhex(config["key"]), b"symblock hello",
                              self.send_frame(HELLO, body))

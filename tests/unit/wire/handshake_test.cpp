@@ -1,3 +1,4 @@
+#include "base/byte_string.hpp"
 #include "unit/wire/messenger_fixture.hpp"
 
 namespace symblock {
@@ -66,14 +67,56 @@ TEST_F(HandshakeTest, RefusesAnotherClusterAndServesItNoMap) {
   EXPECT_FALSE(peer.has_frame(MessageType::kMapUpdate));
 }
 
-TEST_F(HandshakeTest, RefusesAnotherProtocolVersion) {
+TEST_F(HandshakeTest, AgreesOnTheHighestCommonProtocolVersion) {
+  options.min_protocol_version = 4;
+  options.max_protocol_version = 6;
+  Peer& server = start_node(1);
+  for (const auto& [min_version, max_version, expected_version] :
+       {std::tuple(2, 4, 4), std::tuple(5, 5, 5), std::tuple(3, 9, 6), std::tuple(6, 7, 6)}) {
+    options.min_protocol_version = min_version;
+    options.max_protocol_version = max_version;
+    Channel& channel = establish_channel(add_host(), 1);
+    EXPECT_EQ(channel.get_protocol_version(), expected_version);
+    channel.send(kTestMessage, 1U);
+    wait_for_messages(server, server.messages.size() + 1);
+    EXPECT_EQ(
+        server.messenger->find_channel(server.messages.back().channel_id)->get_protocol_version(),
+        expected_version);
+  }
+}
+
+TEST_F(HandshakeTest, RefusesDisjointProtocolVersionsAndNamesTheOlderEnd) {
+  options.min_protocol_version = 4;
+  options.max_protocol_version = 6;
   start_node(1);
-  ScriptedPeer& peer = connect_scripted_peer(1);
-  peer.send_value(MessageType::kHello, {}, uint32_t{7});
-  wait_for_frame(peer, MessageType::kRefusal);
-  const ByteVector& body = peer.frames.at(0).body;
-  EXPECT_EQ(std::string(reinterpret_cast<const char*>(body.data()) + 4, body.size() - 4),
-            "refused by \"node-1\": protocol version 7 is not supported, expected version 1");
+  for (const auto& [min_version, expected_reason] :
+       {std::pair(2,
+                  R"(3 of "host" is not supported: the node speaks versions 4 to 6; upgrade that)"),
+        std::pair(
+            7, R"(7 of "host" is not supported: the node speaks versions 4 to 6; upgrade the)")}) {
+    options.min_protocol_version = min_version;
+    options.max_protocol_version = min_version + 1;
+    Peer& host = add_host();
+    host.messenger->connect(get_shard(1));
+    expect_close(host, EPROTO, expected_reason);
+  }
+}
+
+TEST_F(HandshakeTest, RefusesTheFirstReleaseWithTheCodeThatItReports) {
+  start_node(1);
+  for (const bool is_node : {false, true}) {
+    ScriptedPeer& peer = connect_scripted_peer(1);
+    peer.send_hello({}, {.protocol_version = 1,
+                         .is_node = is_node,
+                         .min_protocol_version = 0,
+                         .cluster_id = kClusterId});
+    wait_for_frame(peer, MessageType::kRefusal);
+    ByteSpan body = peer.frames.back().body;
+    EXPECT_EQ(consume_value<RefusalCode>(body),
+              is_node ? RefusalCode::kIncompatible : RefusalCode::kRevokedKey);
+    EXPECT_THAT(std::string(as_string_view(body)),
+                testing::HasSubstr("version 1 (symblock 0.1.0)"));
+  }
 }
 
 TEST_F(HandshakeTest, RefusesAForkedHistoryAtAnEqualOrOlderVersion) {

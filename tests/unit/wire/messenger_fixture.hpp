@@ -177,7 +177,9 @@ class MessengerFixture : public ReactorFixture {
     return {kClusterId, PeerKind::kNode, fmt::format("node-{}", id), get_shard(0), 100 * id};
   }
   static Greeting get_greeting(NodeId id) {
-    return {kProtocolVersion, 1, kClusterId, get_shard(id), get_identity(id).incarnation};
+    return {kProtocolVersion,    1,
+            kMinProtocolVersion, kClusterId,
+            get_shard(id),       get_identity(id).incarnation};
   }
   [[nodiscard]] Endpoint get_endpoint(NodeId id) const {
     return history.get_map()->find_node(id)->control_endpoint;

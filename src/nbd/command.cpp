@@ -143,6 +143,7 @@ void translate_command(const RequestHeader& header, const Export& target, BlockR
   request.volume = target.volume;
   request.offset = header.offset;
   request.length = header.length;
+  request.is_fua = (header.flags & kFlagFua) != 0;
   switch (header.command) {
     case kCommandRead:
       request.type = RequestType::kRead;
@@ -152,6 +153,9 @@ void translate_command(const RequestHeader& header, const Export& target, BlockR
       break;
     case kCommandBlockStatus:
       request.type = RequestType::kQueryAllocation;
+      break;
+    case kCommandFlush:
+      request.type = RequestType::kFlush;
       break;
     default:
       request.type = RequestType::kTrim;
@@ -166,14 +170,13 @@ void shorten_query(const RequestHeader& header, BlockRequest& request) {
 void send_result(Connection& output, const RequestHeader& header, const Export& target,
                  const BlockRequest& request) {
   if (header.command == kCommandBlockStatus) return send_block_status(output, header, request);
-  if (header.command != kCommandRead) return send_success(output, header);
+  if (header.command != kCommandRead) {
+    append_simple_reply(output, header, 0, 0);
+    return;
+  }
   const ByteSpan data(request.buffer, request.length);
   if (target.has_structured_replies) return send_data_chunks(output, header, data);
   store_bytes(append_simple_reply(output, header, 0, data.size()), data);
-}
-
-void send_success(Connection& output, const RequestHeader& header) {
-  append_simple_reply(output, header, 0, 0);
 }
 
 void send_failure(Connection& output, const RequestHeader& header, const Export& target,

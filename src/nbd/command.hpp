@@ -20,7 +20,7 @@ constexpr bool is_mutation(uint16_t command) {
   return command == kCommandWrite || command == kCommandTrim || command == kCommandWriteZeroes;
 }
 
-// The rest take a command that passed check_command, other than a flush or a disconnect.
+// The rest take a command that passed check_command, other than a disconnect.
 
 // Returns the size of the request's buffer.
 uint32_t get_buffer_size(const RequestHeader& header);
@@ -31,8 +31,7 @@ void shorten_query(const RequestHeader& header, BlockRequest& request);
 void send_result(Connection& output, const RequestHeader& header, const Export& target,
                  const BlockRequest& request);
 
-// These take any command.
-void send_success(Connection& output, const RequestHeader& header);
+// Takes any command.
 void send_failure(Connection& output, const RequestHeader& header, const Export& target,
                   const Error& error);
 

@@ -77,7 +77,7 @@ Transmission::Step Transmission::consume_header(ByteSpan& input) {
   return Step::kContinue;
 }
 
-// Refused commands and flushes are admitted too, which bounds the memory of their replies.
+// Refused commands are admitted too, which bounds the memory of their replies.
 Transmission::Step Transmission::admit_request() {
   // A held write takes no memory, because the connections that it waits for may need it.
   if (is_write_held()) return Step::kBlocked;
@@ -108,20 +108,14 @@ Transmission::Step Transmission::start_request() {
   Request& request = *std::exchange(request_, nullptr);
   header_size_ = 0;
   order_->set_input_pending(false);
-  // An acknowledged write is already saved, so a flush has nothing to wait for.
-  if (check_result_ && header_.command != kCommandFlush) {
+  if (check_result_) {
     check_result_ = submit_request(request);
     if (check_result_) return Step::kContinue;
   }
 
   pool_.release_request(account_, request);
-  if (check_result_) {
-    send_success(*output_, header_);
-  } else if (check_result_.error().code == ESHUTDOWN) {
-    return Step::kAbort;
-  } else {
-    send_failure(*output_, header_, export_, check_result_.error());
-  }
+  if (check_result_.error().code == ESHUTDOWN) return Step::kAbort;
+  send_failure(*output_, header_, export_, check_result_.error());
   measure_output();
   return Step::kContinue;
 }
@@ -144,7 +138,7 @@ Result<void> Transmission::submit_request(Request& request) {
 void Transmission::handle_completion(BlockRequest& block_request, int error) {
   auto& request = static_cast<Request&>(block_request);
   metrics_.record_request(
-      is_mutation(request.header.command),
+      is_mutation(request.header.command) || request.type == RequestType::kFlush,
       (reactor_.get_time() - request.start_time) / std::chrono::microseconds(1));
   if (error != 0) ++metrics_.error_count;
   // The write may still take effect, so the client must not take it as failed and go on.

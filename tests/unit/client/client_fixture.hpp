@@ -32,7 +32,12 @@ class ClientFixture : public testing::Test, private CompletionHandler {
     const bool has_data = type == RequestType::kRead || type == RequestType::kWrite;
     request.data = fake::make_pattern(has_data ? length : length / kBlockSize / 8 + 2,
                                       static_cast<uint32_t>(requests.size()));
-    static_cast<BlockRequest&>(request) = {type, volume, offset, length, request.data.data(), this};
+    static_cast<BlockRequest&>(request) = {.type = type,
+                                           .volume = volume,
+                                           .offset = offset,
+                                           .length = length,
+                                           .buffer = request.data.data(),
+                                           .handler = this};
     return request;
   }
 

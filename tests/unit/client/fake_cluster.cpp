@@ -221,6 +221,7 @@ ByteVector Cluster::read_bytes(VolumeId volume_id, uint64_t offset, size_t lengt
 
 ByteVector Cluster::execute(const ReceivedRequest& request) {
   const IoRequest& header = request.header;
+  if (header.operation == IoOperation::kFlush) return {};
   const uint64_t first_block = header.offset / kBlockSize;
   const size_t block_count = count_touched_blocks(header.offset, header.length);
   if (header.operation == IoOperation::kRead) {

@@ -66,6 +66,31 @@ TEST_F(TransmissionTest, WritesTrimsAndReadsWithInputCutAnywhere) {
   EXPECT_TRUE(client.receive(expected.size()) == expected);
 }
 
+TEST_F(TransmissionTest, FlushWaitsForTheClusterAndReportsItsError) {
+  RawClient& client = open_export();
+  cluster.choose_status = fake::hold_request;
+  client.send_command(kCommandFlush, 0, 0);
+  world.run_for(1s);
+  ASSERT_EQ(cluster.requests.size(), 1U);
+  EXPECT_EQ(cluster.requests[0].header.operation, IoOperation::kFlush);
+  EXPECT_EQ(client.get_received_size(), 0U);
+  cluster.answer(cluster.requests[0], IoStatus::kDataLost);
+  EXPECT_EQ(client.receive_simple_error(), kErrorIo);
+}
+
+TEST_F(TransmissionTest, FuaAppliesToExactlyTheMutationThatHasIt) {
+  RawClient& client = open_export();
+  for (const uint16_t command : {kCommandWrite, kCommandTrim, kCommandWriteZeroes}) {
+    for (const bool is_fua : {true, false}) {
+      client.send_command(command, 0, kBlockSize,
+                          std::string(command == kCommandWrite ? kBlockSize : 0, 'x'),
+                          is_fua ? kFlagFua : 0);
+      EXPECT_EQ(client.receive_simple_error(), 0U);
+      EXPECT_EQ((cluster.requests.back().header.flags & kIoFua) != 0, is_fua) << command;
+    }
+  }
+}
+
 TEST_F(TransmissionTest, InvalidCommandsGetErrorsAndReachNoController) {
   RawClient& client = open_export();
   const auto expect_error = [&](uint16_t command, uint64_t offset, uint32_t length, uint16_t flags,

@@ -57,7 +57,8 @@ const char* describe_completion_error(int error) {
     case ENOSPC:
       return "the pool is full";
     case EIO:
-      return "the data was lost, or repeatedly failed its checksum";
+      return "the data was lost or repeatedly failed its checksum, or the volume was opened before "
+             "a loss was accepted";
     case EINVAL:
       return "a controller refused the request as invalid";
     default:

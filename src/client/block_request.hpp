@@ -46,7 +46,7 @@ class CompletionHandler {
   //   ESHUTDOWN  The session was closed. A write may or may not have been applied.
   //   EACCES     The host has no grant that allows it. If one was revoked, as for ESHUTDOWN.
   //   ENOSPC     The pool is full.
-  //   EIO        The data was lost, or repeatedly failed its checksum.
+  //   EIO        The data was lost or repeatedly failed its checksum, or open_version is too old.
   //   EINVAL     A controller refused the request.
   virtual void handle_completion(BlockRequest& request, int error) = 0;
 };

@@ -111,8 +111,8 @@ IoStatus FlushCoordinator::check_flush(const FlushRequest& request) const {
   if (!is_rule_enabled("flush_fails_after_loss")) return IoStatus::kOk;
   const bool is_lost = request.blocks ? has_lost_block(context_.get_map(), *request.blocks)
                                       : has_unaccepted_loss(context_.get_map(), *volume);
-  return is_lost || is_opened_before_recovery(*volume, request.map_version) ? IoStatus::kDataLost
-                                                                            : IoStatus::kOk;
+  return is_lost || is_opened_before_recovery(*volume, request.open_version) ? IoStatus::kDataLost
+                                                                             : IoStatus::kOk;
 }
 
 void FlushCoordinator::finish_flush(const FlushRequest& request) {

@@ -20,6 +20,7 @@ struct FlushRequest {
   SessionId session_id = 0;
   VolumeId volume_id = 0;
   MapVersion map_version = 0;        // Of the request's frame.
+  MapVersion open_version = 0;       // A version at which the host's handle was valid.
   std::optional<BlockRange> blocks;  // If only these, and not the whole volume, must be covered.
 };
 

@@ -162,7 +162,7 @@ IoStatus RequestExecutor::check_host_request(const Request& request) const {
   if (volume == nullptr) return IoStatus::kNoVolume;
   if (header.offset + header.length > volume->size) return IoStatus::kOutOfRange;
   if (request.is_read_only() && !is_within_slice(request, home_.slice)) return IoStatus::kRetry;
-  if (RequestRouter::is_write_before_loss(request, *volume)) return IoStatus::kRetry;
+  if (RequestRouter::has_stale_handle(request, *volume)) return IoStatus::kDataLost;
   if (is_range_lost(losses_, volume->ignored_losses) && is_rule_enabled("fail_lost_ranges")) {
     return IoStatus::kDataLost;
   }
@@ -204,7 +204,7 @@ RequestExecutor::Outcome RequestExecutor::confirm_read(Request& request) {
 // A former home may have missed the end of the battery-backed policy, so that needs a confirmation.
 RequestExecutor::Outcome RequestExecutor::try_flush(Request& request) {
   const FlushRequest flush{request.reply, request.header.session_id, request.header.volume_id,
-                           request.map_version};
+                           request.map_version, request.header.open_version};
   if (!is_battery_backed(request)) {
     home_.shard.flush_coordinator.start_flush(flush);
   } else if (request.read_sequence == 0) {

@@ -216,11 +216,6 @@ void RequestRouter::forward_request(Request& request) {
     finish_request(request, status);
     return;
   }
-  if (const auto* volume = find_volume(request.header.volume_id);
-      volume != nullptr && is_write_before_loss(request, *volume)) {
-    finish_request(request, IoStatus::kRetry);
-    return;
-  }
   PeerLink& link = context_.get_peer_link(home->shard);
   ++request.header.hop_count;
   const auto relay_reply = [this, target = request.reply](IoStatus status, ByteSpan body) {
@@ -282,7 +277,7 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
     for (const auto& [id, volume] : *map.volumes) {
       volumes_.emplace(
           id,
-          VolumeEntry{volume.size, volume.accepted_loss_version, may_cache_writes(volume),
+          VolumeEntry{volume.size, volume.recovery_version, may_cache_writes(volume),
                       volume.policy == WritePolicy::kBatteryBacked, get_ignored_losses(volume)});
     }
   }

@@ -18,7 +18,7 @@ class RequestRouter {
   // The fields of a volume that requests need.
   struct VolumeEntry {
     uint64_t size = 0;
-    MapVersion accepted_loss_version = 0;
+    MapVersion recovery_version = 0;
     bool may_cache_writes = false;
     bool is_battery_backed = false;
     LossVersions ignored_losses;
@@ -55,10 +55,10 @@ class RequestRouter {
     return access_.check_request(request.header.session_id, request.header.volume_id,
                                  !request.is_read_only(), request.map_version);
   }
-  // A loss destroys completion records, so such a write may be a duplicate that nothing recognizes.
-  [[nodiscard]] static bool is_write_before_loss(const Request& request,
-                                                 const VolumeEntry& volume) {
-    return request.map_version < volume.accepted_loss_version && !request.is_read_only() &&
+  // Such a request's host may have seen data that is now rolled back. If it is a write, it may also
+  // be a duplicate whose completion record was lost.
+  [[nodiscard]] static bool has_stale_handle(const Request& request, const VolumeEntry& volume) {
+    return request.header.open_version < volume.recovery_version &&
            is_rule_enabled("refuse_before_loss");
   }
   [[nodiscard]] size_t get_held_bytes(const Channel& channel) const;

@@ -306,6 +306,12 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
 }
 
 bool PromiseChecker::is_io_error_justified(const HostRequest& request) const {
+  const auto invalidates_handle = [&](const MapPointer& map) {
+    const Volume* volume = map->find_volume(request.volume.id);
+    return volume != nullptr && is_opened_before_recovery(*volume, request.volume.open_version);
+  };
+  if (std::ranges::any_of(get_maps_since(request.host_map_version), invalidates_handle))
+    return true;
   const bool has_damage =
       std::ranges::count(damaged_blocks_, request.volume.id, &BlockAddress::volume_id) != 0;
   if (!has_damage && !was_volume_lost(request.volume.id, request.host_map_version)) return false;

@@ -156,6 +156,7 @@ void SimulatedHost::submit(const RequestPointer& request) {
   request->handler = instance_.get();
   request->session_id = get_session_id();
   request->host_map_version = get_map()->version;
+  if (request->volume.open_version == 0) request->volume.open_version = get_map()->version;
   pending_requests_.push_back(request);
   instance_->reactor.post([this, request] {
     checker_.begin_request(*request);

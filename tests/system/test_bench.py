@@ -51,6 +51,17 @@ def test_saturation_history_passes_the_checker(cluster, scratch_directory, role)
     assert check["operations"] > report["count"] > 0
 
 
+@pytest.mark.parametrize("role", [None, "agent"])
+def test_durable_workload_sends_flushes(cluster, role):
+    servers = [f"--nbd={node.nbd_uri}" for node in cluster.get_nodes() if node.role == role]
+    options = ["--rate", 200, "--set", "data_size=1M", *servers]
+    report = run_bench(cluster, "vireo-durable", "--set", "flush_interval=250ms", *options)
+    assert (report["io_errors"], report["wrong_answers"]) == (0, 0)
+    # Four of each of 7 volumes, less those that fall due after the last request.
+    assert 0 < report["flushes"]["count"] <= 28
+    assert report["log_writes"]["count"] > 0
+
+
 def test_verify_detects_a_kept_block_that_was_rolled_back_or_damaged(cluster, scratch_directory):
     state_path = scratch_directory / "state"
     report = run_bench(cluster, "vireo", "--rate", 500, "--keep", state_path)

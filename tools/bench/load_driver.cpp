@@ -115,12 +115,12 @@ Result<Timestamp> LoadDriver::wait_for_start() {
 }
 
 Result<Json> LoadDriver::measure_traffic(const Workload& workload) {
-  std::atomic<uint64_t> log_position{0};
+  TrafficPosition position;
   std::deque<TrafficGenerator> generators;
   std::vector<RequestSource*> sources;
   for (uint64_t index = 0; index < workers_.size(); ++index) {
     std::seed_seq seed{seed_, seed_ >> 32, index};
-    sources.push_back(&generators.emplace_back(workload, layout_, log_position, seed));
+    sources.push_back(&generators.emplace_back(workload, layout_, position, seed));
   }
 
   const auto start_time = wait_for_start();

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMaxPollTimeout = std::chrono::milliseconds(5);
 constexpr size_t kHistoryBufferSize = size_t{256} << 10;
 constexpr size_t kMaxProblemCount = 4;
+constexpr std::array<const char*, kRequestClassCount> kRequestNames{"read", "write", "write",
+                                                                    "flush"};
 
 }  // namespace
 
@@ -67,10 +69,13 @@ bool LoadThread::send_due_requests(RequestSource& source, Timestamp now) {
     if (!phase_->rates.empty()) {
       intended_time = phase_->start_time + std::chrono::ceil<Duration>(next_send_offset_);
       if (intended_time > now) break;
-      schedule_next_request();
     }
     const auto plan = source.generate_request(intended_time - phase_->start_time);
     if (!plan) return false;
+    // Flushes are in addition to the offered rate.
+    if (!phase_->rates.empty() && plan->request_class != RequestClass::kFlush) {
+      schedule_next_request();
+    }
     send_request(*plan, intended_time, now);
   }
   return true;
@@ -84,7 +89,7 @@ void LoadThread::schedule_next_request() {
 }
 
 std::vector<LoadThread::Request*>& LoadThread::get_free_list(uint32_t length) {
-  return free_lists_[std::bit_width(length - 1)];
+  return free_lists_[std::countr_zero(std::bit_ceil(length))];
 }
 
 void LoadThread::send_request(const RequestPlan& plan, Timestamp intended_time, Timestamp now) {
@@ -107,6 +112,7 @@ void LoadThread::send_request(const RequestPlan& plan, Timestamp intended_time, 
                     base_offset + state.layout.volume_sizes[plan.volume_index]};
   request.offset = base_offset + plan.offset;
   request.length = plan.length;
+  request.is_fua = plan.is_fua;
   request.intended_time = intended_time;
   request.invocation_time = now;
   if (plan.request_class == RequestClass::kRead) {
@@ -117,6 +123,9 @@ void LoadThread::send_request(const RequestPlan& plan, Timestamp intended_time, 
     for (uint32_t offset = 0; offset < plan.length; offset += kBlockSize) {
       store_value(request.buffer + offset, UINT64_MAX);
     }
+  } else if (plan.request_class == RequestClass::kFlush) {
+    request.type = RequestType::kFlush;
+    request.offset = 0;
   } else {
     request.type = RequestType::kWrite;
     request.write_id = make_write_id(thread_index_, write_count_++);
@@ -146,7 +155,7 @@ void LoadThread::finish_request(Request& request, history::Outcome outcome, int 
   if (error != 0) {
     ++window_.error_count;
     add_problem(fmt::format("a {} of volume {} offset {} length {} failed: {}",
-                            request.type == RequestType::kRead ? "read" : "write",
+                            kRequestNames.at(static_cast<size_t>(plan.request_class)),
                             request.volume.id, plan.offset, plan.length, std::strerror(error)));
   } else {
     window_.latencies[static_cast<size_t>(plan.request_class)].add_sample(latency);
@@ -156,7 +165,7 @@ void LoadThread::finish_request(Request& request, history::Outcome outcome, int 
     }
     if (request.type == RequestType::kRead) {
       verify_read(request);
-    } else {
+    } else if (request.type == RequestType::kWrite) {
       verifier_.record_acknowledgement(plan, request.write_id, request.invocation_time - origin_,
                                        now - origin_);
     }
@@ -184,6 +193,8 @@ void LoadThread::verify_read(const Request& request) {
 
 void LoadThread::record_operation(const Request& request, history::Outcome outcome, int error,
                                   history::EventTime response_time) {
+  // A flush matters only at an accepted loss, which this history cannot record.
+  if (request.type == RequestType::kFlush) return;
   const history::Operation operation{.kind = request.type == RequestType::kRead
                                                  ? history::OperationKind::kRead
                                                  : history::OperationKind::kWrite,

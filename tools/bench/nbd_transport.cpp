@@ -122,8 +122,11 @@ class NbdTransport final : public Transport {
             }};
     if (request.type == RequestType::kRead) {
       nbd_aio_pread(handle, request.buffer, request.length, request.offset, callback, 0);
+    } else if (request.type == RequestType::kFlush) {
+      nbd_aio_flush(handle, callback, 0);
     } else {
-      nbd_aio_pwrite(handle, request.buffer, request.length, request.offset, callback, 0);
+      nbd_aio_pwrite(handle, request.buffer, request.length, request.offset, callback,
+                     request.is_fua ? LIBNBD_CMD_FLAG_FUA : 0);
     }
   }
 

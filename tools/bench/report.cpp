@@ -11,7 +11,8 @@
 namespace symblock::bench {
 namespace {
 
-constexpr std::array<const char*, kRequestClassCount> kClassNames{"reads", "writes", "log_writes"};
+constexpr std::array<const char*, kRequestClassCount> kClassNames{"reads", "writes", "log_writes",
+                                                                  "flushes"};
 
 int64_t convert_to_microseconds(Duration duration) {
   return std::chrono::ceil<std::chrono::microseconds>(duration).count();

@@ -49,27 +49,44 @@ std::optional<RequestPlan> VolumeScan::generate_request(Duration /*elapsed*/) {
 }
 
 TrafficGenerator::TrafficGenerator(const Workload& workload, const DataLayout& layout,
-                                   std::atomic<uint64_t>& log_position, std::seed_seq& seed)
+                                   TrafficPosition& position, std::seed_seq& seed)
     : workload_(workload),
       layout_(layout),
-      log_position_(log_position),
+      position_(position),
       random_(seed),
       volume_distribution_(
           compute_zipf_weights(layout.data_volume_count, workload.volume_zipf_exponent)),
       hot_data_size_(compute_hot_data_size(workload, layout.volume_sizes.front())) {}
 
+// The volumes take turns, evenly spaced over the interval.
+std::optional<RequestPlan> TrafficGenerator::take_due_flush(Duration elapsed) {
+  if (workload_.flush_interval == Duration{}) return std::nullopt;
+  const size_t volume_count = layout_.volume_sizes.size();
+  const double due_count = std::chrono::duration<double>(elapsed) / workload_.flush_interval *
+                           static_cast<double>(volume_count);
+  uint64_t count = position_.flush_count.load(std::memory_order_relaxed);
+  if (static_cast<double>(count) >= due_count ||
+      !position_.flush_count.compare_exchange_strong(count, count + 1)) {
+    return std::nullopt;
+  }
+  return RequestPlan{RequestClass::kFlush, static_cast<uint32_t>(count % volume_count)};
+}
+
 std::optional<RequestPlan> TrafficGenerator::generate_request(Duration elapsed) {
+  if (const auto flush = take_due_flush(elapsed)) return flush;
   const double target = generate_fraction();
   if (target < workload_.log_fraction) {
-    const uint64_t position = log_position_.fetch_add(workload_.log_write_size);
+    const uint64_t position = position_.log_offset.fetch_add(workload_.log_write_size);
     return RequestPlan{RequestClass::kLogWrite, layout_.data_volume_count,
                        position % workload_.log_size,
-                       static_cast<uint32_t>(workload_.log_write_size)};
+                       static_cast<uint32_t>(workload_.log_write_size),
+                       generate_chance(workload_.log_fua_fraction)};
   }
   RequestPlan plan;
   if (generate_fraction() * (1 - workload_.log_fraction) <
       workload_.write_fraction - workload_.log_fraction) {
     plan.request_class = RequestClass::kWrite;
+    plan.is_fua = generate_chance(workload_.fua_fraction);
   }
   if (target < workload_.log_fraction + workload_.hot_spot_fraction) {
     const Duration interval = workload_.hot_spot_jump_interval;
@@ -91,6 +108,10 @@ std::optional<RequestPlan> TrafficGenerator::generate_request(Duration elapsed) 
 }
 
 double TrafficGenerator::generate_fraction() { return convert_to_fraction(random_()); }
+
+bool TrafficGenerator::generate_chance(double probability) {
+  return probability > 0 && generate_fraction() < probability;
+}
 
 uint64_t TrafficGenerator::generate_below(uint64_t limit) {
   return std::uniform_int_distribution<uint64_t>(0, limit - 1)(random_);
@@ -118,7 +139,7 @@ void TrafficGenerator::choose_range(uint64_t region_offset, uint64_t region_size
     length <<= generate_below(std::bit_width(workload_.max_request_size / length));
   }
   uint64_t alignment = std::min(length, workload_.max_alignment);
-  if (workload_.unaligned_fraction > 0 && generate_fraction() < workload_.unaligned_fraction) {
+  if (generate_chance(workload_.unaligned_fraction)) {
     alignment = kSectorSize;
     if (length > workload_.min_request_size) {
       length -= generate_below(length / 2 / kSectorSize) * kSectorSize;

@@ -13,14 +13,15 @@
 
 namespace symblock::bench {
 
-enum class RequestClass : uint8_t { kRead, kWrite, kLogWrite };
-inline constexpr size_t kRequestClassCount = 3;
+enum class RequestClass : uint8_t { kRead, kWrite, kLogWrite, kFlush };
+inline constexpr size_t kRequestClassCount = 4;
 
 struct RequestPlan {
   RequestClass request_class = RequestClass::kRead;
   uint32_t volume_index = 0;  // In DataLayout::volume_sizes.
   uint64_t offset = 0;
   uint32_t length = 0;
+  bool is_fua = false;
 };
 
 class RequestSource {
@@ -43,15 +44,24 @@ class VolumeScan final : public RequestSource {
   std::atomic<uint64_t> next_index_{0};
 };
 
-// One thread's endless traffic. Threads share `log_position`, which keeps the log sequential.
+// Shared by all threads, so that the log is sequential and each flush is sent once.
+struct TrafficPosition {
+  std::atomic<uint64_t> log_offset{0};
+  // Read at every request, so it is in another cache line.
+  alignas(64) std::atomic<uint64_t> flush_count{0};
+};
+
+// One thread's endless traffic.
 class TrafficGenerator final : public RequestSource {
  public:
-  TrafficGenerator(const Workload& workload, const DataLayout& layout,
-                   std::atomic<uint64_t>& log_position, std::seed_seq& seed);
+  TrafficGenerator(const Workload& workload, const DataLayout& layout, TrafficPosition& position,
+                   std::seed_seq& seed);
   std::optional<RequestPlan> generate_request(Duration elapsed) override;
 
  private:
+  std::optional<RequestPlan> take_due_flush(Duration elapsed);
   double generate_fraction();
+  bool generate_chance(double probability);
   uint64_t generate_below(uint64_t limit);
   uint32_t choose_volume(Duration elapsed);
   // Sets the length, and an offset within the `region_size` bytes at `region_offset`.
@@ -59,7 +69,7 @@ class TrafficGenerator final : public RequestSource {
 
   const Workload& workload_;
   const DataLayout& layout_;
-  std::atomic<uint64_t>& log_position_;
+  TrafficPosition& position_;
   std::mt19937_64 random_;
   boost::random::discrete_distribution<uint32_t> volume_distribution_;  // An alias table.
   uint64_t hot_data_size_;

@@ -18,8 +18,8 @@ namespace symblock::bench {
 class Transport {
  public:
   virtual ~Transport() = default;
-  // Sends a read or a write from the next host, and returns that host's session, or 0 if the server
-  // owns it. On failure the request has no effect and does not complete.
+  // Sends a read, a write or a flush from the next host, and returns that host's session, or 0 if
+  // the server owns it. On failure the request has no effect and does not complete.
   virtual Result<SessionId> submit(BlockRequest& request, uint32_t volume_index) = 0;
   // Sends what was submitted, waits up to `timeout` for responses and runs their handlers.
   virtual void poll(Duration timeout) = 0;

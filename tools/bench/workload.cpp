@@ -111,6 +111,8 @@ void read_keys(TableReader& reader, Workload& workload) {
   keys.read_size("max_alignment", workload.max_alignment, kMaxRequestSize);
   keys.check_key("max_alignment", workload.max_alignment >= kBlockSize, "expected at least 4 KiB");
   keys.read_number("unaligned_fraction", workload.unaligned_fraction);
+  keys.read_number("fua_fraction", workload.fua_fraction);
+  reader.read_duration("flush_interval", workload.flush_interval);
   keys.read_number("volume_zipf_exponent", workload.volume_zipf_exponent, 0, 10);
   keys.read_number("hot_data_fraction", workload.hot_data_fraction);
   keys.read_number("hot_access_fraction", workload.hot_access_fraction);
@@ -121,6 +123,7 @@ void read_keys(TableReader& reader, Workload& workload) {
   keys.read_number("log_fraction", workload.log_fraction);
   keys.read_size("log_size", workload.log_size, uint64_t{1} << 40);
   keys.read_size("log_write_size", workload.log_write_size, kMaxRequestSize);
+  keys.read_number("log_fua_fraction", workload.log_fua_fraction);
   keys.read_number("hot_spot_fraction", workload.hot_spot_fraction);
   keys.read_size("hot_spot_size", workload.hot_spot_size, kExtentSize);
   reader.read_duration("hot_spot_jump_interval", workload.hot_spot_jump_interval);

@@ -28,6 +28,8 @@ struct Workload {
   uint64_t max_request_size = kBlockSize;
   uint64_t max_alignment = kBlockSize;  // A request is aligned to its size, up to this.
   double unaligned_fraction = 0;
+  double fua_fraction = 0;    // Of the writes, except the log's.
+  Duration flush_interval{};  // Of each volume. With 0 there are no flushes.
 
   double volume_zipf_exponent = 0;
   double hot_data_fraction = 0;
@@ -39,6 +41,7 @@ struct Workload {
   double log_fraction = 0;
   uint64_t log_size = kExtentSize;
   uint64_t log_write_size = kBlockSize;
+  double log_fua_fraction = 0;
   uint64_t log_offset = 0;  // Of this part's range in a log volume that several processes share.
 
   double hot_spot_fraction = 0;

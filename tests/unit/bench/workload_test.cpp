@@ -19,9 +19,9 @@ struct Traffic {
                    Duration elapsed = {})
       : workload(load_workload(name, overrides).value()),
         layout(plan_layout(workload, kCacheCapacity).value()) {
-    std::atomic<uint64_t> log_position{0};
+    TrafficPosition position;
     std::seed_seq seed{1};
-    TrafficGenerator generator(workload, layout, log_position, seed);
+    TrafficGenerator generator(workload, layout, position, seed);
     for (int count = 0; count < 100'000; ++count) {
       plans.push_back(generator.generate_request(elapsed).value());
     }
@@ -42,7 +42,7 @@ bool is_read(const RequestPlan& plan) { return plan.request_class == RequestClas
 TEST(WorkloadTest, EveryBuiltInWorkloadStaysAlignedAndInRange) {
   EXPECT_THAT(list_workload_names(),
               testing::UnorderedElementsAre("log-hot-spot", "mixed", "narrow-hot-spot", "uniform",
-                                            "vireo", "vireo-sustained"));
+                                            "vireo", "vireo-durable", "vireo-sustained"));
   for (const std::string& name : list_workload_names()) {
     const Traffic traffic(name);
     const DataLayout& layout = traffic.layout;
@@ -68,6 +68,21 @@ TEST(WorkloadTest, VireoHasZipfVolumesAndSequentialLog) {
     ASSERT_EQ(plan.offset, log_count++ * kBlockSize % kExtentSize);
   }
   EXPECT_NEAR(static_cast<double>(log_count), 7500, 500);
+}
+
+TEST(WorkloadTest, DurableHasFuaOnTheLogAndFlushesEachVolumeOncePerInterval) {
+  const Traffic traffic("vireo-durable", {}, std::chrono::seconds(10));
+  std::vector<int> flush_counts(traffic.layout.volume_sizes.size());
+  for (const RequestPlan& plan : traffic.plans) {
+    ASSERT_EQ(plan.is_fua, plan.request_class == RequestClass::kLogWrite);
+    if (plan.request_class == RequestClass::kFlush) ++flush_counts.at(plan.volume_index);
+  }
+  EXPECT_THAT(flush_counts, testing::Each(2));
+}
+
+TEST(WorkloadTest, FuaFractionAppliesOnlyToWrites) {
+  const Traffic traffic("uniform", {"fua_fraction=0.5"}, std::chrono::seconds(10));
+  EXPECT_NEAR(traffic.compute_fraction(&RequestPlan::is_fua), 0.35, 0.01);
 }
 
 TEST(WorkloadTest, SustainedDataExceedsTheCacheAndIsSkewed) {

@@ -1,0 +1,287 @@
+// P7: flushes and FUA during slice changes, takeovers and losses. Each script ends with the loss of
+// every cache, after which the history checker requires what a response had promised.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+
+#include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+ClusterOptions make_six_controller_options() {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 6;
+  return options;
+}
+
+std::array<SimulatedNode*, 2> get_holders(Scenario& scenario, uint64_t block) {
+  return {&scenario.get_home(block), &scenario.get_node(scenario.get_slice(block).mirror->shard)};
+}
+
+TEST(Flush, CoversTheWritesOfOtherHostsAndOfClosedSessions) {
+  run_scenario("flush_destages", [](Scenario& scenario) {
+    for (uint64_t extent = 0; extent < 8; ++extent) {
+      scenario.write(extent % 2, extent * kBlocksPerExtent + kBlock, 2);
+    }
+    scenario.restart_host(0);
+    scenario.wait_for_hosts();
+    scenario.flush(2);
+    scenario.lose_all_caches();
+  });
+}
+
+TEST(Flush, FollowsASliceThatSwapsToAShardThatHasAnswered) {
+  run_scenario("flush_follows_slices", [](Scenario& scenario) {
+    scenario.write(0, kNextBlock);
+    const SimulatedNode& home = scenario.get_home(kNextBlock);
+    FrameTrap& trap =
+        scenario.add_trap(match_frames(MessageType::kShardFlush, {}, home.get_host()));
+    const RequestPointer flush = scenario.submit_flush(1);
+    scenario.wait_for_trap(trap);
+    scenario.run_for(kShortDelay);
+    scenario.propose(make_forced_swap(scenario.get_key(kNextBlock)));
+    scenario.wait_until("the slice has swapped",
+                        [&] { return &scenario.get_home(kNextBlock) != &home; });
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(trap);
+    scenario.wait_for(flush);
+    scenario.lose_all_caches();
+  });
+}
+
+enum class Change : uint8_t { kSwap, kMove, kSplit, kMerge, kTakeover, kRestart };
+
+void change_slice(Scenario& scenario, Change change, uint64_t block) {
+  const RoutingKey key = scenario.get_key(block);
+  const Slice initial = scenario.get_slice(block);
+  const auto holders = get_holders(scenario, block);
+  if (change == Change::kMove) {
+    const auto target = std::ranges::find_if(scenario.get_nodes(), [&](const SimulatedNode& node) {
+      return std::ranges::count(holders, &node) == 0;
+    });
+    scenario.propose(make_forced_copy(key, scenario.get_shard(*target)));
+    // The copy may need the stream that is held.
+    scenario.run_until([&] { return scenario.get_slice(block).mirror != initial.mirror; },
+                       2 * kShortDelay);
+  }
+  if (change == Change::kSwap || change == Change::kMove) scenario.propose(make_forced_swap(key));
+  if (change == Change::kSplit) scenario.propose(make_forced_split({key}));
+  if (change == Change::kMerge) scenario.propose(make_forced_merge(key));
+  if (change == Change::kTakeover) scenario.destroy_node(*holders[0]);
+  if (change == Change::kRestart) {
+    for (SimulatedNode* holder : holders) holder->kill();
+    scenario.start_all();
+  }
+  scenario.wait_until("the slice changes", [&] { return scenario.get_slice(block) != initial; });
+}
+
+class ChangeDuringFlush : public testing::TestWithParam<Change> {};
+
+// The home of kBlock also coordinates the flush.
+TEST_P(ChangeDuringFlush, LosesNoCoveredWrite) {
+  for (const MessageType delayed_type :
+       {MessageType::kShardFlush, MessageType::kPoolWrite, MessageType::kPoolReply}) {
+    for (const uint64_t block : {kBlock, kNextBlock + 1}) {
+      SCOPED_TRACE(fmt::format("message type {}, block {}", static_cast<int>(delayed_type), block));
+      run_scenario({}, [&](Scenario& scenario) {
+        if (GetParam() == Change::kMerge) {
+          change_slice(scenario, Change::kSplit, block);
+          scenario.wait_until("the slice is split", [&] {
+            return scenario.get_slice(block).first_key == scenario.get_key(block);
+          });
+        }
+        scenario.write(0, block - 1, 2);
+        FrameTrap& trap = scenario.add_trap(match_frames(delayed_type));
+        const RequestPointer flush = scenario.submit_flush(1);
+        scenario.wait_until("a frame is trapped", [&] { return !trap.held_streams.empty(); });
+        change_slice(scenario, GetParam(), block);
+        if (!scenario.run_until([&] { return flush->is_complete; }, 2 * kShortDelay)) {
+          scenario.release_trap(trap);
+        }
+        scenario.wait_for(flush);
+        scenario.lose_all_caches();
+      });
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Flush, ChangeDuringFlush,
+                         testing::Values(Change::kSwap, Change::kMove, Change::kSplit,
+                                         Change::kMerge, Change::kTakeover, Change::kRestart),
+                         [](const testing::TestParamInfo<Change>& parameter) {
+                           return (std::array{"Swap", "Move", "Split", "Merge", "Takeover",
+                                              "Restart"})
+                               .at(parameter.index);
+                         });
+
+void move_all_homes(Scenario& scenario, ShardId target) {
+  const MapPointer map = scenario.get_map();
+  for (const Slice& slice : map->get_slices()) {
+    const auto get_slice = [&] { return scenario.get_map()->get_slice(slice.first_key); };
+    if (slice.home->shard == target) continue;
+    if (slice.mirror->shard != target) scenario.propose(make_forced_copy(slice.first_key, target));
+    scenario.wait_until("the target is the mirror",
+                        [&] { return get_slice().mirror->shard == target; });
+    scenario.propose(make_forced_swap(slice.first_key));
+    scenario.wait_until("the target is the home",
+                        [&] { return get_slice().home->shard == target; });
+  }
+}
+
+// By its own map the isolated controller is the home of every slice, and needs no other's reply.
+TEST(Flush, IsolatedHomeDoesNotAnswerForItsSuccessorsWrites) {
+  run_scenario("confirm_flushes", [](Scenario& scenario) {
+    const SimulatedNode& home = scenario.get_home();
+    move_all_homes(scenario, scenario.get_shard(home));
+    scenario.run_for(kFailureTimeout);
+    scenario.flush(0);
+    scenario.cut_off({home.get_host(), "host-1"});
+    scenario.wait_for_eviction(home);
+    scenario.wait_until("the slice has a mirror",
+                        [&] { return scenario.get_slice().mirror.has_value(); });
+    scenario.write(1);
+    scenario.submit_flush(0);
+    scenario.run_for(5 * kFailureTimeout);
+    scenario.lose_all_caches();
+  });
+}
+
+TEST(Flush, WaitsForAnAcknowledgedRecordThatTheNewHomeHasNotCommitted) {
+  run_scenario("flush_awaits_inherited", [](Scenario& scenario) {
+    scenario.get_mirror().set_proposals_held(true);
+    scenario.write(0);
+    scenario.destroy_node(scenario.get_home());
+    const std::array replicas{&scenario.get_replica(0), &scenario.get_replica(1)};
+    for (SimulatedNode* replica : replicas) {
+      replica->get_disks().front().get_options() = {.min_delay = 5 * kShortDelay,
+                                                    .max_delay = 5 * kShortDelay};
+    }
+    scenario.flush(1);
+    for (SimulatedNode* replica : replicas) replica->get_disks().front().get_options() = {};
+    scenario.lose_all_caches();
+  });
+}
+
+TEST(Flush, WaitsForAnOfflineRange) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0, kNextBlock);
+    for (SimulatedNode* holder : get_holders(scenario, kNextBlock)) holder->kill();
+    const RequestPointer flush = scenario.submit_flush(1);
+    if (!scenario.run_until([&] { return flush->is_complete; }, 5 * kFailureTimeout)) {
+      scenario.start_all();
+    }
+    scenario.wait_for(flush);
+    scenario.lose_all_caches();
+  };
+  run_scenario("flush_awaits_offline_ranges", script, make_six_controller_options());
+}
+
+TEST(Flush, FailsIfACoveredWriteIsLostMeanwhile) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0, kNextBlock);
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPoolWrite));
+    const RequestPointer flush = scenario.submit_flush(1);
+    scenario.wait_for_trap(trap);
+    for (SimulatedNode* holder : get_holders(scenario, kNextBlock)) scenario.destroy_node(*holder);
+    scenario.start_all();
+    scenario.wait_for_requests();
+    const RequestPointer later_flush = scenario.submit_flush(2);
+    scenario.wait_for_requests();
+    scenario.lose_all_caches();
+    Scenario::require(flush->error == EIO && later_flush->error == EIO, "EIO for both flushes");
+  };
+  run_scenario("flush_fails_after_loss", script, make_six_controller_options());
+}
+
+TEST(Flush, SecondFlushCoversABlockThatWasRewrittenDuringTheFirst) {
+  run_scenario("clean_only_destaged_version", [](Scenario& scenario) {
+    scenario.write(0);
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPoolReply));
+    scenario.submit_flush(1);
+    scenario.wait_for_trap(trap);
+    scenario.write(0);
+    const RequestPointer flush = scenario.submit_flush(2);
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(trap);
+    scenario.wait_for(flush);
+    scenario.lose_all_caches();
+  });
+}
+
+TEST(Flush, CompletesWhileItsBlockIsAlwaysDirtyAgain) {
+  run_scenario("flush_destages", [](Scenario& scenario) {
+    DiskOptions& disk = scenario.get_replica(0).get_disks().front().get_options();
+    disk = {.min_delay = kShortDelay, .max_delay = kShortDelay};
+    scenario.write(0);
+    const RequestPointer flush = scenario.submit_flush(1);
+    scenario.poll_until("the flush completes", [&] {
+      scenario.submit(0, kWrite);
+      return flush->is_complete;
+    });
+    scenario.wait_for(flush);
+    disk = {};
+    scenario.restart_host(0);
+    scenario.lose_all_caches();
+  });
+}
+
+TEST(Flush, OnlyABatteryBackedVolumeIsAnsweredWithoutTwoDisks) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  for (const WritePolicy policy : {WritePolicy::kWriteBack, WritePolicy::kBatteryBacked}) {
+    const auto script = [policy](Scenario& scenario) {
+      scenario.use_new_volume(policy);
+      scenario.write(0);
+      scenario.get_replica(0).kill();
+      const std::array requests{scenario.submit_flush(1), scenario.submit_fua_write(2, kNextBlock)};
+      scenario.run_for(5 * kFailureTimeout);
+      for (const RequestPointer& request : requests) {
+        Scenario::require(request->is_complete == (policy == WritePolicy::kBatteryBacked),
+                          "a response only with the battery-backed policy");
+      }
+      scenario.finish();
+    };
+    run_scenario({}, script, options);
+  }
+}
+
+TEST(Fua, WriteSurvivesWithinASliceAndAcrossSlices) {
+  for (const uint64_t block_count : {1, 2}) {
+    run_scenario("fua_awaits_pool", [block_count](Scenario& scenario) {
+      scenario.wait_for(scenario.submit_fua_write(0, kBlock, block_count));
+      scenario.lose_all_caches();
+    });
+  }
+}
+
+// Swaps the first block's slice while frames of `delayed_type` are in transit.
+void retry_fua_write(Scenario& scenario, uint64_t block_count, MessageType delayed_type) {
+  FrameTrap& trap = scenario.add_trap(match_frames(delayed_type, scenario.get_home().get_host()));
+  const RequestPointer write = scenario.submit_fua_write(0, kBlock, block_count);
+  scenario.wait_for_trap(trap);
+  scenario.swap_slice();
+  if (!scenario.run_until([&] { return write->is_complete; }, 2 * kShortDelay)) {
+    scenario.release_trap(trap);
+  }
+  scenario.wait_for(write);
+  scenario.lose_all_caches();
+}
+
+TEST(Fua, RetryIsNotAnsweredFromTheCaches) {
+  run_scenario("fua_awaits_pool",
+               [](Scenario& scenario) { retry_fua_write(scenario, 1, MessageType::kPoolWrite); });
+}
+
+TEST(Fua, RetryAcrossSlicesWaitsForThePartsOfTheResumedIntent) {
+  run_scenario("flush_fua_duplicate",
+               [](Scenario& scenario) { retry_fua_write(scenario, 2, MessageType::kPartRequest); });
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -81,7 +81,8 @@ bool Intent::advance() {
 }
 
 bool Intent::take_step() {
-  if (home_.cache.get_commit_version() < awaited_version_) return false;
+  if (log_.has_uncommitted_record(get_volume_range(value_.id.volume_id), awaited_version_))
+    return false;
   switch (phase_) {
     case Phase::kStoringPayload:
       return store_payload();
@@ -206,7 +207,7 @@ void Intent::send_part(PartOperation operation) {
                    .volume_id = id.volume_id,
                    .offset = value_.offset + position_,
                    .operation = value_.is_trim != 0 ? IoOperation::kTrim : IoOperation::kWrite,
-                   .flags = request_ != nullptr ? request_->header.flags : uint16_t{0},
+                   .flags = request_ != nullptr && request_->is_fua() ? kIoFua : uint16_t{0},
                    .logical_time = logical_time_};
   const bool is_payload_read = operation == PartOperation::kReadPayload;
   const uint64_t first_block = is_payload_read ? id.anchor_block : header.offset / kBlockSize;

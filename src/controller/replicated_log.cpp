@@ -49,9 +49,10 @@ bool ReplicatedLog::is_using(const PeerLink& link) const {
          (syncing_.link == &link && syncing_.is_connected());
 }
 
-bool ReplicatedLog::has_inherited_record(const BlockRange& range) const {
+bool ReplicatedLog::has_uncommitted_record(const BlockRange& range,
+                                           WriteVersion last_version) const {
   for (const LogRecord& record : home_.cache.get_log()) {
-    if (record.header.version > inherited_version_) break;
+    if (record.header.version > last_version) break;
     if (get_range(record.header).is_overlapping(range)) return true;
   }
   return false;

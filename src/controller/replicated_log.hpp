@@ -52,10 +52,15 @@ class ReplicatedLog {
   [[nodiscard]] bool has_inherited_records() const {
     return home_.cache.get_commit_version() < inherited_version_;
   }
-  [[nodiscard]] bool has_inherited_record(const BlockRange& range) const;
-  [[nodiscard]] bool has_inherited_record(VolumeId volume_id) const {
-    return has_inherited_record({volume_id, 0, UINT64_MAX});
+  [[nodiscard]] bool has_inherited_record(const BlockRange& range) const {
+    return has_uncommitted_record(range, inherited_version_);
   }
+  [[nodiscard]] bool has_inherited_record(VolumeId volume_id) const {
+    return has_inherited_record(get_volume_range(volume_id));
+  }
+  // Whether a record up to `last_version` that changes `range` is still in the log.
+  [[nodiscard]] bool has_uncommitted_record(const BlockRange& range,
+                                            WriteVersion last_version) const;
   // Makes a copy that was loaded from the pool complete.
   void finish_loading();
 

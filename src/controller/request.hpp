@@ -38,11 +38,12 @@ struct Request {
   RoutingKey key = 0;
   uint64_t first_block = 0;
   uint32_t block_count = 0;
-  MapVersion map_version = 0;   // Of the frame.
-  uint64_t arrival_number = 0;  // In this shard.
-  uint64_t read_sequence = 0;   // Orders a slice's reads for confirmation. 0 until it has one.
-  ByteSpan payload;             // In the received frame, or in payload_storage.
-  PartHeader part;              // The operation is 0 for a host request.
+  MapVersion map_version = 0;                    // Of the frame.
+  WritePolicy policy = WritePolicy::kWriteBack;  // Of a host request's volume, at its home.
+  uint64_t arrival_number = 0;                   // In this shard.
+  uint64_t read_sequence = 0;  // Orders a slice's reads for confirmation. 0 until it has one.
+  ByteSpan payload;            // In the received frame, or in payload_storage.
+  PartHeader part;             // The operation is 0 for a host request.
   ByteVector payload_storage;
   Fetch fetch;
   AgeHook age_hook;
@@ -50,6 +51,10 @@ struct Request {
   [[nodiscard]] bool is_queued() const { return queue_hook.is_linked() || age_hook.is_linked(); }
   [[nodiscard]] bool is_part() const { return part.operation != PartOperation{}; }
   [[nodiscard]] bool is_read_only() const { return !is_mutation(header.operation); }
+  [[nodiscard]] bool is_fua() const {
+    return (header.flags & kIoFua) != 0 && policy != WritePolicy::kBatteryBacked &&
+           is_rule_enabled("fua_awaits_pool");
+  }
   [[nodiscard]] bool is_older_than(const Request& other) const {
     if (header.logical_time == other.header.logical_time || !is_rule_enabled("order_by_age")) {
       return arrival_number < other.arrival_number;

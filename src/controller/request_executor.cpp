@@ -152,7 +152,7 @@ IoStatus RequestExecutor::check_part(const Request& request) const {
              : IoStatus::kRetry;
 }
 
-IoStatus RequestExecutor::check_host_request(const Request& request) const {
+IoStatus RequestExecutor::check_host_request(Request& request) const {
   const IoRequest& header = request.header;
   if (const IoStatus status = home_.shard.router.check_permission(request);
       status != IoStatus::kOk) {
@@ -160,6 +160,7 @@ IoStatus RequestExecutor::check_host_request(const Request& request) const {
   }
   const auto* volume = home_.shard.router.find_volume(header.volume_id);
   if (volume == nullptr) return IoStatus::kNoVolume;
+  request.policy = volume->policy;
   if (header.offset + header.length > volume->size) return IoStatus::kOutOfRange;
   if (request.is_read_only() && !is_within_slice(request, home_.slice)) return IoStatus::kRetry;
   if (RequestRouter::has_stale_handle(request, *volume)) return IoStatus::kDataLost;
@@ -205,7 +206,7 @@ RequestExecutor::Outcome RequestExecutor::confirm_read(Request& request) {
 RequestExecutor::Outcome RequestExecutor::try_flush(Request& request) {
   const FlushRequest flush{request.reply, request.header.session_id, request.header.volume_id,
                            request.map_version, request.header.open_version};
-  if (!is_battery_backed(request)) {
+  if (request.policy != WritePolicy::kBatteryBacked) {
     home_.shard.flush_coordinator.start_flush(flush);
   } else if (request.read_sequence == 0) {
     return confirm_read(request);
@@ -214,15 +215,6 @@ RequestExecutor::Outcome RequestExecutor::try_flush(Request& request) {
   }
   home_.shard.router.release_request(request);
   return Outcome::kHandled;
-}
-
-bool RequestExecutor::is_battery_backed(const Request& request) const {
-  return home_.shard.router.find_volume(request.header.volume_id)->is_battery_backed;
-}
-
-bool RequestExecutor::needs_disks(const Request& request) const {
-  return (request.header.flags & kIoFua) != 0 && !is_battery_backed(request) &&
-         is_rule_enabled("fua_awaits_pool");
 }
 
 RequestExecutor::Outcome RequestExecutor::start_fetch(Request& request, uint64_t first_block,
@@ -298,10 +290,27 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   if (header.operation == IoOperation::kWrite && home_.shard.pool.is_full(request.key)) {
     return finish_request(request, IoStatus::kNoSpace);
   }
+  if (must_wait_for_replicas(request)) return Outcome::kNeedsEvent;
   if (request.block_count > count_blocks_in_record(home_.slice, request.key)) {
     return try_start_intent(request);
   }
   return append_request(request);
+}
+
+// Until its replicas can be written, a request that needs them stays out of the log. There it would
+// hold cache space, locks and an intent, which other volumes need.
+bool RequestExecutor::must_wait_for_replicas(const Request& request) const {
+  const IoRequest& header = request.header;
+  if ((header.operation != IoOperation::kTrim && !request.is_fua() &&
+       request.policy != WritePolicy::kWriteThrough) ||
+      !is_rule_enabled("admit_only_with_pool")) {
+    return false;
+  }
+  for (uint64_t block = request.first_block; block < request.get_range().get_end_block();
+       block += kBlocksPerExtent - block % kBlocksPerExtent) {
+    if (!home_.shard.pool.can_write(get_routing_key(header.volume_id, block))) return true;
+  }
+  return false;
 }
 
 // A duplicate is answered like a new write, by a record that follows the original. Without a mirror
@@ -333,7 +342,7 @@ RequestExecutor::Outcome RequestExecutor::try_duplicate(Request& request) {
   }
   // The original may have spanned slices, and an intent that is resumed does not know of FUA.
   const bool needs_flush =
-      request.block_count > 1 && needs_disks(request) && is_rule_enabled("flush_fua_duplicate");
+      request.block_count > 1 && request.is_fua() && is_rule_enabled("flush_fua_duplicate");
   log_.append_without_data(make_request_header(request, 0)).state = {
       .reply = request.reply, .flush_block_count = needs_flush ? request.block_count : 0};
   home_.shard.router.release_request(request);
@@ -402,7 +411,7 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
     ++home_.shard.metrics.host_operation_count;
   }
   RecordHeader record = make_request_header(request, request.block_count);
-  record.flags = (is_trim ? kRecordDeletes : 0) | (needs_disks(request) ? kRecordNeedsPool : 0);
+  record.flags = (is_trim ? kRecordDeletes : 0) | (request.is_fua() ? kRecordNeedsPool : 0);
   log_.append_record(record,
                      [&](uint32_t index, MutableByteSpan block) {
                        return edges.fill_block(request, index, block);

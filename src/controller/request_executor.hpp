@@ -39,7 +39,8 @@ class RequestExecutor {
   Outcome execute_request(Request& request);
   Outcome try_execute(Request& request);
   [[nodiscard]] IoStatus check_part(const Request& request) const;
-  [[nodiscard]] IoStatus check_host_request(const Request& request) const;
+  // Also sets the request's policy.
+  [[nodiscard]] IoStatus check_host_request(Request& request) const;
   Outcome finish_request(Request& request, IoStatus status);
   Outcome confirm_read(Request& request);
   Outcome try_read(Request& request);
@@ -53,8 +54,7 @@ class RequestExecutor {
   Outcome wait_for_lock(Request& request, const LockValue& lock);
   std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
   Outcome append_request(Request& request);
-  [[nodiscard]] bool is_battery_backed(const Request& request) const;
-  [[nodiscard]] bool needs_disks(const Request& request) const;
+  [[nodiscard]] bool must_wait_for_replicas(const Request& request) const;
   [[nodiscard]] bool must_yield(const Request& request) const;
   void drop_superseded_parts(const Request& request);
 

@@ -111,6 +111,7 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   observe_logical_time(request.header.logical_time);
   request.arrival_number = ++arrival_count_;
   request.part = *part;
+  request.policy = WritePolicy::kWriteBack;
   request.map_version = message.map_version;
   request.payload = body;
   request.first_block = header->offset / kBlockSize;
@@ -275,10 +276,9 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
   if (previous == nullptr || previous->volumes != map.volumes) {
     volumes_.clear();
     for (const auto& [id, volume] : *map.volumes) {
-      volumes_.emplace(
-          id,
-          VolumeEntry{volume.size, volume.recovery_version, may_cache_writes(volume),
-                      volume.policy == WritePolicy::kBatteryBacked, get_ignored_losses(volume)});
+      volumes_.emplace(id,
+                       VolumeEntry{volume.size, volume.recovery_version, may_cache_writes(volume),
+                                   volume.policy, get_ignored_losses(volume)});
     }
   }
   if (previous == nullptr || previous->nodes != map.nodes) {

@@ -20,7 +20,7 @@ class RequestRouter {
     uint64_t size = 0;
     MapVersion recovery_version = 0;
     bool may_cache_writes = false;
-    bool is_battery_backed = false;
+    WritePolicy policy = WritePolicy::kWriteBack;
     LossVersions ignored_losses;
   };
 

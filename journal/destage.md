@@ -157,3 +157,10 @@ processes' CPU time per request, with deep queues, in single runs:
 
 Three clusters that took 170,000 ops/s in alternate seconds showed no cost of the sleeping (6.6% and
 6.5% above 1 ms) and none of 24 blocks instead of 8 (6.2%). The minimum is 16.
+
+## The destage age through moves
+
+Each shard's cursor crossed the key space once per period, with its own phase. A slice that was swapped
+every 15 s could evade both cursors, and was still dirty after 180 s. A common phase would need
+synchronized clocks, and would not cover an interrupted pass. Each copy now has a deadline, which only
+a finished pass advances, and the home sends its followers the remaining time.

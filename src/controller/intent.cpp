@@ -16,7 +16,11 @@ Intent::Intent(const IntentAnchor& anchor, const IntentValue& value, Phase phase
       locks_(anchor.locks),
       value_(value),
       phase_(phase),
-      logical_time_(get_first_write_version(static_cast<MapVersion>(value.id.map_version))) {}
+      logical_time_(get_first_write_version(static_cast<MapVersion>(value.id.map_version))) {
+  home_.shard.intent_budget.add_intent(value.id.volume_id);
+}
+
+Intent::~Intent() { home_.shard.intent_budget.remove_intent(value_.id.volume_id); }
 
 std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& request) {
   const IoRequest& header = request.header;

@@ -27,6 +27,9 @@ class Intent {
   static std::unique_ptr<Intent> resume(const IntentAnchor& anchor, const IntentValue& value);
   // Removes the first lock and the payload of an intent that was never stored.
   static std::unique_ptr<Intent> undo(const IntentAnchor& anchor, const IntentId& id);
+  Intent(const Intent&) = delete;
+  Intent& operator=(const Intent&) = delete;
+  ~Intent();
 
   [[nodiscard]] const IntentId& get_id() const { return value_.id; }
   // Returns the host's request if it is still unanswered.

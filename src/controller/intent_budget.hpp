@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <set>
 
 #include "controller/request.hpp"
 
@@ -12,12 +13,18 @@ class IntentBudget {
   explicit IntentBudget(size_t slot_count) : max_count_(slot_count / kSlotsPerIntent + 1) {}
 
   // Returns whether `request` may start an intent. The last free one is reserved for the oldest
-  // request that was refused, or a busy home would take each that it frees.
+  // request that was refused, or a busy home would take each that it frees. Intents that wait for
+  // the pool must not stop other volumes, so a volume's only intent has twice the limit.
   bool try_reserve(const Request& request) {
     const bool is_oldest = reserving_request_ == nullptr ||
                            !reserving_request_->is_older_than(request) ||
                            !is_rule_enabled("reserve_intent");
-    if (count_ + (is_oldest ? 0 : 1) < max_count_) return true;
+    const VolumeId volume_id = request.header.volume_id;
+    const bool is_next_of_idle_volume =
+        !volume_ids_.contains(volume_id) &&
+        (is_oldest || reserving_request_->header.volume_id != volume_id);
+    const size_t limit = is_next_of_idle_volume ? 2 * max_count_ : max_count_;
+    if (volume_ids_.size() + (is_oldest ? 0 : 1) < limit) return true;
     if (is_oldest) reserving_request_ = &request;
     return false;
   }
@@ -26,14 +33,14 @@ class IntentBudget {
   }
 
   // Resumed intents may exceed the limit.
-  void add_intents(size_t count) { count_ += count; }
-  void remove_intents(size_t count) { count_ -= count; }
+  void add_intent(VolumeId volume_id) { volume_ids_.insert(volume_id); }
+  void remove_intent(VolumeId volume_id) { volume_ids_.erase(volume_ids_.find(volume_id)); }
 
  private:
   static constexpr size_t kSlotsPerIntent = 128;
 
   size_t max_count_;
-  size_t count_ = 0;
+  std::multiset<VolumeId> volume_ids_;  // One entry per intent.
   const Request* reserving_request_ = nullptr;
 };
 

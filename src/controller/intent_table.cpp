@@ -21,7 +21,6 @@ void IntentTable::load_volumes() {
 }
 
 void IntentTable::resume_intents(VolumeId volume_id) {
-  const size_t previous_count = intents_.size();
   for (const ControlCell& cell : anchor_.home.cache.list_control_cells()) {
     if (cell.is_lock() || cell.address.volume_id != volume_id) continue;
     record_probe("controller.intent_resumed");
@@ -35,7 +34,6 @@ void IntentTable::resume_intents(VolumeId volume_id) {
       intents_.push_back(Intent::undo(anchor_, lock.intent));
     }
   }
-  anchor_.home.shard.intent_budget.add_intents(intents_.size() - previous_count);
 }
 
 void IntentTable::advance_intents() {
@@ -47,7 +45,6 @@ void IntentTable::advance_intents() {
   anchor_.locks.release_abandoned_locks(unresumed_volumes_);
   const size_t finished_count =
       std::erase_if(intents_, [](const auto& intent) { return intent->advance(); });
-  anchor_.home.shard.intent_budget.remove_intents(finished_count);
   if (finished_count > 0) anchor_.home.shard.has_new_space = true;
 }
 
@@ -55,7 +52,6 @@ void IntentTable::close(RequestQueue& requests) {
   for (const auto& intent : intents_) {
     if (Request* request = intent->take_request()) requests.push_back(*request);
   }
-  anchor_.home.shard.intent_budget.remove_intents(intents_.size());
   intents_.clear();
 }
 
@@ -80,7 +76,6 @@ void IntentTable::start_intent(Request& request) {
   request.fetch_hook.unlink();
   intents_.push_back(Intent::start(anchor_, request));
   shard.intent_budget.cancel_reservation(request);
-  shard.intent_budget.add_intents(1);
   shard.router.advance_logical_time();
   anchor_.home.schedule_full_run();
 }

@@ -1,0 +1,49 @@
+// The destage age bounds how long a block stays dirty, wherever its slice goes.
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+constexpr Duration kMaxDirtyAge = 4s;
+
+uint64_t count_destaged_bytes(Scenario& scenario) {
+  uint64_t byte_count = 0;
+  for (const SimulatedNode& node : scenario.get_nodes()) {
+    for (const ShardMetrics& metrics : node.get_metrics()) byte_count += metrics.destaged_bytes;
+  }
+  return byte_count;
+}
+
+void run_destage_age_scenario(const std::function<void(Scenario&)>& change_slice) {
+  ClusterOptions options = make_scenario_options();
+  options.controller.max_dirty_age = kMaxDirtyAge;
+  const auto script = [&](Scenario& scenario) {
+    for (int period = 0; period < 2; ++period) {
+      scenario.write(0);
+      const uint64_t initial_byte_count = count_destaged_bytes(scenario);
+      const Timestamp deadline = scenario.get_world().get_time() + kMaxDirtyAge + 2 * kShortDelay;
+      while (scenario.get_world().get_time() < deadline) change_slice(scenario);
+      scenario.wait_until(
+          "the block was destaged",
+          [is_destaged = count_destaged_bytes(scenario) > initial_byte_count] {
+            return is_destaged;
+          });
+    }
+    scenario.finish();
+  };
+  run_scenario("keep_destage_deadline", script, options, RuleKind::kLiveness);
+}
+
+TEST(DestageAge, HoldsThroughSwaps) {
+  run_destage_age_scenario([](Scenario& scenario) { scenario.swap_slice(); });
+}
+
+TEST(DestageAge, HoldsThroughMoves) {
+  run_destage_age_scenario(
+      [](Scenario& scenario) { scenario.move_slice(scenario.get_spare_node()); });
+}
+
+}  // namespace
+}  // namespace symblock::simulation

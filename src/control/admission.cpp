@@ -10,6 +10,19 @@
 #include "map/node_transitions.hpp"
 
 namespace symblock {
+namespace {
+
+void log_rollback_evidence(const Node& node) {
+  if (node.rollback_version >= node.start_version) {
+    spdlog::warn("the {} of {} is older than its recorded sequence number: its data is distrusted",
+                 node.role == NodeRole::kPool ? "disk" : "cache", node.name);
+  } else if (node.cache_modified_version >= node.start_version) {
+    spdlog::warn("the cache of {} was modified by another program: its data is distrusted",
+                 node.name);
+  }
+}
+
+}  // namespace
 
 PeerProbe::PeerProbe(ControlContext& context)
     : context_(context),
@@ -49,7 +62,8 @@ void PeerProbe::handle_close(Channel& channel, int error) {
   }
 }
 
-Admission::Admission(ControlContext& context) : context_(context), probe_(context) {}
+Admission::Admission(ControlContext& context, const SequenceRecorder& recorder)
+    : context_(context), recorder_(recorder), probe_(context) {}
 
 Result<void> Admission::update_state() {
   // The store may be ahead of the adopted map, for example by this node's own admission.
@@ -66,6 +80,7 @@ Result<void> Admission::update_state() {
     } else if (!was_admitted_ || eviction_time_) {
       spdlog::info("{} is admitted as node {} at map version {}", entry->name, entry->id,
                    map->version);
+      if (!was_admitted_) log_rollback_evidence(*entry);
       admission_time_ = context_.get_running_time();
       eviction_time_.reset();
     }
@@ -81,7 +96,7 @@ Result<void> Admission::update_state() {
 }
 
 Result<void> Admission::request_first_admission(const ClusterMap& map) {
-  if (is_proposing_ || !context_.proposer.has_read_database()) return {};
+  if (is_proposing_ || !recorder_.get_previous_record()) return {};
   if (auto result = check_admission(map, context_.node); !result) return result;
   // A predecessor at the same endpoint is dead, since this process listens there.
   const Node* entry = map.find_node(context_.node.name);
@@ -138,6 +153,11 @@ void Admission::propose_admission() {
     const Node* entry = editor.get_map().find_node(context_.node.name);
     const bool is_listed = entry != nullptr && entry->incarnation == context_.node.incarnation;
     if (was_admitted_ && !is_listed) return make_error(ESTALE, "the process has been replaced");
+    if (auto result = check_admission(editor.get_map(), context_.node); !result) return result;
+    if (const auto& record = recorder_.get_previous_record(); record && entry != nullptr) {
+      raise_sequence_numbers(editor, entry->id, *record);
+    }
+    context_.node.sequence_numbers = recorder_.read_current_record().numbers;
     return admit_node(editor, context_.node);
   };
   context_.proposer.propose(transition, Urgency::kBatched,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control/control_context.hpp"
+#include "control/sequence_recorder.hpp"
 
 namespace symblock {
 
@@ -32,7 +33,7 @@ class PeerProbe final : private MessageHandler {
 
 class Admission {
  public:
-  explicit Admission(ControlContext& context);
+  Admission(ControlContext& context, const SequenceRecorder& recorder);
 
   // Returns an error if the process must stop.
   Result<void> update_state();
@@ -44,6 +45,7 @@ class Admission {
   void propose_admission();
 
   ControlContext& context_;
+  const SequenceRecorder& recorder_;
   PeerProbe probe_;
   bool is_proposing_ = false;
   bool was_admitted_ = false;

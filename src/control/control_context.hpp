@@ -48,6 +48,7 @@ class ControlContext {
   Reactor& reactor;
   MapStore& store;
   Node node;
+  NodeStorage storage;
   const std::span<const ShardMetrics> metrics;
   const ControlOptions options;
   const ControlHooks hooks;

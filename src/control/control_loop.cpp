@@ -22,11 +22,13 @@ class ControlLoop::Implementation final : private MessageHandler {
                  std::span<const ShardMetrics> metrics, const ControlOptions& options,
                  ControlHooks hooks)
       : context_(reactor, store, database, std::move(node), metrics, options, std::move(hooks),
-                 *this) {}
+                 *this),
+        recorder_(context_, database) {}
 
-  Result<void> start(uint64_t storage_id, ChangeTimes cache_change_times) {
-    context_.node.storage_id = storage_id;
-    context_.node.cache_change_times = cache_change_times;
+  Result<void> start(NodeStorage storage) {
+    context_.node.storage_id = storage.id;
+    context_.node.cache_change_times = {storage.external_change_time, storage.external_change_time};
+    context_.storage = std::move(storage);
     return check_node(context_.node)
         .and_then([&] { return check_base_slice_count(context_.options.base_slice_count); })
         .and_then([&] { return context_.messenger.listen(context_.node.control_endpoint); })
@@ -48,7 +50,10 @@ class ControlLoop::Implementation final : private MessageHandler {
     forwarder_.submit_reports(std::move(reports));
   }
   void report_unresponsive(NodeId node) { monitor_.report_unresponsive(node); }
-  void shut_down(std::function<void()> callback) { shutdown_.start(std::move(callback)); }
+  void shut_down(std::function<void()> callback) {
+    shutdown_.start(
+        [this, callback = std::move(callback)] { recorder_.store_final_record(callback); });
+  }
   [[nodiscard]] NodeMetrics read_metrics() const { return collector_.read_metrics(); }
 
  private:
@@ -56,6 +61,7 @@ class ControlLoop::Implementation final : private MessageHandler {
 
   void handle_tick() {
     context_.handle_tick();
+    recorder_.handle_tick();
     collector_.handle_tick();
     shutdown_.handle_tick();
     forwarder_.handle_tick();
@@ -183,13 +189,14 @@ class ControlLoop::Implementation final : private MessageHandler {
   }
 
   ControlContext context_;
-  Admission admission_{context_};
+  SequenceRecorder recorder_;
+  Admission admission_{context_, recorder_};
   ReportForwarder forwarder_{context_};
   MetricsCollector collector_{context_};
   LoadCollector load_collector_{context_, collector_};
   MapMaintainer maintainer_{context_, load_collector_};
   MarkMaintainer marks_{context_, collector_};
-  PeerMonitor monitor_{context_, maintainer_};
+  PeerMonitor monitor_{context_, maintainer_, recorder_};
   SlowControllerDetector slow_detector_{context_};
   NodeShutdown shutdown_{context_, maintainer_};
   AdminService admin_service_{context_, maintainer_, collector_};
@@ -210,8 +217,8 @@ ControlLoop::ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& databas
 
 ControlLoop::~ControlLoop() = default;
 
-Result<void> ControlLoop::start(uint64_t storage_id, ChangeTimes cache_change_times) {
-  return implementation_->start(storage_id, cache_change_times);
+Result<void> ControlLoop::start(NodeStorage storage) {
+  return implementation_->start(std::move(storage));
 }
 
 void ControlLoop::shut_down(std::function<void()> callback) {

@@ -33,6 +33,15 @@ struct ControlHooks {
   std::function<std::string()> get_resource_shortage = [] { return std::string(); };
 };
 
+struct NodeStorage {
+  uint64_t id = 0;
+  // The rest is for a controller. Pool shards publish their sequence numbers in their metrics.
+  uint64_t external_change_time = 0;  // Of the last change to the cache by another program.
+  // Advances the cache's sequence number unless `start_version` is 0, and returns it. Runs on the
+  // loop's thread, at least once per tick.
+  std::function<SequenceNumber(MapVersion start_version)> update_cache_header;
+};
+
 // Needs a reactor that no shard shares, so that heartbeats never queue behind data.
 class ControlLoop final : public ControlPort {
  public:
@@ -46,7 +55,7 @@ class ControlLoop final : public ControlPort {
   ~ControlLoop() override;
 
   // Listens on the control endpoint and asks for admission. Call it once every shard listens.
-  Result<void> start(uint64_t storage_id, ChangeTimes cache_change_times = {});
+  Result<void> start(NodeStorage storage);
   // Hands the node's work to other nodes as far as possible, and then runs `callback`, which must
   // not destroy the loop. Call it at most once, after start, on the loop's thread.
   void shut_down(std::function<void()> callback);

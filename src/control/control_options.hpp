@@ -70,6 +70,8 @@ struct ControlOptions {
   // relays announce new map versions.
   uint32_t max_small_cluster_size = 48;
   Duration database_poll_interval = std::chrono::seconds(1);
+  // How often a node stores the sequence numbers of its storage in the database.
+  Duration sequence_record_interval = std::chrono::seconds(1);
   Duration map_save_interval = std::chrono::milliseconds(250);
   uint32_t snapshot_interval = 64;  // In map versions.
   // A new version restarts the shards' write counters long before they can overflow.

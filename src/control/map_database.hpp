@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -38,6 +39,7 @@ class MapDatabase {
  public:
   using AppendCallback = std::function<void(AppendOutcome)>;
   using ReadCallback = std::function<void(Result<MapHistory>)>;
+  using RecordCallback = std::function<void(Result<ByteVector>)>;
   using Callback = std::function<void(Result<void>)>;
 
   virtual ~MapDatabase() = default;
@@ -51,6 +53,10 @@ class MapDatabase {
   // below `first_kept_version`. Fails with ESTALE for another head.
   virtual void store_snapshot(MapHead head, ByteVector snapshot, MapVersion first_kept_version,
                               Callback callback) = 0;
+
+  // Each node name has one small value outside the map's history, which is empty at first.
+  virtual void store_node_record(std::string node_name, ByteVector record, Callback callback) = 0;
+  virtual void read_node_record(std::string node_name, RecordCallback callback) = 0;
 };
 
 }  // namespace symblock

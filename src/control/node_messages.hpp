@@ -6,6 +6,7 @@
 
 #include "base/serialization.hpp"
 #include "control/admin_messages.hpp"
+#include "map/rollback.hpp"
 #include "map/slice_report.hpp"
 #include "wire/messenger.hpp"
 
@@ -27,6 +28,7 @@ struct HeartbeatReply {
   uint32_t late_link_count = 0;  // The machines to which the sender's links were recently late.
   // Those of the suspects and the sender that have run out of a local resource.
   std::vector<NodeId> exhausted_nodes;
+  SequenceRecord sequence_record;
 };
 
 struct MetricsRequest {

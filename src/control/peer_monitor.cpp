@@ -24,8 +24,9 @@ bool can_evict(const ClusterMap& map, const Eviction& eviction) {
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(ControlContext& context, MapMaintainer& maintainer)
-    : context_(context), maintainer_(maintainer), detector_(context.options) {}
+PeerMonitor::PeerMonitor(ControlContext& context, MapMaintainer& maintainer,
+                         const SequenceRecorder& recorder)
+    : context_(context), maintainer_(maintainer), recorder_(recorder), detector_(context.options) {}
 
 void PeerMonitor::handle_tick() {
   detector_.set_time(context_.get_running_time());
@@ -83,11 +84,13 @@ void PeerMonitor::handle_heartbeat(Channel& channel, const Heartbeat& heartbeat)
   const auto stall = duration_cast<std::chrono::microseconds>(context_.get_shard_stall());
   reply.stall_microseconds = static_cast<uint32_t>(std::min<int64_t>(stall.count(), UINT32_MAX));
   reply.send_nanoseconds = heartbeat.send_nanoseconds;
+  reply.sequence_record = recorder_.read_current_record();
   send_encoded(channel, MessageType::kHeartbeatReply, reply);
 }
 
 void PeerMonitor::handle_heartbeat_reply(NodeId node, HeartbeatReply reply) {
   unanswered_times_.erase(node);
+  sequence_records_[node] = std::exchange(reply.sequence_record, {});
   const bool has_observations = !reply.failed_nodes.empty();
   detector_.record_reply(node, std::move(reply));
   if (has_observations) propose_evictions();
@@ -145,6 +148,9 @@ Result<void> PeerMonitor::evict_failed_nodes(MapEditor& editor) {
   proposed_evictions_.clear();
   for (const Eviction& eviction : detector_.list_evictions()) {
     if (context_.get_admitted_id(editor.get_map()) != 0 && can_evict(editor.get_map(), eviction)) {
+      if (is_rule_enabled("control.record_sequence_at_eviction")) {
+        raise_sequence_numbers(editor, eviction.node, sequence_records_[eviction.node]);
+      }
       evict_node(editor, eviction.node, eviction.unreachable_peer);
       proposed_evictions_.push_back(eviction);
     }

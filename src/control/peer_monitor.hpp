@@ -6,12 +6,13 @@
 #include "control/control_context.hpp"
 #include "control/failure_detector.hpp"
 #include "control/map_maintainer.hpp"
+#include "control/sequence_recorder.hpp"
 
 namespace symblock {
 
 class PeerMonitor {
  public:
-  PeerMonitor(ControlContext& context, MapMaintainer& maintainer);
+  PeerMonitor(ControlContext& context, MapMaintainer& maintainer, const SequenceRecorder& recorder);
 
   void handle_tick();
   void handle_map();
@@ -30,7 +31,10 @@ class PeerMonitor {
 
   ControlContext& context_;
   MapMaintainer& maintainer_;
+  const SequenceRecorder& recorder_;
   FailureDetector detector_;
+  // From each node's last reply. Its eviction stores them in the map.
+  std::map<NodeId, SequenceRecord> sequence_records_;
   // When the oldest heartbeat that a node's channel has not answered was sent.
   std::map<NodeId, Timestamp> unanswered_times_;
   Timestamp next_heartbeat_time_{};

@@ -1,11 +1,13 @@
 #include "control/repair_planner.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 #include "balancer/balancer.hpp"
 #include "base/test_hooks.hpp"
 #include "map/move_transitions.hpp"
 #include "map/pool_placement.hpp"
+#include "map/rollback.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
@@ -30,15 +32,17 @@ void resume_if_restarted(MapEditor& editor) {
   }
 }
 
-// Returns the retained copy with the highest shared_version, or null while one may still report.
+// Returns the retained copy with the highest shared_version, among the trusted ones if there are
+// any, or null while a better one may still report.
 const CacheCopy* choose_recovering_home(const SliceLayout& layout, const Slice& slice,
                                         const PlanningConditions& conditions) {
+  const ClusterMap& map = layout.get_editor().get_map();
   const auto get_rank = [&](const CacheCopy& copy) {
     const int64_t home_count = layout.get_usage(copy.shard).home_count;
-    return std::pair(is_rule_enabled("control.newest_retained_copy") ? copy.shared_version : 0,
-                     -home_count);
+    return std::tuple(!is_copy_distrusted(map, copy),
+                      is_rule_enabled("control.newest_retained_copy") ? copy.shared_version : 0,
+                      -home_count);
   };
-  const ClusterMap& map = layout.get_editor().get_map();
   const CacheCopy* best = nullptr;
   bool is_holder_down = false;
   for (const CacheCopy& copy : slice.retained) {
@@ -51,7 +55,20 @@ const CacheCopy* choose_recovering_home(const SliceLayout& layout, const Slice& 
     }
   }
   if (best == nullptr || !is_holder_down) return best;
-  return may_be_rolled_back(map, *best) || conditions.has_recent_admission ? nullptr : best;
+  return is_copy_distrusted(map, *best) || conditions.has_recent_admission ? nullptr : best;
+}
+
+void start_recovery(SliceLayout& layout, const Slice& slice, const CacheCopy& copy) {
+  MapEditor& editor = layout.get_editor();
+  const RoutingKey key = slice.first_key;
+  const bool is_new_loss = !is_copy_current(editor.get_map(), slice, copy) &&
+                           !is_copy_older_than_loss(slice, copy) &&
+                           is_rule_enabled("control.distrusted_copy_is_loss");
+  record_probe("control.recovering_home");
+  layout.set_recovering_home(key, copy.shard);
+  if (!is_new_loss) return;
+  record_probe("control.only_distrusted_copies");
+  editor.edit_slice(key).loss_version = editor.get_map().version;
 }
 
 void assign_homes(SliceLayout& layout, const PlanningConditions& conditions) {
@@ -64,8 +81,7 @@ void assign_homes(SliceLayout& layout, const PlanningConditions& conditions) {
       // The first home waits for the first pool replicas, which are its witnesses.
       if (map.get_base_slice(key).pool_epoch > 1) layout.set_home(key, layout.choose_home()->id);
     } else if (const CacheCopy* copy = choose_recovering_home(layout, slice, conditions)) {
-      record_probe("control.recovering_home");
-      layout.set_recovering_home(key, copy->shard);
+      start_recovery(layout, slice, *copy);
     }
   }
 }

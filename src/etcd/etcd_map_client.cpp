@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <sstream>
 
+#include "base/byte_string.hpp"
 #include "etcd/compression.hpp"
 #include "etcd/member_connections.hpp"
 
@@ -20,6 +21,8 @@ constexpr Duration kTimeoutPerByte = std::chrono::nanoseconds(250);
 constexpr uint32_t kMaxTimeoutDoublings = 6;
 
 std::string format_delta_key(uint64_t version) { return fmt::format("delta/{:010}", version); }
+
+std::string format_node_key(std::string_view name) { return fmt::format("node/{}", name); }
 
 std::string format_head(MapHead head) {
   return fmt::format("{} {} {}", kEtcdFormatVersion, head.version, head.hash);
@@ -243,6 +246,19 @@ Result<void> EtcdMapClient::reseed_history(MapHead replaced_head, MapHead head, 
   if (has_succeeded(*response)) return {};
   return make_error(ESTALE, "the map in etcd changed during the reseed with version {}; retry it",
                     head.version);
+}
+
+Result<void> EtcdMapClient::store_node_record(std::string_view node_name, ByteSpan record) {
+  Transaction transaction(cluster_);
+  transaction.put_value(format_node_key(node_name), as_string_view(record));
+  return transaction.commit().map([](const Json& /*response*/) {});
+}
+
+Result<ByteVector> EtcdMapClient::read_node_record(std::string_view node_name) {
+  Transaction transaction(cluster_);
+  transaction.get_value(format_node_key(node_name));
+  return transaction.commit().map(
+      [](const Json& response) { return copy_bytes(get_range_value(response, 0)); });
 }
 
 }  // namespace symblock

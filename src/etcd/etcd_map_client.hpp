@@ -5,6 +5,7 @@
 //   delta/VERSION     The version has 10 digits, so that keys sort by it.
 //   snapshot          The newest snapshot.
 //   snapshot_version  Its version.
+//   node/NAME         The record of a node.
 #pragma once
 
 #include <atomic>
@@ -47,6 +48,8 @@ class EtcdMapClient {
   // deltas. Otherwise fails with ESTALE, because the caller's read may be stale, and etcd may
   // execute a request long after its timeout. For `symblock etcd reseed`.
   Result<void> reseed_history(MapHead replaced_head, MapHead head, ByteSpan snapshot);
+  Result<void> store_node_record(std::string_view node_name, ByteSpan record);
+  Result<ByteVector> read_node_record(std::string_view node_name);
 
  private:
   Result<void> download_history(const std::string& revision, MapVersion base_version,

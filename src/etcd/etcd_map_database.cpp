@@ -79,4 +79,17 @@ void EtcdMapDatabase::store_snapshot(MapHead head, ByteVector snapshot,
       std::move(callback));
 }
 
+void EtcdMapDatabase::store_node_record(std::string node_name, ByteVector record,
+                                        Callback callback) {
+  submit_request([node_name = std::move(node_name), record = std::move(record)](
+                     EtcdMapClient& client) { return client.store_node_record(node_name, record); },
+                 std::move(callback));
+}
+
+void EtcdMapDatabase::read_node_record(std::string node_name, RecordCallback callback) {
+  submit_request([node_name = std::move(node_name)](
+                     EtcdMapClient& client) { return client.read_node_record(node_name); },
+                 std::move(callback));
+}
+
 }  // namespace symblock

@@ -25,6 +25,8 @@ class EtcdMapDatabase final : public MapDatabase {
   void read(MapVersion known_version, ReadCallback callback) override;
   void store_snapshot(MapHead head, ByteVector snapshot, MapVersion first_kept_version,
                       Callback callback) override;
+  void store_node_record(std::string node_name, ByteVector record, Callback callback) override;
+  void read_node_record(std::string node_name, RecordCallback callback) override;
 
  private:
   using Job = std::function<void(EtcdMapClient&)>;

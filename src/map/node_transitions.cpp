@@ -7,6 +7,7 @@
 #include "map/catalog_transitions.hpp"
 #include "map/map_check.hpp"
 #include "map/pool_placement.hpp"
+#include "map/rollback.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
@@ -57,7 +58,7 @@ void drop_retained_copies(MapEditor& editor, NodeId id) {
 bool has_only_current_copy(const ClusterMap& map, const Slice& slice, NodeId id) {
   return !slice.home && has_copy_on_node(slice, id) &&
          std::ranges::all_of(slice.retained, [&](const CacheCopy& copy) {
-           return copy.shard.node == id || may_be_rolled_back(map, copy);
+           return copy.shard.node == id || is_copy_distrusted(map, copy);
          });
 }
 
@@ -129,10 +130,14 @@ Result<void> admit_node(MapEditor& editor, Node node) {
   node.is_restarting = !is_storage_new && known->is_restarting && known->is_shutting_down;
   node.slow_drain_count = is_same_process ? known->slow_drain_count : 0;
   node.start_version = is_same_process ? known->start_version : map.version;
-  node.cache_modified_version = is_storage_new ? 0 : known->cache_modified_version;
-  if (!is_storage_new && !is_same_process &&
-      known->cache_change_times.opened != node.cache_change_times.found) {
-    node.cache_modified_version = map.version;
+  std::vector<uint32_t> rolled_back_indexes;
+  node.cache_modified_version = node.rollback_version = 0;
+  if (!is_storage_new) {
+    const bool is_modified =
+        !is_same_process && known->cache_change_times.opened != node.cache_change_times.found;
+    node.cache_modified_version = is_modified ? map.version : known->cache_modified_version;
+    rolled_back_indexes = list_rolled_back_indexes(*known, node);
+    node.rollback_version = rolled_back_indexes.empty() ? known->rollback_version : map.version;
   }
   node.unreachable_peer = 0;
   if (known != nullptr && known->is_up && is_rule_enabled("map.evict_on_restart")) {
@@ -140,6 +145,9 @@ Result<void> admit_node(MapEditor& editor, Node node) {
   }
   editor.put_node(node);
   if (node.role == NodeRole::kPool) {
+    for (const uint32_t index : rolled_back_indexes) {
+      distrust_pool_replicas(editor, {node.id, index});
+    }
     admit_pool_replicas(editor, node.id, is_storage_new);
   } else if (is_storage_new) {
     drop_retained_copies(editor, node.id);

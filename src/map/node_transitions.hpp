@@ -12,8 +12,8 @@ namespace symblock {
 Result<void> check_admission(const ClusterMap& map, const Node& node);
 
 // Marks the process `node` up, after evicting an earlier incarnation. Only its name, role,
-// failure_domain, control_endpoint, shard_count, incarnation, storage_id and cache_change_times are
-// used.
+// failure_domain, control_endpoint, shard_count, incarnation, storage_id, cache_change_times and
+// sequence_numbers are used.
 Result<void> admit_node(MapEditor& editor, Node node);
 
 // The node must be up.

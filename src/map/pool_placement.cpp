@@ -21,9 +21,17 @@ std::vector<size_t> list_base_indexes(const ClusterMap& map, NodeId node) {
   return indexes;
 }
 
+const PoolReplica& get_node_replica(const BaseSlice& base, NodeId node) {
+  return *std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
+}
+
+uint32_t count_destroyed_replicas_with(const BaseSlice& base, NodeId node) {
+  return base.destroyed_replica_count + (get_node_replica(base, node).is_rolled_back ? 0 : 1);
+}
+
 // Every acknowledged write is on two listed replicas, so one destroyed disk loses nothing.
 bool is_data_lost_without(const BaseSlice& base, NodeId node) {
-  return base.destroyed_replica_count + 1 >= kPoolReplicaCount &&
+  return count_destroyed_replicas_with(base, node) >= kPoolReplicaCount &&
          std::ranges::none_of(base.pool_replicas, [&](const PoolReplica& replica) {
            return replica.shard.node != node && is_complete(replica);
          });
@@ -50,15 +58,18 @@ void declare_pool_loss(MapEditor& editor, size_t base_index) {
   }
 }
 
-void drop_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node) {
+void record_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node) {
   BaseSlice& base = editor.edit_pool_placement(base_index);
   // The other replicas may have the same blocks, which their merge shows.
-  const bool is_loss_undecided =
-      base.sole_replica_digest && base.pool_replicas.size() > 1 &&
-      is_complete(*std::ranges::find_if(base.pool_replicas, make_node_predicate(node)));
+  const bool is_loss_undecided = base.sole_replica_digest && base.pool_replicas.size() > 1 &&
+                                 is_complete(get_node_replica(base, node));
   if (is_data_lost_without(base, node) && !is_loss_undecided) declare_pool_loss(editor, base_index);
-  std::erase_if(base.pool_replicas, make_node_predicate(node));
-  ++base.destroyed_replica_count;
+  base.destroyed_replica_count = count_destroyed_replicas_with(base, node);
+}
+
+void drop_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node) {
+  record_destroyed_replica(editor, base_index, node);
+  std::erase_if(editor.edit_pool_placement(base_index).pool_replicas, make_node_predicate(node));
 }
 
 std::optional<ReplicaState> get_next_state(const ClusterMap& map, const BaseSlice& base,
@@ -135,6 +146,20 @@ void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new) {
   add_missing_replicas(editor, indexes);
 }
 
+void distrust_pool_replicas(MapEditor& editor, ShardId shard) {
+  for (const size_t index : list_base_indexes(editor.get_map(), shard.node)) {
+    const PoolReplica* listed = find_pool_replica(*editor.get_map().base_slices[index], shard);
+    if (listed == nullptr || listed->is_rolled_back) continue;
+    SYMBLOCK_CHECK(!is_active(*listed));
+    record_probe("pool.replica_rolled_back");
+    record_destroyed_replica(editor, index, shard.node);
+    PoolReplica& replica = *std::ranges::find(editor.edit_pool_placement(index).pool_replicas,
+                                              shard, &PoolReplica::shard);
+    replica.was_last_in_sync = false;
+    replica.is_rolled_back = true;
+  }
+}
+
 Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss) {
   const ClusterMap& map = editor.get_map();
   const std::vector<size_t> indexes = list_base_indexes(map, node);
@@ -175,6 +200,8 @@ Result<void> check_pool_replicas(const ClusterMap& map) {
         violation = "is not a pool node";
       } else if (std::ranges::any_of(checked.pool_replicas, make_node_predicate(node->id))) {
         violation = "has two replicas";
+      } else if (replica.is_rolled_back && (is_active(replica) || is_complete(replica))) {
+        violation = "has a rolled-back replica that is in use";
       } else if (is_active(replica) && !node->is_up) {
         violation = "is down and has a replica that takes writes";
       } else if (is_active(replica) && is_domain_in_use(map, checked, *node)) {

@@ -16,6 +16,10 @@ void evict_pool_replicas(MapEditor& editor, NodeId node);
 // unless `is_storage_new`, in which case they are dropped as destroyed.
 void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new);
 
+// The file of `shard`, whose replicas are all retained, is an old copy. They count as destroyed,
+// but stay listed: each catches up with a trusted replica, or is what remains after a loss.
+void distrust_pool_replicas(MapEditor& editor, ShardId shard);
+
 // Call before erasing `node`, which must be down or have no replicas. Drops its replicas as
 // destroyed. Fails, without edits, if that loses data and `accept_data_loss` is false.
 Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss);

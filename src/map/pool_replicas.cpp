@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 
 namespace symblock {
 
@@ -15,8 +16,13 @@ const PoolReplica* find_merging_replica(const BaseSlice& base) {
     return nullptr;
   }
   return &*std::ranges::min_element(base.pool_replicas, {}, [](const PoolReplica& replica) {
-    return std::pair{!replica.was_last_in_sync, replica.since_epoch};
+    return std::tuple{!replica.was_last_in_sync, replica.is_rolled_back, replica.since_epoch};
   });
+}
+
+bool are_trusted_replicas_sufficient(const BaseSlice& base) {
+  return base.destroyed_replica_count < kPoolReplicaCount ||
+         std::ranges::any_of(base.pool_replicas, is_complete);
 }
 
 size_t count_pool_replicas(const BaseSlice& base, ReplicaState state) {

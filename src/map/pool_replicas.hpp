@@ -27,6 +27,8 @@ inline auto make_node_predicate(NodeId node) {
 const PoolReplica* find_pool_replica(const BaseSlice& base, ShardId shard);
 // While no replica is in sync, this one merges the others and then becomes in sync.
 const PoolReplica* find_merging_replica(const BaseSlice& base);
+// Whether the replicas that are not rolled back together have every acknowledged write.
+bool are_trusted_replicas_sufficient(const BaseSlice& base);
 
 // A base slice is readable with one in-sync replica, and fully redundant with two.
 size_t count_pool_replicas(const BaseSlice& base, ReplicaState state);

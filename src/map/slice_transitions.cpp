@@ -124,11 +124,6 @@ void remove_mirrors(Slice& slice) {
   slice.syncing.reset();
 }
 
-bool may_be_rolled_back(const ClusterMap& map, const CacheCopy& copy) {
-  return copy.since_epoch < map.find_node(copy.shard.node)->cache_modified_version &&
-         is_rule_enabled("control.modified_cache_waits");
-}
-
 void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node) {
   Slice& slice = editor.edit_slice(first_key);
   std::erase_if(slice.retained, [&](const CacheCopy& copy) { return copy.shard.node == node; });

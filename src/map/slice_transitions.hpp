@@ -35,9 +35,6 @@ void retain_copy(Slice& slice, std::optional<CacheCopy>& copy);
 // Retains the mirror and drops the syncing copy.
 void remove_mirrors(Slice& slice);
 
-// Whether the cache file of `copy` was replaced or modified after the copy was added.
-bool may_be_rolled_back(const ClusterMap& map, const CacheCopy& copy);
-
 // Drops the retained copy on `node`, if there is one. A dirty slice that has no copy left gets a
 // loss_version and counts as clean.
 void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node);

@@ -122,21 +122,27 @@ Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::
                       "stop the cluster, and then delete the file",
                       format_exact_size(size), path.string(), format_exact_size(status.st_size));
   }
-  if (auto mapped = mapping->map_file(path, size, is_new); !mapped) {
+  if (auto mapped = mapping->map_file(path, size, is_new, get_change_time(status)); !mapped) {
     if (is_new) unlink(path.c_str());
     return tl::unexpected(mapped.error());
   }
-  mapping->change_times_.found = get_change_time(status);
-  if (fstat(mapping->lock_.get(), &status) != 0) return make_file_error("inspect", path);
-  mapping->change_times_.opened = get_change_time(status);
+  mapping->update_header(0);
   return mapping;
 }
 
-Result<void> CacheMapping::map_file(const std::filesystem::path& path, uint64_t size, bool is_new) {
+SequenceNumber CacheMapping::update_header(MapVersion start_version) {
+  const SequenceNumber number = history_->update_sequence_number(start_version);
+  struct stat status{};
+  if (fstat(lock_.get(), &status) == 0) history_->record_change_time(get_change_time(status));
+  return number;
+}
+
+Result<void> CacheMapping::map_file(const std::filesystem::path& path, uint64_t size, bool is_new,
+                                    uint64_t change_time) {
   if (auto checked = check_file_system(lock_, path, is_new ? size : 0); !checked) return checked;
   const std::string lock_path = fmt::format("/proc/self/fd/{}", lock_.get());
   const FileDescriptor file(::open(lock_path.c_str(), O_RDWR | O_CLOEXEC));
-  if (!file.is_open() || ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
+  if (!file.is_open() || (is_new && ftruncate(file.get(), static_cast<off_t>(size)) != 0)) {
     return make_file_error("set the size of", path);
   }
 
@@ -152,6 +158,11 @@ Result<void> CacheMapping::map_file(const std::filesystem::path& path, uint64_t 
   }
   // A core dump would delay the takeover, and would disclose the volumes' data.
   madvise(memory_.data(), size, MADV_DONTDUMP);
+  // Unlike a write fault, this maps the header without updating the change time.
+  if (madvise(memory_.data(), kBlockSize, MADV_POPULATE_READ) != 0) {
+    return make_file_error("map the header of", path);
+  }
+  history_ = std::make_unique<CacheHistory>(memory_, change_time);
 
   const auto huge_page_count = populate_memory(memory_);
   if (!huge_page_count) {

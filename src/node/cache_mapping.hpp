@@ -8,7 +8,7 @@
 #include "base/bytes.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/result.hpp"
-#include "map/cluster_map.hpp"
+#include "cache/cache_history.hpp"
 
 namespace symblock {
 
@@ -16,7 +16,7 @@ class CacheMapping {
  public:
   // Opens the file, or creates it with zeros. `size` is rounded up to a multiple of 2 MiB. Every
   // page is allocated and mapped before this returns, so no access can fault or raise SIGBUS. A
-  // failure leaves an existing cache unchanged, and no new file.
+  // failure leaves an existing cache's data unchanged, and no new file.
   static Result<std::unique_ptr<CacheMapping>> open(const std::filesystem::path& path,
                                                     uint64_t size);
   CacheMapping(const CacheMapping&) = delete;
@@ -24,17 +24,24 @@ class CacheMapping {
   ~CacheMapping();
 
   [[nodiscard]] MutableByteSpan get_memory() const { return memory_; }
-  [[nodiscard]] ChangeTimes get_change_times() const { return change_times_; }
+  // Changes only if another program writes or replaces the file while no controller runs on it.
+  [[nodiscard]] uint64_t get_external_change_time() const {
+    return history_->get_external_change_time();
+  }
+  // Records the file's change time, which a page fault after swapping also updates, and calls
+  // CacheHistory::update_sequence_number.
+  SequenceNumber update_header(MapVersion start_version);
 
  private:
   CacheMapping() = default;
-  Result<void> map_file(const std::filesystem::path& path, uint64_t size, bool is_new);
+  Result<void> map_file(const std::filesystem::path& path, uint64_t size, bool is_new,
+                        uint64_t change_time);
 
   // Opened separately from the mapping, which would hold the lock until it is unmapped.
   FileDescriptor lock_;
   MutableByteSpan reservation_;  // Contains memory_, which is aligned for huge pages.
   MutableByteSpan memory_;
-  ChangeTimes change_times_;
+  std::unique_ptr<CacheHistory> history_;
 };
 
 }  // namespace symblock

@@ -102,19 +102,18 @@ MetricSources NodeRuntime::make_metric_sources() {
   return sources;
 }
 
-Result<void> NodeRuntime::serve_until_terminated(uint64_t storage_id,
-                                                 ChangeTimes cache_change_times,
+Result<void> NodeRuntime::serve_until_terminated(const NodeStorage& storage,
                                                  std::function<void()> start_scrub) {
   const auto metrics_server = start_metrics_server(metrics_endpoint_, make_metric_sources());
   if (!metrics_server) return tl::unexpected(metrics_server.error());
   Result<void> result;
   control_thread_->run_and_wait([&] {
     start_scrub_ = std::move(start_scrub);
-    result = control_loop_->start(storage_id, cache_change_times);
+    result = control_loop_->start(storage);
   });
   if (result) {
     spdlog::info("symblock {} listens at {}, shards = {}, storage ID {:016x}", SYMBLOCK_VERSION,
-                 format_endpoint_text(node_.control_endpoint), node_.shard_count, storage_id);
+                 format_endpoint_text(node_.control_endpoint), node_.shard_count, storage.id);
     has_served_ = true;
     notify_ready();
     result = wait_for_termination();

@@ -27,7 +27,7 @@ class NodeRuntime {
   // Asks for admission, and returns when the process is to stop. Call it once every shard has
   // recovered and listens. `storage_id` names the cache or the disk. `start_scrub` runs on the
   // control thread, and only during this call.
-  Result<void> serve_until_terminated(uint64_t storage_id, ChangeTimes cache_change_times,
+  Result<void> serve_until_terminated(const NodeStorage& storage,
                                       std::function<void()> start_scrub = {});
 
   // Adds NBD counters to the metrics that serve_until_terminated serves.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <functional>
 #include <future>
 
 #include "base/files.hpp"
@@ -79,7 +80,10 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     if (!nbd) return tl::unexpected(nbd.error());
     runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
-  return runtime.serve_until_terminated(identity->cache_id, (*cache)->get_change_times());
+  return runtime.serve_until_terminated(
+      {.id = identity->cache_id,
+       .external_change_time = (*cache)->get_external_change_time(),
+       .update_cache_header = std::bind_front(&CacheMapping::update_header, cache->get())});
 }
 
 Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
@@ -125,7 +129,7 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
     }
   };
   return run_on_threads(runtime.get_shard_threads(), listen).and_then([&] {
-    return runtime.serve_until_terminated(storage_id, {}, start_scrub);
+    return runtime.serve_until_terminated({.id = storage_id}, start_scrub);
   });
 }
 

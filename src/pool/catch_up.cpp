@@ -160,6 +160,8 @@ std::optional<std::vector<ShardId>> CatchUp::list_sources(uint32_t base_index) c
         replica.retained_epoch <= in_sync_epoch) {
       continue;
     }
+    // An old disk may have an interrupted write that hosts have since seen as absent.
+    if (replica.is_rolled_back && are_trusted_replicas_sufficient(base)) continue;
     if (!context_.get_map().is_node_up(replica.shard.node)) return std::nullopt;
     sources.push_back(replica.shard);
   }

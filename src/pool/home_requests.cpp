@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.hpp"
 #include "map/data_loss.hpp"
+#include "map/rollback.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -9,6 +10,15 @@ namespace {
 constexpr size_t kMaxWaitingSize = size_t{128} << 20;
 // More would fill the device's queue, where they delay commits and block the submitting thread.
 constexpr size_t kMaxActiveReadCount = 32;
+
+// A distrusted cache may have locks and intents of writes that finished long ago. Resuming one
+// would overwrite newer data.
+bool is_distrusted_intent_state(const ClusterMap& map, const RecordHeader& header) {
+  if (!is_auxiliary_block(header.first_block)) return false;
+  const Slice& slice = map.get_slice(get_routing_key(header.volume_id, header.first_block));
+  return slice.is_recovering && is_copy_older_than_loss(slice, *slice.home) &&
+         is_rule_enabled("pool.ignore_distrusted_intents");
+}
 
 }  // namespace
 
@@ -166,6 +176,8 @@ void HomeRequests::append_records(uint32_t base_index, ByteSpan records) {
     if (header.block_count == 0) continue;
     if (header.version <= floor && is_rule_enabled("pool.write_floor")) {
       record_probe("pool.write_below_floor");
+    } else if (is_distrusted_intent_state(context_.get_map(), header)) {
+      record_probe("pool.distrusted_intent_ignored");
     } else if (header.is_deletion()) {
       log.append_operation({OperationType::kDelete,
                             base_index,

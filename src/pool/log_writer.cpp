@@ -28,6 +28,7 @@ Task<int> write_superblock(File& file, Superblock superblock) {
 
 void LogWriter::open(const Superblock& superblock, const LogPosition& end) {
   superblock_ = superblock;
+  durable_start_version_ = superblock.start_version;
   durable_position_ = end;
   open_sequence_ = end.sequence + 1;
   main_head_ = {end.next_slot};
@@ -219,6 +220,11 @@ Task<int> LogWriter::write_stripe(const Stripe& stripe) {
 Task<> LogWriter::write_group() {
   is_writing_ = true;
   const bool has_group = open_group_.slot_count != 0;
+  if (has_group && superblock_.start_version < next_start_version_ &&
+      is_rule_enabled("pool.store_start_version")) {
+    superblock_.start_version = next_start_version_;
+    target_generation_ = superblock_.generation + kSuperblockCount;
+  }
   const bool has_superblock = superblock_.generation < target_generation_;
   const LogPosition end = has_group ? seal_group() : durable_position_;
   std::vector<Task<int>> writes;
@@ -234,6 +240,7 @@ Task<> LogWriter::write_group() {
   std::vector<CommitCallback> callbacks;
   if (error == 0) {
     if (has_superblock) ++superblock_.generation;
+    durable_start_version_ = superblock_.start_version;
     apply_group(end);
     recycle_group(sealed_group_, callbacks);
   } else {

@@ -27,6 +27,8 @@ class LogWriter {
       : file_(file), scheduler_(scheduler), segments_(segments), index_(index) {}
 
   void open(const Superblock& superblock, const LogPosition& end);
+  // The next group also raises the superblock's start_version to `version`.
+  void set_start_version(MapVersion version) { next_start_version_ = version; }
 
   void append_operation(Operation operation, ByteSpan payload = {});
   void append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
@@ -49,6 +51,7 @@ class LogWriter {
   void free_idle_memory() { stripe_buffers_.free_idle_memory(); }
 
   [[nodiscard]] const LogPosition& get_durable_position() const { return durable_position_; }
+  [[nodiscard]] uint64_t get_durable_start_version() const { return durable_start_version_; }
   [[nodiscard]] uint64_t get_free_slot_count() const;
   [[nodiscard]] uint64_t get_open_slot_count() const { return open_group_.slot_count; }
   [[nodiscard]] uint64_t get_committed_slot_count() const { return committed_slot_count_; }
@@ -134,6 +137,8 @@ class LogWriter {
   Superblock superblock_;
   uint64_t target_generation_ = 0;
   Timestamp next_superblock_time_{0};
+  uint64_t next_start_version_ = 0;
+  uint64_t durable_start_version_ = 0;
 
   uint64_t failure_count_ = 0;
   int error_ = 0;

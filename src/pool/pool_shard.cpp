@@ -72,7 +72,10 @@ class PoolShard::Implementation final : public MessageHandler {
     const bool was_serving = context_.is_serving;
     context_.is_serving =
         node != nullptr && node->is_up && node->incarnation == identity.incarnation;
-    store_.set_map(map);
+    if (context_.is_serving) store_.get_log().set_start_version(node->start_version);
+    // Before the admission, maintenance would advance the sequence number of an old disk.
+    has_served_ = has_served_ || context_.is_serving;
+    if (has_served_) store_.set_map(map);
     if (context_.is_serving) catch_up_.handle_map(was_serving ? previous : nullptr);
   }
 
@@ -81,6 +84,7 @@ class PoolShard::Implementation final : public MessageHandler {
     const Identity& identity = messenger_.get_identity();
     Result<uint64_t> disk_id = co_await store_.open(identity.cluster_id, identity.shard.index);
     is_open_ = disk_id.has_value();
+    context_.publish_sequence_number();
     handle_map(nullptr);
     callback(std::move(disk_id));
   }
@@ -99,6 +103,7 @@ class PoolShard::Implementation final : public MessageHandler {
     if (!is_open_) return;
     resume_waiting_work();
     store_.flush();
+    context_.publish_sequence_number();
     resume_waiting_work();  // Sealing a group frees space in the next.
   }
 
@@ -120,6 +125,7 @@ class PoolShard::Implementation final : public MessageHandler {
   pool::HomeRequests home_requests_{pull_resources_, catch_up_};
   pool::Scrubber scrubber_{context_, peers_};
   bool is_open_ = false;
+  bool has_served_ = false;
   std::unique_ptr<Registration> timer_;
   std::unique_ptr<Registration> batch_hook_;
 };

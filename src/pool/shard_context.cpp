@@ -67,6 +67,13 @@ void ShardContext::record_damaged_message(ShardId sender, const BlockAddress& ad
                address.volume_id);
 }
 
+SequenceNumber ShardContext::publish_sequence_number() const {
+  const LogWriter& log = store.get_log();
+  metrics.log_start_version = log.get_durable_start_version();
+  metrics.log_sequence = log.get_durable_position().sequence;
+  return {static_cast<MapVersion>(metrics.log_start_version), metrics.log_sequence};
+}
+
 std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus status,
                                       size_t payload_size) const {
   Channel* channel = messenger.find_channel(origin.channel_id);

@@ -71,7 +71,7 @@ class ControlComponent final : public ComponentProcess {
     database_.get_contents() = {.head = store.get_map()->get_head(),
                                 .snapshot = get_map_updates().front(),
                                 .snapshot_version = store.get_map()->version};
-    SYMBLOCK_CHECK(loop_.start(node.storage_id));
+    SYMBLOCK_CHECK(loop_.start({.id = node.storage_id}));
   }
 
  private:

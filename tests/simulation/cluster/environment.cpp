@@ -16,6 +16,7 @@ ControlOptions make_control_options() {
           .max_readmission_delay = 240ms,
           .planning_interval = 20ms,
           .database_poll_interval = 200ms,
+          .sequence_record_interval = 200ms,
           .map_save_interval = 50ms,
           .shutdown = {.progress_timeout = 10 * kFailureTimeout,
                        .database_timeout = 3 * kFailureTimeout,

@@ -20,6 +20,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.crash_all_controllers", kMultiple, 2, &Self::crash_all_controllers},
       {"fault.crash_slice_holders", kMultiple, 3, &Self::crash_slice_holders},
       {"fault.crash_pool_replicas", kMultiple, 2, &Self::crash_pool_replicas},
+      {"fault.roll_back_slice_holders", kMultiple, 3, &Self::roll_back_slice_holders},
+      {"fault.roll_back_pool_replicas", kMultiple, 3, &Self::roll_back_pool_replicas},
       {"fault.cut_site_power", kMultiple, 1, &Self::cut_site_power},
       {"fault.lose_slice_caches", kMultiple, 8, &Self::lose_slice_caches},
       {"fault.lose_all_caches", kMultiple, 6, &Self::lose_all_caches},

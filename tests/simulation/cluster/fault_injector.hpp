@@ -86,6 +86,13 @@ class FaultInjector {
   void wait_for_durable_response();
   void restart_and_accept_losses();
 
+  // rollback_faults.cpp
+  Undo roll_back_slice_holders();
+  Undo roll_back_pool_replicas();
+  Undo roll_back_or_erase_holders(const std::vector<ShardId>& holders);
+  void roll_back_with_evidence(SimulatedNode& node, const SimulatedNode::StorageSnapshot& snapshot);
+  std::vector<SequenceNumber> list_recorded_sequence_numbers(const SimulatedNode& node);
+
   // network_faults.cpp
   Undo isolate_machine();
   Undo block_link();
@@ -132,6 +139,7 @@ class FaultInjector {
   DatabaseOptions noisy_database_;
   const double resize_probability_ = random_.draw_value({0.0, 0.5, 0.5, 0.9});
   bool are_slices_changing_ = false;
+  bool has_unrecorded_rollback_ = false;  // Of a cache. Two such caches could agree.
   size_t pending_admin_request_count_ = 0;
   std::map<std::string, SimulatedNode::StorageSnapshot> storage_snapshots_;  // By node name.
   MemoryDatabase::Contents database_snapshot_;

@@ -41,7 +41,10 @@ bool has_sole_replica_mark(const ClusterMap& previous, const ClusterMap& map, si
   const auto found_count =
       std::ranges::count_if(base.pool_replicas, [&](const PoolReplica& replica) {
         const Node* node = map.find_node(replica.shard.node);
-        return node == nullptr || node->storage_id != previous.find_node(node->id)->storage_id;
+        const PoolReplica* next = find_pool_replica(*map.base_slices[base_index], replica.shard);
+        return !replica.is_rolled_back &&
+               (node == nullptr || node->storage_id != previous.find_node(node->id)->storage_id ||
+                (next != nullptr && next->is_rolled_back));
       });
   return map.base_slices[base_index]->destroyed_replica_count >
          base.destroyed_replica_count + found_count;

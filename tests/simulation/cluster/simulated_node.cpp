@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cache/cache_file.hpp"
+#include "cache/cache_history.hpp"
 #include "control/control_loop.hpp"
 #include "map/map_format.hpp"
 #include "pool/log_format.hpp"
@@ -107,7 +108,12 @@ class SimulatedNode::Instance final : public ControlPort {
           environment_.options.controller));
       check_result(controller_shards_.back()->listen(description.get_endpoint(index)));
     }
-    start_control_loop(identity->cache_id);
+    CacheHistory history(node_.get_cache(), node_.cache_change_time_);
+    history.record_change_time(node_.cache_change_time_);
+    start_control_loop(
+        {.id = identity->cache_id,
+         .external_change_time = history.get_external_change_time(),
+         .update_cache_header = std::bind_front(&CacheHistory::update_sequence_number, history)});
   }
 
   void open_disks() {
@@ -125,7 +131,7 @@ class SimulatedNode::Instance final : public ControlPort {
     if (!disk_id) return handle_open_failure(disk_id.error());
     check_result(pool_shards_[index]->listen(node_.description_.get_endpoint(index)));
     storage_id_ ^= *disk_id;
-    if (++open_disk_count_ == pool_shards_.size()) start_control_loop(storage_id_);
+    if (++open_disk_count_ == pool_shards_.size()) start_control_loop({.id = storage_id_});
   }
 
   // The service manager restarts a node after disk errors, and the operator replaces a corrupt
@@ -155,7 +161,7 @@ class SimulatedNode::Instance final : public ControlPort {
         });
   }
 
-  void start_control_loop(uint64_t storage_id) {
+  void start_control_loop(const NodeStorage& storage) {
     ControlHooks hooks{
         .handle_fatal_error = [this](const Error& error) { handle_fatal_error(error); },
         .save_map =
@@ -163,8 +169,7 @@ class SimulatedNode::Instance final : public ControlPort {
     control_loop_ = std::make_unique<ControlLoop>(*process.get_reactors().back(), store, *database_,
                                                   node_.description_, metrics,
                                                   environment_.options.control, std::move(hooks));
-    check_result(
-        control_loop_->start(storage_id, {node_.cache_change_time_, node_.cache_change_time_}));
+    check_result(control_loop_->start(storage));
   }
 
   SimulatedNode& node_;
@@ -270,18 +275,40 @@ void SimulatedNode::abandon_storage(uint64_t removed_incarnation) {
 
 SimulatedNode::StorageSnapshot SimulatedNode::take_storage_snapshot() const {
   const ByteSpan cache = get_cache();
-  return {{cache.begin(), cache.end()}, disks_, saved_map_};
+  StorageSnapshot snapshot{{cache.begin(), cache.end()}, cache_change_time_, disks_, saved_map_};
+  const MapPointer map = is_running() ? get_map() : nullptr;
+  if (map == nullptr || !is_admitted(*map)) return snapshot;
+  if (is_controller()) {
+    ByteVector header(cache.begin(), cache.begin() + kBlockSize);
+    snapshot.max_sequence_numbers = {CacheHistory(header, 0).update_sequence_number(0)};
+    return snapshot;
+  }
+  // One more group may have been written and not yet synced.
+  for (const ShardMetrics& shard : get_metrics()) {
+    snapshot.max_sequence_numbers.push_back(
+        {map->find_node(get_name())->start_version, shard.log_sequence + 1});
+  }
+  return snapshot;
+}
+
+void SimulatedNode::roll_back_file(const StorageSnapshot& snapshot, size_t file_index) {
+  SYMBLOCK_CHECK(!is_running());
+  spdlog::info("roll back file {} of {}", file_index, get_name());
+  if (is_controller()) {
+    store_bytes(get_cache().data(), snapshot.cache);
+    cache_change_time_ = snapshot.cache_change_time;
+  } else {
+    disks_[file_index] = snapshot.disks[file_index];
+    disks_[file_index].get_options() = {};
+  }
+  storage_incarnations_.clear();
 }
 
 void SimulatedNode::roll_back_storage(const StorageSnapshot& snapshot) {
-  SYMBLOCK_CHECK(!is_running());
-  spdlog::info("roll back the storage of {}", get_name());
-  store_bytes(get_cache().data(), snapshot.cache);
-  ++cache_change_time_;
-  disks_ = snapshot.disks;
-  for (Disk& disk : disks_) disk.get_options() = {};
+  const size_t file_count = is_controller() ? 1 : disks_.size();
+  for (size_t index = 0; index < file_count; ++index) roll_back_file(snapshot, index);
+  touch_cache();
   saved_map_ = snapshot.saved_map;
-  storage_incarnations_.clear();
 }
 
 std::vector<BlockAddress> SimulatedNode::corrupt_random_block() {

@@ -17,8 +17,11 @@ class SimulatedNode {
  public:
   struct StorageSnapshot {
     ByteVector cache;
+    uint64_t cache_change_time = 0;
     std::vector<Disk> disks;
     ByteVector saved_map;
+    // Upper bounds of its sequence numbers. Empty unless the node was admitted.
+    std::vector<SequenceNumber> max_sequence_numbers;
   };
 
   // `description` has the name, role, failure domain, control endpoint and shard count.
@@ -36,6 +39,11 @@ class SimulatedNode {
   // These require a node that is not running.
   void erase_storage();
   void roll_back_storage(const StorageSnapshot& snapshot);
+  // Restores one pool shard's file or, as a snapshot of the machine does, the cache and its change
+  // time.
+  void roll_back_file(const StorageSnapshot& snapshot, size_t file_index = 0);
+  // Gives the cache file a new change time.
+  void touch_cache() { cache_change_time_ = ++last_change_time_; }
 
   // After a removal from the map, what the node has stored until then counts as destroyed.
   void abandon_storage(uint64_t removed_incarnation);
@@ -55,6 +63,7 @@ class SimulatedNode {
   [[nodiscard]] bool is_admitted(const ClusterMap& map) const;
   [[nodiscard]] const std::string& get_name() const { return description_.name; }
   [[nodiscard]] const std::string& get_host() const { return description_.control_endpoint.host; }
+  [[nodiscard]] uint64_t get_incarnation() const { return description_.incarnation; }
   std::vector<Disk>& get_disks() { return disks_; }
 
   // These require a running node. Reactor i runs shard i, and the last one the control loop.
@@ -80,6 +89,7 @@ class SimulatedNode {
   Node description_;
   std::unique_ptr<std::byte, CacheDeleter> cache_;
   uint64_t cache_change_time_ = 0;
+  uint64_t last_change_time_ = 0;
   std::vector<Disk> disks_;
   ByteVector saved_map_;
   bool has_corrupt_blocks_ = false;

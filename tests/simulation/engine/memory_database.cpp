@@ -46,6 +46,20 @@ class MemoryDatabase::Client final : public MapDatabase {
         });
   }
 
+  void store_node_record(std::string node_name, ByteVector record, Callback callback) override {
+    send_request<Result<void>>(std::move(callback), make_timeout_error(),
+                               [=](MemoryDatabase& database) -> Result<void> {
+                                 database.contents_.node_records[node_name] = record;
+                                 return {};
+                               });
+  }
+
+  void read_node_record(std::string node_name, RecordCallback callback) override {
+    send_request<Result<ByteVector>>(
+        std::move(callback), make_timeout_error(),
+        [=](MemoryDatabase& database) { return database.contents_.node_records[node_name]; });
+  }
+
  private:
   static tl::unexpected<Error> make_timeout_error() {
     return make_error(ETIMEDOUT, "the database request timed out");

@@ -32,6 +32,7 @@ class MemoryDatabase {
     ByteVector snapshot;
     MapVersion snapshot_version = 0;
     std::map<MapVersion, ByteVector> deltas;
+    std::map<std::string, ByteVector> node_records;
   };
   using CommitObserver = std::function<void(MapHead head, ByteSpan delta)>;
 

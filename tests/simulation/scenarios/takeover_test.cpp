@@ -136,7 +136,8 @@ TEST(Takeover, HomeThatRestartsWithAnOlderCacheIsReplaced) {
   });
 }
 
-// Kills both holders, and leaves the home's cache without the last write. Returns the mirror.
+// Kills both holders, and leaves the home's cache without the last write but with its change time.
+// Returns the mirror.
 SimulatedNode& roll_back_home(Scenario& scenario) {
   scenario.write(0);
   SimulatedNode& home = scenario.get_home();
@@ -145,14 +146,15 @@ SimulatedNode& roll_back_home(Scenario& scenario) {
   scenario.write(0);
   home.kill();
   mirror.kill();
-  home.roll_back_storage(snapshot);
+  home.roll_back_file(snapshot);
   return mirror;
 }
 
 TEST(Takeover, OlderCacheWaitsForTheOtherHolder) {
-  run_scenario("control.modified_cache_waits", [](Scenario& scenario) {
+  run_scenario("map.compare_change_times", [](Scenario& scenario) {
     SimulatedNode& home = scenario.get_home();
     SimulatedNode& mirror = roll_back_home(scenario);
+    home.touch_cache();
     home.start();
     scenario.run_for(20 * kFailureTimeout);
     mirror.start();

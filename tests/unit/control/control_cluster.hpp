@@ -32,7 +32,7 @@ class TestNode {
               .start_scrub = [this] { ++metrics.pool_scrub_count; },
               .get_resource_shortage = [this] { return resource_shortage; }}) {
     SYMBLOCK_CHECK(store.apply_update(saved_map));
-    SYMBLOCK_CHECK(loop.start(node.storage_id));
+    SYMBLOCK_CHECK(loop.start({.id = node.storage_id}));
     timer_ = reactor.add_timer(20ms, [this] { run_shard(); });
   }
 

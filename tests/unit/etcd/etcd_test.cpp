@@ -59,6 +59,15 @@ TEST_F(EtcdTest, AppendsOnlyToTheExpectedHead) {
   EXPECT_EQ(client.read_history(9).value().head, make_head(3));
 }
 
+TEST_F(EtcdTest, KeepsOneRecordPerNodeOutsideTheHistory) {
+  EXPECT_THAT(client.read_node_record("pool-1").value(), IsEmpty());
+  ASSERT_TRUE(client.store_node_record("pool-1", make_delta(1)));
+  ASSERT_TRUE(client.store_node_record("pool-1", make_delta(2)));
+  ASSERT_TRUE(client.store_node_record("pool-10", make_delta(3)));
+  EXPECT_EQ(client.read_node_record("pool-1").value(), make_delta(2));
+  EXPECT_EQ(client.read_history(0).value().head, MapHead{});
+}
+
 TEST_F(EtcdTest, ReturnsTheSnapshotOnlyOnceTheNextDeltaIsDiscarded) {
   const ByteVector snapshot = copy_bytes("snapshot");
   append_versions(1, 10);

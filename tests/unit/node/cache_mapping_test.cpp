@@ -15,6 +15,8 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kSize = uint64_t{4} << 20;
+// Longer than the granularity of the kernel's file times.
+constexpr std::chrono::milliseconds kClockTick(20);
 
 class CacheMappingTest : public testing::Test {
  public:
@@ -30,21 +32,19 @@ TEST_F(CacheMappingTest, CreatesAPrivateAllocatedFileThatKeepsItsContents) {
     ASSERT_EQ(stat(path.c_str(), &status), 0);
     EXPECT_EQ(status.st_mode & 0777, 0600);
     EXPECT_EQ(status.st_blocks * 512, kSize);
-    EXPECT_EQ(std::ranges::count(memory, std::byte{0}), kSize);
+    EXPECT_EQ(std::ranges::count(memory.subspan(kBlockSize), std::byte{0}), kSize - kBlockSize);
     memory.back() = std::byte{7};
   }
   EXPECT_EQ(CacheMapping::open(path, kSize).value()->get_memory().back(), std::byte{7});
 }
 
-TEST_F(CacheMappingTest, OnlyAnotherWriterChangesTheStamp) {
-  // Longer than the granularity of the kernel's file times.
-  constexpr std::chrono::milliseconds kClockTick(20);
+TEST_F(CacheMappingTest, OnlyAnotherWriterChangesTheExternalChangeTime) {
   auto mapping = CacheMapping::open(path, kSize).value();
   const auto reopen = [&] {
-    const uint64_t stamp = mapping->get_change_times().opened;
+    const uint64_t change_time = mapping->get_external_change_time();
     mapping.reset();
     mapping = CacheMapping::open(path, kSize).value();
-    return mapping->get_change_times().found == stamp;
+    return mapping->get_external_change_time() == change_time;
   };
   std::this_thread::sleep_for(kClockTick);
   std::ranges::fill(mapping->get_memory().subspan(kBlockSize), std::byte{7});
@@ -52,6 +52,29 @@ TEST_F(CacheMappingTest, OnlyAnotherWriterChangesTheStamp) {
   std::this_thread::sleep_for(kClockTick);
   std::ofstream(path, std::ios::in).seekp(kBlockSize) << "old";
   EXPECT_FALSE(reopen());
+  // The evidence outlasts a process that is never admitted.
+  std::this_thread::sleep_for(kClockTick);
+  EXPECT_TRUE(reopen());
+}
+
+TEST_F(CacheMappingTest, ChangeTimeThatARunningControllerHasSeenIsNoEvidence) {
+  auto mapping = CacheMapping::open(path, kSize).value();
+  const uint64_t change_time = mapping->get_external_change_time();
+  std::this_thread::sleep_for(kClockTick);
+  ASSERT_EQ(chmod(path.c_str(), 0640), 0);
+  const SequenceNumber number = mapping->update_header(7);
+  mapping.reset();
+  mapping = CacheMapping::open(path, kSize).value();
+  EXPECT_EQ(mapping->get_external_change_time(), change_time);
+  EXPECT_EQ(mapping->update_header(0), number);
+  EXPECT_GT(mapping->update_header(7), number);
+}
+
+TEST(CacheHistory, CrashWhileTheFileIsBeingMappedIsNoEvidence) {
+  ByteVector header(kBlockSize);
+  CacheHistory(header, 10).record_change_time(11);
+  EXPECT_EQ(CacheHistory(header, 11).get_external_change_time(), 10U);
+  EXPECT_EQ(CacheHistory(header, 12).get_external_change_time(), 10U);
 }
 
 TEST_F(CacheMappingTest, RefusesASecondUser) {

@@ -1,0 +1,45 @@
+#include "cache/cache_history.hpp"
+
+#include <algorithm>
+
+#include "base/result.hpp"
+#include "cache/slot_arena.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kHistoryOffset = 64;
+constexpr uint64_t kAnyChangeTime = UINT64_MAX;
+
+}  // namespace
+
+struct CacheHistory::Fields {
+  uint64_t change_time;
+  uint64_t external_change_time;
+  uint64_t counter;
+  MapVersion start_version;
+};
+
+CacheHistory::CacheHistory(MutableByteSpan memory, uint64_t found_change_time)
+    : fields_(reinterpret_cast<Fields*>(&memory[kHistoryOffset])), counter_(fields_->counter) {
+  if (fields_->change_time != found_change_time && fields_->change_time != kAnyChangeTime) {
+    fields_->external_change_time = found_change_time;
+  }
+  order_stores();
+  fields_->change_time = kAnyChangeTime;
+}
+
+void CacheHistory::record_change_time(uint64_t change_time) { fields_->change_time = change_time; }
+
+uint64_t CacheHistory::get_external_change_time() const { return fields_->external_change_time; }
+
+SequenceNumber CacheHistory::update_sequence_number(MapVersion start_version) {
+  SYMBLOCK_CHECK(fields_->counter == counter_);
+  if (start_version != 0) {
+    fields_->start_version = std::max(fields_->start_version, start_version);
+    fields_->counter = ++counter_;
+  }
+  return {fields_->start_version, counter_};
+}
+
+}  // namespace symblock

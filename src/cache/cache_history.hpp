@@ -1,0 +1,33 @@
+// The part of a cache's header that shows whether the file is the one that its controller left.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.hpp"
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+// A process that is killed between any two instructions leaves no evidence of a modification.
+class CacheHistory {
+ public:
+  // `memory` starts with the header. `found_change_time` is the file's, from before this process
+  // changed it. Until record_change_time, every further change counts as this process's own.
+  CacheHistory(MutableByteSpan memory, uint64_t found_change_time);
+
+  // States that the file has `change_time` while this process uses it.
+  void record_change_time(uint64_t change_time);
+  // Returns the last change time that a process has found and its predecessor had not recorded.
+  [[nodiscard]] uint64_t get_external_change_time() const;
+
+  // Advances the sequence number unless `start_version` is 0, and returns it.
+  SequenceNumber update_sequence_number(MapVersion start_version);
+
+ private:
+  struct Fields;
+
+  Fields* fields_;
+  uint64_t counter_;  // What fields_ has, unless the file was overwritten while in use.
+};
+
+}  // namespace symblock

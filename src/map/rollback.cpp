@@ -1,0 +1,58 @@
+#include "map/rollback.hpp"
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock {
+namespace {
+
+bool is_copy_rolled_back(const ClusterMap& map, const CacheCopy& copy) {
+  return copy.since_epoch < map.find_node(copy.shard.node)->rollback_version;
+}
+
+}  // namespace
+
+bool raise_sequence_numbers(MapEditor& editor, NodeId id, const SequenceRecord& record) {
+  const Node* known = editor.get_map().find_node(id);
+  if (known == nullptr || known->incarnation != record.incarnation) return false;
+  Node node = *known;
+  std::vector<SequenceNumber>& numbers = node.sequence_numbers;
+  for (size_t index = 0; index < std::min(numbers.size(), record.numbers.size()); ++index) {
+    numbers[index] = std::max(numbers[index], record.numbers[index]);
+  }
+  if (numbers == known->sequence_numbers) return false;
+  editor.put_node(node);
+  return true;
+}
+
+std::vector<uint32_t> list_rolled_back_indexes(const Node& known, const Node& node) {
+  std::vector<uint32_t> indexes;
+  const size_t count = std::min(known.sequence_numbers.size(), node.sequence_numbers.size());
+  for (uint32_t index = 0; index < count; ++index) {
+    if (node.sequence_numbers[index] < known.sequence_numbers[index] &&
+        is_rule_enabled("map.compare_sequence_numbers")) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+bool is_copy_distrusted(const ClusterMap& map, const CacheCopy& copy) {
+  return is_copy_rolled_back(map, copy) ||
+         (copy.since_epoch < map.find_node(copy.shard.node)->cache_modified_version &&
+          is_rule_enabled("map.compare_change_times"));
+}
+
+// Files that were copied after their controllers had stopped have only new change times. For both
+// to be old, they would have to be from one moment after the last record of either.
+bool is_copy_current(const ClusterMap& map, const Slice& slice, const CacheCopy& copy) {
+  if (!is_copy_distrusted(map, copy)) return true;
+  const auto is_agreeing = [&](const CacheCopy& other) {
+    return other.shared_version == copy.shared_version && !is_copy_rolled_back(map, other);
+  };
+  return slice.retained.size() >= 2 && std::ranges::all_of(slice.retained, is_agreeing) &&
+         is_rule_enabled("map.trust_agreeing_copies");
+}
+
+}  // namespace symblock

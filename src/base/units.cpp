@@ -13,6 +13,9 @@ namespace {
 
 constexpr std::array<std::string_view, 7> kSizeUnits{"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
 constexpr unsigned kBitsPerUnit = 10;
+constexpr size_t kMinRoundedUnitIndex = 2;
+// From here on, "m" is more likely a truncated "ms" than minutes.
+constexpr absl::Duration kMinAmbiguousMinutes = absl::Minutes(100);
 
 // Returns the index in kSizeUnits of the lowercase `suffix`.
 std::optional<size_t> find_size_unit(std::string_view suffix) {
@@ -63,13 +66,15 @@ Result<uint64_t> parse_size(std::string_view text) {
                       text);
   }
   numerator <<= kBitsPerUnit * *unit_index;
+  __uint128_t size = numerator / denominator;
   if (numerator % denominator != 0) {
-    return make_error(EINVAL, "size '{}' is not a whole number of bytes", text);
+    if (*unit_index < kMinRoundedUnitIndex) {
+      return make_error(EINVAL, "size '{}' is not a whole number of bytes", text);
+    }
+    size = (size / kBlockSize + 1) * kBlockSize;
   }
-  if (numerator / denominator > UINT64_MAX) {
-    return make_error(ERANGE, "size '{}' is 16 EiB or more", text);
-  }
-  return static_cast<uint64_t>(numerator / denominator);
+  if (size > UINT64_MAX) return make_error(ERANGE, "size '{}' is 16 EiB or more", text);
+  return static_cast<uint64_t>(size);
 }
 
 std::string format_size(uint64_t size) {
@@ -98,6 +103,11 @@ Result<Duration> parse_duration(std::string_view text) {
                       "invalid duration '{}': expected a non-negative number with the unit "
                       "us, ms, s, m or h, such as 500ms or 30s",
                       text);
+  }
+  if (normalize_quantity(text).ends_with('m') && normalized.find('h') == std::string::npos &&
+      duration >= kMinAmbiguousMinutes) {
+    return make_error(
+        EINVAL, "ambiguous duration '{}': write ms for milliseconds, or min for minutes", text);
   }
   return absl::ToChronoNanoseconds(duration);
 }

@@ -22,6 +22,7 @@ namespace {
 constexpr size_t kMaxNameLength = 63;
 constexpr uint64_t kMaxShardSize = kMaxPoolShardCapacity;
 constexpr Duration kMinFailureTimeout = std::chrono::milliseconds(100);
+constexpr Duration kMaxFailureTimeout = std::chrono::hours(1);
 
 bool is_valid_name(std::string_view name) {
   return name.size() <= kMaxNameLength && check_name(name, "node");
@@ -74,9 +75,12 @@ class ClusterValidator {
     check_value(check_base_slice_count(config.slice_count).has_value(), "slices",
                 config.slice_count,
                 fmt::format("expected a power of two from 2 to {}", kMaxBaseSliceCount));
-    check_value(config.failure_timeout >= kMinFailureTimeout, "failure_timeout",
-                format_duration(config.failure_timeout),
-                fmt::format("expected at least {}", format_duration(kMinFailureTimeout)));
+    check_value(
+        config.failure_timeout >= kMinFailureTimeout &&
+            config.failure_timeout <= kMaxFailureTimeout,
+        "failure_timeout", format_duration(config.failure_timeout),
+        fmt::format("expected at least {} and at most {}", format_duration(kMinFailureTimeout),
+                    format_duration(kMaxFailureTimeout)));
     check_value(config.max_dirty_age > Duration::zero(), "destage_age",
                 format_duration(config.max_dirty_age), "expected a positive duration");
     check_value(config.destage_threshold > 0 && config.destage_threshold < 1, "destage_threshold",

@@ -10,6 +10,7 @@
 
 #include "base/files.hpp"
 #include "base/units.hpp"
+#include "config/toml_parser.hpp"
 #include "io/endpoint_text.hpp"
 
 namespace symblock {
@@ -207,14 +208,9 @@ Result<void> read_toml_file(const std::filesystem::path& path,
                             const TableReader::Visitor& visitor) {
   const auto text = read_file(path, kMaxFileSize);
   if (!text) return tl::unexpected(text.error());
-  toml::table table;
-  try {
-    table = toml::parse(*text);
-  } catch (const toml::parse_error& error) {
-    return make_error(EINVAL, "{}:{}: invalid TOML (the encoding must be UTF-8): {}", path.string(),
-                      error.source().begin.line, error.description());
-  }
-  return TableReader::visit_table(table, path, "", [&visitor](TableReader& reader) {
+  const auto table = parse_toml(*text, path);
+  if (!table) return tl::unexpected(table.error());
+  return TableReader::visit_table(*table, path, "", [&visitor](TableReader& reader) {
     uint32_t format_version = kFormatVersion;
     reader.read_integer("format_version", format_version);
     if (format_version != kFormatVersion) {
@@ -234,10 +230,9 @@ Result<void> append_toml_tables(const std::filesystem::path& path, const toml::t
   auto text = read_file(path, kMaxFileSize);
   if (!text) return tl::unexpected(text.error());
   *text += "\n" + format_table(tables);
-  try {
-    (void)toml::parse(*text);
-  } catch (const toml::parse_error& error) {  // An inline array cannot be extended.
-    return make_error(EINVAL, "cannot append to {}: {}", path.string(), error.description());
+  // An inline array cannot be extended.
+  if (const auto table = parse_toml(*text, path); !table) {
+    return make_error(EINVAL, "cannot append to {}", table.error().message);
   }
   return replace_file(path, *text);
 }

@@ -31,10 +31,11 @@ std::string describe_layout(const PoolLayout& layout) {
 Result<void> check_file_system_size(const PoolConfig& pool) {
   const uint64_t size = std::filesystem::space(pool.data_directory).capacity;
   if (pool.capacity <= size) return {};
-  return make_error(ENOSPC,
-                    "capacity is {}, but the file system of data_dir {} has a size of {}; mount "
-                    "the pool's disk there, or lower the capacity",
-                    format_size(pool.capacity), pool.data_directory.string(), format_size(size));
+  return make_error(
+      ENOSPC,
+      "capacity is {}, but the file system of data_dir {} has a size of {}; mount "
+      "the pool's disk there, or lower the capacity, whose suffixes are binary (TB is TiB)",
+      format_size(pool.capacity), pool.data_directory.string(), format_size(size));
 }
 
 }  // namespace

@@ -103,6 +103,40 @@ TEST_F(ConfigTest, AcceptsByteOrderMarkAndCarriageReturns) {
   EXPECT_EQ(load_text(text).value(), load_text(kClusterFile).value());
 }
 
+TEST_F(ConfigTest, RefusesAnImplausibleFailureTimeout) {
+  for (const char* timeout : {"500m", "500min", "2h"}) {
+    const auto config = load_text(absl::StrReplaceAll(kClusterFile, {{"750ms", timeout}}));
+    ASSERT_FALSE(config) << timeout;
+    EXPECT_THAT(config.error().message, HasSubstr("failure_timeout"));
+  }
+}
+
+TEST_F(ConfigTest, SyntaxErrorsNameOnlyTheirOwnCause) {
+  for (const char* value :
+       {"512GB", "512 GB", "500ms", "10.0.0.1", "/srv/pool", "rack-1", "[10.0.0.1:7200]"}) {
+    const std::string message = load_text(fmt::format("\nname = {}\n", value)).error().message;
+    EXPECT_THAT(message, testing::ContainsRegex(":2: .*need quotes"));
+    EXPECT_THAT(message, testing::Not(HasSubstr("UTF-8")));
+  }
+  EXPECT_THAT(load_text("name = \"\xE9\"").error().message, HasSubstr("UTF-8"));
+  EXPECT_THAT(load_text("a = 1\na = 2").error().message, testing::Not(HasSubstr("need quotes")));
+}
+
+TEST_F(ConfigTest, RefusesDeepKeysButNotDotsInStringsAndComments) {
+  std::string key = "a";
+  while (key.size() < 400000) key += ".a";
+  for (const char* text :
+       {"KEY = 1", "[KEY]", "[[KEY]]", "a = {KEY = 1}", "# \"\nKEY = 1", "'#'.KEY = 1",
+        "'\\'.KEY = 1", R"("\"".KEY = 1)", R"(a = {b = """x"""", KEY = 1})"}) {
+    EXPECT_THAT(load_text(absl::StrReplaceAll(text, {{"KEY", key}})).error().message,
+                HasSubstr("more than 256 dots"))
+        << text;
+  }
+  EXPECT_TRUE(load_text(
+      fmt::format("# {}\n{}", key,
+                  absl::StrReplaceAll(kClusterFile, {{"/dev/shm/cache", key.substr(0, 999)}}))));
+}
+
 TEST_F(ConfigTest, ErrorsNameTheKeyAndTheValue) {
   struct Case {
     const char* original;

@@ -20,6 +20,21 @@ TEST(Units, ParsesBinarySuffixesInEitherCase) {
   EXPECT_EQ(parse_size("18446744073709551615").value_or(0), UINT64_MAX);
 }
 
+TEST(Units, RoundsFractionalSizesUpToWholeBlocks) {
+  EXPECT_EQ(parse_size("3.84TB").value_or(0), uint64_t{1030792152} * 4096);
+  EXPECT_EQ(parse_size("1.2T").value_or(0), uint64_t{322122548} * 4096);
+  EXPECT_EQ(parse_size("0.1M").value_or(0), 26 * 4096);
+  EXPECT_FALSE(parse_size("15.99999999999999999E"));
+}
+
+TEST(Units, RejectsMinutesThatMayMeanMilliseconds) {
+  EXPECT_FALSE(parse_duration("500m"));
+  EXPECT_FALSE(parse_duration("100 M"));
+  EXPECT_EQ(parse_duration("90m").value(), 5400s);
+  EXPECT_EQ(parse_duration("500min").value(), 30000s);
+  EXPECT_EQ(parse_duration(format_duration(30000s)).value(), 30000s);
+}
+
 TEST(Units, RejectsInvalidSizesAndNamesThem) {
   for (const char* text : {"", "G", ".", "-1", "1,5G", "1.2.3M", "10X", "10GiBs", "1e3", "0x10",
                            "0.3K", "16E", "18446744073709551616", "1 0"}) {

@@ -13,6 +13,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Requests to {{ $value }} slices wait. 'symblock status' names the nodes to start."
+      - alert: SymblockRequestsFail
+        expr: >-
+          increase(symblock_no_space_requests_total[5m])
+          + increase(symblock_lost_data_requests_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests fail at {{ $labels.node }}: the pool is full, or data is lost."
+      - alert: SymblockRequestsStalled
+        expr: symblock_stalled_requests > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests get no reply at {{ $labels.node }}."
       - alert: SymblockSingleCopyData
         expr: sum by (cluster) (symblock_single_copy_bytes) > 0
         for: 1m
@@ -38,6 +51,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} has damaged blocks without an intact replica."
+      - alert: SymblockUnrepairableCacheBlocks
+        expr: increase(symblock_cache_unrepairable_blocks_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has dirty blocks that are damaged in every cache."
+      - alert: SymblockDamagedBlocks
+        expr: >-
+          increase(symblock_cache_repaired_blocks_total[1h]) > 0
+          or increase(symblock_damaged_messages_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The memory or a link of {{ $labels.node }} corrupts data."
       - alert: SymblockDiskErrors
         expr: >-
           increase(symblock_pool_disk_errors_total[1h])
@@ -72,6 +97,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Most nodes cannot use etcd, so no takeover is possible."
+      - alert: SymblockResourceShortage
+        expr: symblock_resource_shortage == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is out of a local resource, which its log names."
       - alert: SymblockControllerSlow
         expr: symblock_node_draining{reason="slow"} == 1
         for: 1m
@@ -106,6 +136,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The busiest controller has {{ $value | humanize }} times the mean load."
+      - alert: SymblockSessionsAlmostFull
+        expr: max by (cluster) (symblock_cluster_sessions) > 12288
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Three quarters of the sessions are open. See 'symblock session list'."
       - alert: SymblockShardSaturated
         expr: max by (cluster, node) (rate(symblock_shard_busy_seconds_total[5m])) > 0.9
         for: 10m

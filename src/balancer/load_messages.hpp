@@ -56,6 +56,18 @@ struct ClientLoad {
   uint64_t id = 0;
   float operations = 0;
   float bytes = 0;
+  // Only for a volume.
+  float replies = 0;
+  float reply_seconds = 0;  // The sum of their latencies.
+
+  [[nodiscard]] float get_mean_latency() const { return replies > 0 ? reply_seconds / replies : 0; }
+  // Adds `factor` times the rates of `other`.
+  void add_scaled(const ClientLoad& other, float factor) {
+    operations += factor * other.operations;
+    bytes += factor * other.bytes;
+    replies += factor * other.replies;
+    reply_seconds += factor * other.reply_seconds;
+  }
 };
 
 struct LoadReport {
@@ -104,8 +116,8 @@ struct BalancerStatus {
   uint64_t merge_count = 0;
   std::vector<Decision> decisions;  // Newest first.
   std::vector<HotBlock> hot_blocks;
-  // The busiest first. A host is named by one of its sessions.
-  std::vector<SliceLoad> slices;
+  std::vector<SliceLoad> slices;  // The busiest first.
+  // Those with the most operations, bytes or latency. A host is named by one of its sessions.
   std::vector<ClientLoad> volumes;
   std::vector<ClientLoad> hosts;
 };

@@ -89,6 +89,12 @@ void LoadWindow::add_sample(uint32_t shard_index, const RequestSample& sample) {
   }
 }
 
+void LoadWindow::add_latency(const LatencySample& sample) {
+  latency_sums_[sample.volume_id].add_scaled(
+      {.replies = 1, .reply_seconds = static_cast<float>(sample.microseconds) / 1e6F},
+      static_cast<float>(sample.weight));
+}
+
 LoadReport LoadWindow::build_report(const ClusterMap& map, const LoadQuery& query,
                                     Duration duration) {
   const double scale = 1 / std::chrono::duration<double>(duration).count();
@@ -96,6 +102,9 @@ LoadReport LoadWindow::build_report(const ClusterMap& map, const LoadQuery& quer
                                             query.max_client_sample_count, scale),
                     .sessions = list_clients(samples_, &RequestSample::session_id,
                                              query.max_client_sample_count, scale)};
+  for (ClientLoad& volume : report.volumes) {
+    volume.add_scaled(latency_sums_[volume.id], static_cast<float>(scale));
+  }
   for (const float work : forwarding_work_) report.forwarding_work.push_back(work * scale);
 
   std::ranges::sort(samples_, {},
@@ -118,6 +127,7 @@ LoadReport LoadWindow::build_report(const ClusterMap& map, const LoadQuery& quer
 
 void LoadWindow::clear() {
   samples_.clear();
+  latency_sums_.clear();
   std::ranges::fill(forwarding_work_, 0);
 }
 

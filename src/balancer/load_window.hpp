@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "balancer/load_messages.hpp"
@@ -17,6 +18,7 @@ class LoadWindow {
   explicit LoadWindow(size_t shard_count) : forwarding_work_(shard_count) {}
 
   void add_sample(uint32_t shard_index, const RequestSample& sample);
+  void add_latency(const LatencySample& sample);
   // Returns the rates over `duration`, by the slices of `map`. Reorders the samples.
   LoadReport build_report(const ClusterMap& map, const LoadQuery& query, Duration duration);
   void clear();
@@ -24,6 +26,7 @@ class LoadWindow {
  private:
   std::vector<RequestSample> samples_;  // Of the requests that were not forwarded.
   std::vector<float> forwarding_work_;
+  std::map<VolumeId, ClientLoad> latency_sums_;
 };
 
 }  // namespace symblock

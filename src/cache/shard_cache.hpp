@@ -21,6 +21,9 @@ struct ReplyTarget {
   // For the latency histogram. The time wraps around.
   uint32_t arrival_microseconds : 31 = 0;
   uint32_t is_write : 1 = 0;
+  // Not 0 if the request was sampled, for the latency per volume.
+  uint64_t sample_weight : 24 = 0;
+  uint64_t sample_volume_id : 40 = 0;
 };
 
 // What a home knows of an uncommitted record. It is neither stored nor mirrored.

@@ -16,7 +16,7 @@ std::map<VolumeId, AttachedHosts> query_controllers(ClusterConnection& connectio
   const MapPointer map = connection.get_map();
   std::map<VolumeId, AttachedHosts> hosts;
   for (const NodeMetrics& metrics : reply.metrics) {
-    for (const auto& [host_name, open_volume] : metrics.lost_open_volumes) {
+    for (const auto& [host_name, open_volume] : metrics.open_volumes) {
       const Volume* volume = map->find_volume(open_volume.volume_id);
       if (volume == nullptr || !volume_ids.contains(volume->id)) continue;
       hosts[volume->id].names.insert(host_name);

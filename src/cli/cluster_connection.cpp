@@ -78,6 +78,15 @@ const Volume& require_volume(const ClusterMap& map, const std::string& name,
   return *require_success(VolumeView(map, host_name).get_volume(name));
 }
 
+const Host& require_host(const ClusterMap& map, const std::string& name,
+                         std::string_view own_host_name) {
+  const Host* host = map.find_host(name);
+  if (host == nullptr || (!own_host_name.empty() && name != own_host_name)) {
+    throw CommandError("host {:?} does not exist", name);
+  }
+  return *host;
+}
+
 const Node& require_node(const ClusterMap& map, const std::string& name, NodeRole role) {
   const Node* node = map.find_node(name);
   if (node == nullptr || node->role != role) {

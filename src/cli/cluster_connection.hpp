@@ -51,6 +51,8 @@ class ClusterConnection {
 // Each throws CommandError if `map` has no such entry, or if it is not granted to `host_name`.
 const Volume& require_volume(const ClusterMap& map, const std::string& name,
                              std::string_view host_name = {});
+const Host& require_host(const ClusterMap& map, const std::string& name,
+                         std::string_view own_host_name);
 const Node& require_node(const ClusterMap& map, const std::string& name, NodeRole role);
 
 }  // namespace symblock

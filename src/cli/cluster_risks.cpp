@@ -7,6 +7,8 @@
 #include "cli/balancer_description.hpp"
 #include "cli/output.hpp"
 #include "cli/redundancy_estimate.hpp"
+#include "map/map_check.hpp"
+#include "map/volume_access.hpp"
 
 namespace symblock {
 namespace {
@@ -159,14 +161,56 @@ void add_node_risks(const ClusterStatus& status, RiskList& risks) {
   }
 }
 
+// Adds what the hosts experience, whether or not the map shows a cause.
+void add_request_risks(const ClusterStatus& status, RiskList& risks) {
+  MapVersion accepted_version = 0;
+  for (const auto& [id, volume] : *status.map->volumes) {
+    accepted_version = std::max(accepted_version, volume.accepted_loss_version);
+  }
+  for (const NodeMetrics& metrics : status.metrics) {
+    const std::string& name = status.map->find_node(metrics.node)->name;
+    if (metrics.total.stalled_request_count != 0) {
+      risks.add_node_risk(Health::kDegraded, name, "Requests have waited for more than 5 s");
+    }
+    if (metrics.no_space_version != 0) {
+      risks.add_node_risk(Health::kDegraded, name, "Writes fail for lack of pool space",
+                          "Delete or trim data, or add a pool node.");
+    }
+    if (metrics.lost_data_version > accepted_version) {
+      risks.add_node_risk(Health::kDegraded, name, "Requests for lost or damaged data fail");
+    }
+  }
+}
+
+void add_limit_risks(const ClusterStatus& status, RiskList& risks) {
+  if (const size_t count = status.map->sessions->size(); count > kSessionWarningCount) {
+    risks.add_risk(count < kMaxSessionCount ? Health::kOk : Health::kDegraded,
+                   fmt::format("{} of {} sessions are open, and hosts cannot attach at the limit. "
+                               "'symblock session close' closes those of crashed processes.",
+                               count, kMaxSessionCount));
+  }
+  // Every block has two replicas.
+  const uint64_t usable_bytes =
+      status.sum_metric(NodeRole::kPool, &ShardSample::capacity_bytes) / 2;
+  const uint64_t provisioned_bytes = compute_provisioned_bytes(*status.map);
+  if (usable_bytes != 0 && provisioned_bytes > usable_bytes) {
+    risks.add_risk(Health::kOk,
+                   fmt::format("The pool is overcommitted: the volumes have {} in total, and the "
+                               "pool nodes that are up can store {}.",
+                               format_size(provisioned_bytes), format_size(usable_bytes)));
+  }
+}
+
 }  // namespace
 
 RiskList find_risks(const ClusterStatus& status) {
   RiskList risks;
   const CopyHolders holders = find_copy_holders(*status.map);
   add_offline_risks(status, holders, risks);
+  add_request_risks(status, risks);
   add_redundancy_risks(status, holders, risks);
   add_node_risks(status, risks);
+  add_limit_risks(status, risks);
   for (std::string& text : list_balance_risks(status)) risks.add_risk(Health::kOk, std::move(text));
   return risks;
 }

@@ -7,6 +7,8 @@
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
+#include "cli/session_commands.hpp"
+#include "cli/volume_usage.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -47,6 +49,29 @@ void print_hosts(ClusterConnection& connection, bool is_json) {
               {"READ-WRITE", "read_write_volumes"},
               {"READ-ONLY", "read_only_volumes"}},
              is_json);
+}
+
+void add_show_command(CLI::App& noun, CommandOptions& client) {
+  const auto name = std::make_shared<std::string>();
+  const auto show_host = [name, &client](ClusterConnection& connection) {
+    const MapPointer map = connection.fetch_map();
+    const Host& host = require_host(*map, *name, connection.get_host_name());
+    Json::array_t volume_names;
+    for (const auto& [id, host_names] : fetch_volume_usage(connection).attached_hosts) {
+      const Volume* volume = map->find_volume(id);
+      if (volume != nullptr && host_names.contains(*name)) volume_names.emplace_back(volume->name);
+    }
+    Json::array_t owners;
+    for (const Json& row : describe_session_owners(*map, host.id)) owners.push_back(row["owner"]);
+    Json description = describe_host(*map, host);
+    description["attached_volumes"] = volume_names;
+    description["session_owners"] = owners;
+    print_object(description, client.is_json);
+  };
+  add_client_command(noun, "show", "Show one host, its grants and its connections", client,
+                     show_host)
+      .add_option("HOST", *name, "The host's name")
+      ->required();
 }
 
 // The key is derived here from the administrator's, so it never crosses the network.
@@ -123,6 +148,7 @@ void add_host_commands(CLI::App& root, CommandOptions& client) {
   add_client_command(
       noun, "list", "List the hosts and their grants", client,
       [&client](ClusterConnection& connection) { print_hosts(connection, client.is_json); });
+  add_show_command(noun, client);
   add_grant_command(noun, client);
   const auto [revoke, request] =
       add_host_command(noun, "revoke", "End a host's access to volumes, and wait for its writes",

@@ -81,6 +81,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_top_command(root, client);
   add_volume_commands(root, client);
   add_host_commands(root, client);
+  add_session_commands(root, client);
   add_controller_commands(root, client);
   add_pool_commands(root, client);
   add_slice_commands(root, client);

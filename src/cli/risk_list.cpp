@@ -29,6 +29,12 @@ void RiskList::add_node_risk(Health health, std::string node_name, std::string c
 
 Health RiskList::get_health() const { return health_; }
 
+bool RiskList::has_node(const std::string& node_name) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return std::ranges::count(entry.node_names, node_name) != 0;
+  });
+}
+
 std::vector<std::string> RiskList::format_entries(bool is_abbreviated) const {
   std::vector<std::string> texts;
   for (const auto& [condition, node_names, action] : entries_) {

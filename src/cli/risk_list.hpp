@@ -18,6 +18,7 @@ class RiskList {
                      std::string action = {});
 
   [[nodiscard]] Health get_health() const;
+  [[nodiscard]] bool has_node(const std::string& node_name) const;
   // Returns one text per entry. If `is_abbreviated`, each names only its first few nodes.
   [[nodiscard]] std::vector<std::string> format_entries(bool is_abbreviated) const;
 

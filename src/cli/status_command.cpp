@@ -6,6 +6,7 @@
 #include "cli/command_error.hpp"
 #include "cli/node_commands.hpp"
 #include "cli/redundancy_estimate.hpp"
+#include "map/volume_access.hpp"
 
 namespace symblock {
 namespace {
@@ -24,6 +25,7 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
           {"map_version", status.map->version},
           {"is_stopping", status.map->settings.is_stopping},
           {"volume_count", status.map->volumes->size()},
+          {"provisioned_bytes", compute_provisioned_bytes(*status.map)},
           {"session_count", status.map->sessions->size()},
           {"dirty_bytes", sum_controllers(&ShardSample::dirty_bytes)},
           {"single_copy_bytes", sum_controllers(&ShardSample::single_copy_bytes)},
@@ -42,17 +44,20 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
           {"pool_nodes", describe_nodes(status, NodeRole::kPool)}};
 }
 
-// A truncated table starts with the nodes that are not up.
-void print_node_table(Json::array_t rows, NodeRole role, std::string_view noun) {
+// A truncated table starts with the nodes that are not up, then those in a risk, then the fullest.
+void print_node_table(Json::array_t rows, NodeRole role, std::string_view noun,
+                      const RiskList& risks) {
   const size_t row_count = rows.size();
   const auto is_up = [](const Json& row) { return row["state"] == "up"; };
   const auto up_count = std::ranges::count_if(rows, is_up);
   const size_t max_row_count = role == NodeRole::kPool ? kMaxPoolRowCount : kMaxControllerRowCount;
   if (row_count > max_row_count) {
-    Json::array_t up_rows;
-    std::ranges::copy_if(rows, std::back_inserter(up_rows), is_up);
-    std::erase_if(rows, is_up);
-    rows.insert(rows.end(), up_rows.begin(), up_rows.end());
+    std::ranges::stable_sort(rows, std::greater(), [&](const Json& row) {
+      const double used_fraction =
+          row["used_bytes"].get<double>() / std::max(row["capacity_bytes"].get<double>(), 1.0);
+      return std::tuple(!is_up(row), risks.has_node(row["name"]),
+                        role == NodeRole::kPool ? used_fraction : 0);
+    });
     rows.resize(max_row_count);
   }
   fmt::print("\n");
@@ -63,17 +68,17 @@ void print_node_table(Json::array_t rows, NodeRole role, std::string_view noun) 
   }
 }
 
-void print_status(const Json& status) {
+void print_status(const Json& status, const RiskList& risks) {
   fmt::print("Health: {}\n", status["health"].get<std::string>());
   for (const Json& risk : status["risks"]) fmt::print("  {}\n", risk.get<std::string>());
   const auto volume_count = status["volume_count"].get<size_t>();
-  fmt::print("Data:   {} volume{}, {} dirty, {} with a single copy\n", volume_count,
-             volume_count == 1 ? "" : "s", format_size(status["dirty_bytes"]),
-             format_size(status["single_copy_bytes"]));
+  fmt::print("Data:   {} volume{}, {} provisioned, {} dirty, {} with a single copy\n", volume_count,
+             volume_count == 1 ? "" : "s", format_size(status["provisioned_bytes"]),
+             format_size(status["dirty_bytes"]), format_size(status["single_copy_bytes"]));
   fmt::print("Map:    version {}, {} slices, {} sessions\n", status["map_version"].get<size_t>(),
              status["slices"]["total"].get<size_t>(), status["session_count"].get<size_t>());
-  print_node_table(status["controllers"], NodeRole::kController, "controller");
-  print_node_table(status["pool_nodes"], NodeRole::kPool, "pool");
+  print_node_table(status["controllers"], NodeRole::kController, "controller", risks);
+  print_node_table(status["pool_nodes"], NodeRole::kPool, "pool", risks);
 }
 
 }  // namespace
@@ -81,9 +86,10 @@ void print_status(const Json& status) {
 void add_status_command(CLI::App& root, CommandOptions& client) {
   add_client_command(root, "status", "Show the cluster's health and what is at risk", client,
                      [&client](ClusterConnection& connection) {
-                       const Json status = describe_status(
-                           require_success(fetch_status(connection)), !client.is_json);
-                       client.is_json ? print_json(status) : print_status(status);
+                       const ClusterStatus status = require_success(fetch_status(connection));
+                       const Json description = describe_status(status, !client.is_json);
+                       client.is_json ? print_json(description)
+                                      : print_status(description, find_risks(status));
                      });
 }
 

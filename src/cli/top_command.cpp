@@ -19,6 +19,7 @@ constexpr uint32_t kMaxRowCount = 32;
 struct TopOptions {
   uint32_t row_count = 8;
   bool is_once = false;
+  std::string order = "load";
 };
 
 struct Reading {
@@ -40,6 +41,7 @@ Json list_controllers(const Reading& first, const Reading& last) {
     const auto get_rate = [&](uint64_t ShardSample::* counter) {
       return static_cast<double>(after->total.*counter - before->total.*counter) / seconds;
     };
+    const double request_rate = get_rate(&ShardSample::request_count);
     rows.push_back(
         {{"name", node->name},
          {"ops_per_second", std::lround(get_rate(&ShardSample::host_operation_count))},
@@ -47,6 +49,10 @@ Json list_controllers(const Reading& first, const Reading& last) {
          {"forwarded_per_second", std::lround(get_rate(&ShardSample::forwarded_request_count))},
          {"busy_percent",
           std::round(get_rate(&ShardSample::busy_nanoseconds) / node->shard_count / 1e6) / 10},
+         {"latency_microseconds",
+          request_rate == 0
+              ? Json()
+              : Json(std::lround(get_rate(&ShardSample::request_microseconds) / request_rate))},
          {"dirty_bytes", after->total.dirty_bytes}});
   }
   std::ranges::stable_sort(rows, std::greater(),
@@ -54,14 +60,30 @@ Json list_controllers(const Reading& first, const Reading& last) {
   return rows;
 }
 
+// "load" is the larger of a client's shares of all operations and of all bytes.
+std::vector<ClientLoad> sort_clients(std::vector<ClientLoad> clients, std::string_view order) {
+  ClientLoad total{.operations = 1, .bytes = 1};
+  for (const ClientLoad& client : clients) total.add_scaled(client, 1);
+  std::ranges::stable_sort(clients, std::greater(), [&](const ClientLoad& client) {
+    if (order == "ops") return client.operations;
+    if (order == "bytes") return client.bytes;
+    if (order == "latency") return client.get_mean_latency();
+    return std::max(client.operations / total.operations, client.bytes / total.bytes);
+  });
+  return clients;
+}
+
 // `find_name` returns null for an entry that no longer exists.
 Json list_clients(const std::vector<ClientLoad>& clients, const auto& find_name) {
   Json rows = Json::array();
   for (const ClientLoad& client : clients) {
     if (const std::string* name = find_name(client.id)) {
-      rows.push_back({{"name", *name},
-                      {"ops_per_second", std::lround(client.operations)},
-                      {"per_second_bytes", std::llround(client.bytes)}});
+      rows.push_back(
+          {{"name", *name},
+           {"ops_per_second", std::lround(client.operations)},
+           {"per_second_bytes", std::llround(client.bytes)},
+           {"latency_microseconds",
+            client.replies > 0 ? Json(std::lround(client.get_mean_latency() * 1e6)) : Json()}});
     }
   }
   return rows;
@@ -76,7 +98,7 @@ Json list_slices(const ClusterMap& map, const std::vector<SliceLoad>& slices) {
   return rows;
 }
 
-Json describe_load(const Reading& first, const Reading& last) {
+Json describe_load(const Reading& first, const Reading& last, std::string_view order) {
   const ClusterMap& map = *last.status.map;
   const NodeMetrics* node = last.status.find_balancer();
   const BalancerStatus balancer = node == nullptr ? BalancerStatus() : *node->balancer;
@@ -93,8 +115,8 @@ Json describe_load(const Reading& first, const Reading& last) {
   for (const Json& row : controllers) total_rate += row["ops_per_second"].get<int64_t>();
   return {{"ops_per_second", total_rate},
           {"controllers", controllers},
-          {"volumes", list_clients(balancer.volumes, find_volume_name)},
-          {"hosts", list_clients(balancer.hosts, find_host_name)},
+          {"volumes", list_clients(sort_clients(balancer.volumes, order), find_volume_name)},
+          {"hosts", list_clients(sort_clients(balancer.hosts, order), find_host_name)},
           {"slices", list_slices(map, balancer.slices)}};
 }
 
@@ -106,6 +128,7 @@ void print_load(const Json& load, uint32_t row_count) {
     print_table(rows, columns);
   };
   const Column rate{"OPS/S", "ops_per_second"};
+  const Column latency{"LATENCY US", "latency_microseconds"};
   const Column bandwidth{"DATA/S", "per_second_bytes"};
   fmt::print("{} host operations per second on {} controllers\n",
              load["ops_per_second"].get<int64_t>(), load["controllers"].size());
@@ -114,8 +137,9 @@ void print_load(const Json& load, uint32_t row_count) {
                                 {"MIRRORED/S", "mirrored_per_second"},
                                 {"FORWARDED/S", "forwarded_per_second"},
                                 {"BUSY %", "busy_percent"},
+                                latency,
                                 {"DIRTY", "dirty_bytes"}});
-  print_section("volumes", {{"VOLUME", "name"}, rate, bandwidth});
+  print_section("volumes", {{"VOLUME", "name"}, rate, bandwidth, latency});
   print_section("hosts", {{"HOST", "name"}, rate, bandwidth});
   print_section("slices", {{"SLICE", "first_key"}, rate, {"HOME", "home"}, {"MIRROR", "mirrors"}});
 }
@@ -126,7 +150,7 @@ void run_top(ClusterConnection& connection, const TopOptions& options, bool is_j
   do {
     std::this_thread::sleep_for(kInterval);
     Reading last{require_success(fetch_status(connection))};
-    const Json load = describe_load(first, last);
+    const Json load = describe_load(first, last, options.order);
     // Moves the cursor to the top and clears the screen.
     if (is_live) fmt::print("\x1b[H\x1b[J");
     is_json ? print_json(load) : print_load(load, options.row_count);
@@ -145,6 +169,11 @@ void add_top_command(CLI::App& root, CommandOptions& client) {
       });
   command.add_option("--rows", options->row_count, "Rows per table")
       ->check(CLI::Range(1U, kMaxRowCount))
+      ->capture_default_str();
+  command
+      .add_option("--sort", options->order,
+                  "Order of volumes and hosts; load is the larger share of operations or bytes")
+      ->check(CLI::IsMember({"load", "ops", "bytes", "latency"}))
       ->capture_default_str();
   command.add_flag("--once", options->is_once,
                    "Print one report, as with --json or when the output is not a terminal");

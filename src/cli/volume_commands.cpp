@@ -3,33 +3,40 @@
 
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
+#include "cli/polling.hpp"
 #include "cli/slice_description.hpp"
 #include "cli/volume_allocation.hpp"
+#include "cli/volume_usage.hpp"
 #include "map/map_health.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
 namespace {
 
-// Indexed by WritePolicy and by DirtyMark.
-constexpr std::array kPolicyNames{"write-back", "write-through", "battery-backed"};
+// Indexed by DirtyMark.
 constexpr std::array kMarkNames{"clear", "set", "clearing"};
 
-Json describe_volume(const Volume& volume, const HealthSummary& summary) {
+Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeUsage& usage) {
   const bool is_lost = std::ranges::count(summary.lost_volumes, volume.id) > 0;
   return {{"name", volume.name},
           {"id", volume.id},
           {"size_bytes", volume.size},
-          {"policy", kPolicyNames.at(static_cast<size_t>(volume.policy))},
+          {"used_bytes", usage.used_bytes ? Json((*usage.used_bytes)[volume.id]) : Json()},
+          {"policy", get_policy_name(volume.policy)},
           {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
-          {"has_lost_data", is_lost}};
+          {"has_lost_data", is_lost},
+          {"read_write_hosts", usage.read_write_hosts[volume.id]},
+          {"read_only_hosts", usage.read_only_hosts[volume.id]},
+          {"attached_hosts", usage.attached_hosts[volume.id]}};
 }
 
-void print_volumes(const ClusterMap& map, std::string_view host_name, bool is_json) {
-  const HealthSummary summary = summarize_health(map);
+void print_volumes(ClusterConnection& connection, bool is_json) {
+  const MapPointer map = connection.fetch_map();
+  VolumeUsage usage = fetch_volume_usage(connection);
+  const HealthSummary summary = summarize_health(*map);
   Json::array_t rows;
-  for (const Volume* volume : VolumeView(map, host_name).list_volumes()) {
-    rows.push_back(describe_volume(*volume, summary));
+  for (const Volume* volume : VolumeView(*map, connection.get_host_name()).list_volumes()) {
+    rows.push_back(describe_volume(*volume, summary, usage));
   }
   std::ranges::sort(
       rows, [](const Json& left, const Json& right) { return left["name"] < right["name"]; });
@@ -37,8 +44,11 @@ void print_volumes(const ClusterMap& map, std::string_view host_name, bool is_js
              {{"NAME", "name"},
               {"ID", "id"},
               {"SIZE", "size_bytes"},
+              {"USED", "used_bytes"},
               {"POLICY", "policy"},
-              {"LOST DATA", "has_lost_data"}},
+              {"LOST DATA", "has_lost_data"},
+              {"READ-WRITE", "read_write_hosts"},
+              {"READ-ONLY", "read_only_hosts"}},
              is_json);
 }
 
@@ -100,7 +110,40 @@ void add_rename_command(CLI::App& noun, CommandOptions& client) {
   command.add_option("NEW_NAME", request.new_name, "Its new name")->required();
 }
 
-// Binds the request to the IDs that its names have now, and refuses volumes that hold data.
+// Waits for as long as the report of a host that has just detached may remain.
+Result<void> check_volumes_detached(ClusterConnection& connection,
+                                    const std::vector<const Volume*>& volumes) {
+  Result<void> result;
+  const auto are_detached = [&] {
+    const VolumeUsage usage = fetch_volume_usage(connection);
+    result = {};
+    for (const Volume* volume : volumes) {
+      if (!usage.attached_hosts.contains(volume->id)) continue;
+      result = make_error(EBUSY, "volume '{}' is attached by {}", volume->name,
+                          fmt::join(usage.attached_hosts.at(volume->id), ", "));
+    }
+    return result.has_value();
+  };
+  wait_until(are_detached, kOpenVolumeTimeout);
+  return result;
+}
+
+void warn_about_hosts(ClusterConnection& connection, const std::vector<const Volume*>& volumes) {
+  const VolumeUsage usage = fetch_volume_usage(connection);
+  for (const Volume* volume : volumes) {
+    for (const auto& [relation, hosts] :
+         {std::pair("attached by", &usage.attached_hosts),
+          std::pair("granted to", &usage.read_write_hosts),
+          std::pair("granted read-only to", &usage.read_only_hosts)}) {
+      if (!hosts->contains(volume->id)) continue;
+      print_message(fmt::format("symblock: warning: deleting volume '{}', which is {} {}",
+                                volume->name, relation, fmt::join(hosts->at(volume->id), ", ")));
+    }
+  }
+}
+
+// Binds the request to the IDs that its names have now, and refuses volumes that are attached or
+// hold data.
 void prepare_deletion(ClusterConnection& connection, AdminRequest& request) {
   const MapPointer map = connection.fetch_map();
   std::vector<const Volume*> volumes;
@@ -108,10 +151,17 @@ void prepare_deletion(ClusterConnection& connection, AdminRequest& request) {
     volumes.push_back(&require_volume(*map, name));
     request.ids.push_back(volumes.back()->id);
   }
-  if (request.accept_data_loss) return;
-  if (const Result<void> result = check_volumes_empty(connection, volumes); !result) {
-    throw CommandError("{}; to delete it anyway, add --accept-data-loss", result.error().message);
+  if (!request.accept_data_loss) {
+    std::string causes;
+    for (const auto check_volumes : {check_volumes_detached, check_volumes_empty}) {
+      if (const Result<void> result = check_volumes(connection, volumes); !result) {
+        causes += result.error().message + "; ";
+      }
+    }
+    if (!causes.empty())
+      throw CommandError("{}to delete it anyway, add --accept-data-loss", causes);
   }
+  warn_about_hosts(connection, volumes);
 }
 
 void add_delete_command(CLI::App& noun, CommandOptions& client) {
@@ -134,8 +184,9 @@ void add_show_command(CLI::App& noun, CommandOptions& client) {
   const auto name = std::make_shared<std::string>();
   const auto show_volume = [name, &client](ClusterConnection& connection) {
     const MapPointer map = connection.fetch_map();
+    VolumeUsage usage = fetch_volume_usage(connection);
     print_object(describe_volume(require_volume(*map, *name, connection.get_host_name()),
-                                 summarize_health(*map)),
+                                 summarize_health(*map), usage),
                  client.is_json);
   };
   add_client_command(noun, "show", "Show one volume", client, show_volume)
@@ -176,9 +227,8 @@ void add_volume_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "volume", "Manage volumes");
   add_create_command(noun, client);
   add_client_command(
-      noun, "list", "List the volumes", client, [&client](ClusterConnection& connection) {
-        print_volumes(*connection.fetch_map(), connection.get_host_name(), client.is_json);
-      });
+      noun, "list", "List the volumes", client,
+      [&client](ClusterConnection& connection) { print_volumes(connection, client.is_json); });
   add_show_command(noun, client);
   add_set_command(noun, client);
   add_resize_command(noun, client);

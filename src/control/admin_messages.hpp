@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -41,7 +42,7 @@ enum class AdminOperation : uint8_t {
   // AdminReply::first_id.
   kOpenSessions = 3,
   // ids, and every session of host_name whose owner is `name`. Returns once no write of theirs can
-  // take effect.
+  // take effect. names are for the audit log.
   kCloseSessions = 4,
   // ids. AdminClient sends it for the sessions that it opened.
   kRenewSessions = 5,
@@ -65,6 +66,8 @@ enum class AdminOperation : uint8_t {
   kSetVolumePolicy = 24,
   // open_volumes, host_name. Replaces the connection's previous report, and changes no map.
   kReportOpenVolumes = 25,
+  // As kGetMetrics, with all open volumes and with AdminReply::stored_block_counts.
+  kGetVolumeUsage = 26,
   kPauseBalancer = 32,
   kResumeBalancer = 33,
   // ids (one routing key), placement. Returns at once; the slice moves in the background.
@@ -125,7 +128,12 @@ struct NodeMetrics {
   std::optional<BalancerStatus> balancer;  // Only from the planner.
   // The lowest of the shards', or 0 if one of them is newer than the frame's map version.
   MapVersion stored_map_version = 0;
-  std::vector<HostOpenVolume> lost_open_volumes;  // Of volumes with an unaccepted loss.
+  // Except for kGetVolumeUsage, only those with an unaccepted loss.
+  std::vector<HostOpenVolume> open_volumes;
+  std::map<VolumeId, uint64_t> stored_block_counts;  // Only between nodes, for kGetVolumeUsage.
+  // The map version of the last request that failed for each reason, or 0 if none did recently.
+  MapVersion no_space_version = 0;
+  MapVersion lost_data_version = 0;
 };
 
 // The body of kAdminReply.
@@ -133,7 +141,8 @@ struct AdminReply {
   uint64_t token = 0;
   Error error;  // The code is 0 on success.
   uint64_t first_id = 0;
-  std::vector<NodeMetrics> metrics;  // Ordered by node.
+  std::vector<NodeMetrics> metrics;                  // Ordered by node.
+  std::map<VolumeId, uint64_t> stored_block_counts;  // Of those nodes, with all replicas.
 };
 
 }  // namespace symblock

@@ -72,6 +72,9 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
     case AdminOperation::kGetMetrics:
       reply_with_metrics(channel_id, envelope.token, list_up_node_ids(*context_.get_map()));
       break;
+    case AdminOperation::kGetVolumeUsage:
+      reply_with_volume_usage(channel_id, envelope.token);
+      break;
     case AdminOperation::kScrubPool:
       start_scrub(channel_id, envelope);
       break;
@@ -88,6 +91,7 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
       requests_.push_back({channel_id, std::move(envelope), context_.proposer.request_read()});
       break;
     default:
+      audit_log_.record_request(*context_.get_map(), channel.get_peer().name, envelope);
       requests_.push_back({channel_id, std::move(envelope)});
       needs_proposal_ = true;
       propose_requests();
@@ -129,6 +133,20 @@ void AdminService::reply_with_metrics(ChannelId channel_id, uint64_t token,
   });
 }
 
+void AdminService::reply_with_volume_usage(ChannelId channel_id, uint64_t token) {
+  const auto send_sums = [=, this](std::vector<NodeMetrics> metrics) {
+    AdminReply reply{.token = token, .metrics = std::move(metrics)};
+    for (NodeMetrics& node : reply.metrics) {
+      for (const auto& [id, count] : std::exchange(node.stored_block_counts, {})) {
+        reply.stored_block_counts[id] += count;
+      }
+    }
+    send_reply(channel_id, reply);
+  };
+  collector_.collect_metrics(list_up_node_ids(*context_.get_map()), send_sums,
+                             {.needs_volume_usage = true});
+}
+
 void AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelope) {
   const std::string& name = envelope.request.name;
   const std::vector<NodeId> nodes = select_up_nodes(*context_.get_map(), [&](const Node& node) {
@@ -166,6 +184,7 @@ void AdminService::propose_requests() {
 }
 
 void AdminService::answer_requests() {
+  audit_log_.log_outcomes(*context_.get_map());
   awaited_settled_version_ = 0;
   std::erase_if(requests_, [&](const PendingRequest& request) {
     std::optional<AdminReply> reply = find_outcome(request);

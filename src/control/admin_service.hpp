@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/audit_log.hpp"
 #include "control/control_context.hpp"
 #include "control/host_requests.hpp"
 #include "control/map_maintainer.hpp"
@@ -34,6 +35,7 @@ class AdminService {
   Result<void> admit_request(const Identity& peer, AdminRequest& request);
   void send_reply(ChannelId channel_id, const AdminReply& reply);
   void reply_with_metrics(ChannelId channel_id, uint64_t token, const std::vector<NodeId>& nodes);
+  void reply_with_volume_usage(ChannelId channel_id, uint64_t token);
   void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
   void propose_requests();
   std::optional<AdminReply> find_outcome(const PendingRequest& request);
@@ -42,6 +44,7 @@ class AdminService {
   ControlContext& context_;
   MapMaintainer& maintainer_;
   MetricsCollector& collector_;
+  AuditLog audit_log_;
   HostRequestFilter host_filter_;
   std::list<PendingRequest> requests_;
   bool is_proposing_ = false;

@@ -78,6 +78,8 @@ struct ControlOptions {
   Duration max_map_age = std::chrono::hours(1);
   // A host's session is closed if it has not been renewed for this long.
   Duration session_timeout = std::chrono::hours(24);
+  // Replaces it while more than kSessionWarningCount sessions are open.
+  Duration short_session_timeout = std::chrono::minutes(10);
   // A volume's dirty mark is cleared once it has had no plain write for this long.
   Duration mark_idle_timeout = std::chrono::seconds(30);
   Duration mark_interval =

@@ -10,6 +10,7 @@
 #include "base/request_metrics.hpp"
 #include "base/types.hpp"
 #include "control/shard_counters.hpp"
+#include "control/stored_block_counts.hpp"
 #include "map/map_editor.hpp"
 #include "map/mark_transitions.hpp"
 #include "map/slice_report.hpp"
@@ -24,6 +25,7 @@ struct ShardMetrics : ShardCounters<Counter> {
   // Pool shards: the fields of the log's durable SequenceNumber. Neither ever decreases.
   Counter log_start_version;
   Counter log_sequence;
+  StoredBlockCounts stored_blocks;
 
   // Controller shards.
   // Every session closed up to this version is refused, and none has an unfinished write here.

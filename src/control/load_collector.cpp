@@ -27,8 +27,18 @@ std::vector<Entry> select_busiest(std::vector<Entry> entries, auto get_operation
 
 template <typename Id>
 std::vector<ClientLoad> select_busiest_clients(const std::map<Id, ClientLoad>& table) {
-  const auto clients = std::views::values(table);
-  return select_busiest<ClientLoad>({clients.begin(), clients.end()}, &ClientLoad::operations);
+  const auto values = std::views::values(table);
+  const std::vector<ClientLoad> clients(values.begin(), values.end());
+  std::vector<ClientLoad> selection = select_busiest(clients, &ClientLoad::operations);
+  for (const auto& candidates : {select_busiest(clients, &ClientLoad::bytes),
+                                 select_busiest(clients, &ClientLoad::get_mean_latency)}) {
+    for (const ClientLoad& client : candidates) {
+      if (std::ranges::count(selection, client.id, &ClientLoad::id) == 0) {
+        selection.push_back(client);
+      }
+    }
+  }
+  return selection;
 }
 
 }  // namespace
@@ -56,7 +66,8 @@ void LoadCollector::handle_tick() {
   const LoadQuery query{model_->get_hot_threshold(),
                         static_cast<uint32_t>(kClientSampleCount / ids.size() + 1)};
   collector_.collect_metrics(
-      ids, [this](std::vector<NodeMetrics> metrics) { add_round(std::move(metrics)); }, query);
+      ids, [this](std::vector<NodeMetrics> metrics) { add_round(std::move(metrics)); },
+      {.load_query = query});
 }
 
 const LoadModel* LoadCollector::find_model() const {
@@ -88,16 +99,12 @@ void LoadCollector::update_clients(ClientTable& table, std::span<const LoadRepor
                                    std::vector<ClientLoad> LoadReport::* clients) const {
   const auto weight =
       static_cast<float>(std::max(kClientSmoothingFactor, 1.0 / model_->get_round_count()));
-  for (auto& [id, client] : table) {
-    client.operations *= 1 - weight;
-    client.bytes *= 1 - weight;
-  }
+  for (auto& [id, client] : table) client.add_scaled(client, -weight);
   std::erase_if(table, [](const auto& entry) { return entry.second.operations < kMinClientRate; });
   for (const LoadReport& report : reports) {
     for (const ClientLoad& observation : report.*clients) {
-      ClientLoad& client = table[observation.id];
-      client = {observation.id, client.operations + weight * observation.operations,
-                client.bytes + weight * observation.bytes};
+      table.try_emplace(observation.id, ClientLoad{observation.id})
+          .first->second.add_scaled(observation, weight);
     }
   }
 }

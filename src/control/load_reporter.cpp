@@ -50,6 +50,8 @@ void LoadReporter::drain_samplers() {
       recent_request_counts_[index] += sample.weight;
       window_.add_sample(index, sample);
     });
+    context_.metrics[index].sampler.drain_latencies(
+        [&](const LatencySample& sample) { window_.add_latency(sample); });
   }
 }
 

@@ -9,12 +9,19 @@
 #include "control/node_messages.hpp"
 #include "control/repair_planner.hpp"
 #include "map/catalog_transitions.hpp"
+#include "map/map_check.hpp"
 
 namespace symblock {
 namespace {
 
 // Sessions and the map's age are checked this many times per timeout.
 constexpr int kChecksPerTimeout = 16;
+
+Duration get_session_timeout(const ClusterMap& map, const ControlOptions& options) {
+  return map.sessions->size() > kSessionWarningCount
+             ? std::min(options.short_session_timeout, options.session_timeout)
+             : options.session_timeout;
+}
 
 }  // namespace
 
@@ -52,7 +59,7 @@ void MapMaintainer::handle_tick() {
   Duration interval = context_.is_planner() ? options.planning_interval : options.startup_timeout;
   if (map.version == planned_version_ && has_recent_admission() == had_recent_admission_ &&
       get_load_round_count() == planned_round_count_) {
-    interval = std::min(options.session_timeout, options.max_map_age) / kChecksPerTimeout;
+    interval = std::min(get_session_timeout(map, options), options.max_map_age) / kChecksPerTimeout;
   }
   if (context_.get_running_time() - planning_time_ < interval) return;
   is_proposing_ = true;
@@ -108,10 +115,11 @@ void MapMaintainer::close_expired_sessions(MapEditor& editor) {
   std::erase_if(renewal_times_, [&](const auto& entry) {
     return editor.get_map().find_session(entry.first) == nullptr;
   });
+  const Duration timeout = get_session_timeout(editor.get_map(), context_.options);
   close_sessions(editor, [&](const Session& session) {
     if (session.owner_node != 0) return false;
     const Timestamp renewal_time = renewal_times_.try_emplace(session.id, now).first->second;
-    if (now - renewal_time < context_.options.session_timeout) return false;
+    if (now - renewal_time < timeout) return false;
     spdlog::info("closing session {:x} of {}, which was not renewed", session.id,
                  session.owner_name);
     return true;

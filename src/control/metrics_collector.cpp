@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kCopySampleInterval = std::chrono::milliseconds(200);
 constexpr size_t kMaxCopySampleCount = 25;
+constexpr Duration kFailureRetentionTime = std::chrono::seconds(10);
 
 // Adds each counter of `source` to the same field of `sum`.
 template <typename Value>
@@ -22,7 +23,21 @@ void add_counters(const ShardCounters<Value>& source, ShardSample& sum) {
 
 }  // namespace
 
+void MetricsCollector::update_failure_record(FailureRecord& record,
+                                             Counter ShardMetrics::* counter) const {
+  uint64_t count = 0;
+  for (const ShardMetrics& shard : context_.metrics) count += shard.*counter;
+  const Timestamp now = context_.get_running_time();
+  if (count != record.count && context_.get_map() != nullptr) {
+    record = {count, now, context_.get_map()->version};
+  } else if (now - record.time > kFailureRetentionTime) {
+    record.map_version = 0;
+  }
+}
+
 void MetricsCollector::handle_tick() {
+  update_failure_record(no_space_failure_, &ShardMetrics::no_space_request_count);
+  update_failure_record(lost_data_failure_, &ShardMetrics::lost_data_request_count);
   load_reporter_.handle_tick();
   const Timestamp now = context_.get_running_time();
   if (!copy_samples_.empty() && now - copy_samples_.back().first < kCopySampleInterval) return;
@@ -37,12 +52,14 @@ void MetricsCollector::handle_tick() {
   }
 }
 
-NodeMetrics MetricsCollector::read_metrics() const {
+NodeMetrics MetricsCollector::read_counters() const {
   const MapVersion map_version = context_.get_map() == nullptr ? 0 : context_.get_map()->version;
   NodeMetrics metrics{.node = context_.messenger.get_identity().shard.node,
                       .settled_map_version = map_version,
                       .database_error = context_.proposer.get_database_error(),
                       .stored_map_version = map_version};
+  metrics.no_space_version = no_space_failure_.map_version;
+  metrics.lost_data_version = lost_data_failure_.map_version;
   metrics.resource_shortage = context_.hooks.get_resource_shortage();
   for (uint32_t index = 0; index < context_.metrics.size(); ++index) {
     const ShardMetrics& source = context_.metrics[index];
@@ -50,6 +67,10 @@ NodeMetrics MetricsCollector::read_metrics() const {
     add_counters(source, sample);
     if (context_.hooks.get_busy_time) {
       sample.busy_nanoseconds = context_.hooks.get_busy_time(index).count();
+    }
+    for (const LatencyCounters* latencies : {&source.requests.reads, &source.requests.writes}) {
+      sample.request_microseconds += latencies->sum_microseconds;
+      for (const Counter& count : latencies->bucket_counts) sample.request_count += count;
     }
     add_counters(sample, metrics.total);
     // A shard that is ahead of the reply's map version may have given a slice to another home.
@@ -69,23 +90,33 @@ NodeMetrics MetricsCollector::read_metrics() const {
   return metrics;
 }
 
+NodeMetrics MetricsCollector::read_metrics() const {
+  NodeMetrics metrics = read_counters();
+  if (balancer_source_) metrics.balancer = balancer_source_();
+  return metrics;
+}
+
 NodeMetrics MetricsCollector::build_reply(const MetricsRequest& request) {
-  NodeMetrics metrics = read_metrics();
+  NodeMetrics metrics = request.load_query ? read_counters() : read_metrics();
   if (request.load_query) {
     metrics.load = load_reporter_.take_report(*request.load_query);
     return metrics;
   }
-  if (balancer_source_) metrics.balancer = balancer_source_();
   if (const MapPointer& map = context_.get_map()) {
-    metrics.lost_open_volumes =
-        context_.open_volumes.list_lost_open_volumes(*map, context_.reactor.get_time());
+    metrics.open_volumes = context_.open_volumes.list_open_volumes(
+        *map, context_.reactor.get_time(), !request.needs_volume_usage);
+  }
+  if (!request.needs_volume_usage) return metrics;
+  for (const ShardMetrics& shard : context_.metrics) {
+    shard.stored_blocks.add_counts_to(metrics.stored_block_counts);
   }
   return metrics;
 }
 
 void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
-                                       const std::optional<LoadQuery>& load_query) {
-  const MetricsRequest request{next_round_id_++, load_query, context_.proposer.is_stalled()};
+                                       MetricsRequest request) {
+  request.round_id = next_round_id_++;
+  request.is_proposer_stalled = context_.proposer.is_stalled();
   Round& round = rounds_[request.round_id];
   round.deadline = context_.get_running_time() + context_.options.failure_timeout / 2;
   round.callback = std::move(callback);

@@ -23,9 +23,10 @@ class MetricsCollector {
   // Asks all of `nodes` at once. `callback` runs from the event loop, with the answers so far once
   // half of the failure timeout has passed.
   void collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
-                       const std::optional<LoadQuery>& load_query = {});
+                       MetricsRequest request = {});
   void set_balancer_source(BalancerSource source) { balancer_source_ = std::move(source); }
 
+  // Includes the balancer's status.
   [[nodiscard]] NodeMetrics read_metrics() const;
 
   void handle_tick();
@@ -43,6 +44,15 @@ class MetricsCollector {
     Callback callback;
   };
 
+  // The last increase of a counter of failed requests.
+  struct FailureRecord {
+    uint64_t count = 0;
+    Timestamp time{};
+    MapVersion map_version = 0;  // 0 once it is no longer recent.
+  };
+
+  [[nodiscard]] NodeMetrics read_counters() const;
+  void update_failure_record(FailureRecord& record, Counter ShardMetrics::* counter) const;
   [[nodiscard]] NodeMetrics build_reply(const MetricsRequest& request);
 
   ControlContext& context_;
@@ -50,6 +60,8 @@ class MetricsCollector {
   BalancerSource balancer_source_;
   std::map<uint64_t, Round> rounds_;
   uint64_t next_round_id_ = 1;
+  FailureRecord no_space_failure_;
+  FailureRecord lost_data_failure_;
   // The bytes copied to restore or move copies, by running time, since the copying began.
   std::deque<std::pair<Timestamp, uint64_t>> copy_samples_;
 };

@@ -35,6 +35,7 @@ struct MetricsRequest {
   uint64_t round_id = 0;
   std::optional<LoadQuery> load_query;  // Only from the planner.
   bool is_proposer_stalled = false;
+  bool needs_volume_usage = false;
 };
 
 struct MetricsReply {

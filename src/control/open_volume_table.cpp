@@ -20,14 +20,14 @@ void OpenVolumeTable::record_report(ChannelId channel_id, const ClusterMap& map,
   }
 }
 
-std::vector<HostOpenVolume> OpenVolumeTable::list_lost_open_volumes(const ClusterMap& map,
-                                                                    Timestamp now) const {
+std::vector<HostOpenVolume> OpenVolumeTable::list_open_volumes(const ClusterMap& map, Timestamp now,
+                                                               bool is_loss_required) const {
   std::vector<HostOpenVolume> open_volumes;
   for (const auto& [channel_id, report] : reports_) {
     if (now - report.time >= kOpenVolumeTimeout) continue;
     for (const auto& [volume_id, open_version] : report.open_versions) {
       const Volume* volume = map.find_volume(volume_id);
-      if (volume == nullptr || !has_unaccepted_loss(map, *volume) ||
+      if (volume == nullptr || (is_loss_required && !has_unaccepted_loss(map, *volume)) ||
           VolumeView(map, report.host_name).get_access(volume_id) == VolumeAccess::kNone) {
         continue;
       }

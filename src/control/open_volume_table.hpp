@@ -16,10 +16,10 @@ class OpenVolumeTable {
   void record_report(ChannelId channel_id, const ClusterMap& map, const Identity& peer,
                      const AdminRequest& request, Timestamp now);
   void erase_report(ChannelId channel_id) { reports_.erase(channel_id); }
-  // Returns the open volumes that have an unaccepted loss. Omits the reports that are older
-  // than kOpenVolumeTimeout, and the hosts that no longer have access.
-  [[nodiscard]] std::vector<HostOpenVolume> list_lost_open_volumes(const ClusterMap& map,
-                                                                   Timestamp now) const;
+  // Returns the open volumes or, if `is_loss_required`, those with an unaccepted loss. Omits the
+  // reports that are older than kOpenVolumeTimeout, and the hosts that no longer have access.
+  [[nodiscard]] std::vector<HostOpenVolume> list_open_volumes(const ClusterMap& map, Timestamp now,
+                                                              bool is_loss_required) const;
 
  private:
   struct Report {

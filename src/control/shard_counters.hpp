@@ -11,6 +11,9 @@ template <typename Value>
 struct ShardCounters {
   // CPU time without idle polling. Only in a sample: the control loop reads the thread's clock.
   Value busy_nanoseconds{};
+  // Likewise: the totals of the latency histograms.
+  Value request_count{};
+  Value request_microseconds{};
 
   // Controller shards.
   Value host_operation_count{};  // Executed as home.
@@ -23,6 +26,10 @@ struct ShardCounters {
   Value dirty_bytes{};           // As home.
   Value single_copy_bytes{};     // Dirty, as home of a slice without a mirror.
   Value inactive_slice_count{};  // Home of these, and not serving them yet.
+  // Of hosts' requests: those that failed, and the oldest ones if they have waited for 5 s.
+  Value no_space_request_count{};
+  Value lost_data_request_count{};
+  Value stalled_request_count{};
 
   // Both roles: cache or log space.
   Value capacity_bytes{};

@@ -96,6 +96,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       }
     });
     tick_homes();
+    context_.router.handle_tick();
     context_.flush_coordinator.retry_flushes();
     context_.cache.arena.release_dropped_batch();
     context_.destage_scheduler.handle_tick();

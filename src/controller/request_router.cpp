@@ -14,6 +14,8 @@ namespace {
 constexpr uint8_t kMaxHopCount = 2;
 // Replies to 512-byte reads carry whole blocks, so a host within its credits stays below this.
 constexpr size_t kMaxUnsentReplyBytes = 4 * size_t{kMaxOutstandingBytes};
+constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
+constexpr Duration kMinStallTime = std::chrono::seconds(5);
 constexpr size_t kMapNoticesPerBatch = 8;
 constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
 
@@ -51,9 +53,13 @@ bool has_valid_checksums(const Request& request) {
   return true;
 }
 
+int64_t get_microseconds(const Reactor& reactor) {
+  return reactor.get_time() / std::chrono::microseconds(1);
+}
+
 // Returns the batch's time since `start_microseconds`, modulo 2^31.
 uint32_t measure_microseconds(const Reactor& reactor, uint32_t start_microseconds) {
-  return (reactor.get_time() / std::chrono::microseconds(1) - start_microseconds) & INT32_MAX;
+  return (get_microseconds(reactor) - start_microseconds) & INT32_MAX;
 }
 
 RequestSample make_sample(const Request& request, bool is_forwarded) {
@@ -149,7 +155,9 @@ void RequestRouter::start_request(Request& request) {
   }
   // Not in route_request: a backlog would be counted again at each change of its slice.
   if (RequestSampler& sampler = context_.metrics.sampler; sampler.count_request()) {
-    sampler.push_sample(make_sample(request, context_.slices.find_home(request.key) == nullptr));
+    request.reply.sample_volume_id = request.header.volume_id;
+    request.reply.sample_weight = sampler.push_sample(
+        make_sample(request, context_.slices.find_home(request.key) == nullptr));
   }
   route_request(request);
 }
@@ -236,17 +244,54 @@ void RequestRouter::forward_request(Request& request) {
   release_request(request);
 }
 
+inline void RequestRouter::record_host_reply(Requester& requester, const ReplyTarget& target,
+                                             IoStatus status) {
+  --requester.request_count;
+  requester.cost -= target.cost;
+  ShardMetrics& metrics = context_.metrics;
+  const uint32_t latency = measure_microseconds(context_.reactor, target.arrival_microseconds);
+  metrics.requests.record_request(target.is_write != 0, latency);
+  if (target.sample_weight != 0) [[unlikely]] {
+    metrics.sampler.push_latency(
+        {target.sample_volume_id, static_cast<uint32_t>(target.sample_weight), latency});
+  }
+  if (requester.old_request_count != 0 &&
+      get_microseconds(context_.reactor) - latency <= cutoff_microseconds_) [[unlikely]] {
+    --requester.old_request_count;
+  }
+  if (status == IoStatus::kOk) [[likely]] {
+    return;
+  }
+  if (status == IoStatus::kNoSpace) ++metrics.no_space_request_count;
+  if (status == IoStatus::kDataLost) ++metrics.lost_data_request_count;
+}
+
+// Needs no list of requests: it counts those that are unanswered at a cutoff, and advances the
+// cutoff once all of them are answered.
+void RequestRouter::handle_tick() {
+  const Timestamp now = context_.reactor.get_time();
+  if (now < next_stall_check_time_) return;
+  next_stall_check_time_ = now + kStallCheckInterval;
+  uint64_t old_count = 0;
+  for (const auto& [id, requester] : requesters_) {
+    // The latency of a request wraps around after 35 minutes.
+    old_count += std::min(requester.old_request_count, requester.request_count);
+  }
+  const bool is_stalled = now - std::chrono::microseconds(cutoff_microseconds_) >= kMinStallTime;
+  context_.metrics.stalled_request_count = is_stalled ? old_count : 0;
+  if (old_count != 0) return;
+  cutoff_microseconds_ = get_microseconds(context_.reactor);
+  for (auto entry = requesters_.begin(); entry != requesters_.end(); ++entry) {
+    entry.value().old_request_count = entry->second.request_count;
+  }
+}
+
 std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status, size_t body_size) {
   const auto entry = requesters_.find(target.channel_id);
   if (entry == requesters_.end()) return nullptr;
   Requester& requester = entry.value();
   requester.needs_map_notice = false;
-  if (requester.is_host && target.cost != 0) {
-    --requester.request_count;
-    requester.cost -= target.cost;
-    context_.metrics.requests.record_request(
-        target.is_write != 0, measure_microseconds(context_.reactor, target.arrival_microseconds));
-  }
+  if (requester.is_host && target.cost != 0) record_host_reply(requester, target, status);
   return store_value(
       requester.channel->append_frame(MessageType::kIoReply, sizeof(IoReply) + body_size),
       IoReply{target.tag, status, ping_count_, logical_time_});

@@ -32,6 +32,8 @@ class RequestRouter {
   void handle_map(const ClusterMap* previous);
   void announce_map_to_hosts();
   void finish_batch();
+  // Updates the gauge of stalled requests.
+  void handle_tick();
 
   // Passes `request` to its slice's home, here or elsewhere.
   void route_request(Request& request);
@@ -73,9 +75,12 @@ class RequestRouter {
     uint32_t cost = 0;
     bool is_host = false;
     bool needs_map_notice = false;
+    uint32_t old_request_count =
+        0;  // The unanswered ones that had arrived by cutoff_microseconds_.
   };
 
   bool charge_credits(Channel& channel, uint32_t cost);
+  void record_host_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
   void handle_ping(const ReplyTarget& reply);
   void start_request(Request& request);
   void send_map_notices();
@@ -88,6 +93,8 @@ class RequestRouter {
   uint32_t ping_count_ = 0;
   LogicalTime logical_time_ = 0;
   uint64_t arrival_count_ = 0;
+  int64_t cutoff_microseconds_ = 0;
+  Timestamp next_stall_check_time_{};
   // Per home. Hosts that time out on a flooded home must not flood it through the forwarders.
   size_t max_forwarded_bytes_ = 0;
   tsl::robin_map<ChannelId, Requester, IntegerHash> requesters_;

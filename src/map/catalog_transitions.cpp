@@ -107,8 +107,9 @@ Result<SessionId> open_sessions(MapEditor& editor, const std::string& owner_name
   if (auto result = check_owner_name(owner_name); !result) return tl::unexpected(result.error());
   if (count == 0 || map.sessions->size() + count > kMaxSessionCount) {
     return make_error(count == 0 ? EINVAL : ENOSPC,
-                      "cannot open {} sessions: {} are open, and the limit is {}", count,
-                      map.sessions->size(), kMaxSessionCount);
+                      "cannot open {} sessions: {} are open, and the limit is {}; 'symblock "
+                      "session close' closes those of crashed processes",
+                      count, map.sessions->size(), kMaxSessionCount);
   }
   if (owner_node != 0 && !map.is_node_up(owner_node)) {
     return make_error(EAGAIN, "cannot open sessions for node {}, which is not up", owner_node);

@@ -14,6 +14,7 @@ inline constexpr uint32_t kMaxBaseSliceCount = 32768;
 inline constexpr uint32_t kMaxShardCount = 256;
 inline constexpr size_t kMaxVolumeCount = 25000;
 inline constexpr size_t kMaxSessionCount = 16384;
+inline constexpr size_t kSessionWarningCount = kMaxSessionCount * 3 / 4;
 inline constexpr size_t kMaxHostSessionCount = 256;
 inline constexpr size_t kMaxAttachmentCount = 16384;
 inline constexpr size_t kMaxHostAttachmentCount = 4096;

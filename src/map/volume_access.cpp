@@ -6,6 +6,12 @@
 
 namespace symblock {
 
+uint64_t compute_provisioned_bytes(const ClusterMap& map) {
+  uint64_t sum = 0;
+  for (const auto& [id, volume] : *map.volumes) sum += std::min(volume.size, UINT64_MAX - sum);
+  return sum;
+}
+
 Result<const Volume*> VolumeView::get_volume(std::string_view name) const {
   constexpr size_t kMaxQuotedNameSize = 256;
   const Volume* volume = map_.find_volume(name);

@@ -1,11 +1,23 @@
 // The volumes that a host sees. An empty `host_name` stands for an administrator, who sees all.
 #pragma once
 
+#include <array>
 #include <string_view>
 
 #include "map/cluster_map.hpp"
 
 namespace symblock {
+
+// Indexed by WritePolicy.
+inline constexpr std::array kPolicyNames{"write-back", "write-through", "battery-backed"};
+
+constexpr std::string_view get_policy_name(WritePolicy policy) {
+  const auto index = static_cast<size_t>(policy);
+  return index < kPolicyNames.size() ? kPolicyNames[index] : "unknown";
+}
+
+// Returns the sum of the volumes' sizes, or UINT64_MAX if that is less.
+uint64_t compute_provisioned_bytes(const ClusterMap& map);
 
 enum class VolumeAccess : uint8_t { kNone, kReadOnly, kReadWrite };
 

@@ -5,6 +5,7 @@
 
 #include "map/drain_transitions.hpp"
 #include "map/map_health.hpp"
+#include "map/volume_access.hpp"
 
 namespace symblock {
 namespace {
@@ -34,6 +35,17 @@ constexpr std::array kControllerMetrics = std::to_array<SampledMetric>({
     {"single_copy_bytes", &ShardSample::single_copy_bytes, "Dirty data without a mirror."},
     {"cache_used_bytes", &ShardSample::used_bytes, "Cache space that cannot be reused yet."},
     {"cache_capacity_bytes", &ShardSample::capacity_bytes, "Cache space."},
+    {"flushes_total", &ShardSample::flush_count, "Flushes of hosts."},
+    {"cache_repaired_blocks_total", &ShardSample::cache_repaired_block_count,
+     "Damaged blocks restored from another copy."},
+    {"cache_unrepairable_blocks_total", &ShardSample::cache_unrepairable_block_count,
+     "Dirty blocks that are damaged in every cache."},
+    {"no_space_requests_total", &ShardSample::no_space_request_count,
+     "Requests that failed for lack of pool space."},
+    {"lost_data_requests_total", &ShardSample::lost_data_request_count,
+     "Requests that failed on lost or damaged data."},
+    {"stalled_requests", &ShardSample::stalled_request_count,
+     "The oldest requests, if they have waited for 5 s."},
 });
 
 constexpr std::array kPoolMetrics = std::to_array<SampledMetric>({
@@ -114,6 +126,8 @@ void add_cluster_metrics(FamilyBuilder& builder, const ClusterMap& map) {
   builder.add_value("cluster_health", "0 is ok, 1 degraded and 2 offline.", summary.health);
   builder.add_value("cluster_stopped", "Whether the cluster is stopped.", map.settings.is_stopping);
   builder.add_value("cluster_volumes", "Volumes.", map.volumes->size());
+  builder.add_value("cluster_provisioned_bytes", "The sum of the volumes' sizes.",
+                    compute_provisioned_bytes(map));
   builder.add_value("cluster_sessions", "Open host sessions.", map.sessions->size());
   for (const auto& [state, count] :
        {std::pair("all", summary.slice_count), std::pair("syncing", summary.syncing_count),
@@ -153,9 +167,26 @@ void add_membership_metrics(FamilyBuilder& builder, const Node& node, const Clus
   if (is_admitted && node.role == NodeRole::kController) add_cluster_metrics(builder, *map);
 }
 
+void add_volume_metrics(FamilyBuilder& builder, const ClusterMap& map,
+                        const BalancerStatus& balancer) {
+  const auto add_family = [&](const char* name, const char* help, auto get_value) {
+    for (const ClientLoad& load : balancer.volumes) {
+      const Volume* volume = map.find_volume(load.id);
+      if (volume == nullptr) continue;
+      builder.add_value(name, help, std::invoke(get_value, load), {{"volume", volume->name}});
+    }
+  };
+  add_family("volume_operations_per_second", "Sampled requests.", &ClientLoad::operations);
+  add_family("volume_bytes_per_second", "Sampled data read and written.", &ClientLoad::bytes);
+  add_family("volume_latency_seconds", "Sampled mean, from arrival to reply.",
+             &ClientLoad::get_mean_latency);
+}
+
 void add_shard_metrics(FamilyBuilder& builder, const MetricSources& sources) {
   const NodeMetrics metrics = sources.read_node_metrics();
   const bool is_pool = sources.node->role == NodeRole::kPool;
+  builder.add_value("resource_shortage", "Whether the node is out of a local resource.",
+                    !metrics.resource_shortage.empty());
   builder.add_value("etcd_available", "Whether the node can read and change the map.",
                     metrics.database_error.empty());
   for (size_t index = 0; index < metrics.shards.size(); ++index) {
@@ -167,6 +198,9 @@ void add_shard_metrics(FamilyBuilder& builder, const MetricSources& sources) {
   for (const SampledMetric& metric : is_pool ? MetricList(kPoolMetrics) : kControllerMetrics) {
     builder.add_value(metric.name, metric.help, metrics.total.*metric.field);
   }
+  builder.add_value("damaged_messages_total", "Messages that failed a checksum.",
+                    metrics.total.damaged_message_count);
+  if (metrics.balancer) add_volume_metrics(builder, *sources.store->get_map(), *metrics.balancer);
   builder.add_latencies(is_pool ? "pool_request_duration_seconds" : "request_duration_seconds",
                         "From the arrival of a request to its reply.", sources.shards);
 }

@@ -60,7 +60,12 @@ void PoolIndex::edit_extent(Replica& replica, const ExtentKey& key, auto&& edit)
   Extent& extent = position->second;
   replica.digest -= hash_extent(key, extent);
   extent_checkpoint_size_ -= get_extent_checkpoint_size(extent);
+  const auto previous_count = static_cast<int64_t>(extent.get_block_count());
   edit(extent);
+  const int64_t change = static_cast<int64_t>(extent.get_block_count()) - previous_count;
+  if (change != 0 && !is_auxiliary_block(key.first_block)) {
+    block_count_changes_[key.volume_id] += change;
+  }
   replica.digest += hash_extent(key, extent);
   extent_checkpoint_size_ += get_extent_checkpoint_size(extent);
   for (const BlockRun& run : extent.get_tombstones()) {

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "control/stored_block_counts.hpp"
 #include "map/cluster_map.hpp"
 #include "pool/disk_access.hpp"
 #include "pool/extent.hpp"
@@ -72,6 +73,8 @@ class PoolIndex : private CompletionTable::Storage {
   [[nodiscard]] uint64_t compute_swept_digest(const Replica& replica) const;
 
   [[nodiscard]] uint64_t get_completion_count() const { return completion_count_; }
+  // Since the caller last cleared them. Auxiliary blocks do not count.
+  BlockCountChanges& get_block_count_changes() { return block_count_changes_; }
   // The size of the operations that would rebuild the index.
   [[nodiscard]] uint64_t get_checkpoint_size() const;
 
@@ -101,6 +104,7 @@ class PoolIndex : private CompletionTable::Storage {
   CompletionTable completions_;
   uint64_t completion_count_ = 0;  // Including watermarks.
   uint64_t extent_checkpoint_size_ = 0;
+  BlockCountChanges block_count_changes_;
 };
 
 }  // namespace symblock::pool

@@ -94,6 +94,7 @@ class PoolShard::Implementation final : public MessageHandler {
     scheduler_.notify_change();
     if (!is_open_) return;
     store_.handle_tick();
+    context_.metrics.stored_blocks.try_apply_changes(store_.get_index().get_block_count_changes());
     peers_.handle_tick();
     catch_up_.handle_tick();
     scrubber_.handle_tick();

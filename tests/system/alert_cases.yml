@@ -228,6 +228,88 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: symblock_cache_unrepairable_blocks_total{cluster="c",node="a"}
+        values: 0x4 2x30
+    alert_rule_test:
+      - {alertname: SymblockUnrepairableCacheBlocks, eval_time: 4m}
+      - alertname: SymblockUnrepairableCacheBlocks
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, severity: critical}
+            exp_annotations:
+              summary: "a has dirty blocks that are damaged in every cache."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_damaged_messages_total{cluster="c",node="a"}
+        values: 0x4 2x30
+      - series: symblock_cache_repaired_blocks_total{cluster="c",node="a"}
+        values: 0x34
+    alert_rule_test:
+      - {alertname: SymblockDamagedBlocks, eval_time: 4m}
+      - alertname: SymblockDamagedBlocks
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, severity: warning}
+            exp_annotations:
+              summary: "The memory or a link of a corrupts data."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_no_space_requests_total{cluster="c",node="a"}
+        values: 0x4 2x30
+      - series: symblock_lost_data_requests_total{cluster="c",node="a"}
+        values: 0x34
+    alert_rule_test:
+      - {alertname: SymblockRequestsFail, eval_time: 4m}
+      - alertname: SymblockRequestsFail
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, severity: critical}
+            exp_annotations:
+              summary: "Requests fail at a: the pool is full, or data is lost."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_stalled_requests{cluster="c",node="a"}
+        values: 0x4 2x30
+    alert_rule_test:
+      - {alertname: SymblockRequestsStalled, eval_time: 4m}
+      - alertname: SymblockRequestsStalled
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, severity: critical}
+            exp_annotations:
+              summary: "Requests get no reply at a."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_resource_shortage{cluster="c",node="a"}
+        values: 0x4 1x30
+    alert_rule_test:
+      - {alertname: SymblockResourceShortage, eval_time: 4m}
+      - alertname: SymblockResourceShortage
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, severity: warning}
+            exp_annotations:
+              summary: "a is out of a local resource, which its log names."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_cluster_sessions{cluster="c",node="a"}
+        values: 100x4 13000x30
+    alert_rule_test:
+      - {alertname: SymblockSessionsAlmostFull, eval_time: 4m}
+      - alertname: SymblockSessionsAlmostFull
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations:
+              summary: "Three quarters of the sessions are open. See 'symblock session list'."
+
+  - interval: 1m
+    input_series:
       - series: symblock_shard_busy_seconds_total{cluster="c",node="a",shard="0"}
         values: 0+57x30
       - series: symblock_shard_busy_seconds_total{cluster="c",node="b",shard="0"}

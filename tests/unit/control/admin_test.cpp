@@ -111,6 +111,18 @@ TEST_F(AdminTest, SessionExpiresOnlyAfterItsClientIsGone) {
   EXPECT_EQ(get_map().find_session(session), nullptr);
 }
 
+TEST_F(AdminTest, AbandonedSessionsExpireEarlyWhenFewAreLeft) {
+  options.short_session_timeout = 5s;
+  start_cluster(2);
+  ASSERT_TRUE(
+      run_request({.operation = kOpenSessions, .name = "client", .count = kMaxSessionCount}));
+  world.run_for(7s);
+  EXPECT_EQ(get_map().sessions->size(), kMaxSessionCount);
+  client.reset();
+  world.run_for(7s);
+  EXPECT_EQ(get_map().sessions->size(), 0);
+}
+
 TEST_F(AdminTest, IdleMapGetsANewVersionPeriodically) {
   options.max_map_age = 10s;
   start_cluster();

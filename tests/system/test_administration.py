@@ -20,14 +20,19 @@ def find_risk(status, text):
     return next((risk for risk in status["risks"] if text in risk), "")
 
 
+def wait_for_attachment(cluster, volume_name):
+    wait_until(lambda: cluster.run_query("volume", "show", volume_name)["attached_hosts"],
+               f"a host's report of {volume_name}")
+
+
 def test_volumes_and_hosts_show_their_grants_and_attachments(cluster, library):
     cluster.create_volume("disk", MIB)
     writer_path = cluster.create_host("writer", "disk")
     cluster.create_host("reader")
     cluster.run_command("host", "grant", "reader", "disk", "--read-only")
     with contextlib.closing(Host(library, writer_path)):
-        wait_until(lambda: cluster.run_query("host", "show", "writer")["attached_volumes"] ==
-                   ["disk"], "the attachment")
+        wait_for_attachment(cluster, "disk")
+        assert cluster.run_query("host", "show", "writer")["attached_volumes"] == ["disk"]
         volume = cluster.run_query("volume", "show", "disk")
         assert cluster.run_query("volume", "list") == [volume]
         assert (volume["read_write_hosts"], volume["read_only_hosts"],
@@ -41,13 +46,13 @@ def test_volumes_and_hosts_show_their_grants_and_attachments(cluster, library):
 def test_a_deletion_names_the_hosts_and_every_change_is_logged(cluster, library):
     cluster.run_command("volume", "create", "disk", "other", "--size", "1M")
     with contextlib.closing(Host(library, cluster.create_host("web", "disk"))):
-        wait_until(lambda: cluster.run_query("volume", "show", "disk")["attached_hosts"],
-                   "the library's report")
+        wait_for_attachment(cluster, "disk")
         message = cluster.run_command("volume", "delete", "disk", expected_status=1).stderr
         assert "attached by web" in message
     assert "granted to web" in cluster.run_command("volume", "delete", "disk").stderr
     disk = open_disk(cluster, "other")
     disk.write(b"x" * BLOCK_SIZE)
+    wait_for_attachment(cluster, "other")
     message = cluster.run_command("volume", "delete", "other", "--accept-data-loss").stderr
     assert "attached by agent" in message
     cluster.run_command("volume", "create", "a\naudit: b", "--size", "1M", expected_status=1)
@@ -130,8 +135,8 @@ def test_risks_name_every_node(start_cluster):
     cluster = start_cluster(controllers=4)
     cluster.kill_nodes("etcd-1")
     names = cluster.get_node_names("controller") + cluster.get_node_names("pool")
-    wait_until(lambda: all(name in find_risk(cluster.get_status(), "No takeover") for name in names),
-               "a risk that names all nodes")
+    wait_until(lambda: all(name in find_risk(cluster.get_status(), "No takeover")
+                           for name in names), "a risk that names all nodes")
 
 
 def test_top_and_the_metrics_show_bandwidth_and_latency_per_volume(cluster):

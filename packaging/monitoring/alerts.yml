@@ -70,6 +70,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.node }} fails or corrupts data."
+      - alert: SymblockDiskStalled
+        expr: symblock_disk_stalled == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.node }} makes no progress."
 
   - name: symblock-nodes
     rules:

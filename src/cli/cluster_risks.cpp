@@ -148,6 +148,12 @@ void add_node_risks(const ClusterStatus& status, RiskList& risks) {
   for (const std::string& name : status.list_nodes_in_state("down")) {
     risks.add_node_risk(Health::kOk, name, "Nodes that are down");
   }
+  for (const NodeId id : status.stalled_disk_nodes) {
+    const Node& node = *status.map->find_node(id);
+    risks.add_node_risk(node.is_up ? Health::kDegraded : Health::kOk, node.name,
+                        "Disks that make no progress",
+                        "Check the file system of data_dir, or remove the node.");
+  }
   std::string database_error;  // One node's error stands for all.
   for (const NodeMetrics& metrics : status.metrics) {
     const Node& node = *status.map->find_node(metrics.node);

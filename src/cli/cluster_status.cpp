@@ -61,10 +61,16 @@ Result<ClusterStatus> fetch_status(ClusterConnection& connection, Duration timeo
   auto reply = connection.send_request({.operation = AdminOperation::kGetMetrics}, timeout);
   if (!reply) return tl::unexpected(reply.error());
   const MapPointer map = connection.get_map();
-  // A node may have been evicted or removed since it answered.
+  std::vector<NodeId> stalled_disk_nodes;
+  for (const NodeMetrics& node : reply->metrics) {
+    // A node may have been removed since it answered.
+    if (node.is_disk_stalled && map->find_node(node.node) != nullptr)
+      stalled_disk_nodes.push_back(node.node);
+  }
   std::erase_if(reply->metrics,
                 [&map](const NodeMetrics& node) { return !map->is_node_up(node.node); });
-  return ClusterStatus{map, summarize_health(*map), std::move(reply->metrics)};
+  return ClusterStatus{map, summarize_health(*map), std::move(reply->metrics),
+                       std::move(stalled_disk_nodes)};
 }
 
 }  // namespace symblock

@@ -13,7 +13,8 @@ namespace symblock {
 struct ClusterStatus {
   MapPointer map;
   HealthSummary summary;
-  std::vector<NodeMetrics> metrics;  // Of the nodes that answered.
+  std::vector<NodeMetrics> metrics;        // Of the nodes that are up and answered.
+  std::vector<NodeId> stalled_disk_nodes;  // Includes pool nodes that are down.
 
   // Returns null if the node did not answer.
   [[nodiscard]] const NodeMetrics* find_metrics(NodeId id) const;

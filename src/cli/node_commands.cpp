@@ -107,11 +107,27 @@ void add_drain_commands(CLI::App& noun, NodeRole role, CommandOptions& client) {
       ->required();
 }
 
+// The map does not know of damaged blocks, so it allows this removal.
+void check_intact_copies(const ClusterStatus& status, const Node& node) {
+  for (const NodeMetrics& metrics : status.metrics) {
+    if (std::ranges::count(metrics.intact_copy_nodes, node.id) == 0 ||
+        count_node_copies(*status.map, node) == 0)
+      continue;
+    throw CommandError(
+        "pool node '{}' may hold the only intact copy of blocks that are damaged on '{}'; start it "
+        "again, or remove it with --accept-data-loss",
+        node.name, status.map->find_node(metrics.node)->name);
+  }
+}
+
 void add_remove_command(CLI::App& noun, NodeRole role, CommandOptions& client) {
   const auto request = std::make_shared<AdminRequest>();
   request->operation = AdminOperation::kRemoveNode;
   const auto remove_node = [request, role, &client](ClusterConnection& connection) {
-    require_node(*connection.fetch_map(), request->name, role);
+    const Node node = require_node(*connection.fetch_map(), request->name, role);
+    if (role == NodeRole::kPool && !request->accept_data_loss) {
+      check_intact_copies(require_success(fetch_status(connection)), node);
+    }
     connection.apply_change(*request);
     print_map_version(connection, client);
   };

@@ -35,8 +35,8 @@ struct HostOpenVolume {
 enum class AdminOperation : uint8_t {
   // Changes nothing. Afterward the caller's map includes every change that completed before.
   kFetchMap = 1,
-  // The reply has the metrics of every node that is up and answers within half of the failure
-  // timeout. It needs no map database.
+  // The reply has the metrics of every pool node, and every controller that is up, that answers
+  // within half of the failure timeout. It needs no map database.
   kGetMetrics = 2,
   // name (the owner), count, owner_node, host_name. The IDs are consecutive, from
   // AdminReply::first_id.
@@ -119,8 +119,11 @@ struct NodeMetrics {
   bool is_ahead_of_reply = false;      // A shard has settled a map version newer than the frame's.
   // Why the node cannot use the map database. Empty if it can.
   std::string database_error;
-  std::string resource_shortage;  // The local resource that the node has run out of, if any.
-  ShardSample total;              // The sum over the shards.
+  std::string resource_shortage;        // The local resource that the node has run out of, if any.
+  uint64_t disk_wait_milliseconds = 0;  // The longest current wait for the disk of data_dir.
+  bool is_disk_stalled = false;         // See DiskState.
+  std::vector<NodeId> intact_copy_nodes;  // See ShardMetrics::intact_copy_node.
+  ShardSample total;                      // The sum over the shards.
   std::vector<ShardSample> shards;
   // Sent to syncing cached copies, or received by pool replicas, over at most the last 5 s.
   uint64_t copy_bytes_per_second = 0;

@@ -19,8 +19,13 @@ std::vector<NodeId> select_up_nodes(const ClusterMap& map, Predicate predicate) 
   return ids;
 }
 
-std::vector<NodeId> list_up_node_ids(const ClusterMap& map) {
-  return select_up_nodes(map, [](const Node&) { return true; });
+// An evicted pool node reports whether its disk is the reason.
+std::vector<NodeId> list_reporting_nodes(const ClusterMap& map) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, node] : *map.nodes) {
+    if (node.is_up || node.role == NodeRole::kPool) ids.push_back(id);
+  }
+  return ids;
 }
 
 // Whether the request returns only once the writes that it forbids have finished or been undone.
@@ -70,7 +75,7 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
   }
   switch (envelope.request.operation) {
     case AdminOperation::kGetMetrics:
-      reply_with_metrics(channel_id, envelope.token, list_up_node_ids(*context_.get_map()));
+      reply_with_metrics(channel_id, envelope.token, list_reporting_nodes(*context_.get_map()));
       break;
     case AdminOperation::kGetVolumeUsage:
       reply_with_volume_usage(channel_id, envelope.token);

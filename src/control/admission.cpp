@@ -126,6 +126,7 @@ void Admission::request_readmission(const ClusterMap& map, const Node& entry) {
   }
   const Duration overdue_time = now - *eviction_time_ - readmission_delay_;
   if (is_proposing_ || overdue_time < Duration() ||
+      (context_.disk.is_stalled && is_rule_enabled("control.await_disk_recovery")) ||
       context_.get_shard_stall() > options.failure_timeout / 2) {
     return;
   }

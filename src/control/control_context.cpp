@@ -30,7 +30,8 @@ ControlContext::ControlContext(Reactor& reactor, MapStore& store, MapDatabase& d
       metrics(metrics),
       options(options),
       hooks(std::move(hooks)),
-      messenger(reactor, store, make_identity(this->node, options), handler),
+      messenger(reactor, store, make_identity(this->node, options), handler,
+                {.damaged_frame_count = &damaged_frame_count}),
       proposer(reactor, store, database, this->options),
       tick_time_(reactor.get_time()),
       shard_progress_(metrics.size()) {

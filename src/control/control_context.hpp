@@ -12,6 +12,13 @@
 
 namespace symblock {
 
+// Of the disk that holds data_dir.
+struct DiskState {
+  Duration wait_time{};  // The longest current wait.
+  // From a wait of disk_timeout until no wait has reached half of that for disk_timeout.
+  bool is_stalled = false;
+};
+
 class ControlContext {
  public:
   ControlContext(Reactor& reactor, MapStore& store, MapDatabase& database, Node node,
@@ -52,6 +59,8 @@ class ControlContext {
   const std::span<const ShardMetrics> metrics;
   const ControlOptions options;
   const ControlHooks hooks;
+  DiskState disk;  // Written by DiskWatchdog.
+  Counter damaged_frame_count;
   Messenger messenger;
   MapProposer proposer;
   OpenVolumeTable open_volumes;

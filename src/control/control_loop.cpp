@@ -3,6 +3,7 @@
 #include "control/admin_service.hpp"
 #include "control/admission.hpp"
 #include "control/control_context.hpp"
+#include "control/disk_watchdog.hpp"
 #include "control/map_announcement.hpp"
 #include "control/map_maintainer.hpp"
 #include "control/mark_maintainer.hpp"
@@ -62,6 +63,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   void handle_tick() {
     context_.handle_tick();
     recorder_.handle_tick();
+    disk_watchdog_.handle_tick();
     collector_.handle_tick();
     shutdown_.handle_tick();
     forwarder_.handle_tick();
@@ -197,6 +199,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   MapMaintainer maintainer_{context_, load_collector_};
   MarkMaintainer marks_{context_, collector_};
   PeerMonitor monitor_{context_, maintainer_, recorder_};
+  DiskWatchdog disk_watchdog_{context_, collector_, maintainer_};
   SlowControllerDetector slow_detector_{context_};
   NodeShutdown shutdown_{context_, maintainer_};
   AdminService admin_service_{context_, maintainer_, collector_};

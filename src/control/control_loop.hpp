@@ -25,6 +25,7 @@ struct ControlHooks {
   // Replaces the node's durable copy of the map (I6). At the next start, pass its snapshot to
   // MapStore::apply_update before constructing the loop.
   std::function<void(MapPointer map)> save_map;
+  const WaitIndicator* save_map_wait = nullptr;  // Of the thread that writes that copy.
   // Returns the shard's CPU time without idle polling.
   std::function<Duration(uint32_t shard_index)> get_busy_time;
   // Starts a scrub on every shard of a pool node.

@@ -55,6 +55,8 @@ struct ControlOptions {
   Duration tick_interval = std::chrono::milliseconds(10);
   Duration heartbeat_interval = std::chrono::milliseconds(100);
   Duration failure_timeout = std::chrono::milliseconds(500);
+  // A disk is stalled after this long without progress, and works again after this long with it.
+  Duration disk_timeout = std::chrono::seconds(5);
   uint32_t monitored_node_count = 8;
   // The delay before an evicted process asks for admission again. It doubles at each eviction, and
   // is reset once the node has been up for twice the maximum.

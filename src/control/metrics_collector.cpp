@@ -57,10 +57,14 @@ NodeMetrics MetricsCollector::read_counters() const {
   NodeMetrics metrics{.node = context_.messenger.get_identity().shard.node,
                       .settled_map_version = map_version,
                       .database_error = context_.proposer.get_database_error(),
+                      .disk_wait_milliseconds = static_cast<uint64_t>(context_.disk.wait_time /
+                                                                      std::chrono::milliseconds(1)),
+                      .is_disk_stalled = context_.disk.is_stalled,
                       .stored_map_version = map_version};
   metrics.no_space_version = no_space_failure_.map_version;
   metrics.lost_data_version = lost_data_failure_.map_version;
   metrics.resource_shortage = context_.hooks.get_resource_shortage();
+  metrics.total.damaged_message_count = context_.damaged_frame_count;
   for (uint32_t index = 0; index < context_.metrics.size(); ++index) {
     const ShardMetrics& source = context_.metrics[index];
     ShardSample& sample = metrics.shards.emplace_back();
@@ -73,6 +77,9 @@ NodeMetrics MetricsCollector::read_counters() const {
       for (const Counter& count : latencies->bucket_counts) sample.request_count += count;
     }
     add_counters(sample, metrics.total);
+    if (const auto node = static_cast<NodeId>(source.intact_copy_node); node != 0) {
+      metrics.intact_copy_nodes.push_back(node);
+    }
     // A shard that is ahead of the reply's map version may have given a slice to another home.
     const MapVersion settled_version = source.settled_map_version.load();
     metrics.is_ahead_of_reply |= settled_version > map_version;

@@ -17,7 +17,8 @@ class ControllerShard::Implementation final : public MessageHandler {
  public:
   Implementation(Reactor& reactor, MapStore& store, ControlPort& control, ShardMetrics& metrics,
                  Identity identity, MutableByteSpan cache_region, const ControllerOptions& options)
-      : messenger_(reactor, store, std::move(identity), *this),
+      : messenger_(reactor, store, std::move(identity), *this,
+                   {.damaged_frame_count = &metrics.damaged_message_count}),
         context_(reactor, messenger_, control, metrics, cache_region, options),
         timer_(reactor.add_timer(kTickInterval, [this] { handle_tick(); })),
         batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {

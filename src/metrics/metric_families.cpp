@@ -189,6 +189,10 @@ void add_shard_metrics(FamilyBuilder& builder, const MetricSources& sources) {
                     !metrics.resource_shortage.empty());
   builder.add_value("etcd_available", "Whether the node can read and change the map.",
                     metrics.database_error.empty());
+  builder.add_value("disk_stalled", "Whether the disk of data_dir makes no progress.",
+                    metrics.is_disk_stalled);
+  builder.add_value("disk_wait_seconds", "How long that disk has made no progress.",
+                    static_cast<double>(metrics.disk_wait_milliseconds) / 1e3);
   for (size_t index = 0; index < metrics.shards.size(); ++index) {
     builder.add_value("shard_busy_seconds_total", "CPU time without idle polling.",
                       static_cast<double>(metrics.shards[index].busy_nanoseconds) / 1e9,

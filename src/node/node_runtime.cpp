@@ -24,6 +24,7 @@ NodeRuntime::NodeRuntime(const ClusterConfig& config, const NodeConfig& node, No
 
 NodeRuntime::~NodeRuntime() {
   if (!control_thread_) return;
+  stop_open_timer();
   control_thread_->run_and_wait([this] {
     control_loop_.reset();
     database_.reset();
@@ -41,12 +42,16 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& co
   std::unique_ptr<NodeRuntime> runtime(new NodeRuntime(config, node, role));
   // The threads come first, so that a start without io_uring creates no file.
   return runtime->start_threads(role)
-      .and_then([&] { return lock_data_directory(node.data_directory); })
+      .and_then([&] {
+        runtime->start_open_timer(node.data_directory);
+        return lock_data_directory(node.data_directory);
+      })
       .and_then([&](FileDescriptor lock) {
         runtime->directory_lock_ = std::move(lock);
         return load_stored_map(node.data_directory, config.cluster_id, runtime->store_);
       })
       .map([&] {
+        if (role == NodeRole::kController) runtime->stop_open_timer();
         runtime->create_control_loop();
         return std::move(runtime);
       });
@@ -64,6 +69,20 @@ Result<void> NodeRuntime::start_threads(NodeRole role) {
       .map([this](ThreadGroup threads) { shard_threads_ = std::move(threads); });
 }
 
+void NodeRuntime::start_open_timer(const std::filesystem::path& data_directory) {
+  control_thread_->run_and_wait([&] {
+    open_timer_ =
+        control_thread_->get_reactor().add_timer(ControlOptions().disk_timeout, [data_directory] {
+          spdlog::warn("still opening data_dir {:?}: its disk is slow or makes no progress",
+                       data_directory.string());
+        });
+  });
+}
+
+void NodeRuntime::stop_open_timer() {
+  control_thread_->run_and_wait([this] { open_timer_.reset(); });
+}
+
 void NodeRuntime::create_control_loop() {
   ControlOptions options{.cluster_id = config_.cluster_id,
                          .base_slice_count = config_.slice_count,
@@ -73,9 +92,11 @@ void NodeRuntime::create_control_loop() {
                          .failure_timeout = config_.failure_timeout};
   options.heartbeat_interval = std::min(options.heartbeat_interval, config_.failure_timeout / 10);
   options.mark_idle_timeout = std::max(config_.max_dirty_age, kMinMarkIdleTimeout);
+  options.disk_timeout = std::max(options.disk_timeout, 4 * config_.failure_timeout);
   ControlHooks hooks{
       .handle_fatal_error = terminate_with_error,
       .save_map = [this](MapPointer map) { map_writer_.submit_map(std::move(map)); },
+      .save_map_wait = &map_writer_.get_wait_indicator(),
       .get_busy_time =
           [this](uint32_t index) { return shard_threads_[index]->get_reactor().get_busy_time(); },
       .start_scrub =
@@ -104,6 +125,7 @@ MetricSources NodeRuntime::make_metric_sources() {
 
 Result<void> NodeRuntime::serve_until_terminated(const NodeStorage& storage,
                                                  std::function<void()> start_scrub) {
+  stop_open_timer();
   const auto metrics_server = start_metrics_server(metrics_endpoint_, make_metric_sources());
   if (!metrics_server) return tl::unexpected(metrics_server.error());
   Result<void> result;

@@ -45,6 +45,9 @@ class NodeRuntime {
  private:
   NodeRuntime(const ClusterConfig& config, const NodeConfig& node, NodeRole role);
   Result<void> start_threads(NodeRole role);
+  // Reports a disk that stalls before the control loop runs.
+  void start_open_timer(const std::filesystem::path& data_directory);
+  void stop_open_timer();
   void create_control_loop();
   MetricSources make_metric_sources();
 
@@ -59,6 +62,7 @@ class NodeRuntime {
   std::vector<ShardMetrics> metrics_;
   ThreadGroup shard_threads_;
   std::unique_ptr<ReactorThread> control_thread_;
+  std::unique_ptr<Registration> open_timer_;
   std::function<void()> start_scrub_;
   std::unique_ptr<MapDatabase> database_;
   std::unique_ptr<ControlLoop> control_loop_;

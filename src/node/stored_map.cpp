@@ -12,6 +12,7 @@ namespace symblock {
 namespace {
 
 constexpr StoredFileType kMapFile{.file_name = "map", .magic = "SYMBLMAP", .format_version = 1};
+constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -51,13 +52,21 @@ void MapWriter::write_snapshots(const std::stop_token& stop_token) {
   while (map_condition_.wait(lock, stop_token, has_map)) {
     MapPointer map = std::exchange(pending_map_, nullptr);
     lock.unlock();
-    const auto saved = save_stored_file(data_directory_, kMapFile, encode_map_snapshot(*map));
-    map.reset();
+    const ByteVector snapshot = encode_map_snapshot(*map);
+    if (wait_indicator_.get_wait_id() == 0) wait_indicator_.begin_wait();
+    const auto saved = save_stored_file(data_directory_, kMapFile, snapshot);
     const int error = saved ? 0 : saved.error().code;
+    if (error == 0 || error == ENOSPC || error == EDQUOT || error == EFBIG)
+      wait_indicator_.end_wait();
     if (std::exchange(previous_error, error) != error && !saved) {
       spdlog::error("cannot store the map: {}", saved.error().message);
     }
+    if (saved) map.reset();
     lock.lock();
+    if (!saved && !map_condition_.wait_for(lock, stop_token, kRetryInterval, has_map) &&
+        !stop_token.stop_requested()) {
+      pending_map_ = std::move(map);
+    }
   }
 }
 

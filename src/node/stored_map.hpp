@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/result.hpp"
+#include "base/wait_indicator.hpp"
 #include "map/map_store.hpp"
 
 namespace symblock {
@@ -25,6 +26,8 @@ class MapWriter {
 
   // Replaces a map that is still waiting. Thread-safe.
   void submit_map(MapPointer map);
+  // A wait lasts until a map is stored, or the file system is found full.
+  [[nodiscard]] const WaitIndicator& get_wait_indicator() const { return wait_indicator_; }
 
  private:
   void write_snapshots(const std::stop_token& stop_token);
@@ -33,6 +36,7 @@ class MapWriter {
   std::mutex mutex_;
   std::condition_variable_any map_condition_;
   MapPointer pending_map_;
+  WaitIndicator wait_indicator_;
   std::jthread thread_;
 };
 

@@ -64,6 +64,7 @@ struct BlockData {
   // The checksum that the log stores: the complement of the true one if the block is not intact.
   // That tells a block that was damaged before it was written from a torn write.
   [[nodiscard]] uint32_t compute_stored_checksum() const;
+  [[nodiscard]] BlockData mark_if_damaged() const { return {compute_stored_checksum(), bytes}; }
   [[nodiscard]] bool is_torn() const { return compute_stored_checksum() != checksum; }
 };
 
@@ -88,6 +89,7 @@ class BlockReader {
   Task<int> read_blocks(File& file, std::span<const StoredBlock> blocks);
   // Returns a corrupt block if the read failed or the slot has been reused.
   [[nodiscard]] BlockData get_block(size_t index) const;
+  [[nodiscard]] bool has_read_failed(size_t index) const { return slots_[index] == nullptr; }
 
  private:
   Task<int> read_run(File& file, size_t first_index, size_t end_index, std::byte* buffer);

@@ -68,10 +68,13 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
              write.base_index)) {
       return false;
     }
-    if (const auto index = record->find_checksum_mismatch();
-        index && is_rule_enabled("pool.verify_writes")) {
+    for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
+      const BlockIntegrity integrity =
+          verify_block(record->get_block(index), record->get_checksum(index));
+      write.has_damaged_block |= integrity == BlockIntegrity::kMarkedDamaged;
+      if (integrity != BlockIntegrity::kChecksumMismatch) continue;
       context_.record_damaged_message(origin.sender,
-                                      {header.volume_id, header.first_block + *index});
+                                      {header.volume_id, header.first_block + index});
       context_.send_reply(origin, PoolStatus::kChecksumMismatch);
       return true;
     }
@@ -138,7 +141,7 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
     context_.send_reply(write.origin, PoolStatus::kNoSpace);
     return;
   }
-  append_records(write.base_index, records);
+  append_records(write, records);
   pending_new_block_count_ += new_count;
   store.get_log().commit([this, origin = write.origin, new_count](int error) {
     pending_new_block_count_ -= new_count;
@@ -165,7 +168,8 @@ uint64_t HomeRequests::count_new_blocks(uint32_t base_index, ByteSpan records) c
   return count;
 }
 
-void HomeRequests::append_records(uint32_t base_index, ByteSpan records) {
+void HomeRequests::append_records(const Write& write, ByteSpan records) {
+  const uint32_t base_index = write.base_index;
   LogWriter& log = context_.store.get_log();
   const WriteVersion floor =
       context_.store.get_index().get_replica(base_index).pending_state.write_floor;
@@ -186,15 +190,27 @@ void HomeRequests::append_records(uint32_t base_index, ByteSpan records) {
                             0,
                             static_cast<uint16_t>(header.block_count)});
     } else {
-      for (uint32_t offset = 0; offset < header.block_count; ++offset) {
-        log.append_block(base_index, {header.volume_id, header.first_block + offset},
-                         header.version,
-                         {record->get_checksum(offset), record->get_block(offset).data()});
-      }
+      append_blocks(base_index, *record, write.has_damaged_block);
       block_count += header.block_count;
     }
   }
   context_.metrics.pool_written_bytes += block_count * kBlockSize;
+}
+
+void HomeRequests::append_blocks(uint32_t base_index, const RecordView& record,
+                                 bool has_damaged_block) {
+  const RecordHeader& header = record.header;
+  const Replica& replica = context_.store.get_index().get_replica(base_index);
+  for (uint32_t offset = 0; offset < header.block_count; ++offset) {
+    const BlockAddress address{header.volume_id, header.first_block + offset};
+    const BlockData data{record.get_checksum(offset), record.get_block(offset).data()};
+    // A home may send a version again after its own copy was damaged.
+    if (has_damaged_block && replica.get_entry(address).version == header.version &&
+        !data.is_intact() && is_rule_enabled("pool.keep_intact_version")) {
+      continue;
+    }
+    context_.store.get_log().append_block(base_index, address, header.version, data);
+  }
 }
 
 bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {

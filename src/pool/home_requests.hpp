@@ -26,6 +26,7 @@ class HomeRequests {
     uint32_t base_index = 0;
     uint64_t slot_count = 0;
     uint64_t block_count = 0;
+    bool has_damaged_block = false;  // One that is BlockIntegrity::kMarkedDamaged.
 
     [[nodiscard]] bool is_urgent() const { return (request.flags & kPoolWriteIsUrgent) != 0; }
   };
@@ -54,7 +55,8 @@ class HomeRequests {
   void start_waiting_writes();
   void start_write(const Write& write, ByteSpan records);
   [[nodiscard]] uint64_t count_new_blocks(uint32_t base_index, ByteSpan records) const;
-  void append_records(uint32_t base_index, ByteSpan records);
+  void append_records(const Write& write, ByteSpan records);
+  void append_blocks(uint32_t base_index, const RecordView& record, bool has_damaged_block);
 
   Task<> read_blocks(RequestOrigin origin, PoolReadRequest request);
   [[nodiscard]] PoolStatus list_read_blocks(const RequestOrigin& origin,

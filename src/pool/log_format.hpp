@@ -23,6 +23,15 @@ struct LogPosition {
   uint32_t reserved = 0;
 };
 
+// All zeros in a file that has never been scrubbed.
+struct ScrubState {
+  uint64_t age_nanoseconds = 0;  // The shard's running time since the last scrub started.
+  uint32_t is_running = 0;
+  // The next extent of the running scrub.
+  uint32_t base_index = 0;
+  BlockAddress address;
+};
+
 // The first three fields have these offsets in every format version.
 struct Superblock {
   uint32_t checksum = 0;  // Of the rest of the 4 KiB block.
@@ -37,6 +46,7 @@ struct Superblock {
   uint64_t durable_sequence = 0;  // A log that ends before this group is corrupt.
   LogPosition checkpoint;         // Replaying from here rebuilds the whole index.
   uint64_t start_version = 0;     // The Node::start_version of the last process that appended.
+  ScrubState scrub;
 };
 
 // A slot is this header and one block. In a metadata slot only the checksum is not 0.

@@ -105,8 +105,7 @@ void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data)
     append_operation(
         {OperationType::kPut, block.base_index, block.address, block.version, head.next_slot, 1});
   }
-  const SlotHeader header{block.address, block.version, block.base_index,
-                          data.compute_stored_checksum()};
+  const SlotHeader header{block.address, block.version, block.base_index, data.checksum};
   store_bytes(store_value(allocate_slot(head), header), data.get_bytes());
 }
 
@@ -157,6 +156,10 @@ Task<> LogWriter::save_checkpoint(LogPosition position) {
   target_generation_ = generation;
   while (superblock_.generation < generation) co_await scheduler_.wait_for_change();
   segments_.release_log(position.sequence);
+}
+
+void LogWriter::request_superblock_write() {
+  target_generation_ = std::max(target_generation_, superblock_.generation + 1);
 }
 
 void LogWriter::flush() {
@@ -269,7 +272,6 @@ void LogWriter::abandon_groups(int error) {
   record_probe("pool.commit_failed");
   ++failure_count_;
   if (std::exchange(error_, error) == 0) {
-    error_time_ = scheduler_.get_time();
     spdlog::error("cannot write the pool log at offset {}: {}",
                   get_slot_offset(durable_position_.next_slot), std::strerror(error));
   }

@@ -31,6 +31,7 @@ class LogWriter {
   void set_start_version(MapVersion version) { next_start_version_ = version; }
 
   void append_operation(Operation operation, ByteSpan payload = {});
+  // Here and in append_relocation, `data` is intact or marked as damaged.
   void append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
                     BlockData data);
   // Stores a block that the index has in a new slot. No erasure may be pending.
@@ -44,6 +45,10 @@ class LogWriter {
   Task<int> commit();
   // Makes `position` the start of the replay, and frees the log before it.
   Task<> save_checkpoint(LogPosition position);
+
+  // A change is stored by the next write of the superblock.
+  ScrubState& get_scrub_state() { return superblock_.scrub; }
+  void request_superblock_write();
 
   // Starts writing the open group, unless another is being written.
   void flush();
@@ -63,9 +68,8 @@ class LogWriter {
     return open_group_.has_relocation || sealed_group_.has_relocation;
   }
   [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
-  // The errno value with which writes are failing, or 0, and the time since they began to.
+  // The errno value with which writes are failing, or 0.
   [[nodiscard]] int get_error() const { return error_; }
-  [[nodiscard]] Duration get_error_age() const { return scheduler_.get_time() - error_time_; }
 
  private:
   // The slots [first_slot, end_slot) of one stripe.
@@ -142,7 +146,6 @@ class LogWriter {
 
   uint64_t failure_count_ = 0;
   int error_ = 0;
-  Timestamp error_time_{0};
 };
 
 }  // namespace symblock::pool

@@ -1,11 +1,14 @@
 #include "pool/peer_links.hpp"
 
+#include "base/test_hooks.hpp"
+
 namespace symblock::pool {
 namespace {
 
-// In failure timeouts. A reply waits for the peer's disk, so these exceed a heartbeat's.
+// In failure timeouts. A reply waits behind copied blocks, so these exceed a heartbeat's.
 constexpr int kReportDelay = 4;
 constexpr int kReconnectDelay = 10;
+constexpr uint64_t kPingTag = 0;
 
 }  // namespace
 
@@ -66,9 +69,10 @@ bool PeerLinks::handle_reply(Channel& channel, ByteSpan body) {
   auto* link = static_cast<Link*>(channel.context);
   const auto header = consume_value<PoolReply>(body);
   if (link == nullptr || !header) return false;
+  link->progress_time = context_.scheduler.get_time();
+  if (header->tag == kPingTag) return true;
   const auto request = link->requests.extract(header->tag);
   if (request.empty()) return false;
-  link->progress_time = context_.scheduler.get_time();
   link->is_awaiting_reply = !link->requests.empty();
   request.mapped()->set_value({header->status, {body.begin(), body.end()}});
   return true;
@@ -93,6 +97,13 @@ void PeerLinks::handle_tick() {
       link.is_awaiting_reply = false;
       continue;
     }
+    Channel* channel = context_.messenger.find_channel(link.channel_id);
+    // A peer that answers pings waits for its disk, which its own control loop judges.
+    if (channel != nullptr && now - std::max(link.progress_time, link.ping_time) > timeout &&
+        is_rule_enabled("pool.ping_peers")) {
+      link.ping_time = now;
+      channel->send(MessageType::kPoolPing, PoolPingRequest{kPingTag});
+    }
     if (is_usable && now - link.progress_time > kReportDelay * timeout) {
       context_.control.report_unresponsive(peer.node);
     }
@@ -100,9 +111,7 @@ void PeerLinks::handle_tick() {
         now - std::max(link.progress_time, link.failure_time) <= kReconnectDelay * timeout) {
       continue;
     }
-    if (Channel* channel = context_.messenger.find_channel(link.channel_id)) {
-      context_.messenger.close(*channel);
-    }
+    if (channel != nullptr) context_.messenger.close(*channel);
   }
 }
 

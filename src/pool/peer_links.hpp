@@ -37,6 +37,7 @@ class PeerLinks {
     std::map<uint64_t, Future<PeerReply>*> requests;
     Timestamp progress_time{0};  // Of the last reply, or of the first request after it.
     Timestamp failure_time{0};   // Of the last closed connection.
+    Timestamp ping_time{0};
     bool is_awaiting_reply = false;
   };
 

@@ -13,13 +13,15 @@ inline constexpr uint64_t kMaxPoolShardCapacity = uint64_t{16} << 40;
 struct PoolOptions {
   // Bounds the wait for another replica. Retry intervals are fractions of it.
   Duration failure_timeout = std::chrono::milliseconds(500);
+  // An idle shard writes its superblock this often, which detects a stalled disk.
+  Duration disk_probe_interval = std::chrono::seconds(1);
   // The log written between two checkpoints, which a restart reads. Raised to 16 times the size of
   // a checkpoint, and limited to 1/16 of the capacity.
   uint64_t checkpoint_interval_bytes = uint64_t{256} << 20;
   // Limit this shard's background copying from other replicas, and its scrubbing.
   uint64_t rebuild_bytes_per_second = uint64_t{400} << 20;
   uint64_t scrub_bytes_per_second = uint64_t{100} << 20;
-  // The time between automatic scrubs, counted from the start of the process.
+  // The running time between the starts of automatic scrubs, summed over restarts.
   Duration scrub_interval = std::chrono::hours(7 * 24);
   // The number of differing extents that one comparison with another replica lists.
   uint32_t max_compared_extent_count = 256;

@@ -76,6 +76,8 @@ class PoolShard::Implementation final : public MessageHandler {
     // Before the admission, maintenance would advance the sequence number of an old disk.
     has_served_ = has_served_ || context_.is_serving;
     if (has_served_) store_.set_map(map);
+    Counter& intact_copy_node = context_.metrics.intact_copy_node;
+    if (map->is_node_up(static_cast<NodeId>(intact_copy_node))) intact_copy_node = 0;
     if (context_.is_serving) catch_up_.handle_map(was_serving ? previous : nullptr);
   }
 
@@ -90,7 +92,7 @@ class PoolShard::Implementation final : public MessageHandler {
   }
 
   void handle_tick() {
-    if (!store_.has_failed()) ++context_.metrics.progress_count;
+    ++context_.metrics.progress_count;
     scheduler_.notify_change();
     if (!is_open_) return;
     store_.handle_tick();

@@ -1,6 +1,9 @@
 #include "pool/pool_store.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <cerrno>
+#include <cstring>
 
 #include "base/test_hooks.hpp"
 #include "pool/checkpoint.hpp"
@@ -41,13 +44,14 @@ uint32_t choose_slots_per_segment(uint64_t file_size) {
 
 PoolStore::PoolStore(File& file, Scheduler& scheduler, ShardMetrics& metrics,
                      const PoolOptions& options)
-    : file_(file),
+    : file_(file, metrics.disk_wait),
       scheduler_(scheduler),
       metrics_(metrics),
       options_(options),
       segments_(scheduler),
       index_(segments_),
-      log_(file, scheduler, segments_, index_) {}
+      log_(file_, scheduler, segments_, index_),
+      next_probe_time_(scheduler.get_time() + options.disk_probe_interval) {}
 
 Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index) {
   const uint64_t size = file_.get_size();
@@ -87,6 +91,8 @@ void PoolStore::flush() {
 
 void PoolStore::handle_tick() {
   log_.handle_tick();
+  file_.set_commits_failing(log_.get_error() != 0 && log_.get_error() != ENOSPC);
+  if (scheduler_.get_time() >= next_probe_time_) scheduler_.add_task(probe_disk());
   is_maintenance_due_ = true;
   if (is_started_) sweep_replicas();
   if (!is_deallocating_) scheduler_.add_task(deallocate_idle_segments());
@@ -163,11 +169,6 @@ bool PoolStore::is_almost_full() const { return is_usage_above(kAlmostFullPercen
 
 bool PoolStore::is_full() const {
   return is_usage_above(kFullPercent, 0) || log_.get_error() == ENOSPC;
-}
-
-bool PoolStore::has_failed() const {
-  return log_.get_error() != 0 && log_.get_error() != ENOSPC &&
-         log_.get_error_age() > 4 * options_.failure_timeout;
 }
 
 void PoolStore::raise_state(uint32_t base_index, const StoredReplicaState& minimum) {
@@ -253,6 +254,7 @@ Task<> PoolStore::run_collection(uint32_t segment) {
     metrics_.pool_relocated_bytes += collection.relocate_blocks(log_, is_cold) * kBlockSize;
     co_await log_.commit();
   }
+  for (const StoredBlock& block : collection.get_damaged_blocks()) report_damaged_block(block);
   segment_buffers_->release_buffer(buffer);
   segments_.end_collection(segment, error != 0);
   --collection_count_;
@@ -274,6 +276,20 @@ Task<> PoolStore::deallocate_idle_segments() {
     segments_.return_deallocated_segment(*segment);
   }
   is_deallocating_ = false;
+}
+
+Task<> PoolStore::probe_disk() {
+  next_probe_time_ = Timestamp::max();
+  log_.request_superblock_write();
+  if (const int error = file_.get_read_error(); error != 0) {
+    if (read_error_log_limiter_.try_acquire(scheduler_.get_time())) {
+      spdlog::error("cannot read the pool log: {}", std::strerror(error));
+    }
+    // Distinguishes a bad sector from a disk on which all reads fail.
+    const AlignedBuffer buffer(kBlockSize);
+    co_await read_bytes(file_, 0, buffer.get_bytes());
+  }
+  next_probe_time_ = scheduler_.get_time() + options_.disk_probe_interval;
 }
 
 void PoolStore::sweep_replicas() {

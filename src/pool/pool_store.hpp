@@ -1,12 +1,20 @@
 // A pool shard's storage: the log, its index, space accounting, checkpoints and garbage collection.
 #pragma once
 
+#include <set>
+#include <utility>
+
+#include "base/log_limiter.hpp"
 #include "base/result.hpp"
 #include "control/control_port.hpp"
 #include "pool/log_writer.hpp"
+#include "pool/monitored_file.hpp"
 #include "pool/pool_options.hpp"
 
 namespace symblock::pool {
+
+// Extents, by base index, in which a block failed its checksum or could not be read.
+using SuspectExtents = std::set<std::pair<uint32_t, ExtentKey>>;
 
 class PoolStore {
  public:
@@ -38,8 +46,12 @@ class PoolStore {
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
   [[nodiscard]] bool is_almost_full() const;
   [[nodiscard]] bool is_full() const;
-  // Whether the disk has been failing for so long that the node should be evicted.
-  [[nodiscard]] bool has_failed() const;
+
+  // The scrubber then repairs the block from another replica.
+  void report_damaged_block(const StoredBlock& block) {
+    suspect_extents_.emplace(block.base_index, get_extent_key(block.address));
+  }
+  SuspectExtents take_suspect_extents() { return std::exchange(suspect_extents_, {}); }
 
   // Raises the fields of a replica's state. Appends one operation if any changes.
   void raise_state(uint32_t base_index, const StoredReplicaState& minimum);
@@ -58,9 +70,10 @@ class PoolStore {
   Task<> run_checkpoint();
   Task<> run_collection(uint32_t segment);
   Task<> deallocate_idle_segments();
+  Task<> probe_disk();
   void sweep_replicas();
 
-  File& file_;
+  MonitoredFile file_;
   Scheduler& scheduler_;
   ShardMetrics& metrics_;
   const PoolOptions& options_;
@@ -84,6 +97,9 @@ class PoolStore {
   int64_t checkpointed_slot_count_ = 0;
   uint64_t counted_failure_count_ = 0;
   uint32_t next_swept_base_index_ = 0;
+  Timestamp next_probe_time_;
+  LogLimiter read_error_log_limiter_;
+  SuspectExtents suspect_extents_;
 };
 
 }  // namespace symblock::pool

@@ -60,6 +60,7 @@ enum class FetchOutcome : uint32_t {
   kCorrupt = 1,     // The source has that version, but not its contents.
   kSuperseded = 2,  // The source has a newer version.
   kAbsent = 3,
+  kUnreadable = 4,  // The disk returned an error, so the block may be intact.
 };
 
 struct FetchedBlock {

@@ -322,7 +322,7 @@ class ReplicaPull {
       std::vector<StoredBlock> corrupt_blocks;
       for (size_t index = 0; index < part.size(); ++index) {
         const FetchOutcome outcome = reply.get_outcome(index);
-        if (outcome == FetchOutcome::kCorrupt) {
+        if (outcome == FetchOutcome::kCorrupt || outcome == FetchOutcome::kUnreadable) {
           corrupt_blocks.push_back(part[index]);
         } else if (outcome != FetchOutcome::kIntact) {
           record_probe("pool.pull_collected_version");
@@ -336,10 +336,18 @@ class ReplicaPull {
         is_awaiting_copy_ = true;
         co_return PoolStatus::kOk;
       }
+      if (status == PoolStatus::kCorrupt && is_rule_enabled("pool.search_log")) {
+        // The write that this pull undoes may have overwritten the only intact copy.
+        std::erase_if(corrupt_blocks, [&](const StoredBlock& block) {
+          return !options_.is_reverting ||
+                 replica_.get_entry(block.address).version <= block.version;
+        });
+        co_await copies.search_log(context_, corrupt_blocks);
+      }
       for (size_t index = 0; index < part.size(); ++index) {
         data.push_back(reply.get_outcome(index) == FetchOutcome::kIntact
                            ? reply.get_block(index)
-                           : copies.get_block(part[index].address));
+                           : copies.get_block(part[index].address).mark_if_damaged());
       }
       replies.push_back(std::move(reply));
     }

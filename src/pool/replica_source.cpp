@@ -105,6 +105,8 @@ FetchOutcome get_failed_outcome(PoolIndex& index, const StoredBlock& block) {
 
 Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<StoredBlock> blocks) {
   PoolIndex& index = context.store.get_index();
+  // A repair names no slots. Answering it with another repair would never end.
+  const bool is_repair = !blocks.empty() && blocks.front().slot == kNoSlot;
   std::vector<StoredBlock> readable_blocks;
   for (StoredBlock& block : blocks) {
     const BlockEntry entry = index.get_replica(block.base_index).get_entry(block.address);
@@ -113,11 +115,7 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
   }
   BlockReader reader;
   const int error = co_await reader.read_blocks(context.store.get_file(), readable_blocks);
-  if (error != 0) {
-    ++context.metrics.pool_disk_error_count;
-    context.send_reply(origin, PoolStatus::kUnavailable);
-    co_return;
-  }
+  if (error != 0) ++context.metrics.pool_disk_error_count;
   std::byte* output =
       context.append_reply(origin, PoolStatus::kOk, blocks.size() * kFetchedBlockSize);
   if (output == nullptr) co_return;
@@ -127,6 +125,10 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
     FetchOutcome outcome = FetchOutcome::kIntact;
     if (!data.is_intact()) {
       outcome = get_failed_outcome(index, block);
+      if (outcome == FetchOutcome::kCorrupt && !is_repair)
+        context.store.report_damaged_block(block);
+      if (block.slot != kNoSlot && reader.has_read_failed(read_count - 1))
+        outcome = FetchOutcome::kUnreadable;
       data = get_corrupt_block();
     }
     output =

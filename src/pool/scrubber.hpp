@@ -1,7 +1,8 @@
-// Verifies and repairs every stored block, at a limited rate.
+// Verifies and repairs stored blocks at a limited rate: all of them periodically, and those that
+// were reported as damaged at once. The schedule and the progress are in the superblock.
 #pragma once
 
-#include "pool/peer_links.hpp"
+#include "pool/verified_read.hpp"
 
 namespace symblock::pool {
 
@@ -10,18 +11,26 @@ class Scrubber {
   Scrubber(ShardContext& context, PeerLinks& peers);
 
   // A scrub that is running starts over when it ends.
-  void request_scrub() { next_scrub_time_ = Timestamp::min(); }
+  void request_scrub() { is_requested_ = true; }
+  // Requires an open log.
   void handle_tick();
 
  private:
   Task<> run_scrub();
-  Task<> scrub_replica(uint32_t base_index, const Replica& replica);
+  // Continues at state_.address.
+  Task<> scrub_replica(const Replica& replica);
+  Task<> repair_suspect_extents();
+  Task<PoolStatus> verify_blocks(VerifiedRead& read, std::span<const StoredBlock> blocks);
 
   ShardContext& context_;
   PeerLinks& peers_;
+  ScrubState& state_;
   RateLimiter limiter_;
-  Timestamp next_scrub_time_;
-  bool is_running_ = false;
+  Timestamp tick_time_;
+  Timestamp next_repair_time_{0};
+  bool is_requested_ = false;
+  bool is_superseded_ = false;  // A request has arrived during the running scrub.
+  bool has_task_ = false;
 };
 
 }  // namespace symblock::pool

@@ -25,7 +25,10 @@ size_t SegmentCollection::relocate_blocks(LogWriter& log, bool is_cold) {
     // The index ignores the relocation of a deleted volume's block.
     index_.sweep_replica(index_.get_replica(block.base_index), false);
     if (!index_.is_current(block)) continue;
-    log.append_relocation(block, get_slot_contents(get_slot_bytes(block.slot), block), is_cold);
+    const BlockData data = get_slot_contents(get_slot_bytes(block.slot), block);
+    const BlockData stored_data = data.mark_if_damaged();
+    if (stored_data.checksum != data.checksum) damaged_blocks_.push_back(block);
+    log.append_relocation(block, stored_data, is_cold);
     ++count;
   }
   return count;

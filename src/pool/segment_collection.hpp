@@ -14,6 +14,10 @@ class SegmentCollection {
   Task<int> read_segment(File& file);
   // Appends every live block, a corrupt one included, and returns their number.
   size_t relocate_blocks(LogWriter& log, bool is_cold);
+  // Those that relocate_blocks has marked as damaged.
+  [[nodiscard]] const std::vector<StoredBlock>& get_damaged_blocks() const {
+    return damaged_blocks_;
+  }
 
  private:
   [[nodiscard]] const std::byte* get_slot_bytes(uint32_t slot) const;
@@ -26,6 +30,7 @@ class SegmentCollection {
   uint32_t first_slot_;
   uint32_t end_slot_;
   MutableByteSpan buffer_;
+  std::vector<StoredBlock> damaged_blocks_;
 };
 
 }  // namespace symblock::pool

@@ -16,6 +16,7 @@ bool may_return_block(ShardContext& context, const PoolReplica& replica, const S
       !is_rule_enabled("pool.await_intact_copy")) {
     return false;
   }
+  context.metrics.intact_copy_node = node->id;
   if (std::exchange(context.corruption_log_version, map.version) != map.version) {
     spdlog::warn(
         "block {} of volume {} is corrupt, and pool node {} may have a copy: start or remove it",
@@ -46,16 +47,47 @@ Task<PoolStatus> IntactCopies::fetch_copies(ShardContext& context, PeerLinks& pe
           continue;
         }
         missing_blocks.push_back(part[index]);
-        if (has_answered ? reply.get_outcome(index) == FetchOutcome::kSuperseded
+        if (has_answered ? (reply.get_outcome(index) == FetchOutcome::kSuperseded ||
+                            reply.get_outcome(index) == FetchOutcome::kUnreadable)
                          : may_return_block(context, replica, part[index])) {
           failure = PoolStatus::kUnavailable;
         }
       }
-      replies_.push_back(std::move(reply));
+      buffers_.push_back(std::move(reply.payload));
     }
     blocks = std::move(missing_blocks);
   }
   co_return blocks.empty() ? PoolStatus::kOk : failure;
+}
+
+Task<> IntactCopies::search_log(ShardContext& context, std::vector<StoredBlock> blocks) {
+  std::map<BlockAddress, StoredBlock> missing_blocks;
+  for (const StoredBlock& block : blocks) {
+    if (!blocks_.contains(block.address)) missing_blocks[block.address] = block;
+  }
+  if (missing_blocks.empty()) co_return;
+  spdlog::warn("searching the log for overwritten copies of {} damaged blocks",
+               missing_blocks.size());
+  const AlignedBuffer buffer(kStripeSize);
+  for (uint64_t slot = 0; slot < context.store.get_slot_count() && !missing_blocks.empty();
+       slot += kSlotsPerStripe) {
+    const int error =
+        co_await read_bytes(context.store.get_file(), get_slot_offset(slot), buffer.get_bytes());
+    if (error != 0) {
+      ++context.metrics.pool_disk_error_count;
+      continue;
+    }
+    for (ByteSpan rest = buffer.get_bytes(); !rest.empty(); rest = rest.subspan(kSlotSize)) {
+      const auto entry = missing_blocks.find(load_value<SlotHeader>(rest.data()).address);
+      if (entry == missing_blocks.end()) continue;
+      const BlockData data = get_slot_contents(rest.data(), entry->second);
+      if (!data.is_intact()) continue;
+      record_probe("pool.found_overwritten_copy");
+      blocks_[entry->first] = {data.checksum,
+                               buffers_.emplace_back(data.bytes, data.bytes + kBlockSize).data()};
+      missing_blocks.erase(entry);
+    }
+  }
 }
 
 BlockData IntactCopies::get_block(const BlockAddress& address) const {

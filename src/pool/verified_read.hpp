@@ -12,11 +12,14 @@ class IntactCopies {
   // one of them, and otherwise kUnavailable, also if a replica that is down may have it.
   Task<PoolStatus> fetch_copies(ShardContext& context, PeerLinks& peers,
                                 std::vector<StoredBlock> blocks);
+  // Reads this shard's log until it has found those of `blocks` that are still missing. An
+  // overwritten version keeps its slot until the segment is reused.
+  Task<> search_log(ShardContext& context, std::vector<StoredBlock> blocks);
   // Returns a corrupt block if none was found.
   [[nodiscard]] BlockData get_block(const BlockAddress& address) const;
 
  private:
-  std::vector<PeerReply> replies_;
+  std::vector<ByteVector> buffers_;
   std::map<BlockAddress, BlockData> blocks_;
 };
 

@@ -102,6 +102,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: symblock_disk_stalled{cluster="c",node="p"}
+        values: 0x4 1x30
+    alert_rule_test:
+      - {alertname: SymblockDiskStalled, eval_time: 4m}
+      - alertname: SymblockDiskStalled
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: p, severity: critical}
+            exp_annotations:
+              summary: "The disk of p makes no progress."
+
+  - interval: 1m
+    input_series:
       - series: up{job="symblock",instance="a"}
         values: 1 0x30
       - series: up{job="other",instance="b"}

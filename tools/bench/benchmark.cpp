@@ -149,7 +149,7 @@ Result<DataLayout> Benchmark::plan_data(const Workload& workload) {
   uint64_t pool_capacity = 0;
   for (const NodeMetrics& metrics : reply->metrics) {
     const Node* node = map->find_node(metrics.node);
-    if (node == nullptr) continue;
+    if (node == nullptr || !node->is_up) continue;
     (node->role == NodeRole::kPool ? pool_capacity : cache_capacity) +=
         metrics.total.capacity_bytes;
   }

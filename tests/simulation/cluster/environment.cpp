@@ -12,6 +12,7 @@ ControlOptions make_control_options() {
           .tick_interval = 10ms,
           .heartbeat_interval = 25ms,
           .failure_timeout = kFailureTimeout,
+          .disk_timeout = kDiskTimeout,
           .min_readmission_delay = 30ms,
           .max_readmission_delay = 240ms,
           .planning_interval = 20ms,

@@ -25,6 +25,7 @@ inline constexpr uint64_t kClusterId = 0x51b10c;
 // Not the default key, so that a Messenger without a credential is refused as in a real cluster.
 inline constexpr Credential kNodeCredential{.key = {std::byte{0x51}}};
 inline constexpr Duration kFailureTimeout = 100ms;
+inline constexpr Duration kDiskTimeout = 8 * kFailureTimeout;
 // A condition that must become true and is still false after this long is a liveness failure.
 inline constexpr Duration kLivenessTimeout = 30s;
 
@@ -49,7 +50,7 @@ struct ClusterOptions {
 
   ControlOptions control = make_control_options();
   ControllerOptions controller{.failure_timeout = kFailureTimeout};
-  PoolOptions pool{.failure_timeout = kFailureTimeout};
+  PoolOptions pool{.failure_timeout = kFailureTimeout, .disk_probe_interval = kDiskTimeout / 5};
   ClientOptions client{.retry_interval = 10ms, .silence_timeout = 40ms};
 
   // The largest write that a shard's cache always has room for.

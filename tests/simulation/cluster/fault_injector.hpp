@@ -93,7 +93,16 @@ class FaultInjector {
   void roll_back_with_evidence(SimulatedNode& node, const SimulatedNode::StorageSnapshot& snapshot);
   std::vector<SequenceNumber> list_recorded_sequence_numbers(const SimulatedNode& node);
 
+  // disk_faults.cpp
+  Undo stall_disk();
+  Undo stall_all_disks();
+  Undo fill_pool();
+  Undo fill_file_system();
+  Undo stall_disks(const std::vector<SimulatedNode*>& nodes);
+  void run_with_full_pool(const Undo& free_space);
+
   // network_faults.cpp
+  Undo flip_link_bits();
   Undo isolate_machine();
   Undo block_link();
   Undo split_network();

@@ -83,6 +83,19 @@ FaultInjector::Undo FaultInjector::hold_stream() {
   };
 }
 
+FaultInjector::Undo FaultInjector::flip_link_bits() {
+  const std::string host = draw_host();
+  const double probability = random_.draw_value({0.1, 0.5, 1.0});
+  for (const StreamInfo& stream : network_.list_streams()) {
+    if (stream.source->get_host() != host || !random_.draw_chance(probability)) continue;
+    spdlog::info("flip a bit of stream {} from {} to {}", stream.id, stream.source->get_name(),
+                 stream.destination->get_name());
+    network_.flip_bit(stream.id, random_.draw_bits());
+  }
+  workload_.submit_burst();
+  return nullptr;
+}
+
 FaultInjector::Undo FaultInjector::slow_down_link() {
   const std::string host = draw_host();
   const Duration delay = random_.draw_duration(100us, kFailureTimeout / 2);

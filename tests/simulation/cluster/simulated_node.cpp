@@ -138,7 +138,7 @@ class SimulatedNode::Instance final : public ControlPort {
   // disk.
   void handle_open_failure(const Error& error) {
     spdlog::info("cannot open the disk: {}", error.message);
-    const bool is_transient = error.code == DiskOptions().error_code;
+    const bool is_transient = error.code == EIO || error.code == ENOSPC;
     if (!is_transient && !node_.has_corrupt_blocks_) {
       return check_result<void>(tl::unexpected(error));
     }

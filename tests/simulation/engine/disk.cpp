@@ -27,9 +27,12 @@ class Disk::SimulatedFile final : public File {
         store_bytes(buffer.data() + position, disk_.get_block(offset + position));
       }
     };
-    const int error = draw_error(disk_.options_.read_error_probability);
+    const uint64_t unreadable_offset = disk_.options_.unreadable_offset;
+    const bool is_unreadable =
+        unreadable_offset >= offset && unreadable_offset < offset + buffer.size();
+    const int error = draw_error(is_unreadable ? 1 : disk_.options_.read_error_probability);
     if (error == 0 && is_read_at_start) transfer();
-    schedule_completion([=, callback = std::move(callback)] {
+    schedule_completion(kDiskRead, [=, callback = std::move(callback)] {
       if (error == 0 && !is_read_at_start) transfer();
       callback(error);
     });
@@ -46,7 +49,7 @@ class Disk::SimulatedFile final : public File {
       store_bytes(block->data(), buffer.subspan(position, kBlockSize));
       blocks.push_back({offset + position, std::move(block)});
     }
-    schedule_completion([this, id, error, callback = std::move(callback)] {
+    schedule_completion(kDiskWrite, [this, id, error, callback = std::move(callback)] {
       const auto write = writes_in_flight_.extract(id);
       for (const auto& [offset, block] : write.mapped()) disk_.write_block(offset, block);
       callback(error);
@@ -54,16 +57,17 @@ class Disk::SimulatedFile final : public File {
   }
 
   void sync(Callback callback) override {
-    schedule_completion([this, write_count = disk_.write_count_, callback = std::move(callback)] {
-      const int error = draw_error(disk_.options_.sync_error_probability);
-      disk_.sync_blocks(write_count, error != 0);
-      callback(error);
-    });
+    schedule_completion(kDiskSync,
+                        [this, write_count = disk_.write_count_, callback = std::move(callback)] {
+                          const int error = draw_error(disk_.options_.sync_error_probability);
+                          disk_.sync_blocks(write_count, error != 0);
+                          callback(error);
+                        });
   }
 
   void deallocate(uint64_t offset, uint64_t size, Callback callback) override {
     check_range(offset, size);
-    schedule_completion([this, offset, size, callback = std::move(callback)] {
+    schedule_completion(kDiskDeallocate, [this, offset, size, callback = std::move(callback)] {
       const double erase_probability = random_.draw_value({0.0, 0.5, 1.0});
       auto entry = disk_.visible_blocks_.lower_bound(offset);
       while (entry != disk_.visible_blocks_.end() && entry->first < offset + size) {
@@ -89,12 +93,16 @@ class Disk::SimulatedFile final : public File {
     return random_.draw_chance(probability) ? disk_.options_.error_code : 0;
   }
 
-  void schedule_completion(Reactor::Task task) {
-    auto guarded_task = [lifetime = std::weak_ptr(lifetime_), task = std::move(task)] {
-      if (!lifetime.expired()) task();
+  void schedule_completion(uint32_t operation, Reactor::Task task, Duration extra_delay = {}) {
+    auto guarded_task = [this, operation, lifetime = std::weak_ptr(lifetime_),
+                         task = std::move(task)] {
+      constexpr Duration kStallPollInterval = std::chrono::milliseconds(10);
+      if (lifetime.expired()) return;
+      if ((disk_.options_.stalled_operations & operation) == 0) return task();
+      schedule_completion(operation, task, kStallPollInterval);
     };
     disk_.world_->schedule(
-        random_.draw_duration(disk_.options_.min_delay, disk_.options_.max_delay),
+        extra_delay + random_.draw_duration(disk_.options_.min_delay, disk_.options_.max_delay),
         [reactor = reactor_, guarded_task = std::move(guarded_task)]() mutable {
           reactor->post(std::move(guarded_task));
         });

@@ -14,16 +14,25 @@
 
 namespace symblock::simulation {
 
+// The bits of DiskOptions::stalled_operations.
+inline constexpr uint32_t kDiskRead = 1U << 0;
+inline constexpr uint32_t kDiskWrite = 1U << 1;
+inline constexpr uint32_t kDiskSync = 1U << 2;
+inline constexpr uint32_t kDiskDeallocate = 1U << 3;
+inline constexpr uint32_t kAllDiskOperations = (1U << 4) - 1;
+
 struct DiskOptions {
   Duration min_delay = std::chrono::microseconds(20);
   Duration max_delay = std::chrono::microseconds(500);
   double read_error_probability = 0;
+  uint64_t unreadable_offset = UINT64_MAX;  // Each read that includes this offset fails.
   // A failed write changes a random subset of its blocks.
   double write_error_probability = 0;
   // A failed sync loses a random subset of the blocks that it covers, which no later sync saves.
   // Some of them stay readable until the next power loss.
   double sync_error_probability = 0;
   int error_code = EIO;
+  uint32_t stalled_operations = 0;  // These complete only once their bit is cleared.
 };
 
 class Disk {

@@ -155,7 +155,10 @@ Duration Network::get_ingress_delay(const std::string& host) {
 void Network::heal() {
   for (auto& [host, machine] : machines_) machine = Machine{host, machine.is_powered};
   for (const auto& [id, pair] : connections_) {
-    for (Socket& socket : pair->ends) socket.is_held = false;
+    for (Socket& socket : pair->ends) {
+      socket.is_held = false;
+      socket.flipped_bit_distance.reset();
+    }
   }
   retry_blocked_sockets();
 }

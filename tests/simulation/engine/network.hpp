@@ -59,7 +59,7 @@ class Network {
   // Makes all streams from other machines to `host` share one FIFO queue of this speed.
   void set_ingress_speed(const std::string& host, uint64_t bytes_per_second);
   Duration get_ingress_delay(const std::string& host);
-  // Ends all blocks, isolations, holds and speed limits.
+  // Ends all blocks, isolations, holds, speed limits and pending bit flips.
   void heal();
   bool is_reachable(const std::string& source_host, const std::string& destination_host);
 

@@ -14,7 +14,7 @@ namespace {
 
 static_assert(sizeof(IoRequest) <= kRequestPathChecksumLimit);
 static_assert(sizeof(IoReply) + sizeof(BlockBitmap) <= kRequestPathChecksumLimit);
-static_assert(sizeof(SliceProgress) + sizeof(RecordHeader) <= kRequestPathChecksumLimit);
+static_assert(sizeof(MirrorRecordHeader) + sizeof(RecordHeader) <= kRequestPathChecksumLimit);
 
 // Flips the lowest bit of the byte at `body_offset` in each of the next `frame_count` frames of
 // `type` that carry a block.
@@ -40,7 +40,7 @@ TEST(DamagedFrame, MirrorDoesNotStoreARecordAtAnotherBlock) {
     scenario.write(0);
     scenario.wait_for_quiescence();
     damage_frames(scenario, MessageType::kMirrorRecord,
-                  sizeof(SliceProgress) + offsetof(RecordHeader, first_block));
+                  sizeof(MirrorRecordHeader) + offsetof(RecordHeader, first_block));
     scenario.write(0);
     scenario.destroy_node(scenario.get_home());
     scenario.finish();

@@ -49,21 +49,28 @@ class PoolFixture : public testing::Test {
     ASSERT_TRUE(cluster->wait_until_healthy());
   }
 
-  // Flips a bit in each disk block of `node` that holds mostly the contents of `block`, which is
-  // not 0. Returns their number.
-  size_t corrupt_data(NodeId node, uint64_t block) {
-    simulation::Disk& disk = cluster->get_node(node).disk;
-    size_t count = 0;
+  // Returns the offset of each disk block of `node` that holds mostly the contents of `block`,
+  // which is not 0.
+  std::vector<uint64_t> find_data_offsets(NodeId node, uint64_t block) {
+    const simulation::Disk& disk = cluster->get_node(node).disk;
+    std::vector<uint64_t> offsets;
     for (const uint64_t offset : disk.list_allocated_offsets()) {
       size_t word_count = 0;
       for (ByteSpan rest = disk.get_block(offset); !rest.empty();) {
         word_count += consume_value<uint64_t>(rest) == block ? 1 : 0;
       }
-      if (word_count < kBlockSize / sizeof block * 3 / 4) continue;
-      for (int flip = 0; flip < 9; ++flip) disk.corrupt_block(offset);
-      ++count;
+      if (word_count >= kBlockSize / sizeof block * 3 / 4) offsets.push_back(offset);
     }
-    return count;
+    return offsets;
+  }
+
+  // Flips bits in those disk blocks, and returns their number.
+  size_t corrupt_data(NodeId node, uint64_t block) {
+    const std::vector<uint64_t> offsets = find_data_offsets(node, block);
+    for (const uint64_t offset : offsets) {
+      for (int flip = 0; flip < 9; ++flip) cluster->get_node(node).disk.corrupt_block(offset);
+    }
+    return offsets.size();
   }
 
   ShardMetrics& get_metrics(NodeId node) { return *cluster->get_node(node).metrics; }

@@ -1,5 +1,6 @@
 // Fencing, reconciliation, catch-up, rebuild and repair between replicas.
 #include "map/catalog_transitions.hpp"
+#include "map/loss_transitions.hpp"
 #include "map/node_transitions.hpp"
 #include "pool_fixture.hpp"
 

@@ -81,9 +81,10 @@ TEST_F(PoolStorage, FailedSyncIsNotAcknowledgedAndLaterWritesAreDurable) {
   EXPECT_EQ(home->write_to(1, {{TestHome::make_put(0, 64, 2)}}).status, PoolStatus::kUnavailable);
   expect_versions(0, BlockVersions(64, 1));
   run_for(300ms);
-  const uint64_t progress_count = get_metrics(1).progress_count;
+  const uint64_t wait_id = get_metrics(1).disk_wait.get_wait_id();
+  EXPECT_NE(wait_id, 0);
   run_for(50ms);
-  EXPECT_EQ(get_metrics(1).progress_count, progress_count);
+  EXPECT_EQ(get_metrics(1).disk_wait.get_wait_id(), wait_id);
 
   cluster->get_node(1).disk.get_options().sync_error_probability = 0;
   write_blocks(0, 64, 2);

@@ -199,7 +199,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   MapMaintainer maintainer_{context_, load_collector_};
   MarkMaintainer marks_{context_, collector_};
   PeerMonitor monitor_{context_, maintainer_, recorder_};
-  DiskWatchdog disk_watchdog_{context_, collector_, maintainer_};
+  DiskWatchdog disk_watchdog_{context_, collector_, maintainer_, recorder_};
   SlowControllerDetector slow_detector_{context_};
   NodeShutdown shutdown_{context_, maintainer_};
   AdminService admin_service_{context_, maintainer_, collector_};

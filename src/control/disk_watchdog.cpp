@@ -92,7 +92,9 @@ void DiskWatchdog::propose_eviction() {
     if (!is_blocking_requests(editor.get_map())) {
       return make_error(ESTALE, "the disk has made progress, or the node is down");
     }
-    evict_node(editor, context_.get_admitted_id(editor.get_map()));
+    const NodeId id = context_.get_admitted_id(editor.get_map());
+    raise_sequence_numbers(editor, id, recorder_.read_current_record());
+    evict_node(editor, id);
     maintainer_.repair_placement(editor);
     return {};
   };

@@ -6,15 +6,18 @@
 #include "control/control_context.hpp"
 #include "control/map_maintainer.hpp"
 #include "control/metrics_collector.hpp"
+#include "control/sequence_recorder.hpp"
 
 namespace symblock {
 
 class DiskWatchdog {
  public:
-  DiskWatchdog(ControlContext& context, MetricsCollector& collector, MapMaintainer& maintainer)
+  DiskWatchdog(ControlContext& context, MetricsCollector& collector, MapMaintainer& maintainer,
+               const SequenceRecorder& recorder)
       : context_(context),
         collector_(collector),
         maintainer_(maintainer),
+        recorder_(recorder),
         shard_waits_(context.metrics.size()) {}
 
   void handle_tick();
@@ -36,6 +39,7 @@ class DiskWatchdog {
   ControlContext& context_;
   MetricsCollector& collector_;
   MapMaintainer& maintainer_;
+  const SequenceRecorder& recorder_;
   std::vector<ObservedWait> shard_waits_;
   ObservedWait map_wait_;
   Timestamp last_long_wait_time_{};

@@ -30,8 +30,9 @@ struct RequestMetrics {
   }
 
   LatencyCounters reads;
-  LatencyCounters writes;  // Trims too.
+  LatencyCounters writes;  // Trims and flushes too.
   Counter error_count;
+  Counter checksum_failure_count;  // Only in an NBD server.
 };
 
 }  // namespace symblock

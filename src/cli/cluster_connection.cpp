@@ -1,6 +1,10 @@
 #include "cli/cluster_connection.hpp"
 
 #include <absl/strings/escaping.h>
+
+#include <cerrno>
+#include <thread>
+
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
 #include "map/volume_access.hpp"
@@ -9,6 +13,8 @@ namespace symblock {
 namespace {
 
 constexpr Duration kDatabaseTimeout = std::chrono::seconds(3);
+constexpr int kReservedNameRetryCount = 5;
+constexpr Duration kReservedNameRetryDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -51,6 +57,16 @@ Result<AdminReply> ClusterConnection::send_request(AdminRequest request, Duratio
 }
 
 MapPointer ClusterConnection::apply_change(AdminRequest request) {
+  // A name stays reserved until the server has recorded that its NBD client has disconnected.
+  if (request.operation == AdminOperation::kCreateVolumes ||
+      request.operation == AdminOperation::kRenameVolume) {
+    for (int attempt = 0; attempt < kReservedNameRetryCount; ++attempt) {
+      const Result<AdminReply> reply = send_request(request);
+      if (reply) return get_map();
+      if (reply.error().code != EBUSY) require_success(reply);
+      std::this_thread::sleep_for(kReservedNameRetryDelay * (1 << attempt));
+    }
+  }
   require_success(send_request(std::move(request)));
   return get_map();
 }

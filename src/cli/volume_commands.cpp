@@ -180,6 +180,14 @@ void add_delete_command(CLI::App& noun, CommandOptions& client) {
                    "Delete the volumes even if they hold data");
 }
 
+void add_detach_command(CLI::App& noun, CommandOptions& client) {
+  const auto [command, request] = add_change_command(
+      noun, "detach", "Forget the NBD clients that lost their connections and have been stopped",
+      client, AdminOperation::kDetachClients);
+  command.add_option("NAME", request.names, "The volumes, or the names that the clients used")
+      ->required();
+}
+
 void add_show_command(CLI::App& noun, CommandOptions& client) {
   const auto name = std::make_shared<std::string>();
   const auto show_volume = [name, &client](ClusterConnection& connection) {
@@ -234,6 +242,7 @@ void add_volume_commands(CLI::App& root, CommandOptions& client) {
   add_resize_command(noun, client);
   add_rename_command(noun, client);
   add_delete_command(noun, client);
+  add_detach_command(noun, client);
   add_locate_command(noun, client);
 }
 

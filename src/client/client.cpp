@@ -114,7 +114,10 @@ class Client::Implementation final : private RouterHandler {
 
   void handle_checksum_failure(Operation& operation) {
     record_probe("client.checksum_failure");
-    ++router_.get_metrics().checksum_failure_count;
+    ClientMetrics& metrics = router_.get_metrics();
+    ++metrics.checksum_failure_count;
+    metrics.last_failure_volume_id = operation.request->volume.id;
+    metrics.last_failure_offset = operation.offset;
     if (++operation.checksum_failure_count == kMaxChecksumFailures) {
       return finish_operation(operation, EIO);
     }

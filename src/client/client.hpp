@@ -33,6 +33,9 @@ struct ClientMetrics {
   uint64_t retry_count = 0;     // Operations that were sent again.
   uint64_t indirect_count = 0;  // Operations that were sent to a shard other than their home.
   uint64_t checksum_failure_count = 0;
+  // Of the operation with the newest checksum failure.
+  VolumeId last_failure_volume_id = 0;
+  uint64_t last_failure_offset = 0;
 };
 
 // Belongs to one reactor. Any number of clients, on any threads, may share a MapStore.

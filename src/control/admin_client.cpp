@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxTimeoutExponent = 8;
 constexpr Duration kReportInterval = std::chrono::seconds(10);
+constexpr Duration kRelayCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -116,10 +117,15 @@ void AdminClient::check_timeouts() {
 }
 
 bool AdminClient::handle_message(Channel& /*channel*/, const Message& message) {
+  if (message.type == MessageType::kWriteBarrier) {
+    return barrier_handler_ && handle_encoded<BarrierMessage>(message, barrier_handler_);
+  }
   if (message.type != MessageType::kAdminReply) return false;
   Result<AdminReply> reply = decode_value<AdminReply>(message.body, "admin reply");
   if (!reply || messenger_.get_map() == nullptr) return false;
-  is_channel_ready_ = true;
+  if (!std::exchange(is_channel_ready_, true) && barrier_handler_) {
+    send_barrier({.source = barrier_session_id_});
+  }
   failure_count_ = 0;
   last_failure_.clear();
   is_failure_specific_ = false;
@@ -167,6 +173,7 @@ void AdminClient::complete_request(std::list<PendingRequest>::iterator request,
 
 void AdminClient::handle_close(Channel& channel, int error) {
   channel_id_ = 0;
+  if (is_channel_ready_) next_ping_time_ = {};
   const bool is_denial = error == EACCES || error == EKEYREVOKED;
   const bool is_specific = is_denial || error == EPROTO || is_resource_shortage(error);
   if (!is_channel_ready_ && (is_specific || !is_failure_specific_)) {
@@ -200,6 +207,35 @@ void AdminClient::deny_unsent_requests() {
 }
 
 void AdminClient::handle_map(const ClusterMap* /*previous*/) {}
+
+void AdminClient::subscribe_to_barriers(SessionId session_id, BarrierHandler handler) {
+  barrier_session_id_ = session_id;
+  barrier_handler_ = std::move(handler);
+  relay_timer_ = reactor_.add_timer(kRelayCheckInterval, [this] { check_relay(); });
+  send_barrier({.source = session_id});
+}
+
+void AdminClient::send_barrier(const BarrierMessage& message) {
+  if (!is_connected()) return;
+  send_encoded(*messenger_.find_channel(channel_id_), MessageType::kWriteBarrier, message);
+}
+
+// An evicted controller relays nothing. A silent one is replaced when a request times out.
+void AdminClient::check_relay() {
+  if (is_connected()) {
+    const ClusterMap& map = *messenger_.get_map();
+    Channel& channel = *messenger_.find_channel(channel_id_);
+    if (!map.is_node_up(channel.get_peer().shard.node) &&
+        !map.list_up_nodes(NodeRole::kController).empty()) {
+      messenger_.close(channel);
+      next_ping_time_ = {};
+    }
+  }
+  if (!requests_.empty() || reactor_.get_time() < next_ping_time_) return;
+  next_ping_time_ = reactor_.get_time() + options_.attempt_timeout;
+  submit({.operation = AdminOperation::kRenewSessions}, kNoTimeout,
+         [](const Result<AdminReply>&) {});
+}
 
 void AdminClient::renew_sessions() {
   std::erase_if(opened_sessions_,

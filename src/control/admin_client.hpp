@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/admin_messages.hpp"
+#include "control/barrier_message.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
 #include "wire/messenger.hpp"
@@ -43,6 +44,14 @@ class AdminClient final : private MessageHandler {
   // Concurrent requests take effect in any order.
   void submit(AdminRequest request, Duration timeout, Callback callback);
 
+  using BarrierHandler = std::function<void(const BarrierMessage&)>;
+  // From now on, stays connected to a controller that is up, which relays the barrier messages of
+  // `session_id`. Replaces the previous subscription.
+  void subscribe_to_barriers(SessionId session_id, BarrierHandler handler);
+  // Drops the message unless the client is connected.
+  void send_barrier(const BarrierMessage& message);
+  [[nodiscard]] bool is_connected() const { return channel_id_ != 0 && is_channel_ready_; }
+
  private:
   struct PendingRequest {
     AdminEnvelope envelope;
@@ -66,6 +75,7 @@ class AdminClient final : private MessageHandler {
   void handle_reply(AdminReply reply);
   void deny_unsent_requests();
   void renew_sessions();
+  void check_relay();
   [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
 
   Reactor& reactor_;
@@ -84,6 +94,10 @@ class AdminClient final : private MessageHandler {
   std::string denial_;  // The last failure of this round that was a refused key.
   std::unique_ptr<Registration> timeout_timer_;
   std::unique_ptr<Registration> renewal_timer_;
+  SessionId barrier_session_id_ = 0;
+  BarrierHandler barrier_handler_;
+  Timestamp next_ping_time_{};
+  std::unique_ptr<Registration> relay_timer_;
 };
 
 }  // namespace symblock

@@ -2,6 +2,7 @@
 
 #include "control/admin_service.hpp"
 #include "control/admission.hpp"
+#include "control/barrier_relay.hpp"
 #include "control/control_context.hpp"
 #include "control/disk_watchdog.hpp"
 #include "control/map_announcement.hpp"
@@ -137,6 +138,11 @@ class ControlLoop::Implementation final : private MessageHandler {
                admin_service_.handle_request(channel, std::move(envelope));
              });
     }
+    if (message.type == MessageType::kWriteBarrier) {
+      return handle_encoded<BarrierMessage>(message, [&](BarrierMessage body) {
+        barrier_relay_.handle_message(channel, std::move(body));
+      });
+    }
     return channel.get_peer().kind == PeerKind::kNode && handle_node_message(channel, message);
   }
 
@@ -177,6 +183,7 @@ class ControlLoop::Implementation final : private MessageHandler {
 
   void handle_close(Channel& channel, int error) override {
     admin_service_.handle_close(channel);
+    barrier_relay_.handle_close(channel);
     const NodeId node = context_.remove_channel(channel);
     if (node == 0 || !is_running()) return;
     collector_.handle_close(node);
@@ -203,6 +210,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   SlowControllerDetector slow_detector_{context_};
   NodeShutdown shutdown_{context_, maintainer_};
   AdminService admin_service_{context_, maintainer_, collector_};
+  BarrierRelay barrier_relay_{context_};
   MapVersion announced_version_ = 0;
   MapVersion announced_commit_version_ = 0;
   MapVersion saved_version_ = 0;

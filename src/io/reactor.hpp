@@ -57,6 +57,8 @@ class Connection {
   // An accepted connection must get its handler inside the accept callback.
   virtual void set_handler(StreamHandler& handler) = 0;
   [[nodiscard]] virtual Endpoint get_remote_endpoint() const = 0;
+  // Returns the ID of the process that connected to a Unix socket, and otherwise 0.
+  [[nodiscard]] virtual uint32_t get_remote_process_id() const { return 0; }
 };
 
 // Keeps a listener, timer or hook active until it is destroyed.

@@ -113,6 +113,12 @@ Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buf
   return listener;
 }
 
+uint32_t get_peer_process_id(const FileDescriptor& socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
+}
+
 Endpoint get_peer_endpoint(const FileDescriptor& socket) {
   SocketAddress address;
   std::array<char, NI_MAXHOST> host{};

@@ -52,15 +52,15 @@ std::string get_client_name(const ClusterMap& map, const Attachment& attachment)
   return session != nullptr ? session->owner_name : "administrator";
 }
 
-const Attachment* find_predecessor(const ClusterMap& map, const Attachment& attachment) {
-  for (const Attachment* other : list_attachments(map, attachment.volume_id)) {
-    if (other->host_id == attachment.host_id && other->export_name == attachment.export_name &&
-        (attachment.is_writable || !other->is_writable) &&
-        other->since_version < attachment.since_version && is_interrupted(map, *other)) {
-      return other;
-    }
-  }
-  return nullptr;
+std::vector<const Attachment*> list_predecessors(const ClusterMap& map,
+                                                 const Attachment& attachment) {
+  std::vector<const Attachment*> predecessors = list_attachments(map, attachment.volume_id);
+  std::erase_if(predecessors, [&](const Attachment* other) {
+    return other->host_id != attachment.host_id || other->export_name != attachment.export_name ||
+           (other->is_writable && !attachment.is_writable) ||
+           other->since_version >= attachment.since_version || !is_interrupted(map, *other);
+  });
+  return predecessors;
 }
 
 Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::string> names,
@@ -90,10 +90,11 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
     const Attachment* attachment = map.find_attachment(id);
     return attachment != nullptr && attachment->session_id == session_id;
   };
-  for (const AttachmentId id : update.reconnected_ids | std::views::filter(is_own)) {
-    if (const Attachment* predecessor = find_predecessor(map, *map.find_attachment(id))) {
-      editor.erase_attachment(predecessor->id);
-    }
+  for (const auto& [id, process_id] : update.reconnections) {
+    if (!is_own(id)) continue;
+    const auto predecessors = list_predecessors(map, *map.find_attachment(id));
+    const auto position = std::ranges::find(predecessors, process_id, &Attachment::process_id);
+    if (position != predecessors.end()) editor.erase_attachment((*position)->id);
   }
   for (const AttachmentId id : update.closed_ids | std::views::filter(is_own)) {
     editor.erase_attachment(id);

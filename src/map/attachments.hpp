@@ -11,13 +11,18 @@
 
 namespace symblock {
 
+// Erases one predecessor of attachment `id` that has `process_id`.
+struct Reconnection {
+  AttachmentId id = 0;
+  uint32_t process_id = 0;
+};
+
 // What has happened to one session's connections. An ID that is not the session's is ignored.
 struct AttachmentUpdate {
-  // Only id, volume_id, export_name and is_writable are used. One is skipped if the host has no
-  // grant of the volume, or if it would exceed a limit.
+  // Only id, volume_id, export_name, is_writable and process_id are used. One is skipped if the
+  // host has no grant of the volume, or if it would exceed a limit.
   std::vector<Attachment> opened;
-  // Each of these replaces one attachment of which it may be the reconnection.
-  std::vector<AttachmentId> reconnected_ids;
+  std::vector<Reconnection> reconnections;
   std::vector<AttachmentId> closed_ids;       // By the client.
   std::vector<AttachmentId> interrupted_ids;  // By the server or by the network.
 };
@@ -28,8 +33,9 @@ std::vector<const Attachment*> list_attachments(const ClusterMap& map, VolumeId 
 // Returns the host's name. For an administrator's client, returns the name of its server or, once
 // that session is closed, "administrator".
 std::string get_client_name(const ClusterMap& map, const Attachment& attachment);
-// Returns an interrupted attachment of which `attachment` may be the reconnection, or null.
-const Attachment* find_predecessor(const ClusterMap& map, const Attachment& attachment);
+// Returns the interrupted attachments of which `attachment` may be the reconnection.
+std::vector<const Attachment*> list_predecessors(const ClusterMap& map,
+                                                 const Attachment& attachment);
 
 // Fails with EBUSY if an attachment reserves one of `names` for a volume other than `volume_id`.
 Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::string> names,

@@ -223,6 +223,7 @@ struct Attachment {
   bool is_writable = false;
   MapVersion since_version = 0;  // The map version that added it.
   bool is_dropped = false;       // The connection has ended, although its client did not close it.
+  uint32_t process_id = 0;       // Of a Unix socket's client, if it is known.
 };
 
 // The outcome of a recent admin request, which its retries get instead of being executed again.

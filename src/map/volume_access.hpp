@@ -27,7 +27,8 @@ class VolumeView {
   VolumeView(const ClusterMap& map, std::string_view host_name)
       : map_(map), is_restricted_(!host_name.empty()), host_(map.find_host(host_name)) {}
 
-  [[nodiscard]] MapVersion get_map_version() const { return map_.version; }
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] HostId get_host_id() const { return host_ != nullptr ? host_->id : 0; }
 
   // Whether the host is fenced or does not exist, and so can have no session.
   [[nodiscard]] bool is_blocked() const {

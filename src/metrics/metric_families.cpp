@@ -214,8 +214,15 @@ void add_nbd_metrics(FamilyBuilder& builder, const std::vector<const RequestMetr
                         "From the start of an NBD request to its reply, failovers included.",
                         threads);
   uint64_t error_count = 0;
-  for (const RequestMetrics* thread : threads) error_count += thread->error_count;
+  uint64_t checksum_failure_count = 0;
+  for (const RequestMetrics* thread : threads) {
+    error_count += thread->error_count;
+    checksum_failure_count += thread->checksum_failure_count;
+  }
   builder.add_value("nbd_errors_total", "Valid NBD requests that failed.", error_count);
+  builder.add_value("nbd_checksum_failures_total",
+                    "Transfers to or from controllers that failed their checksums.",
+                    checksum_failure_count);
 }
 
 }  // namespace

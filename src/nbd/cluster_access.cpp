@@ -11,12 +11,15 @@ namespace symblock::nbd {
 
 ClusterAccess::ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions& options,
                              std::string host_name, Startup& startup,
+                             WriteOrder::Registry& write_orders, RequestMetrics& metrics,
                              std::function<void()> handle_session_close)
     : reactor_(reactor),
       store_(store),
       options_(options),
       host_name_(std::move(host_name)),
       startup_(startup),
+      write_orders_(write_orders),
+      metrics_(metrics),
       is_startup_owner_(!startup.is_claimed.exchange(true)),
       handle_session_close_(std::move(handle_session_close)),
       admin_client_(reactor, store, get_identity(),
@@ -32,15 +35,16 @@ Identity ClusterAccess::get_identity() const {
 
 void ClusterAccess::maintain_session() {
   const MapPointer map = store_.get_map();
-  if (client_ != nullptr) {
-    if (map->find_session(client_->get_session_id()) != nullptr && !client_->is_session_closed()) {
-      return;
+  if (session_ != nullptr) {
+    const Client& client = session_->client;
+    if (map->find_session(client.get_session_id()) != nullptr && !client.is_session_closed()) {
+      return session_->barrier_requester.handle_map();
     }
     record_probe("nbd.session_closed");
-    closed_session_id_ = client_->get_session_id();
+    closed_session_id_ = client.get_session_id();
     spdlog::warn("NBD session {:#x} was closed; dropping its connections", closed_session_id_);
     has_session_ = false;
-    client_.reset();
+    session_.reset();
     handle_session_close_();
   }
   if (is_request_pending_) return;
@@ -78,10 +82,15 @@ void ClusterAccess::open_session(NodeId owner_node) {
           .count = 1,
           .owner_node = owner_node},
          [this](const AdminReply& reply) {
-           ClientOptions client_options = options_.client;
-           client_options.control_endpoints = options_.control_endpoints;
-           client_ = std::make_unique<Client>(reactor_, store_, get_identity(), reply.first_id,
-                                              client_options);
+           const MapPointer map = store_.get_map();
+           const Session* session = map->find_session(reply.first_id);
+           if (session == nullptr) return;
+           session_ = std::make_unique<NbdSession>(
+               SessionContext{reactor_, store_, admin_client_, options_, *session, host_name_},
+               get_identity(), write_orders_, metrics_);
+           admin_client_.subscribe_to_barriers(session->id, [this](const BarrierMessage& message) {
+             if (session_ != nullptr) session_->handle_barrier(message);
+           });
            has_session_ = true;
          });
 }
@@ -113,7 +122,8 @@ uint64_t ClusterAccess::request_fetch() {
 
 void ClusterAccess::start_fetch() {
   admin_client_.submit({.operation = AdminOperation::kFetchMap}, options_.map_fetch_timeout,
-                       [this](const Result<AdminReply>& /*reply*/) {
+                       [this](const Result<AdminReply>& reply) {
+                         has_last_fetch_failed_ = !reply;
                          if (++finished_fetch_count_ != requested_fetch_count_) start_fetch();
                        });
 }

@@ -10,6 +10,7 @@
 #include "control/admin_client.hpp"
 #include "control/open_volume_reporter.hpp"
 #include "nbd/nbd_server.hpp"
+#include "nbd/nbd_session.hpp"
 
 namespace symblock::nbd {
 
@@ -22,14 +23,15 @@ class ClusterAccess {
   };
 
   // The grants of `host_name` apply, unless it is empty. `handle_session_close` runs after the
-  // client has been destroyed.
+  // session has been destroyed.
   ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions& options, std::string host_name,
-                Startup& startup, std::function<void()> handle_session_close);
+                Startup& startup, WriteOrder::Registry& write_orders, RequestMetrics& metrics,
+                std::function<void()> handle_session_close);
 
   // Opens a session if there is none. Call it periodically.
   void maintain_session();
   // Returns null while there is no session.
-  [[nodiscard]] Client* get_client() const { return client_.get(); }
+  [[nodiscard]] NbdSession* get_session() const { return session_.get(); }
   [[nodiscard]] const std::string& get_host_name() const { return host_name_; }
   OpenVolumeReporter& get_open_volume_reporter() { return open_volume_reporter_; }
   // Thread-safe.
@@ -41,6 +43,7 @@ class ClusterAccess {
   [[nodiscard]] bool is_fetch_finished(uint64_t number) const {
     return finished_fetch_count_ >= number;
   }
+  [[nodiscard]] bool has_last_fetch_failed() const { return has_last_fetch_failed_; }
 
  private:
   void start_fetch();
@@ -54,16 +57,19 @@ class ClusterAccess {
   const NbdOptions& options_;
   const std::string host_name_;
   Startup& startup_;
+  WriteOrder::Registry& write_orders_;
+  RequestMetrics& metrics_;
   const bool is_startup_owner_;
   const std::function<void()> handle_session_close_;
   AdminClient admin_client_;
   OpenVolumeReporter open_volume_reporter_{reactor_, admin_client_, host_name_};
   bool is_request_pending_ = false;
   SessionId closed_session_id_ = 0;  // Its writes may still take effect.
-  std::unique_ptr<Client> client_;
+  std::unique_ptr<NbdSession> session_;
   std::atomic<bool> has_session_{false};
   uint64_t requested_fetch_count_ = 0;
   uint64_t finished_fetch_count_ = 0;
+  bool has_last_fetch_failed_ = false;
   std::string last_failure_;
   std::unique_ptr<Registration> map_subscription_;
 };

@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "map/map_check.hpp"
+#include "nbd/export_lookup.hpp"
 
 namespace symblock::nbd {
 namespace {
@@ -15,7 +17,7 @@ constexpr size_t kMaxNegotiationOutput = size_t{64} << 10;
 NbdConnection::NbdConnection(const ThreadContext& context, std::unique_ptr<Connection> socket)
     : context_(context),
       socket_(std::move(socket)),
-      negotiation_(*socket_),
+      negotiation_(*socket_, context.record_refusal),
       handshake_start_time_(context.reactor.get_time()),
       progress_time_(handshake_start_time_) {
   socket_->set_handler(*this);
@@ -34,7 +36,10 @@ void NbdConnection::handle_input(ByteSpan bytes) {
   if (!is_input_paused_) consume_backlog();
 }
 
-void NbdConnection::handle_close(int /*error*/) { close(); }
+void NbdConnection::handle_close(int error) {
+  is_closed_by_client_ |= error == 0 || error == ECONNRESET || error == EPIPE;
+  close();
+}
 
 void NbdConnection::handle_drain() {
   progress_time_ = context_.reactor.get_time();
@@ -74,21 +79,21 @@ void NbdConnection::set_waiting(bool is_waiting) {
 }
 
 bool NbdConnection::consume_input(ByteSpan& input) {
-  return transmission_ ? transmit(input) : negotiate(input);
+  if (transmission_) return transmit(input);
+  return attachment_id_ != 0 ? finish_negotiation(input) : negotiate(input);
 }
 
 bool NbdConnection::negotiate(ByteSpan& input) {
   while (socket_->get_unsent_size() <= kMaxNegotiationOutput) {
     MapPointer map;
     std::optional<VolumeView> view;
-    Client* client = context_.cluster.get_client();
     if (needs_map_) {
       if (!context_.cluster.is_fetch_finished(fetch_number_)) return false;
       map = context_.store.get_map();
       if (map == nullptr) return false;
       view.emplace(*map, context_.cluster.get_host_name());
       // A blocked host gets no session and no export.
-      if (client == nullptr && !view->is_blocked()) return false;
+      if (context_.cluster.get_session() == nullptr && !view->is_blocked()) return false;
       needs_map_ = false;
     }
     switch (negotiation_.consume_input(input, view ? &*view : nullptr)) {
@@ -108,29 +113,111 @@ bool NbdConnection::negotiate(ByteSpan& input) {
       case Negotiation::Step::kClose:
         is_closing_ = true;
         return false;
-      case Negotiation::Step::kTransmit:
-        const Export& target = negotiation_.get_export();
-        open_volume_ = context_.cluster.get_open_volume_reporter().add_open_volume(
-            target.volume.id, target.volume.open_version);
-        transmission_.emplace(
-            *socket_, target, *client, context_.pool, context_.store,
-            WriteOrder::create(context_.write_orders, context_.reactor, target.volume.id),
-            [this] { close(); }, context_.reactor, context_.metrics);
-        return transmit(input);
+      case Negotiation::Step::kSelected:
+        start_attachment();
+        return false;
     }
   }
   return false;
 }
 
+void NbdConnection::start_attachment() {
+  const Export& target = negotiation_.get_export();
+  attachment_id_ = context_.cluster.get_session()->attachments.record_open(
+      {.volume_id = target.volume.id,
+       .export_name = target.name,
+       .is_writable = !target.is_read_only,
+       .process_id = socket_->get_remote_process_id()});
+  attachment_deadline_ = context_.reactor.get_time();
+  if (!context_.cluster.has_last_fetch_failed()) {
+    attachment_deadline_ += context_.options.map_fetch_timeout;
+  }
+}
+
+bool NbdConnection::finish_negotiation(ByteSpan& input) {
+  AttachmentRecorder& attachments = context_.cluster.get_session()->attachments;
+  const bool is_pending = attachments.is_open_pending(attachment_id_);
+  if (is_pending && context_.reactor.get_time() < attachment_deadline_) return false;
+  const MapPointer map = context_.store.get_map();
+  const Attachment* attachment = map->find_attachment(attachment_id_);
+  if (const auto checked = check_export(*map, !is_pending && attachment == nullptr); !checked) {
+    attachments.record_close(std::exchange(attachment_id_, 0), /*is_interrupted=*/false);
+    is_closing_ = negotiation_.refuse_export(checked.error()) == Negotiation::Step::kClose;
+    return !is_closing_ && negotiate(input);
+  }
+  start_transmission(attachment != nullptr ? attachment->since_version : 0, input.size());
+  return transmit(input);
+}
+
+// The name may have passed to another volume before the attachment reserved it.
+Result<void> NbdConnection::check_export(const ClusterMap& map, bool is_attachment_refused) const {
+  const Export& target = negotiation_.get_export();
+  const auto volume = find_export({map, context_.cluster.get_host_name()}, target.name);
+  if (!volume) return tl::unexpected(volume.error());
+  if ((*volume)->id != target.volume.id) {
+    return make_error(ENOENT, "name {:?} passed to another volume during the handshake",
+                      target.name);
+  }
+  if (!is_attachment_refused) return {};
+  return make_error(ENOSPC,
+                    "cannot attach volume {:?}: the limit is {} attachments, and {} per host",
+                    target.name, kMaxAttachmentCount, kMaxHostAttachmentCount);
+}
+
+void NbdConnection::start_transmission(MapVersion attach_version, size_t unconsumed_size) {
+  const Export& target = negotiation_.get_export();
+  NbdSession& session = *context_.cluster.get_session();
+  open_volume_ = context_.cluster.get_open_volume_reporter().add_open_volume(
+      target.volume.id, target.volume.open_version);
+  const auto order =
+      WriteOrder::create(context_.write_orders, context_.reactor, target.volume.id, attach_version,
+                         [this]() -> uint64_t {
+                           if (!transmission_ || negotiation_.get_export().is_read_only) return 0;
+                           return transmission_->get_input_position() + backlog_.size() -
+                                  backlog_position_ + socket_->measure_undelivered_input();
+                         });
+  // A write that precedes the end of the handshake may have waited through other connections'
+  // barriers, even before this connection was accepted.
+  if (is_rule_enabled("nbd.revoke_early_input")) {
+    order->revoke_input(unconsumed_size + socket_->measure_undelivered_input());
+  }
+  negotiation_.accept_export();
+  transmission_.emplace(
+      *socket_, target, session.client, context_.pool, context_.store, order, [this] { close(); },
+      context_.reactor, context_.metrics);
+  if (target.is_read_only) {
+    session.attachments.record_reconnection(attachment_id_);
+  } else {
+    session.barrier_requester.start_barrier(attachment_id_, target.volume.id, attach_version,
+                                            order);
+  }
+}
+
+void NbdConnection::end_attachment_if_closed() {
+  if (socket_ != nullptr || attachment_id_ == 0) return;
+  if (transmission_ && transmission_->has_unfinished_requests()) return;
+  NbdSession& session = *context_.cluster.get_session();
+  session.barrier_requester.cancel_barrier(attachment_id_);
+  session.attachments.record_close(std::exchange(attachment_id_, 0),
+                                   transmission_ && !is_closed_by_client_);
+}
+
 bool NbdConnection::transmit(ByteSpan& input) {
   const Transmission::Step step = transmission_->consume_input(input);
-  if (step == Transmission::Step::kAbort) close();
+  if (step == Transmission::Step::kRevoked) {
+    context_.record_refusal(
+        fmt::format("a newer connection to {:?} may have overtaken a write that "
+                    "stalled, or that was sent during the handshake",
+                    negotiation_.get_export().name));
+  }
+  if (step == Transmission::Step::kRevoked || step == Transmission::Step::kAbort) close();
   is_closing_ = step == Transmission::Step::kClose;
+  is_closed_by_client_ = is_closing_;
   return step == Transmission::Step::kNeedsInput;
 }
 
 void NbdConnection::check_timeouts() {
-  if (socket_ == nullptr) return;
+  if (socket_ == nullptr) return end_attachment_if_closed();
   const Timestamp now = context_.reactor.get_time();
   if (!transmission_) {
     if (now - handshake_start_time_ < context_.options.handshake_timeout) return;
@@ -152,6 +239,7 @@ void NbdConnection::close() {
   socket_.reset();
   open_volume_.reset();
   unlink();
+  end_attachment_if_closed();
 }
 
 }  // namespace symblock::nbd

@@ -30,6 +30,7 @@ struct ThreadContext {
   RequestPool& pool;
   WaitingList& waiting_connections;  // Their owner calls resume after each batch.
   RequestMetrics& metrics;
+  std::function<void(std::string reason)> record_refusal;
 };
 
 class NbdConnection final : public WaitingHook, private StreamHandler {
@@ -42,11 +43,10 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   // memory that others wait for.
   void check_timeouts();
 
-  [[nodiscard]] bool is_transmitting() const { return transmission_.has_value(); }
+  // Whether the connection must be destroyed when the current session closes.
+  [[nodiscard]] bool is_bound_to_session() const { return transmission_ || attachment_id_ != 0; }
   // Whether the connection can be destroyed.
-  [[nodiscard]] bool is_finished() const {
-    return socket_ == nullptr && !(transmission_ && transmission_->has_unfinished_requests());
-  }
+  [[nodiscard]] bool is_finished() const { return socket_ == nullptr && attachment_id_ == 0; }
 
  private:
   void handle_input(ByteSpan bytes) override;
@@ -56,7 +56,13 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   // Each returns true if only more input lets the connection continue.
   bool consume_input(ByteSpan& input);
   bool negotiate(ByteSpan& input);
+  bool finish_negotiation(ByteSpan& input);
   bool transmit(ByteSpan& input);
+
+  void start_attachment();
+  [[nodiscard]] Result<void> check_export(const ClusterMap& map, bool is_attachment_refused) const;
+  void start_transmission(MapVersion attach_version, size_t unconsumed_size);
+  void end_attachment_if_closed();
 
   void consume_backlog();
   void set_waiting(bool is_waiting);
@@ -69,7 +75,10 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   OpenVolumePointer open_volume_;
   ByteBuffer backlog_;  // Input that could not be handled on arrival.
   size_t backlog_position_ = 0;
-  uint64_t fetch_number_ = 0;  // Of the negotiation's newest map fetch.
+  uint64_t fetch_number_ = 0;       // Of the negotiation's newest map fetch.
+  AttachmentId attachment_id_ = 0;  // From the choice of an export until the last request's end.
+  Timestamp attachment_deadline_{};
+  bool is_closed_by_client_ = false;
   bool needs_map_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;  // Ignores input, and closes once everything is answered.

@@ -31,12 +31,14 @@ namespace {
 struct ClientGroup {
   ClientGroup(Reactor& reactor, NbdServer::SharedState& state, const std::string& host_name,
               nbd::RequestPool& pool, nbd::WaitingList& waiting_connections,
-              RequestMetrics& metrics)
-      : cluster(
-            reactor, state.store, state.options, host_name, state.startups.at(host_name),
-            [this] { connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_transmitting)); }),
-        context{reactor, state.store, state.options,       state.write_orders,
-                cluster, pool,        waiting_connections, metrics} {
+              RequestMetrics& metrics, std::function<void(std::string)> record_refusal)
+      : cluster(reactor, state.store, state.options, host_name, state.startups.at(host_name),
+                state.write_orders, metrics,
+                [this] {
+                  connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_bound_to_session));
+                }),
+        context{reactor, state.store,         state.options, state.write_orders,       cluster,
+                pool,    waiting_connections, metrics,       std::move(record_refusal)} {
     cluster.maintain_session();
   }
 
@@ -93,7 +95,8 @@ class ThreadWorker final : public NbdServer::Worker {
 
   ClientGroup& get_group(const std::string& host_name) {
     return groups_
-        .try_emplace(host_name, reactor_, state_, host_name, pool_, waiting_connections_, metrics_)
+        .try_emplace(host_name, reactor_, state_, host_name, pool_, waiting_connections_, metrics_,
+                     [this](std::string reason) { record_refusal(std::move(reason)); })
         .first->second;
   }
 
@@ -125,6 +128,7 @@ class ThreadWorker final : public NbdServer::Worker {
   void handle_tick() {
     for (auto& [host_name, group] : groups_) {
       group.cluster.maintain_session();
+      if (nbd::NbdSession* session = group.cluster.get_session()) session->handle_tick();
       for (nbd::NbdConnection& connection : group.connections) connection.check_timeouts();
       group.remove_finished();
     }

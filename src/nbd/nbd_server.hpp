@@ -35,13 +35,17 @@ struct NbdOptions {
   bool trusts_loopback = true;
   // If set, it can still refuse a client that only trusts_loopback admits.
   std::function<Result<void>(const Endpoint& client)> check_loopback_client;
+  // If set, a new connection can replace the interrupted attachment of another process.
+  std::function<bool(uint32_t process_id)> has_process_exited;
 
   Duration handshake_timeout = std::chrono::seconds(30);
-  // Negotiation continues with the last known map after this time.
+  // After this time, negotiation continues with the last known map, or without its attachment.
   Duration map_fetch_timeout = std::chrono::seconds(3);
   // While a request waits for max_thread_bytes, a connection is closed if its client has neither
   // continued a write nor read its replies for this long.
   Duration stall_timeout = std::chrono::seconds(30);
+  // Another agent's session is closed if it holds up a write and is silent for this long.
+  Duration agent_timeout = std::chrono::seconds(5);
   // The period of timeout checks, and of attempts to open a session.
   Duration check_interval = std::chrono::milliseconds(100);
   uint32_t max_connections = 1024;      // Per thread.

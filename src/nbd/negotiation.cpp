@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/byte_string.hpp"
+#include "nbd/export_lookup.hpp"
 
 namespace symblock::nbd {
 namespace {
@@ -35,7 +36,8 @@ bool needs_map(uint32_t option) {
 
 }  // namespace
 
-Negotiation::Negotiation(Connection& output) : output_(output) {
+Negotiation::Negotiation(Connection& output, std::function<void(std::string)> record_refusal)
+    : output_(output), record_refusal_(std::move(record_refusal)) {
   store_value(output_.append_output(sizeof(Greeting)),
               Greeting{kGreetingMagic, kOptionMagic, kHandshakeFixedNewstyle | kHandshakeNoZeroes});
 }
@@ -113,13 +115,27 @@ Negotiation::Step Negotiation::handle_option(ByteSpan data, const VolumeView* vi
 }
 
 Negotiation::Step Negotiation::handle_export_name(std::string_view name, const VolumeView& view) {
-  const Volume* volume = view.get_volume(name).value_or(nullptr);
-  if (volume == nullptr) return Step::kClose;
-  select_export(*volume, view);
+  const Result<const Volume*> volume = find_export(view, name);
+  if (!volume) return refuse_export(volume.error());
+  select_export(name, **volume, view);
+  return Step::kSelected;
+}
+
+Negotiation::Step Negotiation::refuse_export(const Error& error) {
+  record_refusal_(error.message);
+  described_volume_id_ = 0;
+  if (option_ == kOptionExportName) return Step::kClose;
+  return send_error(error.code == ENOENT ? kReplyUnknown : kReplyPolicy, error.message);
+}
+
+void Negotiation::accept_export() {
+  if (option_ == kOptionGo) {
+    send_ack();
+    return;
+  }
   const size_t padding = (*client_flags_ & kHandshakeNoZeroes) != 0 ? 0 : kExportNamePadding;
   std::byte* reply = output_.append_output(sizeof(ExportDescription) + padding);
   std::memset(store_value(reply, describe_export()), 0, padding);
-  return Step::kTransmit;
 }
 
 Negotiation::Step Negotiation::handle_list(const VolumeView& view) {
@@ -138,14 +154,12 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
     return send_error(kReplyInvalid,
                       "the name length and the request count do not match the option length");
   }
-  const Result<const Volume*> lookup = view.get_volume(*name);
-  if (!lookup) {
-    const auto& [code, message] = lookup.error();
-    return send_error(code == EACCES ? kReplyPolicy : kReplyUnknown, message);
-  }
+  const Result<const Volume*> lookup = find_export(view, *name);
+  if (!lookup) return refuse_export(lookup.error());
   const Volume* volume = *lookup;
   // NBD_OPT_GO must repeat what the NBD_OPT_INFO before it said, even after a resize.
-  if (option_ == kOptionInfo || volume->id != described_volume_id) select_export(*volume, view);
+  if (option_ == kOptionInfo || volume->id != described_volume_id)
+    select_export(*name, *volume, view);
   described_volume_id_ = volume->id;
 
   while (const auto request = consume_value<Uint16>(data)) {
@@ -157,8 +171,7 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
   send_reply(kReplyInfo, Uint16(kInfoBlockSize), get_value_bytes(sizes));
   const ExportDescription description = describe_export();
   send_reply(kReplyInfo, Uint16(kInfoExport), get_value_bytes(description));
-  send_ack();
-  return option_ == kOptionGo ? Step::kTransmit : Step::kContinue;
+  return option_ == kOptionGo ? Step::kSelected : send_ack();
 }
 
 Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
@@ -189,10 +202,12 @@ Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
   return send_ack();
 }
 
-void Negotiation::select_export(const Volume& volume, const VolumeView& view) {
-  export_.volume = {volume.id, volume.size, view.get_map_version()};
+void Negotiation::select_export(std::string_view name, const Volume& volume,
+                                const VolumeView& view) {
+  export_.name = name;
+  export_.volume = {volume.id, volume.size, view.get_map().version};
   export_.is_read_only = view.get_access(volume.id) == VolumeAccess::kReadOnly;
-  export_.has_allocation_context = context_export_name_ == volume.name;
+  export_.has_allocation_context = context_export_name_ == name;
 }
 
 ExportDescription Negotiation::describe_export() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,6 +20,7 @@ inline constexpr uint32_t kMaxPayloadSize = kExtentSize;
 
 // The outcome of a negotiation.
 struct Export {
+  std::string name;  // As the client sent it.
   VolumeHandle volume;
   bool is_read_only = false;
   bool has_structured_replies = false;
@@ -32,18 +34,21 @@ class Negotiation {
     kNeedsInput,     // Call again with more input.
     kNeedsMap,       // Call again with a map that was fetched after this call.
     kNeedsKnownMap,  // Call again with a map that is at least as new as the previous one.
-    kTransmit,       // The client has chosen an export.
+    kSelected,       // The client has chosen an export. Call accept_export or refuse_export.
     kClose,          // Close the connection once its output is sent.
   };
 
   // Sends the greeting.
-  explicit Negotiation(Connection& output);
+  Negotiation(Connection& output, std::function<void(std::string)> record_refusal);
 
   // Handles at most one message, and removes what it has handled from `input`. `view` is null
   // unless the previous step needed a map.
   Step consume_input(ByteSpan& input, const VolumeView* view);
 
   [[nodiscard]] const Export& get_export() const { return export_; }
+  // Ends the handshake.
+  void accept_export();
+  Step refuse_export(const Error& error);
 
  private:
   Step consume_client_flags(ByteSpan& input);
@@ -53,7 +58,7 @@ class Negotiation {
   Step handle_list(const VolumeView& view);
   Step handle_info(ByteSpan data, const VolumeView& view, VolumeId described_volume_id);
   Step handle_meta_context(ByteSpan data);
-  void select_export(const Volume& volume, const VolumeView& view);
+  void select_export(std::string_view name, const Volume& volume, const VolumeView& view);
   [[nodiscard]] ExportDescription describe_export() const;
 
   std::byte* append_reply(uint32_t type, size_t length);
@@ -63,6 +68,7 @@ class Negotiation {
   Step send_error(uint32_t type, std::string_view message);
 
   Connection& output_;
+  const std::function<void(std::string)> record_refusal_;
   std::optional<uint32_t> client_flags_;
   uint32_t option_ = 0;          // The one being handled.
   uint32_t discard_length_ = 0;  // What remains of an oversized or unsupported option.

@@ -54,11 +54,16 @@ Transmission::Step Transmission::consume_input(ByteSpan& input) {
       step = start_request();
     }
   }
-  // A client that only leaves its replies unread must not block other connections. If it closes,
-  // the pending send fails.
-  const bool is_blocked_by_client = started_requests_.empty() && account_.output_bytes != 0;
-  order_->set_input_pending(step == Step::kBlocked && !is_blocked_by_client);
+  order_->set_input_state(command_position_, get_input_state(step));
   return step;
+}
+
+InputState Transmission::get_input_state(Step step) const {
+  if (step == Step::kNeedsInput) return InputState::kAwaitsClient;
+  if (step != Step::kBlocked) return InputState::kEnded;
+  if (is_write_held()) return InputState::kAwaitsBarrier;
+  const bool has_only_unread_replies = started_requests_.empty() && account_.output_bytes != 0;
+  return has_only_unread_replies ? InputState::kAwaitsClient : InputState::kAwaitsMemory;
 }
 
 bool Transmission::is_write_held() const {
@@ -69,6 +74,7 @@ Transmission::Step Transmission::consume_header(ByteSpan& input) {
   const size_t size = std::min(input.size(), sizeof header_ - header_size_);
   store_bytes(reinterpret_cast<std::byte*>(&header_) + header_size_, input.first(size));
   input = input.subspan(size);
+  input_position_ += size;
   header_size_ += size;
   if (header_size_ != sizeof header_) return Step::kNeedsInput;
   if (header_.magic != kRequestMagic) return Step::kAbort;
@@ -99,15 +105,17 @@ Transmission::Step Transmission::consume_payload(ByteSpan& input) {
     store_bytes(request_->buffer + (header_.length - payload_length_), input.first(size));
   }
   input = input.subspan(size);
+  input_position_ += size;
   payload_length_ -= size;
   return payload_length_ == 0 ? Step::kContinue : Step::kNeedsInput;
 }
 
 Transmission::Step Transmission::start_request() {
+  if (is_mutation(header_.command) && order_->is_revoked(command_position_)) return Step::kRevoked;
   if (is_write_held()) return Step::kBlocked;
   Request& request = *std::exchange(request_, nullptr);
   header_size_ = 0;
-  order_->set_input_pending(false);
+  command_position_ = input_position_;
   if (check_result_) {
     check_result_ = submit_request(request);
     if (check_result_) return Step::kContinue;

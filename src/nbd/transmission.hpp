@@ -21,6 +21,7 @@ class Transmission final : private CompletionHandler {
     kNeedsInput,  // All input was consumed.
     kBlocked,     // Call again after each batch, even without input.
     kClose,       // Close the connection once the requests are finished and the output is sent.
+    kRevoked,     // As kAbort: a newer connection may have overtaken the next write.
     kAbort,       // Close the connection now.
   };
 
@@ -39,6 +40,8 @@ class Transmission final : private CompletionHandler {
   // Sends nothing more. Started requests still run to completion.
   void close_output();
 
+  // Returns the number of bytes that it has consumed.
+  [[nodiscard]] uint64_t get_input_position() const { return input_position_; }
   [[nodiscard]] bool has_unfinished_requests() const { return !started_requests_.empty(); }
   // Whether memory is held until the client sends the rest of a write or reads its replies.
   [[nodiscard]] bool is_waiting_for_client() const {
@@ -47,6 +50,7 @@ class Transmission final : private CompletionHandler {
 
  private:
   [[nodiscard]] bool is_write_held() const;
+  [[nodiscard]] InputState get_input_state(Step step) const;
   Step consume_header(ByteSpan& input);
   Step admit_request();
   Step consume_payload(ByteSpan& input);
@@ -63,7 +67,10 @@ class Transmission final : private CompletionHandler {
   const std::shared_ptr<WriteOrder> order_;
   RequestList started_requests_;
 
+  uint64_t input_position_ = 0;
+
   // The command that is being received.
+  uint64_t command_position_ = 0;
   RequestHeader header_{};
   size_t header_size_ = 0;
   Request* request_ = nullptr;   // Set once the command is admitted.

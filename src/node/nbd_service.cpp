@@ -1,6 +1,9 @@
 #include "node/nbd_service.hpp"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <cerrno>
 
 #include "io/endpoint_text.hpp"
 #include "node/loopback_user.hpp"
@@ -35,6 +38,9 @@ Result<std::unique_ptr<NbdService>> NbdService::start(NbdOptions options, const 
                                                       MapStore& store) {
   options.check_loopback_client = [server = nbd.endpoint](const Endpoint& client) {
     return check_loopback_user(client, server);
+  };
+  options.has_process_exited = [](uint32_t process_id) {
+    return getpgid(static_cast<pid_t>(process_id)) < 0 && errno == ESRCH;
   };
   auto threads = start_thread_group("nbd", nbd.thread_count);
   if (!threads) return tl::unexpected(threads.error());

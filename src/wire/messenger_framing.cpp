@@ -18,7 +18,7 @@ bool needs_verification(const FrameHeader& header) {
 bool is_host_control_frame(const FrameHeader& header) {
   return header.body_size <= kMaxHostControlBodySize &&
          (header.type == MessageType::kAdminRequest || header.type == MessageType::kMapRequest ||
-          header.type == MessageType::kMapNotice);
+          header.type == MessageType::kMapNotice || header.type == MessageType::kWriteBarrier);
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // The input is everything that a client sends to the NBD server.
+#include <algorithm>
+
 #include "base/byte_string.hpp"
 #include "fuzz/fuzz_target.hpp"
 #include "fuzz/raw_stream.hpp"
@@ -52,8 +54,14 @@ bool run_input(ByteSpan input) {
   simulation::Process guest(world, "127.0.0.1");
   Reactor& reactor = guest.add_reactor();
   RawStream client(reactor, endpoint);
-  client.send(input);
-  world.run_for(std::chrono::milliseconds(50));
+  // The server refuses writes that precede the end of the handshake.
+  const auto first_command =
+      std::ranges::search(input, pack_values(nbd::Uint32(nbd::kRequestMagic))).begin();
+  for (const ByteSpan part :
+       {ByteSpan(input.begin(), first_command), ByteSpan(first_command, input.end())}) {
+    client.send(part);
+    world.run_for(std::chrono::milliseconds(50));
+  }
   return !cluster.requests.empty() && client.get_received_size() > kBlockSize;
 }
 

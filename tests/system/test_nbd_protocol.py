@@ -138,11 +138,13 @@ def test_writes_before_a_disconnect_request_are_executed_and_answered(disk_clust
 def test_deleted_volume_fails_instead_of_reaching_its_successor(disk_cluster):
     handle = connect(disk_cluster, "agent")
     disk_cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
-    disk_cluster.create_volume("disk", VOLUME_SIZE)
-    successor = connect(disk_cluster, "agent")
+    disk_cluster.create_volume("successor", VOLUME_SIZE)
+    disk_cluster.run_command("volume", "rename", "successor", "disk", expected_status=1)
     with expect_error("EIO"):
         handle.pwrite(b"x" * 512, 0)
-    assert successor.pread(512, 0) == bytes(512)
+    handle.shutdown()
+    disk_cluster.run_command("volume", "rename", "successor", "disk")
+    assert connect(disk_cluster, "agent").pread(512, 0) == bytes(512)
 
 
 def test_garbage_closes_only_its_own_connection(disk_cluster):

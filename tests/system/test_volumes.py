@@ -1,11 +1,13 @@
 """The volume commands, and what deletion does to a volume's data."""
 
+import errno
 import os
 
 import nbd
 import pytest
 
 from harness import wait_until
+from library_host import Host, expect_error
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
                          get_pool_used_bytes, measure_disk_usage, open_disk)
 
@@ -86,19 +88,26 @@ def test_deleting_a_volume_with_data_needs_a_flag(cluster):
     assert cluster.get_volume_names() == []
 
 
-def test_a_reused_name_has_none_of_the_old_data(cluster):
+def test_a_reused_name_has_none_of_the_old_data(cluster, library):
     """A paused pool node delays the deletion of the old blocks until after the new write."""
     create_filled_volume(cluster, "disk")
     old_disk = open_disk(cluster, "disk")
+    old_host = Host(library, cluster.config_path)
     block = os.urandom(BLOCK_SIZE)
     with cluster.pause_node(cluster.locate_offset("disk", 0)["pool_nodes"][0]):
         cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
+        with pytest.raises(nbd.Error):
+            old_disk.write(os.urandom(BLOCK_SIZE))
+        with pytest.raises(nbd.Error):
+            old_disk.read(BLOCK_SIZE)
+        old_disk.handle.shutdown()  # An NBD connection reserves the name.
         cluster.create_volume("disk", 16 * MIB)
         open_disk(cluster, "disk").write(block)
-    with pytest.raises(nbd.Error):
-        old_disk.write(os.urandom(BLOCK_SIZE))
-    with pytest.raises(nbd.Error):
-        old_disk.read(BLOCK_SIZE)
+    with expect_error(errno.ENODEV, "deleted"):
+        old_host.write(0, os.urandom(BLOCK_SIZE))
+    with expect_error(errno.ENODEV, "deleted"):
+        old_host.read(0, BLOCK_SIZE)
+    old_host.close()
     expected = block.ljust(16 * MIB, b"\0")
     assert_contents(cluster, "disk", expected)
     cluster.stop()

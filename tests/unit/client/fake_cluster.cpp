@@ -5,6 +5,8 @@
 
 #include "base/checksum.hpp"
 #include "base/serialization.hpp"
+#include "control/barrier_message.hpp"
+#include "control/node_messages.hpp"
 #include "map/map_format.hpp"
 
 namespace symblock::fake {
@@ -49,11 +51,18 @@ class Cluster::Shard final : private MessageHandler {
     channel_ids_.insert(channel.get_id());
     if (message.type == MessageType::kAdminRequest) {
       const auto envelope = decode_value<AdminEnvelope>(message.body, "request").value();
-      if (!cluster_.is_admin_available) return true;
+      if (!cluster_.is_admin_available ||
+          cluster_.ignored_operations.contains(envelope.request.operation)) {
+        return true;
+      }
       admin_replies_.emplace_back(channel.get_id(),
                                   AdminReply{.token = envelope.token,
                                              .first_id = cluster_.execute_admin(envelope.request)});
       send_admin_replies();
+      return true;
+    }
+    if (message.type == MessageType::kWriteBarrier) {
+      relay_barrier(channel, decode_value<BarrierMessage>(message.body, "barrier").value());
       return true;
     }
     ByteSpan body = message.body;
@@ -67,6 +76,16 @@ class Cluster::Shard final : private MessageHandler {
     const auto status = cluster_.choose_status ? cluster_.choose_status(request) : IoStatus::kOk;
     if (status) cluster_.answer(request, *status);
     return true;
+  }
+
+  void relay_barrier(const Channel& source, const BarrierMessage& barrier) {
+    cluster_.barrier_routes_[barrier.source] = {this, source.get_id()};
+    if (!cluster_.is_relaying) return;
+    for (const SessionId destination : barrier.destinations) {
+      const auto [shard, channel_id] = cluster_.barrier_routes_[destination];
+      Channel* channel = shard != nullptr ? shard->find_channel(channel_id) : nullptr;
+      if (channel != nullptr) send_encoded(*channel, MessageType::kWriteBarrier, barrier);
+    }
   }
 
   void handle_close(Channel& channel, int /*error*/) override {
@@ -282,10 +301,17 @@ uint64_t Cluster::execute_admin(const AdminRequest& request) {
   if (request.operation == AdminOperation::kOpenSessions) {
     return open_session(request.name, request.owner_node);
   }
+  if (request.operation == AdminOperation::kUpdateAttachments) {
+    edit_map([&](MapEditor& editor) {
+      std::ignore = update_attachments(editor, request.ids.front(), request.attachments);
+    });
+  }
   if (request.operation == AdminOperation::kCloseSessions) {
     edit_map([&](MapEditor& editor) {
       for (const auto& [id, session] : *get_map()->sessions) {
-        if (session.owner_name == request.name) editor.erase_session(id);
+        if (session.owner_name == request.name || std::ranges::count(request.ids, id) != 0) {
+          editor.erase_session(id);
+        }
       }
     });
   }

@@ -59,7 +59,9 @@ class Cluster {
   std::function<std::optional<IoStatus>(const ReceivedRequest&)> choose_status;
   uint32_t corrupt_read_count = 0;  // The number of next read replies that get a flipped bit.
   bool is_announcing = true;
+  bool is_relaying = true;  // Barrier messages.
   bool is_admin_available = true;
+  std::set<AdminOperation> ignored_operations;
 
  private:
   class Shard;
@@ -73,6 +75,7 @@ class Cluster {
   std::vector<std::unique_ptr<Controller>> controllers_;
   std::map<BlockAddress, ByteVector> blocks_;
   std::set<std::pair<SessionId, uint64_t>> applied_requests_;
+  std::map<SessionId, std::pair<Shard*, ChannelId>> barrier_routes_;
 };
 
 inline std::optional<IoStatus> hold_request(const ReceivedRequest& /*request*/) {

@@ -74,7 +74,7 @@ TEST_F(AttachmentTest, DetachErasesOnlyInterruptedAttachments) {
 TEST_F(AttachmentTest, ReconnectionReplacesOneInterruptedAttachment) {
   EXPECT_EQ(apply_update({.opened = {make_attachment(2)}, .interrupted_ids = {1, 2}}), 0);
   EXPECT_EQ(apply_update({.opened = {make_attachment(3), make_attachment(4, false)},
-                          .reconnected_ids = {3, 4},
+                          .reconnections = {{.id = 3}, {.id = 4}, {.id = 3, .process_id = 9}},
                           .closed_ids = {3, 4}}),
             0);
   EXPECT_EQ(get_map().attachments->size(), 1U);

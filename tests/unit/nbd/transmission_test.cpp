@@ -91,6 +91,19 @@ TEST_F(TransmissionTest, FuaAppliesToExactlyTheMutationThatHasIt) {
   }
 }
 
+TEST_F(TransmissionTest, ReplyWithAWrongChecksumIsCountedAndReadAgain) {
+  RawClient& client = open_export();
+  cluster.corrupt_read_count = 1;
+  client.send_command(kCommandRead, kBlockSize, kBlockSize);
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  EXPECT_EQ(client.receive(kBlockSize), std::string(kBlockSize, 0));
+  testing::internal::CaptureStdout();
+  world.run_for(1s);
+  EXPECT_THAT(testing::internal::GetCapturedStdout(),
+              HasSubstr("1 transfers failed their checksums, the last at offset 4096 of volume 1"));
+  EXPECT_EQ(workers[0]->get_metrics().checksum_failure_count, 1U);
+}
+
 TEST_F(TransmissionTest, InvalidCommandsGetErrorsAndReachNoController) {
   RawClient& client = open_export();
   const auto expect_error = [&](uint16_t command, uint64_t offset, uint32_t length, uint16_t flags,

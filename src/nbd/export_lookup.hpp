@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string_view>
+
+#include "map/volume_access.hpp"
+
+namespace symblock::nbd {
+
+// Returns the volume that the export `name` denotes for the view's host. For a client whose
+// connection was interrupted, that is the volume which it had, even after a rename.
+Result<const Volume*> find_export(const VolumeView& view, std::string_view name);
+
+}  // namespace symblock::nbd

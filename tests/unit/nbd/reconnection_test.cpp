@@ -1,0 +1,221 @@
+// Clients that continue on another connection or another server.
+#include "base/test_hooks.hpp"
+#include "map/catalog_transitions.hpp"
+#include "unit/nbd/nbd_fixture.hpp"
+
+namespace symblock::nbd {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Clients move from the fixture's server to the second one, which is controller 2's.
+class ReconnectionTest : public NbdFixture {
+ protected:
+  ReconnectionTest() {
+    cluster.copy_map(second_store);
+    EXPECT_TRUE(second_worker->listen({"second", 1}));
+  }
+  void TearDown() override { test_hooks.disabled_rule = {}; }
+
+  void make_first_server_a_controller() {
+    options.owner_node_name = "controller-3";
+    cluster.copy_map(store);
+    start_server();
+    world.run_for(1s);
+  }
+
+  void stop_database() {
+    cluster.ignored_operations = {AdminOperation::kFetchMap, AdminOperation::kUpdateAttachments};
+  }
+
+  RawClient& connect_to_second_server() {
+    RawClient& client = clients.emplace_back(world, client_reactor, Endpoint{"second", 1});
+    client.exchange_greeting();
+    EXPECT_EQ(client.exchange_go("volume").back().type, kReplyAck);
+    return client;
+  }
+
+  static void send_write(RawClient& client, char value) {
+    client.send_command(kCommandWrite, 0, 512, std::string(512, value));
+  }
+
+  [[nodiscard]] char read_first_byte() const {
+    return convert_to_text(cluster.read_bytes(volume_id, 0, 512))[0];
+  }
+
+  // Writes 'b' through the second server, resumes the first, and returns the final value.
+  char overwrite_during_pause() {
+    RawClient& client = connect_to_second_server();
+    send_write(client, 'b');
+    world.run_for(2s);
+    server_process.set_paused(false);
+    EXPECT_EQ(client.receive_simple_error(), 0U);
+    world.run_for(10s);
+    return read_first_byte();
+  }
+
+  char overwrite_buffered_write() {
+    RawClient& client = open_export();
+    world.run_for(1s);
+    server_process.set_paused(true);
+    send_write(client, 'a');
+    return overwrite_during_pause();
+  }
+
+  char overwrite_write_of_unaccepted_connection() {
+    make_first_server_a_controller();
+    server_process.set_paused(true);
+    RawClient& client = connect();
+    client.send(encode_text(Uint32(kHandshakeFixedNewstyle)));
+    client.send_option(kOptionExportName, "volume");
+    send_write(client, 'a');
+    return overwrite_during_pause();
+  }
+
+  simulation::Process second_process{world, "second"};
+  MapStore second_store;
+  NbdServer second_server{second_store,
+                          {.cluster_id = fake::kClusterId,
+                           .control_endpoints = cluster.get_control_endpoints(),
+                           .owner_name = "second",
+                           .owner_node_name = "controller-2"}};
+  std::unique_ptr<NbdServer::Worker> second_worker =
+      second_server.add_worker(second_process.add_reactor());
+};
+
+TEST_F(ReconnectionTest, WriteInAPausedAgentsSocketComesFirst) {
+  EXPECT_EQ(overwrite_buffered_write(), 'b');
+}
+
+TEST_F(ReconnectionTest, WriteInAPausedControllersSocketComesFirstWithoutTheDatabase) {
+  make_first_server_a_controller();
+  stop_database();
+  EXPECT_EQ(overwrite_buffered_write(), 'b');
+}
+
+TEST_F(ReconnectionTest, WriteInAPausedServersSocketWinsWithoutTheRule) {
+  test_hooks.disabled_rule = "nbd.order_across_servers";
+  EXPECT_EQ(overwrite_buffered_write(), 'a');
+}
+
+TEST_F(ReconnectionTest, WriteOfAnUnacceptedConnectionIsDropped) {
+  EXPECT_EQ(overwrite_write_of_unaccepted_connection(), 'b');
+}
+
+TEST_F(ReconnectionTest, WriteOfAnUnacceptedConnectionWinsWithoutTheRule) {
+  test_hooks.disabled_rule = "nbd.revoke_early_input";
+  EXPECT_EQ(overwrite_write_of_unaccepted_connection(), 'a');
+}
+
+TEST_F(ReconnectionTest, OnlyWritesWaitUntilAPausedControllersEvictionHasTakenEffect) {
+  make_first_server_a_controller();
+  server_process.set_paused(true);
+  RawClient& client = connect_to_second_server();
+  client.send_command(kCommandRead, 0, 512);
+  client.receive(sizeof(SimpleReply) + 512);
+  send_write(client, 'b');
+  world.run_for(60s);
+  cluster.ignored_operations = {AdminOperation::kCloseSessions};
+  cluster.set_node_up(3, false);
+  world.run_for(60s);
+  EXPECT_EQ(read_first_byte(), 0);
+  cluster.ignored_operations.clear();
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+}
+
+TEST_F(ReconnectionTest, UnresponsiveAgentLosesOnlyTheSessionThatHoldsUpAWrite) {
+  RawClient& old_client = open_export();
+  world.run_for(1s);
+  server_process.set_paused(true);
+  send_write(old_client, 'a');
+  RawClient& client = connect_to_second_server();
+  const size_t session_count = cluster.get_map()->sessions->size();
+  world.run_for(3 * options.agent_timeout);
+  EXPECT_EQ(cluster.get_map()->sessions->size(), session_count);
+  send_write(client, 'b');
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  EXPECT_EQ(cluster.get_map()->sessions->size(), session_count - 1);
+}
+
+TEST_F(ReconnectionTest, AgentWhoseWriteIsSlowKeepsItsSession) {
+  RawClient& old_client = open_export();
+  cluster.choose_status = fake::hold_request;
+  send_write(old_client, 'a');
+  RawClient& client = connect_to_second_server();
+  send_write(client, 'b');
+  world.run_for(3 * options.agent_timeout);
+  EXPECT_EQ(cluster.requests.size(), 1U);
+  cluster.answer_all();
+  EXPECT_EQ(old_client.receive_simple_error(), 0U);
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+}
+
+TEST_F(ReconnectionTest, PartlyReceivedWriteIsRevokedAfterAStall) {
+  RawClient& old_client = open_export();
+  old_client.send_command(kCommandWrite, 0, 512, "a");
+  RawClient& client = connect_to_second_server();
+  send_write(client, 'b');
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  old_client.send(std::string(511, 'a'));
+  EXPECT_TRUE(old_client.wait_for_close());
+  EXPECT_EQ(read_first_byte(), 'b');
+}
+
+TEST_F(ReconnectionTest, ConnectionsThatWaitForEachOthersServersWriteInTheirOrder) {
+  make_first_server_a_controller();
+  server_process.set_paused(true);
+  RawClient& older_client = connect_to_second_server();
+  send_write(older_client, 'a');
+  cluster.is_relaying = false;
+  server_process.set_paused(false);
+  RawClient& newer_client = open_export();
+  send_write(newer_client, 'b');
+  world.run_for(1s);
+  cluster.is_relaying = true;
+  EXPECT_EQ(older_client.receive_simple_error(), 0U);
+  EXPECT_EQ(newer_client.receive_simple_error(), 0U);
+  EXPECT_EQ(read_first_byte(), 'b');
+}
+
+TEST_F(ReconnectionTest, CircularWaitWithoutTheDatabaseEndsByRevocation) {
+  make_first_server_a_controller();
+  stop_database();
+  cluster.is_relaying = false;
+  send_write(connect_to_second_server(), 'a');
+  send_write(open_export(), 'b');
+  world.run_for(1s);
+  cluster.is_relaying = true;
+  RawClient& client = open_export();
+  send_write(client, 'c');
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  world.run_for(10s);
+  EXPECT_EQ(read_first_byte(), 'c');
+}
+
+TEST_F(ReconnectionTest, OnlyAnInterruptedClientKeepsTheFormerName) {
+  make_first_server_a_controller();
+  open_export();
+  cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "new")); });
+  EXPECT_EQ(start_negotiation().exchange_go("volume").back().type, kReplyUnknown);
+  cluster.set_node_up(3, false);
+  RawClient& client = connect_to_second_server();
+  send_write(client, 'b');
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  EXPECT_EQ(read_first_byte(), 'b');
+  client.close();
+  EXPECT_TRUE(world.run_until([&] { return cluster.get_map()->attachments->empty(); }));
+}
+
+TEST_F(ReconnectionTest, NameThatPassedOnBeforeALateAttachmentIsRefused) {
+  stop_database();
+  open_export();
+  cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "new")); });
+  cluster.create_volume("volume", kVolumeSize);
+  cluster.ignored_operations.clear();
+  ASSERT_TRUE(world.run_until([&] { return !cluster.get_map()->attachments->empty(); }));
+  EXPECT_THAT(start_negotiation().exchange_go("volume").back().data,
+              testing::HasSubstr("has passed to another volume"));
+}
+
+}  // namespace
+}  // namespace symblock::nbd

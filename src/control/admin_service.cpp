@@ -148,8 +148,8 @@ void AdminService::reply_with_volume_usage(ChannelId channel_id, uint64_t token)
     }
     send_reply(channel_id, reply);
   };
-  collector_.collect_metrics(list_up_node_ids(*context_.get_map()), send_sums,
-                             {.needs_volume_usage = true});
+  collector_.collect_metrics(select_up_nodes(*context_.get_map(), [](const Node&) { return true; }),
+                             send_sums, {.needs_volume_usage = true});
 }
 
 void AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelope) {

@@ -60,6 +60,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.roll_back_one_of_all_nodes", kExclusive, 3, &Self::roll_back_one_of_all_nodes},
       {"fault.roll_back_database", kExclusive, 1, &Self::roll_back_database},
       {"fault.corrupt_disk", kExclusive, 3, &Self::corrupt_disk},
+      {"fault.corrupt_cache", kExclusive, 4, &Self::corrupt_cache},
   };
   return kinds;
 }

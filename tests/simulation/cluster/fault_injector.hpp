@@ -120,6 +120,9 @@ class FaultInjector {
   void change_slice(const std::set<RoutingKey>& keys);
   void schedule_constant_changes(Duration max_interval);
 
+  // cache_damage.cpp
+  Undo corrupt_cache();
+
   // operator_actions.cpp
   Undo drain_node();
   Undo remove_node();

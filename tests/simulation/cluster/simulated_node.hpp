@@ -64,6 +64,8 @@ class SimulatedNode {
   [[nodiscard]] const std::string& get_name() const { return description_.name; }
   [[nodiscard]] const std::string& get_host() const { return description_.control_endpoint.host; }
   [[nodiscard]] uint64_t get_incarnation() const { return description_.incarnation; }
+  [[nodiscard]] uint32_t get_shard_count() const { return description_.shard_count; }
+  [[nodiscard]] MutableByteSpan get_cache() const;
   std::vector<Disk>& get_disks() { return disks_; }
 
   // These require a running node. Reactor i runs shard i, and the last one the control loop.
@@ -83,7 +85,6 @@ class SimulatedNode {
   };
 
   void allocate_cache();
-  [[nodiscard]] MutableByteSpan get_cache() const;
 
   Environment& environment_;
   Node description_;

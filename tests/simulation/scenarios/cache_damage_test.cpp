@@ -1,0 +1,137 @@
+// A block that is damaged in one cache is repaired from another copy, whichever use finds it.
+#include "simulation/cluster/cache_damage.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cerrno>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+void corrupt_block(Scenario& scenario, SimulatedNode& node) {
+  Scenario::require(corrupt_cached_block(node, {scenario.volume.id, kBlock}) != 0,
+                    "the block is cached");
+}
+
+// Runs `use_block` once the home's dirty copy of kBlock is damaged.
+void run_damaged_home_scenario(const std::function<void(Scenario&)>& use_block,
+                               RuleKind rule_kind) {
+  const auto script = [&](Scenario& scenario) {
+    scenario.write(0);
+    scenario.run_for(kShortDelay);
+    corrupt_block(scenario, scenario.get_home());
+    use_block(scenario);
+    scenario.empty_caches();
+    scenario.finish();
+  };
+  run_scenario("repair_cached_blocks", script, make_scenario_options(), rule_kind);
+}
+
+TEST(CacheDamage, ReadRepairsTheBlockAndCountsIt) {
+  const auto read_block = [](Scenario& scenario) {
+    scenario.read(1);
+    const ShardMetrics& metrics =
+        scenario.get_home().get_metrics()[scenario.get_slice().home->shard.index];
+    Scenario::require(metrics.cache_repaired_block_count == 1, "the repair is counted");
+  };
+  run_damaged_home_scenario(read_block, RuleKind::kSafety);
+}
+
+TEST(CacheDamage, PartialWriteMergesWithTheIntactCopy) {
+  const auto write_sector = [](Scenario& scenario) {
+    const RequestPointer request =
+        make_request(kWrite, scenario.volume, kBlock * kBlockSize, kSectorSize);
+    scenario.get_host(0).submit(request);
+    scenario.wait_for(request);
+  };
+  run_damaged_home_scenario(write_sector, RuleKind::kSafety);
+}
+
+// The pool and a syncing copy refuse the damaged block, so nothing completes without the repair.
+TEST(CacheDamage, FlushStoresTheIntactCopy) {
+  run_damaged_home_scenario([](Scenario& scenario) { scenario.flush(0); }, RuleKind::kLiveness);
+}
+
+TEST(CacheDamage, NewMirrorGetsTheIntactCopy) {
+  const auto copy_slice = [](Scenario& scenario) {
+    const ShardId home = scenario.get_slice().home->shard;
+    const ShardId target = scenario.get_shard(scenario.get_spare_node());
+    scenario.start_copy(scenario.get_node(target));
+    scenario.wait_until("the same home has the new mirror", [&] {
+      const Slice slice = scenario.get_slice();
+      return slice.mirror && slice.mirror->shard == target && slice.home->shard == home;
+    });
+    scenario.destroy_node(scenario.get_home());
+    scenario.read(1);
+    scenario.start_all();
+    scenario.wait_for_redundancy();
+  };
+  run_damaged_home_scenario(copy_slice, RuleKind::kLiveness);
+}
+
+TEST(CacheDamage, RecoveryCombinesTwoDamagedCaches) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0, kBlock - 1, 2);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    home.kill();
+    mirror.kill();
+    corrupt_block(scenario, home);
+    corrupt_cached_block(mirror, {scenario.volume.id, kBlock - 1});
+    scenario.finish();
+  };
+  run_scenario("repair_cached_blocks", script, make_scenario_options(), RuleKind::kLiveness);
+}
+
+TEST(CacheDamage, PromotedMirrorWaitsForTheIntactCopy) {
+  run_scenario("await_intact_copy", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.write(0, kBlock - 1);
+    scenario.run_for(kShortDelay);
+    SimulatedNode& home = scenario.get_home();
+    corrupt_block(scenario, scenario.get_mirror());
+    home.kill();
+    scenario.wait_for_eviction(home);
+    const RequestPointer read = scenario.submit(1, kRead);
+    scenario.run_for(4 * kFailureTimeout);
+    scenario.write(0, kBlock - 1);
+    scenario.read(0, kBlock - 1);
+    home.start();
+    scenario.wait_for(read);
+    scenario.finish();
+  });
+}
+
+TEST(CacheDamage, CleanBlockIsReadFromThePoolAgain) {
+  run_scenario("repair_cached_blocks", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.flush(0);
+    corrupt_block(scenario, scenario.get_home());
+    corrupt_block(scenario, scenario.get_mirror());
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
+TEST(CacheDamage, BlockThatIsDamagedInBothCachesFailsUntilItIsOverwritten) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0, kBlock - 1, 2);
+    scenario.get_checker().allow_block_damage({scenario.volume.id, kBlock});
+    corrupt_block(scenario, scenario.get_home());
+    corrupt_block(scenario, scenario.get_mirror());
+    scenario.wait_for(scenario.submit(1, kRead), EIO);
+    scenario.empty_caches();
+    scenario.wait_for(scenario.submit(1, kRead), EIO);
+    scenario.read(1, kBlock - 1);
+    scenario.write(0);
+    scenario.read(1);
+    scenario.finish();
+  });
+}
+
+}  // namespace
+}  // namespace symblock::simulation

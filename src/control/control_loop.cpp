@@ -73,6 +73,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     slow_detector_.handle_tick();
     load_collector_.handle_tick();
     maintainer_.handle_tick();
+    marks_.handle_tick();
     admin_service_.handle_tick();
     save_map();
   }

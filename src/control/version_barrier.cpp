@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.hpp"
+
 namespace symblock {
 namespace {
 
@@ -11,7 +13,10 @@ MapVersion get_slice_version(const Slice& slice,
                              const std::map<NodeId, MapVersion>& node_versions) {
   if (!slice.home || slice.is_recovering) return 0;
   const auto report = node_versions.find(slice.home->shard.node);
-  return report != node_versions.end() && report->second >= slice.epoch ? report->second : 0;
+  if (report == node_versions.end()) return 0;
+  return report->second >= slice.epoch || !is_rule_enabled("control.report_covers_epoch")
+             ? report->second
+             : 0;
 }
 
 }  // namespace

@@ -69,6 +69,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.mirror_server.commit_records();
     context_.last_write_version = get_first_write_version(map.version);
     context_.router.handle_map(previous);
+    context_.mark_reporter.handle_map(previous);
     const bool has_resumed_slice = context_.slices.adopt_map(previous);
     context_.pool.handle_map();
     for_each_link([&](Link& link) { link.handle_map(previous); });
@@ -98,6 +99,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     });
     tick_homes();
     context_.router.handle_tick();
+    context_.mark_reporter.handle_tick();
     context_.flush_coordinator.retry_flushes();
     context_.cache.arena.release_dropped_batch();
     context_.destage_scheduler.handle_tick();

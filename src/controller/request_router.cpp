@@ -7,6 +7,7 @@
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 #include "map/data_loss.hpp"
+#include "map/mark_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -319,11 +320,14 @@ void RequestRouter::handle_close(Channel& channel) {
 void RequestRouter::handle_map(const ClusterMap* previous) {
   const ClusterMap& map = context_.get_map();
   if (previous == nullptr || previous->volumes != map.volumes) {
-    volumes_.clear();
+    const auto previous_entries = std::exchange(volumes_, {});
+    volumes_.reserve(map.volumes->size());
     for (const auto& [id, volume] : *map.volumes) {
-      volumes_.emplace(id,
-                       VolumeEntry{volume.size, volume.recovery_version, may_cache_writes(volume),
-                                   volume.policy, get_ignored_losses(volume)});
+      const auto entry = previous_entries.find(id);
+      volumes_.emplace(
+          id, VolumeEntry{volume.size, volume.recovery_version, may_cache_writes(volume),
+                          volume.policy, get_ignored_losses(volume), needs_mark(volume),
+                          entry != previous_entries.end() && entry->second.has_unreported_write});
     }
   }
   if (previous == nullptr || previous->nodes != map.nodes) {

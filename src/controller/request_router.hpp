@@ -22,6 +22,8 @@ class RequestRouter {
     bool may_cache_writes = false;
     WritePolicy policy = WritePolicy::kWriteBack;
     LossVersions ignored_losses;
+    bool needs_mark = false;
+    mutable bool has_unreported_write = false;  // Belongs to MarkReporter.
   };
 
   explicit RequestRouter(ShardContext& context) : context_(context) {}
@@ -52,6 +54,7 @@ class RequestRouter {
     const auto entry = volumes_.find(id);
     return entry == volumes_.end() ? nullptr : &entry->second;
   }
+  [[nodiscard]] const auto& get_volumes() const { return volumes_; }
   [[nodiscard]] const AccessTable& get_access_table() const { return access_; }
   [[nodiscard]] IoStatus check_permission(const Request& request) const {
     return access_.check_request(request.header.session_id, request.header.volume_id,

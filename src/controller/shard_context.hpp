@@ -13,6 +13,7 @@
 #include "controller/destage_scheduler.hpp"
 #include "controller/flush_coordinator.hpp"
 #include "controller/intent_budget.hpp"
+#include "controller/mark_reporter.hpp"
 #include "controller/mirror_server.hpp"
 #include "controller/peer_link.hpp"
 #include "controller/pool_client.hpp"
@@ -93,6 +94,7 @@ struct ShardContext {
   SyncScheduler sync_scheduler{*this};
   ShardFlusher flusher{*this};
   FlushCoordinator flush_coordinator{*this};
+  MarkReporter mark_reporter{*this};
   MirrorServer mirror_server{*this};
   SliceTable slices{*this};
 };

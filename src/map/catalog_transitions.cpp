@@ -53,7 +53,6 @@ Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> 
                       names.size(), map.volumes->size(), kMaxVolumeCount);
   }
   Volume volume{.size = size, .policy = policy, .accepted_loss_version = map.version};
-  if (policy != WritePolicy::kWriteThrough) volume.mark = DirtyMark::kSet;
   std::set<std::string_view> new_names;
   for (const std::string& name : names) {
     volume.name = name;

@@ -58,8 +58,7 @@ void finish_clearing_marks(MapEditor& editor, MapVersion stored_version) {
   const ClusterMap& map = editor.get_map();
   std::vector<Volume> volumes;
   for (const auto& [id, volume] : *map.volumes) {
-    if (is_awaiting_destage(map, volume) && (volume.clearing_version <= stored_version ||
-                                             !is_rule_enabled("map.clear_mark_after_destage"))) {
+    if (is_awaiting_destage(map, volume) && volume.clearing_version <= stored_version) {
       record_probe("map.mark_cleared");
       volumes.push_back(change_mark(volume, DirtyMark::kClear, map.version));
     }

@@ -69,12 +69,12 @@ class FixtureCluster(Cluster):
         return ["run", role, "--cluster-file", self.directory / "cluster.toml", name]
 
     @contextlib.contextmanager
-    def run_nodes(self):
-        """Starts every node, waits until the cluster is healthy, and at the end kills them."""
-        def is_healthy():
+    def run_nodes(self, health="ok"):
+        """Starts every node, waits until the cluster has that health, and at the end kills them."""
+        def has_health():
             assert [process.args for process in processes if process.poll() is not None] == []
             status = self.try_get_status()
-            return status and status["health"] == "ok" and subprocess.run(
+            return status and status["health"] == health and subprocess.run(
                 ["nbdinfo", "--size", self.get_volume_uri("back")], capture_output=True).stdout
 
         processes = []
@@ -83,7 +83,7 @@ class FixtureCluster(Cluster):
                 for node in self.config[role]:
                     processes.append(subprocess.Popen(
                         [find_binary(), *self.get_run_arguments(role, node["name"])]))
-            wait_until(is_healthy, "health ok")
+            wait_until(has_health, f"health {health}")
             yield
         finally:
             for process in processes:

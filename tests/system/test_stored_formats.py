@@ -10,7 +10,8 @@ import pytest
 from cluster_fixture import (ARCHIVE_DIRECTORY, VOLUME_POLICIES, extract_cluster,
                              get_expected_contents)
 from harness import find_binary
-from volume_data import BLOCK_SIZE, MIB, assert_contents, overwrite_volume, run_tool
+from volume_data import (BLOCK_SIZE, MIB, assert_contents, assert_read_fails, overwrite_volume,
+                         run_tool)
 
 UNKNOWN_VERSION = 99
 
@@ -58,6 +59,16 @@ def test_a_killed_cluster_of_each_release_starts_with_all_its_data(stored_cluste
         assert_contents(stored_cluster, "through", overwrite_volume(stored_cluster, "through"))
     # During an upgrade, the processes of both releases must trust each other's certificates.
     assert authority_path.read_text() == authority
+
+
+def test_a_killed_cluster_of_each_release_reports_the_loss_of_its_caches(stored_cluster):
+    for controller in stored_cluster.config["controller"]:
+        Path(controller["cache_path"]).unlink()
+    with stored_cluster.run_nodes(health="offline"):
+        assert_read_fails(stored_cluster, "back")
+        assert_contents(stored_cluster, "through", get_expected_contents("through"))
+        assert [volume["name"] for volume in stored_cluster.run_query("recover")["volumes"]
+                if volume["has_lost_data"]] == ["back"]
 
 
 def test_an_unknown_version_is_refused_and_its_file_is_unmodified(stored_cluster):

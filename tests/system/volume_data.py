@@ -7,6 +7,7 @@ import subprocess
 import nbd
 import pytest
 
+from harness import wait_until
 from harness.disk import Disk
 
 BLOCK_SIZE = 4096
@@ -30,8 +31,24 @@ def overwrite_volume(cluster, volume_name, node_name="agent"):
     return data
 
 
+def get_dirty_mark(cluster, volume_name):
+    return cluster.run_query("volume", "show", volume_name)["dirty_mark"]
+
+
+def set_dirty_mark(cluster, volume_name):
+    """Writes zeros to the first block until the volume's writes are cached."""
+    def try_set_mark():
+        disk.write(bytes(min(BLOCK_SIZE, disk.size)))
+        return get_dirty_mark(cluster, volume_name) == "set"
+
+    disk = open_disk(cluster, volume_name)
+    wait_until(try_set_mark, f"the dirty mark of {volume_name} to be set")
+
+
 def create_filled_volume(cluster, volume_name, size=16 * MIB, policy="write-back"):
     cluster.create_volume(volume_name, size, policy)
+    if policy != "write-through":
+        set_dirty_mark(cluster, volume_name)
     return overwrite_volume(cluster, volume_name)
 
 

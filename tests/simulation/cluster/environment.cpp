@@ -19,6 +19,7 @@ ControlOptions make_control_options() {
           .database_poll_interval = 200ms,
           .sequence_record_interval = 200ms,
           .map_save_interval = 50ms,
+          .mark_interval = 10ms,
           .shutdown = {.progress_timeout = 10 * kFailureTimeout,
                        .database_timeout = 3 * kFailureTimeout,
                        .min_eviction_delay = 20ms,

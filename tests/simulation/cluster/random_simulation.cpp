@@ -48,6 +48,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   options.control.snapshot_interval = random.draw_value({4U, 64U});
   options.control.monitored_node_count = random.draw_value({3U, 8U});
   options.controller.max_dirty_age = random.draw_value<Duration>({20ms, 200ms, 1s});
+  options.control.mark_idle_timeout = options.controller.max_dirty_age * (seed % 2 == 0 ? 1 : 5);
   options.controller.destage_threshold = random.draw_value({0.2, 0.6});
   options.pool.checkpoint_interval_bytes = random.draw_value<uint64_t>({64, 1024}) << 10;
   options.pool.max_compared_extent_count = random.draw_value({1U, 256U});

@@ -169,11 +169,18 @@ void SimulatedCluster::wait_for_redundancy() {
 void SimulatedCluster::wait_for_quiescence() {
   // The balancer follows the workload for as long as it runs.
   run_admin_request({.operation = AdminOperation::kPauseBalancer});
+  // So do the dirty marks.
+  const auto changes_only_volumes = [](const ClusterMap& previous, const ClusterMap& next) {
+    return previous.volumes != next.volumes && previous.base_slices == next.base_slices &&
+           previous.nodes == next.nodes && previous.sessions == next.sessions;
+  };
   MapPointer map;
   Timestamp change_time{};
   poll_until("the map is stable", [&] {
     const Timestamp now = get_world().get_time();
-    if (std::exchange(map, get_map()) != get_map()) change_time = now;
+    const MapPointer previous = std::exchange(map, get_map());
+    if (previous == nullptr || (previous != map && !changes_only_volumes(*previous, *map)))
+      change_time = now;
     return now - change_time > 4 * kFailureTimeout && is_redundant();
   });
   run_admin_request({.operation = AdminOperation::kResumeBalancer});

@@ -104,6 +104,15 @@ void Scenario::use_new_volume(WritePolicy policy) {
                            uint64_t{1024} * kExtentSize, policy);
   } while (&get_home(kNextBlock) == &get_home() ||
            (has_spare && &get_home(kNextBlock) == &get_mirror()));
+  if (needs_mark(volume)) {
+    SimulatedNode& home = get_home();
+    wait_until("the home has the volume",
+               [&] { return home.get_map()->find_volume(volume.id) != nullptr; });
+    home.get_control_port().report_written_volumes({volume.id});
+    wait_until("the volume is marked",
+               [&] { return !needs_mark(*get_map()->find_volume(volume.id)); });
+    refresh_host_maps();
+  }
   for (SimulatedHost& host : get_hosts()) open_volume(host, volume);
 }
 

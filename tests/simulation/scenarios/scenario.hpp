@@ -54,7 +54,8 @@ class Scenario : public SimulatedCluster {
   SimulatedNode& get_replica(size_t index);
 
   // Makes `volume` a new volume in which kBlock and kNextBlock have different homes. If the cluster
-  // is large enough, the home of kNextBlock has no copy of kBlock.
+  // is large enough, the home of kNextBlock has no copy of kBlock. Its dirty mark is set, if the
+  // policy allows it.
   void use_new_volume(WritePolicy policy);
   RequestPointer submit(size_t host_index, RequestType type, uint64_t block = kBlock,
                         uint64_t block_count = 1);

@@ -1,6 +1,7 @@
 #include "control/admin_transition.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/map_health.hpp"
+#include "map/mark_transitions.hpp"
 #include "unit/map/map_builder.hpp"
 
 namespace symblock {
@@ -137,6 +138,7 @@ TEST_F(CatalogTest, LossIsAcceptedVolumeByVolume) {
   converge();
   create({"a", "b"}, 4 * kExtentSize);
   create({"through"}, kExtentSize, WritePolicy::kWriteThrough);
+  commit([](MapEditor& editor) { set_marks(editor, std::vector<VolumeId>{1, 2}); });
   const AdminEnvelope early = make_envelope({.operation = kAcceptLoss, .names = {"a"}});
   restart("c1", true);
   restart("c2", true);

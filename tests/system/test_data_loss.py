@@ -1,0 +1,135 @@
+"""Policies, dirty marks, and what a loss of caches means for volumes and their hosts."""
+
+import errno
+
+import nbd
+import pytest
+
+from fault_campaign.load import LoadOptions
+from harness import wait_until
+from library_host import Host, expect_error
+from verified_load import LOAD_FAILURE_TIMEOUT, run_verified_loads
+from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, assert_read_fails,
+                         create_filled_volume, get_dirty_mark, open_disk)
+
+
+def lose_all_caches(cluster):
+    names = cluster.get_node_names("controller")
+    # Without etcd, no controller can mark its slices clean between the kills.
+    cluster.kill_nodes(*cluster.get_node_names("etcd"))
+    cluster.destroy_nodes(*names)
+    cluster.start()
+
+
+def list_lost_volumes(cluster):
+    return [volume["name"] for volume in cluster.run_query("recover")["volumes"]
+            if volume["has_lost_data"]]
+
+
+def test_idle_volumes_stay_online_through_the_loss_of_all_caches(start_cluster):
+    cluster = start_cluster(destage_age="2s")
+    cluster.create_volume("unwritten", 4 * MIB)
+    data = create_filled_volume(cluster, "idle", 4 * MIB, "battery-backed")
+    disk = open_disk(cluster, "idle")
+    wait_until(lambda: get_dirty_mark(cluster, "idle") == "clear", "the mark to be cleared")
+    lose_all_caches(cluster)
+    cluster.wait_for_health()
+    assert disk.read(4 * MIB) == data
+    assert_contents(cluster, "unwritten", bytes(4 * MIB))
+
+
+def test_recover_names_and_accepts_exactly_the_written_volumes(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    cluster.create_volume("unwritten", 4 * MIB)
+    create_filled_volume(cluster, "back", 4 * MIB)
+    create_filled_volume(cluster, "battery", 4 * MIB, "battery-backed")
+    data = create_filled_volume(cluster, "changed", 4 * MIB)
+    cluster.run_command("volume", "set", "changed", "--policy", "write-through")
+    intact_disk = open_disk(cluster, "changed")
+    lose_all_caches(cluster)
+
+    assert list_lost_volumes(cluster) == ["back", "battery"]
+    result = cluster.run_command("volume", "set", "back", "--policy", "write-through",
+                                 expected_status=1)
+    assert "has lost earlier writes" in result.stderr
+    assert_read_fails(cluster, "back")
+    cluster.run_command("recover", "back", "--all", "--accept-data-loss", expected_status=2)
+    assert "back, battery." in cluster.run_command("recover", "--all", "--accept-data-loss").stdout
+    cluster.wait_for_health()
+    assert intact_disk.read(4 * MIB) == data
+    wait_until(lambda: get_dirty_mark(cluster, "back") == "clear", "the mark to be cleared")
+
+
+@pytest.mark.parametrize("detachment", ["disconnect", "crash"])
+def test_recover_refuses_until_an_attached_host_has_gone(start_cluster, detachment):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    disk = open_disk(cluster, "disk")
+    lose_all_caches(cluster)
+    [volume] = cluster.run_query("recover")["volumes"]
+    [host_name] = volume["attached_hosts"]
+    result = cluster.run_command("recover", "--all", "--accept-data-loss", expected_status=1)
+    assert f"volume 'disk': {host_name}" in result.stderr
+    assert list_lost_volumes(cluster) == ["disk"]
+
+    if detachment == "crash":
+        cluster.kill_nodes("agent")
+    else:
+        disk.handle.shutdown()
+    cluster.run_command("recover", "--all", "--accept-data-loss")
+    cluster.start()
+    assert len(open_disk(cluster, "disk").read(4 * MIB)) == 4 * MIB
+
+
+def test_connections_and_handles_from_before_a_loss_get_errors(start_cluster, library):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    config_path = cluster.create_host("database", "disk")
+    host = Host(library, config_path)
+    handle = open_disk(cluster, "disk").handle
+    lose_all_caches(cluster)
+    wait_until(lambda: "database" in cluster.run_query("recover")["volumes"][0]["attached_hosts"],
+               "the library to report its volume")
+    result = cluster.run_command("recover", "disk", "--accept-data-loss", "--ignore-attached")
+    assert "database" in result.stdout
+
+    block = b"x" * BLOCK_SIZE
+    for send_request in (handle.flush, lambda: handle.pread(BLOCK_SIZE, 0),
+                         lambda: handle.pwrite(block, 0)):
+        with pytest.raises(nbd.Error) as raised:
+            send_request()
+        assert raised.value.errnum == errno.EIO
+    for send_request in (host.flush, lambda: host.read(0, BLOCK_SIZE),
+                         lambda: host.write(0, block)):
+        with expect_error(errno.EIO, "opened before a loss"):
+            send_request()
+    host.close()
+
+    host = Host(library, config_path)
+    assert host.read(0, BLOCK_SIZE) != block
+    host.write(0, block)
+    host.flush()
+    host.close()
+    assert open_disk(cluster, "disk").read(BLOCK_SIZE) == block
+
+
+def test_policies_change_under_load(start_cluster):
+    cluster = start_cluster(failure_timeout=LOAD_FAILURE_TIMEOUT)
+    loads = [LoadOptions("vireo", "library", 500)]
+    with run_verified_loads(cluster, loads, ["--threads=1", "--hosts=20"]):
+        names = cluster.get_volume_names()
+        for policy in ("write-through", "battery-backed", "write-through", "write-back"):
+            cluster.run_command("volume", "set", *names, "--policy", policy)
+            for volume in cluster.run_query("volume", "list"):
+                assert volume["policy"] == policy
+                assert policy != "write-through" or volume["dirty_mark"] == "clear"
+        wait_until(lambda: any(volume["dirty_mark"] == "set"
+                               for volume in cluster.run_query("volume", "list")), "a new mark")
+
+
+def test_a_refused_policy_change_changes_no_volume(cluster):
+    cluster.create_volume("disk", MIB)
+    for arguments, status in [(["missing", "--policy", "battery-backed"], 1),
+                              (["--policy", "fast"], 2), ([], 2)]:
+        cluster.run_command("volume", "set", "disk", *arguments, expected_status=status)
+    assert cluster.run_query("volume", "show", "disk")["policy"] == "write-back"

@@ -1,0 +1,115 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "control/open_volume_table.hpp"
+#include "map/catalog_transitions.hpp"
+#include "unit/control/control_cluster.hpp"
+
+namespace symblock {
+namespace {
+
+using enum AdminOperation;
+
+// All times are simulated.
+class MarkMaintainerTest : public testing::Test, public ControlCluster {
+ protected:
+  MarkMaintainerTest() { options.mark_idle_timeout = 4s; }
+
+  void create_volumes(size_t count) {
+    AdminRequest request{.operation = kCreateVolumes, .size = kBlockSize};
+    for (size_t index = 0; index < count; ++index)
+      request.names.push_back(fmt::format("v{}", index));
+    ASSERT_TRUE(run_request(request));
+    world.run_for(100ms);
+  }
+
+  size_t count_marks(DirtyMark mark) const {
+    return std::ranges::count(std::views::values(*get_map().volumes), mark, &Volume::mark);
+  }
+
+  bool wait_for_marks(DirtyMark mark, size_t count = 1) {
+    return wait_until([&] { return count_marks(mark) == count; }, 20s);
+  }
+};
+
+TEST_F(MarkMaintainerTest, ManyVolumesOnManyControllersShareMapVersions) {
+  constexpr size_t kVolumeCount = 3000;
+  start_cluster(16);
+  create_volumes(kVolumeCount);
+  const MapVersion first_version = get_map().version;
+  for (VolumeId first_id = 1; first_id <= kVolumeCount; first_id += 30) {
+    std::vector<VolumeId> ids(30);
+    std::iota(ids.begin(), ids.end(), first_id);
+    for (auto& [name, node] : nodes) {
+      if (name[0] == 'c') node->loop.report_written_volumes(ids);
+    }
+    world.run_for(10ms);
+  }
+  ASSERT_TRUE(wait_for_marks(DirtyMark::kSet, kVolumeCount));
+  const MapVersion marked_version = get_map().version;
+  EXPECT_LE(marked_version - first_version, 1s / options.mark_interval + 1);
+  ASSERT_TRUE(wait_for_marks(DirtyMark::kClear, kVolumeCount));
+  EXPECT_LE(get_map().version - marked_version, 6);
+}
+
+TEST_F(MarkMaintainerTest, WritesOnAnyControllerKeepTheMark) {
+  start_cluster();
+  create_volumes(1);
+  const MapVersion first_version = get_map().version;
+  for (int count = 0; count < 12; ++count) {
+    nodes["c3"]->loop.report_written_volumes({1, 999});
+    world.run_for(1s);
+  }
+  EXPECT_EQ(count_marks(DirtyMark::kSet), 1);
+  EXPECT_EQ(get_map().version, first_version + 1);
+}
+
+TEST_F(MarkMaintainerTest, ClearingAwaitsEveryHomeAndSurvivesThePlanner) {
+  start_cluster();
+  create_volumes(1);
+  nodes["c3"]->has_unstored_volume = true;
+  nodes["c3"]->loop.report_written_volumes({1});
+  ASSERT_TRUE(wait_for_marks(DirtyMark::kSet));
+  std::optional<Result<AdminReply>> reply;
+  submit({.operation = kSetVolumePolicy, .names = {"v0"}, .policy = WritePolicy::kWriteThrough},
+         60s, reply);
+  ASSERT_TRUE(wait_for_marks(DirtyMark::kClearing));
+  kill_node("c1");
+  world.run_for(5s);
+  EXPECT_EQ(count_marks(DirtyMark::kClearing), 1);
+  EXPECT_FALSE(reply);
+  nodes["c3"]->has_unstored_volume = false;
+  ASSERT_TRUE(wait_until([&] { return reply.has_value(); }));
+  EXPECT_TRUE(*reply);
+  EXPECT_EQ(count_marks(DirtyMark::kClear), 1);
+}
+
+TEST(OpenVolumeTableTest, ListsOnlyLiveHostsWithAccessToALostVolume) {
+  MapBuilder builder;
+  const std::vector<std::string> names{"granted", "other"};
+  builder.commit([&](MapEditor& editor) {
+    EXPECT_TRUE(create_volumes(editor, names, uint64_t{1} << 40, WritePolicy::kWriteBack));
+    EXPECT_TRUE(create_host(editor, "host"));
+    EXPECT_TRUE(grant_volumes(editor, "host", {names.data(), 1}, GrantMode::kExclusive));
+  });
+  OpenVolumeTable table;
+  table.record_report(1, builder.get_map(), {},
+                      {.host_name = "host", .open_volumes = {{1, 2}, {1, 1}, {2, 2}}}, {});
+  EXPECT_TRUE(table.list_lost_open_volumes(builder.get_map(), {}).empty());
+
+  builder.commit([](MapEditor& editor) {
+    editor.edit_pool_placement(0).pool_loss_version = editor.get_map().version;
+  });
+  const auto open_volumes = table.list_lost_open_volumes(builder.get_map(), {});
+  ASSERT_EQ(open_volumes.size(), 1);
+  EXPECT_EQ(open_volumes[0].host_name, "host");
+  EXPECT_EQ(open_volumes[0].open_volume.open_version, 1);
+  EXPECT_TRUE(
+      table.list_lost_open_volumes(builder.get_map(), Timestamp(kOpenVolumeTimeout)).empty());
+  builder.commit([](MapEditor& editor) { EXPECT_TRUE(fence_host(editor, "host")); });
+  EXPECT_TRUE(table.list_lost_open_volumes(builder.get_map(), {}).empty());
+}
+
+}  // namespace
+}  // namespace symblock

@@ -1,5 +1,7 @@
 """The Prometheus endpoints, the alert rules and the dashboard."""
 
+import contextlib
+import http.client
 import json
 import re
 import socket
@@ -9,6 +11,7 @@ from pathlib import Path
 
 from harness import wait_until
 from harness.cluster import has_exited
+from host_agent import read_agent_log, run_agent
 from volume_data import BLOCK_SIZE, MIB, open_disk, run_tool
 
 ROOT_PATH = Path(__file__).parents[2]
@@ -110,3 +113,21 @@ def test_a_metrics_port_in_use_is_an_error(cluster):
         result = cluster.run_command("run", "agent", "--cluster-file",
                                      cluster.directory / "cluster.toml", "agent", expected_status=1)
     assert f"metrics_listen = {address.netloc}" in result.stderr
+    assert "already in use" in result.stderr
+
+
+def test_metrics_are_served_over_ipv6_despite_idle_connections(cluster):
+    with socket.create_server(("::1", 0), family=socket.AF_INET6) as placeholder:
+        port = placeholder.getsockname()[1]
+    config_path = cluster.create_host("host")
+    with (run_agent(config_path, "--metrics-listen", f"[::1]:{port}"),
+          contextlib.ExitStack() as stack):
+        wait_until(lambda: "serving metrics" in read_agent_log(config_path), "the metrics server")
+        for _ in range(4):
+            stack.enter_context(socket.create_connection(("::1", port)))
+        for path, expected_status in (("/other", 404), ("/metrics", 200)):
+            connection = http.client.HTTPConnection("::1", port, timeout=60)
+            connection.request("GET", path)
+            response = connection.getresponse()
+            assert response.status == expected_status
+        assert b'role="agent"' in response.read()

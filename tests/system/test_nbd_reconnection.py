@@ -7,8 +7,9 @@ import subprocess
 
 import pytest
 
-from harness import find_binary, wait_until
+from harness import wait_until
 from harness.disk import Disk
+from host_agent import run_agent
 from volume_data import BLOCK_SIZE, LONG_FAILURE_TIMEOUT, MIB, open_disk, run_tool
 
 OLD_BLOCK = b"a" * BLOCK_SIZE
@@ -19,21 +20,6 @@ def find_uninvolved_controller(cluster):
     """Returns the controller that has no copy of the first block of the volume "disk"."""
     location = cluster.locate_offset("disk", 0)
     return min({*cluster.get_node_names("controller")} - {location["home"], *location["mirrors"]})
-
-
-@contextlib.contextmanager
-def run_agent(config_path):
-    """Yields a function from an export name to its URI, and at the end kills the agent."""
-    socket_path = config_path.with_suffix(".sock")
-    socket_path.unlink(missing_ok=True)
-    with config_path.with_suffix(".log").open("a") as log, subprocess.Popen(
-            [find_binary(), "run", "agent", "--config", config_path, "--socket", socket_path],
-            stderr=log) as process:
-        try:
-            wait_until(socket_path.exists, "the agent's socket")
-            yield lambda name: f"nbd+unix:///{name}?socket={socket_path}"
-        finally:
-            process.kill()
 
 
 def assert_name_reserved(cluster, *arguments):

@@ -3,12 +3,15 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
 #include <mutex>
 #include <random>
+#include <system_error>
 
 #include "base/machine_resources.hpp"
 #include "base/resource_shortage.hpp"
@@ -46,6 +49,14 @@ Result<void> initialize_process(std::string_view node_name, uint16_t control_por
   const sigset_t signals = get_termination_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return start_crash_guard(control_port);
+}
+
+void register_as_io_flusher() {
+  if (prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL) == 0) return;
+  spdlog::warn(
+      "PR_SET_IO_FLUSHER, which needs CAP_SYS_RESOURCE, failed: {}; a volume that is mounted on "
+      "this machine can deadlock when memory is low",
+      std::generic_category().message(errno));
 }
 
 void notify_ready() { sd_notify(/*unset_environment=*/0, "READY=1"); }

@@ -15,6 +15,10 @@ void configure_logging(std::string_view node_name);
 // crash guard. Call it before any thread starts.
 Result<void> initialize_process(std::string_view node_name, uint16_t control_port);
 
+// Keeps the kernel from waiting for block I/O, which this process may have to serve, when it
+// allocates memory. Warns if it lacks CAP_SYS_RESOURCE. Only threads that start later inherit it.
+void register_as_io_flusher();
+
 // Tells systemd, if it started the process, that the node has recovered its storage and listens on
 // all its ports. Admission to the map follows as soon as etcd has a quorum.
 void notify_ready();

@@ -139,6 +139,7 @@ Result<void> serve_agent(
   if (auto initialized = initialize_process(agent.name, agent.nbd.endpoint.port); !initialized) {
     return initialized;
   }
+  register_as_io_flusher();
   MapStore store;
   const auto nbd = start_nbd(store);
   if (!nbd) return tl::unexpected(nbd.error());

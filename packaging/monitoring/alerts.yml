@@ -107,6 +107,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is out of a local resource, which its log names."
+      - alert: SymblockEtcdMemberDown
+        expr: avg by (cluster, member) (symblock_etcd_member_up) <= 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd member {{ $labels.member }} is not part of a quorum."
+      - alert: SymblockCacheFileDeleted
+        expr: symblock_cache_file_deleted == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cache file of {{ $labels.node }} was deleted."
       - alert: SymblockControllerSlow
         expr: symblock_node_draining{reason="slow"} == 1
         for: 1m

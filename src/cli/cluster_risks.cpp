@@ -5,8 +5,10 @@
 
 #include "base/units.hpp"
 #include "cli/balancer_description.hpp"
+#include "cli/etcd_status.hpp"
 #include "cli/output.hpp"
 #include "cli/redundancy_estimate.hpp"
+#include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
 #include "map/volume_access.hpp"
 
@@ -130,6 +132,10 @@ void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& 
     risks.add_node_risk(Health::kOk, node.name, "Damaged blocks in the cache",
                         "See their logs, and test their memory.");
   }
+  if (metrics.is_cache_file_deleted) {
+    risks.add_node_risk(Health::kDegraded, node.name, "The cache file was deleted",
+                        "Restart them one at a time, with SIGTERM.");
+  }
   if (total.damaged_message_count != 0) {
     risks.add_node_risk(Health::kOk, node.name, "Received damaged blocks", "See their logs.");
   }
@@ -217,6 +223,14 @@ RiskList find_risks(const ClusterStatus& status) {
   add_redundancy_risks(status, holders, risks);
   add_node_risks(status, risks);
   add_limit_risks(status, risks);
+  add_etcd_risks(status, risks);
+  for (const std::string& conflict : list_domain_conflicts(*status.map)) {
+    risks.add_risk(
+        Health::kDegraded,
+        fmt::format("One machine can have both copies of a block: {}. Give these nodes "
+                    "one failure_domain, and drain, restart and resume those that change.",
+                    conflict));
+  }
   for (std::string& text : list_balance_risks(status)) risks.add_risk(Health::kOk, std::move(text));
   return risks;
 }

@@ -13,7 +13,41 @@ namespace {
 constexpr const char* kBundlesDirectoryName = "bundles";
 constexpr const char* kUnitsFileName = "units";
 
+std::vector<std::filesystem::path> list_bundles(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> bundles;
+  std::error_code error;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(directory / kBundlesDirectoryName, error)) {
+    if (!entry.is_symlink() && exists(entry.path() / kUnitsFileName)) bundles.push_back(entry);
+  }
+  return bundles;
+}
+
+// Keeps files that write_bundles does not write, and then the directory too.
+void remove_bundle(const ClusterConfig& config, const std::filesystem::path& bundle) {
+  for (const std::filesystem::path& path :
+       {bundle / config.key_path.filename(), get_client_file_path(bundle),
+        get_cluster_file_path(bundle), bundle / kUnitsFileName}) {
+    std::filesystem::remove(path);
+  }
+  if (std::filesystem::is_empty(bundle)) std::filesystem::remove(bundle);
+  print_message(fmt::format("Deleted the bundle of {}, which is no longer in the cluster file.",
+                            bundle.filename().string()));
+}
+
 }  // namespace
+
+std::optional<ClusterConfig> load_bundled_config(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> bundles = list_bundles(directory);
+  // Release 0.1.0 kept the outdated bundles of removed machines.
+  std::ranges::sort(bundles, std::greater{}, [](const std::filesystem::path& bundle) {
+    return last_write_time(bundle / kUnitsFileName);
+  });
+  for (const std::filesystem::path& bundle : bundles) {
+    if (auto config = load_cluster_config(get_cluster_file_path(bundle))) return *config;
+  }
+  return std::nullopt;
+}
 
 bool has_deployment_files(const std::filesystem::path& directory) {
   return exists(directory / kBundlesDirectoryName) || exists(directory / kUnitsFileName);
@@ -24,7 +58,8 @@ Json write_bundles(const ClusterConfig& config, const std::filesystem::path& dir
   require_success(save_client_config(client, get_client_file_path(directory)));
   require_success(create_private_directory(directory / kBundlesDirectoryName));
   Json rows = Json::array();
-  for (const auto& [name, roles] : list_machine_roles(config)) {
+  const auto machine_roles = list_machine_roles(config);
+  for (const auto& [name, roles] : machine_roles) {
     const std::filesystem::path bundle = directory / kBundlesDirectoryName / name;
     require_success(create_private_directory(bundle));
     copy_file(get_cluster_file_path(directory), get_cluster_file_path(bundle),
@@ -40,6 +75,9 @@ Json write_bundles(const ClusterConfig& config, const std::filesystem::path& dir
     rows.push_back({{"name", name},
                     {"roles", fmt::format("{}", fmt::join(roles, ","))},
                     {"bundle", bundle.string()}});
+  }
+  for (const std::filesystem::path& bundle : list_bundles(directory)) {
+    if (!machine_roles.contains(bundle.filename())) remove_bundle(config, bundle);
   }
   return rows;
 }

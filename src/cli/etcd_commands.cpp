@@ -5,6 +5,8 @@
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
 #include "cli/running_nodes.hpp"
+#include "control/etcd_member_status.hpp"
+#include "etcd/quorum_check.hpp"
 #include "node/reseed.hpp"
 
 namespace symblock {
@@ -33,9 +35,6 @@ bool is_machine_shutting_down(const ClusterMap& map, const std::string& address)
 // Without etcd's quorum, the remaining controllers could neither drain nor stop the cluster, and
 // their machines' power-off would lose the dirty data (journal/planned-shutdown.md).
 void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
-  if (find_config(config.etcd_members, name) == nullptr) {
-    throw CommandError("the cluster file has no etcd member {:?}", name);
-  }
   const std::vector<std::string> running_names = list_running_nodes(config);
   const auto is_running = [&](const auto& node) {
     return std::ranges::binary_search(running_names, node.name);
@@ -56,19 +55,33 @@ void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
   destage_cluster(connection);
 }
 
-void add_prepare_exit_command(CLI::App& noun) {
+void check_member_stop(const ClusterConfig& config, const std::string& name) {
+  std::vector<std::string> absent_names = list_members_outside_quorum(config);
+  if (std::ranges::count(absent_names, name) == 0) absent_names.push_back(name);
+  const size_t member_count = config.etcd_members.size();
+  if (member_count - absent_names.size() < get_quorum_size(member_count)) {
+    throw CommandError("do not stop {}: etcd has no quorum without {}", name,
+                       format_name_list(absent_names));
+  }
+  fmt::print("etcd keeps its quorum without {}.\n", name);
+}
+
+void add_member_command(CLI::App& noun, const std::string& verb, const std::string& description,
+                        void (*run_command)(const ClusterConfig&, const std::string& name)) {
   struct Arguments {
     std::filesystem::path cluster_path;
     std::string name;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command = *noun.add_subcommand(
-      "prepare-exit", "Run 'cluster stop' if etcd has no quorum without this member");
+  CLI::App& command = *noun.add_subcommand(verb, description);
   add_cluster_file_option(command, arguments->cluster_path)->required();
   command.add_option("NAME", arguments->name, "The etcd member")->required();
-  command.callback([arguments] {
-    prepare_member_exit(require_success(load_cluster_config(arguments->cluster_path)),
-                        arguments->name);
+  command.callback([arguments, run_command] {
+    const ClusterConfig config = require_success(load_cluster_config(arguments->cluster_path));
+    if (find_config(config.etcd_members, arguments->name) == nullptr) {
+      throw CommandError("the cluster file has no etcd member {:?}", arguments->name);
+    }
+    run_command(config, arguments->name);
   });
 }
 
@@ -101,7 +114,11 @@ void add_reseed_command(CLI::App& noun) {
 
 void add_etcd_commands(CLI::App& root) {
   CLI::App& noun = add_noun(root, "etcd", "Maintain the map database");
-  add_prepare_exit_command(noun);
+  add_member_command(noun, "check-stop", "Fail if etcd has no quorum without this member",
+                     check_member_stop);
+  add_member_command(noun, "prepare-exit",
+                     "Run 'cluster stop' if etcd has no quorum without this member",
+                     prepare_member_exit);
   add_reseed_command(noun);
 }
 

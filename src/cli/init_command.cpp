@@ -89,6 +89,15 @@ void create_deployment(const InitOptions& options, const std::filesystem::path& 
   require_success(save_cluster_config(config, cluster_path));
 }
 
+void check_edited_members(const ClusterConfig& config, const std::filesystem::path& directory) {
+  const std::optional<ClusterConfig> previous = load_bundled_config(directory);
+  if (!previous) return;
+  const auto checked = check_etcd_change(previous->etcd_members, config.etcd_members);
+  if (checked) return;
+  throw UsageError("{}. If the cluster has never run, delete its bundles and repeat the command",
+                   checked.error().message);
+}
+
 void run_init(const InitOptions& options) {
   const std::filesystem::path cluster_path = get_cluster_file_path(options.directory);
   if (!options.is_update) create_deployment(options, cluster_path);
@@ -99,6 +108,7 @@ void run_init(const InitOptions& options) {
   const FileDescriptor lock = acquire_lock_file(options.directory / "lock");
   ClusterConfig config = require_success(load_cluster_config(cluster_path));
   if (options.is_update) {
+    check_edited_members(config, options.directory);
     require_success<UsageError>(add_machines(options.request, config));
     require_success(extend_cluster_file(config, cluster_path));
   }

@@ -7,6 +7,7 @@
 #include "base/files.hpp"
 #include "base/units.hpp"
 #include "cli/command_error.hpp"
+#include "cli/etcd_status.hpp"
 #include "cli/local_settings.hpp"
 #include "cli/lock_file.hpp"
 #include "cli/loopback_ports.hpp"
@@ -87,7 +88,12 @@ void LocalNode::require_running() const {
 }
 
 bool LocalNode::has_joined(const ClusterStatus& status) const {
-  if (is_etcd() || is_agent()) return true;
+  if (is_agent()) return true;
+  if (is_etcd()) {
+    return std::ranges::any_of(summarize_etcd_members(status), [this](const auto& member) {
+      return member.name == name && member.state == EtcdMemberState::kUp;
+    });
+  }
   // A process answers only once it is admitted.
   const Node* node = status.map->find_node(name);
   return node != nullptr && status.find_metrics(node->id) != nullptr;

@@ -43,7 +43,7 @@ struct LocalNode {
   // log, if its process has exited.
   [[nodiscard]] bool is_listening() const;
   void require_running() const;
-  // Whether the map has admitted the node's process. True for etcd and agents, which it omits.
+  // Whether the map has admitted the node's process, or the etcd member is up. True for agents.
   [[nodiscard]] bool has_joined(const ClusterStatus& status) const;
 };
 

@@ -6,8 +6,10 @@
 
 #include "cli/command_error.hpp"
 #include "cli/node_drain.hpp"
+#include "config/cluster_config.hpp"
 #include "io/endpoint_text.hpp"
 #include "map/drain_transitions.hpp"
+#include "node/cache_file_removal.hpp"
 
 namespace symblock {
 namespace {
@@ -120,6 +122,15 @@ void check_intact_copies(const ClusterStatus& status, const Node& node) {
   }
 }
 
+// A running controller deletes its own cache file when it is removed.
+void remove_cache_of_stopped_controller(uint64_t cluster_id, const std::string& name) {
+  const std::filesystem::path path = get_default_cache_path(cluster_id, name);
+  if (remove_unused_cache_file(path)) return;
+  print_message(fmt::format(
+      "{} is down. Unless its machine has restarted, delete its cache_path there (by default {}).",
+      name, path.string()));
+}
+
 void add_remove_command(CLI::App& noun, NodeRole role, CommandOptions& client) {
   const auto request = std::make_shared<AdminRequest>();
   request->operation = AdminOperation::kRemoveNode;
@@ -129,6 +140,9 @@ void add_remove_command(CLI::App& noun, NodeRole role, CommandOptions& client) {
       check_intact_copies(require_success(fetch_status(connection)), node);
     }
     connection.apply_change(*request);
+    if (role == NodeRole::kController && !node.is_up) {
+      remove_cache_of_stopped_controller(connection.get_map()->settings.cluster_id, node.name);
+    }
     print_map_version(connection, client);
   };
   CLI::App& command = add_client_command(noun, "remove", "Remove a node that is drained or down",

@@ -4,6 +4,7 @@
 #include "cli/cluster_risks.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
+#include "cli/etcd_status.hpp"
 #include "cli/node_commands.hpp"
 #include "cli/redundancy_estimate.hpp"
 #include "map/volume_access.hpp"
@@ -40,6 +41,7 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
             {"pool_offline", summary.pool_offline_count},
             {"lost", summary.lost_count}}},
           {"risks", find_risks(status).format_entries(is_abbreviated)},
+          {"etcd_members", describe_etcd_members(status)},
           {"controllers", describe_nodes(status, NodeRole::kController)},
           {"pool_nodes", describe_nodes(status, NodeRole::kPool)}};
 }

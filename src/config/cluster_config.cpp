@@ -7,6 +7,7 @@
 #include "config/key_file.hpp"
 #include "config/toml_file.hpp"
 #include "io/endpoint_text.hpp"
+#include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -36,11 +37,31 @@ void read_node(TableReader& reader, NodeConfig& node) {
   reader.read_string("name", node.name);
   reader.read_string("address", node.control_endpoint.host);
   reader.read_integer("port", node.control_endpoint.port);
-  node.failure_domain = node.control_endpoint.host;
   reader.read_string("failure_domain", node.failure_domain);
+  if (reader.has_key("failure_domain") && node.failure_domain.empty()) {
+    reader.reject_value("failure_domain", "expected a name");
+  }
   reader.read_integer("shards", node.shard_count);
   reader.read_path("data_dir", node.data_directory);
   node.metrics_endpoint = read_metrics_endpoint(reader);
+}
+
+// The default is the address, or with `is_inherited` the domain of another node at that address.
+ClusterConfig assign_default_domains(ClusterConfig config, bool is_inherited) {
+  std::vector<NodeConfig*> nodes;
+  nodes.reserve(config.pools.size() + config.controllers.size());
+  for (NodeConfig& node : config.pools) nodes.push_back(&node);
+  for (NodeConfig& node : config.controllers) nodes.push_back(&node);
+  for (NodeConfig* node : nodes) {
+    if (!node->failure_domain.empty()) continue;
+    const std::string& address = node->control_endpoint.host;
+    const auto other = std::ranges::find_if(nodes, [&](const NodeConfig* candidate) {
+      return is_inherited && !candidate->failure_domain.empty() &&
+             is_same_address(candidate->control_endpoint.host, address);
+    });
+    node->failure_domain = other == nodes.end() ? address : (*other)->failure_domain;
+  }
+  return config;
 }
 
 NbdConfig read_nbd(TableReader& reader) {
@@ -176,6 +197,11 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
     reader.read_tables("nbd_client", [&](TableReader& table) { read_nbd_client(table, config); });
   });
   if (!parsed) return tl::unexpected(parsed.error());
+  // Inheritance can leave a single pool domain in a file that release 0.1.0 accepted. Its nodes
+  // must still start, and check_failure_domains refuses new ones.
+  const bool is_inherited =
+      validate_cluster_config(assign_default_domains(config, true)).has_value();
+  config = assign_default_domains(std::move(config), is_inherited);
   if (const auto valid = validate_cluster_config(config); !valid) {
     return make_error(valid.error().code, "{}: {}", path.string(), valid.error().message);
   }
@@ -214,6 +240,18 @@ Result<void> extend_cluster_file(const ClusterConfig& config, const std::filesys
   insert_entries(table, "controller", config.controllers, stored->controllers.size());
   insert_entries(table, "pool", config.pools, stored->pools.size());
   return table.empty() ? Result<void>() : append_toml_tables(path, table);
+}
+
+Result<void> check_failure_domains(const ClusterConfig& config) {
+  std::vector<NodeLocation> locations;
+  const auto add_location = [&locations](const NodeConfig& node) {
+    locations.push_back({node.name, node.control_endpoint.host, node.failure_domain});
+  };
+  std::ranges::for_each(config.controllers, add_location);
+  std::ranges::for_each(config.pools, add_location);
+  const std::vector<std::string> conflicts = list_domain_conflicts(locations);
+  if (conflicts.empty()) return {};
+  return make_error(EINVAL, "{}: give these nodes the same failure_domain", conflicts.front());
 }
 
 uint32_t choose_slice_count(const ClusterConfig& config) {

@@ -34,7 +34,7 @@ struct NodeConfig {
   std::string name;
   // Shard i listens on the control port + 1 + i, so a node uses shard_count + 1 consecutive ports.
   Endpoint control_endpoint;
-  std::string failure_domain;  // The file's default is the address.
+  std::string failure_domain;  // By default that of another node at the address, or the address.
   uint32_t shard_count = 1;
   std::filesystem::path data_directory;  // Holds the newest map, and a pool node's logs.
   std::optional<Endpoint> metrics_endpoint;
@@ -102,6 +102,9 @@ struct SizeSettings {
 
 // Checks ranges, and that names, ports and paths do not collide. Errors name the key and the value.
 Result<void> validate_cluster_config(const ClusterConfig& config);
+// Checks that each address is in one failure domain. It is no part of the validation, because the
+// nodes of an existing cluster with that mistake must still start.
+Result<void> check_failure_domains(const ClusterConfig& config);
 // Reads and validates the file, and reads the key file that it names. Relative paths in the file
 // are resolved against the file's directory.
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);

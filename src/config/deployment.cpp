@@ -1,7 +1,11 @@
 #include "config/deployment.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <cerrno>
 #include <set>
+#include <tuple>
 
 namespace symblock {
 namespace {
@@ -183,8 +187,35 @@ Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& confi
     return check_node_names("etcd", config.etcd_members)
         .and_then([&] { return check_node_names("pool", config.pools); })
         .and_then([&] { return check_node_names("controller", config.controllers); })
-        .and_then([&] { return check_machines_agree(config); });
+        .and_then([&] { return check_machines_agree(config); })
+        .and_then([&] { return check_failure_domains(config); });
   });
+}
+
+Result<void> check_etcd_change(const std::vector<EtcdConfig>& previous_members,
+                               const std::vector<EtcdConfig>& members) {
+  if (members.size() != previous_members.size()) {
+    return make_error(EINVAL, "the number of etcd members cannot change from {} to {}",
+                      previous_members.size(), members.size());
+  }
+  std::vector<std::string_view> moved_names;
+  for (const EtcdConfig& member : members) {
+    const auto has_same_endpoints = [&member](const EtcdConfig& previous) {
+      return std::tie(previous.address, previous.client_port, previous.peer_port) ==
+             std::tie(member.address, member.client_port, member.peer_port);
+    };
+    const EtcdConfig* previous = find_config(previous_members, member.name);
+    if (previous != nullptr ? !has_same_endpoints(*previous)
+                            : std::ranges::none_of(previous_members, has_same_endpoints)) {
+      moved_names.push_back(member.name);
+    }
+  }
+  if (moved_names.size() <= 1) return {};
+  return make_error(EINVAL,
+                    "etcd members {} have new addresses or ports, but only one can change at a "
+                    "time: change the next one once its predecessor has restarted and 'symblock "
+                    "status' shows ok",
+                    fmt::join(moved_names, ", "));
 }
 
 std::map<std::string, std::vector<std::string_view>> list_machine_roles(

@@ -32,6 +32,10 @@ struct DeploymentRequest : SizeSettings {
 // is a new cluster, which also gets its members and its slice count.
 Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& config);
 
+// Refuses an edit that the members could not follow without losing their quorum.
+Result<void> check_etcd_change(const std::vector<EtcdConfig>& previous_members,
+                               const std::vector<EtcdConfig>& members);
+
 // Returns the roles of each machine. A node's name is MACHINE-ROLE, as the systemd units expect.
 std::map<std::string, std::vector<std::string_view>> list_machine_roles(
     const ClusterConfig& config);

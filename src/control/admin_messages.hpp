@@ -9,6 +9,7 @@
 
 #include "balancer/load_messages.hpp"
 #include "base/types.hpp"
+#include "control/etcd_member_status.hpp"
 #include "control/shard_counters.hpp"
 #include "map/attachments.hpp"
 #include "map/cluster_map.hpp"
@@ -129,6 +130,8 @@ struct NodeMetrics {
   uint64_t copy_bytes_per_second = 0;
   std::optional<LoadReport> load;          // Only in a reply to the planner's load query.
   std::optional<BalancerStatus> balancer;  // Only from the planner.
+  std::vector<EtcdMemberStatus> etcd_members;
+  bool is_cache_file_deleted = false;
   // The lowest of the shards', or 0 if one of them is newer than the frame's map version.
   MapVersion stored_map_version = 0;
   // Except for kGetVolumeUsage, only those with an unaccepted loss.

@@ -81,6 +81,10 @@ Result<void> Admission::update_state() {
       spdlog::info("{} is admitted as node {} at map version {}", entry->name, entry->id,
                    map->version);
       if (!was_admitted_) log_rollback_evidence(*entry);
+      if (entry->failure_domain != context_.node.failure_domain) {
+        spdlog::warn("{} stays in failure domain {:?} until it is drained and restarted",
+                     entry->name, entry->failure_domain);
+      }
       admission_time_ = context_.get_running_time();
       eviction_time_.reset();
     }
@@ -98,8 +102,11 @@ Result<void> Admission::update_state() {
 Result<void> Admission::request_first_admission(const ClusterMap& map) {
   if (is_proposing_ || !recorder_.get_previous_record()) return {};
   if (auto result = check_admission(map, context_.node); !result) return result;
-  // A predecessor at the same endpoint is dead, since this process listens there.
   const Node* entry = map.find_node(context_.node.name);
+  if (entry == nullptr && !context_.options.new_node_refusal.empty()) {
+    return make_error(EINVAL, "{}", context_.options.new_node_refusal);
+  }
+  // A predecessor at the same endpoint is dead, since this process listens there.
   if (entry != nullptr && entry->is_up &&
       entry->control_endpoint != context_.node.control_endpoint) {
     const PeerProbe::Outcome outcome = probe_.poll_nodes({&entry->id, 1});
@@ -108,6 +115,13 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
       return make_error(EEXIST, "node {} is already running at {}", entry->name,
                         format_endpoint_text(entry->control_endpoint));
     }
+  }
+  if (entry != nullptr && entry->role == NodeRole::kController && !entry->is_shutting_down &&
+      entry->storage_id != context_.node.storage_id) {
+    spdlog::warn(
+        "{} starts with an empty cache: its machine has restarted, or its cache file was "
+        "deleted",
+        entry->name);
   }
   propose_admission();
   return {};

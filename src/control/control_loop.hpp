@@ -18,6 +18,8 @@
 namespace symblock {
 
 // All run on the control loop's thread and must not block. Only handle_fatal_error is required.
+struct NodeMetrics;
+
 struct ControlHooks {
   // The process must stop: its admission was refused, another process has its name, or the node was
   // removed. The loop does nothing more. It must not be destroyed inside the call.
@@ -26,6 +28,8 @@ struct ControlHooks {
   // MapStore::apply_update before constructing the loop.
   std::function<void(MapPointer map)> save_map;
   const WaitIndicator* save_map_wait = nullptr;  // Of the thread that writes that copy.
+  // Fills in the state of the etcd members and of the cache file.
+  std::function<void(NodeMetrics&)> add_process_metrics = [](NodeMetrics& /*metrics*/) {};
   // Returns the shard's CPU time without idle polling.
   std::function<Duration(uint32_t shard_index)> get_busy_time;
   // Starts a scrub on every shard of a pool node.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "balancer/balancer_options.hpp"
 #include "base/types.hpp"
@@ -45,6 +46,8 @@ struct ControlOptions {
   uint64_t cluster_id = 0;
   uint32_t base_slice_count = 4096;
   Credential credential;  // The nodes'.
+  // If not empty, a mistake in the configuration for which a node is refused unless the map has it.
+  std::string new_node_refusal;
   // Slices are first placed once this many controllers and pool nodes are up, or once no node has
   // been admitted for startup_timeout.
   uint32_t expected_node_count = 0;

@@ -88,6 +88,7 @@ NodeMetrics MetricsCollector::read_counters() const {
     metrics.stored_map_version =
         stored_version > map_version ? 0 : std::min(metrics.stored_map_version, stored_version);
   }
+  context_.hooks.add_process_metrics(metrics);
   if (copy_samples_.size() > 1) {
     const auto& [first_time, first_bytes] = copy_samples_.front();
     const auto& [last_time, last_bytes] = copy_samples_.back();
@@ -106,6 +107,7 @@ NodeMetrics MetricsCollector::read_metrics() const {
 NodeMetrics MetricsCollector::build_reply(const MetricsRequest& request) {
   NodeMetrics metrics = request.load_query ? read_counters() : read_metrics();
   if (request.load_query) {
+    metrics.etcd_members.clear();  // The planner's frequent queries do not need them.
     metrics.load = load_reporter_.take_report(*request.load_query);
     return metrics;
   }

@@ -14,6 +14,7 @@
 #include "base/result.hpp"
 #include "base/types.hpp"
 #include "config/cluster_config.hpp"
+#include "control/etcd_member_status.hpp"
 #include "security/certificates.hpp"
 
 namespace symblock {
@@ -26,7 +27,6 @@ std::string get_peer_url(const EtcdConfig& member);
 std::string get_member_name_suffix(const ClusterConfig& config);
 // Returns etcd's names of the members.
 std::map<std::string, std::string> get_names_by_peer_url(const ClusterConfig& config);
-constexpr size_t get_quorum_size(size_t member_count) { return (member_count / 2) + 1; }
 // A network that needs a long failure_timeout delays etcd's messages too. A new leader takes 1 to 2
 // election timeouts, which by default leaves a takeover half of its 2 s.
 std::chrono::milliseconds get_election_timeout(const ClusterConfig& config);

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "etcd/member_connections.hpp"
+#include "etcd/member_monitor.hpp"
 
 namespace symblock {
 namespace {
@@ -13,7 +14,11 @@ constexpr size_t kWorkerCount = 4;
 }  // namespace
 
 EtcdMapDatabase::EtcdMapDatabase(Reactor& reactor, const ClusterConfig& config)
-    : reactor_(reactor), cluster_(config) {
+    : reactor_(reactor),
+      cluster_(config),
+      monitor_(std::make_unique<MemberMonitor>(
+          config,
+          std::bind_front(&MemberConnections::set_member_url, cluster_.connections.get()))) {
   // Nodes start on different members, so that one unresponsive member does not delay them all.
   cluster_.member_index = reactor.generate_random() % config.etcd_members.size();
   for (size_t index = 0; index < kWorkerCount; ++index) {
@@ -25,6 +30,10 @@ EtcdMapDatabase::~EtcdMapDatabase() {
   *is_alive_ = false;
   for (std::jthread& worker : workers_) worker.request_stop();
   cluster_.connections->abort_requests();
+}
+
+std::vector<EtcdMemberStatus> EtcdMapDatabase::list_members() const {
+  return monitor_->list_members();
 }
 
 void EtcdMapDatabase::run_worker(const std::stop_token& stop_token) {

@@ -8,11 +8,14 @@
 #include <thread>
 #include <vector>
 
+#include "control/etcd_member_status.hpp"
 #include "control/map_database.hpp"
 #include "etcd/etcd_map_client.hpp"
 #include "io/reactor.hpp"
 
 namespace symblock {
+
+class MemberMonitor;
 
 // Runs each request on one of several worker threads, so that a slow poll or a snapshot upload does
 // not delay an append. Callbacks run on the thread of `reactor`, which also destroys the database.
@@ -20,6 +23,8 @@ class EtcdMapDatabase final : public MapDatabase {
  public:
   EtcdMapDatabase(Reactor& reactor, const ClusterConfig& config);
   ~EtcdMapDatabase() override;
+
+  [[nodiscard]] std::vector<EtcdMemberStatus> list_members() const;
 
   void append(MapHead expected, MapHead next, ByteVector delta, AppendCallback callback) override;
   void read(MapVersion known_version, ReadCallback callback) override;
@@ -37,6 +42,7 @@ class EtcdMapDatabase final : public MapDatabase {
 
   Reactor& reactor_;
   EtcdCluster cluster_;
+  std::unique_ptr<MemberMonitor> monitor_;
   // Posted completions outlive the database, and check this first.
   std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   std::mutex mutex_;

@@ -50,6 +50,13 @@ Result<Json> MemberConnections::post_request(size_t member_index, std::string_vi
   return response;
 }
 
+void MemberConnections::set_member_url(size_t member_index, std::string url) {
+  const std::scoped_lock lock(mutex_);
+  members_[member_index].url = std::move(url);
+  members_[member_index].needs_probe = true;
+  probe_condition_.notify_all();
+}
+
 // A probe never takes an idle connection, which a request may need meanwhile.
 void MemberConnections::probe_member(Member& member) {
   pthread_setname_np(pthread_self(), "etcd-probe");
@@ -69,8 +76,11 @@ Result<Json> MemberConnections::exchange_request(Member& member, GatewayPointer 
                                                  std::string_view method, const Json& request,
                                                  Duration timeout) {
   if (!gateway) gateway = std::make_unique<EtcdGateway>(credential_, stop_source_.get_token());
+  std::unique_lock url_lock(mutex_);
+  const std::string url = member.url;
+  url_lock.unlock();
   const auto start_time = std::chrono::steady_clock::now();
-  auto response = gateway->post_request(member.url, method, request, timeout);
+  auto response = gateway->post_request(url, method, request, timeout);
   if (!response) return response;
   const Duration latency = std::chrono::steady_clock::now() - start_time;
   GatewayPointer surplus_gateway;  // Closed after the mutex is released.

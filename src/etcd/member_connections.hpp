@@ -26,6 +26,7 @@ class MemberConnections {
   // As EtcdGateway::post_request.
   Result<Json> post_request(size_t member_index, std::string_view method, const Json& request,
                             Duration timeout);
+  void set_member_url(size_t member_index, std::string url);
   // Aborts the requests in progress within a second, and all later ones.
   void abort_requests() { stop_source_.request_stop(); }
 

@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.hpp"
 #include "map/catalog_transitions.hpp"
+#include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
 #include "map/pool_placement.hpp"
 #include "map/rollback.hpp"
@@ -92,6 +93,8 @@ void close_node_sessions(MapEditor& editor, NodeId id) {
 }  // namespace
 
 Result<void> check_admission(const ClusterMap& map, const Node& node) {
+  if (auto domain = choose_failure_domain(map, node); !domain)
+    return tl::unexpected(domain.error());
   const Node* known = map.find_node(node.name);
   if (known == nullptr) return check_node(node);
   if (known->role != node.role) {
@@ -101,12 +104,6 @@ Result<void> check_admission(const ClusterMap& map, const Node& node) {
   if (known->shard_count != node.shard_count) {
     return make_error(EINVAL, "node {:?} has {} shards, but its storage was formatted for {}",
                       node.name, node.shard_count, known->shard_count);
-  }
-  if (node.role == NodeRole::kPool && known->failure_domain != node.failure_domain) {
-    return make_error(EINVAL,
-                      "pool node {:?} cannot move from failure domain {:?} to {:?} with its data: "
-                      "drain and remove it first",
-                      node.name, known->failure_domain, node.failure_domain);
   }
   return check_node(node);
 }
@@ -123,6 +120,7 @@ Result<void> admit_node(MapEditor& editor, Node node) {
   const bool is_storage_new = known == nullptr || known->storage_id != node.storage_id;
   node.id = known == nullptr ? editor.edit_settings().next_node_id++ : known->id;
   node.is_up = true;
+  node.failure_domain = choose_failure_domain(map, node).value();
   node.drain_reason = known == nullptr ? DrainReason::kAdministrator : known->drain_reason;
   node.is_draining = known != nullptr && known->is_draining &&
                      (is_same_process || known->drain_reason == DrainReason::kAdministrator);

@@ -193,6 +193,14 @@ void add_shard_metrics(FamilyBuilder& builder, const MetricSources& sources) {
                     metrics.is_disk_stalled);
   builder.add_value("disk_wait_seconds", "How long that disk has made no progress.",
                     static_cast<double>(metrics.disk_wait_milliseconds) / 1e3);
+  for (const EtcdMemberStatus& member : metrics.etcd_members) {
+    builder.add_value("etcd_member_up", "Whether the etcd member serves the node within a quorum.",
+                      member.state == EtcdMemberState::kUp, {{"member", member.name}});
+  }
+  if (!is_pool) {
+    builder.add_value("cache_file_deleted", "Whether the cache would end with the process.",
+                      metrics.is_cache_file_deleted);
+  }
   for (size_t index = 0; index < metrics.shards.size(); ++index) {
     builder.add_value("shard_busy_seconds_total", "CPU time without idle polling.",
                       static_cast<double>(metrics.shards[index].busy_nanoseconds) / 1e9,

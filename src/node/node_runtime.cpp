@@ -93,10 +93,14 @@ void NodeRuntime::create_control_loop() {
   options.heartbeat_interval = std::min(options.heartbeat_interval, config_.failure_timeout / 10);
   options.mark_idle_timeout = std::max(config_.max_dirty_age, kMinMarkIdleTimeout);
   options.disk_timeout = std::max(options.disk_timeout, 4 * config_.failure_timeout);
+  if (const auto checked = check_failure_domains(config_); !checked) {
+    options.new_node_refusal = checked.error().message;
+  }
   ControlHooks hooks{
       .handle_fatal_error = terminate_with_error,
       .save_map = [this](MapPointer map) { map_writer_.submit_map(std::move(map)); },
       .save_map_wait = &map_writer_.get_wait_indicator(),
+      .add_process_metrics = [this](NodeMetrics& metrics) { add_process_metrics(metrics); },
       .get_busy_time =
           [this](uint32_t index) { return shard_threads_[index]->get_reactor().get_busy_time(); },
       .start_scrub =
@@ -110,6 +114,18 @@ void NodeRuntime::create_control_loop() {
     control_loop_ = std::make_unique<ControlLoop>(reactor, store_, *database_, node_, metrics_,
                                                   options, std::move(hooks));
   });
+}
+
+void NodeRuntime::add_process_metrics(NodeMetrics& metrics) {
+  metrics.etcd_members = database_->list_members();
+  // The cache is on tmpfs or hugetlbfs, so this waits for no disk.
+  std::error_code error;
+  if (!cache_path_.empty() && !is_cache_file_deleted_ && !exists(cache_path_, error) && !error) {
+    is_cache_file_deleted_ = true;
+    spdlog::warn("cache_path {} was deleted, so a crash of this process would lose the cache",
+                 cache_path_.string());
+  }
+  metrics.is_cache_file_deleted = is_cache_file_deleted_;
 }
 
 MetricSources NodeRuntime::make_metric_sources() {
@@ -148,6 +164,10 @@ Result<void> NodeRuntime::serve_until_terminated(const NodeStorage& storage,
     // A service manager must not restart a removed node, which would then join again.
     spdlog::info("{}", result.error().message);
     result = {};
+    if (!cache_path_.empty() && store_.get_map()->find_node(node_.name) == nullptr) {
+      std::error_code error;
+      if (remove(cache_path_, error)) spdlog::info("deleted the cache {}", cache_path_.string());
+    }
   }
   spdlog::info("stopping");
   control_thread_->run_and_wait([this] { start_scrub_ = nullptr; });

@@ -14,6 +14,8 @@
 
 namespace symblock {
 
+class EtcdMapDatabase;
+
 // Use it in this order: create, construct the shards on get_shard_threads, serve_until_terminated.
 // Destroy the shards first.
 class NodeRuntime {
@@ -29,6 +31,10 @@ class NodeRuntime {
   // control thread, and only during this call.
   Result<void> serve_until_terminated(const NodeStorage& storage,
                                       std::function<void()> start_scrub = {});
+
+  // Makes serve_until_terminated report the deletion of the file, and delete it if the controller
+  // is removed from the cluster.
+  void set_cache_path(std::filesystem::path path) { cache_path_ = std::move(path); }
 
   // Adds NBD counters to the metrics that serve_until_terminated serves.
   void set_nbd_metrics(std::vector<const RequestMetrics*> threads) {
@@ -50,11 +56,14 @@ class NodeRuntime {
   void stop_open_timer();
   void create_control_loop();
   MetricSources make_metric_sources();
+  void add_process_metrics(NodeMetrics& metrics);
 
   const ClusterConfig& config_;
   Node node_;
   std::optional<Endpoint> metrics_endpoint_;
   std::vector<const RequestMetrics*> nbd_metrics_;
+  std::filesystem::path cache_path_;
+  bool is_cache_file_deleted_ = false;
   FileDescriptor directory_lock_;
   MapStore store_;
   MapWriter map_writer_;
@@ -64,7 +73,7 @@ class NodeRuntime {
   std::unique_ptr<ReactorThread> control_thread_;
   std::unique_ptr<Registration> open_timer_;
   std::function<void()> start_scrub_;
-  std::unique_ptr<MapDatabase> database_;
+  std::unique_ptr<EtcdMapDatabase> database_;
   std::unique_ptr<ControlLoop> control_loop_;
 };
 

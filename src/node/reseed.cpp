@@ -7,8 +7,8 @@
 #include <cerrno>
 #include <list>
 
-#include "etcd/etcd_gateway.hpp"
 #include "etcd/etcd_map_client.hpp"
+#include "etcd/quorum_check.hpp"
 #include "io/uring_reactor.hpp"
 #include "map/map_format.hpp"
 #include "node/stored_map.hpp"
@@ -101,17 +101,6 @@ bool extends_history(const MapHistory& history, MapStore& store) {
   for (const ByteVector& delta : history.deltas) append_bytes(update, delta);
   return (update.empty() || store.apply_update(update)) && store.get_map() != nullptr &&
          store.get_map()->get_head() == history.head;
-}
-
-std::vector<std::string> list_members_outside_quorum(const ClusterConfig& config) {
-  EtcdGateway gateway(config.credential);
-  std::vector<std::string> names;
-  for (const EtcdConfig& member : config.etcd_members) {
-    const auto response = gateway.post_request(get_client_url(member), "kv/range",
-                                               make_linearizable_read(), kEtcdTimeout);
-    if (!response) names.push_back(member.name);
-  }
-  return names;
 }
 
 // Whether the deltas of `client` show that its history does not pass through `head`.

@@ -45,6 +45,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
 
   cache = CacheMapping::open(controller.cache_path, controller.cache_size);
   if (!cache) return tl::unexpected(cache.error());
+  runtime.set_cache_path(controller.cache_path);
   const MutableByteSpan memory = (*cache)->get_memory();
   const auto identity = open_cache_memory(memory, {.cluster_id = config.cluster_id,
                                                    .cache_id = generate_identifier(),

@@ -173,6 +173,34 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: symblock_etcd_member_up{cluster="c",node="a",member="m"}
+        values: 1x4 0x30
+      - series: symblock_etcd_member_up{cluster="c",node="a",member="n"}
+        values: 1x30
+    alert_rule_test:
+      - {alertname: SymblockEtcdMemberDown, eval_time: 6m}
+      - alertname: SymblockEtcdMemberDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, member: m, severity: warning}
+            exp_annotations:
+              summary: "etcd member m is not part of a quorum."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_cache_file_deleted{cluster="c",node="a"}
+        values: 0x4 1x30
+    alert_rule_test:
+      - {alertname: SymblockCacheFileDeleted, eval_time: 4m}
+      - alertname: SymblockCacheFileDeleted
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, severity: warning}
+            exp_annotations:
+              summary: "The cache file of a was deleted."
+
+  - interval: 1m
+    input_series:
       - series: symblock_node_draining{cluster="c",node="a",reason="slow"}
         values: 0x4 1x30
       - series: symblock_node_draining{cluster="c",node="b",reason="administrator"}

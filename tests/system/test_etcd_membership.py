@@ -1,7 +1,9 @@
 """etcd members return with old, copied or damaged data, and lose no version of the map."""
 
 import os
+import re
 import shutil
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -130,6 +132,39 @@ def test_a_member_with_unreadable_data_joins_and_keeps_the_files(cluster):
     wait_for_members(cluster, "etcd-1")
     kept_paths = data_directory.glob("detached-*/member/snap/db")
     assert [path.read_bytes() for path in kept_paths] == [contents]
+
+
+def test_a_failed_member_is_reported_and_forbids_the_stop_of_another(cluster):
+    def wait_for_states(*states):
+        expected_states = dict(zip(MEMBER_NAMES, states))
+        return wait_until(lambda: (status := cluster.get_status()) and expected_states == {
+            member["name"]: member["state"] for member in status["etcd_members"]} and status,
+            f"the states {states}")
+
+    def check_stop(name, expected_status):
+        return cluster.run_command("etcd", "check-stop", "--cluster-file",
+                                   cluster.directory / "cluster.toml", name,
+                                   expected_status=expected_status)
+
+    def has_down_metric():
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(cluster.get_node("pool-1").metrics_uri) as response:
+            return re.search(rb'symblock_etcd_member_up\{.*member="etcd-2".*} 0', response.read())
+
+    wait_for_states("up", "up", "up")
+    check_stop("etcd-1", 0)
+    with cluster.pause_node("etcd-2"):
+        status = wait_for_states("up", "down", "up")
+        assert status["health"] == "degraded"
+        assert "down: etcd-2. The failure of one more" in "".join(status["risks"])
+        wait_until(has_down_metric, "the metric")
+        cluster.kill_nodes("etcd-2")
+    assert "etcd-2" in check_stop("etcd-1", 1).stderr
+    check_stop("etcd-2", 0)
+    cluster.kill_nodes("etcd-1")
+    wait_for_states("down", "down", "no_quorum")
+    cluster.start()
+    cluster.wait_for_health()
 
 
 @pytest.mark.parametrize("version, expected_text", [

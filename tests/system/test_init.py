@@ -2,20 +2,18 @@
 
 import contextlib
 import os
-import random
 import stat
 import subprocess
 import tempfile
-import tomllib
 from pathlib import Path
 
 import nbd
 import pytest
 
+from deployment import SIZES, choose_loopback_network, read_all_files, read_cluster_file, run_init
 from harness import Cluster, find_binary, wait_until
 from harness.disk import Disk
 
-SIZES = ("--cache-size", "64M", "--pool-capacity", "1G", "--shards", 1, "--pool-shards", 1)
 MACHINES = ("--storage", "a=10.0.0.1", "b=10.0.0.2", "c=10.0.0.3")
 
 
@@ -23,19 +21,6 @@ MACHINES = ("--storage", "a=10.0.0.1", "b=10.0.0.2", "c=10.0.0.3")
 def deployment(tmp_path):
     """Its client commands use the client file that init writes."""
     return Cluster(tmp_path / "deployment")
-
-
-def run_init(deployment, *arguments, expected_status=0):
-    return deployment.run_command("init", "--dir", deployment.directory, *arguments,
-                                  expected_status=expected_status)
-
-
-def read_cluster_file(deployment):
-    return tomllib.loads((deployment.directory / "cluster.toml").read_text())
-
-
-def read_all_files(deployment):
-    return {path: path.read_bytes() for path in deployment.directory.rglob("*") if path.is_file()}
 
 
 def test_etcd_members_are_in_different_failure_domains(deployment):
@@ -87,6 +72,8 @@ def test_update_keeps_comments_and_the_key(deployment):
     ((*SIZES, *MACHINES, "--etcd", "a=10.0.0.9"), "two addresses, 10.0.0.1 and 10.0.0.9"),
     ((*SIZES, *MACHINES, "--controller", "d=10.0.0.4@x", "--pool", "d=10.0.0.4@y"),
      "two failure domains, 'x' and 'y'"),
+    ((*SIZES, *MACHINES, "--controller", "d=fd00::4", "--pool", "e=FD00:0::4"),
+     'more than one failure domain (d-controller in "d", e-pool in "e")'),
     ((*SIZES, *MACHINES, "--slices", 65536), "slices = 65536"),
     ((*SIZES, *MACHINES[:3]), "2 failure domains"),
     ((*SIZES[2:], *MACHINES), "--cache-size is required"),
@@ -113,8 +100,7 @@ def test_refused_changes_leave_the_files_unchanged(deployment):
 
 
 def list_loopback_machines():
-    """The ports are fixed, so each run has its own addresses."""
-    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    network = choose_loopback_network()
     return [f"{name}={network}.{index}" for index, name in enumerate("abcd", 1)]
 
 

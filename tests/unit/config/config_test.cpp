@@ -71,6 +71,15 @@ class ConfigTest : public testing::Test {
   TemporaryDirectory directory_;
 };
 
+TEST_F(ConfigTest, LoadsAFileWhoseOnlyTwoPoolDomainsShareAnAddress) {
+  const auto config = load_text(absl::StrReplaceAll(
+      kClusterFile, {{"\"127.0.0.1\"", "'10.0.0.1'"},
+                     {"\"127.0.0.2\"", "'::ffff:10.0.0.1'\nfailure_domain = 'rack'"}}));
+  ASSERT_TRUE(config) << config.error().message;
+  EXPECT_THAT(check_failure_domains(*config).error().message,
+              HasSubstr(R"(pool-1 in "10.0.0.1", pool-2 in "rack")"));
+}
+
 TEST_F(ConfigTest, ReadsValuesAndDefaults) {
   const ClusterConfig config = load_text(kClusterFile).value();
   EXPECT_EQ(config.cluster_id, 0xf00dfeedf00dfeed);

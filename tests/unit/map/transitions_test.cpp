@@ -136,6 +136,20 @@ TEST_F(SliceTransitionTest, AdmissionRefusesAnIncompatibleProcess) {
   EXPECT_EQ(admit(make_test_node("c3", NodeRole::kController, 0)), EINVAL);
 }
 
+TEST_F(SliceTransitionTest, AdmissionKeepsAnAddressInOneFailureDomain) {
+  for (const NodeRole role : {NodeRole::kController, NodeRole::kPool}) {
+    Node node = make_test_node(role == NodeRole::kPool ? "p9" : "c9", role, 1);
+    node.control_endpoint = {"p1", 2000};
+    EXPECT_EQ(admit(node), EINVAL);
+    node.failure_domain = "p1";
+    EXPECT_EQ(admit(node), 0);
+  }
+  Node moved_node = get_node("c1");
+  ++moved_node.incarnation;
+  moved_node.control_endpoint = {"p1", 3000};
+  EXPECT_EQ(admit(moved_node), EINVAL);
+}
+
 TEST_F(SliceTransitionTest, StopEndsOnlyOnceEveryControllerHasRestarted) {
   commit(stop_cluster);
   restart("c1");

@@ -1,0 +1,28 @@
+#include "etcd/quorum_check.hpp"
+
+#include "etcd/etcd_gateway.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(4);
+
+}  // namespace
+
+std::vector<std::string> list_members_outside_quorum(const ClusterConfig& config) {
+  EtcdGateway gateway(config.credential);
+  std::vector<std::string> names;
+  for (const EtcdConfig& member : config.etcd_members) {
+    const auto send_read = [&] {
+      return gateway.post_request(get_client_url(member), "kv/range", make_linearizable_read(),
+                                  kRequestTimeout);
+    };
+    // A change of leader fails one read.
+    auto response = send_read();
+    if (!response) response = send_read();
+    if (!response) names.push_back(member.name);
+  }
+  return names;
+}
+
+}  // namespace symblock

@@ -1,0 +1,126 @@
+#include "map/failure_domains.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <map>
+#include <set>
+
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+namespace {
+
+std::string normalize_address(const std::string& address) {
+  in6_addr binary{};
+  if (inet_pton(AF_INET6, address.c_str(), &binary) != 1) return address;
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return IN6_IS_ADDR_V4MAPPED(&binary)
+             ? inet_ntop(AF_INET, &binary.s6_addr32[3], text.data(), text.size())
+             : inet_ntop(AF_INET6, &binary, text.data(), text.size());
+}
+
+using MachineTable = std::map<std::string, std::vector<NodeLocation>>;  // By normalized address.
+
+MachineTable group_by_machine(const std::vector<NodeLocation>& locations) {
+  MachineTable machines;
+  for (const NodeLocation& location : locations) {
+    machines[normalize_address(location.address)].push_back(location);
+  }
+  return machines;
+}
+
+bool is_local_cluster(const MachineTable& machines) {
+  if (machines.size() != 1) return false;
+  const std::string& address = machines.begin()->first;
+  return address.starts_with("127.") || address == "::1";
+}
+
+NodeLocation get_location(const Node& node) {
+  return {node.name, node.control_endpoint.host, node.failure_domain};
+}
+
+std::string describe_conflict(const std::vector<NodeLocation>& machine) {
+  std::vector<std::string> parts;
+  parts.reserve(machine.size());
+  for (const NodeLocation& location : machine) {
+    parts.push_back(fmt::format("{} in {:?}", location.name, location.failure_domain));
+  }
+  return fmt::format("address {} is in more than one failure domain ({})", machine.front().address,
+                     fmt::join(parts, ", "));
+}
+
+bool shares_slice_with_domain(const ClusterMap& map, NodeId id, const std::string& domain) {
+  const auto is_own = [id](const PoolReplica& replica) { return replica.shard.node == id; };
+  const auto is_in_domain = [&](const PoolReplica& replica) {
+    return map.find_node(replica.shard.node)->failure_domain == domain;
+  };
+  return std::ranges::any_of(map.base_slices, [&](const auto& base) {
+    return std::ranges::any_of(base->pool_replicas, is_own) &&
+           std::ranges::any_of(base->pool_replicas, is_in_domain);
+  });
+}
+
+}  // namespace
+
+bool is_same_address(const std::string& first, const std::string& second) {
+  return normalize_address(first) == normalize_address(second);
+}
+
+std::vector<std::string> list_domain_conflicts(const std::vector<NodeLocation>& locations) {
+  const MachineTable machines = group_by_machine(locations);
+  if (is_local_cluster(machines)) return {};
+  std::vector<std::string> conflicts;
+  for (const auto& [address, machine] : machines) {
+    std::set<std::string_view> domains;
+    for (const NodeLocation& location : machine) domains.insert(location.failure_domain);
+    if (domains.size() > 1) conflicts.push_back(describe_conflict(machine));
+  }
+  return conflicts;
+}
+
+std::vector<std::string> list_domain_conflicts(const ClusterMap& map) {
+  std::vector<NodeLocation> locations;
+  for (const auto& [id, node] : *map.nodes) locations.push_back(get_location(node));
+  return list_domain_conflicts(locations);
+}
+
+Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& node) {
+  const std::string& address = node.control_endpoint.host;
+  std::vector<NodeLocation> locations{get_location(node)};
+  for (const auto& [id, other] : *map.nodes) {
+    if (other.name != node.name) locations.push_back(get_location(other));
+  }
+  const MachineTable machines = group_by_machine(locations);
+  const std::vector<NodeLocation>& machine = machines.at(normalize_address(address));
+  const bool is_machine_domain =
+      std::ranges::count(machine, node.failure_domain, &NodeLocation::failure_domain) > 1;
+  const Node* known = map.find_node(node.name);
+  const bool keeps_address =
+      known != nullptr && is_same_address(known->control_endpoint.host, address);
+  const bool keeps_domain = known != nullptr && known->failure_domain == node.failure_domain;
+
+  if (node.role == NodeRole::kPool && known != nullptr && known->storage_id == node.storage_id &&
+      !keeps_domain) {
+    if (keeps_address && is_machine_domain) {
+      return shares_slice_with_domain(map, known->id, node.failure_domain) ? known->failure_domain
+                                                                           : node.failure_domain;
+    }
+    return make_error(EINVAL,
+                      "pool node {:?} cannot move from failure domain {:?} to {:?} with its data: "
+                      "drain and remove it first",
+                      node.name, known->failure_domain, node.failure_domain);
+  }
+  if (is_local_cluster(machines) || machine.size() == 1 || is_machine_domain ||
+      (keeps_address && keeps_domain)) {
+    return node.failure_domain;
+  }
+  return make_error(EINVAL,
+                    "{}: give {} the failure_domain of the others, or drain and remove them first",
+                    describe_conflict(machine), node.name);
+}
+
+}  // namespace symblock

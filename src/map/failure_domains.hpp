@@ -1,0 +1,33 @@
+// One address is one machine, and so one failure domain. Otherwise the machine could get both
+// copies of a block. A local cluster, whose nodes all have the same loopback address, is exempt.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+
+namespace symblock {
+
+struct ClusterMap;
+struct Node;
+
+struct NodeLocation {
+  std::string name;
+  std::string address;
+  std::string failure_domain;
+};
+
+// Whether both are spellings of one IP address.
+bool is_same_address(const std::string& first, const std::string& second);
+
+// Returns a text for each address whose nodes are in several failure domains, with their names.
+std::vector<std::string> list_domain_conflicts(const std::vector<NodeLocation>& locations);
+std::vector<std::string> list_domain_conflicts(const ClusterMap& map);
+
+// Returns the failure domain in which `node` is admitted, or why it cannot be. A conflict that the
+// map already has refuses no node. A pool node whose move would resolve one stays in its domain for
+// as long as it shares a slice with the other domain.
+Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& node);
+
+}  // namespace symblock

@@ -106,17 +106,17 @@ class MemberStarter {
     if (!restored && restored.error().code == EAGAIN) return tl::unexpected(restored.error());
     auto removed = predecessor_id->empty() ? Result<void>()
                                            : membership_.remove_member(quorum, *predecessor_id);
-    return removed.and_then([&] { return discard_data(restored); })
+    return removed.and_then([&] { return detach_data(restored); })
         .and_then([&] { return membership_.add_member(quorum); })
         .map([this](const auto& names) { return builder_.make_member_command("existing", names); });
   }
 
-  // Erases the data only if the quorum is known to have it.
-  Result<void> discard_data(const Result<void>& restored) {
+  // The next join overwrites the data only if the quorum has its map.
+  Result<void> detach_data(const Result<void>& restored) {
     if (!data_.has_data) return {};
     return detach_member_data(member_).and_then([&](const auto& directory) -> Result<void> {
       data_ = {};
-      if (restored) return remove_directory_tree(directory);
+      if (restored) return replace_previous_data(member_, directory);
       spdlog::warn("the previous data of {} is kept in {}: {}", member_.name, directory.string(),
                    restored.error().message);
       return {};

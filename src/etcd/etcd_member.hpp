@@ -13,7 +13,7 @@ namespace symblock {
 class EtcdMapClient;
 
 // Ensures that `quorum` has the history that a member has `stored`. Fails with EAGAIN if another
-// attempt may succeed. After any other error, the member's data is kept in another directory.
+// attempt may succeed. After any other error, the member's data is kept for an operator.
 using HistoryRestorer = std::function<Result<void>(EtcdMapClient& stored, EtcdMapClient& quorum)>;
 
 // Blocks until `member`, which must not be running, may start, and returns its command line.

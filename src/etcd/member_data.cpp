@@ -88,11 +88,13 @@ Result<void> copy_member_data(const EtcdConfig& member, const fs::path& director
   fs::remove_all(directory);
   for (const fs::path& path : {fs::path(kLogPath), fs::path(kDatabasePath).parent_path()}) {
     fs::create_directories(directory / path);
+    fs::permissions(directory / path, fs::perms::owner_all);
     for (const fs::path& file : fs::directory_iterator(member.data_directory / path)) {
       // etcd preallocates its next log file.
       if (file.extension() != ".tmp") fs::copy_file(file, directory / path / file.filename());
     }
   }
+  fs::permissions(directory / kMemberPath, fs::perms::owner_all);
   fs::permissions(directory, fs::perms::owner_all);
   return {};
 } catch (const fs::filesystem_error& error) {
@@ -112,11 +114,13 @@ Result<fs::path> detach_member_data(const EtcdConfig& member) {
       .map([&] { return fs::path(directory); });
 }
 
-Result<void> remove_directory_tree(const fs::path& directory) {
+Result<void> replace_previous_data(const EtcdConfig& member, const fs::path& directory) {
+  const fs::path previous_directory = member.data_directory / "previous";
   std::error_code error;
-  fs::remove_all(directory, error);
+  fs::remove_all(previous_directory, error);
+  if (!error) fs::rename(directory, previous_directory, error);
   if (!error) return {};
-  return make_error(EIO, "cannot remove {}: {}", directory.string(), error.message());
+  return make_error(EIO, "cannot replace {}: {}", previous_directory.string(), error.message());
 }
 
 }  // namespace symblock

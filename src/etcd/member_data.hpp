@@ -25,7 +25,8 @@ Result<void> record_member_start(const EtcdConfig& member);
 Result<void> copy_member_data(const EtcdConfig& member, const std::filesystem::path& directory);
 // Atomically takes the data from the member. Returns the new directory that has it.
 Result<std::filesystem::path> detach_member_data(const EtcdConfig& member);
-// Removes `directory` and its contents, if it exists.
-Result<void> remove_directory_tree(const std::filesystem::path& directory);
+// Makes detached data the member's previous data, which it keeps one generation of.
+Result<void> replace_previous_data(const EtcdConfig& member,
+                                   const std::filesystem::path& directory);
 
 }  // namespace symblock

@@ -38,7 +38,8 @@ Result<std::unique_ptr<MemberDataReader>> MemberDataReader::start(
 
 MemberDataReader::~MemberDataReader() {
   process_.reset();
-  (void)remove_directory_tree(directory_);  // The next reader removes what is left.
+  std::error_code error;  // The next reader removes what is left.
+  std::filesystem::remove_all(directory_, error);
 }
 
 }  // namespace symblock

@@ -133,14 +133,18 @@ Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& 
     return make_error(EPROTO, "its map version {} and the quorum's version {} have forked",
                       stored_version, history->head.version);
   }
-  if (!is_quorum_behind) return {};
+  if (history->head.version > stored_version) return {};
 
-  // A member that was killed may not have recorded that its last changes were committed.
+  // A member records a commit only with its next write, so the reader may lack one version that the
+  // member has in its log. Any node can supply that one.
   MapStore node_store;
   const auto unreachable_nodes = collect_maps(config, node_store);
-  if (unreachable_nodes && unreachable_nodes->empty()) {
+  if (!unreachable_nodes) spdlog::warn("{}", unreachable_nodes.error().message);
+  if (unreachable_nodes &&
+      (unreachable_nodes->empty() || node_store.get_version() == stored_version + 1)) {
     if (auto applied = store.apply_update(node_store.encode_update(0)); !applied) return applied;
   }
+  if (store.get_version() == history->head.version) return {};
   const auto reseeded =
       quorum.reseed_history(history->head, store.get_map()->get_head(), store.encode_update(0));
   if (!reseeded) return make_error(EAGAIN, "{}", reseeded.error().message);

@@ -24,9 +24,9 @@ struct ReseedReport {
 // map, unless `ignores_unreachable` is set.
 Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignores_unreachable);
 
-// The HistoryRestorer of a starting etcd member: if the quorum is behind the member's stored map,
-// writes that map to it, or the nodes' if all of them provide theirs and one is newer. Fails if the
-// histories have forked.
+// The HistoryRestorer of a starting etcd member: writes the member's stored map to a quorum that is
+// behind it. The nodes' newest map takes its place if it is the next version, or if all nodes
+// provide theirs. Fails if the histories have forked.
 Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& stored,
                                     EtcdMapClient& quorum);
 

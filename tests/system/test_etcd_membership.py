@@ -57,6 +57,14 @@ def roll_back_second_member(cluster, scratch_directory, restore_backup):
     return data
 
 
+def start_current_member_last(cluster):
+    cluster.start_node("etcd-2")
+    cluster.start_node("etcd-3")
+    wait_for_members(cluster, "etcd-2", "etcd-3")
+    cluster.start_node("etcd-1")
+    wait_for_members(cluster, "etcd-1")
+
+
 def assert_takeover_succeeds(cluster, data):
     cluster.kill_nodes("controller-1")
     cluster.wait_for_state("controller-1", "down")
@@ -83,11 +91,20 @@ def test_a_restored_member_forms_no_quorum_with_a_lagging_one(cluster, scratch_d
 
 def test_the_current_member_restores_a_quorum_that_rolled_back(cluster, scratch_directory):
     data = roll_back_second_member(cluster, scratch_directory, restore_without_evidence)
-    cluster.start_node("etcd-2")
-    cluster.start_node("etcd-3")
-    wait_for_members(cluster, "etcd-2", "etcd-3")
-    cluster.start_node("etcd-1")
-    wait_for_members(cluster, "etcd-1")
+    start_current_member_last(cluster)
+    assert_takeover_succeeds(cluster, data)
+
+
+def test_a_single_version_that_only_a_killed_member_has_is_restored(cluster, scratch_directory):
+    data = create_filled_volume(cluster, "disk", 8 * MIB)
+    data_directory = Path(cluster.get_node("etcd-2").data_dir)
+    cluster.kill_nodes("etcd-3")
+    with cluster.pause_node("etcd-2"):
+        shutil.copytree(data_directory, scratch_directory / "backup")
+    cluster.create_volume("last", MIB)
+    cluster.kill_nodes("etcd-1", "etcd-2")
+    restore_without_evidence(scratch_directory / "backup", data_directory)
+    start_current_member_last(cluster)
     assert_takeover_succeeds(cluster, data)
 
 

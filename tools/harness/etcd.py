@@ -36,6 +36,10 @@ def post_etcd_request(directory: Path, member_name: str, method: str, request: A
 
 def wait_for_etcd_member(directory: Path, member_name: str) -> Any:
     """Waits until the member is part of a quorum, and returns its status."""
-    return wait_until(lambda: post_etcd_request(directory, member_name, "kv/range", {"key": "AA=="})
-                      and post_etcd_request(directory, member_name, "maintenance/status", {}),
-                      f"{member_name} to serve reads")
+    def get_status() -> object:
+        if not post_etcd_request(directory, member_name, "kv/range", {"key": "AA=="}):
+            return None
+        return post_etcd_request(directory, member_name, "maintenance/status", {})
+
+    status = wait_until(get_status, f"{member_name} to serve reads")
+    return status

@@ -17,8 +17,8 @@ operator reseeds it.
    member has connected.
 
 Without a quorum of the others, a member with data starts from it; otherwise a site could not
-restart after a power failure. An old disk can still cause a rollback in that case, and the nodes'
-stored maps catch it.
+restart after a power failure. An old disk could still cause a rollback in that case; see
+[etcd-rollback.md](etcd-rollback.md).
 
 An empty member cannot tell a new cluster from one whose other members are down. etcd's own check
 asks the peers and passes if none answers. So creating a cluster takes the explicit `--bootstrap`.

@@ -1,0 +1,23 @@
+# One address, one failure domain
+
+## Problem
+
+A `[[pool]]` without `failure_domain` got its address as its domain, even if another node at that address
+named a rack. The machine then held both replicas of some slices, with health `ok`.
+
+## Options
+
+1. **Refuse the cluster file.** An existing cluster with that mistake would not start after the upgrade.
+2. **Compare addresses wherever domains are compared.** Existing maps would violate the placement invariants.
+3. **Inherit the default, refuse new nodes, and report the rest.** Chosen. A pool node with data moves to its
+   machine's domain only once it shares no slice with that domain, so the invariants hold throughout. The
+   repair needs a drain by the operator.
+
+A local cluster has one address and a domain per node. Exempting all loopback addresses would have exempted the
+tests that simulate machines by them, so the exemption is for clusters whose nodes all have one loopback address.
+
+## What failed
+
+The first version applied that exemption by treating a local cluster as having no machines. A pool node then
+could not inherit its machine's domain while the map had only that machine, and was refused with its data. The
+test of an existing conflict found it.

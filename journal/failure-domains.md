@@ -21,3 +21,6 @@ tests that simulate machines by them, so the exemption is for clusters whose nod
 The first version applied that exemption by treating a local cluster as having no machines. A pool node then
 could not inherit its machine's domain while the map had only that machine, and was refused with its data. The
 test of an existing conflict found it.
+
+The exemption also failed for a local cluster that restarts at another loopback address, because its map has
+both addresses meanwhile. The test that opens the files of 0.1.0 does that, and found it.

@@ -33,10 +33,12 @@ MachineTable group_by_machine(const std::vector<NodeLocation>& locations) {
   return machines;
 }
 
-bool is_local_cluster(const MachineTable& machines) {
-  if (machines.size() != 1) return false;
-  const std::string& address = machines.begin()->first;
-  return address.starts_with("127.") || address == "::1";
+// A local cluster has two addresses while its nodes restart at another one.
+bool is_local_cluster(const MachineTable& machines, bool may_be_moving = false) {
+  return machines.size() <= (may_be_moving ? 2 : 1) &&
+         std::ranges::all_of(machines, [](const auto& machine) {
+           return machine.first.starts_with("127.") || machine.first == "::1";
+         });
 }
 
 NodeLocation get_location(const Node& node) {
@@ -114,7 +116,7 @@ Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& nod
                       "drain and remove it first",
                       node.name, known->failure_domain, node.failure_domain);
   }
-  if (is_local_cluster(machines) || machine.size() == 1 || is_machine_domain ||
+  if (is_local_cluster(machines, known != nullptr) || machine.size() == 1 || is_machine_domain ||
       (keeps_address && keeps_domain)) {
     return node.failure_domain;
   }

@@ -21,6 +21,14 @@ def wait_for_member(cluster, member_name):
     return wait_for_etcd_member(cluster.directory, member_name)
 
 
+def read_map_entries(cluster, member_name):
+    """Returns every key with its value and revision, except the nodes' periodic records."""
+    response = wait_until(lambda: post_request(cluster, member_name, "kv/range",
+                                               {"key": "AA==", "range_end": "AA=="}),
+                          f"{member_name} to serve reads")
+    return [entry for entry in response["kvs"] if b"/node/" not in base64.b64decode(entry["key"])]
+
+
 def find_leader(cluster):
     statuses = {name: wait_for_member(cluster, name) for name in cluster.get_node_names("etcd")}
     return next((name for name, status in statuses.items()
@@ -135,12 +143,12 @@ def test_a_rolled_back_etcd_is_refused_until_it_is_reseeded(cluster, scratch_dir
     cluster.destroy_nodes("etcd-1")
     shutil.copytree(scratch_directory / "backup", data_directory)
     cluster.start_node("etcd-1")
-    old_revision = wait_for_member(cluster, "etcd-1")["header"]["revision"]
+    old_entries = read_map_entries(cluster, "etcd-1")
     map_version = wait_for_refusal(cluster)
     data = rewrite_and_verify(disk, 1)
     cluster.destroy_nodes("controller-1")
     cluster.start_node("controller-1")
-    assert wait_for_member(cluster, "etcd-1")["header"]["revision"] == old_revision
+    assert read_map_entries(cluster, "etcd-1") == old_entries
 
     cluster.run_command("etcd", "reseed", "--dir", cluster.directory)
     assert_contents(cluster, "disk", data)

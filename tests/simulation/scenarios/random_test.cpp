@@ -31,6 +31,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "client.shard_silent",
                                        "client.split_at_slice",
                                        "control.append_unknown",
+                                       "control.disk_eviction",
                                        "control.link_eviction",
                                        "control.only_distrusted_copies",
                                        "control.readmission",
@@ -57,6 +58,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "map.slice_split",
                                        "map.slices_merged",
                                        "map.snapshot_fallback",
+                                       "messenger.damaged_frame",
                                        "mirror.cache_overflow",
                                        "mirror.log_truncated",
                                        "mirror.stale_message",
@@ -72,6 +74,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "pool.write_below_floor",
                                        "simulation.cache_loss_accepted",
                                        "simulation.node_removed",
+                                       "simulation.pool_filled",
                                        "simulation.pool_loss",
                                        "simulation.pool_loss_accepted"};
   // In batches, because a job of a long range runs many seeds before it reports one.

@@ -18,6 +18,14 @@
 
 namespace symblock {
 
+// Every home of a shard had a valid shutdown marker during this request, at this map version.
+struct alignas(uint64_t) DestageCompletion {
+  uint32_t request_number = 0;
+  MapVersion map_version = 0;
+
+  friend bool operator==(const DestageCompletion&, const DestageCompletion&) = default;
+};
+
 // Written by one shard and read by the control loop.
 struct ShardMetrics : ShardCounters<Counter> {
   Counter progress_count;   // Advances at least every 20 ms while the shard's event loop runs.
@@ -36,6 +44,9 @@ struct ShardMetrics : ShardCounters<Counter> {
   std::atomic<MapVersion> settled_map_version{0};
   // The homes of this version have stored all volumes that await destage in it.
   std::atomic<MapVersion> stored_map_version{0};
+  // Set by the control loop: not 0 while the homes are to keep shutdown markers in the pool.
+  mutable std::atomic<uint32_t> destage_request_number{0};
+  std::atomic<DestageCompletion> destage_completion;
   mutable RequestSampler sampler;  // Draining it changes none of the figures above.
 };
 

@@ -80,6 +80,7 @@ struct CacheCopy {
   // Only for a retained copy of a slice without a home: the newest write that the copy shared with
   // a witness, as reported by its shard. 0 until reported.
   WriteVersion shared_version = 0;
+  MapVersion in_sync_epoch = 0;  // When it stopped syncing. See get_complete_epoch.
 
   friend bool operator==(const CacheCopy&, const CacheCopy&) = default;
 };
@@ -114,6 +115,8 @@ struct Slice {
   // The retained copies may have dirty blocks that the pool has lost and the home has dropped as
   // clean. Reads wait, since a takeover would bring those blocks back.
   bool has_pre_loss_copies = false;
+  // Shutdown markers up to this version are void (map/shutdown_markers.hpp).
+  WriteVersion void_marker_version = 0;
 
   friend bool operator==(const Slice&, const Slice&) = default;
 };
@@ -329,6 +332,12 @@ bool has_copy_if(const Slice& slice, Predicate predicate) {
   return (slice.home && predicate(*slice.home)) || (slice.mirror && predicate(*slice.mirror)) ||
          (slice.syncing && predicate(*slice.syncing)) ||
          std::any_of(slice.retained.begin(), slice.retained.end(), predicate);
+}
+
+// Returns the map version from which `copy` recognizes duplicates. It lacks the completion records
+// of requests that were answered earlier, so it must refuse writes in older frames.
+constexpr MapVersion get_complete_epoch(const CacheCopy& copy) {
+  return std::max(copy.since_epoch, copy.in_sync_epoch);
 }
 
 inline bool has_copy_on_node(const Slice& slice, NodeId node) {

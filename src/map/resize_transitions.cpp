@@ -9,6 +9,16 @@
 #include "map/move_transitions.hpp"
 
 namespace symblock {
+namespace {
+
+void merge_copy(CacheCopy& copy, const CacheCopy& next) {
+  copy.in_sync_epoch = std::max(get_complete_epoch(copy), get_complete_epoch(next));
+  // A holder that was killed before it adopted this version still has two pieces, and the older one
+  // may not have been written since the newer one was added.
+  copy.since_epoch = std::min(copy.since_epoch, next.since_epoch);
+}
+
+}  // namespace
 
 Result<void> request_split(MapEditor& editor, RoutingKey first_key,
                            std::vector<RoutingKey> split_keys) {
@@ -70,10 +80,9 @@ Transition make_merge_transition(RoutingKey first_key, MapVersion epoch, MapVers
     record_probe("map.slices_merged");
     const Slice next = map.get_slice(current.last_key + 1);
     Slice& slice = editor.merge_slices(first_key);
-    // A holder that was killed before it adopted this version still has two pieces, and the older
-    // one may not have been written since the newer one was added.
-    slice.home->since_epoch = std::min(slice.home->since_epoch, next.home->since_epoch);
-    slice.mirror->since_epoch = std::min(slice.mirror->since_epoch, next.mirror->since_epoch);
+    merge_copy(*slice.home, *next.home);
+    merge_copy(*slice.mirror, *next.mirror);
+    slice.void_marker_version = std::max(slice.void_marker_version, next.void_marker_version);
     slice.merges_with_next = next.merges_with_next;
     return {};
   };

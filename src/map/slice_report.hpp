@@ -9,13 +9,14 @@
 
 namespace symblock {
 
-enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning };
+enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning, kResumption };
 
 struct SliceReport {
   SliceStep step{};
   RoutingKey first_key = 0;
   MapVersion epoch = 0;
-  MapVersion next_epoch = 0;  // Of the next slice, for kMerge.
+  MapVersion next_epoch = 0;        // Of the next slice, for kMerge.
+  WriteVersion marker_version = 0;  // For kResumption: the newest shutdown marker that it voids.
 };
 
 // Returns false, without an edit, if the slice no longer has the report's epoch.

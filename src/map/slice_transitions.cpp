@@ -33,6 +33,11 @@ Transition make_in_sync_transition(RoutingKey first_key, MapVersion epoch) {
     }
     Slice& slice = editor.edit_slice(first_key);
     slice.mirror = std::exchange(slice.syncing, std::nullopt);
+    slice.mirror->in_sync_epoch = slice.epoch;
+    // Neither copy need know of a marker from an earlier epoch.
+    if (is_rule_enabled("map.in_sync_voids_markers")) {
+      slice.void_marker_version = get_first_write_version(epoch);
+    }
     drop_retained_copies(slice);
     slice.may_be_dirty = true;
     return {};
@@ -49,6 +54,18 @@ Transition make_clean_transition(RoutingKey first_key, MapVersion epoch) {
     slice.may_be_dirty = false;
     drop_retained_copies(slice);
     if (std::exchange(slice.is_recovering, false)) slice.home->since_epoch = slice.epoch;
+    return {};
+  };
+}
+
+Transition make_resumption_transition(RoutingKey first_key, MapVersion epoch,
+                                      WriteVersion marker_version) {
+  return [=](MapEditor& editor) -> Result<void> {
+    const Slice& current = editor.get_map().get_slice(first_key);
+    if (!is_current(current, first_key, epoch) || marker_version <= current.void_marker_version) {
+      return make_stale_error(first_key);
+    }
+    editor.edit_slice(first_key).void_marker_version = marker_version;
     return {};
   };
 }

@@ -13,6 +13,9 @@ Transition make_in_sync_transition(RoutingKey first_key, MapVersion epoch);
 // Requires a slice without a mirror. Clears may_be_dirty and drops all retained copies. A
 // recovering home stops recovering and gets a new since_epoch.
 Transition make_clean_transition(RoutingKey first_key, MapVersion epoch);
+// Voids the shutdown markers up to `marker_version`, so that the home may cache writes again.
+Transition make_resumption_transition(RoutingKey first_key, MapVersion epoch,
+                                      WriteVersion marker_version);
 
 // Records the shared_version of the retained copy on `shard`, in a slice without a home. A
 // `shared_version` of 0 states that the shard does not have the copy, which is then dropped.

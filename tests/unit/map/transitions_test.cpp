@@ -91,8 +91,11 @@ TEST_F(SliceTransitionTest, MergeKeepsTheOlderPieceOfACopyValid) {
   const MapVersion next_epoch = get_map().get_slice(kSplitKey).epoch;
   ASSERT_EQ(run_transition(make_merge_transition(0, get_slice().epoch, next_epoch)), 0);
   EXPECT_EQ(get_slice().last_key, before.last_key);
-  EXPECT_EQ(get_slice().home, before.home);
-  EXPECT_EQ(get_slice().mirror, before.mirror);
+  // The newer piece decides which frames the copy refuses.
+  Slice expected = before;
+  expected.home->in_sync_epoch = expected.mirror->in_sync_epoch = next_epoch;
+  EXPECT_EQ(get_slice().home, expected.home);
+  EXPECT_EQ(get_slice().mirror, expected.mirror);
 }
 
 TEST_F(SliceTransitionTest, RestartVoidsAReport) {

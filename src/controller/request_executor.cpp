@@ -167,7 +167,8 @@ IoStatus RequestExecutor::check_host_request(Request& request) const {
   if (is_range_lost(losses_, volume->ignored_losses) && is_rule_enabled("fail_lost_ranges")) {
     return IoStatus::kDataLost;
   }
-  return IoStatus::kOk;
+  return RequestRouter::is_write_before_copy(request, *home_.slice.home) ? IoStatus::kRetry
+                                                                         : IoStatus::kOk;
 }
 
 RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {

@@ -215,7 +215,8 @@ void RequestRouter::route_request(Request& request) {
 }
 
 void RequestRouter::forward_request(Request& request) {
-  const auto& home = context_.get_map().get_slice(request.key).home;
+  const Slice& slice = context_.get_map().get_slice(request.key);
+  const auto& home = slice.home;
   if (request.is_part() || !home || request.header.hop_count >= kMaxHopCount) {
     finish_request(request, IoStatus::kRetry);
     return;
@@ -224,6 +225,13 @@ void RequestRouter::forward_request(Request& request) {
   if (const IoStatus status = check_permission(request);
       status == IoStatus::kRetry || status == IoStatus::kAccessDenied) {
     finish_request(request, status);
+    return;
+  }
+  // A swap may make the mirror the home before the frame arrives.
+  if (is_write_before_copy(request, *home) ||
+      (slice.mirror && is_write_before_copy(request, *slice.mirror) &&
+       is_rule_enabled("refuse_before_mirror"))) {
+    finish_request(request, IoStatus::kRetry);
     return;
   }
   PeerLink& link = context_.get_peer_link(home->shard);

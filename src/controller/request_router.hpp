@@ -66,6 +66,11 @@ class RequestRouter {
     return request.header.open_version < volume.recovery_version &&
            is_rule_enabled("refuse_before_loss");
   }
+  // Such a write may have been answered, and its completion record dropped, before `copy` was made.
+  [[nodiscard]] static bool is_write_before_copy(const Request& request, const CacheCopy& copy) {
+    return request.map_version < get_complete_epoch(copy) && !request.is_read_only() &&
+           is_rule_enabled("refuse_before_copy");
+  }
   [[nodiscard]] size_t get_held_bytes(const Channel& channel) const;
   [[nodiscard]] bool is_connected(const ReplyTarget& target) const {
     return requesters_.contains(target.channel_id);

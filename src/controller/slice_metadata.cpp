@@ -22,7 +22,7 @@ std::vector<ByteVector> encode_completions(const HomeContext& home,
   if (!is_rule_enabled("copy_completions")) return pieces;
   home.shard.cache.completions.for_each_record(
       home.slice.first_key, home.slice.last_key, [&](const RecordHeader& header) {
-        if (header.request_id == 0 || is_selected(header.volume_id)) {
+        if (is_selected(header.volume_id)) {
           store_value(reserve_bytes(pieces, sizeof header), header);
         }
       });

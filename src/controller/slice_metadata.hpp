@@ -12,10 +12,10 @@ using VolumeFilter = std::function<bool(VolumeId)>;
 
 // Each returns pieces of whole records, of at most kMaxPoolWriteSize.
 
-// The watermarks, and the completion records of the selected volumes.
+// The completion records of the selected volumes.
 std::vector<ByteVector> encode_completions(const HomeContext& home,
                                            const VolumeFilter& is_selected);
-// The watermarks, all completion records, and the control blocks.
+// All completion records, and the control blocks.
 std::vector<ByteVector> encode_metadata(const HomeContext& home);
 
 }  // namespace symblock

@@ -70,8 +70,9 @@ Task<> write_checkpoint(Scheduler& scheduler, PoolIndex& index, LogWriter& log) 
     if (cursor) {
       next_cursor = append_step(index, log, *cursor);
     } else {
-      index.get_completions().for_each_record(
-          0, UINT64_MAX, [&](const RecordHeader& header) { log.append_completion(header); });
+      const auto append = [&](const RecordHeader& header) { log.append_completion(header); };
+      index.get_completions().for_each_watermark(append);
+      index.get_completions().for_each_record(0, UINT64_MAX, append);
     }
     const int error = co_await log.commit();
     if (error != 0) continue;

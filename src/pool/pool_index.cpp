@@ -123,10 +123,7 @@ bool PoolIndex::apply_operation(const Operation& operation, ByteSpan payload) {
     case OperationType::kEraseCompletions: {
       const auto range = consume_value<KeyRange>(payload);
       if (!range) return false;
-      completions_.erase_completions([&](const BlockAddress& address) {
-        const RoutingKey key = get_routing_key(address.volume_id, address.block_index);
-        return key >= range->first_key && key <= range->last_key;
-      });
+      completions_.erase_completions(range->first_key, range->last_key);
       return true;
     }
   }

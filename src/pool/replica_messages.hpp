@@ -36,7 +36,7 @@ struct ExtentDigest {
 // Followed by the source's version of the group (pool/extent_group.hpp) of each differing extent
 // before `next_key`: an ExtentListing and its BlockRuns per extent. The rest is one RecordHeader
 // for each completion record of those groups. If `next_key` is kEndExtentKey, it has every
-// watermark and completion record of the base slice instead, and a later page than the first also
+// completion record of the base slice instead, and a later page than the first also
 // lists the groups of those records.
 struct CompareReply {
   WriteVersion complete_floor = 0;

@@ -412,9 +412,7 @@ class ReplicaPull {
     const CompletionTable& table = store_.get_index().get_completions();
     std::vector<RecordHeader> missing;
     for (const RecordHeader& header : headers) {
-      if (header.request_id == 0
-              ? header.watermark > table.get_watermark(header.session_id)
-              : options_.is_reverting || !table.contains(header.session_id, header.request_id)) {
+      if (options_.is_reverting || !table.contains(header.session_id, header.request_id)) {
         missing.push_back(header);
       }
     }

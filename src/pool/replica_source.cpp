@@ -66,7 +66,7 @@ ByteVector encode_reply(ShardContext& context, const CompareRequest& request,
       range.first_key, range.last_key, [&](const RecordHeader& header) {
         const ExtentKey group_key = get_group_key({header.volume_id, header.first_block});
         // The write may have arrived after an earlier page compared its group.
-        if (is_last && header.request_id != 0 && request.first_key != ExtentKey()) {
+        if (is_last && request.first_key != ExtentKey()) {
           group_keys.insert(group_key);
         }
         if (is_last || group_keys.contains(group_key)) append_value(completions, header);

@@ -54,7 +54,7 @@ struct ShardContext {
                                                      MapVersion map_version) const;
   // Returns the replica's digest without the tombstones that can be collected.
   [[nodiscard]] uint64_t compute_swept_digest(uint32_t base_index) const;
-  // Appends a RecordHeader for each watermark, and for each completion record in `range`.
+  // Appends a RecordHeader for each completion record in `range`.
   void encode_completions(const KeyRange& range, ByteVector& output) const;
 
   // Counts and logs a message from `sender` in which `address` does not match its checksum.

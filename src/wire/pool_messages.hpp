@@ -26,6 +26,8 @@ struct PoolWriteRequest {
   WriteVersion version_floor = 0;
   uint32_t flags = 0;
   uint32_t reserved = 0;
+  // If not 0, stores a shutdown marker of the slice with this version, together with the records.
+  WriteVersion marker_version = 0;
 };
 
 inline constexpr uint32_t kPoolReadBitmapOnly = 1U << 0;
@@ -47,8 +49,8 @@ struct PoolPingRequest {
 
 // kPoolRecover: sent to every in-sync and syncing replica by a home that has no cached state. The
 // replica durably copies what the others have and it lacks, including writes that they accepted
-// and are still syncing. The reply has records: the slice's control blocks with their versions, its
-// completion records, and the watermark of every open session that the shard knows.
+// and are still syncing. The reply has records: the slice's control blocks with their versions, and
+// its completion records.
 struct PoolRecoverRequest {
   uint64_t tag = 0;
   RoutingKey slice_key = 0;

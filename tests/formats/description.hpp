@@ -20,11 +20,13 @@ inline std::string describe_block(const BlockAddress& address, WriteVersion vers
 }
 
 inline void describe_completions(const CompletionTable& table, std::vector<std::string>& lines) {
-  table.for_each_record(0, UINT64_MAX, [&](const RecordHeader& header) {
+  const auto describe = [&](const RecordHeader& header) {
     lines.push_back(fmt::format("session {:x} watermark {} request {} at {}/{:x}",
                                 header.session_id, header.watermark, header.request_id,
                                 header.volume_id, header.first_block));
-  });
+  };
+  table.for_each_watermark(describe);
+  table.for_each_record(0, UINT64_MAX, describe);
 }
 
 }  // namespace symblock::formats

@@ -8,6 +8,7 @@
 #include "map/pool_placement.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/scenario.hpp"
+#include "wire/pool_messages.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -49,7 +50,7 @@ TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
 }
 
 TEST(ExactlyOnce, DuplicateFromBeforeALossIsRefusedOnceTheLossIsAccepted) {
-  run_scenario("refuse_before_loss", [](Scenario& scenario) {
+  run_scenario({}, [](Scenario& scenario) {
     const std::array holders{&scenario.get_home(), &scenario.get_mirror()};
     scenario.get_network().block("host-1", scenario.get_mirror().get_host());
     RequestPointer write;
@@ -88,7 +89,7 @@ TEST(ExactlyOnce, ClosedSessionIsRefusedByTheSlicesNextHome) {
     scenario.restart_host(0);
     scenario.wait_for_hosts();
     scenario.write(1);
-    scenario.move_slice(scenario.get_spare_node());
+    scenario.swap_slice();
     scenario.release_trap(trap);
     scenario.finish();
   });
@@ -131,6 +132,87 @@ TEST(ExactlyOnce, RetryFindsTheCompletionRecordOfACleanSliceInThePool) {
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
     scenario.finish();
   });
+}
+
+// Returns a trap with a duplicate of a write to kBlock that is answered and overwritten. The
+// session's watermark has dropped all its completion records in that slice.
+FrameTrap& trap_duplicate_without_record(Scenario& scenario) {
+  scenario.split_slice();
+  scenario.read(0);
+  RequestPointer write;
+  FrameTrap& trap = trap_forwarded_write(scenario, write);
+  scenario.get_network().unblock("host-1", scenario.get_home().get_host());
+  scenario.wait_for(write);
+  scenario.write(0, kBlock - 1);
+  scenario.write(1);
+  return trap;
+}
+
+TEST(ExactlyOnce, NewCopyRefusesADuplicateWhoseRecordWasDropped) {
+  run_scenario("refuse_before_copy", [](Scenario& scenario) {
+    FrameTrap& trap = trap_duplicate_without_record(scenario);
+    scenario.move_slice(scenario.get_spare_node());
+    scenario.read(1);
+    scenario.release_trap(trap);
+    scenario.finish();
+  });
+}
+
+TEST(ExactlyOnce, ForwarderRefusesADuplicateThatIsOlderThanTheMirror) {
+  run_scenario("refuse_before_mirror", [](Scenario& scenario) {
+    FrameTrap& trap = trap_duplicate_without_record(scenario);
+    scenario.start_copy(scenario.get_spare_node());
+    scenario.wait_until("the copy is in sync", [&] { return !scenario.get_slice().syncing; });
+    scenario.run_for(kShortDelay);
+    FrameTrap& second_hop = scenario.add_trap([](const Frame& frame) {
+      return frame.header.type == MessageType::kIoRequest &&
+             load_value<IoRequest>(frame.body.data()).hop_count == 1;
+    });
+    scenario.release_trap(trap);
+    scenario.run_for(kShortDelay);
+    scenario.swap_slice();
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(second_hop);
+    scenario.finish();
+  });
+}
+
+TEST(ExactlyOnce, HomeThatLoadsFromThePoolRefusesADuplicateWhoseRecordWasDropped) {
+  const auto script = [](Scenario& scenario) {
+    FrameTrap& trap = trap_duplicate_without_record(scenario);
+    const std::array holders{&scenario.get_home(), &scenario.get_mirror()};
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    for (SimulatedNode* holder : holders) scenario.destroy_node(*holder);
+    scenario.read(1);
+    scenario.release_trap(trap);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.finish();
+  };
+  // With one survivor, the other slice's records would bring it the watermark.
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 5;
+  run_scenario("refuse_before_copy", script, options);
+}
+
+TEST(ExactlyOnce, StopSendsNoMetadataOfSessionsThatDidNotWriteToASlice) {
+  ClusterOptions options = make_scenario_options();
+  options.host_count = 8;
+  options.control.base_slice_count = 64;
+  const auto script = [](Scenario& scenario) {
+    for (size_t index = 0; index < 8; ++index) scenario.write(index);
+    size_t other_slice_write_count = 0;
+    scenario.add_trap([&](const Frame& frame) {
+      other_slice_write_count += frame.header.type == MessageType::kPoolWrite &&
+                                 load_value<PoolWriteRequest>(frame.body.data()).slice_key !=
+                                     scenario.get_slice().first_key;
+      return false;
+    });
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    Scenario::require(other_slice_write_count == 0, "pool writes only for the written slice");
+    scenario.empty_caches();
+    scenario.finish();
+  };
+  run_scenario({}, script, options);
 }
 
 TEST(ExactlyOnce, SessionsOpenedTogetherHaveDifferentIds) {

@@ -175,7 +175,7 @@ TEST_F(PoolStorage, RecoverReturnsControlBlocksAndUnprunedCompletions) {
     return summaries;
   };
   EXPECT_EQ(summarize_recovery(),
-            (std::set<Summary>{{lock_block, 0, 0}, {0, 0, 2}, {0, 2, 2}, {0, 3, 2}}));
+            (std::set<Summary>{{lock_block, 0, 0}, {0, 2, 2}, {0, 3, 2}}));
   ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
     close_sessions(editor, [](const Session&) { return true; });
     return Result<void>();

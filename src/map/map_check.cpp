@@ -75,9 +75,7 @@ const char* find_placement_defect(const ClusterMap& map, const Slice& slice) {
   if (!slice.may_be_dirty && (slice.mirror || slice.is_recovering || !slice.retained.empty())) {
     return "it is clean but has a mirror, a recovering home or retained copies";
   }
-  if (!slice.home && (slice.is_recovering || (slice.may_be_dirty && slice.retained.empty()))) {
-    return "it is dirty and has no copy";
-  }
+  if (!slice.home && slice.is_recovering) return "it is recovering and has no home";
   if (slice.home && has_copy_if(slice, [](const auto& copy) { return copy.shared_version != 0; })) {
     return "it has a home and a reported shared_version";
   }

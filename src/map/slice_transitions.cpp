@@ -145,11 +145,6 @@ void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node) {
   Slice& slice = editor.edit_slice(first_key);
   std::erase_if(slice.retained, [&](const CacheCopy& copy) { return copy.shard.node == node; });
   if (slice.retained.empty()) slice.has_pre_loss_copies = false;
-  if (slice.may_be_dirty && !slice.home && slice.retained.empty()) {
-    record_probe("map.slice_lost");
-    slice.may_be_dirty = false;
-    slice.loss_version = slice.epoch;
-  }
 }
 
 }  // namespace symblock

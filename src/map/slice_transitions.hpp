@@ -38,8 +38,8 @@ void retain_copy(Slice& slice, std::optional<CacheCopy>& copy);
 // Retains the mirror and drops the syncing copy.
 void remove_mirrors(Slice& slice);
 
-// Drops the retained copy on `node`, if there is one. A dirty slice that has no copy left gets a
-// loss_version and counts as clean.
+// Drops the retained copy on `node`, if there is one. A dirty slice that has no copy left waits
+// for a pool replica, which decides whether it is lost (map/shutdown_markers.hpp).
 void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node);
 
 }  // namespace symblock

@@ -46,6 +46,15 @@ std::optional<Cursor> append_step(PoolIndex& index, LogWriter& log, const Cursor
   return std::nullopt;
 }
 
+void append_last_step(PoolIndex& index, LogWriter& log) {
+  const auto append_completion = [&](const RecordHeader& header) { log.append_completion(header); };
+  index.get_completions().for_each_watermark(append_completion);
+  index.get_completions().for_each_record(0, UINT64_MAX, append_completion);
+  for (const auto& [base_index, replica] : index.get_replicas()) {
+    for (const ShutdownMarker& marker : replica.markers) log.append_marker(base_index, marker);
+  }
+}
+
 }  // namespace
 
 // In the worst case every operation fills just over half of a slot.
@@ -60,7 +69,8 @@ Task<> write_checkpoint(Scheduler& scheduler, PoolIndex& index, LogWriter& log) 
     const uint64_t slot_count =
         cursor ? std::min(kStepSlotCount + kStepOverrunSlotCount,
                           estimate_checkpoint_slot_count(index.get_checkpoint_size()))
-               : estimate_slot_count(0, index.get_completion_count());
+               : estimate_slot_count(0, index.get_completion_count() +
+                                            kOperationsPerMarker * index.get_marker_count());
     if (log.has_pending_erasure() || log.get_free_slot_count() < slot_count ||
         log.get_error() != 0) {
       co_await scheduler.wait_for_change();
@@ -70,9 +80,7 @@ Task<> write_checkpoint(Scheduler& scheduler, PoolIndex& index, LogWriter& log) 
     if (cursor) {
       next_cursor = append_step(index, log, *cursor);
     } else {
-      const auto append = [&](const RecordHeader& header) { log.append_completion(header); };
-      index.get_completions().for_each_watermark(append);
-      index.get_completions().for_each_record(0, UINT64_MAX, append);
+      append_last_step(index, log);
     }
     const int error = co_await log.commit();
     if (error != 0) continue;

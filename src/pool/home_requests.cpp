@@ -30,12 +30,6 @@ bool HomeRequests::is_in_sync(uint32_t base_index) const {
   return context_.find_own_replica(base_index)->state == ReplicaState::kInSync;
 }
 
-const Replica* HomeRequests::find_stored_replica(uint32_t base_index) const {
-  const Replica& replica = context_.store.get_index().get_replica(base_index);
-  const MapVersion since_epoch = context_.find_own_replica(base_index)->since_epoch;
-  return replica.state.since_epoch == since_epoch ? &replica : nullptr;
-}
-
 PoolStatus HomeRequests::check_home(const RequestOrigin& origin, RoutingKey key) const {
   const uint32_t base_index = get_base_index(key);
   const PoolReplica* replica = context_.find_own_replica(
@@ -57,7 +51,7 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
   const auto request = consume_value<PoolWriteRequest>(body);
   if (!request || body.size() > kMaxPoolWriteSize) return false;
   Write write{origin, *request, get_base_index(request->slice_key)};
-  uint64_t operation_count = kStateOperationCount;
+  uint64_t operation_count = kStateOperationCount + kOperationsPerMarker;
   for (ByteSpan rest = body; !rest.empty();) {
     const auto record = consume_record(rest);
     if (!record) return false;
@@ -142,6 +136,7 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
     return;
   }
   append_records(write, records);
+  if (write.request.marker_version != 0) append_marker(write);
   pending_new_block_count_ += new_count;
   store.get_log().commit([this, origin = write.origin, new_count](int error) {
     pending_new_block_count_ -= new_count;
@@ -213,6 +208,13 @@ void HomeRequests::append_blocks(uint32_t base_index, const RecordView& record,
   }
 }
 
+void HomeRequests::append_marker(const Write& write) {
+  const Slice& slice = context_.get_map().get_slice(write.request.slice_key);
+  context_.store.get_log().append_marker(
+      write.base_index, {slice.first_key, slice.last_key, write.request.marker_version,
+                         count_active_replicas(context_.get_base(write.base_index))});
+}
+
 bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {
   const auto request = consume_value<PoolReadRequest>(body);
   if (!request ||
@@ -235,7 +237,7 @@ PoolStatus HomeRequests::list_read_blocks(const RequestOrigin& origin,
   if (volume == nullptr) return PoolStatus::kOk;
   if (is_pool_data_lost(context_.get_base(base_index), *volume)) return PoolStatus::kCorrupt;
   const ExtentKey extent_key = get_extent_key({request.volume_id, request.first_block});
-  const Replica* replica = find_stored_replica(base_index);
+  const Replica* replica = context_.find_stored_replica(base_index);
   if (const Extent* extent = replica != nullptr ? replica->find_extent(extent_key) : nullptr) {
     const uint32_t first_index = request.first_block % kBlocksPerExtent;
     list_stored_blocks(base_index, extent_key, *extent, blocks, first_index,

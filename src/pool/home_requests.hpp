@@ -49,14 +49,13 @@ class HomeRequests {
   [[nodiscard]] PoolStatus check_home(const RequestOrigin& origin, RoutingKey key) const;
   [[nodiscard]] uint32_t get_base_index(RoutingKey key) const;
   [[nodiscard]] bool is_in_sync(uint32_t base_index) const;
-  // Returns null if the stored replica is a leftover from before the map added this one.
-  [[nodiscard]] const Replica* find_stored_replica(uint32_t base_index) const;
 
   void start_waiting_writes();
   void start_write(const Write& write, ByteSpan records);
   [[nodiscard]] uint64_t count_new_blocks(uint32_t base_index, ByteSpan records) const;
   void append_records(const Write& write, ByteSpan records);
   void append_blocks(uint32_t base_index, const RecordView& record, bool has_damaged_block);
+  void append_marker(const Write& write);
 
   Task<> read_blocks(RequestOrigin origin, PoolReadRequest request);
   [[nodiscard]] PoolStatus list_read_blocks(const RequestOrigin& origin,

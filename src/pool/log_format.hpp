@@ -11,7 +11,8 @@
 namespace symblock::pool {
 
 inline constexpr uint64_t kPoolMagic = 0x4c4f4f504b4c4253;  // "SBLKPOOL"
-inline constexpr uint32_t kPoolFormatVersion = 1;
+inline constexpr uint32_t kPoolFormatVersion = 2;
+inline constexpr uint32_t kOldestPoolFormatVersion = 1;
 inline constexpr uint32_t kSuperblockCount = 2;
 inline constexpr uint64_t kLogOffset = kSuperblockCount * kBlockSize;
 
@@ -99,9 +100,11 @@ enum class OperationType : uint32_t {
   // replace an equal version, which a relocation earlier in the log may have moved.
   kRestoreExtent = 4,
   kRaiseState = 5,        // The payload is a StoredReplicaState.
-  kResetReplica = 6,      // Likewise. Removes all blocks and tombstones, and replaces the state.
+  kResetReplica = 6,      // Likewise. Empties the replica, and replaces its state.
   kAddCompletion = 7,     // The payload is a StoredCompletion, which belongs to `address`.
   kEraseCompletions = 8,  // The payload is a KeyRange.
+  kAddMarker = 9,         // The payload is a ShutdownMarker.
+  kEraseMarkers = 10,
 };
 
 struct Operation {
@@ -170,6 +173,9 @@ bool for_each_operation(ByteSpan operations, auto&& visit) {
   }
   return true;
 }
+
+// For estimate_slot_count, which assumes a smaller payload than a ShutdownMarker.
+inline constexpr uint64_t kOperationsPerMarker = 2;
 
 // Returns an upper bound of the slots that a commit of so many blocks and other operations takes.
 constexpr uint64_t estimate_slot_count(uint64_t block_count, uint64_t operation_count) {

@@ -26,9 +26,10 @@ tl::unexpected<Error> make_corruption_error(std::string_view detail) {
 }
 
 tl::unexpected<Error> make_version_error(uint32_t version) {
-  return make_error(EPROTONOSUPPORT,
-                    "the pool file has format version {}; this release reads only version {}",
-                    version, kPoolFormatVersion);
+  return make_error(
+      EPROTONOSUPPORT,
+      "the pool file has format version {}; this release reads only versions {} to {}", version,
+      kOldestPoolFormatVersion, kPoolFormatVersion);
 }
 
 bool is_valid_segment_size(uint64_t slot_count, uint64_t file_size) {
@@ -49,7 +50,8 @@ Result<Superblock> choose_superblock(ByteSpan bytes, const Superblock& initial) 
     if (stored.magic != kPoolMagic) continue;
     const bool is_intact =
         stored.checksum == compute_checksum(bytes.first(kBlockSize).subspan(sizeof(uint32_t)));
-    if (stored.format_version != kPoolFormatVersion) {
+    if (stored.format_version < kOldestPoolFormatVersion ||
+        stored.format_version > kPoolFormatVersion) {
       if (is_intact) return make_version_error(stored.format_version);
       other_version = stored.format_version;
     } else if (is_intact && (!newest || stored.generation > newest->generation)) {
@@ -241,6 +243,7 @@ Task<Result<OpenedLog>> open_log(File& file, Superblock initial, SegmentTable& s
   const Result<void> result = co_await replay.replay_groups();
   if (!result) co_return tl::unexpected(result.error());
 
+  log.superblock.format_version = kPoolFormatVersion;
   log.superblock.durable_sequence = log.end.sequence;
   for (uint32_t count = 0; count < kSuperblockCount; ++count, ++log.superblock.generation) {
     error = co_await write_superblock(file, log.superblock);

@@ -88,7 +88,8 @@ void LogWriter::append_operation(Operation operation, ByteSpan payload) {
   open_group_.last_put = operation.type == OperationType::kPut ? destination : nullptr;
   open_group_.has_erasure |= operation.type == OperationType::kErase ||
                              operation.type == OperationType::kResetReplica ||
-                             operation.type == OperationType::kEraseCompletions;
+                             operation.type == OperationType::kEraseCompletions ||
+                             operation.type == OperationType::kEraseMarkers;
 }
 
 void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data) {
@@ -129,6 +130,11 @@ void LogWriter::append_completion(const RecordHeader& header) {
   append_operation(
       {.type = OperationType::kAddCompletion, .address = {header.volume_id, header.first_block}},
       get_value_bytes(completion));
+}
+
+void LogWriter::append_marker(uint32_t base_index, const ShutdownMarker& marker) {
+  append_operation({.type = OperationType::kAddMarker, .base_index = base_index},
+                   get_value_bytes(marker));
 }
 
 void LogWriter::commit(CommitCallback callback) {

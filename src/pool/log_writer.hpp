@@ -39,6 +39,7 @@ class LogWriter {
   void append_relocation(const StoredBlock& block, BlockData data, bool is_cold = false);
   void append_state(OperationType type, uint32_t base_index, const StoredReplicaState& state);
   void append_completion(const RecordHeader& header);
+  void append_marker(uint32_t base_index, const ShutdownMarker& marker);
 
   // Runs `callback`, possibly at once, when everything appended so far is applied or has failed.
   void commit(CommitCallback callback);

@@ -126,8 +126,25 @@ bool PoolIndex::apply_operation(const Operation& operation, ByteSpan payload) {
       completions_.erase_completions(range->first_key, range->last_key);
       return true;
     }
+    case OperationType::kAddMarker: {
+      const auto marker = consume_value<ShutdownMarker>(payload);
+      if (!marker) return false;
+      ShutdownMarkers& markers = get_replica(operation.base_index).markers;
+      marker_count_ -= markers.size();
+      add_marker(markers, *marker);
+      marker_count_ += markers.size();
+      return true;
+    }
+    case OperationType::kEraseMarkers:
+      erase_markers(get_replica(operation.base_index));
+      return true;
   }
   return false;
+}
+
+void PoolIndex::erase_markers(Replica& replica) {
+  marker_count_ -= replica.markers.size();
+  replica.markers.clear();
 }
 
 bool PoolIndex::apply_block_operation(const Operation& operation) {
@@ -187,6 +204,7 @@ bool PoolIndex::apply_state(const Operation& operation, ByteSpan payload) {
   if (operation.type == OperationType::kResetReplica) {
     while (!replica.extents.empty())
       erase_extent(replica, ExtentKey(replica.extents.begin()->first));
+    erase_markers(replica);
     replica.state = {};
   }
   replica.state.raise_to(*state);
@@ -255,6 +273,7 @@ uint64_t PoolIndex::compute_swept_digest(const Replica& replica) const {
 uint64_t PoolIndex::get_checkpoint_size() const {
   return extent_checkpoint_size_ +
          replicas_.size() * (sizeof(Operation) + sizeof(StoredReplicaState)) +
+         marker_count_ * (sizeof(Operation) + sizeof(ShutdownMarker)) +
          completion_count_ * (sizeof(Operation) + sizeof(StoredCompletion));
 }
 

@@ -7,6 +7,7 @@
 
 #include "control/stored_block_counts.hpp"
 #include "map/cluster_map.hpp"
+#include "map/shutdown_markers.hpp"
 #include "pool/disk_access.hpp"
 #include "pool/extent.hpp"
 #include "pool/segment_table.hpp"
@@ -34,6 +35,7 @@ struct Replica {
   StoredReplicaState state;
   StoredReplicaState pending_state;  // With the operations that are not durable yet.
   absl::btree_map<ExtentKey, Extent> extents;
+  ShutdownMarkers markers;
   uint64_t digest = 0;
   // While not 0, a task relies on the tombstones, which are therefore not collected.
   uint32_t pin_count = 0;
@@ -75,6 +77,7 @@ class PoolIndex : private CompletionTable::Storage {
   [[nodiscard]] uint64_t get_completion_count() const { return completion_count_; }
   // Since the caller last cleared them. Auxiliary blocks do not count.
   BlockCountChanges& get_block_count_changes() { return block_count_changes_; }
+  [[nodiscard]] uint64_t get_marker_count() const { return marker_count_; }
   // The size of the operations that would rebuild the index.
   [[nodiscard]] uint64_t get_checkpoint_size() const;
 
@@ -88,6 +91,7 @@ class PoolIndex : private CompletionTable::Storage {
   bool apply_block_operation(const Operation& operation);
   bool restore_extent(const Operation& operation, ByteSpan payload);
   bool apply_state(const Operation& operation, ByteSpan payload);
+  void erase_markers(Replica& replica);
   // Calls `edit(Extent&)`, keeps the totals current, and removes the extent if it is then empty.
   void edit_extent(Replica& replica, const ExtentKey& key, auto&& edit);
   // Replaces each entry by `get_entry(index, entry)`.
@@ -103,6 +107,7 @@ class PoolIndex : private CompletionTable::Storage {
   std::map<uint32_t, Replica> replicas_;
   CompletionTable completions_;
   uint64_t completion_count_ = 0;  // Including watermarks.
+  uint64_t marker_count_ = 0;
   uint64_t extent_checkpoint_size_ = 0;
   BlockCountChanges block_count_changes_;
 };

@@ -78,10 +78,24 @@ class PoolShard::Implementation final : public MessageHandler {
     if (has_served_) store_.set_map(map);
     Counter& intact_copy_node = context_.metrics.intact_copy_node;
     if (map->is_node_up(static_cast<NodeId>(intact_copy_node))) intact_copy_node = 0;
-    if (context_.is_serving) catch_up_.handle_map(was_serving ? previous : nullptr);
+    if (!context_.is_serving) return;
+    if (!was_serving) previous = nullptr;
+    catch_up_.handle_map(previous);
+    report_markers(previous);
   }
 
  private:
+  void report_markers(const ClusterMap* previous) {
+    const auto get_markers = [this](uint32_t base_index) {
+      const pool::Replica* replica = context_.find_stored_replica(base_index);
+      return replica == nullptr ? ShutdownMarkers() : replica->markers;
+    };
+    if (Transition transition = plan_marker_report(context_.get_map(), previous,
+                                                   context_.get_shard_id(), get_markers)) {
+      context_.control.propose(std::move(transition));
+    }
+  }
+
   pool::Task<> open_store(OpenCallback callback) {
     const Identity& identity = messenger_.get_identity();
     Result<uint64_t> disk_id = co_await store_.open(identity.cluster_id, identity.shard.index);

@@ -33,15 +33,16 @@ struct ExtentDigest {
   uint64_t digest = 0;
 };
 
-// Followed by the source's version of the group (pool/extent_group.hpp) of each differing extent
-// before `next_key`: an ExtentListing and its BlockRuns per extent. The rest is one RecordHeader
-// for each completion record of those groups. If `next_key` is kEndExtentKey, it has every
-// completion record of the base slice instead, and a later page than the first also
-// lists the groups of those records.
+// Followed by `marker_count` ShutdownMarkers, and by the source's version of the group
+// (pool/extent_group.hpp) of each differing extent before `next_key`: an ExtentListing and its
+// BlockRuns per extent. The rest is one RecordHeader for each completion record of those groups. If
+// `next_key` is kEndExtentKey, it has every completion record of the base slice instead, and a
+// later page than the first also lists the groups of those records.
 struct CompareReply {
   WriteVersion complete_floor = 0;
   ExtentKey next_key;
   uint64_t extent_count = 0;
+  uint64_t marker_count = 0;
 };
 
 struct ExtentListing {

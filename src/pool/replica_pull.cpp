@@ -63,6 +63,7 @@ struct ListedGroup {
 
 struct Page {
   CompareReply header;
+  ShutdownMarkers markers;
   std::map<ExtentKey, ListedGroup> groups;
   std::vector<RecordHeader> completions;
 
@@ -73,6 +74,11 @@ bool decode_page(ByteSpan input, Page& page) {
   const auto header = consume_value<CompareReply>(input);
   if (!header) return false;
   page = {.header = *header};
+  while (page.markers.size() < header->marker_count) {
+    const auto marker = consume_value<ShutdownMarker>(input);
+    if (!marker) return false;
+    page.markers.push_back(*marker);
+  }
   for (uint64_t index = 0; index < header->extent_count; ++index) {
     const auto listing = consume_value<ExtentListing>(input);
     if (!listing || listing->key.first_block % kBlocksPerExtent != 0) return false;
@@ -130,6 +136,7 @@ class ReplicaPull {
     status = co_await request_page(std::nullopt, page);
     if (status != PoolStatus::kOk) co_return status;
     initial_floor_ = page.header.complete_floor;
+    initial_markers_ = page.markers;
     if (is_first && initial_floor_ > replica_.pending_state.write_floor) {
       // The comparison must follow the last write that the source would have dropped.
       is_complete_ = false;
@@ -382,7 +389,9 @@ class ReplicaPull {
          is_first = false) {
       const auto part = rest.first(std::min(rest.size(), kCompletionsPerAppend));
       rest = rest.subspan(part.size());
-      co_await store_.wait_for_space(changes.count_slots() + estimate_slot_count(0, part.size()));
+      co_await store_.wait_for_space(
+          changes.count_slots() +
+          estimate_slot_count(0, part.size() + kOperationsPerMarker * initial_markers_.size()));
       if (!is_current()) co_return PoolStatus::kStale;
       if (is_first) append_changes(changes, data, is_final);
       for (const RecordHeader& header : part) store_.get_log().append_completion(header);
@@ -404,6 +413,21 @@ class ReplicaPull {
     context_.metrics.pool_copied_bytes += data.size() * kBlockSize;
     for (const KeyRange& range : changes.erased_completion_ranges) {
       log.append_operation({.type = OperationType::kEraseCompletions}, get_value_bytes(range));
+    }
+    if (is_final) append_markers();
+  }
+
+  void append_markers() {
+    LogWriter& log = store_.get_log();
+    // The reverted blocks may include those that a marker of this replica stands for.
+    if (options_.is_reverting && !replica_.markers.empty()) {
+      log.append_operation({OperationType::kEraseMarkers, options_.base_index});
+    }
+    if (!is_rule_enabled("pool.copy_markers")) return;
+    for (const ShutdownMarker& marker : initial_markers_) {
+      if (options_.is_reverting || !is_marker_redundant(replica_.markers, marker)) {
+        log.append_marker(options_.base_index, marker);
+      }
     }
   }
 
@@ -447,7 +471,8 @@ class ReplicaPull {
   ShardId source_;
   // Of the current pass.
   WriteVersion initial_floor_ = 0;
-  bool is_awaiting_copy_ = false;  // The pass copies the other batches, and the pull then fails.
+  ShutdownMarkers initial_markers_;  // The pass may miss the blocks of a later one.
+  bool is_awaiting_copy_ = false;    // The pass copies the other batches, and the pull then fails.
   bool is_complete_ = true;
   bool is_atomic_ = true;
 };

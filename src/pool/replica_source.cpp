@@ -72,6 +72,8 @@ ByteVector encode_reply(ShardContext& context, const CompareRequest& request,
         if (is_last || group_keys.contains(group_key)) append_value(completions, header);
       });
   ByteVector output(sizeof reply);
+  reply.marker_count = replica.markers.size();
+  append_bytes(output, std::as_bytes(std::span(replica.markers)));
   for (const ExtentKey& group_key : group_keys) {
     for (const ExtentKey& key : list_group_extents(replica, group_key)) {
       encode_extent(key, replica.find_extent(key), output);

@@ -20,6 +20,12 @@ const PoolReplica* ShardContext::find_own_replica(uint32_t base_index,
   return find_pool_replica(get_base(base_index), get_shard_id());
 }
 
+const Replica* ShardContext::find_stored_replica(uint32_t base_index) const {
+  const Replica& replica = store.get_index().get_replica(base_index);
+  return replica.state.since_epoch == find_own_replica(base_index)->since_epoch ? &replica
+                                                                                : nullptr;
+}
+
 void ShardContext::prepare_replica(uint32_t base_index) const {
   if (!is_serving) return;
   const PoolReplica* listed = find_own_replica(base_index);

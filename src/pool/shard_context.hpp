@@ -54,6 +54,8 @@ struct ShardContext {
                                                      MapVersion map_version) const;
   // Returns the replica's digest without the tombstones that can be collected.
   [[nodiscard]] uint64_t compute_swept_digest(uint32_t base_index) const;
+  // Returns null if the stored replica is a leftover from before the map added this one.
+  [[nodiscard]] const Replica* find_stored_replica(uint32_t base_index) const;
   // Appends a RecordHeader for each completion record in `range`.
   void encode_completions(const KeyRange& range, ByteVector& output) const;
 

@@ -14,6 +14,7 @@
 #include "map/node_transitions.hpp"
 #include "map/pool_placement.hpp"
 #include "map/resize_transitions.hpp"
+#include "map/shutdown_markers.hpp"
 #include "map/slice_report.hpp"
 #include "map/slice_transitions.hpp"
 
@@ -78,6 +79,12 @@ inline std::vector<Transition> list_shard_transitions(const ClusterMap& map, con
   }
   for (const auto& [shard, replicas] : caught_up) {
     transitions.push_back(make_caught_up_transition(shard, replicas));
+  }
+  for (uint32_t index = 0; index < node.shard_count; ++index) {
+    if (Transition transition = plan_marker_report(map, nullptr, {node.id, index},
+                                                   [](uint32_t) { return ShutdownMarkers(); })) {
+      transitions.push_back(std::move(transition));
+    }
   }
   return transitions;
 }

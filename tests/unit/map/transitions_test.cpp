@@ -22,6 +22,14 @@ class SliceTransitionTest : public testing::Test, public MapBuilder {
         make_retained_report_transition(0, {node.id, 0}, node.incarnation, shared_version));
   }
 
+  // Returns what a replica of slice 0 proposes if it has `markers`.
+  [[nodiscard]] Transition plan_report(const ShutdownMarkers& markers) const {
+    const auto& replicas = get_map().base_slices[0]->pool_replicas;
+    const auto replica = std::ranges::find(replicas, ReplicaState::kInSync, &PoolReplica::state);
+    return plan_marker_report(get_map(), nullptr, replica->shard,
+                              [&](uint32_t) { return markers; });
+  }
+
   int remove(const std::string& name, bool accept_data_loss) {
     return run_transition(
         [&](MapEditor& editor) { return remove_node(editor, name, accept_data_loss); });
@@ -112,7 +120,9 @@ TEST_F(SliceTransitionTest, SliceIsLostOnlyWithItsLastCopy) {
   restart("c1", true);
   restart("c2");
   EXPECT_EQ(get_slice().loss_version, 0);
+  EXPECT_FALSE(plan_report({}));
   report("c2", 0);
+  run_transition(plan_report({}));
   EXPECT_EQ(get_slice().loss_version, get_map().version);
   EXPECT_FALSE(get_slice().may_be_dirty);
 }
@@ -125,7 +135,44 @@ TEST_F(SliceTransitionTest, RemovalOfTheLastCopyNeedsConsent) {
   EXPECT_EQ(remove("c1", false), 0);
   EXPECT_EQ(remove("c2", false), EBUSY);
   EXPECT_EQ(remove("c2", true), 0);
+  run_transition(plan_report({}));
   EXPECT_NE(get_slice().loss_version, 0);
+}
+
+TEST_F(SliceTransitionTest, MarkersSaveASliceOnlyIfValidOnesCoverAllOfIt) {
+  restart("c1", true);
+  restart("c2", true);
+  const RoutingKey last_key = get_slice().last_key;
+  const WriteVersion version = get_slice().void_marker_version + 1;
+  const auto is_lost_with = [&](const ShutdownMarkers& markers) {
+    MapEditor editor(store.get_map());
+    EXPECT_TRUE(plan_report(markers)(editor));
+    EXPECT_FALSE(editor.get_map().get_slice(0).may_be_dirty);
+    return editor.get_map().get_slice(0).loss_version != 0;
+  };
+  EXPECT_FALSE(is_lost_with({{0, last_key, version, 2}}));
+  EXPECT_FALSE(is_lost_with({{0, 9, version, 2}, {10, last_key, version, 1}}));
+  EXPECT_TRUE(is_lost_with({{0, last_key, version - 1, 2}}));
+  EXPECT_TRUE(is_lost_with({{0, 9, version, 2}, {11, last_key, version, 2}}));
+  EXPECT_TRUE(is_lost_with({{0, last_key - 1, version, 2}}));
+}
+
+TEST_F(SliceTransitionTest, RetainedCopiesAreDroppedOnlyForAMarkerOfTwoReplicas) {
+  evict("c1");
+  evict("c2");
+  const WriteVersion version = get_slice().void_marker_version + 1;
+  EXPECT_FALSE(plan_report({{0, get_slice().last_key, version, 1}}));
+  EXPECT_EQ(run_transition(plan_report({{0, get_slice().last_key, version, 2}})), 0);
+  EXPECT_TRUE(get_slice().retained.empty());
+  EXPECT_EQ(get_slice().loss_version, 0);
+}
+
+TEST_F(SliceTransitionTest, MarkerReportIsVoidAfterAChangeOfTheReplicas) {
+  restart("c1", true);
+  restart("c2", true);
+  const Transition late_report = plan_report({});
+  for (const char* name : {"p1", "p2", "p3"}) restart(name);
+  EXPECT_EQ(run_transition(late_report), ESTALE);
 }
 
 TEST_F(SliceTransitionTest, AdmissionRefusesAnIncompatibleProcess) {

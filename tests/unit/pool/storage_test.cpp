@@ -308,9 +308,9 @@ TEST_F(PoolStorage, RefusesAnotherFormatVersionClusterOrShard) {
             "the pool file belongs to cluster 0000000000000008, expected 0000000000000007");
   cluster->kill_node(1);
   edit_superblocks(*cluster, 1,
-                   [](pool::Superblock& superblock) { superblock.format_version = 2; });
+                   [](pool::Superblock& superblock) { superblock.format_version = 3; });
   EXPECT_EQ(get_open_error(*cluster, 1),
-            "the pool file has format version 2; this release reads only version 1");
+            "the pool file has format version 3; this release reads only versions 1 to 2");
 }
 
 TEST_F(PoolStorage, OpensAFileWithAnotherSegmentSize) {

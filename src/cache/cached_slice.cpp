@@ -245,6 +245,7 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
   cell_->last_key = key - 1;
   next->last_version_ = last_version_;
   next->pool_loss_version_ = pool_loss_version_;
+  next->markers_ = markers_;
   next->destage_deadline_ = destage_deadline_;
   move_from_key(dirty_, next->dirty_, key);
   dirty_index_.move_blocks(key, next->dirty_index_);
@@ -264,6 +265,8 @@ void CachedSlice::merge_next(CachedSlice& next) {
   cell_->last_key = next.get_last_key();
   cache_.cells.release(next.handle_);
   last_version_ = std::max(last_version_, next.last_version_);
+  markers_ = {std::max(markers_.started_version, next.markers_.started_version),
+              std::min(markers_.stored_version, next.markers_.stored_version)};
   destage_deadline_ = std::min(destage_deadline_, next.destage_deadline_);
   next.dirty_index_.move_blocks(0, dirty_index_);
   dirty_.merge(next.dirty_,

@@ -14,6 +14,12 @@ namespace symblock {
 
 inline constexpr Timestamp kNoDestageDeadline = Timestamp::max();
 
+// What a process knows of the newest shutdown markers of a range (map/shutdown_markers.hpp).
+struct MarkerVersions {
+  WriteVersion started_version = 0;  // The pool may have this one, for a part of the range.
+  WriteVersion stored_version = 0;   // The pool has at least this one, for all of the range.
+};
+
 class CachedSlice {
  public:
   // Creates an empty copy.
@@ -52,6 +58,7 @@ class CachedSlice {
   // When the slice's next destage by age is due. A mirror has it too, so it outlasts a move.
   [[nodiscard]] Timestamp get_destage_deadline() const { return destage_deadline_; }
   void set_destage_deadline(Timestamp deadline) { destage_deadline_ = deadline; }
+  [[nodiscard]] MarkerVersions& get_markers() { return markers_; }
 
   // Appends a record. `fill_block(uint32_t index, MutableByteSpan block)` writes one of its blocks
   // and returns the checksum. Clean blocks may be evicted before it runs.
@@ -134,6 +141,7 @@ class CachedSlice {
   SliceCell* cell_;
   RecordList log_;
   WriteVersion last_version_ = 0;
+  MarkerVersions markers_;
   WriteVersion pool_loss_version_ = 0;
   SlotList dirty_;
   DirtyBlockIndex dirty_index_;

@@ -174,6 +174,14 @@ class ControlLoop::Implementation final : private MessageHandler {
       case MessageType::kWrittenVolumes:
         return handle_encoded<WrittenVolumes>(
             message, [&](const WrittenVolumes& body) { marks_.record_written_volumes(body.ids); });
+      case MessageType::kDestageRequest:
+        return context_.get_map() != nullptr &&
+               handle_encoded<DestageRequest>(message, [&](const DestageRequest& body) {
+                 destage_.handle_request(channel, body);
+               });
+      case MessageType::kDestageReply:
+        return handle_encoded<DestageReply>(
+            message, [&](const DestageReply& body) { destage_.handle_reply(peer, body); });
       case MessageType::kScrubRequest:
         if (context_.hooks.start_scrub) context_.hooks.start_scrub();
         return true;
@@ -188,10 +196,12 @@ class ControlLoop::Implementation final : private MessageHandler {
     const NodeId node = context_.remove_channel(channel);
     if (node == 0 || !is_running()) return;
     collector_.handle_close(node);
+    destage_.handle_close(node, error);
     monitor_.handle_close(node, channel.is_established(), error);
   }
 
   void handle_map(const ClusterMap* previous) override {
+    destage_.update_requests();
     monitor_.handle_map();
     maintainer_.handle_map(previous);
     marks_.handle_map(previous);
@@ -209,7 +219,8 @@ class ControlLoop::Implementation final : private MessageHandler {
   PeerMonitor monitor_{context_, maintainer_, recorder_};
   DiskWatchdog disk_watchdog_{context_, collector_, maintainer_, recorder_};
   SlowControllerDetector slow_detector_{context_};
-  NodeShutdown shutdown_{context_, maintainer_};
+  ShutdownDestage destage_{context_};
+  NodeShutdown shutdown_{context_, maintainer_, destage_};
   AdminService admin_service_{context_, maintainer_, collector_};
   BarrierRelay barrier_relay_{context_};
   MapVersion announced_version_ = 0;

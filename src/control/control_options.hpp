@@ -21,11 +21,12 @@ struct PlannerOptions {
 };
 
 struct ShutdownOptions {
-  // The node exits unprepared after this long without progress, with and without the database.
+  // The node abandons its handover after this long without progress, with and without the database.
   Duration progress_timeout = std::chrono::seconds(30);
   Duration database_timeout = std::chrono::seconds(5);
   Duration total_timeout = std::chrono::minutes(10);
-  // Lets nodes that got their signals at about the same time see each other's shutdown.
+  // Lets nodes that got their signals at about the same time see each other's shutdown, which
+  // saves evictions and rebuilds. No data depends on it.
   Duration min_eviction_delay = std::chrono::milliseconds(500);
   // How long the rebuild of a pool node that has shut down waits for it to restart and catch up.
   Duration pool_restart_timeout = std::chrono::minutes(5);

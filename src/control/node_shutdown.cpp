@@ -23,12 +23,21 @@ bool NodeShutdown::advance_shutdown() {
   const MapPointer& map = context_.get_map();
   const Node* node = map == nullptr ? nullptr : map->find_node(context_.node.name);
   if (node == nullptr || node->incarnation != context_.node.incarnation) return true;
+  if (is_handover_abandoned_) return destage_.advance_destage();
   if (std::exchange(planned_version_, map->version) != map->version) {
     step_ = plan_shutdown_step(*map, *node);
   }
   record_progress(step_);
   const Timestamp now = context_.get_running_time();
   const ShutdownOptions& options = context_.options.shutdown;
+  if ((step_.needs_destage || step_.action == ShutdownAction::kEvict) &&
+      now - std::max(*start_time_, commit_time_) < options.min_eviction_delay) {
+    return false;
+  }
+  if (step_.needs_destage && !destage_.advance_destage()) {
+    progress_time_ = now;  // The destage has its own timeout.
+    return false;
+  }
   if (step_.action == ShutdownAction::kExit && !is_proposing_) {
     // The other nodes get the announcement of the last step before the connections close.
     return now - commit_time_ >= context_.options.heartbeat_interval;
@@ -37,12 +46,13 @@ bool NodeShutdown::advance_shutdown() {
     record_probe("control.shutdown_timeout");
     const std::string& database_error = context_.proposer.get_database_error();
     spdlog::warn(
-        "the shutdown has timed out, and the cache or disk keeps its data: {}",
+        "shutting down without a handover: {}",
         database_error.empty() && step_.action == ShutdownAction::kWait
             ? fmt::format("waited for {} {}", step_.awaited_count, step_.awaited_description)
             : fmt::format("etcd is unavailable ({})",
                           database_error.empty() ? "no reply to a map change" : database_error));
-    return true;
+    is_handover_abandoned_ = true;
+    return false;
   }
   if (step_.action == ShutdownAction::kWait) {
     if (now >= next_log_time_) {
@@ -50,9 +60,7 @@ bool NodeShutdown::advance_shutdown() {
       spdlog::info("shutting down: waiting for {} {}", step_.awaited_count,
                    step_.awaited_description);
     }
-  } else if (!is_proposing_ &&
-             (step_.action != ShutdownAction::kEvict ||
-              now - std::max(*start_time_, commit_time_) >= options.min_eviction_delay)) {
+  } else if (!is_proposing_) {
     propose_step(node->id, step_.action);
   }
   return false;
@@ -94,6 +102,8 @@ void NodeShutdown::propose_step(NodeId id, ShutdownAction action) {
     if (context_.get_admitted_id(editor.get_map()) != id) {
       return make_error(ESTALE, "node {} is not up with this incarnation", id);
     }
+    // A late eviction would end the wait for the destage.
+    if (is_handover_abandoned_) return make_error(ESTALE, "node {} has abandoned its handover", id);
     return apply_shutdown_step(editor, id, action).map([&] {
       if (action == ShutdownAction::kEvict) maintainer_.repair_placement(editor);
     });

@@ -6,14 +6,15 @@
 
 #include "control/control_context.hpp"
 #include "control/map_maintainer.hpp"
+#include "control/shutdown_destage.hpp"
 #include "map/shutdown_transitions.hpp"
 
 namespace symblock {
 
 class NodeShutdown {
  public:
-  NodeShutdown(ControlContext& context, MapMaintainer& maintainer)
-      : context_(context), maintainer_(maintainer) {}
+  NodeShutdown(ControlContext& context, MapMaintainer& maintainer, ShutdownDestage& destage)
+      : context_(context), maintainer_(maintainer), destage_(destage) {}
 
   // `callback` runs once, from a tick, when the process may exit.
   void start(std::function<void()> callback);
@@ -31,6 +32,7 @@ class NodeShutdown {
 
   ControlContext& context_;
   MapMaintainer& maintainer_;
+  ShutdownDestage& destage_;
   std::function<void()> callback_;
   std::optional<Timestamp> start_time_;
   Timestamp progress_time_{};
@@ -42,6 +44,7 @@ class NodeShutdown {
   ptrdiff_t stopping_count_ = 0;  // Of all nodes that are shutting down.
   uint64_t destaged_bytes_ = 0;
   bool is_proposing_ = false;
+  bool is_handover_abandoned_ = false;  // Only the destage is left.
   Timestamp restart_wait_start_time_{};
 };
 

@@ -10,6 +10,8 @@ namespace {
 
 // Visiting every home at every tick would delay 2% of all requests (journal/request-path.md).
 constexpr size_t kSweepTickCount = 16;
+// The dirty blocks that one tick lists for shutdown markers, at 150 ns each.
+constexpr size_t kMaxListedBlockCount = 65536;
 
 }  // namespace
 
@@ -97,6 +99,7 @@ class ControllerShard::Implementation final : public MessageHandler {
         context_.control.report_unresponsive(link.get_shard().node);
       }
     });
+    request_markers();
     tick_homes();
     context_.router.handle_tick();
     context_.mark_reporter.handle_tick();
@@ -105,6 +108,23 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.destage_scheduler.handle_tick();
     context_.has_new_space = true;
     update_gauges();
+  }
+
+  void request_markers() {
+    const uint32_t request_number = context_.metrics.destage_request_number;
+    context_.are_markers_requested = request_number != 0;
+    if (request_number == 0) return;
+    size_t listed_count = 0;
+    bool is_complete = true;
+    for (SliceHome* home : context_.slices.get_homes()) {
+      MarkerWriter& writer = home->get_marker_writer();
+      is_complete &= writer.has_valid_marker();
+      if (listed_count >= kMaxListedBlockCount || !writer.can_start_attempt()) continue;
+      listed_count += home->cache.get_dirty_count();
+      writer.start_attempt();
+    }
+    if (!is_complete) return;
+    context_.metrics.destage_completion.store({request_number, context_.get_map().version});
   }
 
   void tick_homes() {

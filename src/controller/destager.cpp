@@ -105,7 +105,8 @@ std::vector<const Slot*> Destager::take_slots(DestagePass& pass, size_t max_bloc
 
 size_t Destager::send_batch(const PassPointer& pass, size_t max_block_count) {
   ShardContext& shard = home_.shard;
-  if (!writer_.can_send()) {
+  if (pass->is_for_single_replica ? !shard.pool.can_reach_replicas(home_.get_first_key())
+                                  : !writer_.can_send()) {
     pass->retry_time = shard.reactor.get_time() + kTickInterval;
     return 0;
   }
@@ -126,7 +127,11 @@ size_t Destager::send_batch(const PassPointer& pass, size_t max_block_count) {
   };
   const auto handle_reply = [this, pass, blocks = std::move(blocks)](PoolStatus status, ByteSpan) {
     --pass->in_flight_count;
-    if (status == PoolStatus::kOk) return mark_blocks_clean(blocks);
+    if (status == PoolStatus::kOk) {
+      home_.shard.metrics.destaged_bytes += blocks.size() * kBlockSize;
+      if (!pass->is_for_single_replica) mark_blocks_clean(blocks);
+      return;
+    }
     if (status == PoolStatus::kNoSpace) {
       pass->was_pool_full = true;
       pass->retry_time = home_.shard.reactor.get_time() + kFullPoolRetryDelay;
@@ -156,7 +161,6 @@ void Destager::mark_blocks_clean(const BlockVersions& blocks) {
       record_probe("controller.rewritten_during_destage");
     }
   }
-  home_.shard.metrics.destaged_bytes += blocks.size() * kBlockSize;
   home_.shard.has_new_space = true;
   log_.send_progress();
 }

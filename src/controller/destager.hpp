@@ -17,6 +17,7 @@ struct DestagePass {
   bool is_urgent = false;  // A host waits for it.
   bool is_queued = false;  // In the DestageScheduler.
   bool was_pool_full = false;
+  bool is_for_single_replica = false;  // For a shutdown. Its blocks stay dirty.
 
   [[nodiscard]] bool is_finished() const { return blocks.empty() && in_flight_count == 0; }
 };

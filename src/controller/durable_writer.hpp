@@ -15,7 +15,7 @@ class DurableWriter {
 
   // Whether enough replicas can be reached now.
   [[nodiscard]] bool can_send() const;
-  // Requires can_send(). `is_urgent` means that a host waits.
+  // Requires can_send(), except at a shutdown. `is_urgent` means that a host waits.
   void send_records(bool is_urgent, size_t size, const PoolClient::PayloadWriter& write_records,
                     PoolClient::Callback callback);
 

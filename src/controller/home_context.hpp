@@ -28,6 +28,10 @@ class HomeContext : public boost::intrusive_ref_counter<HomeContext, boost::thre
   [[nodiscard]] bool is_active() const { return state_ == HomeState::kActive; }
   [[nodiscard]] bool is_closed() const { return state_ == HomeState::kClosed; }
   [[nodiscard]] bool has_mirror() const { return slice.mirror.has_value(); }
+  // Whether the pool may have a valid shutdown marker, which a cached write would make false.
+  [[nodiscard]] bool is_caching_stopped() const {
+    return cache.get_markers().started_version > slice.void_marker_version;
+  }
   [[nodiscard]] RoutingKey get_first_key() const { return slice.first_key; }
   // Unlike `slice`, it changes without a new epoch.
   [[nodiscard]] const BaseSlice& get_base_slice() const;

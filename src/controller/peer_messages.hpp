@@ -15,6 +15,7 @@ struct Activation {
   uint64_t tag = 0;
   RoutingKey slice_key = 0;
   WriteVersion last_version = 0;
+  WriteVersion marker_version = 0;  // In the reply: the mirror's MarkerVersions::started_version.
 };
 
 // kMirrorRecord: followed by one record.

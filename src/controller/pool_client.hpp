@@ -27,7 +27,11 @@ class PoolClient {
 
   // Whether every replica that takes writes can be reached now, and there are at least two.
   [[nodiscard]] bool can_write(RoutingKey key);
-  // Requires can_write.
+  // As can_write, but one replica is enough. What only that one has taken is not durable.
+  [[nodiscard]] bool can_reach_replicas(RoutingKey key) {
+    return address_all_replicas(key).has_value();
+  }
+  // Requires can_reach_replicas.
   void send_write(PoolWriteRequest request, size_t payload_size, const PayloadWriter& write_payload,
                   Callback callback);
   // Each returns false, and drops `callback`, if the replicas that it needs cannot be reached now.

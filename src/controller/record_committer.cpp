@@ -20,6 +20,7 @@ bool is_self_contained(const LogRecord* record) {
 bool RecordCommitter::needs_pool(const RecordHeader& header) const {
   if ((header.flags & kRecordNeedsPool) != 0) return true;
   if (!home_.has_mirror()) return is_rule_enabled("write_through_without_mirror");
+  if (home_.is_caching_stopped() && is_rule_enabled("write_through_with_marker")) return true;
   for (uint32_t index = 0; header.is_deletion() && index < header.block_count; ++index) {
     if (writer_.is_auxiliary_block_exposed({header.volume_id, header.first_block + index})) {
       return true;
@@ -136,19 +137,24 @@ void RecordCommitter::write_through(VolumeId volume_id, VolumeQueue& queue) {
   }
 }
 
+void RecordCommitter::restart_queue(VolumeQueue& queue) {
+  // Also those that the pool has, since other replicas may be listed by now.
+  for (LogRecord* record : queue.records) record->state.is_in_pool = false;
+  queue.sent_count = queue.in_flight_count = 0;
+  queue.attempt_id = ++last_attempt_id_;
+}
+
+void RecordCommitter::restart_pool_writes() {
+  for (auto& [volume_id, queue] : queues_) restart_queue(queue);
+}
+
 // The records of the current attempt stay in the log until this reply, unless the home closes.
 void RecordCommitter::finish_write(VolumeId volume_id, uint64_t attempt_id,
                                    const std::vector<LogRecord*>& records, PoolStatus status) {
   const auto entry = queues_.find(volume_id);
   if (entry == queues_.end() || entry->second.attempt_id != attempt_id) return;
   VolumeQueue& queue = entry->second;
-  if (status != PoolStatus::kOk) {
-    // Also those that the pool has, since other replicas may be listed by now.
-    for (LogRecord* record : queue.records) record->state.is_in_pool = false;
-    queue.sent_count = queue.in_flight_count = 0;
-    queue.attempt_id = ++last_attempt_id_;
-    return;
-  }
+  if (status != PoolStatus::kOk) return restart_queue(queue);
   --queue.in_flight_count;
   for (LogRecord* record : records) record->state.is_in_pool = true;
   home_.shard.metrics.write_through_count += records.size();

@@ -20,6 +20,8 @@ class RecordCommitter {
   [[nodiscard]] bool is_waiting_for_pool() const { return newest_waiting_record_ != nullptr; }
   // Tells the followers of the commits above the slice's commit version, which frees their space.
   void announce_early_commits();
+  // Sends the waiting records again. Call it when some need the pool that did not before.
+  void restart_pool_writes();
 
  private:
   // A volume's replicated records, from the first that waits for the pool.
@@ -36,6 +38,7 @@ class RecordCommitter {
   void write_through(VolumeId volume_id, VolumeQueue& queue);
   // Returns the records of the next pool write, and advances `end` past them in the queue.
   std::vector<LogRecord*> select_records(const VolumeQueue& queue, size_t& end);
+  void restart_queue(VolumeQueue& queue);
   void finish_write(VolumeId volume_id, uint64_t attempt_id, const std::vector<LogRecord*>& records,
                     PoolStatus status);
 

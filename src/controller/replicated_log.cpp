@@ -110,6 +110,10 @@ void ReplicatedLog::handle_activation_reply(const PeerLink& link, const Activati
       follower.state != FollowerState::kActivating) {
     return;
   }
+  if (WriteVersion& version = home_.cache.get_markers().started_version;
+      is_rule_enabled("inherit_marker")) {
+    version = std::max(version, reply.marker_version);
+  }
   follower.acknowledged_version = reply.last_version;
   follower.state = FollowerState::kResending;
   home_.schedule_run();

@@ -77,6 +77,7 @@ struct ShardContext {
   std::vector<ProposedMerge> proposed_merges;
   bool has_new_space = false;
   bool has_lost_requester = false;
+  bool are_markers_requested = false;  // By the shutdown of this node or of a pool node.
   std::map<std::string, LogLimiter, std::less<>> damage_log_limiters;  // By detail.
 
   ShardCache cache;

@@ -22,7 +22,8 @@ bool SliceCopier::is_making_progress() const {
 }
 
 bool SliceCopier::can_start_copy() const {
-  return home_.is_active() && get_link().has_copy_window() && !repairer_.is_repairing();
+  return home_.is_active() && get_link().has_copy_window() && !repairer_.is_repairing() &&
+         !home_.get_home().get_marker_writer().is_copy_deferred();
 }
 
 bool SliceCopier::start_copy() {

@@ -106,6 +106,7 @@ void SliceHome::run_components() {
     flusher_.advance_flushes();
     destager_.advance_pass();
     cleaner_.advance_cleaning();
+    marker_writer_.advance_marker();
   }
   if (is_active()) executor_.run_requests();
   log_.confirm_with_pool();
@@ -118,7 +119,7 @@ bool SliceHome::has_background_work() const {
   return !is_active() || !has_mirror() || log_.has_inherited_records() ||
          !locks_.get_locks().empty() || !intents_.is_idle() || executor_.has_waiting_requests() ||
          is_pool_backing_off_ || !flusher_.is_idle() || !destager_.get_pass()->is_finished() ||
-         resizer_.is_resizing() || repairer_.is_repairing();
+         resizer_.is_resizing() || repairer_.is_repairing() || is_caching_stopped();
 }
 
 void SliceHome::advance_activation() {

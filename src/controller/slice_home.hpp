@@ -2,6 +2,7 @@
 // the next. It owns one component per job, and runs them in order.
 #pragma once
 
+#include "controller/marker_writer.hpp"
 #include "controller/record_committer.hpp"
 #include "controller/request_executor.hpp"
 #include "controller/slice_cleaner.hpp"
@@ -25,6 +26,7 @@ class SliceHome final : public HomeContext {
   [[nodiscard]] SliceCopier& get_copier() { return copier_; }
   [[nodiscard]] SliceCleaner& get_cleaner() { return cleaner_; }
   [[nodiscard]] SliceResizer& get_resizer() { return resizer_; }
+  [[nodiscard]] MarkerWriter& get_marker_writer() { return marker_writer_; }
 
   // Returns null once the home is closed.
   [[nodiscard]] const CachedSlice* find_cache() const { return is_closed() ? nullptr : &cache; }
@@ -75,6 +77,7 @@ class SliceHome final : public HomeContext {
   SliceCopier copier_;
   SliceCleaner cleaner_{*this, log_, writer_, destager_, copier_};
   SliceResizer resizer_{*this, log_, locks_};
+  MarkerWriter marker_writer_{*this, committer_, destager_, repairer_};
   SliceLoader loader_{*this, log_};
 };
 

@@ -37,4 +37,12 @@ std::vector<ByteVector> encode_metadata(const HomeContext& home) {
   return pieces;
 }
 
+void append_shared_records(const HomeContext& home, std::vector<ByteVector>& pieces) {
+  for (const LogRecord& record : home.cache.get_log()) {
+    if (record.header.version > home.cache.get_shared_version()) break;
+    encode_record(reserve_bytes(pieces, record.header.get_encoded_size()), home.shard.cache.arena,
+                  record);
+  }
+}
+
 }  // namespace symblock

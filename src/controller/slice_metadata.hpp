@@ -17,5 +17,7 @@ std::vector<ByteVector> encode_completions(const HomeContext& home,
                                            const VolumeFilter& is_selected);
 // All completion records, and the control blocks.
 std::vector<ByteVector> encode_metadata(const HomeContext& home);
+// Appends the uncommitted records up to the shared version, in order.
+void append_shared_records(const HomeContext& home, std::vector<ByteVector>& pieces);
 
 }  // namespace symblock

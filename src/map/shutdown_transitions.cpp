@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <set>
 
 #include "base/test_hooks.hpp"
 #include "map/drain_transitions.hpp"
@@ -16,8 +17,9 @@ size_t count_slices(const ClusterMap& map, Predicate predicate) {
   return std::ranges::count_if(map.get_slices(), predicate);
 }
 
-ShutdownStep wait_or_continue(size_t count, std::string_view description, ShutdownAction action) {
-  return count == 0 ? ShutdownStep{action}
+ShutdownStep wait_or_continue(size_t count, std::string_view description, ShutdownAction action,
+                              bool needs_destage = false) {
+  return count == 0 ? ShutdownStep{.action = action, .needs_destage = needs_destage}
                     : ShutdownStep{ShutdownAction::kWait, description, count};
 }
 
@@ -28,13 +30,17 @@ bool are_all_controllers_shutting_down(const ClusterMap& map) {
 
 // Nothing is evicted from a stopped cluster, so that its restart rebuilds nothing.
 ShutdownStep plan_step_in_stopped_cluster(const ClusterMap& map) {
-  const auto can_be_destaged = [&](const Slice& slice) {
+  const auto has_dirty_copy_up = [&](const Slice& slice) {
     return slice.may_be_dirty && has_copy_if(slice, [&](const CacheCopy& copy) {
              return map.is_node_up(copy.shard.node);
            });
   };
-  return wait_or_continue(count_slices(map, can_be_destaged), "slices to be destaged",
-                          ShutdownAction::kExit);
+  const auto can_be_cleaned = [&](const Slice& slice) {
+    return has_dirty_copy_up(slice) &&
+           count_active_replicas(map.get_base_slice(slice.first_key)) >= kPoolReplicaCount;
+  };
+  return wait_or_continue(count_slices(map, can_be_cleaned), "slices to be destaged",
+                          ShutdownAction::kExit, count_slices(map, has_dirty_copy_up) != 0);
 }
 
 ShutdownStep plan_controller_step(const ClusterMap& map, const Node& node) {
@@ -53,7 +59,7 @@ ShutdownStep plan_controller_step(const ClusterMap& map, const Node& node) {
 
 ShutdownStep plan_pool_step(const ClusterMap& map, const Node& node) {
   // Each controller commits its own kBegin, so the first may be followed by all the others, whose
-  // destage needs this node.
+  // stop can mark slices clean only with this node.
   std::vector<const Node*> controllers = map.list_up_nodes(NodeRole::kController);
   std::erase_if(controllers, [](const Node* controller) { return !controller->is_shutting_down; });
   if (!controllers.empty()) {
@@ -61,6 +67,11 @@ ShutdownStep plan_pool_step(const ClusterMap& map, const Node& node) {
     for (const Node* controller : controllers) copy_count += count_node_copies(map, *controller);
     return {ShutdownAction::kWait, "slice copies on controllers that shut down", copy_count};
   }
+  std::set<std::string_view> remaining_domains;
+  for (const Node* other : map.list_up_nodes(NodeRole::kPool)) {
+    if (!other->is_shutting_down) remaining_domains.insert(other->failure_domain);
+  }
+  if (remaining_domains.empty()) return {.action = ShutdownAction::kExit, .needs_destage = true};
   const auto is_only_replica = [&](const auto& base) {
     return count_pool_replicas(*base, ReplicaState::kInSync) == 1 &&
            std::ranges::any_of(base->pool_replicas, [&](const PoolReplica& replica) {
@@ -68,7 +79,8 @@ ShutdownStep plan_pool_step(const ClusterMap& map, const Node& node) {
            });
   };
   return wait_or_continue(std::ranges::count_if(map.base_slices, is_only_replica),
-                          "base slices to get a second replica", ShutdownAction::kEvict);
+                          "base slices to get a second replica", ShutdownAction::kEvict,
+                          remaining_domains.size() < kPoolReplicaCount);
 }
 
 void begin_shutdown(MapEditor& editor, Node node) {

@@ -21,6 +21,8 @@ struct ShutdownStep {
   // For kWait: what is awaited, as a plural noun phrase, and how many of those remain.
   std::string_view awaited_description;
   size_t awaited_count = 0;
+  // For kEvict and kExit: no later destage may be possible, so shutdown markers come first.
+  bool needs_destage = false;
 };
 
 // Returns the next step of a node that is to exit.

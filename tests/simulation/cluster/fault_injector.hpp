@@ -129,6 +129,8 @@ class FaultInjector {
   Undo stop_cluster();
   Undo shut_down_node();
   Undo shut_down_several_nodes();
+  Undo shut_down_site();
+  Undo interrupt_shutdown_destage();
   Undo replace_volume();
   Undo fence_host();
   Undo run_planned_stop();

@@ -78,6 +78,57 @@ FaultInjector::Undo FaultInjector::shut_down_several_nodes() {
   };
 }
 
+// The nodes and the database get their signals in any order, and a power-off follows.
+FaultInjector::Undo FaultInjector::shut_down_site() {
+  const LossVersions losses = cluster_.get_map()->newest_losses;
+  const Duration max_delay =
+      random_.draw_value<Duration>({2ms, kFailureTimeout, 20 * kFailureTimeout});
+  const auto draw_delay = [&] { return Duration(random_.draw_below(max_delay.count())); };
+  World& world = cluster_.get_world();
+  workload_.submit_burst();
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    world.schedule(draw_delay(), [&node] { node.shut_down(); });
+  }
+  if (random_.draw_chance(0.8)) {
+    world.schedule(draw_delay(), [this] { network_.set_isolated(MemoryDatabase::kHost, true); });
+  }
+  cluster_.run_for(max_delay);
+  cluster_.poll_until("every node exits", [&] {
+    return std::ranges::none_of(cluster_.get_nodes(), &SimulatedNode::is_running);
+  });
+  for (SimulatedNode& node : cluster_.get_nodes()) node.cut_power();
+  network_.set_isolated(MemoryDatabase::kHost, false);
+  restart_nodes_gradually();
+  cluster_.wait_for_redundancy();
+  if (cluster_.get_map()->newest_losses != losses) {
+    throw SimulationFailure("data loss after a shutdown of every node");
+  }
+  return nullptr;
+}
+
+// Some nodes store markers, or ask for them. The cluster then goes on, and may lose their caches.
+FaultInjector::Undo FaultInjector::interrupt_shutdown_destage() {
+  const Undo start_database = stop_database();
+  const double probability = random_.draw_value({0.2, 0.5, 1.0});
+  std::vector<SimulatedNode*> nodes;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (!random_.draw_chance(probability)) continue;
+    node.shut_down();
+    nodes.push_back(&node);
+  }
+  cluster_.run_for(cluster_.get_environment().options.control.shutdown.database_timeout);
+  workload_.submit_burst();
+  cluster_.run_for(random_.draw_duration(10ms, kFailureTimeout));
+  start_database();
+  return [this, nodes] {
+    for (SimulatedNode* node : nodes) {
+      node->kill();
+      if (random_.draw_chance(0.5)) node->cut_power();
+    }
+    restart_nodes_gradually();
+  };
+}
+
 FaultInjector::Undo FaultInjector::replace_volume() {
   workload_.replace_volume();
   return nullptr;

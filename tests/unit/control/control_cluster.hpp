@@ -56,6 +56,9 @@ class TestNode {
     if (map == nullptr) return;
     if (!has_unfinished_write) metrics.settled_map_version = map->version;
     if (!has_unstored_volume) metrics.stored_map_version = map->version;
+    if (const uint32_t number = metrics.destage_request_number; number != 0) {
+      metrics.destage_completion.store({number, map->version});
+    }
     const Node* entry = map->find_node(node_.name);
     if (entry == nullptr || !entry->is_up || entry->incarnation != node_.incarnation ||
         std::exchange(handled_version_, map->version) == map->version) {

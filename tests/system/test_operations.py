@@ -47,13 +47,6 @@ def assert_always_mirrored(cluster):
              status["slices"]["without_home"]) for status in statuses} == {(0, 0, 0)}
 
 
-def terminate_nodes(cluster, *names):
-    processes = [cluster.find_process(name) for name in names]
-    for process in processes:
-        process.terminate()
-    wait_until(lambda: all(map(has_exited, processes)), f"the exit of {names}")
-
-
 def wait_for_homes(cluster, name):
     wait_until(lambda: cluster.get_node_status(name)["home_slices"] > 0, f"homes on {name}")
 
@@ -64,13 +57,13 @@ def test_rolling_restart_of_every_node_under_load(start_cluster):
     with run_vireo(cluster):
         with assert_always_mirrored(cluster):
             for name in cluster.get_node_names("controller"):
-                terminate_nodes(cluster, name)
+                cluster.terminate_nodes(name)
                 # The drained cache holds nothing that is needed, as after a reboot.
                 cluster.erase_storage(name)
                 cluster.start_node(name)
                 wait_for_homes(cluster, name)
         for name in cluster.get_node_names("pool") + cluster.get_node_names("etcd"):
-            terminate_nodes(cluster, name)
+            cluster.terminate_nodes(name)
             cluster.start_node(name)
             if name.startswith("pool"):
                 cluster.wait_for_state(name, "up")
@@ -160,7 +153,7 @@ def test_sigterm_to_all_storage_nodes_destages_everything(start_cluster):
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     data = create_filled_volume(cluster, "disk")
     controller_names = cluster.get_node_names("controller")
-    terminate_nodes(cluster, *controller_names, *cluster.get_node_names("pool"))
+    cluster.terminate_nodes(*controller_names, *cluster.get_node_names("pool"))
     cluster.destroy_nodes(*controller_names)
     cluster.start()
     assert cluster.get_status()["health"] == "ok"
@@ -170,7 +163,7 @@ def test_sigterm_to_all_storage_nodes_destages_everything(start_cluster):
 def test_sigterm_to_one_of_two_controllers_leaves_no_single_copy(start_cluster):
     cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
     data = create_filled_volume(cluster, "disk")
-    terminate_nodes(cluster, "controller-1")
+    cluster.terminate_nodes("controller-1")
     cluster.destroy_nodes("controller-1", "controller-2")
     cluster.start()
     assert_contents(cluster, "disk", data)
@@ -180,7 +173,7 @@ def test_sigterm_without_etcd_exits_and_keeps_the_cache(start_cluster):
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     data = create_filled_volume(cluster, "disk")
     cluster.kill_nodes("etcd-1")
-    terminate_nodes(cluster, *cluster.get_node_names("controller"))
+    cluster.terminate_nodes(*cluster.get_node_names("controller"))
     assert "etcd is unavailable" in Path(cluster.get_node("controller-1").log_path).read_text()
     cluster.start()
     assert_contents(cluster, "disk", data)
@@ -190,7 +183,7 @@ def test_a_pool_nodes_planned_restart_postpones_the_rebuild(start_cluster):
     cluster = start_cluster(failure_timeout=LOAD_FAILURE_TIMEOUT)
     create_filled_volume(cluster, "disk", policy="write-through")
     replica_count = cluster.get_node_status("pool-1")["replica_slices"]
-    terminate_nodes(cluster, "pool-1")
+    cluster.terminate_nodes("pool-1")
     data = overwrite_volume(cluster, "disk")
     status = cluster.get_status()
     assert sum(node["copied_bytes_total"] for node in status["pool_nodes"]) == 0

@@ -174,6 +174,13 @@ class Cluster:
                     process.send_signal(signal_number)
         wait_until(lambda: all(map(has_exited, processes)), f"the exit of {names}")
 
+    def terminate_nodes(self, *names: str) -> None:
+        """Sends SIGTERM to the nodes that run, and waits until they have exited by themselves."""
+        processes = [process for process in map(self.find_process, names) if process]
+        for process in processes:
+            process.terminate()
+        wait_until(lambda: all(map(has_exited, processes)), f"the exit of {names}")
+
     def erase_storage(self, name: str) -> None:
         """Deletes a stopped node's cache file or data directory, and its storage ID file."""
         node = self.get_node(name)

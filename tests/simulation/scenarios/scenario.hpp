@@ -95,6 +95,8 @@ class Scenario : public SimulatedCluster {
   // Cuts the power of every node, ends all faults, accepts the losses and checks what has survived.
   void lose_all_caches();
 
+  // Also starts every node, and waits for redundancy and for the pending requests.
+  void end_faults();
   // Ends all faults, and checks recovery, every written block and the history.
   void finish();
   // Throws if `condition` is false.
@@ -103,8 +105,6 @@ class Scenario : public SimulatedCluster {
   Volume volume;
 
  private:
-  void end_faults();
-
   std::list<FrameTrap> traps_;
 };
 

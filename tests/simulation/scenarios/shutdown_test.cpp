@@ -1,0 +1,278 @@
+// Shutdowns that cannot mark their slices clean in the map, each followed by a loss of the caches.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+using enum NodeRole;
+using Nodes = std::vector<SimulatedNode*>;
+
+ClusterOptions make_two_pool_options() {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  return options;
+}
+
+Nodes list_nodes(Scenario& scenario, std::optional<NodeRole> role = {}) {
+  Nodes nodes;
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    if (!role || node.is_controller() == (role == kController)) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+void set_database_stopped(Scenario& scenario, bool is_stopped) {
+  scenario.get_network().set_isolated(MemoryDatabase::kHost, is_stopped);
+}
+
+void shut_down_nodes(Scenario& scenario, const Nodes& nodes) {
+  for (SimulatedNode* node : nodes) node->shut_down();
+  scenario.wait_until("the nodes exit",
+                      [&] { return std::ranges::none_of(nodes, &SimulatedNode::is_running); });
+}
+
+// Leaves kBlock and kNextBlock dirty. The first write may only set the volume's dirty mark.
+void write_to_caches(Scenario& scenario) {
+  scenario.write(0);
+  scenario.wait_for_quiescence();
+  scenario.write(0);
+  scenario.write(0, kNextBlock);
+}
+
+// Fails if the cluster declares a loss.
+void cycle_power(Scenario& scenario) {
+  for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+  scenario.end_faults();
+  if (scenario.get_map()->newest_losses != LossVersions()) {
+    throw SimulationFailure("data loss after a shutdown");
+  }
+  scenario.finish();
+}
+
+// Has every home store a marker for a pool node without a replica of kBlock, which is not evicted.
+// The homes go on serving until `pool_node` restarts.
+void store_markers(Scenario& scenario, SimulatedNode& pool_node) {
+  scenario.get_network().block(pool_node.get_host(), MemoryDatabase::kHost);
+  scenario.add_trap(match_frames(MessageType::kDestageReply, {}, pool_node.get_host()));
+  pool_node.shut_down();
+  scenario.wait_for_probe("controller.marker_stored");
+  scenario.run_for(kFailureTimeout);
+}
+
+// For store_markers: no node is evicted, and the pool node waits, for as long as the script runs.
+ClusterOptions make_long_timeout_options() {
+  ClusterOptions options = make_scenario_options();
+  options.control.failure_timeout = options.control.shutdown.progress_timeout = 5s;
+  return options;
+}
+
+void propose_from_home(Scenario& scenario, Transition transition) {
+  const MapVersion epoch = scenario.get_slice().epoch;
+  scenario.get_home().get_control_port().propose(std::move(transition));
+  scenario.wait_until("the slice changes", [&] { return scenario.get_slice().epoch != epoch; });
+}
+
+TEST(Shutdown, AllNodesAndTheDatabaseStopTogether) {
+  run_scenario("map.accept_shutdown_markers", [](Scenario& scenario) {
+    write_to_caches(scenario);
+    set_database_stopped(scenario, true);
+    shut_down_nodes(scenario, list_nodes(scenario));
+    cycle_power(scenario);
+  });
+}
+
+TEST(Shutdown, ControllersStopInTurnWithoutTheDatabase) {
+  run_scenario("control.controller_awaits_destage", [](Scenario& scenario) {
+    write_to_caches(scenario);
+    set_database_stopped(scenario, true);
+    for (SimulatedNode* node : list_nodes(scenario, kController)) shut_down_nodes(scenario, {node});
+    cycle_power(scenario);
+  });
+}
+
+TEST(Shutdown, PoolNodesStopInTurnLongBeforeTheControllers) {
+  for (const bool is_database_stopped : {false, true}) {
+    run_scenario("control.pool_awaits_destage", [&](Scenario& scenario) {
+      write_to_caches(scenario);
+      set_database_stopped(scenario, is_database_stopped);
+      for (SimulatedNode* node : list_nodes(scenario, kPool)) shut_down_nodes(scenario, {node});
+      scenario.run_for(20 * kFailureTimeout);
+      shut_down_nodes(scenario, list_nodes(scenario, kController));
+      cycle_power(scenario);
+    });
+  }
+}
+
+TEST(Shutdown, NoWriteIsCachedAfterThePoolHasShutDown) {
+  for (const char* rule : {"write_through_with_marker", "control.request_outlasts_pool"}) {
+    run_scenario(rule, [](Scenario& scenario) {
+      write_to_caches(scenario);
+      shut_down_nodes(scenario, list_nodes(scenario, kPool));
+      scenario.submit(0, kWrite);
+      scenario.run_for(20 * kFailureTimeout);
+      cycle_power(scenario);
+    });
+  }
+}
+
+TEST(Shutdown, RetryAfterThePowerOffIsNotAppliedAgain) {
+  run_scenario("metadata_before_marker", [](Scenario& scenario) {
+    write_to_caches(scenario);
+    FrameTrap& reply = scenario.add_trap(match_frames(MessageType::kIoReply, {}, "host-1"));
+    scenario.submit(0, kWrite);
+    scenario.wait_for_trap(reply);
+    scenario.cut_off({"host-1"});
+    scenario.read(1);
+    scenario.write(1);
+    set_database_stopped(scenario, true);
+    shut_down_nodes(scenario, list_nodes(scenario));
+    cycle_power(scenario);
+  });
+}
+
+TEST(Shutdown, WriteThatSpansSlicesCompletesAfterThePowerOff) {
+  run_scenario("metadata_before_marker", [](Scenario& scenario) {
+    write_to_caches(scenario);
+    set_database_stopped(scenario, true);
+    // The trap stays armed, so the second part never arrives.
+    const FrameTrap& part = scenario.add_trap(
+        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_until("the part is trapped", [&] { return !part.held_streams.empty(); });
+    scenario.get_host(0).kill();
+    shut_down_nodes(scenario, list_nodes(scenario));
+    cycle_power(scenario);
+  });
+}
+
+TEST(Shutdown, NewHomeStoresTheRecordsThatItCannotCommit) {
+  const auto script = [](Scenario& scenario) {
+    write_to_caches(scenario);
+    SimulatedNode& pool_node = scenario.get_replica(0);
+    pool_node.kill();
+    scenario.wait_for_eviction(pool_node);
+    scenario.write(0);
+    SimulatedNode& mirror = scenario.get_mirror();
+    scenario.get_home().kill();
+    scenario.wait_for_home(mirror);
+    shut_down_nodes(scenario, list_nodes(scenario));
+    cycle_power(scenario);
+  };
+  ClusterOptions options = make_two_pool_options();
+  options.controller_count = 2;
+  run_scenario("shared_records_before_marker", script, options);
+}
+
+TEST(Shutdown, HomeAfterASwapCachesNoWriteWhileTheMarkerIsValid) {
+  const auto script = [](Scenario& scenario) {
+    write_to_caches(scenario);
+    SimulatedNode& pool_node = scenario.get_spare_node(kPool);
+    scenario.get_network().block(pool_node.get_host(), scenario.get_mirror().get_host());
+    store_markers(scenario, pool_node);
+    propose_from_home(scenario, make_forced_swap(scenario.get_key()));
+    scenario.run_for(kShortDelay);
+    scenario.write(0);
+    scenario.lose_all_caches();
+  };
+  run_scenario("inherit_marker", script, make_long_timeout_options());
+}
+
+TEST(Shutdown, MarkerIsRenewedBeforeACopy) {
+  const auto script = [](Scenario& scenario) {
+    write_to_caches(scenario);
+    shut_down_nodes(scenario, list_nodes(scenario, kPool));
+    propose_from_home(scenario, make_forced_copy(scenario.get_key(),
+                                                 scenario.get_shard(scenario.get_spare_node())));
+    scenario.run_for(5 * kFailureTimeout);
+    cycle_power(scenario);
+  };
+  run_scenario("copy_awaits_marker", script);
+}
+
+TEST(Shutdown, MarkerIsVoidOnceAnotherHomeCachesWrites) {
+  run_scenario("map.in_sync_voids_markers", [](Scenario& scenario) {
+    write_to_caches(scenario);
+    set_database_stopped(scenario, true);
+    shut_down_nodes(scenario, {&scenario.get_home()});
+    scenario.end_faults();
+    write_to_caches(scenario);
+    scenario.lose_all_caches();
+  });
+}
+
+TEST(Shutdown, WritesAreCachedAgainAfterOneOfTwoPoolNodesHasLeft) {
+  const auto script = [](Scenario& scenario) {
+    write_to_caches(scenario);
+    shut_down_nodes(scenario, {&scenario.get_replica(0)});
+    scenario.write(0);
+    scenario.lose_all_caches();
+    Scenario::require(scenario.get_slice().loss_version != 0, "a loss, since the marker is void");
+  };
+  run_scenario({}, script, make_two_pool_options());
+}
+
+// Returns the pool node that has taken the dirty blocks. The other one has crashed.
+SimulatedNode& shut_down_with_one_pool_node(Scenario& scenario) {
+  write_to_caches(scenario);
+  SimulatedNode& crashed_node = scenario.get_replica(0);
+  SimulatedNode& last_node = scenario.get_replica(1);
+  crashed_node.kill();
+  scenario.wait_for_eviction(crashed_node);
+  scenario.write(0);
+  shut_down_nodes(scenario, list_nodes(scenario));
+  return last_node;
+}
+
+TEST(Shutdown, LastPoolNodeTakesTheDirtyBlocks) {
+  const auto script = [](Scenario& scenario) {
+    shut_down_with_one_pool_node(scenario);
+    cycle_power(scenario);
+  };
+  run_scenario("single_replica_marker", script, make_two_pool_options());
+}
+
+TEST(Shutdown, DestructionOfTheLastPoolNodeIsALoss) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& last_node = shut_down_with_one_pool_node(scenario);
+    // No home loads from the replica, which would mark it as the only one too.
+    scenario.add_trap(match_frames(MessageType::kPoolRecover));
+    last_node.start();
+    for (SimulatedNode* node : list_nodes(scenario, kController)) {
+      node->cut_power();
+      node->start();
+    }
+    scenario.wait_until("the slice is clean", [&] { return !scenario.get_slice().may_be_dirty; });
+    scenario.destroy_node(last_node);
+    scenario.lose_all_caches();
+  };
+  run_scenario("map.record_single_replica", script, make_two_pool_options());
+}
+
+TEST(Shutdown, RebuiltReplicasKeepTheMarkers) {
+  const auto script = [](Scenario& scenario) {
+    write_to_caches(scenario);
+    set_database_stopped(scenario, true);
+    shut_down_nodes(scenario, list_nodes(scenario, kPool));
+    // The homes cannot void their markers.
+    for (SimulatedNode* node : list_nodes(scenario, kController)) node->set_proposals_held(true);
+    set_database_stopped(scenario, false);
+    for (SimulatedNode* node : list_nodes(scenario, kPool)) {
+      scenario.destroy_node(*node);
+      scenario.start_all();
+      scenario.wait_for_redundancy();
+    }
+    cycle_power(scenario);
+  };
+  run_scenario("pool.copy_markers", script, make_two_pool_options());
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/resource_shortage.hpp"
 #include "io/endpoint_text.hpp"
 
 namespace symblock {
@@ -16,7 +17,16 @@ struct Transfer {
   const std::stop_token& stop_token;
   std::string response;
   bool was_sent = false;
+  int socket_error = 0;
 };
+
+// libcurl discards the errno value of its own call.
+curl_socket_t open_socket(Transfer* transfer, curlsocktype /*purpose*/, curl_sockaddr* address) {
+  const int descriptor =
+      socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
+  if (descriptor < 0) transfer->socket_error = errno;
+  return descriptor;
+}
 
 size_t append_response(char* data, size_t size, size_t count, Transfer* transfer) {
   transfer->response.append(data, size * count);
@@ -91,6 +101,7 @@ EtcdGateway::EtcdGateway(const Credential& node_credential, std::stop_token stop
   curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_.get());
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response);
+  curl_easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, open_socket);
   curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, permit_single_send);
   curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_stop_request);
   configure_tls(handle, issue_tls_identity(node_credential));
@@ -107,6 +118,7 @@ Result<Json> EtcdGateway::post_request(const std::string& member_url, std::strin
   curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout_ms));
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
+  curl_easy_setopt(handle, CURLOPT_OPENSOCKETDATA, &transfer);
   curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transfer);
   curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &transfer);
 
@@ -115,8 +127,10 @@ Result<Json> EtcdGateway::post_request(const std::string& member_url, std::strin
     return make_error(ETIMEDOUT, "etcd at {} did not answer within {} ms", member_url, timeout_ms);
   }
   if (code != CURLE_OK) {
+    report_resource_shortage(transfer.socket_error, "connect to etcd at " + member_url);
     return make_error(transfer.was_sent ? ECONNRESET : ECONNREFUSED, "etcd at {}: {}", member_url,
-                      curl_easy_strerror(code));
+                      transfer.socket_error != 0 ? describe_system_error(transfer.socket_error)
+                                                 : curl_easy_strerror(code));
   }
   long status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);

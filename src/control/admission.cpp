@@ -34,13 +34,7 @@ PeerProbe::PeerProbe(ControlContext& context)
 
 PeerProbe::Outcome PeerProbe::poll_nodes(std::span<const NodeId> nodes) {
   if (messenger_.get_map() != context_.get_map()) return Outcome::kPending;
-  if (channel_ids_.empty()) {
-    start_time_ = context_.get_running_time();
-    is_refused_ = false;
-    for (const NodeId node : nodes) {
-      channel_ids_.push_back(messenger_.connect(ShardId{node, kControlShardIndex}).get_id());
-    }
-  }
+  open_channels(nodes);
   Outcome outcome = is_refused_ ? Outcome::kRefused : Outcome::kUnreachable;
   for (const ChannelId id : channel_ids_) {
     const Channel* channel = messenger_.find_channel(id);
@@ -50,13 +44,41 @@ PeerProbe::Outcome PeerProbe::poll_nodes(std::span<const NodeId> nodes) {
       context_.get_running_time() - start_time_ < context_.options.failure_timeout) {
     return Outcome::kPending;
   }
-  for (const ChannelId id : std::exchange(channel_ids_, {})) {
-    if (Channel* channel = messenger_.find_channel(id)) messenger_.close(*channel);
-  }
+  close_channels();
   return outcome;
 }
 
+std::optional<std::string> PeerProbe::poll_first_release(std::span<const NodeId> nodes) {
+  if (messenger_.get_map() != context_.get_map()) return std::nullopt;
+  open_channels(nodes);
+  const bool is_pending = std::ranges::any_of(channel_ids_, [this](ChannelId id) {
+    const Channel* channel = messenger_.find_channel(id);
+    return channel != nullptr && !channel->is_established();
+  });
+  if (is_pending && context_.get_running_time() - start_time_ < context_.options.startup_timeout) {
+    return std::nullopt;
+  }
+  close_channels();
+  return version_refusal_;
+}
+
+void PeerProbe::open_channels(std::span<const NodeId> nodes) {
+  if (!channel_ids_.empty()) return;
+  start_time_ = context_.get_running_time();
+  is_refused_ = false;
+  for (const NodeId node : nodes) {
+    channel_ids_.push_back(messenger_.connect(ShardId{node, kControlShardIndex}).get_id());
+  }
+}
+
+void PeerProbe::close_channels() {
+  for (const ChannelId id : std::exchange(channel_ids_, {})) {
+    if (Channel* channel = messenger_.find_channel(id)) messenger_.close(*channel);
+  }
+}
+
 void PeerProbe::handle_close(Channel& channel, int error) {
+  if (error == EPROTONOSUPPORT) version_refusal_ = channel.get_close_reason();
   if (error == ECONNREFUSED && std::ranges::count(channel_ids_, channel.get_id()) != 0) {
     is_refused_ = true;
   }
@@ -102,6 +124,18 @@ Result<void> Admission::update_state() {
 Result<void> Admission::request_first_admission(const ClusterMap& map) {
   if (is_proposing_ || !recorder_.get_previous_record()) return {};
   if (auto result = check_admission(map, context_.node); !result) return result;
+  // The admission would change the map's format, and nodes of 0.1.0 could no longer take over.
+  if (map.format_version == 1 && !has_checked_releases_) {
+    const auto ids = std::views::keys(*map.nodes);
+    const auto refusal = probe_.poll_first_release(std::vector(ids.begin(), ids.end()));
+    if (!refusal) return {};
+    if (!refusal->empty()) {
+      return make_error(EPROTONOSUPPORT,
+                        "{}; stop every node of 0.1.0 before starting one of this release",
+                        *refusal);
+    }
+    has_checked_releases_ = true;
+  }
   const Node* entry = map.find_node(context_.node.name);
   if (entry == nullptr && !context_.options.new_node_refusal.empty()) {
     return make_error(EINVAL, "{}", context_.options.new_node_refusal);

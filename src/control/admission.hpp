@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "control/control_context.hpp"
@@ -18,17 +19,23 @@ class PeerProbe final : private MessageHandler {
 
   // Starts a probe unless one is in progress, and returns the best outcome among `nodes`.
   Outcome poll_nodes(std::span<const NodeId> nodes);
+  // The same, but waits for all of `nodes`, and returns the refusal of one that runs release
+  // 0.1.0, or "".
+  std::optional<std::string> poll_first_release(std::span<const NodeId> nodes);
 
  private:
   bool handle_message(Channel& /*channel*/, const Message& /*message*/) override { return false; }
   void handle_close(Channel& channel, int error) override;
   void handle_map(const ClusterMap* /*previous*/) override {}
+  void open_channels(std::span<const NodeId> nodes);
+  void close_channels();
 
   ControlContext& context_;
   Messenger messenger_;
   std::vector<ChannelId> channel_ids_;
   Timestamp start_time_{};
   bool is_refused_ = false;
+  std::string version_refusal_;
 };
 
 class Admission {
@@ -49,6 +56,7 @@ class Admission {
   PeerProbe probe_;
   bool is_proposing_ = false;
   bool was_admitted_ = false;
+  bool has_checked_releases_ = false;
   Timestamp admission_time_{};
   std::optional<Timestamp> eviction_time_;
   Duration readmission_delay_{};

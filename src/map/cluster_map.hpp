@@ -278,6 +278,7 @@ struct ClusterMap {
   // Derived, so that routing takes one memory access: the home of each base slice that is not
   // split, and otherwise node 0. Empty in a map under edit.
   std::vector<ShardId> base_homes;
+  uint32_t format_version = 0;  // Of the delta or the snapshot that this version was read from.
   // Derived: the maxima over all slices. A map under edit has its predecessor's.
   LossVersions newest_losses;
 

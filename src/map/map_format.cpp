@@ -124,6 +124,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   auto map = std::make_shared<ClusterMap>(base == nullptr ? ClusterMap() : *base);
   map->version = change.header.version;
   map->hash = change.header.hash;
+  map->format_version = change.header.format_version;
   map->settings = body->settings;
   const bool has_same_names = base != nullptr && keeps_volume_names(*base, body->volumes);
   apply_table_change(map->nodes, body->nodes);

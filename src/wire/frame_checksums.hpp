@@ -26,9 +26,11 @@ inline constexpr uint32_t kNoChecksumLimit = UINT32_MAX;
 // block checksums, which their receiver verifies.
 inline constexpr uint32_t kRequestPathChecksumLimit = 128;
 
-// These two have the same header in every protocol version. The proofs cover the hello.
+// The frames up to a refusal have the same header in every protocol version, so that a peer of
+// another version can read the reason. Damage to the first three fails the authentication.
 constexpr bool has_frame_checksums(MessageType type) {
-  return type != MessageType::kHello && type != MessageType::kRefusal;
+  return type != MessageType::kHello && type != MessageType::kChallenge &&
+         type != MessageType::kProof && type != MessageType::kRefusal;
 }
 
 constexpr size_t get_frame_header_size(MessageType type) {

@@ -220,7 +220,9 @@ bool MessengerCore::handle_refusal(ChannelState& channel, const FrameHeader& hea
   std::string reason = decode_text(body);
   if (reason.empty()) return false;
   if (reason.ends_with(kFirstVersionRefusalSuffix)) {
-    reason += "; that node runs symblock 0.1.0, and must be upgraded";
+    close_for_violation(channel, reason + "; that node runs symblock 0.1.0, and must be upgraded",
+                        EPROTONOSUPPORT);
+    return true;
   }
   if (error == EPROTO || channel.phase == ChannelPhase::kGreeting) {
     close_for_violation(channel, std::move(reason));

@@ -96,6 +96,7 @@ class FixtureCluster(Cluster):
 def extract_cluster(archive_path, directory):
     run_tool("tar", "--extract", "--no-same-owner", "--file", archive_path, cwd=directory)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as cache_directory:
+        (directory / "caches").mkdir(exist_ok=True)  # A stopped cluster needs none.
         shutil.copytree(directory / "caches", cache_directory, dirs_exist_ok=True)
         shutil.rmtree(directory / "caches")
         yield FixtureCluster(directory, cache_directory)

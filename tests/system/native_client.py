@@ -10,6 +10,7 @@ import tomllib
 HEADER = struct.Struct("<IHHI")
 CHECKSUMS_SIZE = 12
 HELLO, HELLO_REPLY, REFUSAL, CHALLENGE, PROOF, IO_REQUEST, IO_REPLY = 1, 2, 6, 7, 8, 16, 17
+TYPES_WITHOUT_CHECKSUMS = {HELLO, CHALLENGE, PROOF, REFUSAL}
 HOST_ROLE = 2
 READ = 1
 PING_BODY = struct.pack("<52xB11x", 5)
@@ -24,7 +25,7 @@ def compute_checksum(data):
 
 def encode_frame(frame_type, body):
     header = HEADER.pack(len(body), frame_type, 0, 0)
-    if frame_type != HELLO:
+    if frame_type not in TYPES_WITHOUT_CHECKSUMS:
         header += struct.pack("<II", len(body), compute_checksum(body))
         header += struct.pack("<I", compute_checksum(header))
     return header + body
@@ -43,10 +44,11 @@ def get_shard_address(cluster, controller_name="controller-1"):
 class NativeClient:
     """An authenticated connection of the host whose client file is config_path."""
 
-    def __init__(self, address, config_path):
+    def __init__(self, address, config_path, min_version=2, max_version=2):
         config = tomllib.loads(config_path.read_text())
         self.socket = socket.create_connection(address, TIMEOUT_SECONDS)
-        body = struct.pack("<IHHQ16x32xB3xI", 2, 0, 2, int(config["cluster_id"], 16), HOST_ROLE,
+        body = struct.pack("<IHHQ16x32xB3xI", max_version, 0, min_version,
+                           int(config["cluster_id"], 16), HOST_ROLE,
                            config["key_version"]) + os.urandom(32) + config["host_name"].encode()
         secret = compute_mac(bytes.fromhex(config["key"]), b"symblock hello",
                              self.send_frame(HELLO, body))
@@ -77,7 +79,7 @@ class NativeClient:
         size = 0
         while size == 0:
             size, frame_type, _, _ = HEADER.unpack(self.receive_bytes(HEADER.size))
-            if frame_type != REFUSAL:
+            if frame_type not in TYPES_WITHOUT_CHECKSUMS:
                 self.receive_bytes(CHECKSUMS_SIZE)
         body = self.receive_bytes(size)
         assert frame_type == expected_type, body

@@ -118,6 +118,7 @@ struct NodeMetrics {
   NodeId node = 0;
   MapVersion settled_map_version = 0;  // The lowest of the shards'.
   bool is_ahead_of_reply = false;      // A shard has settled a map version newer than the frame's.
+  bool has_unrecorded_writes = false;  // A pool node's sequence numbers in the database are old.
   // Why the node cannot use the map database. Empty if it can.
   std::string database_error;
   std::string resource_shortage;        // The local resource that the node has run out of, if any.

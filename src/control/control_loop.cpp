@@ -212,7 +212,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   SequenceRecorder recorder_;
   Admission admission_{context_, recorder_};
   ReportForwarder forwarder_{context_};
-  MetricsCollector collector_{context_};
+  MetricsCollector collector_{context_, recorder_};
   LoadCollector load_collector_{context_, collector_};
   MapMaintainer maintainer_{context_, load_collector_};
   MarkMaintainer marks_{context_, collector_};

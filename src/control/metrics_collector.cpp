@@ -56,6 +56,7 @@ NodeMetrics MetricsCollector::read_counters() const {
   const MapVersion map_version = context_.get_map() == nullptr ? 0 : context_.get_map()->version;
   NodeMetrics metrics{.node = context_.messenger.get_identity().shard.node,
                       .settled_map_version = map_version,
+                      .has_unrecorded_writes = recorder_.has_unrecorded_writes(),
                       .database_error = context_.proposer.get_database_error(),
                       .disk_wait_milliseconds = static_cast<uint64_t>(context_.disk.wait_time /
                                                                       std::chrono::milliseconds(1)),

@@ -10,6 +10,7 @@
 #include "control/control_context.hpp"
 #include "control/load_reporter.hpp"
 #include "control/node_messages.hpp"
+#include "control/sequence_recorder.hpp"
 
 namespace symblock {
 
@@ -18,7 +19,8 @@ class MetricsCollector {
   using Callback = std::function<void(std::vector<NodeMetrics>)>;
   using BalancerSource = std::function<std::optional<BalancerStatus>()>;
 
-  explicit MetricsCollector(ControlContext& context) : context_(context) {}
+  MetricsCollector(ControlContext& context, const SequenceRecorder& recorder)
+      : context_(context), recorder_(recorder) {}
 
   // Asks all of `nodes` at once. `callback` runs from the event loop, with the answers so far once
   // half of the failure timeout has passed.
@@ -56,6 +58,7 @@ class MetricsCollector {
   [[nodiscard]] NodeMetrics build_reply(const MetricsRequest& request);
 
   ControlContext& context_;
+  const SequenceRecorder& recorder_;
   LoadReporter load_reporter_{context_};
   BalancerSource balancer_source_;
   std::map<uint64_t, Round> rounds_;

@@ -14,6 +14,8 @@ namespace {
 constexpr int64_t kMaxRecordsPerInterval = 64;
 // An unchanged record is stored again after this many intervals, in case the database has lost it.
 constexpr int64_t kIntervalsPerRefresh = 60;
+// A planned stop waits for the records of the pool nodes, since etcd may stop before they do.
+constexpr int64_t kStopSpeedup = 8;
 
 }  // namespace
 
@@ -55,6 +57,10 @@ SequenceRecord SequenceRecorder::read_current_record() const {
   return record;
 }
 
+bool SequenceRecorder::has_unrecorded_writes() const {
+  return context_.node.role == NodeRole::kPool && read_current_record() != stored_record_;
+}
+
 void SequenceRecorder::load_previous_record() {
   has_pending_request_ = true;
   database_.read_node_record(context_.node.name, [this](const Result<ByteVector>& bytes) {
@@ -69,9 +75,10 @@ void SequenceRecorder::load_previous_record() {
 
 void SequenceRecorder::store_record_if_due() {
   SequenceRecord record = read_current_record();
-  const Duration interval = context_.options.sequence_record_interval *
-                            (1 + std::ssize(*context_.get_map()->nodes) / kMaxRecordsPerInterval) *
-                            (record == stored_record_ ? kIntervalsPerRefresh : 1);
+  Duration interval = context_.options.sequence_record_interval *
+                      (1 + std::ssize(*context_.get_map()->nodes) / kMaxRecordsPerInterval) *
+                      (record == stored_record_ ? kIntervalsPerRefresh : 1);
+  if (context_.get_map()->settings.is_stopping && has_unrecorded_writes()) interval /= kStopSpeedup;
   if (store_time_ && context_.get_running_time() - *store_time_ < interval) return;
   store_time_ = context_.get_running_time();
   if (!is_rule_enabled("control.record_sequence_periodically")) return;

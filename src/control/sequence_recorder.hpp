@@ -20,6 +20,7 @@ class SequenceRecorder {
   void store_final_record(std::function<void()> callback);
 
   [[nodiscard]] SequenceRecord read_current_record() const;
+  [[nodiscard]] bool has_unrecorded_writes() const;
   // What an earlier process stored, which may be an empty record. Nothing until it has been read.
   [[nodiscard]] const std::optional<SequenceRecord>& get_previous_record() const {
     return previous_record_;

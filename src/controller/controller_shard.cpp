@@ -73,7 +73,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.router.handle_map(previous);
     context_.mark_reporter.handle_map(previous);
     const bool has_resumed_slice = context_.slices.adopt_map(previous);
-    context_.pool.handle_map();
+    context_.pool.handle_map(context_.control);
     for_each_link([&](Link& link) { link.handle_map(previous); });
     for (SliceHome* home : context_.slices.get_homes()) home->handle_map();
     context_.flush_coordinator.retry_flushes();

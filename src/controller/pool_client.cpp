@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "map/rollback.hpp"
 
 namespace symblock {
 
@@ -12,6 +13,7 @@ bool PoolClient::PoolLink::handle_reply(const Message& message) {
   const auto reply = consume_value<PoolReply>(body);
   if (message.type != MessageType::kPoolReply || !reply) return false;
   set_full((reply->flags & kPoolIsFull) != 0);
+  sequence_number = {static_cast<MapVersion>(reply->log_start_version), reply->log_sequence};
   client_.handle_reply(*this, *reply, body);
   return true;
 }
@@ -169,8 +171,16 @@ void PoolClient::fail_operations(PoolStatus status,
   for (const uint64_t tag : tags) finish_operation(tag, status, {});
 }
 
-void PoolClient::handle_map() {
+void PoolClient::handle_map(ControlPort& control) {
   const ClusterMap& map = *messenger_.get_map();
+  for (const auto& [shard, link] : links_) {
+    if (link->sequence_number == SequenceNumber() || map.is_node_up(shard.node) ||
+        !is_rule_enabled("record_sequence_of_replies")) {
+      continue;
+    }
+    control.propose(
+        make_sequence_number_transition(shard, std::exchange(link->sequence_number, {})));
+  }
   fail_operations(PoolStatus::kStale, [&](const Operation& operation) {
     return map.get_base_slice(operation.key).pool_epoch != operation.pool_epoch;
   });

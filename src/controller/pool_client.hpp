@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "base/hash.hpp"
+#include "control/control_port.hpp"
 #include "controller/link.hpp"
 #include "wire/pool_messages.hpp"
 
@@ -44,8 +45,9 @@ class PoolClient {
     return full_link_count_ > 0 && has_full_replica(key);
   }
 
-  // Fails the operations whose pool epoch has ended.
-  void handle_map();
+  // Fails the operations whose pool epoch has ended, and records the last sequence numbers of
+  // evicted nodes, which cover every write that they have acknowledged to this shard.
+  void handle_map(ControlPort& control);
   void for_each_link(auto&& visit) {
     for (auto& [shard, link] : links_) visit(*link);
   }
@@ -57,6 +59,7 @@ class PoolClient {
 
     size_t pending_count = 0;  // Operations that wait for this link.
     bool is_full = false;
+    SequenceNumber sequence_number;  // Of the last reply, until it is recorded.
 
    private:
     bool handle_reply(const Message& message) override;

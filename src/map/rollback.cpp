@@ -1,6 +1,7 @@
 #include "map/rollback.hpp"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/test_hooks.hpp"
 
@@ -24,6 +25,19 @@ bool raise_sequence_numbers(MapEditor& editor, NodeId id, const SequenceRecord& 
   if (numbers == known->sequence_numbers) return false;
   editor.put_node(node);
   return true;
+}
+
+Transition make_sequence_number_transition(ShardId shard, SequenceNumber number) {
+  return [=](MapEditor& editor) -> Result<void> {
+    const Node* node = editor.get_map().find_node(shard.node);
+    if (node != nullptr && node->start_version == number.start_version) {
+      SequenceRecord record{node->incarnation, std::vector<SequenceNumber>(shard.index + 1)};
+      record.numbers.back() = number;
+      if (raise_sequence_numbers(editor, shard.node, record)) return {};
+    }
+    return make_error(ESTALE, "sequence number {} of shard {} of node {} is obsolete",
+                      number.counter, shard.index, shard.node);
+  };
 }
 
 std::vector<uint32_t> list_rolled_back_indexes(const Node& known, const Node& node) {

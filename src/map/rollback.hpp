@@ -23,6 +23,10 @@ struct SequenceRecord {
 // Returns whether that changed any.
 bool raise_sequence_numbers(MapEditor& editor, NodeId id, const SequenceRecord& record);
 
+// Raises the sequence number of a pool shard to `number`, which its current process has reached.
+// Fails with ESTALE if that changes nothing.
+Transition make_sequence_number_transition(ShardId shard, SequenceNumber number);
+
 // Returns the indexes at which `node` has a lower sequence number than `known`, its entry in the
 // map. Both have the same storage_id.
 std::vector<uint32_t> list_rolled_back_indexes(const Node& known, const Node& node);

@@ -73,11 +73,10 @@ void ShardContext::record_damaged_message(ShardId sender, const BlockAddress& ad
                address.volume_id);
 }
 
-SequenceNumber ShardContext::publish_sequence_number() const {
+void ShardContext::publish_sequence_number() const {
   const LogWriter& log = store.get_log();
   metrics.log_start_version = log.get_durable_start_version();
   metrics.log_sequence = log.get_durable_position().sequence;
-  return {static_cast<MapVersion>(metrics.log_start_version), metrics.log_sequence};
 }
 
 std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus status,
@@ -89,7 +88,9 @@ std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus st
         origin.type == MessageType::kPoolWrite,
         (scheduler.get_time() - origin.arrival_time) / std::chrono::microseconds(1));
   }
-  const PoolReply reply{origin.tag, status, is_serving && store.is_full() ? kPoolIsFull : 0};
+  publish_sequence_number();
+  const PoolReply reply{origin.tag, status, is_serving && store.is_full() ? kPoolIsFull : 0,
+                        metrics.log_start_version, metrics.log_sequence};
   return store_value(channel->append_frame(MessageType::kPoolReply, sizeof reply + payload_size),
                      reply);
 }

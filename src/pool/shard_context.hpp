@@ -62,8 +62,8 @@ struct ShardContext {
   // Counts and logs a message from `sender` in which `address` does not match its checksum.
   void record_damaged_message(ShardId sender, const BlockAddress& address);
 
-  // Stores the log's durable sequence number in the metrics, and returns it.
-  SequenceNumber publish_sequence_number() const;  // NOLINT(modernize-use-nodiscard)
+  // Stores the log's durable sequence number in the metrics.
+  void publish_sequence_number() const;
 
   // Returns the uninitialized payload of the reply, or null if the channel has closed.
   [[nodiscard]] std::byte* append_reply(const RequestOrigin& origin, PoolStatus status,

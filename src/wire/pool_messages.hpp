@@ -74,6 +74,9 @@ struct PoolReply {
   uint64_t tag = 0;
   PoolStatus status{};
   uint32_t flags = 0;
+  // The fields of the durable SequenceNumber of the shard's log.
+  uint64_t log_start_version = 0;
+  uint64_t log_sequence = 0;
 };
 
 }  // namespace symblock

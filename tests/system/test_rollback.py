@@ -100,6 +100,20 @@ def test_an_old_and_an_empty_disk_are_a_loss(cluster, scratch_directory, start_o
     assert "older than its recorded sequence number" in log
 
 
+def test_two_old_disks_in_a_stopped_cluster_are_a_loss(cluster, scratch_directory):
+    data = create_volume_data(cluster, "write-through")
+    snapshots = []
+    for name in POOL_NODES:
+        overwrite_extents(cluster, data, 0)
+        snapshots.append(StorageSnapshot(cluster, name, scratch_directory))
+    overwrite_extents(cluster, data.copy(), 1)
+    cluster.stop()
+    for snapshot in snapshots:
+        snapshot.restore_files()
+    start_nodes(cluster, cluster.get_node_names())
+    assert_loss_keeps_contents(cluster, data)
+
+
 def test_a_start_without_etcd_leaves_the_only_cache_trusted(cluster):
     data = create_volume_data(cluster, "write-back")
     etcd_names = cluster.get_node_names("etcd")

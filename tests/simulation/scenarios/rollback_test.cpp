@@ -164,6 +164,21 @@ TEST(Rollback, EvictionRecordsTheLastHeartbeat) {
   run_scenario("control.record_sequence_at_eviction", script, make_rare_record_options());
 }
 
+TEST(Rollback, HomeRecordsTheLastReplyOfAnEvictedPoolNode) {
+  const auto script = [](Scenario& scenario) {
+    use_volume_stored_by(scenario, kPool);
+    const auto [old, other] = overwrite_after_snapshot(scenario, kPool);
+    old.node.kill();
+    scenario.destroy_node(other.node);
+    scenario.run_for(3 * kFailureTimeout);
+    restart_controllers(scenario);
+    old.roll_back_storage();
+    scenario.start_all();
+    require_declared_loss(scenario);
+  };
+  run_scenario("record_sequence_of_replies", script, make_rare_record_options());
+}
+
 TEST(Rollback, ShutdownRecordsTheLastDestage) {
   const auto script = [](Scenario& scenario) {
     const auto [old, other] = overwrite_after_snapshot(scenario, kPool);
@@ -256,6 +271,33 @@ TEST(Rollback, CrashOrPowerLossOfTheOnlyCopyIsNoEvidence) {
       scenario.finish();
     });
   }
+}
+
+TEST(Rollback, FinishedWriteInAnOldCacheReplacesNoFlushedData) {
+  ClusterOptions options = make_scenario_options();
+  options.controller.max_dirty_age = 2 * kFailureTimeout;
+  options.control.mark_idle_timeout = 10 * kFailureTimeout;
+  const auto script = [](Scenario& scenario) {
+    // A split slice raises no version floor in the pool, which would reject the intent too.
+    scenario.split_slice();
+    scenario.write(0);
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPartRequest));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    const auto [old, other] = snapshot_holders(scenario, kController);
+    scenario.release_trap(trap);
+    scenario.wait_for(write);
+    for (const uint64_t block : {kBlock, kNextBlock}) scenario.write(0, block);
+    // The loss then does not affect the volume, and so does not end its intents.
+    scenario.wait_until("the volume is clean", [&] {
+      return scenario.get_map()->find_volume(scenario.volume.id)->mark == DirtyMark::kClear;
+    });
+    scenario.destroy_node(other.node);
+    old.node.kill();
+    old.roll_back_storage();
+    scenario.finish();
+  };
+  run_scenario("pool.ignore_distrusted_intents", script, options);
 }
 
 TEST(Rollback, InterruptedRecoveryOfAnOldCacheIsOneLoss) {

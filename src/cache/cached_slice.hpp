@@ -93,6 +93,8 @@ class CachedSlice {
   void commit_record(LogRecord& record, bool is_in_pool);
   void commit_front(bool is_in_pool) { commit_record(log_.front(), is_in_pool); }
   void truncate_log(WriteVersion last_version);
+  // Removes `record` from the log without applying it.
+  void release_record(LogRecord& record);
 
   // Adds blocks and completions that are already committed elsewhere. Takes constant time per
   // block if they arrive newest first.
@@ -130,7 +132,6 @@ class CachedSlice {
   void prefetch_record() const;
   void prefetch_record_parts() const;
   void prefetch_replaced_slot() const;
-  void release_record(LogRecord& record);
   void publish_slot(Slot& slot, bool is_clean);
   // Frees the cell of the block's previous version, or `handle` if that is newer.
   void add_control_cell(CellTable::Handle handle);

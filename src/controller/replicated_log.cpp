@@ -3,6 +3,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/rollback.hpp"
 
 namespace symblock {
 namespace {
@@ -10,6 +11,18 @@ namespace {
 void make_witness(Follower& follower) {
   follower.state = FollowerState::kWitness;
   follower.link->add_witnessed_slice();
+}
+
+// Committing a record that the pool ignores would leave its completion record in this shard.
+void drop_ignored_records(HomeContext& home) {
+  RecordList& log = home.cache.get_log();
+  for (auto next = log.begin(); next != log.end();) {
+    LogRecord& record = *next++;
+    const BlockAddress address{record.header.volume_id, record.header.first_block};
+    if (!may_store_record(home.shard.get_map(), home.slice, address)) {
+      home.cache.release_record(record);
+    }
+  }
 }
 
 }  // namespace
@@ -26,6 +39,7 @@ ReplicatedLog::ReplicatedLog(HomeContext& home, BlockReader& reader, BlockRepair
     if (is_rule_enabled("drop_unshared_records")) {
       home.cache.truncate_log(home.cache.get_shared_version());
     }
+    drop_ignored_records(home);
   }
   inherited_version_ = home.cache.get_last_version();
   if (slice.mirror) {

@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "map/data_loss.hpp"
 
 namespace symblock {
 namespace {
@@ -67,6 +68,16 @@ bool is_copy_current(const ClusterMap& map, const Slice& slice, const CacheCopy&
   };
   return slice.retained.size() >= 2 && std::ranges::all_of(slice.retained, is_agreeing) &&
          is_rule_enabled("map.trust_agreeing_copies");
+}
+
+bool may_store_record(const ClusterMap& map, const Slice& slice, const BlockAddress& address) {
+  if (!slice.is_recovering || !is_copy_older_than_loss(slice, *slice.home) ||
+      !is_rule_enabled("pool.filter_distrusted_records")) {
+    return true;
+  }
+  const Volume* volume = map.find_volume(address.volume_id);
+  return volume != nullptr && slice.loss_version > get_last_clear_version(*volume) &&
+         !is_auxiliary_block(address.block_index);
 }
 
 }  // namespace symblock

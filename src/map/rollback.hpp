@@ -39,10 +39,14 @@ bool is_copy_distrusted(const ClusterMap& map, const CacheCopy& copy);
 // modified.
 bool is_copy_current(const ClusterMap& map, const Slice& slice, const CacheCopy& copy);
 
-// Whether `slice` was declared lost in spite of `copy`, which was distrusted. Its data blocks are
-// still destaged, because the pool keeps the newer version of each.
+// Whether `slice` was declared lost in spite of `copy`, which was distrusted.
 constexpr bool is_copy_older_than_loss(const Slice& slice, const CacheCopy& copy) {
   return copy.since_epoch < slice.loss_version;
 }
+
+// Whether the pool takes a record for `address` from the home of `slice`. From a distrusted copy it
+// takes only the data of the volumes that the loss affects, of which it keeps the newer versions.
+// Locks and intents may belong to writes that finished long ago, and would replace newer data.
+bool may_store_record(const ClusterMap& map, const Slice& slice, const BlockAddress& address);
 
 }  // namespace symblock

@@ -11,15 +11,6 @@ constexpr size_t kMaxWaitingSize = size_t{128} << 20;
 // More would fill the device's queue, where they delay commits and block the submitting thread.
 constexpr size_t kMaxActiveReadCount = 32;
 
-// A distrusted cache may have locks and intents of writes that finished long ago. Resuming one
-// would overwrite newer data.
-bool is_distrusted_intent_state(const ClusterMap& map, const RecordHeader& header) {
-  if (!is_auxiliary_block(header.first_block)) return false;
-  const Slice& slice = map.get_slice(get_routing_key(header.volume_id, header.first_block));
-  return slice.is_recovering && is_copy_older_than_loss(slice, *slice.home) &&
-         is_rule_enabled("pool.ignore_distrusted_intents");
-}
-
 }  // namespace
 
 uint32_t HomeRequests::get_base_index(RoutingKey key) const {
@@ -165,18 +156,21 @@ uint64_t HomeRequests::count_new_blocks(uint32_t base_index, ByteSpan records) c
 
 void HomeRequests::append_records(const Write& write, ByteSpan records) {
   const uint32_t base_index = write.base_index;
+  const Slice& slice = context_.get_map().get_slice(write.request.slice_key);
   LogWriter& log = context_.store.get_log();
   const WriteVersion floor =
       context_.store.get_index().get_replica(base_index).pending_state.write_floor;
   uint64_t block_count = 0;
   while (const auto record = consume_record(records)) {
     const RecordHeader& header = record->header;
+    if (!may_store_record(context_.get_map(), slice, {header.volume_id, header.first_block})) {
+      record_probe("pool.distrusted_record_ignored");
+      continue;
+    }
     if (header.session_id != 0) log.append_completion(header);
     if (header.block_count == 0) continue;
     if (header.version <= floor && is_rule_enabled("pool.write_floor")) {
       record_probe("pool.write_below_floor");
-    } else if (is_distrusted_intent_state(context_.get_map(), header)) {
-      record_probe("pool.distrusted_intent_ignored");
     } else if (header.is_deletion()) {
       log.append_operation({OperationType::kDelete,
                             base_index,

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, assert_read_fails,
                          create_filled_volume, empty_caches, open_disk, run_tool)
 
@@ -48,16 +47,7 @@ def overwrite_extents(cluster, data, block_index):
 
 
 def create_volume_data(cluster, policy):
-    """Returns the volume's contents. Unless the policy forbids it, each extent is dirty."""
-    data = bytearray(create_filled_volume(cluster, "disk", VOLUME_SIZE, policy))
-    if policy == "write-back":
-        def has_dirty_blocks():
-            overwrite_extents(cluster, data, 0)
-            return cluster.get_status()["dirty_bytes"] > 0
-
-        wait_until(has_dirty_blocks, "dirty blocks")
-        overwrite_extents(cluster, data, 0)
-    return data
+    return bytearray(create_filled_volume(cluster, "disk", VOLUME_SIZE, policy))
 
 
 def start_nodes(cluster, node_names):

@@ -297,7 +297,25 @@ TEST(Rollback, FinishedWriteInAnOldCacheReplacesNoFlushedData) {
     old.roll_back_storage();
     scenario.finish();
   };
-  run_scenario("pool.ignore_distrusted_intents", script, options);
+  run_scenario("pool.filter_distrusted_records", script, options);
+}
+
+// With the old cache's completion record and without its intent, the retry would be a duplicate.
+TEST(Rollback, InterruptedWriteInAnOldCacheIsAppliedByItsRetry) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPoolWrite));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.run_for(kShortDelay);
+    scenario.wait_for_trap(trap);
+    const auto [old, other] = snapshot_holders(scenario, kController);
+    scenario.destroy_node(other.node);
+    old.node.kill();
+    old.roll_back_storage();
+    scenario.start_all();
+    scenario.wait_for(write);
+    scenario.finish();
+  });
 }
 
 TEST(Rollback, InterruptedRecoveryOfAnOldCacheIsOneLoss) {

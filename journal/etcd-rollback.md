@@ -31,6 +31,10 @@ above the recorded commit index, and etcd records a commit only with its next wr
 so the reader should lack at most one version. The member now takes that one from any node, and keeps its
 previous files. If no node runs at that moment, the recovery still needs `etcd reseed`.
 
+A trial with five members then hung: two members joined at once, and one never served. Its log ended with a
+timeout of a request to another member. A joining etcd listens, but answers its peers only after it has queried
+them. Joins now take turns through a key in etcd.
+
 ## Cost
 
 From the start of one of three members until it served linearizable reads, 10 restarts each on loopback,

@@ -102,6 +102,9 @@ class MemberStarter {
   Result<CommandLine> join_quorum(const Quorum& quorum) {
     const auto predecessor_id = membership_.find_predecessor(quorum);
     if (!predecessor_id) return tl::unexpected(predecessor_id.error());
+    if (auto locked = membership_.acquire_join_lock(quorum); !locked) {
+      return tl::unexpected(locked.error());
+    }
     const auto restored = data_.has_data ? restore_stored_history(quorum) : Result<void>();
     if (!restored && restored.error().code == EAGAIN) return tl::unexpected(restored.error());
     auto removed = predecessor_id->empty() ? Result<void>()

@@ -6,12 +6,15 @@
 #include <algorithm>
 #include <cerrno>
 #include <sstream>
+#include <utility>
 
 namespace symblock {
 namespace {
 
 constexpr Duration kMinRequestTimeout = std::chrono::seconds(1);
 constexpr Duration kMaxRequestTimeout = std::chrono::seconds(8);
+// A joining etcd can wait 10 s for a member that does not answer.
+constexpr Duration kJoinLockTimeout = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -107,6 +110,35 @@ Result<std::string> MembershipClient::find_predecessor(const Quorum& quorum) {
                       fmt::join(serving_urls, ", "), member_count);
   }
   return predecessor_id;
+}
+
+Result<void> MembershipClient::acquire_join_lock(const Quorum& quorum) {
+  // With three members, the quorum that one of them joins includes both others.
+  if (config_.etcd_members.size() <= 3) return {};
+  const std::string url = get_client_url(quorum.peer);
+  const std::string key = encode_base64(fmt::format("/symblock/{:016x}/join", config_.cluster_id));
+  const auto lock = post_request(url, "kv/range", {{"key", key}});
+  if (!lock) return make_error(EAGAIN, "{}", lock.error().message);
+  const std::string holder_url = get_bytes_field(*lock, "/kvs/0/value");
+  const std::string revision =
+      holder_url.empty() ? "0" : get_string_field(*lock, "/kvs/0/mod_revision");
+  const auto now = std::chrono::steady_clock::now();
+  if (std::exchange(join_lock_revision_, revision) != revision)
+    join_lock_deadline_ = now + kJoinLockTimeout;
+  if (!holder_url.empty() && holder_url != get_client_url(member_) && now < join_lock_deadline_ &&
+      !post_request(holder_url, "kv/range", make_linearizable_read())) {
+    return make_error(EAGAIN, "the member at {} joins first", holder_url);
+  }
+  Json request;
+  request["compare"].push_back(
+      {{"key", key}, {"result", "EQUAL"}, {"target", "MOD"}, {"mod_revision", revision}});
+  request["success"].push_back(
+      {{"request_put", {{"key", key}, {"value", encode_base64(get_client_url(member_))}}}});
+  const auto response = post_request(url, "kv/txn", request);
+  if (!response) return make_error(EAGAIN, "{}", response.error().message);
+  if (get_field(*response, "/succeeded") != true)
+    return make_error(EAGAIN, "another member joins first");
+  return {};
 }
 
 Result<void> MembershipClient::remove_member(const Quorum& quorum, const std::string& id) {

@@ -38,6 +38,9 @@ class MembershipClient {
   // Returns the ID of the entry that this member replaces, or an empty string if there is a
   // vacancy. Fails if the quorum would depend on this member after the change.
   Result<std::string> find_predecessor(const Quorum& quorum);
+  // Two etcd processes that join at once wait for each other forever, or exit. The lock is free
+  // once its holder serves, or after a timeout. No safety depends on it.
+  Result<void> acquire_join_lock(const Quorum& quorum);
   Result<void> remove_member(const Quorum& quorum, const std::string& id);
   // Returns etcd's names of all members, by peer URL.
   Result<std::map<std::string, std::string>> add_member(const Quorum& quorum);
@@ -55,6 +58,8 @@ class MembershipClient {
   const EtcdConfig& member_;
   EtcdGateway gateway_;
   Duration request_timeout_;
+  std::string join_lock_revision_;
+  std::chrono::steady_clock::time_point join_lock_deadline_;  // Of the holder at that revision.
 };
 
 }  // namespace symblock

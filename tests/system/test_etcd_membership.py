@@ -130,6 +130,15 @@ def test_a_majority_restarts_after_a_power_loss_of_all_members(cluster):
     assert_takeover_succeeds(cluster, data)
 
 
+def test_two_members_of_five_join_at_the_same_time(start_cluster):
+    cluster = start_cluster(etcd_members=5)
+    names = cluster.get_node_names("etcd")
+    for pair in zip(names, names[1:]):
+        cluster.destroy_nodes(*pair)
+        cluster.start()
+        wait_for_members(cluster, *pair)
+
+
 def test_the_newest_data_wins_if_every_directory_was_copied(cluster, scratch_directory):
     data = roll_back_second_member(cluster, scratch_directory, replace_directory)
     for name in ("etcd-1", "etcd-3"):

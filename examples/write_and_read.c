@@ -1,4 +1,4 @@
-/* Overwrites the first 64 KiB of a volume with 16 concurrent writes, and reads them back.
+/* Overwrites the first 64 KiB of a volume with 16 concurrent writes, flushes, and reads back.
  *
  *   SYMBLOCK_CONFIG=client.toml ./write_and_read VOLUME
  */
@@ -44,6 +44,7 @@ int main(int argc, char** argv) {
     for (int index = 0; index < count; ++index) check_result(completions[index].result, NULL);
   }
 
+  check_result(symblock_flush(queue, volume, &error), &error);
   check_result(symblock_read(queue, volume, 0, sizeof read_data, read_data, &error), &error);
   const int is_equal = memcmp(written_data, read_data, sizeof read_data) == 0;
   printf("%zu bytes read back %s\n", sizeof read_data, is_equal ? "unchanged" : "CHANGED");

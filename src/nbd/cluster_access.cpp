@@ -124,8 +124,15 @@ void ClusterAccess::start_fetch() {
   admin_client_.submit({.operation = AdminOperation::kFetchMap}, options_.map_fetch_timeout,
                        [this](const Result<AdminReply>& reply) {
                          has_last_fetch_failed_ = !reply;
+                         if (!reply) ping_controller();
                          if (++finished_fetch_count_ != requested_fetch_count_) start_fetch();
                        });
+}
+
+void ClusterAccess::ping_controller() {
+  ++pending_ping_count_;
+  admin_client_.submit({.operation = AdminOperation::kRenewSessions}, AdminClient::kNoTimeout,
+                       [this](const Result<AdminReply>& /*reply*/) { --pending_ping_count_; });
 }
 
 }  // namespace symblock::nbd

@@ -44,9 +44,12 @@ class ClusterAccess {
     return finished_fetch_count_ >= number;
   }
   [[nodiscard]] bool has_last_fetch_failed() const { return has_last_fetch_failed_; }
+  // Whether a fetch has failed, and no controller has sent its own map since.
+  [[nodiscard]] bool is_map_unconfirmed() const { return pending_ping_count_ != 0; }
 
  private:
   void start_fetch();
+  void ping_controller();
   void close_stale_sessions();
   void open_session(NodeId owner_node);
   void submit(AdminRequest request, std::function<void(const AdminReply&)> handle_success);
@@ -70,6 +73,7 @@ class ClusterAccess {
   uint64_t requested_fetch_count_ = 0;
   uint64_t finished_fetch_count_ = 0;
   bool has_last_fetch_failed_ = false;
+  uint32_t pending_ping_count_ = 0;
   std::string last_failure_;
   std::unique_ptr<Registration> map_subscription_;
 };

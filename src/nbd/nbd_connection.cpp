@@ -37,7 +37,7 @@ void NbdConnection::handle_input(ByteSpan bytes) {
 }
 
 void NbdConnection::handle_close(int error) {
-  is_closed_by_client_ |= error == 0 || error == ECONNRESET || error == EPIPE;
+  releases_name_ |= error == 0 || error == ECONNRESET || error == EPIPE;
   close();
 }
 
@@ -181,6 +181,7 @@ void NbdConnection::start_transmission(MapVersion attach_version, size_t unconsu
   if (is_rule_enabled("nbd.revoke_early_input")) {
     order->revoke_input(unconsumed_size + socket_->measure_undelivered_input());
   }
+  is_export_unconfirmed_ = attach_version == 0;
   negotiation_.accept_export();
   transmission_.emplace(
       *socket_, target, session.client, context_.pool, context_.store, order, [this] { close(); },
@@ -199,10 +200,21 @@ void NbdConnection::end_attachment_if_closed() {
   NbdSession& session = *context_.cluster.get_session();
   session.barrier_requester.cancel_barrier(attachment_id_);
   session.attachments.record_close(std::exchange(attachment_id_, 0),
-                                   transmission_ && !is_closed_by_client_);
+                                   transmission_ && !releases_name_);
 }
 
 bool NbdConnection::transmit(ByteSpan& input) {
+  if (is_export_unconfirmed_) {
+    if (context_.cluster.is_map_unconfirmed()) return false;
+    is_export_unconfirmed_ = false;
+    const auto checked = check_export(*context_.store.get_map(), /*is_attachment_refused=*/false);
+    if (!checked) {
+      context_.record_refusal(checked.error().message);
+      releases_name_ = true;  // The client has not used the volume.
+      close();
+      return false;
+    }
+  }
   const Transmission::Step step = transmission_->consume_input(input);
   if (step == Transmission::Step::kRevoked) {
     context_.record_refusal(
@@ -212,7 +224,7 @@ bool NbdConnection::transmit(ByteSpan& input) {
   }
   if (step == Transmission::Step::kRevoked || step == Transmission::Step::kAbort) close();
   is_closing_ = step == Transmission::Step::kClose;
-  is_closed_by_client_ = is_closing_;
+  releases_name_ = is_closing_;
   return step == Transmission::Step::kNeedsInput;
 }
 

@@ -78,7 +78,8 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   uint64_t fetch_number_ = 0;       // Of the negotiation's newest map fetch.
   AttachmentId attachment_id_ = 0;  // From the choice of an export until the last request's end.
   Timestamp attachment_deadline_{};
-  bool is_closed_by_client_ = false;
+  bool releases_name_ = false;          // Otherwise the close leaves an interrupted attachment.
+  bool is_export_unconfirmed_ = false;  // It was looked up in a map of unknown age.
   bool needs_map_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;  // Ignores input, and closes once everything is answered.

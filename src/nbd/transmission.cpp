@@ -63,7 +63,7 @@ InputState Transmission::get_input_state(Step step) const {
   if (step != Step::kBlocked) return InputState::kEnded;
   if (is_write_held()) return InputState::kAwaitsBarrier;
   const bool has_only_unread_replies = started_requests_.empty() && account_.output_bytes != 0;
-  return has_only_unread_replies ? InputState::kAwaitsClient : InputState::kAwaitsMemory;
+  return has_only_unread_replies ? InputState::kAwaitsClient : InputState::kAwaitsServer;
 }
 
 bool Transmission::is_write_held() const {

@@ -33,7 +33,7 @@ using Barrier = std::shared_ptr<void>;
 using AwaitedBarrier = std::weak_ptr<void>;
 
 // What keeps a connection from starting its next command.
-enum class InputState : uint8_t { kAwaitsClient, kAwaitsMemory, kAwaitsBarrier, kEnded };
+enum class InputState : uint8_t { kAwaitsClient, kAwaitsServer, kAwaitsBarrier, kEnded };
 
 // One connection's state. It belongs to that connection's reactor. Positions count the bytes of
 // input since the end of the handshake.
@@ -121,7 +121,7 @@ class WriteOrder {
   uint64_t epoch_ = 0;
   uint32_t current_write_count_ = 0;
   uint32_t previous_write_count_ = 0;
-  InputState input_state_ = InputState::kAwaitsClient;
+  InputState input_state_ = InputState::kAwaitsServer;
   uint64_t command_position_ = 0;
   uint64_t revoked_position_ = 0;
   std::vector<AwaitedBarrier> awaited_barriers_;

@@ -121,7 +121,8 @@ TEST_F(NegotiationTest, FindsVolumesThatWereNotAnnounced) {
 
 TEST_F(NegotiationTest, OpensKnownVolumesWhileTheMapCannotBeFetched) {
   open_export();
-  cluster.is_admin_available = false;
+  cluster.ignored_operations = {AdminOperation::kFetchMap, AdminOperation::kOpenSessions,
+                                AdminOperation::kCloseSessions, AdminOperation::kUpdateAttachments};
   RawClient& client = open_export();
   client.send_command(kCommandRead, 0, 512);
   EXPECT_EQ(client.receive_simple_error(), 0U);

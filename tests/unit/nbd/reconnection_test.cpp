@@ -206,9 +206,26 @@ TEST_F(ReconnectionTest, OnlyAnInterruptedClientKeepsTheFormerName) {
   EXPECT_TRUE(world.run_until([&] { return cluster.get_map()->attachments->empty(); }));
 }
 
+TEST_F(ReconnectionTest, ExportFromAStaleMapServesNoRequest) {
+  start_server();
+  world.run_for(1s);
+  for (const Endpoint& controller : cluster.get_control_endpoints()) {
+    world.get_network().block(controller.host, "agent");
+  }
+  cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "new")); });
+  cluster.create_volume("volume", kVolumeSize);
+  RawClient& client = open_export();
+  send_write(client, 'a');
+  world.run_for(1s);
+  world.get_network().heal();
+  EXPECT_TRUE(client.wait_for_close());
+  EXPECT_TRUE(cluster.requests.empty());
+}
+
 TEST_F(ReconnectionTest, NameThatPassedOnBeforeALateAttachmentIsRefused) {
   stop_database();
   open_export();
+  world.run_for(1s);
   cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "new")); });
   cluster.create_volume("volume", kVolumeSize);
   cluster.ignored_operations.clear();

@@ -29,3 +29,19 @@ These were found by reading the code, not by a test.
   connection. That case is exempt, because its close makes the pending send fail.
 - A held write that already had its buffer could hold the memory that the older connection needed
   in order to finish. A held write now takes no memory.
+
+## Across servers
+
+0.1.0 ordered only the connections of one server. When a controller paused for 0.3 s and its client
+moved to another, the abandoned write could win. `ReconnectionTest.*WinsWithoutTheRule` shows this.
+The alternatives below were rejected by reasoning, and none was built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Whom to ask | Every server: one paused controller or dead agent would delay all hosts. | The controllers that have a session of the same host, and the servers with an [attachment](nbd-attachments.md) of the volume. A host that uses only its agent asks nobody. |
+| What has been received | The rule of 0.1.0, four ticks of 1 ms, which assumes that the socket is read in that time. | A byte position: `FIONREAD` plus the ring's undispatched completions. |
+| Unaccepted connections | Draining the accept queue and every unfinished handshake at each barrier. | A write that arrives before the end of the handshake closes the connection. |
+| Two new connections that wait for each other | Finishing the barrier before the handshake, which would block reads too. | The map version of the attachment orders them. Without etcd, the held input is revoked after 3 s. |
+| A client that stalls with queued input | Exempting it, as above. Its writes could still start once it read its replies. | The same revocation. |
+
+Each timeout only chooses between waiting and closing a connection or a session, and both are safe.

@@ -66,7 +66,7 @@ void send_encoded(Channel& channel, MessageType type, const Body& body) {
 
 // Calls `handler` with the decoded body. Returns false if the message is malformed.
 template <typename Body, typename Handler>
-bool handle_encoded(const Message& message, Handler handler) {
+bool handle_encoded(const Message& message, const Handler& handler) {
   constexpr size_t kMaxEnvelopeOverhead = 32;
   if (message.body.size() > kMaxAdminRequestSize + kMaxEnvelopeOverhead) return false;
   Result<Body> body = decode_value<Body>(message.body, "control message");

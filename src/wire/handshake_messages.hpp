@@ -16,7 +16,7 @@ inline constexpr uint32_t kMaxHostControlBodySize = 8192;
 inline constexpr size_t kMaxPeerNameSize = 512;
 
 // kHelloReply, and the start of kHello. Both end with the sender's name.
-struct Greeting {
+struct HandshakeHeader {
   // The first field in every protocol version. The sender's highest in kHello, and the agreed one
   // in kHelloReply.
   uint32_t protocol_version = kProtocolVersion;
@@ -27,7 +27,7 @@ struct Greeting {
   uint64_t incarnation = 0;
 };
 
-// kHello: follows the Greeting.
+// kHello: follows the HandshakeHeader.
 struct HelloRequest {
   ShardId target;  // Node 0 accepts any node of the cluster.
   uint64_t target_incarnation = 0;

@@ -1,43 +1,205 @@
 #include "wire/messenger.hpp"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
-#include <algorithm>
-#include <cerrno>
+#include <vector>
 
 #include "base/resource_shortage.hpp"
-#include "io/endpoint_text.hpp"
-#include "wire/messenger_core.hpp"
+#include "wire/frame_reader.hpp"
+#include "wire/handshake.hpp"
 
 namespace symblock {
-namespace {
 
-// A ChannelId is a counter above an index of this many bits.
-constexpr unsigned kChannelIndexBits = 20;
-constexpr size_t kMaxChannelCount = size_t{1} << kChannelIndexBits;
-constexpr Duration kWarningInterval = std::chrono::seconds(1);
+// Passes each frame to the handshake, the catch-up or the handler, and orders the handler's
+// callbacks. Each event holds a reference to the core, so that a handler may destroy the Messenger.
+class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
+                            private CatchUpHandler {
+ public:
+  MessengerCore(Reactor& reactor, MapStore& store, Identity identity, MessageHandler& handler,
+                const MessengerOptions& options)
+      : reactor_(reactor),
+        handler_(&handler),
+        adopted_(store, std::move(identity)),
+        channels_(reactor, adopted_, *this,
+                  [this](ChannelState& channel) { release_channel(channel); }),
+        options_(options),
+        frame_reader_(channels_, options.damaged_frame_count),
+        limits_(channels_, handler, options_),
+        catch_up_(reactor, store, adopted_, channels_, *this, options_),
+        handshake_(reactor, adopted_, channels_, limits_, catch_up_, *this, options_) {}
 
-}  // namespace
+  [[nodiscard]] const AdoptedMap& get_adopted_map() const { return adopted_; }
+  ChannelTable& get_channels() { return channels_; }
+  Handshake& get_handshake() { return handshake_; }
 
-std::byte* Channel::append_held_output(size_t size) {
-  if (is_closed_) held_output_.clear();
-  return held_output_.append(size);
-}
+  void subscribe_to_maps(MapStore& store) {
+    registrations_.push_back(store.subscribe(reactor_, [this] { run_event(); }));
+    schedule_event();
+  }
 
-void ChannelState::handle_input(ByteSpan bytes) { core->handle_input(*this, bytes); }
+  void shut_down() {
+    handler_ = nullptr;
+    registrations_.clear();
+    channels_.for_each_channel(&ChannelState::cancel_input);
+  }
 
-void ChannelState::finish_output() { MessengerCore::finish_output(*this); }
+  Result<void> listen(const Endpoint& endpoint) {
+    SYMBLOCK_CHECK(adopted_.get_identity().credential.role == CredentialRole::kNode);
+    auto listener = reactor_.listen(endpoint, [this](std::unique_ptr<Connection> connection) {
+      handshake_.accept_connection(std::move(connection));
+    });
+    if (!listener) return tl::unexpected(listener.error());
+    registrations_.push_back(std::move(*listener));
+    return {};
+  }
+
+  void handle_input(ChannelState& channel, ByteSpan bytes) {
+    if (channel.is_closed()) return;
+    const auto reference = shared_from_this();
+    frame_reader_.consume_input(channel, bytes, [&](const FrameHeader& header, ByteSpan body) {
+      if (channel.phase == ChannelPhase::kEstablished && is_handler_message(header.type) &&
+          MapCatchUp::is_frame_current(channel, header)) [[likely]] {
+        deliver_message(channel, header, body);
+      } else {
+        route_frame(channel, header, body);
+      }
+    });
+    if (channel.limits.host_usage != nullptr && !channel.is_closed()) {
+      limits_.limit_host_memory(channel);
+    }
+    finish_event();
+  }
+
+ private:
+  static bool is_handler_message(MessageType type) { return type >= MessageType::kIoRequest; }
+
+  void route_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
+    bool is_valid = false;
+    switch (header.type) {
+      case MessageType::kHello:
+      case MessageType::kChallenge:
+      case MessageType::kProof:
+      case MessageType::kHelloReply:
+      case MessageType::kRefusal:
+        is_valid = handshake_.handle_frame(channel, header, body);
+        break;
+      case MessageType::kMapRequest:
+        is_valid = catch_up_.handle_map_request(channel, body);
+        break;
+      case MessageType::kMapUpdate:
+        is_valid = catch_up_.handle_map_update(channel, body);
+        break;
+      default:
+        is_valid = channel.phase == ChannelPhase::kEstablished;
+        if (is_valid) catch_up_.deliver_or_defer(channel, header, body);
+    }
+    if (!is_valid) {
+      channels_.close_for_violation(channel, fmt::format("unexpected or malformed frame of type {}",
+                                                         static_cast<int>(header.type)));
+    }
+  }
+
+  void deliver_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) override {
+    if (header.type == MessageType::kHello) {
+      handshake_.verify_hello(channel, header.map_version);
+    } else if (header.type == MessageType::kRefusal) {
+      channels_.close_channel(channel, 0, {});
+    } else if (catch_up_.verify_map_history(channel, header) &&
+               header.type != MessageType::kHelloReply && header.type != MessageType::kMapNotice) {
+      deliver_message(channel, header, body);
+    }
+  }
+
+  [[nodiscard]] bool is_independent_of_map(const Message& message) const override {
+    return handler_->is_independent_of_map(message);
+  }
+
+  void deliver_message(ChannelState& channel, const FrameHeader& header, ByteSpan body) override {
+    if (!handler_->handle_message(channel, {header.type, header.map_version, body})) [[unlikely]] {
+      close_for_invalid_message(channel, header.type);
+    }
+  }
+
+  [[gnu::cold]] void close_for_invalid_message(ChannelState& channel, MessageType type) {
+    channels_.close_for_violation(
+        channel, fmt::format("unexpected or malformed message of type {}", static_cast<int>(type)));
+  }
+
+  void adopt_newest_map() override {
+    if (handler_ == nullptr) return;
+    const std::optional<MapPointer> replaced_map = adopted_.adopt_newest_version();
+    if (!replaced_map) return;
+    const ClusterMap* previous = replaced_map->get();
+    channels_.for_each_channel([this, previous](ChannelState& channel) {
+      has_resumable_channels_ |= !channel.catch_up.deferred_frames.empty();
+      handshake_.verify_peer(channel, previous);
+    });
+    handler_->handle_map(previous);
+  }
+
+  void release_channel(ChannelState& channel) {
+    limits_.remove_pending_channel(channel);
+    limits_.remove_host_channel(channel);
+    schedule_event();
+    handshake_.handle_close(channel);
+  }
+
+  void schedule_event() {
+    if (std::exchange(is_event_scheduled_, true)) return;
+    reactor_.post([weak_core = weak_from_this()] {
+      if (const auto core = weak_core.lock()) {
+        core->is_event_scheduled_ = false;
+        core->run_event();
+      }
+    });
+  }
+
+  void run_event() {
+    const auto reference = shared_from_this();
+    adopt_newest_map();
+    finish_event();
+  }
+
+  // Runs the callbacks that may not run inside another one.
+  void finish_event() {
+    while (handler_ != nullptr && (has_resumable_channels_ || channels_.has_closed_channels())) {
+      channels_.remove_closed_channels([this](ChannelState& channel) {
+        if (handler_ != nullptr && (channel.is_outgoing() || channel.is_established())) {
+          handler_->handle_close(channel, channel.get_close_error());
+        }
+      });
+      if (!std::exchange(has_resumable_channels_, false)) continue;
+      channels_.for_each_channel(
+          [this](ChannelState& channel) { catch_up_.resume_channel(channel); });
+    }
+  }
+
+  Reactor& reactor_;
+  MessageHandler* handler_;  // Null after shut_down.
+  bool has_resumable_channels_ = false;
+  bool is_event_scheduled_ = false;
+  AdoptedMap adopted_;
+  ChannelTable channels_;
+  MessengerOptions options_;
+  FrameReader frame_reader_;
+  HostLimits limits_;
+  MapCatchUp catch_up_;
+  Handshake handshake_;
+  std::vector<std::unique_ptr<Registration>> registrations_;
+};
+
+void ChannelState::handle_input(ByteSpan bytes) { core_.handle_input(*this, bytes); }
 
 void ChannelState::handle_close(int error) {
-  core->close_channel(*this, error,
-                      error == 0 ? "the peer closed the connection" : describe_system_error(error));
+  core_.get_channels().close_channel(
+      *this, error, error == 0 ? "the peer closed the connection" : describe_system_error(error));
 }
 
 Messenger::Messenger(Reactor& reactor, MapStore& store, Identity identity, MessageHandler& handler,
                      const MessengerOptions& options)
     : core_(
           std::make_shared<MessengerCore>(reactor, store, std::move(identity), handler, options)) {
-  core_->start();
+  core_->subscribe_to_maps(store);
 }
 
 Messenger::~Messenger() { core_->shut_down(); }
@@ -47,194 +209,33 @@ Result<void> Messenger::listen(const Endpoint& endpoint) { return core_->listen(
 Channel& Messenger::connect(ShardId shard) {
   const Node* node = get_map() ? get_map()->find_node(shard.node) : nullptr;
   SYMBLOCK_CHECK(node != nullptr);
-  return core_->connect(node->get_endpoint(shard.index), shard, node->incarnation);
+  return core_->get_handshake().open_channel(node->get_endpoint(shard.index), shard,
+                                             node->incarnation);
 }
 
 Channel& Messenger::connect_shared(ShardId shard) {
   if (shard == get_identity().shard) return connect(shard);
-  if (Channel* channel = core_->find_shard_channel(shard)) return *channel;
+  Handshake& handshake = core_->get_handshake();
+  if (Channel* channel = handshake.find_shard_channel(shard)) return *channel;
   Channel& channel = connect(shard);
-  core_->set_shard_channel(channel);
+  handshake.set_shard_channel(channel);
   return channel;
 }
 
-Channel& Messenger::connect(const Endpoint& endpoint) { return core_->connect(endpoint, {}, 0); }
-
-void Messenger::close(Channel& channel) {
-  core_->close_channel(static_cast<ChannelState&>(channel), 0, "closed locally");
+Channel& Messenger::connect(const Endpoint& endpoint) {
+  return core_->get_handshake().open_channel(endpoint, {}, 0);
 }
 
-Channel* Messenger::find_channel(ChannelId id) { return core_->find_channel(id); }
+void Messenger::close(Channel& channel) {
+  core_->get_channels().close_channel(static_cast<ChannelState&>(channel), 0, "closed locally");
+}
+
+Channel* Messenger::find_channel(ChannelId id) { return core_->get_channels().find_channel(id); }
 
 void Messenger::announce_map(Channel& channel) { channel.append_frame(MessageType::kMapNotice, 0); }
 
-const MapPointer& Messenger::get_map() const { return core_->get_map(); }
+const MapPointer& Messenger::get_map() const { return core_->get_adopted_map().get_map(); }
 
-const Identity& Messenger::get_identity() const { return core_->get_identity(); }
-
-MessengerCore::MessengerCore(Reactor& reactor, MapStore& store, Identity identity,
-                             MessageHandler& handler, const MessengerOptions& options)
-    : reactor_(reactor),
-      store_(store),
-      handler_(&handler),
-      identity_(std::move(identity)),
-      options_(options) {}
-
-void MessengerCore::start() {
-  registrations_.push_back(store_.subscribe(reactor_, [this] { run_event(); }));
-  schedule_event();
-}
-
-void MessengerCore::shut_down() {
-  handler_ = nullptr;
-  registrations_.clear();
-  for (const auto& channel : channels_) {
-    if (channel) channel->is_closed_ = true;
-  }
-}
-
-Result<void> MessengerCore::listen(const Endpoint& endpoint) {
-  SYMBLOCK_CHECK(identity_.credential.role == CredentialRole::kNode);
-  auto listener = reactor_.listen(endpoint, [this](std::unique_ptr<Connection> connection) {
-    if (free_indexes_.empty() && channels_.size() >= kMaxChannelCount / 2) return;
-    ChannelState& channel = add_channel();
-    channel.connection = std::move(connection);
-    channel.connection->set_handler(channel);
-    add_pending_channel(channel);
-  });
-  if (!listener) return tl::unexpected(listener.error());
-  registrations_.push_back(std::move(*listener));
-  return {};
-}
-
-Channel& MessengerCore::connect(const Endpoint& endpoint, ShardId target,
-                                uint64_t target_incarnation) {
-  ChannelState& channel = add_channel();
-  channel.is_outgoing_ = true;
-  channel.connection = reactor_.connect(endpoint, channel);
-  if (target.node != 0) {
-    channel.peer_ = {identity_.cluster_id, PeerKind::kNode, map_->find_node(target.node)->name,
-                     target, target_incarnation};
-    channel.identity_version = adopted_stamp_.version;
-  }
-  // Starting from the monotonic clock keeps the order if a shard replaces its Messenger.
-  last_sequence_ = std::max<uint64_t>(last_sequence_ + 1, reactor_.get_time().count());
-  channel.hello = {target, target_incarnation, last_sequence_, map_ ? map_->hash : 0};
-  send_hello(channel);
-  return channel;
-}
-
-ChannelState& MessengerCore::add_channel() {
-  if (free_indexes_.empty()) {
-    SYMBLOCK_CHECK(channels_.size() < kMaxChannelCount);
-    free_indexes_.push_back(channels_.size());
-    channels_.emplace_back();
-  }
-  const size_t index = free_indexes_.back();
-  free_indexes_.pop_back();
-  channels_[index] = std::make_unique<ChannelState>();
-  ChannelState& channel = *channels_[index];
-  channel.core = this;
-  channel.is_host_channel_ = identity_.kind == PeerKind::kHost;
-  channel.adopted_stamp_ = &adopted_stamp_;
-  channel.id_ = (++channel_count_ << kChannelIndexBits) | index;
-  channel.handshake_timer = add_timeout(channel, options_.handshake_timeout, "the handshake");
-  return channel;
-}
-
-ChannelState* MessengerCore::find_channel(ChannelId id) const {
-  const size_t index = id % kMaxChannelCount;
-  ChannelState* channel = index < channels_.size() ? channels_[index].get() : nullptr;
-  return channel != nullptr && channel->id_ == id ? channel : nullptr;
-}
-
-ChannelState* MessengerCore::find_shard_channel(ShardId shard) const {
-  const auto entry = newest_connections_.find(shard);
-  if (entry == newest_connections_.end()) return nullptr;
-  ChannelState* channel = find_channel(entry->second.channel_id);
-  return channel != nullptr && !channel->is_closed_ ? channel : nullptr;
-}
-
-void MessengerCore::set_shard_channel(const Channel& channel) {
-  newest_connections_[channel.peer_.shard].channel_id = channel.id_;
-}
-
-std::unique_ptr<Registration> MessengerCore::add_timeout(ChannelState& channel, Duration timeout,
-                                                         const char* operation) {
-  return reactor_.add_timer(timeout, [this, &channel, timeout, operation] {
-    close_channel(channel, ETIMEDOUT,
-                  fmt::format("{} did not complete within {} ms", operation,
-                              timeout / std::chrono::milliseconds(1)));
-  });
-}
-
-void MessengerCore::close_channel(ChannelState& channel, int error, std::string reason) {
-  if (std::exchange(channel.is_closed_, true)) return;
-  if (channel.close_reason_.empty()) {
-    channel.close_error = error;
-    channel.close_reason_ = std::move(reason);
-  }
-  channel.finish_frame();
-  channel.output_ = nullptr;
-  remove_pending_channel(channel);
-  remove_host_channel(channel);
-  closed_channels_.push_back(&channel);
-  schedule_event();
-  if (ChannelState* ignored_channel = find_channel(channel.ignored_channel_id)) {
-    close_channel(*ignored_channel, ECONNRESET, "the connection that had priority has closed");
-  }
-}
-
-void MessengerCore::log_warning(const ChannelState& channel, std::string_view action,
-                                std::string_view reason) {
-  // A host's Messenger may run in an application, which has not asked for log output.
-  if (identity_.kind == PeerKind::kNode && !channel.is_closed_ &&
-      reactor_.get_time() >= next_warning_time_) {
-    next_warning_time_ = reactor_.get_time() + kWarningInterval;
-    const Endpoint endpoint = channel.connection->get_remote_endpoint();
-    spdlog::warn("{} the connection with {}: {}", action, format_endpoint_text(endpoint), reason);
-  }
-}
-
-void MessengerCore::close_for_violation(ChannelState& channel, std::string reason, int error) {
-  log_warning(channel, "closing", reason);
-  close_channel(channel, error, std::move(reason));
-}
-
-void MessengerCore::schedule_event() {
-  if (std::exchange(is_event_scheduled_, true)) return;
-  reactor_.post([weak_core = weak_from_this()] {
-    if (const auto core = weak_core.lock()) {
-      core->is_event_scheduled_ = false;
-      core->run_event();
-    }
-  });
-}
-
-void MessengerCore::run_event() {
-  const auto reference = shared_from_this();
-  adopt_newest_map();
-  finish_event();
-}
-
-// Runs the callbacks that may not run inside another one.
-void MessengerCore::finish_event() {
-  while (handler_ != nullptr && (has_resumable_channels_ || !closed_channels_.empty())) {
-    for (ChannelState* channel : std::exchange(closed_channels_, {})) {
-      if (handler_ != nullptr && (channel->is_outgoing_ || channel->is_established_)) {
-        handler_->handle_close(*channel, channel->close_error);
-      }
-      const size_t index = channel->id_ % kMaxChannelCount;
-      channels_[index].reset();
-      free_indexes_.push_back(index);
-    }
-    if (!std::exchange(has_resumable_channels_, false)) continue;
-    // Handlers may add channels, which invalidates iterators.
-    const size_t channel_count = channels_.size();
-    for (size_t index = 0; index < channel_count; ++index) {
-      if (channels_[index]) resume_channel(*channels_[index]);
-    }
-  }
-}
+const Identity& Messenger::get_identity() const { return core_->get_adopted_map().get_identity(); }
 
 }  // namespace symblock

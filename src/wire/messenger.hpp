@@ -62,14 +62,14 @@ Identity make_client_identity(const auto& config) {
 using ChannelId = uint64_t;
 
 // The fields of a frame header that name a map version.
-struct MapStamp {
+struct MapReference {
   MapVersion version = 0;
   uint16_t tag = 0;
 
   [[nodiscard]] FrameHeader make_header(MessageType type, size_t body_size) const {
     return {static_cast<uint32_t>(body_size), type, tag, version};
   }
-  friend bool operator==(const MapStamp&, const MapStamp&) = default;
+  friend bool operator==(const MapReference&, const MapReference&) = default;
 };
 
 // Valid until its handle_close returns.
@@ -116,7 +116,7 @@ class Channel {
   ~Channel() = default;
 
  private:
-  friend class MessengerCore;
+  friend class ChannelState;
 
   // Appends to `output`, or to held_output_ if that is null.
   std::byte* begin_frame(Connection* output, MessageType type, size_t body_size) {
@@ -125,7 +125,7 @@ class Channel {
     const size_t frame_size = header_size + body_size;
     std::byte* frame =
         output != nullptr ? output->append_output(frame_size) : append_held_output(frame_size);
-    store_value(frame, adopted_stamp_->make_header(type, body_size));
+    store_value(frame, adopted_map_->make_header(type, body_size));
     if (has_frame_checksums(type)) {
       unfinished_frame_ = {frame, frame_size};
       checksum_limit_ = choose_checksum_limit(type, is_host_channel_);
@@ -140,7 +140,7 @@ class Channel {
   std::byte* append_held_output(size_t size);
 
   Connection* output_ = nullptr;  // Null before the handshake and after the close.
-  const MapStamp* adopted_stamp_ = nullptr;
+  const MapReference* adopted_map_ = nullptr;
   MutableByteSpan unfinished_frame_;  // The last frame, until it has its checksums.
   ChannelId id_ = 0;
   uint32_t checksum_limit_ = 0;   // Of unfinished_frame_.

@@ -240,10 +240,10 @@ void add_handshake_seeds(std::vector<ByteVector>& seeds) {
                         .add_step(Action::kSendBack, PeerId::kRawController, {}, bytes)
                         .get_bytes());
   }
-  const MapStamp stamp{2, static_cast<uint16_t>(store.get_map()->hash)};
-  ByteVector frames = encode_frame(stamp.make_header(kPoolPing, sizeof(PoolPingRequest)),
+  const MapReference reference{2, static_cast<uint16_t>(store.get_map()->hash)};
+  ByteVector frames = encode_frame(reference.make_header(kPoolPing, sizeof(PoolPingRequest)),
                                    pack_values(PoolPingRequest{}));
-  append_bytes(frames, encode_frame(stamp.make_header(kMapNotice, 0)));
+  append_bytes(frames, encode_frame(reference.make_header(kMapNotice, 0)));
   seeds.push_back(Seed(ComponentKind::kPoolShard)
                       .add_step(Action::kSendFrames, PeerId::kController, {}, frames)
                       .get_bytes());

@@ -22,17 +22,17 @@ class AuthenticationTest : public MessengerFixture {
             .credential = derive_host_credential({}, name, key_version)};
   }
 
-  ScriptedPeer& greet_node(const Identity& identity,
-                           const Greeting& greeting = {.cluster_id = kClusterId}) {
+  ScriptedPeer& start_handshake(const Identity& identity,
+                                const HandshakeHeader& sender = {.cluster_id = kClusterId}) {
     ScriptedPeer& peer = connect_scripted_peer(1);
     peer.name = identity.name;
     peer.credential = identity.credential;
-    peer.send_hello(*history.get_map(), greeting);
+    peer.send_hello(*history.get_map(), sender);
     return peer;
   }
 
   ScriptedPeer& establish_host(const std::string& name) {
-    ScriptedPeer& peer = greet_node(get_host_identity(name));
+    ScriptedPeer& peer = start_handshake(get_host_identity(name));
     wait_for_frame(peer, MessageType::kHelloReply);
     return peer;
   }
@@ -73,11 +73,11 @@ TEST_F(AuthenticationTest, KeyProvesOnlyItsOwnIdentity) {
     expect_close(client, EACCES, "authentication failed");
 
     // This peer ignores the node's proof, and sends its own.
-    const ScriptedPeer& peer = greet_node(identity);
+    const ScriptedPeer& peer = start_handshake(identity);
     wait_for_close(peer);
     EXPECT_FALSE(peer.has_frame(MessageType::kHelloReply));
   }
-  const ScriptedPeer& false_node = greet_node(host, get_greeting(2));
+  const ScriptedPeer& false_node = start_handshake(host, make_handshake_header(2));
   wait_for_close(false_node);
   EXPECT_TRUE(false_node.frames.empty());
   EXPECT_TRUE(server.messages.empty());
@@ -87,7 +87,7 @@ TEST_F(AuthenticationTest, ReplayedAndReflectedProofsAreRefused) {
   start_node(1);
   const ScriptedPeer& original = establish_host("first");
   for (const bool is_replay : {true, false}) {
-    ScriptedPeer& peer = greet_node(get_host_identity("first"));
+    ScriptedPeer& peer = start_handshake(get_host_identity("first"));
     peer.is_authenticating = false;
     wait_for_frame(peer, MessageType::kChallenge);
     ASSERT_EQ(peer.connection_secret, original.connection_secret);
@@ -104,7 +104,7 @@ TEST_F(AuthenticationTest, UnprovenPeerNeitherGetsNorSuppliesAMap) {
   advance_map(history);
   const ByteVector request(sizeof(MapRequest));
   for (const MessageType type : {MessageType::kMapRequest, MessageType::kMapUpdate, kTestMessage}) {
-    ScriptedPeer& peer = greet_node(get_identity(2), get_greeting(2));
+    ScriptedPeer& peer = start_handshake(get_identity(2), make_handshake_header(2));
     peer.is_authenticating = false;
     peer.send_frame(type, {}, type == MessageType::kMapUpdate ? history.encode_update(3) : request);
     wait_for_close(peer);
@@ -124,7 +124,7 @@ TEST_F(AuthenticationTest, ClientTrustsNoListenerThatLacksItsKey) {
     const auto registration = listen_for_scripted_node(1, listener);
     host.messenger->connect(get_shard(1)).send(kTestMessage, 1U);
     wait_for_frame(listener, MessageType::kHello);
-    listener.send_value(MessageType::kHelloReply, *history.get_map(), get_greeting(1));
+    listener.send_value(MessageType::kHelloReply, *history.get_map(), make_handshake_header(1));
     expect_close(host, skips_challenge ? EPROTO : EACCES, "");
     wait_for_close(listener);
     EXPECT_EQ(listener.frames.size(), 1);
@@ -148,7 +148,7 @@ TEST_F(AuthenticationTest, RevokedKeyLosesItsConnectionsAndGetsNoMap) {
   Peer& old_host = add_peer(old_identity, std::make_shared<MapStore>());
   old_host.messenger->connect(get_endpoint(1));
   expect_close(old_host, EKEYREVOKED, "has a newer key");
-  const ScriptedPeer& peer = greet_node(old_identity);
+  const ScriptedPeer& peer = start_handshake(old_identity);
   wait_for_frame(peer, MessageType::kRefusal);
   peer.send_value(MessageType::kMapRequest, {}, MapRequest{0});
   wait_for_close(peer);

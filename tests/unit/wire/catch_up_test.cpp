@@ -12,7 +12,7 @@ class CatchUpTest : public MessengerFixture {
     const auto listener = listen_for_scripted_node(id, node);
     const ChannelId channel_id = host.messenger->connect(get_shard(id)).get_id();
     wait_for_frame(node, MessageType::kProof);
-    node.send_value(MessageType::kHelloReply, *history.get_map(), get_greeting(id));
+    node.send_value(MessageType::kHelloReply, *history.get_map(), make_handshake_header(id));
     wait_for_handshake(host, channel_id);
     return node;
   }
@@ -161,7 +161,7 @@ TEST_F(CatchUpTest, ServesEachVersionOncePerChannel) {
 
 TEST_F(CatchUpTest, DetectsAForkAfterTheHandshake) {
   Peer& server = start_node(1);
-  const ScriptedPeer& node = establish_scripted_peer(1, get_greeting(2));
+  const ScriptedPeer& node = establish_scripted_peer(1, make_handshake_header(2));
   advance_map(*server.store);
   ClusterMap forked_map = *server.store->get_map();
   ++forked_map.hash;

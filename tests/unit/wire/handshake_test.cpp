@@ -168,9 +168,9 @@ TEST_F(HandshakeTest, ChannelsCloseWhenTheMapNamesAnotherIncarnation) {
 TEST_F(HandshakeTest, OnlyTheNewestConnectionOfAShardDelivers) {
   Peer& server = start_node(1);
   const MapPointer map = history.get_map();
-  ScriptedPeer& first = establish_scripted_peer(1, get_greeting(2));
+  ScriptedPeer& first = establish_scripted_peer(1, make_handshake_header(2));
   ScriptedPeer& third = connect_scripted_peer(1);
-  third.send_hello(*map, get_greeting(2), 3);
+  third.send_hello(*map, make_handshake_header(2), 3);
   wait_for_frame(third, MessageType::kHelloReply);
   expect_close(server, ECONNRESET, "newer connection");
   first.send_value(kTestMessage, *map, 1U);
@@ -180,7 +180,7 @@ TEST_F(HandshakeTest, OnlyTheNewestConnectionOfAShardDelivers) {
   expect_close(server, 0, "closed");
 
   ScriptedPeer& second = connect_scripted_peer(1);
-  second.send_hello(*map, get_greeting(2), 2);
+  second.send_hello(*map, make_handshake_header(2), 2);
   wait_for_frame(second, MessageType::kRefusal);
   second.send_value(kTestMessage, *map, 2U);
   ASSERT_TRUE(run_until([&] { return second.is_closed; }));

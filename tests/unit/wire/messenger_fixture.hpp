@@ -114,28 +114,28 @@ struct ScriptedPeer final : StreamHandler {
     store_bytes(connection->append_output(bytes.size()), bytes);
   }
   void send_frame(MessageType type, const ClusterMap& map, ByteSpan body) const {
-    const MapStamp stamp{map.version, static_cast<uint16_t>(map.hash)};
-    send_bytes(encode_frame(stamp.make_header(type, body.size()), body));
+    const MapReference reference{map.version, static_cast<uint16_t>(map.hash)};
+    send_bytes(encode_frame(reference.make_header(type, body.size()), body));
   }
   template <PackedValue Body>
   void send_value(MessageType type, const ClusterMap& map, const Body& body) const {
     send_frame(type, map, get_value_bytes(body));
   }
-  void send_hello(const ClusterMap& map, const Greeting& greeting, uint64_t sequence = 1) {
+  void send_hello(const ClusterMap& map, const HandshakeHeader& sender, uint64_t sequence = 1) {
     const HelloRequest request{.sequence = sequence,
                                .map_hash = map.hash,
                                .role = credential.role,
                                .key_version = credential.key_version};
     ByteVector body;
     for (const ByteSpan part :
-         {ByteSpan(get_value_bytes(greeting)), ByteSpan(get_value_bytes(request)),
+         {ByteSpan(get_value_bytes(sender)), ByteSpan(get_value_bytes(request)),
           std::as_bytes(std::span(name))}) {
       std::ranges::copy(part, std::back_inserter(body));
     }
     send_frame(MessageType::kHello, map, body);
-    const MapStamp stamp{map.version, static_cast<uint16_t>(map.hash)};
+    const MapReference reference{map.version, static_cast<uint16_t>(map.hash)};
     connection_secret = derive_connection_secret(
-        credential.key, stamp.make_header(MessageType::kHello, body.size()), body);
+        credential.key, reference.make_header(MessageType::kHello, body.size()), body);
   }
   [[nodiscard]] bool has_frame(MessageType type) const {
     return std::ranges::any_of(frames,
@@ -176,7 +176,7 @@ class MessengerFixture : public ReactorFixture {
   static Identity get_identity(NodeId id) {
     return {kClusterId, PeerKind::kNode, fmt::format("node-{}", id), get_shard(0), 100 * id};
   }
-  static Greeting get_greeting(NodeId id) {
+  static HandshakeHeader make_handshake_header(NodeId id) {
     return {kProtocolVersion,    1,
             kMinProtocolVersion, kClusterId,
             get_shard(id),       get_identity(id).incarnation};
@@ -257,9 +257,9 @@ class MessengerFixture : public ReactorFixture {
     peer.connection = reactor->connect(get_endpoint(id), peer);
     return peer;
   }
-  ScriptedPeer& establish_scripted_peer(NodeId id, const Greeting& greeting) {
+  ScriptedPeer& establish_scripted_peer(NodeId id, const HandshakeHeader& sender) {
     ScriptedPeer& peer = connect_scripted_peer(id);
-    peer.send_hello(*history.get_map(), greeting);
+    peer.send_hello(*history.get_map(), sender);
     wait_for_frame(peer, MessageType::kHelloReply);
     return peer;
   }

@@ -49,7 +49,7 @@ TEST_F(SharedConnectionTest, NewConnectionOfThePeerClosesTheOutgoingOne) {
   start_node(2);
   const ChannelId old_id = wait_for_handshake(lower, connect(lower, 2).get_id()).get_id();
 
-  establish_scripted_peer(1, get_greeting(2));
+  establish_scripted_peer(1, make_handshake_header(2));
   expect_close(lower, ECONNRESET, "newer connection");
   EXPECT_NE(connect(lower, 2).get_id(), old_id);
   EXPECT_FALSE(connect(lower, 2).is_outgoing());

@@ -56,7 +56,7 @@ void Router::route(Operation& operation) {
   }
 
   Link* link = &get_link(operation.home, operation.is_bulk());
-  if (link->failure_count != 0) link = choose_forwarder(operation);
+  if (link->has_failed()) link = choose_forwarder(operation);
   if (link == nullptr) return defer(operation, silence_ticks_);
   if (link->waiting.empty() && link->window.is_open() && has_credits(*link, operation)) {
     send_operation(*link, operation);
@@ -86,19 +86,8 @@ void Router::split_at_slice(Operation& operation, uint32_t block_count) {
 Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
   Link*& link =
       links_by_shard_[uint64_t{shard.node} << 32 | shard.index << 1 | (is_bulk ? 1U : 0U)];
-  if (link == nullptr) {
-    link = &links_.emplace_back();
-    link->shard = shard;
-  }
+  if (link == nullptr) link = &links_.emplace_back(shard);
   return *link;
-}
-
-Channel& Router::get_channel(Link& link) {
-  if (link.channel == nullptr) {
-    link.channel = &messenger_.connect(link.shard);
-    link.channel->context = &link;
-  }
-  return *link.channel;
 }
 
 bool Router::has_credits(const Link& link, const Operation& operation) const {
@@ -128,11 +117,11 @@ void Router::send_operation(Link& link, Operation& operation) {
   attempt.sent_tick = tick_;
   attempt.cost = get_request_cost(operation.type, operation.length);
   attempt.window_position = link.window.record_request(attempt.cost);
-  if (link.outstanding_count++ == 0 && !link.is_ping_outstanding) link.progress_tick = tick_;
+  if (link.outstanding_count++ == 0 && !link.is_ping_outstanding) link.record_progress(tick_);
   link.outstanding_bytes += attempt.cost;
   operation.sent_map_version = map_->version;
   if (operation.attempt_count++ != 0) ++metrics_.retry_count;
-  if (link.shard != operation.home) ++metrics_.indirect_count;
+  if (link.get_shard() != operation.home) ++metrics_.indirect_count;
 
   const IoRequest header{.tag = attempt.tag,
                          .session_id = session_id_,
@@ -145,8 +134,9 @@ void Router::send_operation(Link& link, Operation& operation) {
                          .flags = operation.get_flags(),
                          .logical_time = operation.logical_time,
                          .open_version = operation.request->volume.open_version};
-  std::byte* body = get_channel(link).append_frame(
-      MessageType::kIoRequest, sizeof header + get_request_payload_size(operation));
+  std::byte* body = link.get_or_connect(messenger_)
+                        .append_frame(MessageType::kIoRequest,
+                                      sizeof header + get_request_payload_size(operation));
   encode_request_payload(operation, store_value(body, header));
 }
 
@@ -180,15 +170,15 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (message.type != MessageType::kIoReply || !reply) return false;
   if (&channel == map_channel_) return true;
 
-  Link& link = *static_cast<Link*>(channel.context);
-  link.progress_tick = tick_;
+  Link& link = *find_link<Link>(channel);
+  link.record_progress(tick_);
   logical_time_ = std::max(logical_time_, reply->logical_time);
   if (reply->tag == kPing.tag) {
     link.has_replied = true;
     link.is_ping_outstanding = false;
     link.window.record_ping_reply(reply->ping_count, tick_, silence_ticks_ / 2);
     send_waiting(link);
-    if (std::exchange(link.failure_count, 0) != 0) {
+    if (link.clear_failures()) {
       record_probe("client.link_recovered");
       --failed_link_count_;
       reroute_all();

@@ -14,7 +14,7 @@
 #include "client/operation.hpp"
 #include "client/request_id_window.hpp"
 #include "client/send_window.hpp"
-#include "wire/messenger.hpp"
+#include "wire/shard_link.hpp"
 
 namespace symblock {
 
@@ -48,18 +48,16 @@ class Router final : private MessageHandler {
 
  private:
   // The state of one connection to a controller shard: for small or for bulk operations.
-  struct Link {
-    Channel* channel = nullptr;
+  // A connection fails if it ends without a reply. A link that has failed carries only pings.
+  struct Link final : ShardLink<uint64_t> {
+    using ShardLink::ShardLink;
+
     uint32_t outstanding_count = 0;
     uint32_t outstanding_bytes = 0;
-    // Consecutive connections that ended without a reply. If not 0, the link carries only pings.
-    uint32_t failure_count = 0;
     bool has_replied = false;  // On the current connection.
     bool is_ping_outstanding = false;
-    uint64_t progress_tick = 0;  // Of the last input or connection event, or the end of idleness.
-    OperationList waiting;       // For credits or for the window. Oldest first.
+    OperationList waiting;  // For credits or for the window. Oldest first.
     SendWindow window;
-    ShardId shard;
     size_t unsent_size = 0;  // At the last tick.
   };
 
@@ -80,7 +78,6 @@ class Router final : private MessageHandler {
   // Routes the part of `operation` after its first `block_count` blocks separately.
   void split_at_slice(Operation& operation, uint32_t block_count);
   Link& get_link(ShardId shard, bool is_bulk);
-  Channel& get_channel(Link& link);
   [[nodiscard]] bool has_credits(const Link& link, const Operation& operation) const;
   void send_waiting(Link& link);
   void send_operation(Link& link, Operation& operation);

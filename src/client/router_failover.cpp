@@ -68,10 +68,8 @@ void Router::supersede(Attempt& attempt) { defer(*std::exchange(attempt.operatio
 
 // Closes the link's connection, and makes all of its operations due for routing.
 void Router::disconnect(Link& link) {
-  if (Channel* channel = std::exchange(link.channel, nullptr)) {
-    channel->context = nullptr;
-    messenger_.close(*channel);
-  }
+  link.close_channel(messenger_);
+  link.detach_channel();
   for (Attempt& attempt : attempts_) {
     if (attempt.link != &link) continue;
     if (attempt.operation != nullptr) supersede(attempt);
@@ -81,12 +79,13 @@ void Router::disconnect(Link& link) {
   link.window = {};
   link.has_replied = false;
   link.is_ping_outstanding = false;
-  link.progress_tick = tick_;
+  link.record_progress(tick_);
   link.unsent_size = 0;
 }
 
 void Router::fail_link(Link& link) {
-  if (link.failure_count++ == 0) ++failed_link_count_;
+  if (!link.has_failed()) ++failed_link_count_;
+  link.record_failure(tick_, get_backoff_factor);
   disconnect(link);
 }
 
@@ -94,10 +93,9 @@ void Router::handle_close(Channel& channel, int error) {
   if (&channel == map_channel_) map_channel_ = nullptr;
   // The version that revoked the key closed the session, but the host cannot fetch it.
   if (error == EKEYREVOKED && !is_session_closed_) close_session();
-  auto* link = static_cast<Link*>(channel.context);
+  auto* link = find_link<Link>(channel);
   if (link == nullptr) return;
   record_probe("client.connection_closed");
-  link->channel = nullptr;
   // A connection that has worked is replaced at once. If that fails too, the shard is unreachable.
   if (link->has_replied) {
     disconnect(*link);
@@ -115,9 +113,9 @@ void Router::handle_map(const ClusterMap* previous) {
   logical_time_ = std::max(logical_time_, get_first_write_version(map.version));
   if (previous != nullptr && previous->nodes != map.nodes) {
     for (Link& link : links_) {
-      if (is_shard_up(map, link.shard)) continue;
+      if (is_shard_up(map, link.get_shard())) continue;
       disconnect(link);
-      if (std::exchange(link.failure_count, 0) != 0) --failed_link_count_;
+      if (link.clear_failures()) --failed_link_count_;
     }
   }
   if (is_connect_all_pending_) connect_all();
@@ -163,8 +161,8 @@ bool Router::is_route_current(const Attempt& attempt) {
     const Slice& slice = map_->get_slice(key);
     if (!slice.home || slice.home->shard != operation.home) return false;
   }
-  return attempt.link->shard == operation.home ||
-         get_link(operation.home, operation.is_bulk()).failure_count != 0;
+  return attempt.link->get_shard() == operation.home ||
+         get_link(operation.home, operation.is_bulk()).has_failed();
 }
 
 // Each attempt of an operation prefers another controller. Returns null if none is reachable.
@@ -174,7 +172,7 @@ Router::Link* Router::choose_forwarder(const Operation& operation) {
     if (!node->is_up || node->id == operation.home.node) continue;
     Link& link =
         get_link({node->id, operation.home.index % node->shard_count}, operation.is_bulk());
-    if (link.failure_count != 0) continue;
+    if (link.has_failed()) continue;
     record_probe("client.sent_through_forwarder");
     return &link;
   }
@@ -207,26 +205,23 @@ uint64_t Router::get_timeout_ticks(uint32_t failure_count) const {
 }
 
 void Router::check_link(Link& link) {
-  if (link.channel == nullptr) {
-    const bool is_reconnect_due =
-        link.failure_count != 0 &&
-        tick_ - link.progress_tick >= get_backoff_factor(link.failure_count);
-    if (is_reconnect_due) send_ping(link);
+  const Channel* channel = link.find_channel();
+  if (channel == nullptr) {
+    if (link.has_failed() && !link.is_backing_off(tick_)) send_ping(link);
     return;
   }
   if (link.waiting.empty()) link.window.decay(link.outstanding_bytes);
   if (link.outstanding_count == 0 && !link.is_ping_outstanding) return;
 
   // A ping waits behind a long write on a slow network, so draining output counts as progress.
-  const size_t unsent_size = link.channel->get_unsent_size();
-  if (unsent_size < std::exchange(link.unsent_size, unsent_size)) link.progress_tick = tick_;
+  const size_t unsent_size = channel->get_unsent_size();
+  if (unsent_size < std::exchange(link.unsent_size, unsent_size)) link.record_progress(tick_);
 
-  const uint64_t silent_ticks = tick_ - link.progress_tick;
-  if (silent_ticks >= 2 * get_timeout_ticks(link.failure_count)) {
+  if (link.claim_timeout(tick_, 2 * get_timeout_ticks(link.get_failure_count()))) {
     record_probe("client.shard_silent");
     if (link.outstanding_count != 0) congestion_.record_timeout();
     fail_link(link);
-  } else if (silent_ticks >= silence_ticks_) {
+  } else if (link.claim_probe(tick_, silence_ticks_)) {
     send_ping(link);
   }
 }
@@ -239,7 +234,7 @@ bool Router::check_attempts() {
     const Operation* operation = attempt.operation;
     // A home that answers pings is applying back-pressure, but a forwarder that does may be unable
     // to reach the home.
-    if (operation == nullptr || attempt.link->shard == operation->home) continue;
+    if (operation == nullptr || attempt.link->get_shard() == operation->home) continue;
     if (tick_ - attempt.sent_tick >=
         kForwardingTimeoutFactor * get_timeout_ticks(operation->attempt_count)) {
       record_probe("client.forwarder_timeout");
@@ -251,10 +246,10 @@ bool Router::check_attempts() {
 
 void Router::send_ping(Link& link) {
   if (link.is_ping_outstanding) return;
-  if (link.outstanding_count == 0) link.progress_tick = tick_;
+  if (link.outstanding_count == 0) link.record_progress(tick_);
   link.is_ping_outstanding = true;
   link.window.record_ping(tick_);
-  get_channel(link).send(MessageType::kIoRequest, kPing);
+  link.get_or_connect(messenger_).send(MessageType::kIoRequest, kPing);
 }
 
 // An announcement may be missing: the host's only peers may be cut off, or may all have restarted
@@ -266,7 +261,7 @@ void Router::poll_map() {
     Link& link = links_[(polled_index_ + count) % links_.size()];
     if (!link.has_replied || link.is_ping_outstanding) continue;
     if (polled_link == nullptr) polled_link = &link;
-    has_several_sources = link.shard.node != polled_link->shard.node;
+    has_several_sources = link.get_shard().node != polled_link->get_shard().node;
   }
   ++polled_index_;
   if (polled_link != nullptr) send_ping(*polled_link);

@@ -42,8 +42,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       case MessageType::kActivateReply:
       case MessageType::kMirrorAck:
       case MessageType::kPoolReply:
-        return channel.context != nullptr &&
-               static_cast<Link*>(channel.context)->handle_message(message);
+        return channel.context != nullptr && find_link<Link>(channel)->handle_message(message);
       default:
         return context_.mirror_server.handle_message(channel, message);
     }
@@ -52,7 +51,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   void handle_close(Channel& channel, int /*error*/) override {
     context_.router.handle_close(channel);
     context_.mirror_server.handle_close(channel);
-    if (auto* link = static_cast<Link*>(channel.context)) link->handle_close();
+    if (auto* link = find_link<Link>(channel)) link->handle_close();
   }
 
   [[nodiscard]] size_t get_held_bytes(const Channel& channel) const override {

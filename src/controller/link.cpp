@@ -10,21 +10,21 @@ namespace {
 
 constexpr uint32_t kMaxBackoffTickCount = 10;
 constexpr uint32_t kProbeIntervalTickCount = 4;
+// In failure timeouts.
+constexpr uint64_t kReconnectDelay = 4;
 
 }  // namespace
 
 Channel* Link::open_channel() {
-  if (!messenger_.get_map()->is_node_up(shard_.node)) return nullptr;
+  if (!messenger_.get_map()->is_node_up(get_shard().node)) return nullptr;
   was_needed_ = true;
-  if (backoff_tick_count_ > 0) return nullptr;
-  channel_ = &messenger_.connect_shared(shard_);
-  channel_->context = this;
-  return channel_;
+  if (is_backing_off(tick_)) return nullptr;
+  return &attach_channel(messenger_.connect_shared(get_shard()));
 }
 
 void Link::handle_close() {
-  channel_ = nullptr;
-  backoff_tick_count_ = std::min(++failure_count_, kMaxBackoffTickCount);
+  detach_channel();
+  record_failure(tick_, [](uint32_t count) { return std::min(count, kMaxBackoffTickCount); });
   handle_disconnect();
 }
 
@@ -35,29 +35,28 @@ void Link::handle_map(const ClusterMap* previous) {
   const bool is_newly_evicted = previous != nullptr && previous->is_node_up(own_node) &&
                                 !map.is_node_up(own_node) &&
                                 is_rule_enabled("close_links_at_eviction");
-  if (map.is_node_up(shard_.node) && !is_newly_evicted) return;
-  if (channel_ != nullptr) messenger_.close(*channel_);
-  failure_count_ = 0;
-  silent_tick_count_ = 0;
+  if (map.is_node_up(get_shard().node) && !is_newly_evicted) return;
+  close_channel(messenger_);
+  clear_failures();
+  record_progress(tick_);
 }
 
 bool Link::handle_tick(uint32_t timeout_tick_count) {
-  if (backoff_tick_count_ > 0) --backoff_tick_count_;
+  ++tick_;
   if (!std::exchange(was_needed_, false) && !is_waiting() && !needs_probe_) {
-    silent_tick_count_ = 0;
+    record_progress(tick_);
     return false;
   }
-  ++silent_tick_count_;
-  if (silent_tick_count_ % kProbeIntervalTickCount == 0 && get_channel() != nullptr) {
+  if (claim_probe(tick_, kProbeIntervalTickCount) && get_channel() != nullptr) {
     needs_probe_ = false;
     send_probe();
   }
-  // TCP's retransmission back-off would outlast the end of a partition.
-  if (channel_ != nullptr && silent_tick_count_ % (4 * timeout_tick_count) == 0) {
+  if (claim_timeout(tick_, kReconnectDelay * timeout_tick_count) && find_channel() != nullptr) {
     record_probe("controller.silent_link_closed");
-    messenger_.close(*channel_);
+    close_channel(messenger_);
   }
-  return silent_tick_count_ >= timeout_tick_count && messenger_.get_map()->is_node_up(shard_.node);
+  return get_silence(tick_) >= timeout_tick_count &&
+         messenger_.get_map()->is_node_up(get_shard().node);
 }
 
 }  // namespace symblock

@@ -1,31 +1,29 @@
-// A shard's requests to another shard: reconnection and detection of silence. The requests of both
-// directions share one connection, so that one send per batch carries records and acknowledgements.
+// A controller shard's requests to another shard. The requests of both directions share one
+// connection, so that one send per batch carries records and acknowledgements.
 #pragma once
 
 #include <cstdint>
 
-#include "wire/messenger.hpp"
+#include "wire/shard_link.hpp"
 
 namespace symblock {
 
 // Timeouts count ticks rather than time, so a pause of this shard expires none of them.
 inline constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 
-class Link {
+class Link : public ShardLink<uint64_t> {
  public:
-  Link(Messenger& messenger, ShardId shard) : messenger_(messenger), shard_(shard) {}
+  Link(Messenger& messenger, ShardId shard) : ShardLink(shard), messenger_(messenger) {}
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
   virtual ~Link() = default;
 
-  [[nodiscard]] ShardId get_shard() const { return shard_; }
-
   // Connects if necessary. Returns null while the node is down or the link is backing off.
-  Channel* get_channel() { return channel_ != nullptr ? channel_ : open_channel(); }
+  Channel* get_channel() { return find_channel() != nullptr ? find_channel() : open_channel(); }
 
   bool handle_message(const Message& message) {
-    silent_tick_count_ = 0;
-    failure_count_ = 0;
+    record_progress(tick_);
+    clear_failures();
     return handle_reply(message);
   }
   void handle_close();
@@ -41,18 +39,14 @@ class Link {
   // Sends a message that the peer answers at once.
   virtual void send_probe() = 0;
 
-  [[nodiscard]] uint32_t get_silent_tick_count() const { return silent_tick_count_; }
+  [[nodiscard]] uint64_t get_silent_tick_count() const { return get_silence(tick_); }
   void request_probe() { needs_probe_ = true; }
 
  private:
   Channel* open_channel();
 
   Messenger& messenger_;
-  ShardId shard_;
-  Channel* channel_ = nullptr;
-  uint32_t failure_count_ = 0;
-  uint32_t backoff_tick_count_ = 0;
-  uint32_t silent_tick_count_ = 0;
+  uint64_t tick_ = 0;
   bool was_needed_ = false;
   bool needs_probe_ = false;
 };

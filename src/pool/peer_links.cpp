@@ -8,6 +8,8 @@ namespace {
 // In failure timeouts. A reply waits behind copied blocks, so these exceed a heartbeat's.
 constexpr int kReportDelay = 4;
 constexpr int kReconnectDelay = 10;
+// Added to an interval that must be exceeded, not only reached.
+constexpr Duration kClockResolution{1};
 constexpr uint64_t kPingTag = 0;
 
 }  // namespace
@@ -25,24 +27,19 @@ template <PackedValue Request>
 Task<PeerReply> PeerLinks::send_request(ShardId peer, MessageType type, Request request,
                                         ByteSpan payload) {
   if (!context_.is_serving || !context_.get_map().is_node_up(peer.node)) co_return PeerReply();
-  Link& link = links_[peer];
-  Channel* channel = context_.messenger.find_channel(link.channel_id);
-  if (channel == nullptr) {
-    channel = &context_.messenger.connect(peer);
-    channel->context = &link;
-    link.channel_id = channel->get_id();
-  }
+  Link& link = links_.try_emplace(peer, peer).first->second;
+  Channel& channel = link.get_or_connect(context_.messenger);
   const Timestamp now = context_.scheduler.get_time();
   // Connections that fail one after the other count as one wait.
   if (link.requests.empty() &&
-      (!link.is_awaiting_reply || now - link.failure_time > context_.options.failure_timeout)) {
-    link.progress_time = now;
+      (!link.is_awaiting_reply || now - link.close_time > context_.options.failure_timeout)) {
+    link.record_progress(now);
   }
   link.is_awaiting_reply = true;
   request.tag = next_tag_++;
   Future<PeerReply> reply;
   link.requests.emplace(request.tag, &reply);
-  channel->send(type, request, payload);
+  channel.send(type, request, payload);
   co_return co_await reply;
 }
 
@@ -66,10 +63,10 @@ Task<PeerReply> PeerLinks::fetch_blocks(ShardId peer, std::span<const StoredBloc
 
 // NOLINTNEXTLINE(readability-make-member-function-const): changes a link through the channel.
 bool PeerLinks::handle_reply(Channel& channel, ByteSpan body) {
-  auto* link = static_cast<Link*>(channel.context);
+  auto* link = find_link<Link>(channel);
   const auto header = consume_value<PoolReply>(body);
   if (link == nullptr || !header) return false;
-  link->progress_time = context_.scheduler.get_time();
+  link->record_progress(context_.scheduler.get_time());
   if (header->tag == kPingTag) return true;
   const auto request = link->requests.extract(header->tag);
   if (request.empty()) return false;
@@ -80,10 +77,11 @@ bool PeerLinks::handle_reply(Channel& channel, ByteSpan body) {
 
 // NOLINTNEXTLINE(readability-make-member-function-const): changes a link through the channel.
 void PeerLinks::handle_close(Channel& channel) {
-  auto* link = static_cast<Link*>(channel.context);
+  auto* link = find_link<Link>(channel);
   if (link == nullptr) return;
-  link->channel_id = 0;
-  link->failure_time = context_.scheduler.get_time();
+  link->detach_channel();
+  link->close_time = context_.scheduler.get_time();
+  link->restart_timeout(link->close_time);
   for (const auto& [tag, reply] : std::exchange(link->requests, {})) reply->set_value({});
 }
 
@@ -93,25 +91,22 @@ void PeerLinks::handle_tick() {
   for (auto& [peer, link] : links_) {
     if (!link.is_awaiting_reply) continue;
     const bool is_usable = context_.is_serving && context_.get_map().is_node_up(peer.node);
-    if (link.requests.empty() && (!is_usable || now - link.failure_time > timeout)) {
+    if (link.requests.empty() && (!is_usable || now - link.close_time > timeout)) {
       link.is_awaiting_reply = false;
       continue;
     }
-    Channel* channel = context_.messenger.find_channel(link.channel_id);
+    Channel* channel = link.find_channel();
     // A peer that answers pings waits for its disk, which its own control loop judges.
-    if (channel != nullptr && now - std::max(link.progress_time, link.ping_time) > timeout &&
+    if (channel != nullptr && link.claim_probe(now, timeout + kClockResolution) &&
         is_rule_enabled("pool.ping_peers")) {
-      link.ping_time = now;
       channel->send(MessageType::kPoolPing, PoolPingRequest{kPingTag});
     }
-    if (is_usable && now - link.progress_time > kReportDelay * timeout) {
+    if (is_usable && link.get_silence(now) > kReportDelay * timeout) {
       context_.control.report_unresponsive(peer.node);
     }
-    if (is_usable &&
-        now - std::max(link.progress_time, link.failure_time) <= kReconnectDelay * timeout) {
-      continue;
+    if (!is_usable || link.claim_timeout(now, kReconnectDelay * timeout + kClockResolution)) {
+      link.close_channel(context_.messenger);
     }
-    if (channel != nullptr) context_.messenger.close(*channel);
   }
 }
 

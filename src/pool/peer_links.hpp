@@ -5,6 +5,7 @@
 
 #include "pool/replica_messages.hpp"
 #include "pool/shard_context.hpp"
+#include "wire/shard_link.hpp"
 
 namespace symblock::pool {
 
@@ -32,12 +33,11 @@ class PeerLinks {
   void handle_tick();
 
  private:
-  struct Link {
-    ChannelId channel_id = 0;
+  struct Link final : ShardLink<Timestamp> {
+    using ShardLink::ShardLink;
+
     std::map<uint64_t, Future<PeerReply>*> requests;
-    Timestamp progress_time{0};  // Of the last reply, or of the first request after it.
-    Timestamp failure_time{0};   // Of the last closed connection.
-    Timestamp ping_time{0};
+    Timestamp close_time{0};  // Of the last connection.
     bool is_awaiting_reply = false;
   };
 

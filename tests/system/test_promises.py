@@ -1,5 +1,6 @@
 """The independent check of docs/promises.md: it catches planted violations, and finds none."""
 
+import dataclasses
 import errno
 import json
 import math
@@ -9,19 +10,23 @@ import pytest
 
 from promise_check.checker import Violation, check_history
 from promise_check.history import CORRUPT, ZEROS, Loss, Request, Restriction
-from promise_check.loss_checker import check_accepted_loss
+from promise_check.loss_checker import check_accepted_loss, remove_old_data
 from promise_check.workload import Volume, decode_sectors, encode_sectors, generate_requests
 from test_fault_campaign import run_python
 
 
 def make_write(write_id, sectors, start_time, end_time=math.inf, kind="write", result=0):
     return Request(write_id, kind, "disk", *sectors, "host", start_time, end_time,
-                   None if end_time == math.inf else result)
+                   None if end_time == math.inf else result, session_start_time=start_time)
 
 
 def make_read(start_time, end_time, *runs):
     return Request(0, "read", "disk", runs[0][0], runs[-1][1], "reader", start_time, end_time, 0,
-                   runs=runs)
+                   session_start_time=start_time, runs=runs)
+
+
+def make_flush(start_time, end_time, result=0):
+    return make_write(99, (0, 0), start_time, end_time, "flush", result)
 
 
 FENCE = Restriction("host", True, start_time=2, effective_time=3, release_time=8)
@@ -74,10 +79,20 @@ def test_checker_catches_write_after_restriction(restriction, history):
         check_history(history, [restriction])
 
 
-LOSS = Loss(["disk"], start_time=10, accept_time=12, healthy_time=13, end_time=30,
-            write_through_times=(5, 11))
+LOSS = Loss(["disk"], start_time=10, accept_time=12, online_time=13, end_time=30,
+            write_through_times=(5, 11), durable_volume_names=("disk",))
 OLD_WRITES = [make_write(1, (0, 16), 0, 1), make_write(2, (0, 16), 2, 3)]
-LOSS_VIOLATIONS = {
+P7_VIOLATIONS = {
+    "lost flushed write": [make_flush(3.5, 4), make_read(14, 15, (0, 8, 1))],
+    "flush of a lost write": [make_flush(11, 14), make_read(14, 15, (0, 8, 1))],
+    "zeros after a flush": [make_flush(1.5, 4), make_read(14, 15, (0, 8, ZEROS))],
+    "lost FUA write": [dataclasses.replace(make_write(3, (0, 8), 3.5, 4), is_fua=True),
+                       make_read(14, 15, (0, 8, 2))],
+}
+LOSS_VIOLATIONS = P7_VIOLATIONS | {
+    "served old connection": [dataclasses.replace(make_flush(14, 15), session_start_time=0)],
+    "late failed write": [make_write(3, (0, 8), 9, 11, result=errno.EIO),
+                          make_read(14, 15, (0, 8, 2)), make_read(16, 17, (0, 8, 3))],
     "lost single-copy write": [make_write(3, (0, 8), 6, 7), make_read(14, 15, (0, 8, 2))],
     "zeros after a single-copy write": [make_write(3, (0, 8), 6, 7),
                                         make_read(14, 15, (0, 8, ZEROS))],
@@ -96,6 +111,26 @@ def test_checker_catches_violation_after_a_loss(name):
 def test_checker_allows_part_of_an_old_write_after_a_loss():
     reads = [make_read(time, time + 1, (0, 8, 1), (8, 16, 2)) for time in (14, 16)]
     check_accepted_loss(OLD_WRITES + reads, LOSS)
+
+
+@pytest.mark.parametrize("name", P7_VIOLATIONS)
+def test_checker_allows_a_battery_backed_volume_to_lose_flushed_writes(name):
+    check_accepted_loss(OLD_WRITES + P7_VIOLATIONS[name],
+                        dataclasses.replace(LOSS, durable_volume_names=()))
+
+
+@pytest.mark.parametrize("flush", [make_flush(2.5, 4), make_flush(11, 11.5, errno.EIO),
+                                   make_flush(13.5, 14)])
+def test_checker_allows_the_loss_of_a_write_that_no_flush_covers(flush):
+    check_accepted_loss([*OLD_WRITES, flush, make_read(14, 15, (0, 8, 1))], LOSS)
+
+
+def test_checker_catches_partial_write_after_a_loss():
+    history = [*OLD_WRITES, make_read(14, 15, (0, 16, 1)), make_write(3, (0, 16), 16, 17),
+               make_write(4, (0, 16), 18), make_read(19, 20, (0, 8, 4))]
+    check_history(remove_old_data(history, LOSS), [])
+    with pytest.raises(Violation):
+        check_history(remove_old_data([*history, make_read(21, 22, (8, 16, 3))], LOSS), [])
 
 
 def test_decoder_catches_changed_and_shifted_sectors():
@@ -120,7 +155,7 @@ def simulate_disk(seed, loss_probability):
         if request.kind == "read":
             request.runs = decode_sectors(first, bytearray().join(
                 encode_sectors(index, index + 1, sectors[index]) for index in range(first, end)))
-        elif request.result == 0 or generator.random() < 0.5:
+        elif request.is_modification() and (request.result == 0 or generator.random() < 0.5):
             if generator.random() < loss_probability:
                 first = generator.choice([entry for entry in volume.boundaries
                                           if first < entry <= end])
@@ -148,4 +183,5 @@ def test_hosts_observe_no_violation(tmp_path, kinds):
     assert result.returncode == 0
     summary = json.loads(result.stdout)
     assert set(summary["faults"]) == set(kinds)
+    assert summary["outcomes"]["flush"] > 0 and summary["fua_writes"] > 0
     assert len(summary["requests_by_host"]) == 8

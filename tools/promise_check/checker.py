@@ -41,7 +41,7 @@ class VolumeChecker:
         initial_trim = Request(ZEROS, "trim", "", self.boundaries[0], self.boundaries[-1],
                                start_time=-math.inf, end_time=-math.inf, result=0)
         self.writes = {request.request_id: request for request in [initial_trim, *requests]
-                       if request.kind != "read"}
+                       if request.is_modification()}
         self.reads = [request for request in requests
                       if request.kind == "read" and request.result == 0]
         self.deadlines = {write_id: get_deadline(write, restrictions)
@@ -77,7 +77,7 @@ class VolumeChecker:
             for index in ranges:
                 self.add_observation(index, write_id, read)
         for left, right in itertools.pairwise(read.runs):
-            if right[0] % SECTORS_PER_BLOCK != 0:
+            if left[1] == right[0] and right[0] % SECTORS_PER_BLOCK != 0:
                 self.order_within_block(read, left, right)
 
     def check_origin(self, read: Request, first_sector: int, end_sector: int,

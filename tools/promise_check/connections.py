@@ -16,6 +16,7 @@ from promise_check.history import SECTOR_SIZE, ZEROS, Request
 
 MAX_QUEUE_DEPTH = 512
 ERROR_SIZE = 512
+SYMBLOCK_WRITE_FUA = 1
 # One of this many reads over NBD is sent as a block status request.
 BLOCK_STATUS_INTERVAL = 4
 
@@ -74,12 +75,18 @@ class LibraryConnection:
         return size.value
 
     def submit_request(self, request: Request, data: bytearray) -> None:
-        buffers = [ctypes.byref(ctypes.c_char.from_buffer(data))] if data else []
-        self.call_function(f"submit_{request.kind}", next(self.next_queues),
-                           self.volumes[request.volume_name],
-                           ctypes.c_uint64(request.get_offset()),
-                           ctypes.c_uint64(request.get_length()), *buffers,
-                           ctypes.c_void_p(id(request)))
+        name = f"submit_{request.kind}"
+        arguments: list[Any] = [next(self.next_queues), self.volumes[request.volume_name]]
+        if request.kind != "flush":
+            arguments += map(ctypes.c_uint64, (request.get_offset(), request.get_length()))
+        if data:
+            arguments.append(ctypes.byref(ctypes.c_char.from_buffer(data)))
+        # The library has no flags for a trim.
+        request.is_fua &= request.kind == "write"
+        if request.is_fua:
+            name = "submit_write_with_flags"
+            arguments.append(SYMBLOCK_WRITE_FUA)
+        self.call_function(name, *arguments, ctypes.c_void_p(id(request)))
         self.pending[id(request)] = request, data
 
     def poll_replies(self, timeout_ms: int) -> list[Reply]:
@@ -152,9 +159,12 @@ class NbdConnection:
             if request.is_block_status:
                 handle.aio_block_status(request.get_length(), request.get_offset(),
                                         functools.partial(record_zeros, request), complete_request)
+            elif request.kind == "flush":
+                handle.aio_flush(complete_request)
             else:
                 submit[request.kind](request.get_length() if buffer is None else buffer,
-                                     request.get_offset(), completion=complete_request)
+                                     request.get_offset(), completion=complete_request,
+                                     flags=nbd.CMD_FLAG_FUA if request.is_fua else 0)
         except nbd.Error as error:
             raise ConnectionError(str(error)) from error
 

@@ -1,6 +1,7 @@
 """The fault campaign's kinds of fault, and further ones."""
 
 import contextlib
+import mmap
 import os
 import random
 import signal
@@ -12,7 +13,7 @@ from fault_campaign import faults
 from fault_campaign.faults import ALL_CONTROLLERS, ALL_POOL_NODES, FaultKind, define_partition
 from fault_campaign.target import Target
 from promise_check.administration import ADMINISTRATION_KINDS
-from promise_check.history import SECTOR_SIZE
+from promise_check.history import SECTOR_SIZE, SECTORS_PER_BLOCK
 
 # Lets a paused process's disk writes finish.
 QUIESCE_SECONDS = 0.05
@@ -21,6 +22,8 @@ LATE_START_SECONDS = 4
 # docs/stored-formats.md: where the first slot's block starts, and the size of a slot.
 FIRST_BLOCK_OFFSET = 8192 + 32
 SLOT_SIZE = 4128
+# A sector of random data has about 221.
+MIN_DISTINCT_BYTE_COUNT = 180
 # Statements of nftables. Only the packet's sender gets the reset, so the other end stays open.
 RESET_SOME = "numgen random mod 100 < 1 reject with tcp reset"
 DROP_SOME = "numgen random mod 100 < 10 drop"
@@ -91,6 +94,10 @@ def destroy_machine(target: Target, names: list[str]) -> Iterator[None]:
         yield
 
 
+def is_host_data(sector: bytes) -> bool:
+    return any(sector[:8]) and sector[:8] == sector[-8:]
+
+
 @contextlib.contextmanager
 def damage_blocks(target: Target, names: list[str]) -> Iterator[None]:
     """Inverts a byte in every 7th slot of a running pool node, if it starts with a host's data."""
@@ -100,9 +107,27 @@ def damage_blocks(target: Target, names: list[str]) -> Iterator[None]:
             with path.open("r+b", buffering=0) as file:
                 for offset in range(FIRST_BLOCK_OFFSET, path.stat().st_size, 7 * SLOT_SIZE):
                     sector = os.pread(file.fileno(), SECTOR_SIZE, offset)
-                    if any(sector[:8]) and sector[:8] == sector[-8:]:
+                    if is_host_data(sector):
                         os.pwrite(file.fileno(), bytes([sector[100] ^ 0xFF]), offset + 100)
                 os.fsync(file.fileno())
+    yield
+
+
+@contextlib.contextmanager
+def damage_cache(target: Target, names: list[str]) -> Iterator[None]:
+    """Flips a bit in every 7th block of a running controller's cache, if it has a host's data.
+
+    As after a fault of the memory, the file's change time stays: each page is read first, so that
+    storing to it causes no page fault.
+    """
+    with (target.pause_node(names[0]), open(target.get_node(names[0]).cache_path, "r+b") as file,
+          mmap.mmap(file.fileno(), 0) as cache):
+        time.sleep(QUIESCE_SECONDS)
+        for offset in range(0, len(cache), 7 * SECTORS_PER_BLOCK * SECTOR_SIZE):
+            sector = cache[offset:offset + SECTOR_SIZE]
+            # Slot headers and cells may repeat a word too, but are not random.
+            if is_host_data(sector) and len(set(sector)) > MIN_DISTINCT_BYTE_COUNT:
+                cache[offset + 100] ^= 1
     yield
 
 
@@ -116,6 +141,7 @@ FAULT_KINDS = faults.FAULT_KINDS | ADMINISTRATION_KINDS | {
     "pool_resets": define_partition("pool", statement=RESET_SOME),
     "two_controllers_crash": FaultKind(("controller", "controller"), faults.crash_and_erase,
                                        destroys_data=True),
+    "controller_damage": FaultKind(("controller",), damage_cache, destroys_data=True),
     "controller_restart": FaultKind(("controller",), restart_at_once),
     "controller_shutdown": FaultKind(("controller",), shut_down_node),
     "controller_rollback": FaultKind(("controller",), faults.crash_and_roll_back,

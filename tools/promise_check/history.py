@@ -10,7 +10,7 @@ SECTORS_PER_BLOCK = 8
 ZEROS = 0
 CORRUPT = -1
 
-Kind = Literal["read", "write", "trim"]
+Kind = Literal["read", "write", "trim", "flush"]
 # (first_sector, end_sector, write_id)
 Run = tuple[int, int, int]
 
@@ -34,6 +34,10 @@ class Request:
     runs: tuple[Run, ...] = ()
     # A read that was sent as NBD_CMD_BLOCK_STATUS. Its runs are the reported zeros only.
     is_block_status: bool = False
+    is_fua: bool = False
+
+    def is_modification(self) -> bool:
+        return self.kind in ("write", "trim")
 
     def get_offset(self) -> int:
         return self.first_sector * SECTOR_SIZE
@@ -66,27 +70,37 @@ class Restriction:
 
 @dataclasses.dataclass
 class Loss:
-    """The destruction of every copy of some data of volume_names."""
+    """The destruction of every copy of some data."""
 
+    # The volumes that `recover` has named.
     volume_names: list[str]
     start_time: float
-    # When the command that accepts it started, and when health was ok again.
+    # When the command that accepts it started, and when every range was online again.
     accept_time: float
-    healthy_time: float
+    online_time: float
     # When the volumes had been trimmed, so that their contents are defined again.
     end_time: float
     # P4: between these times at most one controller was running.
     write_through_times: tuple[float, float] = (0, 0)
+    # P7: the volumes that keep their flushed and FUA writes. None does in a loss of disks.
+    durable_volume_names: tuple[str, ...] = ()
 
-    def preserves_write(self, write: Request) -> bool:
+    def preserves_write(self, write: Request, last_flush_time: float = -math.inf) -> bool:
         first_time, last_time = self.write_through_times
-        return write.result == 0 and (self.healthy_time < write.start_time
-                                      or first_time < write.start_time < write.end_time < last_time)
+        return write.result == 0 and (
+            self.online_time < write.start_time
+            or first_time < write.start_time < write.end_time < last_time
+            or (write.volume_name in self.durable_volume_names
+                and (write.is_fua or write.end_time < last_flush_time)))
 
     def allows_error(self, request: Request) -> bool:
         return (request.volume_name in self.volume_names and self.start_time < request.end_time
-                and request.start_time < self.end_time)
+                and request.connect_time < self.online_time)
+
+    def requires_error(self, request: Request) -> bool:
+        return (request.volume_name in self.volume_names and self.online_time < request.start_time
+                and request.session_start_time < self.accept_time)
 
     def allows_old_data(self, request: Request) -> bool:
-        return (request.kind == "read" and self.allows_error(request)
-                and self.accept_time < request.end_time)
+        return (request.kind == "read" and request.volume_name in self.volume_names
+                and self.accept_time < request.end_time and request.start_time < self.end_time)

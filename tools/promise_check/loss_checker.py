@@ -1,11 +1,12 @@
 """Checks the reads between the acceptance of a loss and the trim that follows it.
 
-They may return old data, so the history checker skips them. They must still return every write
+They may return old data, which the history checker does not see. They must still return every write
 that the loss cannot have affected, and the old data of a sector must not change.
 """
 
 import bisect
 import collections
+import dataclasses
 import itertools
 import math
 
@@ -13,7 +14,19 @@ from promise_check.checker import Violation, VolumeChecker
 from promise_check.history import ZEROS, Loss, Request
 
 
+def remove_old_data(history: list[Request], loss: Loss) -> list[Request]:
+    """Returns the history in which those reads show only the writes that followed the loss."""
+    new_writes = {(request.volume_name, request.request_id) for request in history
+                  if request.kind == "write" and loss.online_time < request.start_time}
+    return [dataclasses.replace(request, runs=tuple(
+        run for run in request.runs if (request.volume_name, run[2]) in new_writes))
+        if loss.allows_old_data(request) else request for request in history]
+
+
 def check_accepted_loss(history: list[Request], loss: Loss) -> None:
+    for request in filter(loss.requires_error, history):
+        if request.result == 0:
+            raise Violation("a connection from before an accepted loss was served", request)
     for name in loss.volume_names:
         requests = [request for request in history if request.volume_name == name]
         LossChecker(requests, loss).check_requests()
@@ -23,12 +36,20 @@ class LossChecker(VolumeChecker):
     def __init__(self, requests: list[Request], loss: Loss) -> None:
         super().__init__(requests, [])
         self.loss = loss
+        # A connection from before the acceptance must not flush successfully after it either.
+        last_flush_time = max((request.start_time for request in requests
+                               if request.kind == "flush" and request.result == 0
+                               and request.session_start_time < loss.accept_time),
+                              default=-math.inf)
+        for write_id, write in self.writes.items():
+            if write.end_time < loss.accept_time:
+                self.deadlines[write_id] = min(self.deadlines[write_id], loss.accept_time)
         self.reads = list(filter(loss.allows_old_data, self.reads))
         # Blocks are destaged separately, so a loss may keep any part of a write.
         self.boundaries = sorted({*self.boundaries,
                                   *(run[0] for read in self.reads for run in read.runs)})
-        self.durable_ids = self.list_by_range(
-            {write_id for write_id, write in self.writes.items() if loss.preserves_write(write)})
+        self.durable_ids = self.list_by_range({write_id for write_id, write in self.writes.items()
+                                               if loss.preserves_write(write, last_flush_time)})
         self.latest_writes: dict[int, list[Request]] = {
             index: list(itertools.accumulate(map(self.writes.__getitem__, write_ids), get_later))
             for index, write_ids in self.durable_ids.items()}
@@ -61,7 +82,7 @@ class LossChecker(VolumeChecker):
         if count and deadline < self.latest_writes[index][count - 1].start_time:
             raise Violation(f"sector {self.boundaries[index]} lacks a write that the loss cannot "
                             "have affected", read, self.latest_writes[index][count - 1])
-        if deadline < self.loss.accept_time and self.loss.healthy_time < read.start_time:
+        if deadline <= self.loss.accept_time and self.loss.online_time < read.start_time:
             old_id, old_read = self.old_reads.setdefault(index, (write_id, read))
             if old_id != write_id:
                 raise Violation(f"sector {self.boundaries[index]} changed without a write after "

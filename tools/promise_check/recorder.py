@@ -34,6 +34,8 @@ class Recorder:
     queue_depth: int = 24
     # How often the host closes its connection with requests in flight.
     mean_session_seconds: float = 8
+    # The host reconnects after these. A connection from before a loss gets EIO for good.
+    session_errors: tuple[int, ...] = (*SESSION_ERRORS, errno.EIO)
     history: list[Request] = dataclasses.field(default_factory=list)
     # Writes that were unanswered when an NBD connection closed.
     abandoned_writes: list[Request] = dataclasses.field(default_factory=list)
@@ -82,7 +84,7 @@ class Recorder:
                 request.end_time, request.result = end_time, result
                 self.record_reply(request, data)
                 pending_count -= 1
-                has_failed |= result in SESSION_ERRORS
+                has_failed |= result in self.session_errors
         return True
 
     def submit_request(self, connection: Connection, request: Request) -> None:
@@ -98,7 +100,7 @@ class Recorder:
         if request.result == 0 and request.kind == "read":
             if not request.is_block_status:
                 request.runs = decode_sectors(request.first_sector, data)
-        elif request.result == 0:
+        elif request.result == 0 and request.is_modification():
             # docs/nbd.md: a server holds a new connection's writes until the old ones are final.
             for write in self.abandoned_writes:
                 if write.volume_name == request.volume_name:

@@ -20,14 +20,14 @@ from harness.waiting import DEFAULT_TIMEOUT_SECONDS
 from promise_check.administration import (FILLER_NAME, has_pool_reserve, repeat_command,
                                           stop_and_destroy_caches)
 from promise_check.checker import Violation, check_history
-from promise_check.connections import LibraryConnection, NbdConnection
+from promise_check.connections import Connection, LibraryConnection, NbdConnection
 from promise_check.faults import FAULT_KINDS
 from promise_check.history import SECTORS_PER_BLOCK, Kind, Loss, Request, Restriction
-from promise_check.loss_checker import check_accepted_loss
+from promise_check.loss_checker import check_accepted_loss, remove_old_data
 from promise_check.operators import drain_node, repeat_in_background, restrict_host
-from promise_check.recorder import HostProcess, Recorder
+from promise_check.recorder import SESSION_ERRORS, HostProcess, Recorder
 from promise_check.volume_lifecycle import VolumeLifecycle
-from promise_check.workload import WORKLOADS, generate_scan
+from promise_check.workload import KINDS, WORKLOADS, Volume, create_idle_volumes, generate_scan
 
 LIBRARY_HOST_NAMES = ("host-1", "host-2", "host-3")
 MAX_HOLD_SECONDS = 2.5
@@ -54,11 +54,13 @@ class Run:
         self.target = target
         self.options = options
         self.generator = random.Random(options.seed)
-        self.volumes = WORKLOADS[options.workload_name](self.generator)
+        self.idle_volumes = create_idle_volumes(self.generator)
+        self.volumes = WORKLOADS[options.workload_name](self.generator) + self.idle_volumes
         self.volume_names = [volume.name for volume in self.volumes]
         self.scan_request_ids = itertools.count(1)
         self.scanner = Recorder("scanner", functools.partial(
-            LibraryConnection, target.config_path, self.volume_names))
+            LibraryConnection, target.config_path, self.volume_names),
+            session_errors=SESSION_ERRORS)
         self.hosts: list[HostProcess] = []
         self.history: list[Request] = []
         self.restrictions: list[Restriction] = []
@@ -74,11 +76,13 @@ class Run:
     def record_history(self) -> None:
         with contextlib.ExitStack() as stack:
             self.start_hosts(stack)
+            self.scan_volumes("write", self.idle_volumes)
             with contextlib.ExitStack() as operators:
                 self.start_operators(operators)
                 with repeat_in_background(self.lifecycle.use_next_volume, self.lifecycle.generator):
                     for _ in range(self.options.round_count):
                         self.run_round()
+                self.wait_for_idle_volumes()
                 self.destroy_random_copies("controller")
                 self.destroy_last_cache()
                 self.destroy_random_copies("pool")
@@ -172,6 +176,11 @@ class Run:
                                          "--accept-data-loss")
             self.check_recovery()
             self.full_pool_times.append((start_time, time.monotonic()))
+        if "controller_damage" in plan:
+            # The next round may destroy the intact copy of a block that is still dirty.
+            self.check_recovery()
+            repeat_command(self.target, "cluster", "stop")
+            repeat_command(self.target, "cluster", "resume")
         if "pool_damage" in plan:
             self.check_recovery()
             self.target.run_command("pool", "scrub")
@@ -184,15 +193,22 @@ class Run:
         """Favors short times, which end before the cluster has reacted."""
         time.sleep(MAX_HOLD_SECONDS * self.generator.random() ** 2)
 
-    def scan_volumes(self, kind: Kind) -> None:
+    def scan_volumes(self, kind: Kind, volumes: list[Volume] | None = None) -> None:
         def scan_once() -> bool:
-            requests = generate_scan(self.volumes, kind, self.scan_request_ids)
+            requests = generate_scan(self.volumes if volumes is None else volumes, kind,
+                                     self.scan_request_ids)
             with contextlib.suppress(ConnectionError):
                 return self.scanner.run_session(requests, 0, deadline)
             return False
 
         deadline = time.monotonic() + DEFAULT_TIMEOUT_SECONDS
         wait_until(scan_once, f"replies to a {kind} of all volumes")
+
+    def wait_for_idle_volumes(self) -> None:
+        for volume in self.idle_volumes:
+            query = functools.partial(self.target.run_query, "volume", "show", volume.name)
+            wait_until(lambda: str(query()["dirty_mark"]) == "clear",
+                       f"a clear dirty mark of {volume.name}")
 
     def destroy_random_copies(self, role: str) -> None:
         """P6: destroys two or more caches or disks, at once or in turn."""
@@ -229,31 +245,53 @@ class Run:
         for name in victims:
             self.target.start_node(name)
         self.scan_volumes("read")
-        volume_names = [volume.name for volume in self.volumes
-                        if role == "pool" or volume.policy == "write-back"]
+        self.scan_volumes("flush")
+        volume_names: set[str] = set()
 
         def try_recovery() -> bool:
-            self.target.run_command("recover", *volume_names, "--accept-data-loss",
-                                    expected_status=None)
-            return self.target.is_healthy()
+            recovery = self.target.run_query("recover", "--all", "--accept-data-loss",
+                                             "--ignore-attached")
+            volume_names.update(volume["name"] for volume in recovery["volumes"]
+                                if volume["has_lost_data"])
+            return str(self.target.get_status()["health"]) != "offline"
 
-        log_event("acceptance of the loss")
-        accept_time = time.monotonic()
-        wait_until(try_recovery, "health ok after the loss was accepted")
-        healthy_time = time.monotonic()
+        connect_time = time.monotonic()
+        with contextlib.closing(self.scanner.connect()) as old_connection:
+            log_event("acceptance of the loss")
+            accept_time = time.monotonic()
+            wait_until(try_recovery, "every range to be online after the loss was accepted")
+            online_time = time.monotonic()
+            volumes = [volume for volume in self.volumes if volume.name in volume_names]
+            self.use_old_connection(old_connection, connect_time, volumes)
+        for volume in volumes:
+            if role != "pool" and (volume.policy == "write-through" or volume in self.idle_volumes):
+                raise Violation(f"a loss of caches affected {volume.name}, which had no dirty data")
         self.scan_volumes("read")
         if "cluster_stop" in self.options.kinds:
             # Shows whether the pool has the old data that the caches have returned.
             with stop_and_destroy_caches(self.target, []):
                 pass
             self.scan_volumes("read")
-        self.scan_volumes("trim")
-        self.losses.append(Loss(volume_names, start_time, accept_time, healthy_time,
-                                time.monotonic(), write_through_times))
+        self.scan_volumes("trim", volumes)
+        self.scan_volumes("flush", volumes)
+        self.losses.append(Loss(
+            sorted(volume_names), start_time, accept_time, online_time, time.monotonic(),
+            write_through_times, tuple(volume.name for volume in volumes
+                                       if role != "pool" and volume.policy == "write-back")))
+
+    def use_old_connection(self, connection: Connection, connect_time: float,
+                           volumes: list[Volume]) -> None:
+        """Sends requests of every kind, which must all fail."""
+        requests = [request for kind in KINDS for volume in volumes for request
+                    in itertools.islice(generate_scan([volume], kind, self.scan_request_ids), 8)]
+        if not self.scanner.send_requests(connection, iter(requests), 0,
+                                          time.monotonic() + DEFAULT_TIMEOUT_SECONDS):
+            raise TimeoutError("a connection from before the acceptance has unanswered requests")
+        for request in requests:
+            request.connect_time = request.session_start_time = connect_time
 
     def check_promises(self) -> None:
-        check_history([request for request in self.history
-                       if not any(loss.allows_old_data(request) for loss in self.losses)],
+        check_history(functools.reduce(remove_old_data, self.losses, self.history),
                       self.restrictions)
         for loss in self.losses:
             check_accepted_loss(self.history, loss)
@@ -266,7 +304,7 @@ class Run:
             return any(loss.allows_error(request) for loss in self.losses)
         if request.result == errno.ENOSPC:
             is_aligned = not (request.first_sector | request.end_sector) % SECTORS_PER_BLOCK
-            needs_space = request.kind == "write" or (request.kind == "trim" and not is_aligned)
+            needs_space = not is_aligned if request.kind == "trim" else request.kind != "read"
             return needs_space and any(first < request.end_time and request.start_time < last
                                        for first, last in self.full_pool_times)
         if request.result == errno.ENOTCONN:
@@ -284,9 +322,12 @@ class Run:
                 "requests_by_host": collections.Counter(
                     request.host_name for request in self.history if request.result == 0),
                 "single_copy_writes": sum(
-                    request.kind != "read" and request.start_time < loss.accept_time
+                    request.is_modification() and request.start_time < loss.accept_time
                     and loss.preserves_write(request)
                     for loss in self.losses for request in self.history),
+                "fua_writes": sum(request.is_fua and request.result == 0
+                                  for request in self.history),
+                "lost_volumes": [loss.volume_names for loss in self.losses],
                 "longest_wait_seconds": round(max(
                     request.end_time - request.start_time for request in self.history
                     if request.result is not None), 1),

@@ -14,8 +14,10 @@ from promise_check.history import (CORRUPT, SECTOR_SIZE, SECTORS_PER_BLOCK, ZERO
 SECTORS_PER_MIB = 2048
 MAX_REQUEST_SECTORS = 32 * SECTORS_PER_MIB
 WORDS_PER_SECTOR = SECTOR_SIZE // 8
-KINDS: tuple[Kind, ...] = ("read", "write", "trim")
-KIND_WEIGHTS = (55, 42, 3)
+KINDS: tuple[Kind, ...] = ("read", "write", "trim", "flush")
+# Flushes are rare, so that most faults find dirty data.
+KIND_WEIGHTS = (55, 42, 3, 0.1)
+FUA_PROBABILITY = 0.05
 # Long enough for the balancer to split a hot slice, and to merge one that has cooled.
 PHASE_SECONDS = 30
 
@@ -52,6 +54,7 @@ def create_mixed_volumes(generator: random.Random) -> list[Volume]:
         # Cold enough that a lost write is read before it is overwritten.
         Volume("wide", "write-back", draw(0, 64 * SECTORS_PER_MIB, 4000), 3, (42, 42)),
         Volume("wide-through", "write-through", draw(0, 8 * SECTORS_PER_MIB, 800), 3, (9, 9)),
+        Volume("battery", "battery-backed", draw(0, 8 * SECTORS_PER_MIB, 800), 3, (9, 9)),
         Volume("large", "write-back", draw(0, 40 * SECTORS_PER_MIB, 120), 120, (0.2, 1)),
     ]
 
@@ -67,6 +70,7 @@ def create_spanning_volumes(generator: random.Random) -> list[Volume]:
         Volume("pair-through", "write-through", draw_near_extents(2), 3, (5, 20)),
         Volume("chain", "write-back", draw_near_extents(6), 10, (6, 6)),
         Volume("chain-through", "write-through", draw_near_extents(5), 10, (2, 2)),
+        Volume("chain-battery", "battery-backed", draw_near_extents(5), 10, (4, 4)),
         Volume("cold", "write-back", draw_near_extents(64), 4, (10, 10)),
     ]
 
@@ -76,6 +80,12 @@ def create_streaming_volumes(generator: random.Random) -> list[Volume]:
     return [Volume(f"stream-{index}", "write-back" if index else "write-through",
                    draw_boundaries(generator, 0, 64 * SECTORS_PER_MIB, 1500), 16, (1, 1))
             for index in range(5)]
+
+
+def create_idle_volumes(generator: random.Random) -> list[Volume]:
+    """They are written once, long before any loss, and then only read."""
+    return [Volume(f"idle-{policy}", policy, draw_boundaries(generator, 0, 4 * SECTORS_PER_MIB, 30),
+                   1, (0, 0)) for policy in ("write-back", "battery-backed")]
 
 
 WORKLOADS = {"mixed": create_mixed_volumes, "spanning": create_spanning_volumes,
@@ -88,11 +98,15 @@ def generate_requests(volumes: list[Volume], generator: random.Random,
         phase = int(time.monotonic() / PHASE_SECONDS) % 2
         [volume] = generator.choices(volumes, [volume.weights[phase] for volume in volumes])
         [kind] = generator.choices(KINDS, KIND_WEIGHTS)
+        if kind == "flush":
+            yield Request(request_id, kind, volume.name, 0, 0)
+            continue
         range_count = round(volume.max_ranges_per_request ** generator.random())
         first_index = generator.randrange(max(1, len(volume.boundaries) - range_count))
         first, *ends = volume.boundaries[first_index:first_index + range_count + 1]
         end = max(sector for sector in ends if sector - first <= MAX_REQUEST_SECTORS)
-        yield Request(request_id, kind, volume.name, first, end)
+        yield Request(request_id, kind, volume.name, first, end,
+                      is_fua=kind != "read" and generator.random() < FUA_PROBABILITY)
 
 
 def generate_scan(volumes: list[Volume], kind: Kind,
@@ -100,7 +114,7 @@ def generate_scan(volumes: list[Volume], kind: Kind,
     for volume in volumes:
         sectors = [*volume.boundaries[:-1:min(32, len(volume.boundaries) // 20 + 1)],
                    volume.boundaries[-1]]
-        for first, end in itertools.pairwise(sectors):
+        for first, end in [(0, 0)] if kind == "flush" else itertools.pairwise(sectors):
             yield Request(next(request_ids), kind, volume.name, first, end)
 
 

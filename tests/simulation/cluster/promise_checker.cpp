@@ -210,6 +210,14 @@ void PromiseChecker::end_request(const HostRequest& request) {
     environment_.report_failure("unexpected error: errno {} for volume {} offset {} length {}",
                                 request.error, request.volume.id, request.offset, request.length);
   }
+  if (const Volume* volume = maps_[request.host_map_version - 1]->find_volume(request.volume.id);
+      request.error == 0 && volume != nullptr &&
+      request.volume.open_version < volume->recovery_version) {
+    environment_.report_failure(
+        "hidden loss: a handle of version {} was served, although version {} accepted a loss of "
+        "volume {}",
+        request.volume.open_version, volume->recovery_version, volume->id);
+  }
   if (request.type == RequestType::kQueryAllocation) return record_unallocated_blocks(request);
   const size_t index = request.history_index;
   history_.complete_operation(index, event_time_,
@@ -250,6 +258,7 @@ void PromiseChecker::begin_policy_change(VolumeId volume_id) {
 
 // A change to write-through is also a flush, unless it had to wait for the acceptance of a loss.
 void PromiseChecker::end_policy_change(VolumeId volume_id) {
+  record_probe("simulation.policy_changed");
   const PolicyChange change = policy_changes_.extract(volume_id).mapped();
   const Volume* volume = get_map()->find_volume(volume_id);
   if (volume == nullptr || volume->policy != WritePolicy::kWriteThrough ||

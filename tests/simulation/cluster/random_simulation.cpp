@@ -64,6 +64,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
 void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, FaultInjector& faults) {
   faults.recover_cluster();
   workload.set_paused(true);
+  cluster.poll_until("the policy change completes", [&] { return !workload.is_changing_policy(); });
   cluster.wait_for_requests();
   for (const Volume& volume : workload.get_volumes()) cluster.read_back(volume);
   Random& random = cluster.get_world().get_random();

@@ -42,13 +42,21 @@ WritePolicy RandomWorkload::draw_policy() {
 
 void RandomWorkload::schedule_next_request() {
   cluster_.get_world().schedule(random_.draw_duration(500us, 60ms), [this] {
-    if (random_.draw_chance(0.1)) submit_burst();
+    if (random_.draw_chance(0.1)) schedule_requests();
     submit_random_request();
     schedule_next_request();
   });
 }
 
 void RandomWorkload::submit_burst() {
+  if (random_.draw_chance(policy_change_probability_)) change_policy();
+  if (random_.draw_chance(idle_change_probability_)) {
+    idle_volume_id_ = idle_volume_id_ == 0 ? random_.draw_element(volumes_).id : 0;
+  }
+  schedule_requests();
+}
+
+void RandomWorkload::schedule_requests() {
   for (int count = random_.draw_logarithmic(2, 24); count > 0; --count) {
     cluster_.get_world().schedule(random_.draw_duration(10us, 2ms),
                                   [this] { submit_random_request(); });
@@ -77,10 +85,14 @@ void RandomWorkload::submit_random_request() {
 void RandomWorkload::submit_request(RequestType type, const Volume& volume, Range range) {
   SimulatedHost& host = random_.draw_element(cluster_.get_hosts());
   if (is_paused_ || host.get_pending_requests().size() >= queue_depth_) return;
-  if (!host.open_volume(volume)) return;
+  if ((volume.id == idle_volume_id_ && is_modification(type)) || !host.open_volume(volume)) return;
   const RequestPointer request = make_request(type, volume, range.offset, range.length);
   request->is_fua = is_modification(type) && random_.draw_chance(fua_probability_);
-  request->callback = [this, volume](const HostRequest& completed) {
+  const std::pair handle(host.get_session_id(), volume.id);
+  request->volume.open_version =
+      open_versions_.try_emplace(handle, host.get_map()->version).first->second;
+  request->callback = [this, volume, handle](const HostRequest& completed) {
+    if (completed.error == EIO && random_.draw_chance(0.3)) open_versions_.erase(handle);
     submit_follow_up(volume, completed);
   };
   submitted_bytes_ += request->data.size();
@@ -136,8 +148,24 @@ RandomWorkload::Range RandomWorkload::draw_range(RequestType type, const Volume&
   return {start, end - start};
 }
 
+// Requests name a volume, so a change never overlaps a replacement.
+void RandomWorkload::change_policy() {
+  if (is_replacing_volume_ || std::exchange(is_changing_policy_, true)) return;
+  using enum WritePolicy;
+  const Volume& volume = random_.draw_element(volumes_);
+  cluster_.get_checker().begin_policy_change(volume.id);
+  cluster_.submit_admin_request(
+      {.operation = AdminOperation::kSetVolumePolicy,
+       .names = {volume.name},
+       .policy = random_.draw_value({kWriteBack, kWriteBack, kWriteThrough, kBatteryBacked})},
+      [this, id = volume.id](const Result<AdminReply>& reply) {
+        if (reply) cluster_.get_checker().end_policy_change(id);
+        is_changing_policy_ = false;
+      });
+}
+
 void RandomWorkload::replace_volume() {
-  if (std::exchange(is_replacing_volume_, true)) return;
+  if (is_changing_policy_ || std::exchange(is_replacing_volume_, true)) return;
   const size_t index = random_.draw_below(volumes_.size());
   cluster_.get_checker().begin_volume_deletion(volumes_[index].id);
   cluster_.submit_admin_request(

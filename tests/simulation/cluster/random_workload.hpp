@@ -1,7 +1,9 @@
 // Contended random requests from every host. The mix is drawn once per seed.
 #pragma once
 
+#include <map>
 #include <set>
+#include <utility>
 
 #include "simulation/cluster/simulated_cluster.hpp"
 
@@ -14,6 +16,7 @@ class RandomWorkload {
   explicit RandomWorkload(SimulatedCluster& cluster);
 
   // Submits several requests within the next few round trips, so that a fault finds them in flight.
+  // Sometimes also changes a volume's policy, or makes one idle.
   void submit_burst();
   // Returns the routing keys of a range such as the requests have.
   std::set<RoutingKey> draw_keys();
@@ -21,6 +24,7 @@ class RandomWorkload {
   // In the background, deletes a volume that is in use and creates another with its name.
   void replace_volume();
   [[nodiscard]] bool is_replacing_volume() const { return is_replacing_volume_; }
+  [[nodiscard]] bool is_changing_policy() const { return is_changing_policy_; }
   [[nodiscard]] const std::vector<Volume>& get_volumes() const { return volumes_; }
 
  private:
@@ -30,6 +34,7 @@ class RandomWorkload {
   };
 
   void schedule_next_request();
+  void schedule_requests();
   void submit_random_request();
   void submit_request(RequestType type, const Volume& volume, Range range);
   void submit_follow_up(const Volume& volume, const HostRequest& request);
@@ -37,6 +42,7 @@ class RandomWorkload {
   Range draw_range(RequestType type, const Volume& volume);
   uint64_t draw_cold_radius();
   WritePolicy draw_policy();
+  void change_policy();
   void create_replacement(size_t volume_index);
 
   SimulatedCluster& cluster_;
@@ -44,6 +50,10 @@ class RandomWorkload {
   std::vector<Volume> volumes_;
   bool is_paused_ = false;
   bool is_replacing_volume_ = false;
+  bool is_changing_policy_ = false;
+  VolumeId idle_volume_id_ = 0;  // Gets only reads and flushes, so that its dirty mark is cleared.
+  // Of each session's handle of a volume.
+  std::map<std::pair<SessionId, VolumeId>, MapVersion> open_versions_;
   uint64_t submitted_bytes_ = 0;
 
   uint32_t max_block_count_;
@@ -60,6 +70,8 @@ class RandomWorkload {
   const double battery_backed_probability_ = random_.draw_value({0.0, 0.0, 0.3});
   const double flush_probability_ = random_.draw_value({0.0, 0.01, 0.05, 0.2});
   const double fua_probability_ = random_.draw_value({0.0, 0.05, 0.4});
+  const double policy_change_probability_ = random_.draw_value({0.0, 0.0, 0.05, 0.2});
+  const double idle_change_probability_ = random_.draw_value({0.0, 0.0, 0.15});
   const size_t queue_depth_ = random_.draw_logarithmic(2U, 32U);
 };
 

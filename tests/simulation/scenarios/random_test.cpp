@@ -75,6 +75,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "simulation.cache_loss_accepted",
                                        "simulation.node_removed",
                                        "simulation.pool_filled",
+                                       "simulation.policy_changed",
                                        "simulation.pool_loss",
                                        "simulation.pool_loss_accepted"};
   // In batches, because a job of a long range runs many seeds before it reports one.
@@ -96,7 +97,7 @@ class BrokenInvariant : public testing::TestWithParam<const char*> {};
 
 TEST_P(BrokenInvariant, IsCaught) {
   SeedOptions options{.disabled_rule = GetParam()};
-  // Each rule fails in 10% of the seeds or more.
+  // Each rule fails in 5% of the seeds or more.
   for (; options.seed <= 300; ++options.seed) {
     bool is_caught = false;
     run_seeds({.first = options}, [&](uint64_t, const SeedResult& result) {
@@ -110,11 +111,13 @@ TEST_P(BrokenInvariant, IsCaught) {
   FAIL() << "no wrong answer and no false loss without the rule " << GetParam();
 }
 
-// I1 to I5. Map.HomeOfAForkedHistoryServesNothing covers I6, since no random fault forks the map.
+// I1 to I5, and P7. Map.HomeOfAForkedHistoryServesNothing covers I6, since no random fault forks
+// the map.
 INSTANTIATE_TEST_SUITE_P(Random, BrokenInvariant,
                          testing::Values("commit_after_mirror", "await_inherited",
                                          "clean_only_destaged_version", "refuse_duplicates",
-                                         "map.retain_dropped_copies"));
+                                         "map.retain_dropped_copies", "flush_destages",
+                                         "fua_awaits_pool", "refuse_before_loss"));
 
 TEST(Random, SeedReproducesItsRunExactly) {
   std::set<uint64_t> hashes;

@@ -15,7 +15,7 @@ namespace symblock::history {
 namespace {
 
 bool has_overlap(const Operation& operation, const Access& access) {
-  return operation.has_overlap(access.begin, access.end);
+  return operation.offset < access.end && access.begin < operation.offset + operation.length;
 }
 
 // Checks each operation by itself, and turns the history into accesses for the register check.
@@ -58,7 +58,7 @@ class Checker {
                       {entry->second, index});
       }
     }
-    if (operation.is_loss()) add_access(index);
+    if (operation.is_loss() && operation.length != 0) add_access(index);
     if (operation.kind == OperationKind::kCloseSession && operation.outcome == Outcome::kOk) {
       OperationIndex& close = closes_.emplace(operation.session_id, index).first->second;
       if (operation.response_time < state_.get_operation(close).response_time) close = index;

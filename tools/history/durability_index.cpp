@@ -21,9 +21,7 @@ OperationIndex DurabilityIndex::find_next_loss(const Operation& write) const {
   const auto entry = losses_.find(write.volume_id);
   if (entry == losses_.end()) return kNoOperation;
   const auto next = std::ranges::find_if(entry->second, [&](OperationIndex index) {
-    const Operation& loss = operations_[index];
-    return loss.response_time >= write.invocation_time &&
-           loss.has_overlap(write.offset, write.offset + write.length);
+    return operations_[index].response_time >= write.invocation_time;
   });
   return next == entry->second.end() ? kNoOperation : *next;
 }

@@ -72,7 +72,8 @@ void PromiseChecker::add_map(const MapPointer& map) {
   if (previous.volumes == map->volumes) return;
   for (const auto& [id, volume] : *previous.volumes) {
     const Volume* successor = map->find_volume(id);
-    if (successor != nullptr && successor->accepted_loss_version != volume.accepted_loss_version) {
+    if (successor != nullptr && successor->accepted_loss_version != volume.accepted_loss_version &&
+        has_unaccepted_loss(previous, volume)) {
       record_accepted_loss(previous, volume);
     }
   }
@@ -89,6 +90,11 @@ void PromiseChecker::record_accepted_loss(const ClusterMap& lost_map, const Volu
     }
   }
   ++event_time_;
+  history_.add_operation({.kind = OperationKind::kCacheLoss,
+                          .outcome = Outcome::kOk,
+                          .volume_id = volume.id,
+                          .invocation_time = event_time_,
+                          .response_time = event_time_});
   for (auto first = blocks.begin(); first != blocks.end();) {
     uint64_t end_block = *first + 1;
     while (end_block % kBlocksPerExtent != 0 && blocks.contains(end_block)) ++end_block;

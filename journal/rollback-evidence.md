@@ -1,0 +1,59 @@
+# Evidence of old caches and disks
+
+## The problem
+
+One holder of a slice restarts with an old copy of its cache or disk, and the other with an empty one.
+0.1.0 then serves the old data with health `ok`: the four `test_an_old_and_an_empty_*` tests read
+successfully from it where they expect `EIO`. It distrusted a cache with another change time only while
+another holder was down. It had no evidence at all for a disk.
+
+## Where to record sequence numbers
+
+These options were compared on paper, except where a test is named.
+
+| Option | Result |
+|---|---|
+| In the map, periodically | Rejected. Every version goes to every host. |
+| In the peers' files, asked at admission | Rejected. After a site's power loss, the answer depends on which nodes return first. |
+| A file beside the pool node's storage ID | Rejected. A snapshot of the machine rolls it back too. |
+| A key per node in etcd, outside the map | Chosen. An admission needs etcd anyway, so the order of return does not matter. It costs one put per node and second, and at most 64 a second in all. An idle cluster made no map version in 10 s. |
+| Heartbeats, stored by the eviction | Added. It costs no map version, and shortens the unrecorded period from 1 s to one heartbeat. |
+| Pool replies, stored by the homes after the eviction | Added. A log's counter advances only with writes, so a write just before a crash was in no heartbeat (`Rollback.HomeRecordsTheLastReply*`). It costs 16 bytes per reply, and at most one map version per controller shard and eviction. |
+
+A cache counts ticks instead of writes. That keeps the counter off the data path, and a copy is detected
+by its age even if the writes that it lacks came in the last millisecond. The price is that an old copy
+of an idle cache is distrusted too. Dirty marks keep that from affecting idle volumes.
+
+A bare counter is not enough. After a rollback the log takes another history, and a copy of the abandoned
+one may be longer (`Rollback.LongerLogOfAnAbandonedHistoryIsOld`). So the admission's map version comes first.
+
+## What change times prove
+
+Once distrust can end in a loss, false evidence matters. 0.1.0 compared the file with the map, and each
+start changed the file. A controller that started without etcd and was killed therefore looked modified.
+The header now has the change time, and the running controller keeps it current.
+
+Strictly, two caches with new change times are a loss. But that is also the state of a cluster whose files
+were copied after it was killed, as the fixtures are. Agreement alone proves nothing, since two snapshots
+of one moment agree. Together with sequence numbers it proves that the moment is after the last record,
+which is the limit that disks have anyway. A seal that the crash guard writes would close that gap, but
+the guard can be killed with its controller, and the files of 0.1.0 have none.
+
+## What to keep after the loss
+
+Dropping a distrusted cache is simplest, but a `chmod` of the only copy would then destroy intact data. So
+it is destaged, and the pool's versions protect newer blocks. That took three attempts.
+
+| The pool takes | Result |
+|---|---|
+| Everything | An intent that had finished is resumed, and overwrites flushed data. The first two scripts for this passed without the rule. It takes a volume whose mark has been cleared, because a loss ends the intents of the others. |
+| Everything but locks and intents | 1 of 3,700 random seeds: a completion record without its intent made a retry a duplicate, so a FUA write was acknowledged and never applied. |
+| Only data blocks of the volumes that the loss affects | The script of that seed still failed. The shard had committed the record, and kept its completion in its own table. The home now drops such records first. |
+
+An old disk needed no new loss rule: its replicas count as destroyed, and stay listed.
+
+## A wrong guess
+
+A last record at exit seemed to cover planned stops, and did in the simulator. With real processes, two
+old disks after `symblock down` served old data, because `down` kills etcd first. A stop now waits for
+the pool nodes' records.

@@ -20,7 +20,9 @@ class StoredBlockCounts {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock) return;
     for (const auto& [id, change] : changes) {
-      if ((counts_[id] += change) == 0) counts_.erase(id);
+      int64_t& count = counts_[id];
+      count += change;
+      if (count == 0) counts_.erase(id);
     }
     changes = BlockCountChanges();  // Frees the buckets too, which clear would visit each time.
   }

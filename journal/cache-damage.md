@@ -15,6 +15,8 @@ and the log names the controller. Writes continue, through the pool.
 The other copy may already have dropped the block as clean. The pool is therefore asked too. It
 returns no version, so its block counts only if the checksums show that it is the same write.
 
-A record that is damaged before any second copy has it cannot be withdrawn, because later records may be
-in the pool or committed. It is stored as damaged, and its block fails reads. That needs damage in the
-moments between its append and a resend after a broken connection or a failed pool write.
+The first version stored a record as damaged if no second copy had it yet, on the guess that this takes
+damage within microseconds of a broken link. The promise check hit it three times in one run: records
+wait for a paused mirror for the whole failure timeout. Such a record is now withdrawn, with its
+volume's later ones, and the host repeats it. That is safe only until it has been sent to the pool,
+where a failed write may still take effect. After that its host gets `EIO`.

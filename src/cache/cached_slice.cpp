@@ -56,6 +56,7 @@ void CachedSlice::link_record(LogRecord& record, const RecordHeader& header,
                               CellTable::Handle cell) {
   record.header = header;
   record.cell = cell;
+  record.may_withdraw = false;
   record.state = {};
   log_.push_back(record);
   last_version_ = std::max(last_version_, header.version);
@@ -239,6 +240,14 @@ void CachedSlice::mark_clean_through(WriteVersion version) {
 }
 
 std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
+  for (auto position = log_.begin(); position != log_.end();) {
+    LogRecord& record = *position++;
+    const RoutingKey first_key = get_key(record);
+    if (first_key < key && key - first_key < record.header.block_count &&
+        !is_auxiliary_block(record.header.first_block)) {
+      release_record(record);
+    }
+  }
   // Recovery gives an overlap to the range that starts later, so that cell is complete at once.
   std::unique_ptr<CachedSlice> next(new CachedSlice(
       cache_, cache_.cells.store_slice({key, cell_->last_key, cell_->shared_version})));

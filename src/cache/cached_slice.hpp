@@ -108,7 +108,8 @@ class CachedSlice {
   // The pool may have lost the blocks below `version`, so none of them stays cached as clean.
   void set_pool_loss_version(WriteVersion version);
 
-  // Moves the keys from `key` on to a new copy. No record may have blocks on both sides.
+  // Moves the keys from `key` on to a new copy. It drops a record with blocks on both sides, which
+  // only a copy that was rolled back can have.
   std::unique_ptr<CachedSlice> split_at(RoutingKey key);
   // Takes over the contents of the next range, whose copy must then be destroyed.
   void merge_next(CachedSlice& next);

@@ -42,6 +42,8 @@ struct LogRecord {
   RecordHeader header;
   SlotList slots;
   CellTable::Handle cell = 0;
+  // This shard ordered it, and no other home, in-sync mirror or pool replica is known to have it.
+  bool may_withdraw = false;
   RecordState state;
 };
 

@@ -133,20 +133,49 @@ void BlockRepairer::handle_reply(const BlockVersion& block, bool is_answered, By
   }
   Repair& repair = repairs_.at(block);
   repair.has_unreachable_copy |= !is_answered;
+  repair.has_other_copy |= !copy.empty();
   if (--repair.awaited_reply_count == 0) finish_attempt(block);
 }
 
 void BlockRepairer::finish_attempt(const BlockVersion& block) {
   Slot* slot = find_damaged_slot(block);
-  if (slot != nullptr) {
-    if (repairs_.at(block).has_unreachable_copy && is_rule_enabled("await_intact_copy")) return;
-    record_probe("controller.block_unrepairable");
-    ShardContext& shard = home_.shard;
-    slot->checksum = ~compute_checksum(shard.cache.arena.get_data(*slot));
-    ++shard.metrics.cache_unrepairable_block_count;
-    shard.log_damaged_block(block.first, "in every copy, and fails reads until it is overwritten");
-  }
+  const Repair repair = repairs_.at(block);
+  if (slot != nullptr && repair.has_unreachable_copy && is_rule_enabled("await_intact_copy"))
+    return;
   repairs_.erase(block);
+  if (slot == nullptr) return;
+  ShardContext& shard = home_.shard;
+  for (LogRecord& record : home_.cache.get_log()) {
+    if (record.header.version != block.second) continue;
+    if (record.may_withdraw && !repair.has_other_copy &&
+        is_rule_enabled("withdraw_damaged_records")) {
+      ++shard.metrics.cache_repaired_block_count;
+      shard.log_damaged_block(block.first, "in an unanswered write, which its sender repeats");
+      return withdraw_records(record);
+    }
+    shard.router.send_reply(std::exchange(record.state.reply, {}), IoStatus::kDataLost);
+  }
+  record_probe("controller.block_unrepairable");
+  slot->checksum = ~compute_checksum(shard.cache.arena.get_data(*slot));
+  ++shard.metrics.cache_unrepairable_block_count;
+  shard.log_damaged_block(block.first, "in every copy, and fails reads until it is overwritten");
+}
+
+// No other copy has the volume's later records either. They end as they would at a takeover, and a
+// new activation derives the locks and the intents from the remaining log.
+void BlockRepairer::withdraw_records(const LogRecord& first_record) {
+  record_probe("controller.records_withdrawn");
+  const RecordHeader first = first_record.header;
+  RecordList& log = home_.cache.get_log();
+  for (auto position = log.begin(); position != log.end();) {
+    LogRecord& record = *position++;
+    if (record.header.volume_id != first.volume_id || record.header.version < first.version)
+      continue;
+    SYMBLOCK_CHECK(record.may_withdraw);
+    home_.shard.router.send_reply(record.state.reply, IoStatus::kRetry);
+    home_.cache.release_record(record);
+  }
+  home_.shard.slices.restart_homes([this](const SliceHome& home) { return &home == &home_; });
 }
 
 }  // namespace symblock

@@ -32,6 +32,7 @@ class BlockRepairer {
   struct Repair {
     size_t awaited_reply_count = 0;
     bool has_unreachable_copy = false;
+    bool has_other_copy = false;
   };
 
   void start_attempt(const BlockVersion& block, Repair& repair);
@@ -40,6 +41,7 @@ class BlockRepairer {
   // `copy` is a checksum and a block, or is empty if the source has none.
   void handle_reply(const BlockVersion& block, bool is_answered, ByteSpan copy);
   void finish_attempt(const BlockVersion& block);
+  void withdraw_records(const LogRecord& first_record);
   // Returns null if the block is intact by now, or has been replaced.
   [[nodiscard]] Slot* find_damaged_slot(const BlockVersion& block) const;
 

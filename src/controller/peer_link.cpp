@@ -160,7 +160,7 @@ void PeerLink::handle_disconnect() {
   window_ = 0;
   // The peer may have closed the connection because it had no room.
   if (context_.get_map().is_node_up(get_shard().node)) context_.destage_scheduler.check_pressure();
-  context_.slices.restart_homes_using(*this);
+  context_.slices.restart_homes([this](SliceHome& home) { return home.get_log().is_using(*this); });
   request_bytes_ = 0;
   for (auto& [tag, request] : std::exchange(requests_, {})) request.callback(IoStatus::kRetry, {});
 }

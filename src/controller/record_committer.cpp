@@ -43,6 +43,7 @@ void RecordCommitter::commit_records() {
     if (is_behind_volume || needs_pool(record.header)) {
       VolumeQueue& queue = queues_[volume_id];
       if (!is_behind_volume) queue.attempt_id = ++last_attempt_id_;
+      if (home_.has_mirror()) record.may_withdraw = false;
       queue.records.push_back(&record);
       newest_waiting_record_ = &record;
     } else if (!is_waiting_for_pool() || is_rule_enabled("commit_per_volume")) {
@@ -114,7 +115,8 @@ void RecordCommitter::write_through(VolumeId volume_id, VolumeQueue& queue) {
       home_.cache.raise_shared_version(records.back()->header.version);
     }
     size_t size = 0;
-    for (const LogRecord* record : records) {
+    for (LogRecord* record : records) {
+      record->may_withdraw = false;
       const RecordHeader& header = record->header;
       size += header.get_encoded_size();
       if (header.is_deletion()) continue;

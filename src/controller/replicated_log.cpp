@@ -180,7 +180,8 @@ LogRecord& ReplicatedLog::append_control_block(RecordHeader header, ByteSpan val
   });
 }
 
-void ReplicatedLog::replicate_record(const LogRecord& record) {
+void ReplicatedLog::replicate_record(LogRecord& record) {
+  record.may_withdraw = true;
   reader_.invalidate_fetches(record.header);
   if (mirror_.is_streaming()) send_record(mirror_, record);
   if (syncing_.is_streaming()) send_record(syncing_, record);

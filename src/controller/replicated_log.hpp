@@ -103,7 +103,7 @@ class ReplicatedLog {
   void activate_follower(Follower& follower);
   void resend_records(Follower& follower);
   void prepare_header(RecordHeader& header);
-  void replicate_record(const LogRecord& record);
+  void replicate_record(LogRecord& record);
   void send_record(const Follower& follower, const LogRecord& record);
   void send_to_followers(MessageType type, const auto& body);
 

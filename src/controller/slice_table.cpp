@@ -156,6 +156,7 @@ std::unique_ptr<CachedSlice> SliceTable::take_range(Bucket& copies, const Slice&
 
 void SliceTable::refuse_logged_requests(CachedSlice& cache) {
   for (LogRecord& record : cache.get_log()) {
+    record.may_withdraw = false;
     context_.router.send_reply(std::exchange(record.state.reply, {}), IoStatus::kRetry);
   }
 }
@@ -170,9 +171,9 @@ void SliceTable::report_retained_copy(const Slice& slice, const CacheCopy& entry
       cache.get_shared_version()));
 }
 
-void SliceTable::restart_homes_using(const PeerLink& link) {
+void SliceTable::restart_homes(const std::function<bool(SliceHome&)>& is_selected) {
   for (SliceHome* home : homes_) {
-    if (!home->get_log().is_using(link)) continue;
+    if (!is_selected(*home)) continue;
     record_probe("controller.home_restarted");
     LocalCopy& copy = *find_copy(home->get_first_key());
     const bool is_copy_complete = home->get_copier().is_copy_complete();

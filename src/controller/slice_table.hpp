@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -41,13 +42,13 @@ class SliceTable {
     const LocalCopy* copy = find_copy(key);
     return copy == nullptr ? nullptr : copy->home.get();
   }
-  // In key order. Changes only inside adopt_map and restart_homes_using.
+  // In key order. Changes only inside adopt_map and restart_homes.
   [[nodiscard]] const std::vector<SliceHome*>& get_homes() const { return homes_; }
 
   // Returns whether the shard became the home of a slice that had none.
   bool adopt_map(const ClusterMap* previous);
-  // Activates again every home that had state on the link's broken connection.
-  void restart_homes_using(const PeerLink& link);
+  // Activates the selected homes again, at the same epoch.
+  void restart_homes(const std::function<bool(SliceHome&)>& is_selected);
 
  private:
   using Bucket = absl::InlinedVector<LocalCopy, 1>;

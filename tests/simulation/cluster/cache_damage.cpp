@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "cache/cache_file.hpp"
 #include "cache/slot_arena.hpp"
 #include "simulation/cluster/fault_injector.hpp"
@@ -34,20 +32,10 @@ std::vector<CachedBlock> list_cached_blocks(SimulatedNode& node) {
   return blocks;
 }
 
-// An uncommitted record may not have reached the other cache yet.
-bool has_second_copy(SimulatedCluster& cluster, const SimulatedNode& node, const Slot& slot) {
-  const MapPointer map = cluster.get_map();
-  const Slice& slice =
-      map->get_slice(get_routing_key(slot.address.volume_id, slot.address.block_index));
-  if (slot.state == SlotState::kClean) return true;
-  if (!slice.mirror) return false;
-  if (slot.state == SlotState::kDirty) return true;
-  SimulatedNode& home = cluster.get_node(slice.home->shard);
-  return std::ranges::any_of(
-      list_cached_blocks(&home == &node ? cluster.get_node(slice.mirror->shard) : home),
-      [&](const CachedBlock& other) {
-        return other.slot->address == slot.address && other.slot->version == slot.version;
-      });
+// A record that a mirror has not received yet is still in its host.
+bool has_second_copy(const ClusterMap& map, const Slot& slot) {
+  return slot.state == SlotState::kClean ||
+         map.get_slice(get_routing_key(slot.address.volume_id, slot.address.block_index)).mirror;
 }
 
 }  // namespace
@@ -64,11 +52,14 @@ size_t corrupt_cached_block(SimulatedNode& node, const BlockAddress& address) {
 
 FaultInjector::Undo FaultInjector::corrupt_cache() {
   SimulatedNode& node = draw_node(NodeRole::kController);
+  SimulatedNode& paused_node = draw_node(NodeRole::kController);
+  const bool is_paused = paused_node.is_running() && random_.draw_chance(0.5);
+  if (is_paused) paused_node.get_process().set_paused(true);
   workload_.submit_burst();
   cluster_.run_for(random_.draw_duration(10us, 5ms));
   const double probability = random_.draw_value({0.02, 0.3, 1.0});
   for (const auto& [slot, data] : list_cached_blocks(node)) {
-    if (!random_.draw_chance(probability) || !has_second_copy(cluster_, node, *slot)) continue;
+    if (!random_.draw_chance(probability) || !has_second_copy(*cluster_.get_map(), *slot)) continue;
     spdlog::info("corrupt block {} of volume {}, version {:#x}, in the cache of {}",
                  slot->address.block_index, slot->address.volume_id, slot->version,
                  node.get_name());
@@ -78,6 +69,7 @@ FaultInjector::Undo FaultInjector::corrupt_cache() {
       data[random_.draw_below(kBlockSize)] ^= std::byte{1} << random_.draw_below(8);
     }
   }
+  if (is_paused) paused_node.kill();
   // Moves and takeovers use the damaged blocks, also while their intact copies are unreachable.
   for (int count = random_.draw_between(0, 3); count > 0; --count) {
     if (random_.draw_chance(0.5)) {

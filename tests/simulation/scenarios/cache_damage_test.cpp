@@ -106,6 +106,23 @@ TEST(CacheDamage, PromotedMirrorWaitsForTheIntactCopy) {
   });
 }
 
+TEST(CacheDamage, RecordThatNoOtherCopyHasIsRepeatedByItsHost) {
+  run_scenario("withdraw_damaged_records", [](Scenario& scenario) {
+    scenario.write(0, kBlock - 1);
+    SimulatedNode& mirror = scenario.get_mirror();
+    mirror.get_process().set_paused(true);
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock - 1, 2);
+    const RequestPointer spanning_write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.run_for(kShortDelay);
+    corrupt_block(scenario, scenario.get_home());
+    mirror.kill();
+    mirror.start();
+    scenario.wait_for(write);
+    scenario.wait_for(spanning_write);
+    scenario.finish();
+  });
+}
+
 TEST(CacheDamage, CleanBlockIsReadFromThePoolAgain) {
   run_scenario("repair_cached_blocks", [](Scenario& scenario) {
     scenario.write(0);

@@ -252,5 +252,14 @@ TEST(SlotArena, ScanDoesNotEvictBlocksThatWereUsedAgain) {
   }
 }
 
+TEST_F(CachedSliceTest, SplitDropsARecordThatCrossesItsKey) {
+  append_write(get_slice(), {.version = 10, .first_block = 1, .block_count = 2});
+  append_write(get_slice(), {.version = 11, .first_block = 0, .block_count = 2});
+  const auto next = get_slice().split_at(get_routing_key(kVolume, 2));
+  EXPECT_TRUE(next->get_log().empty());
+  ASSERT_EQ(get_slice().get_log().size(), 1U);
+  EXPECT_EQ(get_slice().get_log().front().header.version, 11U);
+}
+
 }  // namespace
 }  // namespace symblock

@@ -25,6 +25,8 @@ class FaultInjector {
   void stop_and_power_cycle();
 
  private:
+  static constexpr Duration kMaxRestartDelay = 6 * kFailureTimeout;
+
   using Undo = std::function<void()>;
 
   enum class Severity : uint8_t {

@@ -80,6 +80,8 @@ FaultInjector::Undo FaultInjector::shut_down_several_nodes() {
 
 // The nodes and the database get their signals in any order, and a power-off follows.
 FaultInjector::Undo FaultInjector::shut_down_site() {
+  // A start that an earlier fault has scheduled would restart a node that has exited.
+  cluster_.run_for(kMaxRestartDelay);
   const LossVersions losses = cluster_.get_map()->newest_losses;
   const Duration max_delay =
       random_.draw_value<Duration>({2ms, kFailureTimeout, 20 * kFailureTimeout});

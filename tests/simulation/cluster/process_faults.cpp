@@ -69,7 +69,7 @@ FaultInjector::Undo FaultInjector::cut_site_power() {
 }
 
 void FaultInjector::restart_nodes_gradually() {
-  const Duration max_delay = random_.draw_value<Duration>({1ms, 6 * kFailureTimeout});
+  const Duration max_delay = random_.draw_value<Duration>({1ms, kMaxRestartDelay});
   for (SimulatedNode& node : cluster_.get_nodes()) {
     if (node.is_running()) continue;
     cluster_.get_world().schedule(random_.draw_duration(max_delay / 16, max_delay),

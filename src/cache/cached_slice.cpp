@@ -275,7 +275,8 @@ void CachedSlice::merge_next(CachedSlice& next) {
   cache_.cells.release(next.handle_);
   last_version_ = std::max(last_version_, next.last_version_);
   markers_ = {std::max(markers_.started_version, next.markers_.started_version),
-              std::min(markers_.stored_version, next.markers_.stored_version)};
+              std::min(markers_.stored_version, next.markers_.stored_version),
+              std::max(markers_.resumed_version, next.markers_.resumed_version)};
   destage_deadline_ = std::min(destage_deadline_, next.destage_deadline_);
   next.dirty_index_.move_blocks(0, dirty_index_);
   dirty_.merge(next.dirty_,

@@ -18,6 +18,7 @@ inline constexpr Timestamp kNoDestageDeadline = Timestamp::max();
 struct MarkerVersions {
   WriteVersion started_version = 0;  // The pool may have this one, for a part of the range.
   WriteVersion stored_version = 0;   // The pool has at least this one, for all of the range.
+  WriteVersion resumed_version = 0;  // This process has proposed to void those up to this one.
 };
 
 class CachedSlice {

@@ -1,5 +1,6 @@
 #include "controller/marker_writer.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -11,7 +12,9 @@
 namespace symblock {
 
 bool MarkerWriter::has_valid_marker() const {
-  return home_.cache.get_markers().stored_version > home_.slice.void_marker_version;
+  const MarkerVersions& markers = home_.cache.get_markers();
+  return markers.stored_version >
+         std::max(home_.slice.void_marker_version, markers.resumed_version);
 }
 
 bool MarkerWriter::is_copy_deferred() const {
@@ -63,7 +66,7 @@ void MarkerWriter::propose_resumption() {
   MarkerVersions& markers = home_.cache.get_markers();
   // The proposal may commit at any time, so a further shutdown needs a newer marker.
   attempt_.reset();
-  markers.stored_version = 0;
+  markers.resumed_version = markers.started_version;
   if (std::exchange(proposed_void_version_, markers.started_version) == markers.started_version) {
     return;
   }

@@ -96,7 +96,8 @@ bool MirrorServer::handle_activation(Channel& channel, const Message& message) {
   }
   cache.raise_shared_version(cache.get_last_version());
   activation->last_version = cache.get_last_version();
-  activation->marker_version = cache.get_markers().started_version;
+  activation->started_marker_version = cache.get_markers().started_version;
+  activation->stored_marker_version = cache.get_markers().stored_version;
   channel.send(MessageType::kActivateReply, *activation);
   return true;
 }

@@ -15,7 +15,9 @@ struct Activation {
   uint64_t tag = 0;
   RoutingKey slice_key = 0;
   WriteVersion last_version = 0;
-  WriteVersion marker_version = 0;  // In the reply: the mirror's MarkerVersions::started_version.
+  // In the reply: the mirror's MarkerVersions.
+  WriteVersion started_marker_version = 0;
+  WriteVersion stored_marker_version = 0;
 };
 
 // kMirrorRecord: followed by one record.

@@ -124,9 +124,10 @@ void ReplicatedLog::handle_activation_reply(const PeerLink& link, const Activati
       follower.state != FollowerState::kActivating) {
     return;
   }
-  if (WriteVersion& version = home_.cache.get_markers().started_version;
-      is_rule_enabled("inherit_marker")) {
-    version = std::max(version, reply.marker_version);
+  if (is_rule_enabled("inherit_marker")) {
+    MarkerVersions& markers = home_.cache.get_markers();
+    markers.started_version = std::max(markers.started_version, reply.started_marker_version);
+    markers.stored_version = std::max(markers.stored_version, reply.stored_marker_version);
   }
   follower.acknowledged_version = reply.last_version;
   follower.state = FollowerState::kResending;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/test_hooks.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -39,10 +40,8 @@ void shut_down_nodes(Scenario& scenario, const Nodes& nodes) {
                       [&] { return std::ranges::none_of(nodes, &SimulatedNode::is_running); });
 }
 
-// Leaves kBlock and kNextBlock dirty. The first write may only set the volume's dirty mark.
+// Leaves kBlock and kNextBlock dirty.
 void write_to_caches(Scenario& scenario) {
-  scenario.write(0);
-  scenario.wait_for_quiescence();
   scenario.write(0);
   scenario.write(0, kNextBlock);
 }
@@ -183,6 +182,20 @@ TEST(Shutdown, HomeAfterASwapCachesNoWriteWhileTheMarkerIsValid) {
     scenario.lose_all_caches();
   };
   run_scenario("inherit_marker", script, make_long_timeout_options());
+}
+
+TEST(Shutdown, HomeAfterASwapNeedsNoPoolToConfirmTheMarker) {
+  run_scenario({}, [](Scenario& scenario) {
+    write_to_caches(scenario);
+    shut_down_nodes(scenario, list_nodes(scenario, kPool));
+    propose_from_home(scenario, make_forced_swap(scenario.get_key()));
+    scenario.run_for(kShortDelay);
+    set_database_stopped(scenario, true);
+    shut_down_nodes(scenario, list_nodes(scenario, kController));
+    Scenario::require(test_hooks.probe_counts["control.shutdown_destage_incomplete"] == 0,
+                      "no warning of an unconfirmed destage");
+    cycle_power(scenario);
+  });
 }
 
 TEST(Shutdown, MarkerIsRenewedBeforeACopy) {

@@ -174,13 +174,29 @@ TEST_F(PoolStorage, RecoverReturnsControlBlocksAndUnprunedCompletions) {
     }
     return summaries;
   };
-  EXPECT_EQ(summarize_recovery(),
-            (std::set<Summary>{{lock_block, 0, 0}, {0, 2, 2}, {0, 3, 2}}));
+  EXPECT_EQ(summarize_recovery(), (std::set<Summary>{{lock_block, 0, 0}, {0, 2, 2}, {0, 3, 2}}));
   ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
     close_sessions(editor, [](const Session&) { return true; });
     return Result<void>();
   }));
   EXPECT_EQ(summarize_recovery(), (std::set<Summary>{{lock_block, 0, 0}}));
+}
+
+TEST_F(PoolStorage, ShutdownMarkerSurvivesCheckpointsAndAPowerLoss) {
+  ASSERT_EQ(home->write_all(0, {.marker_version = 1}), PoolStatus::kOk);
+  for (WriteVersion version = 2; version < 40; ++version) write_blocks(0, 200, version);
+  ASSERT_GT(test_hooks.probe_counts["pool.checkpoint"], 0);
+  restart_all();
+  const RoutingKey key = get_routing_key(TestHome::kVolume, 0);
+  ASSERT_TRUE(cluster->change_map([key](MapEditor& editor) {
+    Slice& slice = editor.edit_slice(key);
+    slice.home.reset();
+    slice.may_be_dirty = true;
+    return Result<void>();
+  }));
+  run_for(1s);
+  EXPECT_FALSE(cluster->get_map()->get_slice(key).may_be_dirty);
+  EXPECT_EQ(cluster->get_map()->get_slice(key).loss_version, 0);
 }
 
 TEST_F(PoolStorage, CorruptBlockSurvivesCollectionAsAnError) {

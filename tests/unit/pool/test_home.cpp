@@ -113,7 +113,8 @@ uint64_t TestHome::send_request(NodeId node, MessageType type, ByteVector body) 
 uint64_t TestHome::send_write(NodeId node, uint64_t block, const TestWrite& write) {
   ByteVector body;
   const RoutingKey key = cluster_.get_map()->get_slice(get_routing_key(kVolume, block)).first_key;
-  append_value(body, PoolWriteRequest{0, key, write.version_floor, write.flags});
+  append_value(body,
+               PoolWriteRequest{0, key, write.version_floor, write.flags, 0, write.marker_version});
   for (const RecordHeader& record : write.records) {
     append_value(body, record);
     std::vector<Block> blocks;

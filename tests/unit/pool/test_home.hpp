@@ -26,6 +26,7 @@ struct TestWrite {
   uint32_t flags = 0;
   uint64_t damaged_block = UINT64_MAX;  // Gets a flipped bit after its checksum is computed.
   uint64_t marked_block = UINT64_MAX;   // Gets the complement of its checksum.
+  WriteVersion marker_version = 0;
 };
 
 struct TestRead {

@@ -98,3 +98,7 @@ node waited only once all controllers were marked, so two left before that, and 
 A pool node now waits while any controller is marked, and its 500 ms delay counts from its own mark. A
 machine's pool node therefore also waits for its controller's drain. Forwarding the marks to the planner
 would be faster, but would only have made the race shorter.
+
+## Later
+
+[Shutdown markers](shutdown-markers.md) added the destage without etcd and to one replica.

@@ -36,8 +36,9 @@ Each has a script in `shutdown_test.cpp` that fails without its rule.
 - The controllers' drain would then void every marker by copying slices, so a copy waits for a new marker.
 - A rebuilt replica may be the one that reports, so rebuilds copy markers.
 
-With real processes, controllers warned of a possible loss although every marker was stored: their drain
-had swapped slices, and the new homes did not know. Activation now passes that on too.
+With real processes, controllers warned of a possible loss although every marker was stored. The guess
+was that their drain had swapped slices, so activation now passes on what is stored. The warning stayed. A
+controller now omits it if it had confirmed its markers to a pool node before the pool left.
 
 The 500 ms before a node evicts itself remain, and no data depends on them any more. Without them, the first
 pool node of a site could leave the map before it sees the others' shutdown, and start a rebuild of its disk.

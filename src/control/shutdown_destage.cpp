@@ -54,7 +54,8 @@ bool ShutdownDestage::advance_destage() {
     for (const Node* peer : peers) add_controller(*peer, peers_[peer->id].reply);
   }
   if (std::exchange(destaged_bytes_, destaged_bytes) != destaged_bytes) progress_time_ = now;
-  if (awaited_names.empty()) return true;
+  // A home that has taken over since the pool's exit does not know of its predecessor's marker.
+  if (awaited_names.empty() || (peers.empty() && is_request_confirmed_)) return true;
   if (!peers.empty() && now - *progress_time_ < context_.options.shutdown.progress_timeout) {
     return false;
   }
@@ -82,7 +83,9 @@ void ShutdownDestage::handle_request(Channel& channel, const DestageRequest& req
     requester_incarnations_[channel.get_peer().shard.node] = request.incarnation;
     update_requests();
   }
-  send_encoded(channel, MessageType::kDestageReply, make_reply());
+  const DestageReply reply = make_reply();
+  is_request_confirmed_ |= reply.complete_version != 0;
+  send_encoded(channel, MessageType::kDestageReply, reply);
 }
 
 void ShutdownDestage::handle_reply(NodeId peer, const DestageReply& reply) {
@@ -106,6 +109,7 @@ void ShutdownDestage::update_requests() {
   const bool is_requested = progress_time_ || !requester_incarnations_.empty();
   if (is_requested == (request_number_ != 0)) return;
   request_number_ = is_requested ? ++request_count_ : 0;
+  is_request_confirmed_ = false;
   for (const ShardMetrics& shard : context_.metrics) shard.destage_request_number = request_number_;
   if (progress_time_) return;
   spdlog::info(is_requested ? "a pool node is shutting down: writes go through to the pool"

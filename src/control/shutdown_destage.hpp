@@ -46,7 +46,8 @@ class ShutdownDestage {
   ControlContext& context_;
   std::map<NodeId, uint64_t> requester_incarnations_;  // Of pool nodes.
   uint32_t request_count_ = 0;
-  uint32_t request_number_ = 0;  // As in ShardMetrics.
+  uint32_t request_number_ = 0;        // As in ShardMetrics.
+  bool is_request_confirmed_ = false;  // A pool node was told that every home has a marker.
 
   // Of this node's own exit.
   std::map<NodeId, PeerState> peers_;

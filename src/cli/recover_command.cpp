@@ -1,9 +1,11 @@
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 
 #include "cli/attached_hosts.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
+#include "cli/polling.hpp"
 #include "map/attachments.hpp"
 #include "map/data_loss.hpp"
 #include "map/map_health.hpp"
@@ -129,8 +131,17 @@ void recover_volumes(ClusterConnection& connection, const RecoverOptions& option
     throw CommandError("the command needs an administrator's client file, not that of host '{}'",
                        host_name);
   }
-  // Without etcd no loss is recorded, so an unconfirmed map would list none after a power loss.
-  const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+  MapPointer map;
+  const auto fetch_decided_map = [&] {
+    // Without etcd no loss is recorded, so an unconfirmed map would list none after a power loss.
+    map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+    return !options.accept_data_loss || !is_loss_undecided(*map);
+  };
+  if (!wait_until(fetch_decided_map, kAdminTimeout)) {
+    print_message(
+        "symblock: warning: some slices still wait for controllers, and may be lost too; 'symblock "
+        "status' names those controllers");
+  }
   std::set<VolumeId> lost_ids;
   std::vector<std::string> lost_names;
   for (const Volume* volume : select_volumes(*map, options)) {

@@ -13,7 +13,7 @@ class MarkReporter {
  public:
   explicit MarkReporter(ShardContext& context) : context_(context) {}
 
-  // A home has ordered a host's write that needs the pool only if `volume` is not marked.
+  // A home has received a host's write that needs the pool only if `volume` is not marked.
   void record_write(const RequestRouter::VolumeEntry& volume) {
     volume.has_unreported_write = true;
     has_unmarked_write_ |= volume.needs_mark;

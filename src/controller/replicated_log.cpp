@@ -158,10 +158,6 @@ void ReplicatedLog::prepare_header(RecordHeader& header) {
   SYMBLOCK_CHECK(home_.is_active());
   header.version = home_.shard.allocate_write_version();
   const auto* volume = home_.shard.router.find_volume(header.volume_id);
-  if (volume != nullptr && header.session_id != 0 &&
-      (header.flags & (kRecordDeletes | kRecordNeedsPool)) == 0) {
-    home_.shard.mark_reporter.record_write(*volume);
-  }
   if ((volume != nullptr && !volume->may_cache_writes && is_rule_enabled("write_through_policy")) ||
       (header.is_deletion() && !is_auxiliary_block(header.first_block))) {
     header.flags |= kRecordNeedsPool;

@@ -283,6 +283,10 @@ RequestExecutor::Outcome RequestExecutor::try_query(Request& request) {
 
 RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   const IoRequest& header = request.header;
+  // Before any wait, because an unmarked volume's write may wait for an offline pool replica.
+  if (header.operation == IoOperation::kWrite && !request.is_fua() && !request.is_part()) {
+    home_.shard.mark_reporter.record_write(*home_.shard.router.find_volume(header.volume_id));
+  }
   if (request.is_part()) return append_request(request);
   if (home_.shard.cache.is_duplicate(header.session_id, header.request_id) &&
       is_rule_enabled("refuse_duplicates")) {

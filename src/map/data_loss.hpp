@@ -54,6 +54,12 @@ constexpr bool is_pool_data_lost(const BaseSlice& base, const Volume& volume) {
   return is_range_lost({.pool = base.pool_loss_version}, get_ignored_losses(volume));
 }
 
+// Whether caches may have been destroyed whose loss is not declared yet.
+inline bool is_loss_undecided(const ClusterMap& map) {
+  return std::ranges::any_of(map.get_slices(),
+                             [](const Slice& slice) { return slice.may_be_dirty && !slice.home; });
+}
+
 // Whether any range of `volume` is lost. Takes constant time.
 inline bool has_unaccepted_loss(const ClusterMap& map, const Volume& volume) {
   return is_range_lost(map.newest_losses, get_ignored_losses(volume));

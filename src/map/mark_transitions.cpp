@@ -1,6 +1,5 @@
 #include "map/mark_transitions.hpp"
 
-#include <algorithm>
 #include <vector>
 
 #include "base/test_hooks.hpp"
@@ -16,12 +15,6 @@ Volume change_mark(Volume volume, DirtyMark mark, MapVersion version) {
   if (mark == DirtyMark::kClearing) volume.clearing_version = version;
   volume.mark = mark;
   return volume;
-}
-
-// Whether caches may have been destroyed whose loss is not declared yet.
-bool is_loss_undecided(const ClusterMap& map) {
-  return std::ranges::any_of(map.get_slices(),
-                             [](const Slice& slice) { return slice.may_be_dirty && !slice.home; });
 }
 
 }  // namespace

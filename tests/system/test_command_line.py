@@ -2,7 +2,7 @@
 
 import pytest
 
-from volume_data import assert_contents, create_filled_volume
+from volume_data import assert_contents, create_filled_volume, overwrite_volume
 
 
 @pytest.mark.parametrize("arguments, cause", [
@@ -47,7 +47,8 @@ def test_the_config_option_overrides_the_environment(cluster, define_cluster):
 
 
 def test_status_counts_work_and_names_failed_nodes(cluster):
-    create_filled_volume(cluster, "disk")
+    cluster.create_volume("disk", "16M")
+    overwrite_volume(cluster, "disk")
     status = cluster.get_status()
     assert (status["health"], status["single_copy_bytes"], status["risks"]) == ("ok", 0, [])
     assert sum(node["host_ops_total"] for node in status["controllers"]) == 16

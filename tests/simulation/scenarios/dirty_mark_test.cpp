@@ -86,6 +86,23 @@ TEST(DirtyMarks, WriteToAnUnmarkedVolumeIsDurableWithoutTheDatabase) {
   });
 }
 
+TEST(DirtyMarks, UnmarkedVolumeIsWritableWithOnePoolNode) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  run_scenario(
+      "",
+      [](Scenario& scenario) {
+        scenario.volume = scenario.create_volume("unmarked", kExtentSize, WritePolicy::kWriteBack);
+        scenario.open_volume(scenario.get_host(0), scenario.volume);
+        SimulatedNode& replica = scenario.get_replica(0);
+        replica.kill();
+        scenario.wait_for_eviction(replica);
+        scenario.write(0);
+        scenario.finish();
+      },
+      options);
+}
+
 // The mirror reports while it is not the home, and then inherits the dirty block.
 void change_home_during_clearing(Scenario& scenario, const std::function<void()>& change_home) {
   scenario.write(0);

@@ -41,6 +41,14 @@ inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& i
                                                       : IntentOutcome::kAbandoned;
 }
 
+// Whether the part of `intent` at `key` must be skipped. Once a loss of the volume is accepted, the
+// write's host has an error, and other hosts may have written the part's range.
+inline bool is_part_abandoned(const ClusterMap& map, const IntentId& intent, RoutingKey key) {
+  return get_intent_outcome(map, intent, key) == IntentOutcome::kAbandoned ||
+         is_opened_before_recovery(*map.find_volume(intent.volume_id),
+                                   static_cast<MapVersion>(intent.map_version));
+}
+
 // The intent as a whole has the outcome of its anchor.
 inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent) {
   return get_intent_outcome(map, intent, get_routing_key(intent.volume_id, intent.anchor_block));

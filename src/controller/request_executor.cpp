@@ -142,9 +142,7 @@ IoStatus RequestExecutor::check_part(const Request& request) const {
                           home_.shard.router.is_connected(request.reply);
   if (!is_current && is_rule_enabled("refuse_stale_parts")) return IoStatus::kRetry;
   if (request.part.operation == PartOperation::kLockAndApply &&
-      get_intent_outcome(map, intent, request.key) == IntentOutcome::kAbandoned &&
-      is_rule_enabled("skip_parts_before_loss")) {
-    // The loss may have taken this part's lock, and hosts have used the range since.
+      is_part_abandoned(map, intent, request.key) && is_rule_enabled("skip_parts_before_loss")) {
     return IoStatus::kDataLost;
   }
   return is_within_slice(request, home_.slice) || is_auxiliary_block(request.first_block)

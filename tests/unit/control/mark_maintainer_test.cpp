@@ -96,19 +96,19 @@ TEST(OpenVolumeTableTest, ListsOnlyLiveHostsWithAccessToALostVolume) {
   OpenVolumeTable table;
   table.record_report(1, builder.get_map(), {},
                       {.host_name = "host", .open_volumes = {{1, 2}, {1, 1}, {2, 2}}}, {});
-  EXPECT_TRUE(table.list_lost_open_volumes(builder.get_map(), {}).empty());
+  EXPECT_TRUE(table.list_open_volumes(builder.get_map(), {}, true).empty());
 
   builder.commit([](MapEditor& editor) {
     editor.edit_pool_placement(0).pool_loss_version = editor.get_map().version;
   });
-  const auto open_volumes = table.list_lost_open_volumes(builder.get_map(), {});
+  const auto open_volumes = table.list_open_volumes(builder.get_map(), {}, true);
   ASSERT_EQ(open_volumes.size(), 1);
   EXPECT_EQ(open_volumes[0].host_name, "host");
   EXPECT_EQ(open_volumes[0].open_volume.open_version, 1);
   EXPECT_TRUE(
-      table.list_lost_open_volumes(builder.get_map(), Timestamp(kOpenVolumeTimeout)).empty());
+      table.list_open_volumes(builder.get_map(), Timestamp(kOpenVolumeTimeout), true).empty());
   builder.commit([](MapEditor& editor) { EXPECT_TRUE(fence_host(editor, "host")); });
-  EXPECT_TRUE(table.list_lost_open_volumes(builder.get_map(), {}).empty());
+  EXPECT_TRUE(table.list_open_volumes(builder.get_map(), {}, true).empty());
 }
 
 }  // namespace

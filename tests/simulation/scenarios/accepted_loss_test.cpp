@@ -1,0 +1,66 @@
+// Requests from before an accepted loss must not affect the hosts that attach after it.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+// Returns a block whose slice shares no controller with those of kBlock and kNextBlock.
+uint64_t find_unrelated_block(Scenario& scenario) {
+  for (;; scenario.use_new_volume(WritePolicy::kWriteBack)) {
+    for (uint64_t block = 0; block < uint64_t{32} * kBlocksPerExtent; block += kBlocksPerExtent) {
+      std::set<NodeId> nodes;
+      for (const uint64_t held_block : {kBlock, kNextBlock, block}) {
+        const Slice slice = scenario.get_slice(held_block);
+        nodes.insert({slice.home->shard.node, slice.mirror->shard.node});
+      }
+      if (nodes.size() == 6) return block;
+    }
+  }
+}
+
+TEST(AcceptedLoss, DelayedPartOfAnOlderWriteDoesNotReplaceANewerWrite) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 8;
+  options.control.base_slice_count = 32;
+  const auto script = [](Scenario& scenario) {
+    const uint64_t lost_block = find_unrelated_block(scenario);
+    scenario.write(0, lost_block);
+    scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+    FrameTrap& trap = scenario.add_trap(
+        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_until("a part is trapped", [&] { return !trap.held_streams.empty(); });
+    const Slice lost_slice = scenario.get_slice(lost_block);
+    for (const auto& copy : {lost_slice.home, lost_slice.mirror}) {
+      scenario.destroy_node(scenario.get_node(copy->shard));
+    }
+    scenario.start_all();
+    scenario.wait_until("every loss is known", [&] {
+      return scenario.get_slice(lost_block).loss_version != 0 &&
+             std::ranges::all_of(scenario.get_map()->get_slices(),
+                                 [](const Slice& slice) { return slice.home.has_value(); });
+    });
+    scenario.accept_loss(scenario.volume);
+
+    const RequestPointer rewrite = scenario.submit(1, kWrite, kNextBlock);
+    scenario.wait_for(rewrite);
+    scenario.release_trap(trap);
+    scenario.run_for(kFailureTimeout);
+    const RequestPointer read = scenario.submit(1, kRead, kNextBlock);
+    scenario.wait_for(read);
+    // The history checker lets a write take effect for as long as it is pending.
+    if (read->data != rewrite->data) throw SimulationFailure("an old write replaced a newer one");
+    scenario.finish();
+  };
+  run_scenario("skip_parts_before_loss", script, options);
+}
+
+}  // namespace
+}  // namespace symblock::simulation

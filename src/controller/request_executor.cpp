@@ -305,7 +305,7 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
 bool RequestExecutor::must_wait_for_replicas(const Request& request) const {
   const IoRequest& header = request.header;
   if ((header.operation != IoOperation::kTrim && !request.is_fua() &&
-       request.policy != WritePolicy::kWriteThrough) ||
+       home_.shard.router.find_volume(header.volume_id)->may_cache_writes) ||
       !is_rule_enabled("admit_only_with_pool")) {
     return false;
   }

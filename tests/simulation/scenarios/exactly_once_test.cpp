@@ -319,7 +319,8 @@ TEST(SpanningWrite, DelayedPartOfAnIntentThatThePoolLostIsRefused) {
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
     scenario.finish();
   };
-  run_scenario("refuse_lost_parts", script);
+  // Each of refuse_lost_parts and skip_parts_before_loss suffices.
+  run_scenario("", script);
 }
 
 TEST(SpanningWrite, LockOnTheReplicaThatSurvivedALossDoesNotReturn) {

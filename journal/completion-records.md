@@ -25,9 +25,8 @@ The first version had a forwarder check only the home's version. The forwarded f
 version, so after a swap it passed the new home's check. That was found by reading, and
 `ForwarderRefusesADuplicateThatIsOlderThanTheMirror` shows it.
 
-The argument has one gap. A request can also end without a home, when its retries fail their checksums
-until the host reports `EIO`. If it had been applied, and its watermark reaches the pool between a new
-home's assignment and its load, a delayed intact attempt is applied a second time.
+The argument requires that only a home ends a write. A host used to report `EIO` after three checksum
+failures, and a delayed intact attempt could then be applied a second time. It now repeats the write.
 
 Records are indexed by routing key only when a query needs them, since most are dropped by their
 session's next write. A second index by volume, for clearing dirty marks, was written and removed: it

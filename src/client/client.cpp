@@ -118,7 +118,8 @@ class Client::Implementation final : private RouterHandler {
     ++metrics.checksum_failure_count;
     metrics.last_failure_volume_id = operation.request->volume.id;
     metrics.last_failure_offset = operation.offset;
-    if (++operation.checksum_failure_count == kMaxChecksumFailures) {
+    // An earlier attempt of a write may have been applied, so only a home's answer may end it.
+    if (!operation.is_mutation() && ++operation.checksum_failure_count == kMaxChecksumFailures) {
       return finish_operation(operation, EIO);
     }
     router_.retry(operation);

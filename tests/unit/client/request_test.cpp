@@ -130,11 +130,20 @@ TEST_F(RequestTest, CorruptReadIsRetriedAndThenFails) {
   EXPECT_EQ(client->get_metrics().checksum_failure_count, 5U);
 }
 
+TEST_F(RequestTest, DamagedWriteIsRepeatedUntilItArrivesIntact) {
+  constexpr size_t kAttemptCount = 6;
+  cluster.choose_status = [&](const auto& /*request*/) {
+    return cluster.requests.size() < kAttemptCount ? IoStatus::kChecksumMismatch : IoStatus::kOk;
+  };
+  EXPECT_EQ(wait_for_completion(submit(kWrite, 0, 512)), 0);
+  EXPECT_EQ(client->get_metrics().checksum_failure_count, kAttemptCount - 1);
+  EXPECT_EQ(cluster.requests.back().header.watermark, 1U);
+}
+
 TEST_F(RequestTest, ErrorsAreReportedAndAdvanceTheWatermark) {
   for (const auto& [status, error] : {std::pair{IoStatus::kNoSpace, ENOSPC},
                                       {IoStatus::kDataLost, EIO},
                                       {IoStatus::kInvalid, EINVAL},
-                                      {IoStatus::kChecksumMismatch, EIO},
                                       {IoStatus::kOk, 0}}) {
     cluster.choose_status = [status](const auto& /*request*/) { return status; };
     EXPECT_EQ(wait_for_completion(submit(kWrite, 0, 512)), error);

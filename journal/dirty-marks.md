@@ -12,7 +12,7 @@ continued with rolled-back data, and its next flush succeeded.
 |---|---|
 | A write waits for its volume's mark | Not built: writes would need etcd. They go through to the pool instead. |
 | Each home proposes its own marks | Not built: one proposal wins per round trip to etcd (`hot-spot-at-scale.md`). |
-| Homes report to the planner, which commits at most every 100 ms | Chosen. `MarkMaintainerTest` starts 3,000 volumes within 1 s on 16 simulated controllers, and requires at most 11 versions to mark them and 6 to clear them. The cost on 128 real controllers is not measured. |
+| Homes report to the planner, which commits at most every 100 ms | Chosen. `MarkMaintainerTest` starts 3,000 volumes within 1 s on 16 simulated controllers, and requires at most 11 versions to mark them and 8 to clear them. The cost on 128 real controllers is not measured. |
 | Each shard reports which volumes it has stored | Not built: the planner would track volumes times slices. |
 | Each shard reports one map version, up to which it has stored all clearing volumes | Chosen. It shares the barrier that closes sessions. The cost is that one volume that cannot be stored, or one offline slice, delays all clearing. |
 

@@ -50,7 +50,8 @@ TEST_F(MarkMaintainerTest, ManyVolumesOnManyControllersShareMapVersions) {
   const MapVersion marked_version = get_map().version;
   EXPECT_LE(marked_version - first_version, 1s / options.mark_interval + 1);
   ASSERT_TRUE(wait_for_marks(DirtyMark::kClear, kVolumeCount));
-  EXPECT_LE(get_map().version - marked_version, 6);
+  // The last reports arrive over slightly more than 1 s, which can span four idle checks of 0.5 s.
+  EXPECT_LE(get_map().version - marked_version, 2 * 4);
 }
 
 TEST_F(MarkMaintainerTest, WritesOnAnyControllerKeepTheMark) {

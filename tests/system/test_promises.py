@@ -173,7 +173,8 @@ def test_checker_separates_correct_from_lossy_disk(seed):
 
 
 @pytest.mark.parametrize("kinds", [
-    ["all_controllers_crash_rollback_first", "controller_pause", "pool_rollback"],
+    ["all_controllers_crash_rollback_first", "controller_pause", "pool_rollback",
+     "controller_damage"],
     ["last_copy_destroyed", "agent_crash", "cluster_stop"],
 ], ids=lambda kinds: kinds[0])
 def test_hosts_observe_no_violation(tmp_path, kinds):

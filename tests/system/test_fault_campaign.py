@@ -46,6 +46,8 @@ def run_campaign(directory, kinds, *arguments):
     pytest.param(["controllers_crash_in_turn", "all_nodes_crash"], id="all_controllers"),
     pytest.param(["controller_cutoff_from_nodes", "controller_cutoff_inbound", "controller_link",
                   "pool_cutoff"], id="partitions", marks=needs_root),
+    pytest.param(["datagram_mixed_faults", "datagram_delay", "datagrams_blocked",
+                  "datagrams_blocked_outbound"], id="datagrams", marks=needs_root),
 ])
 def test_single_faults_cause_no_error_and_no_violation(tmp_path, kinds):
     report = run_campaign(tmp_path / "cluster", kinds)
@@ -95,3 +97,41 @@ with network.drop_packets([(peers["a"], peers["b"])]):
 @needs_root
 def test_partition_drops_only_its_direction_whoever_connected():
     assert run_python("-c", PARTITION_SCRIPT).stdout.split() == ["ab", "ab"]
+
+
+DATAGRAM_SCRIPT = """
+import contextlib, socket, sys
+from fault_campaign.delay_line import open_delay_line
+from fault_campaign.network import Network, Peer
+
+network = Network()
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(("127.0.0.1", 0))
+with network.use_group("client"):
+    client = socket.socket(type=socket.SOCK_DGRAM)
+link = Peer(network.group_ids["client"]), Peer(ports=frozenset([server.getsockname()[1]]))
+for links in ([link], [link[::-1]]):
+    with (open_delay_line(3600, 3600) as send_copy,
+          network.drop_packets(links, sys.argv[1].format(send_copy=send_copy))):
+        client.sendto(b"request", server.getsockname())
+        server.sendto(b"reply", ("127.0.0.1", client.getsockname()[1]))
+        for receiver in (server, client):
+            socket.socket(type=socket.SOCK_DGRAM).sendto(b"other", receiver.getsockname())
+    for receiver in (server, client):
+        receiver.settimeout(0.2)
+        with contextlib.suppress(TimeoutError):
+            while True:
+                print(receiver.recv(100).decode(), end=" ")
+    print()
+"""
+
+
+@needs_root
+@pytest.mark.parametrize("statement, expected_lines", [
+    ("drop", ["other reply other", "request other other"]),
+    ("{send_copy}", ["request other request reply other", "request other reply other reply"]),
+    ("{send_copy} drop", ["other request reply other", "request other other reply"]),
+])
+def test_datagram_fault_affects_only_its_direction(statement, expected_lines):
+    output = run_python("-c", DATAGRAM_SCRIPT, statement).stdout
+    assert [line.strip() for line in output.splitlines()] == expected_lines

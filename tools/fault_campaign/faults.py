@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import itertools
 import random
 import shutil
 import subprocess
@@ -12,6 +13,7 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
+from fault_campaign.delay_line import open_delay_line
 from fault_campaign.network import Peer
 from fault_campaign.target import Target
 from harness import wait_until
@@ -24,6 +26,7 @@ ALL_POOL_NODES = "all pool nodes"
 GROUP_ROLES = {ALL_ETCD_MEMBERS: "etcd", ALL_CONTROLLERS: "controller", ALL_POOL_NODES: "pool"}
 # How long the last controller acknowledges writes that only the pool can return afterwards.
 WRITE_THROUGH_SECONDS = 1
+DROP_DATAGRAMS = "meta l4proto udp drop"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -124,6 +127,33 @@ def define_partition(*selectors: str, **options: Any) -> FaultKind:
     return FaultKind(selectors, functools.partial(cut_links, **options), needs_network=True)
 
 
+def format_datagram_match(percent: int) -> str:
+    return f"meta l4proto udp numgen random mod 100 <= {percent - 1}"
+
+
+@contextlib.contextmanager
+def disturb_datagrams(target: Target, names: list[str], *, loss_percent: int = 0,
+                      duplicate_percent: int = 0, delay_percent: int = 0,
+                      delay_seconds: tuple[float, float] = (0.0001, 2)) -> Iterator[None]:
+    """Affects the datagrams from and to the nodes. Duplicates are delayed too."""
+    victims = [target.peers[name] for name in names]
+    peers = [Peer(), *target.peers.values()]
+    links = [link for link in itertools.product(peers, peers) if not set(link).isdisjoint(victims)]
+    assert target.network is not None
+    with open_delay_line(*delay_seconds) as send_copy, contextlib.ExitStack() as stack:
+        for percent, action in ((loss_percent, "drop"), (duplicate_percent, send_copy),
+                                (delay_percent, f"{send_copy} drop")):
+            if percent:
+                stack.enter_context(target.network.drop_packets(
+                    links, f"{format_datagram_match(percent)} {action}"))
+        yield
+
+
+def define_datagram_fault(selector: str, **options: Any) -> FaultKind:
+    return FaultKind((selector,), functools.partial(disturb_datagrams, **options),
+                     needs_network=True)
+
+
 FAULT_KINDS = {
     "controller_crash": FaultKind(("controller",), crash_and_erase, destroys_data=True),
     "controller_crash_cache_kept": FaultKind(("controller",), crash_nodes),
@@ -138,6 +168,19 @@ FAULT_KINDS = {
     "controller_link": define_partition("controller", "controller"),
     "controller_link_one_way": define_partition("controller", "controller", inbound=False),
     "controller_pool_link": define_partition("controller", "pool"),
+    "datagram_loss": define_datagram_fault("controller", loss_percent=10),
+    "datagram_duplication": define_datagram_fault("controller", duplicate_percent=30),
+    "datagram_reordering": define_datagram_fault("controller", delay_percent=30,
+                                                 delay_seconds=(0.0001, 0.01)),
+    "datagram_delay": define_datagram_fault("controller", delay_percent=100,
+                                            delay_seconds=(0.02, 2)),
+    "datagram_mixed_faults": define_datagram_fault(ALL_CONTROLLERS, loss_percent=2,
+                                                   duplicate_percent=10, delay_percent=10),
+    "datagrams_blocked": define_datagram_fault(ALL_CONTROLLERS, loss_percent=100),
+    "datagrams_blocked_inbound": define_partition("controller", outbound=False,
+                                                  statement=DROP_DATAGRAMS),
+    "datagrams_blocked_outbound": define_partition("controller", inbound=False,
+                                                   statement=DROP_DATAGRAMS),
     "all_controllers_crash": FaultKind((ALL_CONTROLLERS,), crash_nodes),
     "controllers_crash_in_turn": FaultKind((ALL_CONTROLLERS,), crash_and_erase_in_turn,
                                            destroys_data=True, is_exclusive=True),

@@ -1,7 +1,8 @@
 """Partitions between the processes of a local cluster, inside a private network namespace.
 
 All nodes share the loopback address. A connection's acceptor is known by its listening port, and
-its initiator by the group ID of its socket, which a rule copies to the connection's mark.
+its initiator by the group ID of its socket, which a rule copies to the connection's mark. A flow
+of datagrams counts as a connection, since a shard has the same port for TCP and UDP.
 """
 
 import contextlib
@@ -70,7 +71,7 @@ class Network:
 
 def format_rules(initiator_mark: int, direction: str, port_field: str,
                  acceptor_ports: frozenset[int]) -> list[str]:
-    return [f"ct mark {initiator_mark} ct direction {direction} tcp {port_field} {port}"
+    return [f"ct mark {initiator_mark} ct direction {direction} th {port_field} {port}"
             for port in sorted(acceptor_ports)]
 
 

@@ -13,6 +13,7 @@ from harness.disk import Disk
 from performance.merge_parts import merge_reports
 
 SHORT_RUN = ("--hosts", 8, "--volumes", 6, "--threads", 2, "--warmup", 0, "--duration", 1)
+LOG_WORKLOADS = ("vireo", "vireo-bursty", "log-hot-spot")
 
 
 def run_bench(cluster, workload, *arguments):
@@ -22,11 +23,11 @@ def run_bench(cluster, workload, *arguments):
 def test_workloads_repeat_on_one_cluster_and_leave_other_volumes_alone(cluster):
     cluster.create_volume("bench-0", "1M")
     Disk(cluster.get_volume_uri("bench-0")).write(b"x" * 4096)
-    for workload in ("uniform", "vireo", "log-hot-spot", "narrow-hot-spot", "mixed"):
+    for workload in ("uniform", "narrow-hot-spot", "mixed", *LOG_WORKLOADS):
         report = run_bench(cluster, workload, "--rate", 500)
         assert (report["io_errors"], report["wrong_answers"]) == (0, 0)
         assert report["reads"]["count"] > 0 and report["writes"]["count"] > 0
-        assert (report["log_writes"]["count"] > 0) == (workload in ("vireo", "log-hot-spot"))
+        assert (report["log_writes"]["count"] > 0) == (workload in LOG_WORKLOADS)
         assert report["p50_us"] <= report["p99_us"] <= report["p999_us"]
         assert report["p999_us"] <= report["longest_stall_us"]
         assert len(report["windows"]) == 1

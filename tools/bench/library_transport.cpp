@@ -18,8 +18,8 @@ class LibraryTransport final : public Transport {
     }
   }
 
-  Result<SessionId> submit(BlockRequest& request, uint32_t /*volume_index*/) override {
-    Client& client = clients_[random_() % clients_.size()];
+  Result<SessionId> submit(BlockRequest& request, const RequestPlan& plan) override {
+    Client& client = clients_.at(plan.host_index.value_or(random_() % clients_.size()));
     return client.submit(request).map([&] { return client.get_session_id(); });
   }
 

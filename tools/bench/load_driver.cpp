@@ -120,7 +120,9 @@ Result<Json> LoadDriver::measure_traffic(const Workload& workload) {
   std::vector<RequestSource*> sources;
   for (uint64_t index = 0; index < workers_.size(); ++index) {
     std::seed_seq seed{seed_, seed_ >> 32, index};
-    sources.push_back(&generators.emplace_back(workload, layout_, position, seed));
+    const ThreadPosition thread{static_cast<uint32_t>(index),
+                                static_cast<uint32_t>(workers_.size())};
+    sources.push_back(&generators.emplace_back(workload, layout_, position, seed, thread));
   }
 
   const auto start_time = wait_for_start();

@@ -72,20 +72,18 @@ bool LoadThread::send_due_requests(RequestSource& source, Timestamp now) {
     }
     const auto plan = source.generate_request(intended_time - phase_->start_time);
     if (!plan) return false;
-    // Flushes are in addition to the offered rate.
-    if (!phase_->rates.empty() && plan->request_class != RequestClass::kFlush) {
-      schedule_next_request();
-    }
+    if (!phase_->rates.empty()) schedule_next_request(plan->interval_factor);
     send_request(*plan, intended_time, now);
   }
   return true;
 }
 
-void LoadThread::schedule_next_request() {
+void LoadThread::schedule_next_request(double interval_factor) {
   const auto next_change =
       phase_->rates.upper_bound(std::chrono::ceil<Duration>(next_send_offset_));
   const double rate = std::prev(next_change)->second;
-  next_send_offset_ += std::chrono::duration<double>(std::exponential_distribution(rate)(random_));
+  next_send_offset_ +=
+      std::chrono::duration<double>(interval_factor * std::exponential_distribution(rate)(random_));
 }
 
 std::vector<LoadThread::Request*>& LoadThread::get_free_list(uint32_t length) {
@@ -136,7 +134,7 @@ void LoadThread::send_request(const RequestPlan& plan, Timestamp intended_time, 
   request.is_in_flight = true;
   if (in_flight_count_++ == 0) progress_time_ = now;
   in_flight_bytes_ += plan.length;
-  const auto session_id = transport_->submit(request, plan.volume_index);
+  const auto session_id = transport_->submit(request, plan);
   request.session_id = session_id.value_or(0);
   if (!session_id) finish_request(request, history::Outcome::kRejected, session_id.error().code);
 }

@@ -75,7 +75,7 @@ class LoadThread final : private CompletionHandler {
   [[nodiscard]] bool can_send() const;
   // Returns false once `source` has ended.
   bool send_due_requests(RequestSource& source, Timestamp now);
-  void schedule_next_request();
+  void schedule_next_request(double interval_factor);
   void send_request(const RequestPlan& plan, Timestamp intended_time, Timestamp now);
   std::vector<Request*>& get_free_list(uint32_t length);
   void publish_window(WindowCollector& collector, bool is_last);

@@ -39,8 +39,8 @@ class NbdTransport final : public Transport {
     return {};
   }
 
-  Result<SessionId> submit(BlockRequest& request, uint32_t volume_index) override {
-    Export& target = exports_[volume_index];
+  Result<SessionId> submit(BlockRequest& request, const RequestPlan& plan) override {
+    Export& target = exports_[plan.volume_index];
     target.waiting_requests.push_back(&request);
     if (!target.handle) {
       const std::string uri = reset_handle(target);

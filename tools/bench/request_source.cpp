@@ -49,14 +49,19 @@ std::optional<RequestPlan> VolumeScan::generate_request(Duration /*elapsed*/) {
 }
 
 TrafficGenerator::TrafficGenerator(const Workload& workload, const DataLayout& layout,
-                                   TrafficPosition& position, std::seed_seq& seed)
+                                   TrafficPosition& position, std::seed_seq& seed,
+                                   ThreadPosition thread)
     : workload_(workload),
       layout_(layout),
       position_(position),
       random_(seed),
       volume_distribution_(
           compute_zipf_weights(layout.data_volume_count, workload.volume_zipf_exponent)),
-      hot_data_size_(compute_hot_data_size(workload, layout.volume_sizes.front())) {}
+      hot_data_size_(compute_hot_data_size(workload, layout.volume_sizes.front())) {
+  if (workload.max_host_burst > 1) {
+    host_bursts_.emplace(workload, volume_distribution_.probabilities(), thread);
+  }
+}
 
 // The volumes take turns, evenly spaced over the interval.
 std::optional<RequestPlan> TrafficGenerator::take_due_flush(Duration elapsed) {
@@ -69,11 +74,24 @@ std::optional<RequestPlan> TrafficGenerator::take_due_flush(Duration elapsed) {
       !position_.flush_count.compare_exchange_strong(count, count + 1)) {
     return std::nullopt;
   }
-  return RequestPlan{RequestClass::kFlush, static_cast<uint32_t>(count % volume_count)};
+  // Flushes are in addition to the offered rate.
+  return RequestPlan{.request_class = RequestClass::kFlush,
+                     .volume_index = static_cast<uint32_t>(count % volume_count),
+                     .interval_factor = 0};
 }
 
 std::optional<RequestPlan> TrafficGenerator::generate_request(Duration elapsed) {
   if (const auto flush = take_due_flush(elapsed)) return flush;
+  if (!host_bursts_) return generate_read_or_write(elapsed);
+  const uint32_t host_index = host_bursts_->start_request(random_);
+  const double interval_factor = host_bursts_->get_interval_factor();
+  RequestPlan plan = generate_read_or_write(elapsed);
+  plan.host_index = host_index;
+  plan.interval_factor = interval_factor;
+  return plan;
+}
+
+RequestPlan TrafficGenerator::generate_read_or_write(Duration elapsed) {
   const double target = generate_fraction();
   if (target < workload_.log_fraction) {
     const uint64_t position = position_.log_offset.fetch_add(workload_.log_write_size);
@@ -120,7 +138,8 @@ uint64_t TrafficGenerator::generate_below(uint64_t limit) {
 // Rejection sampling. All threads derive the same bursting volumes from the time.
 uint32_t TrafficGenerator::choose_volume(Duration elapsed) {
   while (true) {
-    const uint32_t volume_index = volume_distribution_(random_);
+    const uint32_t volume_index =
+        host_bursts_ ? host_bursts_->choose_volume(random_) : volume_distribution_(random_);
     if (workload_.burst_volume_fraction == 0) return volume_index;
     const auto period = static_cast<uint64_t>(elapsed / workload_.burst_interval);
     const IntegerHash hash;

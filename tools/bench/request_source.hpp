@@ -9,6 +9,7 @@
 #include <random>
 #include <vector>
 
+#include "bench/host_bursts.hpp"
 #include "bench/workload.hpp"
 
 namespace symblock::bench {
@@ -22,6 +23,9 @@ struct RequestPlan {
   uint64_t offset = 0;
   uint32_t length = 0;
   bool is_fua = false;
+  std::optional<uint32_t> host_index;  // In the thread. Without one, any host sends the request.
+  // The mean time until the next request, over the mean interval at the thread's offered rate.
+  double interval_factor = 1;
 };
 
 class RequestSource {
@@ -55,11 +59,12 @@ struct TrafficPosition {
 class TrafficGenerator final : public RequestSource {
  public:
   TrafficGenerator(const Workload& workload, const DataLayout& layout, TrafficPosition& position,
-                   std::seed_seq& seed);
+                   std::seed_seq& seed, ThreadPosition thread = {});
   std::optional<RequestPlan> generate_request(Duration elapsed) override;
 
  private:
   std::optional<RequestPlan> take_due_flush(Duration elapsed);
+  RequestPlan generate_read_or_write(Duration elapsed);
   double generate_fraction();
   bool generate_chance(double probability);
   uint64_t generate_below(uint64_t limit);
@@ -73,6 +78,7 @@ class TrafficGenerator final : public RequestSource {
   std::mt19937_64 random_;
   boost::random::discrete_distribution<uint32_t> volume_distribution_;  // An alias table.
   uint64_t hot_data_size_;
+  std::optional<HostBursts> host_bursts_;
 };
 
 }  // namespace symblock::bench

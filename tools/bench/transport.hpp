@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.hpp"
+#include "bench/request_source.hpp"
 #include "client/block_request.hpp"
 #include "map/map_store.hpp"
 #include "wire/messenger.hpp"
@@ -18,9 +19,9 @@ namespace symblock::bench {
 class Transport {
  public:
   virtual ~Transport() = default;
-  // Sends a read, a write or a flush from the next host, and returns that host's session, or 0 if
+  // Sends a read, a write or a flush from the plan's host, and returns that host's session, or 0 if
   // the server owns it. On failure the request has no effect and does not complete.
-  virtual Result<SessionId> submit(BlockRequest& request, uint32_t volume_index) = 0;
+  virtual Result<SessionId> submit(BlockRequest& request, const RequestPlan& plan) = 0;
   // Sends what was submitted, waits up to `timeout` for responses and runs their handlers.
   virtual void poll(Duration timeout) = 0;
   // Returns the number of operations that the hosts have sent again.

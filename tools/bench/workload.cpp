@@ -120,6 +120,7 @@ void read_keys(TableReader& reader, Workload& workload) {
   keys.read_number("burst_volume_fraction", workload.burst_volume_fraction);
   reader.read_duration("burst_interval", workload.burst_interval);
   keys.check_key("burst_interval", workload.burst_interval > Duration{}, "expected more than 0s");
+  keys.read_count("max_host_burst", workload.max_host_burst);
   keys.read_number("log_fraction", workload.log_fraction);
   keys.read_size("log_size", workload.log_size, uint64_t{1} << 40);
   keys.read_size("log_write_size", workload.log_write_size, kMaxRequestSize);

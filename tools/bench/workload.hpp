@@ -37,6 +37,7 @@ struct Workload {
   double burst_factor = 1;
   double burst_volume_fraction = 0;
   Duration burst_interval = std::chrono::seconds(1);
+  uint32_t max_host_burst = 1;  // Above 1, each host also has volumes of its own.
 
   double log_fraction = 0;
   uint64_t log_size = kExtentSize;

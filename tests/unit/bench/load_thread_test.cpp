@@ -18,7 +18,7 @@ class MemoryTransport final : public Transport {
  public:
   explicit MemoryTransport(Fault fault) : fault_(fault) {}
 
-  Result<SessionId> submit(BlockRequest& request, uint32_t /*volume_index*/) override {
+  Result<SessionId> submit(BlockRequest& request, const RequestPlan& /*plan*/) override {
     pending_.push_back(&request);
     return 1;
   }

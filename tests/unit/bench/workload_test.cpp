@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
+#include <set>
 
 #include "bench/request_source.hpp"
 
@@ -40,9 +42,10 @@ struct Traffic {
 bool is_read(const RequestPlan& plan) { return plan.request_class == RequestClass::kRead; }
 
 TEST(WorkloadTest, EveryBuiltInWorkloadStaysAlignedAndInRange) {
-  EXPECT_THAT(list_workload_names(),
-              testing::UnorderedElementsAre("log-hot-spot", "mixed", "narrow-hot-spot", "uniform",
-                                            "vireo", "vireo-durable", "vireo-sustained"));
+  EXPECT_THAT(
+      list_workload_names(),
+      testing::UnorderedElementsAre("log-hot-spot", "mixed", "narrow-hot-spot", "uniform", "vireo",
+                                    "vireo-bursty", "vireo-durable", "vireo-sustained"));
   for (const std::string& name : list_workload_names()) {
     const Traffic traffic(name);
     const DataLayout& layout = traffic.layout;
@@ -78,6 +81,50 @@ TEST(WorkloadTest, DurableHasFuaOnTheLogAndFlushesEachVolumeOncePerInterval) {
     if (plan.request_class == RequestClass::kFlush) ++flush_counts.at(plan.volume_index);
   }
   EXPECT_THAT(flush_counts, testing::Each(2));
+}
+
+TEST(WorkloadTest, BurstyHostsOwnTheirVolumesAndKeepTheRateAndTheSkew) {
+  constexpr uint32_t kThreadCount = 8;
+  constexpr double kIntervalCount = 100'000;
+  const Workload workload = load_workload("vireo-bursty", {}).value();
+  const DataLayout layout = plan_layout(workload, kCacheCapacity).value();
+  std::map<std::pair<uint32_t, uint32_t>, std::set<uint32_t>> volumes_by_host;
+  std::map<uint32_t, double> shares_by_volume;
+  std::set<int> burst_lengths;
+  double total_share = 0;
+  for (uint32_t thread_index = 0; thread_index < kThreadCount; ++thread_index) {
+    TrafficPosition position;
+    std::seed_seq seed{thread_index};
+    TrafficGenerator generator(workload, layout, position, seed, {thread_index, kThreadCount});
+    std::vector<uint32_t> burst_hosts;
+    double elapsed_intervals = 0;
+    while (elapsed_intervals < kIntervalCount) {
+      const RequestPlan plan = generator.generate_request({}).value();
+      burst_hosts.push_back(plan.host_index.value());
+      total_share += 1 / (kIntervalCount * kThreadCount);
+      if (plan.request_class != RequestClass::kLogWrite) {
+        volumes_by_host[{thread_index, burst_hosts.back()}].insert(plan.volume_index);
+        shares_by_volume[plan.volume_index] += 1 / (kIntervalCount * kThreadCount);
+      }
+      if (plan.interval_factor == 0) continue;
+      elapsed_intervals += plan.interval_factor;
+      ASSERT_THAT(burst_hosts, testing::Each(burst_hosts.front()));
+      burst_lengths.insert(static_cast<int>(burst_hosts.size()));
+      burst_hosts.clear();
+    }
+  }
+  size_t owned_volume_count = 0;
+  for (const auto& [host, volumes] : volumes_by_host) {
+    EXPECT_LT(host.second, 600 / kThreadCount);
+    EXPECT_LE(volumes.size(), 5);
+    owned_volume_count += volumes.size();
+  }
+  EXPECT_EQ(volumes_by_host.size(), 600);
+  EXPECT_EQ(owned_volume_count, shares_by_volume.size());
+  EXPECT_EQ(burst_lengths.size(), 32);
+  EXPECT_EQ(*burst_lengths.rbegin(), 32);
+  EXPECT_NEAR(total_share, 1, 0.02);
+  EXPECT_NEAR(shares_by_volume[0], 0.072, 0.005);
 }
 
 TEST(WorkloadTest, FuaFractionAppliesOnlyToWrites) {

@@ -3,8 +3,8 @@
 
 #include <cstdint>
 
+#include "block/record.hpp"
 #include "cache/control_cell.hpp"
-#include "wire/record.hpp"
 
 namespace symblock {
 

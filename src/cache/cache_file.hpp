@@ -9,8 +9,6 @@
 namespace symblock {
 
 inline constexpr uint32_t kCacheFormatVersion = 1;
-// The smallest region in which a 1 MiB write always makes progress.
-inline constexpr size_t kMinShardCacheSize = size_t{16} << 20;
 
 struct CacheIdentity {
   uint64_t cluster_id = 0;

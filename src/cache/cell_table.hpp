@@ -4,10 +4,10 @@
 #include <cstdint>
 #include <vector>
 
+#include "block/completion_table.hpp"
+#include "block/record.hpp"
 #include "cache/control_cell.hpp"
 #include "cache/slot_arena.hpp"
-#include "wire/completion_table.hpp"
-#include "wire/record.hpp"
 
 namespace symblock {
 

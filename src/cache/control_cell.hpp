@@ -7,7 +7,7 @@
 
 #include "base/bytes.hpp"
 #include "base/types.hpp"
-#include "map/routing.hpp"
+#include "block/routing.hpp"
 
 namespace symblock {
 

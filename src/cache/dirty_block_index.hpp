@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "map/routing.hpp"
+#include "block/routing.hpp"
 
 namespace symblock {
 

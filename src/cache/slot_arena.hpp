@@ -11,7 +11,7 @@
 #include "base/hash.hpp"
 #include "base/intrusive_list.hpp"
 #include "base/prefetch.hpp"
-#include "map/routing.hpp"
+#include "block/routing.hpp"
 
 namespace symblock {
 

@@ -5,6 +5,7 @@
 
 #include "base/machine_resources.hpp"
 #include "base/units.hpp"
+#include "block/storage_limits.hpp"
 #include "cache/cache_file.hpp"
 #include "cli/command_error.hpp"
 #include "cli/loopback_ports.hpp"

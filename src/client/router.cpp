@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
-#include "map/routing.hpp"
+#include "block/routing.hpp"
 
 namespace symblock {
 

@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "block/routing.hpp"
 #include "client/router.hpp"
-#include "map/routing.hpp"
 
 namespace symblock {
 namespace {

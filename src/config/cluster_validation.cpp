@@ -10,11 +10,10 @@
 #include <set>
 
 #include "base/units.hpp"
-#include "cache/cache_file.hpp"
+#include "block/storage_limits.hpp"
 #include "config/cluster_config.hpp"
 #include "io/endpoint_text.hpp"
 #include "map/map_check.hpp"
-#include "pool/pool_options.hpp"
 
 namespace symblock {
 namespace {

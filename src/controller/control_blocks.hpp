@@ -5,11 +5,11 @@
 #include <cstdint>
 
 #include "base/types.hpp"
+#include "block/routing.hpp"
 #include "cache/block_range.hpp"
 #include "cache/control_cell.hpp"
 #include "map/cluster_map.hpp"
 #include "map/data_loss.hpp"
-#include "map/routing.hpp"
 
 namespace symblock {
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "base/types.hpp"
-#include "map/routing.hpp"
+#include "block/routing.hpp"
 #include "wire/io_messages.hpp"
 
 namespace symblock {

@@ -15,8 +15,8 @@
 
 #include "base/result.hpp"
 #include "base/types.hpp"
+#include "block/routing.hpp"
 #include "io/reactor.hpp"
-#include "map/routing.hpp"
 
 namespace symblock {
 

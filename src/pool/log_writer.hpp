@@ -8,10 +8,10 @@
 #include <functional>
 #include <vector>
 
+#include "block/record.hpp"
 #include "pool/disk_access.hpp"
 #include "pool/pool_index.hpp"
 #include "pool/scheduler.hpp"
-#include "wire/record.hpp"
 
 namespace symblock::pool {
 

@@ -6,10 +6,6 @@
 
 namespace symblock {
 
-// The smallest file of a pool shard, and the largest that 32-bit slot numbers address.
-inline constexpr uint64_t kMinPoolShardCapacity = uint64_t{16} << 20;
-inline constexpr uint64_t kMaxPoolShardCapacity = uint64_t{16} << 40;
-
 struct PoolOptions {
   // Bounds the wait for another replica. Retry intervals are fractions of it.
   Duration failure_timeout = std::chrono::milliseconds(500);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/test_hooks.hpp"
+#include "block/storage_limits.hpp"
 #include "pool/checkpoint.hpp"
 #include "pool/log_recovery.hpp"
 #include "pool/segment_collection.hpp"

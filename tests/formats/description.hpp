@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/checksum.hpp"
+#include "block/completion_table.hpp"
 #include "formats/samples.hpp"
-#include "wire/completion_table.hpp"
 
 namespace symblock::formats {
 

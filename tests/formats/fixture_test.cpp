@@ -4,6 +4,7 @@
 #include "base/byte_string.hpp"
 #include "base/files.hpp"
 #include "base/serialization.hpp"
+#include "block/storage_limits.hpp"
 #include "cache/cache_check.hpp"
 #include "cache/cache_file.hpp"
 #include "cache/slot_arena.hpp"

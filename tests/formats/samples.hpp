@@ -7,6 +7,7 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "block/storage_limits.hpp"
 #include "config/cluster_config.hpp"
 #include "map/cluster_map.hpp"
 #include "map/map_format.hpp"

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "block/storage_limits.hpp"
 #include "map/map_format.hpp"
 #include "map/map_store.hpp"
 

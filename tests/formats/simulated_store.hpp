@@ -1,6 +1,7 @@
 // A pool shard's storage on a simulated disk, without the network.
 #pragma once
 
+#include "block/storage_limits.hpp"
 #include "pool/pool_store.hpp"
 #include "simulation/engine/disk.hpp"
 

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "block/storage_limits.hpp"
 #include "client/client.hpp"
 #include "control/control_loop.hpp"
 #include "controller/controller_shard.hpp"

@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "block/storage_limits.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 
 namespace symblock::simulation {

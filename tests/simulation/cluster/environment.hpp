@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "block/storage_limits.hpp"
 #include "client/client.hpp"
 #include "control/control_options.hpp"
 #include "controller/controller_shard.hpp"

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.hpp"
+#include "block/storage_limits.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 
 namespace symblock::simulation {

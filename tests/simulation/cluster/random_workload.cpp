@@ -1,4 +1,5 @@
 #include "simulation/cluster/random_workload.hpp"
+#include "block/storage_limits.hpp"
 
 #include <algorithm>
 #include <cerrno>

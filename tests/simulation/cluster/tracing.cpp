@@ -7,10 +7,10 @@
 #include <array>
 #include <cstdio>
 
+#include "block/record.hpp"
 #include "wire/frame_checksums.hpp"
 #include "wire/io_messages.hpp"
 #include "wire/pool_messages.hpp"
-#include "wire/record.hpp"
 
 namespace symblock::simulation {
 namespace {

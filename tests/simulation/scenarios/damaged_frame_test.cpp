@@ -3,11 +3,11 @@
 
 #include <cstddef>
 
+#include "block/record.hpp"
 #include "controller/peer_messages.hpp"
 #include "simulation/scenarios/scenario.hpp"
 #include "wire/frame_checksums.hpp"
 #include "wire/pool_messages.hpp"
-#include "wire/record.hpp"
 
 namespace symblock::simulation {
 namespace {

@@ -3,6 +3,7 @@
 
 #include <cerrno>
 
+#include "block/storage_limits.hpp"
 #include "map/pool_placement.hpp"
 #include "simulation/scenarios/scenario.hpp"
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/test_hooks.hpp"
+#include "block/storage_limits.hpp"
 #include "map/drain_transitions.hpp"
 #include "simulation/scenarios/scenario.hpp"
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "block/storage_limits.hpp"
 #include "map/pool_placement.hpp"
 #include "pool/pool_shard.hpp"
 #include "simulation/engine/disk.hpp"

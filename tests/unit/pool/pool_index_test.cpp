@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "block/storage_limits.hpp"
 #include "pool/pool_options.hpp"
 #include "simulation/engine/process.hpp"
 

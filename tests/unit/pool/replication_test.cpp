@@ -1,4 +1,5 @@
 // Fencing, reconciliation, catch-up, rebuild and repair between replicas.
+#include "block/storage_limits.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/loss_transitions.hpp"
 #include "map/node_transitions.hpp"

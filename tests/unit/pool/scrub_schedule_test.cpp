@@ -1,4 +1,5 @@
 // The scrub's schedule and progress through restarts.
+#include "block/storage_limits.hpp"
 #include "pool_fixture.hpp"
 
 namespace symblock {

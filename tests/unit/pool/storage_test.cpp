@@ -1,5 +1,6 @@
 // The log of one replica: versions, recovery, garbage collection, space and corruption.
 #include "base/checksum.hpp"
+#include "block/storage_limits.hpp"
 #include "map/catalog_transitions.hpp"
 #include "pool/replica_messages.hpp"
 #include "pool_fixture.hpp"

@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
+#include "block/record.hpp"
 #include "pool_cluster.hpp"
 #include "wire/pool_messages.hpp"
-#include "wire/record.hpp"
 
 namespace symblock {
 

@@ -1,4 +1,4 @@
-#include "wire/completion_table.hpp"
+#include "block/completion_table.hpp"
 
 #include <gtest/gtest.h>
 

@@ -12,8 +12,8 @@
 
 #include "base/hash.hpp"
 #include "base/types.hpp"
-#include "map/routing.hpp"
-#include "wire/record.hpp"
+#include "block/record.hpp"
+#include "block/routing.hpp"
 
 namespace symblock {
 

@@ -1,0 +1,15 @@
+// The sizes that the storage of one shard may have.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace symblock {
+
+// The smallest cache region in which a 1 MiB write always makes progress.
+inline constexpr size_t kMinShardCacheSize = size_t{16} << 20;
+// The smallest file of a pool shard, and the largest that 32-bit slot numbers address.
+inline constexpr uint64_t kMinPoolShardCapacity = uint64_t{16} << 20;
+inline constexpr uint64_t kMaxPoolShardCapacity = uint64_t{16} << 40;
+
+}  // namespace symblock

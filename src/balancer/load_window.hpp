@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "balancer/load_messages.hpp"
-#include "balancer/request_sampler.hpp"
+#include "shard/request_sampler.hpp"
 
 namespace symblock {
 

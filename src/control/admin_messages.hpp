@@ -10,10 +10,10 @@
 #include "balancer/load_messages.hpp"
 #include "base/types.hpp"
 #include "control/etcd_member_status.hpp"
-#include "control/shard_counters.hpp"
 #include "map/attachments.hpp"
 #include "map/cluster_map.hpp"
 #include "map/host_transitions.hpp"
+#include "shard/shard_counters.hpp"
 
 namespace symblock {
 

@@ -9,11 +9,11 @@
 
 #include "control/admin_messages.hpp"
 #include "control/control_options.hpp"
-#include "control/control_port.hpp"
 #include "control/map_database.hpp"
 #include "control/map_proposer.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
+#include "shard/control_port.hpp"
 
 namespace symblock {
 

@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "base/bytes.hpp"
-#include "control/control_port.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
+#include "shard/control_port.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {

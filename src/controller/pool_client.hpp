@@ -9,8 +9,8 @@
 #include <memory>
 
 #include "base/hash.hpp"
-#include "control/control_port.hpp"
 #include "controller/link.hpp"
+#include "shard/control_port.hpp"
 #include "wire/pool_messages.hpp"
 
 namespace symblock {

@@ -6,12 +6,12 @@
 #include <map>
 
 #include "block/completion_table.hpp"
-#include "control/stored_block_counts.hpp"
 #include "map/cluster_map.hpp"
 #include "map/shutdown_markers.hpp"
 #include "pool/disk_access.hpp"
 #include "pool/extent.hpp"
 #include "pool/segment_table.hpp"
+#include "shard/stored_block_counts.hpp"
 
 namespace symblock::pool {
 

@@ -4,11 +4,11 @@
 #include <functional>
 #include <memory>
 
-#include "control/control_port.hpp"
 #include "io/file.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
 #include "pool/pool_options.hpp"
+#include "shard/control_port.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {

@@ -6,10 +6,10 @@
 
 #include "base/log_limiter.hpp"
 #include "base/result.hpp"
-#include "control/control_port.hpp"
 #include "pool/log_writer.hpp"
 #include "pool/monitored_file.hpp"
 #include "pool/pool_options.hpp"
+#include "shard/control_port.hpp"
 
 namespace symblock::pool {
 

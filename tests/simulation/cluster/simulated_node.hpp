@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "control/control_port.hpp"
+#include "shard/control_port.hpp"
 #include "simulation/cluster/environment.hpp"
 #include "simulation/engine/disk.hpp"
 

@@ -5,16 +5,16 @@
 #include <cstdint>
 #include <functional>
 
-#include "balancer/request_sampler.hpp"
 #include "base/counter.hpp"
 #include "base/request_metrics.hpp"
 #include "base/types.hpp"
 #include "base/wait_indicator.hpp"
-#include "control/shard_counters.hpp"
-#include "control/stored_block_counts.hpp"
 #include "map/map_editor.hpp"
 #include "map/mark_transitions.hpp"
 #include "map/slice_report.hpp"
+#include "shard/request_sampler.hpp"
+#include "shard/shard_counters.hpp"
+#include "shard/stored_block_counts.hpp"
 
 namespace symblock {
 

@@ -41,10 +41,10 @@ class Client::Implementation final : private RouterHandler {
   Router& get_router() { return router_; }
 
  private:
-  Operation& allocate_operation(BlockRequest& request) {
+  ClientOperation& allocate_operation(BlockRequest& request) {
     ++request.progress.operation_count;
     if (unused_.empty()) return operations_.emplace_back();
-    Operation& operation = unused_.front();
+    ClientOperation& operation = unused_.front();
     unused_.pop_front();
     operation = {};
     return operation;
@@ -58,7 +58,7 @@ class Client::Implementation final : private RouterHandler {
   }
 
   void issue_operation(BlockRequest& request) {
-    Operation& operation = allocate_operation(request);
+    ClientOperation& operation = allocate_operation(request);
     plan_operation(request, request.progress.issued_length, operation);
     request.progress.issued_length += operation.length;
     if (!operation.is_mutation()) {
@@ -71,13 +71,13 @@ class Client::Implementation final : private RouterHandler {
     }
   }
 
-  void dispatch_mutation(Operation& operation) {
+  void dispatch_mutation(ClientOperation& operation) {
     operation.request_id = window_.allocate_id();
     router_.dispatch(operation);
   }
 
-  Operation& split_operation(Operation& operation, uint32_t length) override {
-    Operation& remainder = allocate_operation(*operation.request);
+  ClientOperation& split_operation(ClientOperation& operation, uint32_t length) override {
+    ClientOperation& remainder = allocate_operation(*operation.request);
     remainder.request = operation.request;
     remainder.type = operation.type;
     remainder.offset = operation.offset + length;
@@ -86,7 +86,8 @@ class Client::Implementation final : private RouterHandler {
     return remainder;
   }
 
-  void handle_reply(Operation& operation, IoStatus status, const std::byte* payload) override {
+  void handle_reply(ClientOperation& operation, IoStatus status,
+                    const std::byte* payload) override {
     switch (status) {
       case IoStatus::kOk:
         if (!decode_reply_payload(operation, payload)) return handle_checksum_failure(operation);
@@ -112,7 +113,7 @@ class Client::Implementation final : private RouterHandler {
     finish_operation(operation, EINVAL);
   }
 
-  void handle_checksum_failure(Operation& operation) {
+  void handle_checksum_failure(ClientOperation& operation) {
     record_probe("client.checksum_failure");
     ClientMetrics& metrics = router_.get_metrics();
     ++metrics.checksum_failure_count;
@@ -127,7 +128,7 @@ class Client::Implementation final : private RouterHandler {
 
   // The store's map is at least as new as the replier's. If the range is valid there, the caller
   // learned of the volume or of its growth from a map that the router had not adopted yet.
-  void handle_volume_error(Operation& operation) {
+  void handle_volume_error(ClientOperation& operation) {
     BlockRequest request = *operation.request;
     if (store_.get_map()->find_volume(request.volume.id) == nullptr) {
       return finish_operation(operation, ENODEV);
@@ -138,7 +139,7 @@ class Client::Implementation final : private RouterHandler {
   }
 
   // As for a volume error, the store's map may have a grant that the replier's did not.
-  void handle_denial(Operation& operation) {
+  void handle_denial(ClientOperation& operation) {
     const MapPointer map = store_.get_map();
     const VolumeId volume_id = operation.request->volume.id;
     const Session* session = map->find_session(router_.get_session_id());
@@ -154,18 +155,18 @@ class Client::Implementation final : private RouterHandler {
   void handle_session_close() override {
     unnumbered_.clear();
     // Handlers cannot add operations any more, so the iteration stays valid.
-    for (Operation& operation : operations_) {
+    for (ClientOperation& operation : operations_) {
       if (operation.request != nullptr) finish_operation(operation, ESHUTDOWN);
     }
   }
 
-  void finish_operation(Operation& operation, int error) {
+  void finish_operation(ClientOperation& operation, int error) {
     BlockRequest& request = *std::exchange(operation.request, nullptr);
     unused_.push_front(operation);
     if (operation.request_id != 0) {
       window_.mark_answered(operation.request_id);
       while (!unnumbered_.empty() && !window_.is_full()) {
-        Operation& next = unnumbered_.front();
+        ClientOperation& next = unnumbered_.front();
         unnumbered_.pop_front();
         dispatch_mutation(next);
       }
@@ -179,7 +180,7 @@ class Client::Implementation final : private RouterHandler {
   }
 
   MapStore& store_;
-  std::deque<Operation> operations_;  // Grows to the highest concurrency seen.
+  std::deque<ClientOperation> operations_;  // Grows to the highest concurrency seen.
   OperationList unused_;
   OperationList unnumbered_;  // Waiting for a request ID. Empty unless the window is full.
   RequestIdWindow window_;

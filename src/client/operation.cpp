@@ -13,7 +13,7 @@ uint64_t limit_to_boundary(uint64_t offset, uint64_t length, uint32_t alignment)
 }
 
 // Only whole blocks can be deleted, so any other part of a trim is a write of zeros.
-void plan_trim(uint64_t request_length, uint64_t remaining_length, Operation& operation) {
+void plan_trim(uint64_t request_length, uint64_t remaining_length, ClientOperation& operation) {
   uint64_t length = remaining_length;
   if (request_length > kMaxRequestSize) {
     const bool is_edge = operation.offset % kBlockSize != 0 || length < kBlockSize;
@@ -26,7 +26,7 @@ void plan_trim(uint64_t request_length, uint64_t remaining_length, Operation& op
   operation.length = static_cast<uint32_t>(length);
 }
 
-bool decode_blocks(const Operation& operation, const std::byte* payload) {
+bool decode_blocks(const ClientOperation& operation, const std::byte* payload) {
   const uint32_t block_count = count_touched_blocks(operation.offset, operation.length);
   const std::byte* blocks = payload + block_count * sizeof(uint32_t);
   for (size_t index = 0; index < block_count; ++index) {
@@ -41,7 +41,7 @@ bool decode_blocks(const Operation& operation, const std::byte* payload) {
   return true;
 }
 
-void decode_bitmap(const Operation& operation, const std::byte* payload) {
+void decode_bitmap(const ClientOperation& operation, const std::byte* payload) {
   const auto bitmap = load_value<BlockBitmap>(payload);
   const BlockRequest& request = *operation.request;
   const uint64_t first_bit = operation.offset / kBlockSize - request.offset / kBlockSize;
@@ -55,7 +55,7 @@ void decode_bitmap(const Operation& operation, const std::byte* payload) {
 
 }  // namespace
 
-void plan_operation(BlockRequest& request, uint64_t position, Operation& operation) {
+void plan_operation(BlockRequest& request, uint64_t position, ClientOperation& operation) {
   operation.request = &request;
   operation.offset = request.offset + position;
   const uint64_t remaining_length = request.length - position;
@@ -80,13 +80,13 @@ void plan_operation(BlockRequest& request, uint64_t position, Operation& operati
   }
 }
 
-size_t get_request_payload_size(const Operation& operation) {
+size_t get_request_payload_size(const ClientOperation& operation) {
   if (operation.type != IoOperation::kWrite) return 0;
   return count_touched_blocks(operation.offset, operation.length) * sizeof(uint32_t) +
          operation.length;
 }
 
-void encode_request_payload(const Operation& operation, std::byte* payload) {
+void encode_request_payload(const ClientOperation& operation, std::byte* payload) {
   if (operation.type != IoOperation::kWrite) return;
   const BlockRequest& request = *operation.request;
   std::byte* data =
@@ -105,13 +105,13 @@ void encode_request_payload(const Operation& operation, std::byte* payload) {
   }
 }
 
-size_t get_reply_payload_size(const Operation& operation) {
+size_t get_reply_payload_size(const ClientOperation& operation) {
   if (!operation.has_reply_payload()) return 0;
   if (operation.type == IoOperation::kQueryAllocation) return sizeof(BlockBitmap);
   return count_touched_blocks(operation.offset, operation.length) * (sizeof(uint32_t) + kBlockSize);
 }
 
-bool decode_reply_payload(const Operation& operation, const std::byte* payload) {
+bool decode_reply_payload(const ClientOperation& operation, const std::byte* payload) {
   if (operation.type == IoOperation::kRead) return decode_blocks(operation, payload);
   if (operation.type == IoOperation::kQueryAllocation) decode_bitmap(operation, payload);
   return true;

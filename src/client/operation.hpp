@@ -18,7 +18,7 @@ inline constexpr uint32_t kMaxSmallCost = 16 * kBlockSize;
 using OperationHook =
     boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
 
-struct Operation : OperationHook {
+struct ClientOperation : OperationHook {
   BlockRequest* request = nullptr;  // Null while the operation is unused.
   uint64_t offset = 0;
   uint64_t request_id = 0;  // Writes and trims only.
@@ -42,23 +42,23 @@ struct Operation : OperationHook {
 };
 
 using OperationList =
-    boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>>;
+    boost::intrusive::list<ClientOperation, boost::intrusive::constant_time_size<false>>;
 
-inline bool is_older(const Operation& left, const Operation& right) {
+inline bool is_older(const ClientOperation& left, const ClientOperation& right) {
   return left.logical_time < right.logical_time;
 }
 
 // Sets the type and range of `operation` to the part of `request` that begins `position` bytes into
 // it. A read or a query is cut at extents only: slices may change until it is sent.
-void plan_operation(BlockRequest& request, uint64_t position, Operation& operation);
+void plan_operation(BlockRequest& request, uint64_t position, ClientOperation& operation);
 
 // The payload that follows the IoRequest.
-size_t get_request_payload_size(const Operation& operation);
-void encode_request_payload(const Operation& operation, std::byte* payload);
+size_t get_request_payload_size(const ClientOperation& operation);
+void encode_request_payload(const ClientOperation& operation, std::byte* payload);
 
 // The payload that follows a successful IoReply.
-size_t get_reply_payload_size(const Operation& operation);
+size_t get_reply_payload_size(const ClientOperation& operation);
 // Stores the result in the request's buffer. Returns false if a block fails its checksum.
-[[nodiscard]] bool decode_reply_payload(const Operation& operation, const std::byte* payload);
+[[nodiscard]] bool decode_reply_payload(const ClientOperation& operation, const std::byte* payload);
 
 }  // namespace symblock

@@ -22,11 +22,11 @@ Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId s
       map_channel_count_(static_cast<uint32_t>(reactor.generate_random())),
       messenger_(reactor, store, std::move(identity), *this) {}
 
-void Router::dispatch(Operation& operation) {
+void Router::dispatch(ClientOperation& operation) {
   active_tick_ = tick_;
   operation.logical_time = logical_time_;
   if (timer_ == nullptr) timer_ = reactor_.add_timer(retry_interval_, [this] { handle_tick(); });
-  route(operation);
+  route_operation(operation);
 }
 
 void Router::connect_all() {
@@ -40,7 +40,7 @@ void Router::connect_all() {
   }
 }
 
-void Router::route(Operation& operation) {
+void Router::route_operation(ClientOperation& operation) {
   if (map_ == nullptr) return defer(operation, silence_ticks_);
   const RoutingKey key =
       get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
@@ -67,20 +67,20 @@ void Router::route(Operation& operation) {
   if (!waiting.empty() && is_older(operation, waiting.back())) {
     // A retry. Only other retries are older, so the search is short.
     position = std::ranges::find_if_not(
-        waiting, [&](const Operation& other) { return is_older(other, operation); });
+        waiting, [&](const ClientOperation& other) { return is_older(other, operation); });
   }
   waiting.insert(position, operation);
   send_waiting(*link);
 }
 
-void Router::split_at_slice(Operation& operation, uint32_t block_count) {
+void Router::split_at_slice(ClientOperation& operation, uint32_t block_count) {
   const auto length =
       static_cast<uint32_t>(block_count * kBlockSize - operation.offset % kBlockSize);
   if (operation.length <= length) return;
   record_probe("client.split_at_slice");
-  Operation& remainder = handler_.split_operation(operation, length);
+  ClientOperation& remainder = handler_.split_operation(operation, length);
   remainder.logical_time = operation.logical_time;
-  route(remainder);
+  route_operation(remainder);
 }
 
 Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
@@ -90,7 +90,7 @@ Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
   return *link;
 }
 
-bool Router::has_credits(const Link& link, const Operation& operation) const {
+bool Router::has_credits(const Link& link, const ClientOperation& operation) const {
   return link.outstanding_count == 0 ||
          (link.outstanding_count < max_outstanding_requests_ &&
           link.outstanding_bytes + get_request_cost(operation.type, operation.length) <=
@@ -99,7 +99,7 @@ bool Router::has_credits(const Link& link, const Operation& operation) const {
 
 void Router::send_waiting(Link& link) {
   while (!link.waiting.empty()) {
-    Operation& operation = link.waiting.front();
+    ClientOperation& operation = link.waiting.front();
     if (!has_credits(link, operation)) return;
     if (!link.window.is_open() && is_rule_enabled("send_window")) {
       record_probe("client.window_full");
@@ -110,7 +110,7 @@ void Router::send_waiting(Link& link) {
   }
 }
 
-void Router::send_operation(Link& link, Operation& operation) {
+void Router::send_operation(Link& link, ClientOperation& operation) {
   Attempt& attempt = allocate_attempt();
   attempt.link = &link;
   attempt.operation = &operation;
@@ -190,7 +190,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (index >= attempts_.size()) return false;
   Attempt& attempt = attempts_[index];
   if (attempt.link != &link || attempt.tag != reply->tag) return false;
-  Operation* operation = attempt.operation;
+  ClientOperation* operation = attempt.operation;
   if (operation != nullptr && reply->status == IoStatus::kOk &&
       payload.size() != get_reply_payload_size(*operation)) {
     return false;

@@ -22,9 +22,10 @@ class RouterHandler {
  public:
   virtual ~RouterHandler() = default;
   // The router no longer holds `operation`. With kOk, `payload` has get_reply_payload_size bytes.
-  virtual void handle_reply(Operation& operation, IoStatus status, const std::byte* payload) = 0;
+  virtual void handle_reply(ClientOperation& operation, IoStatus status,
+                            const std::byte* payload) = 0;
   // Shortens a read or a query to `length`, and returns a new operation for the remainder.
-  virtual Operation& split_operation(Operation& operation, uint32_t length) = 0;
+  virtual ClientOperation& split_operation(ClientOperation& operation, uint32_t length) = 0;
   // The router has dropped every operation, and takes no more.
   virtual void handle_session_close() = 0;
 };
@@ -37,9 +38,9 @@ class Router final : private MessageHandler {
          const ClientOptions& options, const RequestIdWindow& window, RouterHandler& handler);
 
   // Neither calls handle_reply or handle_session_close.
-  void dispatch(Operation& operation);
+  void dispatch(ClientOperation& operation);
   // Dispatches at once if the map has changed since the last attempt, otherwise after a back-off.
-  void retry(Operation& operation);
+  void retry(ClientOperation& operation);
   void connect_all();
 
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
@@ -63,9 +64,9 @@ class Router final : private MessageHandler {
 
   // A wire request. It holds its credits until the reply arrives or the connection closes.
   struct Attempt {
-    Link* link = nullptr;            // Null while the attempt is unused.
-    Operation* operation = nullptr;  // Null if a later attempt has superseded this one.
-    uint64_t tag = 0;                // A sequence number << 32 | the attempt's index.
+    Link* link = nullptr;                  // Null while the attempt is unused.
+    ClientOperation* operation = nullptr;  // Null if a later attempt has superseded this one.
+    uint64_t tag = 0;                      // A sequence number << 32 | the attempt's index.
     uint64_t sent_tick = 0;
     uint64_t window_position = 0;
     uint32_t cost = 0;
@@ -74,13 +75,13 @@ class Router final : private MessageHandler {
 
   // The data path: router.cpp.
   bool handle_message(Channel& channel, const Message& message) override;
-  void route(Operation& operation);
+  void route_operation(ClientOperation& operation);
   // Routes the part of `operation` after its first `block_count` blocks separately.
-  void split_at_slice(Operation& operation, uint32_t block_count);
+  void split_at_slice(ClientOperation& operation, uint32_t block_count);
   Link& get_link(ShardId shard, bool is_bulk);
-  [[nodiscard]] bool has_credits(const Link& link, const Operation& operation) const;
+  [[nodiscard]] bool has_credits(const Link& link, const ClientOperation& operation) const;
   void send_waiting(Link& link);
-  void send_operation(Link& link, Operation& operation);
+  void send_operation(Link& link, ClientOperation& operation);
   Attempt& allocate_attempt();
   void release_attempt(Attempt& attempt);
 
@@ -89,14 +90,14 @@ class Router final : private MessageHandler {
   void handle_map(const ClusterMap* previous) override;
   [[nodiscard]] bool is_independent_of_map(const Message& message) const override;
   void handle_tick();
-  void defer(Operation& operation, uint64_t delay_ticks);
+  void defer(ClientOperation& operation, uint64_t delay_ticks);
   void disconnect(Link& link);
   void fail_link(Link& link);
   void reroute_all();
   void route_deferred(uint64_t due_tick);
   [[nodiscard]] bool is_route_current(const Attempt& attempt);
   void supersede(Attempt& attempt);
-  Link* choose_forwarder(const Operation& operation);
+  Link* choose_forwarder(const ClientOperation& operation);
   [[nodiscard]] uint64_t get_timeout_ticks(uint32_t failure_count) const;
   void check_link(Link& link);
   // Returns whether any operation has waited for longer than the silence timeout.

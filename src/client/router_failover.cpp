@@ -43,13 +43,13 @@ bool is_shard_up(const ClusterMap& map, ShardId shard) {
 
 }  // namespace
 
-void Router::retry(Operation& operation) {
-  if (map_->version > operation.sent_map_version) return route(operation);
+void Router::retry(ClientOperation& operation) {
+  if (map_->version > operation.sent_map_version) return route_operation(operation);
   record_probe("client.retry_after_backoff");
   defer(operation, get_backoff_factor(operation.attempt_count));
 }
 
-void Router::defer(Operation& operation, uint64_t delay_ticks) {
+void Router::defer(ClientOperation& operation, uint64_t delay_ticks) {
   operation.retry_tick = tick_ + delay_ticks;
   deferred_.push_back(operation);
 }
@@ -58,8 +58,8 @@ void Router::route_deferred(uint64_t due_tick) {
   OperationList operations;
   operations.swap(deferred_);
   if (!std::ranges::is_sorted(operations, is_older)) operations.sort(is_older);
-  operations.clear_and_dispose([&](Operation* operation) {
-    if (operation->retry_tick <= due_tick) return route(*operation);
+  operations.clear_and_dispose([&](ClientOperation* operation) {
+    if (operation->retry_tick <= due_tick) return route_operation(*operation);
     deferred_.push_back(*operation);
   });
 }
@@ -75,7 +75,7 @@ void Router::disconnect(Link& link) {
     if (attempt.operation != nullptr) supersede(attempt);
     release_attempt(attempt);
   }
-  link.waiting.clear_and_dispose([this](Operation* operation) { defer(*operation, 0); });
+  link.waiting.clear_and_dispose([this](ClientOperation* operation) { defer(*operation, 0); });
   link.window = {};
   link.has_replied = false;
   link.is_ping_outstanding = false;
@@ -154,7 +154,7 @@ void Router::reroute_all() {
 }
 
 bool Router::is_route_current(const Attempt& attempt) {
-  const Operation& operation = *attempt.operation;
+  const ClientOperation& operation = *attempt.operation;
   const RoutingKey key =
       get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
   if (map_->get_base_home(key) != operation.home) {
@@ -166,7 +166,7 @@ bool Router::is_route_current(const Attempt& attempt) {
 }
 
 // Each attempt of an operation prefers another controller. Returns null if none is reachable.
-Router::Link* Router::choose_forwarder(const Operation& operation) {
+Router::Link* Router::choose_forwarder(const ClientOperation& operation) {
   const uint64_t rotation = IntegerHash{}(session_id_) / 2 + operation.attempt_count;
   for (const Node* node : list_controllers(*map_, rotation)) {
     if (!node->is_up || node->id == operation.home.node) continue;
@@ -231,7 +231,7 @@ bool Router::check_attempts() {
   for (Attempt& attempt : attempts_) {
     if (attempt.link == nullptr || tick_ - attempt.sent_tick < silence_ticks_) continue;
     is_any_late = true;
-    const Operation* operation = attempt.operation;
+    const ClientOperation* operation = attempt.operation;
     // A home that answers pings is applying back-pressure, but a forwarder that does may be unable
     // to reach the home.
     if (operation == nullptr || attempt.link->get_shard() == operation->home) continue;

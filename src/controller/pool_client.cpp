@@ -28,7 +28,7 @@ void PoolClient::PoolLink::set_full(bool is_now_full) {
 
 void PoolClient::PoolLink::handle_disconnect() {
   set_full(false);
-  client_.fail_operations(PoolStatus::kUnavailable, [&](const Operation& operation) {
+  client_.fail_operations(PoolStatus::kUnavailable, [&](const PoolOperation& operation) {
     return std::ranges::count(operation.pending_links, this) > 0;
   });
 }
@@ -53,8 +53,8 @@ bool PoolClient::has_full_replica(RoutingKey key) const {
                              is_replica_full);
 }
 
-std::optional<PoolClient::Operation> PoolClient::address_all_replicas(RoutingKey key) {
-  Operation operation;
+std::optional<PoolClient::PoolOperation> PoolClient::address_all_replicas(RoutingKey key) {
+  PoolOperation operation;
   for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
     if (replica.state == ReplicaState::kRetained) continue;
     if (replica.state == ReplicaState::kSyncing && !is_rule_enabled("write_syncing_replicas")) {
@@ -69,7 +69,7 @@ std::optional<PoolClient::Operation> PoolClient::address_all_replicas(RoutingKey
   return operation;
 }
 
-uint64_t PoolClient::add_operation(Operation operation, RoutingKey key, Callback callback) {
+uint64_t PoolClient::add_operation(PoolOperation operation, RoutingKey key, Callback callback) {
   for (PoolLink* link : operation.pending_links) ++link->pending_count;
   operation.callback = std::move(callback);
   operation.key = key;
@@ -99,7 +99,7 @@ void PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
 }
 
 bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback callback) {
-  Operation operation;
+  PoolOperation operation;
   for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
     if (replica.state != ReplicaState::kInSync) continue;
     PoolLink& link = get_link(replica.shard);
@@ -139,7 +139,7 @@ bool PoolClient::send_recover(RoutingKey key, Callback callback) {
 void PoolClient::handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body) {
   const auto entry = operations_.find(reply.tag);
   if (entry == operations_.end()) return;
-  Operation& operation = entry.value();
+  PoolOperation& operation = entry.value();
   const auto position = std::ranges::find(operation.pending_links, &link);
   if (position == operation.pending_links.end()) return;
   operation.pending_links.erase(position);
@@ -156,14 +156,14 @@ void PoolClient::handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan b
 
 void PoolClient::finish_operation(uint64_t tag, PoolStatus status, ByteSpan body) {
   const auto entry = operations_.find(tag);
-  const Operation operation = std::move(entry.value());
+  const PoolOperation operation = std::move(entry.value());
   operations_.erase(entry);
   for (PoolLink* link : operation.pending_links) --link->pending_count;
   operation.callback(status, body);
 }
 
 void PoolClient::fail_operations(PoolStatus status,
-                                 const std::function<bool(const Operation&)>& is_failed) {
+                                 const std::function<bool(const PoolOperation&)>& is_failed) {
   std::vector<uint64_t> tags;
   for (const auto& [tag, operation] : operations_) {
     if (is_failed(operation)) tags.push_back(tag);
@@ -181,7 +181,7 @@ void PoolClient::handle_map(ControlPort& control) {
     control.propose(
         make_sequence_number_transition(shard, std::exchange(link->sequence_number, {})));
   }
-  fail_operations(PoolStatus::kStale, [&](const Operation& operation) {
+  fail_operations(PoolStatus::kStale, [&](const PoolOperation& operation) {
     return map.get_base_slice(operation.key).pool_epoch != operation.pool_epoch;
   });
 }

@@ -73,7 +73,7 @@ class PoolClient {
 
   using LinkList = boost::container::small_vector<PoolLink*, 3>;
 
-  struct Operation {
+  struct PoolOperation {
     Callback callback;
     LinkList pending_links;
     RoutingKey key = 0;
@@ -85,15 +85,16 @@ class PoolClient {
   PoolLink& get_link(ShardId shard);
   [[nodiscard]] bool has_full_replica(RoutingKey key) const;
   // Returns an operation on every in-sync and syncing replica, if all of them have a channel.
-  std::optional<Operation> address_all_replicas(RoutingKey key);
-  uint64_t add_operation(Operation operation, RoutingKey key, Callback callback);
+  std::optional<PoolOperation> address_all_replicas(RoutingKey key);
+  uint64_t add_operation(PoolOperation operation, RoutingKey key, Callback callback);
   void handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body);
   void finish_operation(uint64_t tag, PoolStatus status, ByteSpan body);
-  void fail_operations(PoolStatus status, const std::function<bool(const Operation&)>& is_failed);
+  void fail_operations(PoolStatus status,
+                       const std::function<bool(const PoolOperation&)>& is_failed);
 
   Messenger& messenger_;
   std::map<ShardId, std::unique_ptr<PoolLink>> links_;
-  tsl::robin_map<uint64_t, Operation, IntegerHash> operations_;
+  tsl::robin_map<uint64_t, PoolOperation, IntegerHash> operations_;
   uint64_t next_tag_ = 1;
   size_t full_link_count_ = 0;
 };

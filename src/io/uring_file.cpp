@@ -24,7 +24,7 @@ class UringFile final : public File {
   UringFile(UringLoop& loop, FileDescriptor file, uint64_t size)
       : loop_(loop), file_(std::move(file)), size_(size) {}
   ~UringFile() override {
-    for (const Operation& operation : operations_) {
+    for (const FileOperation& operation : operations_) {
       if (operation.is_in_flight) loop_.get_ring().discard_completion(operation);
     }
   }
@@ -48,7 +48,7 @@ class UringFile final : public File {
   }
 
  private:
-  struct Operation final : CompletionTarget {
+  struct FileOperation final : CompletionTarget {
     void handle_completion(unsigned /*tag*/, int result, uint32_t /*flags*/) override {
       // Only a write of the remainder tells whether a short write ran out of space.
       if (result > 0 && std::cmp_less(result, write_buffer.size())) {
@@ -70,10 +70,10 @@ class UringFile final : public File {
     ByteSpan write_buffer;  // Empty unless this is a write.
   };
 
-  Operation& create_operation(size_t transfer_size, Callback callback) {
+  FileOperation& create_operation(size_t transfer_size, Callback callback) {
     SYMBLOCK_CHECK(transfer_size <= INT_MAX);
     if (free_operations_.empty()) free_operations_.push_back(&operations_.emplace_back());
-    Operation& operation = *free_operations_.back();
+    FileOperation& operation = *free_operations_.back();
     free_operations_.pop_back();
     operation.file = this;
     operation.callback = std::move(callback);
@@ -83,11 +83,11 @@ class UringFile final : public File {
     return operation;
   }
 
-  io_uring_sqe* add_entry(Operation& operation) {
+  io_uring_sqe* add_entry(FileOperation& operation) {
     return loop_.get_ring().add_operation(&operation);
   }
 
-  void submit_write(Operation& operation, uint64_t offset, ByteSpan buffer) {
+  void submit_write(FileOperation& operation, uint64_t offset, ByteSpan buffer) {
     operation.expected_result = static_cast<int>(buffer.size());
     operation.write_offset = offset;
     operation.write_buffer = buffer;
@@ -97,8 +97,8 @@ class UringFile final : public File {
   UringLoop& loop_;
   FileDescriptor file_;
   uint64_t size_;
-  std::deque<Operation> operations_;
-  std::vector<Operation*> free_operations_;
+  std::deque<FileOperation> operations_;
+  std::vector<FileOperation*> free_operations_;
 };
 
 }  // namespace

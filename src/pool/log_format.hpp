@@ -107,7 +107,7 @@ enum class OperationType : uint32_t {
   kEraseMarkers = 10,
 };
 
-struct Operation {
+struct LogOperation {
   OperationType type{};
   uint32_t base_index = 0;
   BlockAddress address;
@@ -160,11 +160,11 @@ struct KeyRange {
   RoutingKey last_key = 0;
 };
 
-// Calls `visit(const Operation&, ByteSpan payload)` for each operation. Returns false if one is
+// Calls `visit(const LogOperation&, ByteSpan payload)` for each operation. Returns false if one is
 // truncated or `visit` returns false.
 bool for_each_operation(ByteSpan operations, auto&& visit) {
   while (!operations.empty()) {
-    const auto operation = consume_value<Operation>(operations);
+    const auto operation = consume_value<LogOperation>(operations);
     if (!operation || operation->payload_size > operations.size() ||
         !visit(*operation, operations.first(operation->payload_size))) {
       return false;
@@ -180,7 +180,7 @@ inline constexpr uint64_t kOperationsPerMarker = 2;
 // Returns an upper bound of the slots that a commit of so many blocks and other operations takes.
 constexpr uint64_t estimate_slot_count(uint64_t block_count, uint64_t operation_count) {
   constexpr size_t kOperationsPerSlot =
-      kMaxOperationsSize / (sizeof(Operation) + sizeof(StoredCompletion));
+      kMaxOperationsSize / (sizeof(LogOperation) + sizeof(StoredCompletion));
   return block_count + (block_count + operation_count) / kOperationsPerSlot + 4;
 }
 

@@ -159,7 +159,7 @@ class LogReplay {
 
   std::vector<StoredBlock> list_blocks(const StoredGroup& group) {
     std::vector<StoredBlock> blocks;
-    for_each_operation(group.operations, [&](const Operation& operation, ByteSpan /*payload*/) {
+    for_each_operation(group.operations, [&](const LogOperation& operation, ByteSpan /*payload*/) {
       if (operation.type != OperationType::kPut) return true;
       for (uint32_t offset = 0; offset < operation.block_count; ++offset) {
         if (uint64_t{operation.slot} + offset >= segments_.get_slot_count()) return false;
@@ -210,10 +210,12 @@ class LogReplay {
     log_.end = group.end;
     log_.replayed_slot_count += group.metadata_slots.size() + 1;
     for (const uint32_t slot : group.metadata_slots) segments_.pin_slot(slot, group.end.sequence);
-    return for_each_operation(group.operations, [&](const Operation& operation, ByteSpan payload) {
-      if (operation.type == OperationType::kPut) log_.replayed_slot_count += operation.block_count;
-      return index_.apply_operation(operation, payload);
-    });
+    return for_each_operation(group.operations,
+                              [&](const LogOperation& operation, ByteSpan payload) {
+                                if (operation.type == OperationType::kPut)
+                                  log_.replayed_slot_count += operation.block_count;
+                                return index_.apply_operation(operation, payload);
+                              });
   }
 
   File& file_;

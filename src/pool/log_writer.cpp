@@ -78,7 +78,7 @@ void LogWriter::reserve_metadata(size_t size) {
   slots.push_back({slot, allocate_slot(main_head_)});
 }
 
-void LogWriter::append_operation(Operation operation, ByteSpan payload) {
+void LogWriter::append_operation(LogOperation operation, ByteSpan payload) {
   operation.payload_size = static_cast<uint16_t>(payload.size());
   reserve_metadata(sizeof operation + payload.size());
   MetadataSlot& slot = open_group_.metadata_slots.back();
@@ -94,8 +94,8 @@ void LogWriter::append_operation(Operation operation, ByteSpan payload) {
 
 void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data) {
   if (head.next_slot == kNoSlot) open_segment(head);
-  Operation put;
-  if (open_group_.last_put != nullptr) put = load_value<Operation>(open_group_.last_put);
+  LogOperation put;
+  if (open_group_.last_put != nullptr) put = load_value<LogOperation>(open_group_.last_put);
   if (put.version == block.version && put.slot + put.block_count == head.next_slot &&
       get_extent_key(put.address) == get_extent_key(block.address) &&
       put.address.block_index + put.block_count == block.address.block_index) {

@@ -30,7 +30,7 @@ class LogWriter {
   // The next group also raises the superblock's start_version to `version`.
   void set_start_version(MapVersion version) { next_start_version_ = version; }
 
-  void append_operation(Operation operation, ByteSpan payload = {});
+  void append_operation(LogOperation operation, ByteSpan payload = {});
   // Here and in append_relocation, `data` is intact or marked as damaged.
   void append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
                     BlockData data);

@@ -13,8 +13,8 @@ uint64_t hash_extent(const ExtentKey& key, const Extent& extent) {
 
 uint64_t get_extent_checkpoint_size(const Extent& extent) {
   const size_t block_count = extent.get_block_count();
-  return (block_count == 0 ? 0 : sizeof(Operation) + sizeof(BlockBitmap)) +
-         block_count * sizeof(BlockEntry) + extent.get_tombstones().size() * sizeof(Operation);
+  return (block_count == 0 ? 0 : sizeof(LogOperation) + sizeof(BlockBitmap)) +
+         block_count * sizeof(BlockEntry) + extent.get_tombstones().size() * sizeof(LogOperation);
 }
 
 // An equal version is the same block in a newer slot.
@@ -98,7 +98,7 @@ void PoolIndex::erase_extent(Replica& replica, const ExtentKey& key) {
   });
 }
 
-bool PoolIndex::apply_operation(const Operation& operation, ByteSpan payload) {
+bool PoolIndex::apply_operation(const LogOperation& operation, ByteSpan payload) {
   switch (operation.type) {
     case OperationType::kPut:
     case OperationType::kDelete:
@@ -147,7 +147,7 @@ void PoolIndex::erase_markers(Replica& replica) {
   replica.markers.clear();
 }
 
-bool PoolIndex::apply_block_operation(const Operation& operation) {
+bool PoolIndex::apply_block_operation(const LogOperation& operation) {
   const bool is_put = operation.type == OperationType::kPut;
   const uint32_t first_index = operation.address.block_index % kBlocksPerExtent;
   if (first_index + operation.block_count > kBlocksPerExtent || operation.version == 0 ||
@@ -181,7 +181,7 @@ bool PoolIndex::apply_block_operation(const Operation& operation) {
   return true;
 }
 
-bool PoolIndex::restore_extent(const Operation& operation, ByteSpan payload) {
+bool PoolIndex::restore_extent(const LogOperation& operation, ByteSpan payload) {
   const auto bitmap = consume_value<BlockBitmap>(payload);
   if (!bitmap) return false;
   // Outside a replay the index is the source of the operation.
@@ -197,7 +197,7 @@ bool PoolIndex::restore_extent(const Operation& operation, ByteSpan payload) {
   return is_valid;
 }
 
-bool PoolIndex::apply_state(const Operation& operation, ByteSpan payload) {
+bool PoolIndex::apply_state(const LogOperation& operation, ByteSpan payload) {
   const auto state = consume_value<StoredReplicaState>(payload);
   if (!state) return false;
   Replica& replica = get_replica(operation.base_index);
@@ -272,9 +272,9 @@ uint64_t PoolIndex::compute_swept_digest(const Replica& replica) const {
 
 uint64_t PoolIndex::get_checkpoint_size() const {
   return extent_checkpoint_size_ +
-         replicas_.size() * (sizeof(Operation) + sizeof(StoredReplicaState)) +
-         marker_count_ * (sizeof(Operation) + sizeof(ShutdownMarker)) +
-         completion_count_ * (sizeof(Operation) + sizeof(StoredCompletion));
+         replicas_.size() * (sizeof(LogOperation) + sizeof(StoredReplicaState)) +
+         marker_count_ * (sizeof(LogOperation) + sizeof(ShutdownMarker)) +
+         completion_count_ * (sizeof(LogOperation) + sizeof(StoredCompletion));
 }
 
 PoolIndex::Handle PoolIndex::store_watermark(Handle previous, const RecordHeader& header) {

@@ -63,7 +63,7 @@ class PoolIndex : private CompletionTable::Storage {
   [[nodiscard]] bool is_current(const StoredBlock& block) const;
 
   // Returns false if the operation is malformed.
-  bool apply_operation(const Operation& operation, ByteSpan payload);
+  bool apply_operation(const LogOperation& operation, ByteSpan payload);
   void discard_pending_states();
 
   // From here on, deleted volumes and closed sessions of `map` are dropped.
@@ -88,9 +88,9 @@ class PoolIndex : private CompletionTable::Storage {
   Handle store_completion(const RecordHeader& header) override;
   void release(Handle handle) override;
 
-  bool apply_block_operation(const Operation& operation);
-  bool restore_extent(const Operation& operation, ByteSpan payload);
-  bool apply_state(const Operation& operation, ByteSpan payload);
+  bool apply_block_operation(const LogOperation& operation);
+  bool restore_extent(const LogOperation& operation, ByteSpan payload);
+  bool apply_state(const LogOperation& operation, ByteSpan payload);
   void erase_markers(Replica& replica);
   // Calls `edit(Extent&)`, keeps the totals current, and removes the extent if it is then empty.
   void edit_extent(Replica& replica, const ExtentKey& key, auto&& edit);

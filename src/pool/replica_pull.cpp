@@ -20,7 +20,7 @@ constexpr size_t kCompletionsPerAppend = 16384;
 
 // Operations that bring some extents up to date, to be committed together.
 struct Changes {
-  std::vector<Operation> removals;
+  std::vector<LogOperation> removals;
   std::vector<StoredBlock> blocks;  // With the source's slots.
   std::vector<KeyRange> erased_completion_ranges;
   std::vector<RecordHeader> completions;
@@ -405,7 +405,7 @@ class ReplicaPull {
     LogWriter& log = store_.get_log();
     store_.raise_state(options_.base_index, {.write_floor = initial_floor_,
                                              .complete_floor = is_final ? initial_floor_ : 0});
-    for (const Operation& operation : changes.removals) log.append_operation(operation);
+    for (const LogOperation& operation : changes.removals) log.append_operation(operation);
     for (size_t index = 0; index < data.size(); ++index) {
       const StoredBlock& block = changes.blocks[index];
       log.append_block(block.base_index, block.address, block.version, data[index]);

@@ -18,7 +18,7 @@ constexpr double kMinKeyShare = 0.9;
 // However noisy the traffic is, the tolerance stays below the promised 25%.
 constexpr double kMaxTolerance = 0.2;
 // Rebalancing a shard ends at this fraction of its tolerance.
-constexpr double kSettledFraction = 1.0 / 3;
+constexpr double kConvergedFraction = 1.0 / 3;
 // The slices per pass whose copies are evaluated, which bounds how long the control loop is busy.
 constexpr size_t kMaxEvaluationCount = 4096;
 // Bounds the search for a shard outside a slice's partners.
@@ -137,7 +137,7 @@ class LoadPlanner {
       const bool is_in_progress =
           previous_outliers.contains(shards[index].id) || table.get_shard(index).move_count != 0;
       is_outlier_.push_back(is_eligible(index) &&
-                            find_excess_dimension(index, is_in_progress ? kSettledFraction : 1));
+                            find_excess_dimension(index, is_in_progress ? kConvergedFraction : 1));
       outlier_count_ += is_outlier_.back() ? 1 : 0;
     }
     for (const ShardUsage& shard : shards) {
@@ -247,14 +247,15 @@ class LoadPlanner {
   void move_slice(MovableSlice& slice, ShardPair target) {
     const ShardPair source = slice.shards;
     const size_t outlier = *find_outlier(source, target);
-    const size_t dimension = find_excess_dimension(outlier, kSettledFraction).value_or(kOperations);
+    const size_t dimension =
+        find_excess_dimension(outlier, kConvergedFraction).value_or(kOperations);
     generator_.move_slice(
         slice, target,
         {.reason = dimension == kWork ? DecisionReason::kWork : DecisionReason::kOperations,
          .shard = table_.get_layout().get_shards()[outlier].id,
          .share = static_cast<float>(1 + table_.get_shard(outlier).excess[dimension])});
     for (const size_t index : {source.home, source.mirror, target.home, target.mirror}) {
-      if (!is_outlier_[index] || find_excess_dimension(index, kSettledFraction)) continue;
+      if (!is_outlier_[index] || find_excess_dimension(index, kConvergedFraction)) continue;
       is_outlier_[index] = false;
       --outlier_count_;
     }

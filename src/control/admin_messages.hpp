@@ -116,8 +116,8 @@ struct AdminEnvelope {
 
 struct NodeMetrics {
   NodeId node = 0;
-  MapVersion settled_map_version = 0;  // The lowest of the shards'.
-  bool is_ahead_of_reply = false;      // A shard has settled a map version newer than the frame's.
+  MapVersion fenced_map_version = 0;   // The lowest of the shards'.
+  bool is_ahead_of_reply = false;      // A shard's fenced_map_version exceeds the frame's version.
   bool has_unrecorded_writes = false;  // A pool node's sequence numbers in the database are old.
   // Why the node cannot use the map database. Empty if it can.
   std::string database_error;

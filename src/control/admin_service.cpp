@@ -29,7 +29,7 @@ std::vector<NodeId> list_reporting_nodes(const ClusterMap& map) {
 }
 
 // Whether the request returns only once the writes that it forbids have finished or been undone.
-bool needs_settlement(const AdminRequest& request) {
+bool needs_fencing(const AdminRequest& request) {
   const AdminOperation operation = request.operation;
   return operation == AdminOperation::kCloseSessions || operation == AdminOperation::kRekeyHost ||
          operation == AdminOperation::kDeleteHost || operation == AdminOperation::kFenceHost ||
@@ -177,7 +177,8 @@ void AdminService::propose_requests() {
     needs_proposal_ = false;
     bool has_executed = false;
     for (const PendingRequest& request : requests_) {
-      if (request.read_ticket == 0) has_executed |= execute_admin_request(editor, request.envelope);
+      if (request.read_sequence == 0)
+        has_executed |= execute_admin_request(editor, request.envelope);
     }
     if (!has_executed) return make_error(EALREADY, "no admin request is waiting");
     return {};
@@ -190,7 +191,7 @@ void AdminService::propose_requests() {
 
 void AdminService::answer_requests() {
   audit_log_.log_outcomes(*context_.get_map());
-  awaited_settled_version_ = 0;
+  awaited_fenced_version_ = 0;
   std::erase_if(requests_, [&](const PendingRequest& request) {
     std::optional<AdminReply> reply = find_outcome(request);
     if (!reply) return false;
@@ -202,8 +203,8 @@ void AdminService::answer_requests() {
 
 std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& request) {
   const ClusterMap& map = *context_.get_map();
-  if (request.read_ticket != 0) {
-    if (!context_.proposer.is_read_complete(request.read_ticket)) return std::nullopt;
+  if (request.read_sequence != 0) {
+    if (!context_.proposer.is_read_complete(request.read_sequence)) return std::nullopt;
     // The reply carries the adopted version, which must include what the read returned.
     if (map.version < context_.store.get_map()->version) return std::nullopt;
     return AdminReply{};
@@ -215,9 +216,9 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
     return AdminReply{.error = {ESTALE, "the outcome of the request is no longer known"}};
   }
   const AdminOperation operation = request.envelope.request.operation;
-  if (needs_settlement(request.envelope.request) && receipt->error.code == 0 &&
-      receipt->version > settled_version_ && is_rule_enabled("control.close_barrier")) {
-    awaited_settled_version_ = std::max(awaited_settled_version_, receipt->version);
+  if (needs_fencing(request.envelope.request) && receipt->error.code == 0 &&
+      receipt->version > fenced_version_ && is_rule_enabled("control.close_barrier")) {
+    awaited_fenced_version_ = std::max(awaited_fenced_version_, receipt->version);
     return std::nullopt;
   }
   if (operation == AdminOperation::kSetVolumePolicy && receipt->error.code == 0) {
@@ -233,29 +234,29 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
 }
 
 void AdminService::handle_tick() {
-  if (is_collecting_ || awaited_settled_version_ <= settled_version_) return;
+  if (is_collecting_ || awaited_fenced_version_ <= fenced_version_) return;
   is_collecting_ = true;
   const auto is_controller = [](const Node& node) { return node.role == NodeRole::kController; };
   collector_.collect_metrics(select_up_nodes(*context_.get_map(), is_controller),
                              [this](const std::vector<NodeMetrics>& metrics) {
                                is_collecting_ = false;
-                               update_settled_version(metrics);
+                               update_fenced_version(metrics);
                              });
 }
 
-void AdminService::update_settled_version(const std::vector<NodeMetrics>& metrics) {
+void AdminService::update_fenced_version(const std::vector<NodeMetrics>& metrics) {
   const ClusterMap& map = *context_.get_map();
   std::map<NodeId, MapVersion> node_versions;
   std::map<NodeId, MapVersion> home_versions;
   for (const NodeMetrics& report : metrics) {
-    node_versions[report.node] = report.settled_map_version;
-    if (!report.is_ahead_of_reply) home_versions[report.node] = report.settled_map_version;
+    node_versions[report.node] = report.fenced_map_version;
+    if (!report.is_ahead_of_reply) home_versions[report.node] = report.fenced_map_version;
   }
-  MapVersion settled_version = settled_barrier_.add_reports(map, home_versions);
+  MapVersion fenced_version = fenced_barrier_.add_reports(map, home_versions);
   for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
-    settled_version = std::min(settled_version, node_versions[node->id]);
+    fenced_version = std::min(fenced_version, node_versions[node->id]);
   }
-  settled_version_ = std::max(settled_version_, settled_version);
+  fenced_version_ = std::max(fenced_version_, fenced_version);
 }
 
 }  // namespace symblock

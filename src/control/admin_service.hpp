@@ -29,7 +29,7 @@ class AdminService {
   struct PendingRequest {
     ChannelId channel_id = 0;
     AdminEnvelope envelope;
-    uint64_t read_ticket = 0;  // For kFetchMap.
+    uint64_t read_sequence = 0;  // For kFetchMap.
   };
 
   Result<void> admit_request(const Identity& peer, AdminRequest& request);
@@ -39,7 +39,7 @@ class AdminService {
   void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
   void propose_requests();
   std::optional<AdminReply> find_outcome(const PendingRequest& request);
-  void update_settled_version(const std::vector<NodeMetrics>& metrics);
+  void update_fenced_version(const std::vector<NodeMetrics>& metrics);
 
   ControlContext& context_;
   MapMaintainer& maintainer_;
@@ -51,9 +51,9 @@ class AdminService {
   bool needs_proposal_ = false;
 
   // No write of a session that was closed up to this version can take effect.
-  MapVersion settled_version_ = 0;
-  VersionBarrier settled_barrier_;
-  MapVersion awaited_settled_version_ = 0;
+  MapVersion fenced_version_ = 0;
+  VersionBarrier fenced_barrier_;
+  MapVersion awaited_fenced_version_ = 0;
   bool is_collecting_ = false;
 };
 

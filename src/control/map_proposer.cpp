@@ -34,7 +34,7 @@ bool MapProposer::is_stalled() const {
   return reactor_.get_time() - start_time > kStallTimeout * options_.failure_timeout;
 }
 
-uint64_t MapProposer::request_read() { return ++requested_ticket_; }
+uint64_t MapProposer::request_read() { return ++requested_read_sequence_; }
 
 void MapProposer::run_due_requests() {
   const Timestamp now = reactor_.get_time();
@@ -42,7 +42,8 @@ void MapProposer::run_due_requests() {
     should_read_before_retry_ = false;
     if (!proposals_.empty()) is_synchronized_ = false;
   }
-  const bool is_read_needed = !is_synchronized_ || requested_ticket_ > completed_ticket_;
+  const bool is_read_needed =
+      !is_synchronized_ || requested_read_sequence_ > completed_read_sequence_;
   const bool is_read_due = now >= (is_read_needed ? next_retry_time_ : next_poll_time_);
   if (!is_reading_ && is_read_due) read_database();
   if (is_appending_ || !is_synchronized_) return;
@@ -65,13 +66,13 @@ void MapProposer::run_due_requests() {
 void MapProposer::read_database() {
   is_reading_ = true;
   const MapVersion known_version = store_.get_version();
-  database_.read(known_version, [this, known_version,
-                                 ticket = requested_ticket_](const Result<MapHistory>& history) {
+  database_.read(known_version, [this, known_version, read_sequence = requested_read_sequence_](
+                                    const Result<MapHistory>& history) {
     is_reading_ = false;
     next_poll_time_ = reactor_.get_time() + options_.database_poll_interval;
     if (history) {
       read_failure_count_ = 0;
-      handle_history(known_version, ticket, *history);
+      handle_history(known_version, read_sequence, *history);
       return;
     }
     if (++read_failure_count_ < kReportedFailureCount) {
@@ -83,7 +84,7 @@ void MapProposer::read_database() {
   });
 }
 
-void MapProposer::handle_history(MapVersion known_version, uint64_t ticket,
+void MapProposer::handle_history(MapVersion known_version, uint64_t read_sequence,
                                  const MapHistory& history) {
   const Result<void> result = apply_history(known_version, history);
   set_database_error(result ? "" : result.error().message);
@@ -92,7 +93,7 @@ void MapProposer::handle_history(MapVersion known_version, uint64_t ticket,
     record_probe("control.database_refused");
     next_retry_time_ = next_poll_time_;
   } else if (is_synchronized_) {
-    completed_ticket_ = ticket;
+    completed_read_sequence_ = read_sequence;
     read_time_ = reactor_.get_time();
     if (!is_appending_) resolve_append();
   }

@@ -34,12 +34,14 @@ class MapProposer {
   // Starts the database requests that are due. Call it after each batch of events.
   void run_due_requests();
 
-  // Returns a ticket for a linearizable read that starts after this call.
+  // Returns the sequence number of a linearizable read that starts after this call.
   uint64_t request_read();
-  // Whether the store has every version that was committed before the ticket was issued.
-  [[nodiscard]] bool is_read_complete(uint64_t ticket) const { return completed_ticket_ >= ticket; }
+  // Whether the store has every version that was committed before that call of request_read.
+  [[nodiscard]] bool is_read_complete(uint64_t read_sequence) const {
+    return completed_read_sequence_ >= read_sequence;
+  }
   // Whether a read has ever succeeded.
-  [[nodiscard]] bool has_read_database() const { return completed_ticket_ != 0; }
+  [[nodiscard]] bool has_read_database() const { return completed_read_sequence_ != 0; }
   // The newest version that this proposer created.
   [[nodiscard]] MapVersion get_committed_version() const { return committed_version_; }
   // Whether a proposal or a read has waited so long that other nodes should not rely on this one.
@@ -57,7 +59,7 @@ class MapProposer {
   };
 
   void read_database();
-  void handle_history(MapVersion known_version, uint64_t ticket, const MapHistory& history);
+  void handle_history(MapVersion known_version, uint64_t read_sequence, const MapHistory& history);
   Result<void> apply_history(MapVersion known_version, const MapHistory& history);
   void set_database_error(std::string message);
   void append_batch();
@@ -84,8 +86,8 @@ class MapProposer {
   bool is_snapshot_due_ = false;
   uint32_t conflict_count_ = 0;  // Consecutive.
   uint32_t read_failure_count_ = 0;
-  uint64_t requested_ticket_ = 1;
-  uint64_t completed_ticket_ = 0;
+  uint64_t requested_read_sequence_ = 1;
+  uint64_t completed_read_sequence_ = 0;
   MapVersion committed_version_ = 0;
   Timestamp read_time_{};  // Of the newest successful read.
   Timestamp next_batch_time_{};

@@ -55,7 +55,7 @@ void MetricsCollector::handle_tick() {
 NodeMetrics MetricsCollector::read_counters() const {
   const MapVersion map_version = context_.get_map() == nullptr ? 0 : context_.get_map()->version;
   NodeMetrics metrics{.node = context_.messenger.get_identity().shard.node,
-                      .settled_map_version = map_version,
+                      .fenced_map_version = map_version,
                       .has_unrecorded_writes = recorder_.has_unrecorded_writes(),
                       .database_error = context_.proposer.get_database_error(),
                       .disk_wait_milliseconds = static_cast<uint64_t>(context_.disk.wait_time /
@@ -82,9 +82,9 @@ NodeMetrics MetricsCollector::read_counters() const {
       metrics.intact_copy_nodes.push_back(node);
     }
     // A shard that is ahead of the reply's map version may have given a slice to another home.
-    const MapVersion settled_version = source.settled_map_version.load();
-    metrics.is_ahead_of_reply |= settled_version > map_version;
-    metrics.settled_map_version = std::min(metrics.settled_map_version, settled_version);
+    const MapVersion fenced_version = source.fenced_map_version.load();
+    metrics.is_ahead_of_reply |= fenced_version > map_version;
+    metrics.fenced_map_version = std::min(metrics.fenced_map_version, fenced_version);
     const MapVersion stored_version = source.stored_map_version.load();
     metrics.stored_map_version =
         stored_version > map_version ? 0 : std::min(metrics.stored_map_version, stored_version);

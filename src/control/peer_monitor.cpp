@@ -70,10 +70,10 @@ void PeerMonitor::send_heartbeat(NodeId node, const Heartbeat& heartbeat) {
     // After a partition, a new connection works long before the old one's next retransmission.
     context_.messenger.close(channel);
   } else {
-    Heartbeat stamped_heartbeat = heartbeat;
-    stamped_heartbeat.send_nanoseconds = context_.reactor.get_time().count();
-    stamped_heartbeat.is_awaited = detector_.is_awaited(node);
-    send_encoded(channel, MessageType::kHeartbeat, stamped_heartbeat);
+    Heartbeat sent_heartbeat = heartbeat;
+    sent_heartbeat.send_nanoseconds = context_.reactor.get_time().count();
+    sent_heartbeat.is_awaited = detector_.is_awaited(node);
+    send_encoded(channel, MessageType::kHeartbeat, sent_heartbeat);
   }
 }
 

@@ -180,9 +180,9 @@ class ControllerShard::Implementation final : public MessageHandler {
       if (!home->is_active()) ++inactive_count;
     }
     const MapVersion map_version = context_.get_map().version;
-    if (metrics.settled_map_version < map_version &&
+    if (metrics.fenced_map_version < map_version &&
         std::ranges::none_of(context_.slices.get_homes(), &SliceHome::may_apply_revoked_write)) {
-      metrics.settled_map_version = map_version;
+      metrics.fenced_map_version = map_version;
     }
     metrics.dirty_bytes = context_.dirty_block_count * kBlockSize;
     metrics.single_copy_bytes = single_copy_count * kBlockSize;

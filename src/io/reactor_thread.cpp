@@ -27,7 +27,7 @@ ReactorThread::ReactorThread(std::unique_ptr<UringReactor> reactor, const std::s
   };
   thread_ = std::jthread([this, short_name = name.substr(0, 15)] {
     pthread_setname_np(pthread_self(), short_name.c_str());
-    reactor_->run();
+    reactor_->run_until_stopped();
   });
 }
 

@@ -88,7 +88,7 @@ void UringLoop::stop() {
   post([this] { is_stopped_ = true; });
 }
 
-void UringLoop::run() {
+void UringLoop::run_until_stopped() {
   const RunningScope scope(*this);
   finish_batch();
   while (!std::exchange(is_stopped_, false)) {

@@ -43,7 +43,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   [[nodiscard]] std::unique_ptr<Registration> add_timer(Duration interval, Task task) override;
   [[nodiscard]] std::unique_ptr<Registration> add_batch_hook(Task task) override;
   void post(Task task) override;
-  void run() override;
+  void run_until_stopped() override;
   void stop() override;
   void run_once(Duration timeout) override;
   [[nodiscard]] Duration get_busy_time() const override { return busy_time_; }

@@ -45,8 +45,8 @@ class UringReactor : public Reactor {
   static Result<std::unique_ptr<UringReactor>> create(const UringOptions& options = {});
 
   // Handles events until stop is called.
-  virtual void run() = 0;
-  // Makes run return after the tasks posted so far, even if it has not started yet. Thread-safe.
+  virtual void run_until_stopped() = 0;
+  // Ends run_until_stopped after the tasks posted so far, even if it has not started. Thread-safe.
   virtual void stop() = 0;
   // Runs the batch hooks and sends pending output, waits up to `timeout` for events, handles one
   // batch, and sends its output. May return early. Not to be called from a callback.

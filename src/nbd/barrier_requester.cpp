@@ -96,15 +96,15 @@ void BarrierRequester::close_sessions(MapPointer map, std::vector<SessionId> ids
                           [this, map = std::move(map)](const Result<AdminReply>& reply) {
                             is_closing_ = false;
                             if (!reply) return;
-                            settled_map_ = map;
+                            fenced_map_ = map;
                             handle_map();
                           });
 }
 
 // The high half of a session's ID is the map version that opened it.
 bool BarrierRequester::has_close_taken_effect(SessionId id) const {
-  return settled_map_ != nullptr && id >> 32 <= settled_map_->version &&
-         settled_map_->find_session(id) == nullptr;
+  return fenced_map_ != nullptr && id >> 32 <= fenced_map_->version &&
+         fenced_map_->find_session(id) == nullptr;
 }
 
 void BarrierRequester::handle_reply(const BarrierMessage& reply) {

@@ -48,7 +48,7 @@ class BarrierRequester {
   const SessionContext& context_;
   AttachmentRecorder& recorder_;
   std::map<AttachmentId, Wait> waits_;
-  MapPointer settled_map_;  // No write of a session that it has closed can take effect.
+  MapPointer fenced_map_;  // No write of a session that it has closed can take effect.
   bool is_closing_ = false;
 };
 

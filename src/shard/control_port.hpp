@@ -41,7 +41,7 @@ struct ShardMetrics : ShardCounters<Counter> {
 
   // Controller shards.
   // Every session closed up to this version is refused, and none has an unfinished write here.
-  std::atomic<MapVersion> settled_map_version{0};
+  std::atomic<MapVersion> fenced_map_version{0};
   // The homes of this version have stored all volumes that await destage in it.
   std::atomic<MapVersion> stored_map_version{0};
   // Set by the control loop: not 0 while the homes are to keep shutdown markers in the pool.

@@ -12,7 +12,7 @@ from typing import Any
 from fault_campaign.faults import FAULT_KINDS, choose_victims
 from fault_campaign.load import Load, LoadExitError, LoadOptions
 from fault_campaign.slice_mover import SliceMover, create_hot_spot_load
-from fault_campaign.target import SETTLE_SECONDS, NodeExitError, Target
+from fault_campaign.target import STATUS_DELAY_SECONDS, NodeExitError, Target
 from harness import CommandError
 
 MAX_OVERLAP_COUNT = 3
@@ -135,7 +135,7 @@ class Campaign:
         finally:
             fault_round.end_ns = time.monotonic_ns()
         # No window of a load's report belongs to two rounds.
-        time.sleep(SETTLE_SECONDS)
+        time.sleep(STATUS_DELAY_SECONDS)
 
     def describe_round(self, fault_round: Round) -> dict[str, Any]:
         windows = [window for load in self.loads

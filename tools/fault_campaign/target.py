@@ -11,7 +11,7 @@ from harness import Cluster, ClusterOptions, wait_until
 from harness.etcd import post_etcd_request, read_etcd_members
 
 # Longer than the failure timeout, and than one window of the load's report.
-SETTLE_SECONDS = 1.1
+STATUS_DELAY_SECONDS = 1.1
 
 
 class NodeExitError(Exception):
@@ -45,7 +45,7 @@ class Target(Cluster):
     def wait_for_recovery(self) -> None:
         """Waits for health twice, because the map reflects a fault only once it is detected."""
         wait_until(self.is_healthy, "health ok with every node up")
-        time.sleep(SETTLE_SECONDS)
+        time.sleep(STATUS_DELAY_SECONDS)
         wait_until(self.is_healthy, "health ok with every node up")
 
     def is_healthy(self) -> bool:

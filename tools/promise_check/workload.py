@@ -130,9 +130,9 @@ def encode_sectors(first_sector: int, end_sector: int, write_id: int) -> bytearr
         return bytearray((end_sector - first_sector) * SECTOR_SIZE)
     background = memoryview(get_background())
     data = bytearray(background[first_sector * SECTOR_SIZE:end_sector * SECTOR_SIZE])
-    stamps = memoryview(array.array("q", [write_id]) * (end_sector - first_sector))
+    write_ids = memoryview(array.array("q", [write_id]) * (end_sector - first_sector))
     with memoryview(data).cast("q") as words:
-        words[::WORDS_PER_SECTOR] = words[WORDS_PER_SECTOR - 1::WORDS_PER_SECTOR] = stamps
+        words[::WORDS_PER_SECTOR] = words[WORDS_PER_SECTOR - 1::WORDS_PER_SECTOR] = write_ids
     return data
 
 

@@ -58,7 +58,7 @@ class ScaleSimulation {
     cluster_.get_frame_tap().add_observer([this](const Frame& frame) { count_frame(frame); });
   }
 
-  void run() {
+  void run_simulation() {
     measure_phase("admission", [&] {
       for (SimulatedNode& node : cluster_.get_nodes()) node.start();
       cluster_.wait_for_redundancy();
@@ -254,7 +254,7 @@ int main(int argument_count, char** arguments) try {
   add_option("--database-delay", options.database_milliseconds, 1,
              "The longest delay to or from the map database, in milliseconds");
   CLI11_PARSE(parser, argument_count, arguments);
-  symblock::simulation::ScaleSimulation(options).run();
+  symblock::simulation::ScaleSimulation(options).run_simulation();
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

@@ -54,7 +54,7 @@ class TestNode {
     for (const NodeId node : awaited_nodes) loop.report_unresponsive(node);
     const MapPointer map = store.get_map();
     if (map == nullptr) return;
-    if (!has_unfinished_write) metrics.settled_map_version = map->version;
+    if (!has_unfinished_write) metrics.fenced_map_version = map->version;
     if (!has_unstored_volume) metrics.stored_map_version = map->version;
     if (const uint32_t number = metrics.destage_request_number; number != 0) {
       metrics.destage_completion.store({number, map->version});
@@ -96,7 +96,7 @@ class ControlCluster {
     });
   }
 
-  // Starts "c1" to "cN" and "p1" to "p3", and waits until the cluster is healthy and has settled.
+  // Starts "c1" to "cN" and "p1" to "p3", and waits until the cluster is healthy and idle.
   void start_cluster(uint32_t controller_count = 4) {
     options.expected_node_count = controller_count + 3;
     for (uint32_t number = 1; number <= controller_count; ++number) {

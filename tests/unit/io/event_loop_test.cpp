@@ -66,7 +66,7 @@ TEST_F(EventLoopTest, RunsPostedTasksInOrderAndStopsAfterThem) {
     }
     reactor->stop();
   });
-  reactor->run();
+  reactor->run_until_stopped();
   EXPECT_EQ(next_index, kTaskCount);
 }
 

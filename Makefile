@@ -65,6 +65,7 @@ lint: configure-tests packages-lint
 	$(PYTHON) -m flake8 $(SOURCE_DIRECTORIES)
 	MYPYPATH=tools $(PYTHON) -m mypy --explicit-package-bases $(call find_sources,py,tools)
 	$(PYTHON) tools/check_definitions.py src tools tests/simulation
+	$(PYTHON) tools/check_layers.py src
 	run-clang-tidy-19 -p build/test -j $(JOBS) -quiet
 
 format: packages-lint

@@ -5,7 +5,7 @@ set(packaging_directory ${CMAKE_CURRENT_LIST_DIR})
 set(library_directory lib/${CMAKE_LIBRARY_ARCHITECTURE})
 set(documentation_directory share/doc/symblock)
 
-install(TARGETS symblock)
+install(TARGETS symblock symblock-bench)
 install(TARGETS symblock_library EXPORT symblock LIBRARY DESTINATION ${library_directory})
 install(DIRECTORY include/symblock DESTINATION include)
 

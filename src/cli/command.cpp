@@ -24,15 +24,6 @@ CLI::App& add_noun(CLI::App& root, const std::string& name, const std::string& d
   return *root.add_subcommand(name, description)->require_subcommand(1);
 }
 
-void add_config_option(CLI::App& command, CommandOptions& client) {
-  command.add_option("--config", client.config_path, "Client file (default: $SYMBLOCK_CONFIG)")
-      ->type_name("FILE");
-}
-
-void add_json_flag(CLI::App& command, CommandOptions& client) {
-  command.add_flag("--json", client.is_json, "Print JSON");
-}
-
 CLI::Option* add_cluster_file_option(CLI::App& command, std::filesystem::path& path) {
   return command.add_option("--cluster-file", path, "The cluster file")->type_name("FILE");
 }

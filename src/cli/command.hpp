@@ -8,14 +8,9 @@
 #include <string>
 
 #include "cli/cluster_connection.hpp"
+#include "cli/program.hpp"
 
 namespace symblock {
-
-// The options that all client commands share. Outlives the command tree.
-struct CommandOptions {
-  std::filesystem::path config_path;
-  bool is_json = false;
-};
 
 void add_local_commands(CLI::App& root);
 void add_init_command(CLI::App& root);
@@ -32,14 +27,9 @@ void add_balancer_commands(CLI::App& root, CommandOptions& client);
 void add_top_command(CLI::App& root, CommandOptions& client);
 void add_cluster_commands(CLI::App& root, CommandOptions& client);
 void add_recover_command(CLI::App& root, CommandOptions& client);
-void add_bench_command(CLI::App& root, CommandOptions& client);
 
 // Adds a command that requires a verb.
 CLI::App& add_noun(CLI::App& root, const std::string& name, const std::string& description);
-
-// --config and --json are accepted both before and after the command.
-void add_config_option(CLI::App& command, CommandOptions& client);
-void add_json_flag(CLI::App& command, CommandOptions& client);
 
 CLI::Option* add_cluster_file_option(CLI::App& command, std::filesystem::path& path);
 

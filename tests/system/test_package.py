@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -30,6 +31,18 @@ def test_packaged_binary_runs_the_main_job(prefix, start_cluster):
     report = start_cluster().run_query("bench", "--workload", "vireo", "--hosts", 8, "--threads", 1,
                                        "--rate", 1000, "--warmup", 0, "--duration", 2)
     assert report["count"] > 0 and report["io_errors"] == report["wrong_answers"] == 0
+
+
+def test_only_the_load_generator_links_libnbd(prefix):
+    assert "libnbd" not in run_tool("ldd", prefix / "bin" / "symblock")
+    assert "libnbd" in run_tool("ldd", prefix / "bin" / "symblock-bench")
+
+
+def test_bench_names_a_missing_load_generator(prefix):
+    generator_path = prefix / "bin" / "symblock-bench"
+    generator_path.unlink()
+    result = subprocess.run([find_binary(), "bench", "--help"], capture_output=True, text=True)
+    assert result.returncode == 1 and str(generator_path) in result.stderr
 
 
 def test_example_builds_with_pkg_config_and_with_cmake(prefix, start_cluster):

@@ -61,8 +61,10 @@ NodeId ControlContext::get_admitted_id(const ClusterMap& map) const {
 }
 
 NodeId ControlContext::get_planner_id() const {
-  const std::vector<const Node*> controllers = get_map()->list_up_nodes(NodeRole::kController);
-  return controllers.empty() ? 0 : controllers.front()->id;
+  for (const auto& [id, entry] : *get_map()->nodes) {
+    if (entry.is_up && entry.role == NodeRole::kController) return id;
+  }
+  return 0;
 }
 
 bool ControlContext::is_planner() const {

@@ -115,20 +115,8 @@ class ControlLoop::Implementation final : private MessageHandler {
     const bool is_proposer =
         committed_version != announced_commit_version_ && committed_version <= map.version;
     if (std::exchange(announced_version_, map.version) == map.version && !is_proposer) return;
-    const NodeId self = context_.get_admitted_id(map);
-    if (self != 0) {
-      for (const NodeId id :
-           list_announcement_targets(map, self, is_proposer, context_.is_cluster_large())) {
-        context_.messenger.announce_map(context_.get_channel(id));
-      }
-    }
-    if (!is_proposer) return;
-    announced_commit_version_ = committed_version;
-    // An evicted node is told too if it is connected, and an evicted proposer cannot connect.
-    for (const auto& [id, node] : *map.nodes) {
-      Channel* channel = node.is_up && self != 0 ? nullptr : context_.find_channel(id);
-      if (channel != nullptr) context_.messenger.announce_map(*channel);
-    }
+    if (is_proposer) announced_commit_version_ = committed_version;
+    send_map_announcements(context_, is_proposer);
   }
 
   bool handle_message(Channel& channel, const Message& message) override {

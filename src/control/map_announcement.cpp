@@ -31,4 +31,21 @@ std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self
   return targets;
 }
 
+void send_map_announcements(ControlContext& context, bool is_proposer) {
+  const ClusterMap& map = *context.get_map();
+  const NodeId self = context.get_admitted_id(map);
+  if (self != 0) {
+    for (const NodeId id :
+         list_announcement_targets(map, self, is_proposer, context.is_cluster_large())) {
+      context.messenger.announce_map(context.get_channel(id));
+    }
+  }
+  if (!is_proposer) return;
+  // An evicted node is told too if it is connected, and an evicted proposer cannot connect.
+  for (const auto& [id, node] : *map.nodes) {
+    Channel* channel = node.is_up && self != 0 ? nullptr : context.find_channel(id);
+    if (channel != nullptr) context.messenger.announce_map(*channel);
+  }
+}
+
 }  // namespace symblock

@@ -4,12 +4,15 @@
 
 #include <vector>
 
-#include "map/cluster_map.hpp"
+#include "control/control_context.hpp"
 
 namespace symblock {
 
 // Returns the nodes to which `self`, which is up, announces `map`. They are up too.
 std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self, bool is_proposer,
                                               bool has_relays);
+
+// Announces the adopted map. `is_proposer` is whether this node has committed a new version.
+void send_map_announcements(ControlContext& context, bool is_proposer);
 
 }  // namespace symblock

@@ -20,6 +20,9 @@ bool ReportForwarder::should_forward() const {
 
 void ReportForwarder::submit_reports(std::vector<SliceReport> reports) {
   if (should_forward()) return send_reports(std::move(reports));
+  if (context_.get_map() != nullptr && !context_.is_cluster_large()) {
+    return handle_reports(std::move(reports));
+  }
   // Proposals that outlast an outage of the database would all compete with the planner's.
   const auto transition =
       [this, apply_reports = make_report_transition(reports)](MapEditor& editor) -> Result<void> {

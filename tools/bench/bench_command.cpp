@@ -35,7 +35,7 @@ void handle_interrupt(int signal_number) {
 Result<void> check_history_file(const BenchOptions& options) {
   const auto history = history::load_history(options.check_history_path);
   if (!history) return tl::unexpected(history.error());
-  const auto is_allowed = [&](const history::Operation&) { return options.allows_errors; };
+  const auto is_allowed = [&](const history::RecordedOperation&) { return options.allows_errors; };
   const auto violations = history::check_history(*history, {is_allowed, is_allowed});
   const size_t operation_count = history->get_operations().size();
   Json report{{"operations", operation_count}, {"violations", Json::array()}};

@@ -193,18 +193,18 @@ void LoadThread::record_operation(const Request& request, history::Outcome outco
                                   history::EventTime response_time) {
   // A flush matters only at an accepted loss, which this history cannot record.
   if (request.type == RequestType::kFlush) return;
-  const history::Operation operation{.kind = request.type == RequestType::kRead
-                                                 ? history::OperationKind::kRead
-                                                 : history::OperationKind::kWrite,
-                                     .outcome = outcome,
-                                     .error_code = static_cast<uint8_t>(error),
-                                     .length = request.plan.length,
-                                     .volume_id = request.volume.id,
-                                     .offset = request.offset,
-                                     .session_id = request.session_id,
-                                     .write_id = request.write_id,
-                                     .invocation_time = request.invocation_time.count(),
-                                     .response_time = response_time};
+  const history::RecordedOperation operation{.kind = request.type == RequestType::kRead
+                                                         ? history::OperationKind::kRead
+                                                         : history::OperationKind::kWrite,
+                                             .outcome = outcome,
+                                             .error_code = static_cast<uint8_t>(error),
+                                             .length = request.plan.length,
+                                             .volume_id = request.volume.id,
+                                             .offset = request.offset,
+                                             .session_id = request.session_id,
+                                             .write_id = request.write_id,
+                                             .invocation_time = request.invocation_time.count(),
+                                             .response_time = response_time};
   history::encode_operation(operation, runs_, history_buffer_);
   if (history_buffer_.size() < kHistoryBufferSize) return;
   history_writer_->append(history_buffer_);

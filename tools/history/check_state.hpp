@@ -34,7 +34,7 @@ class CheckState {
 
   [[nodiscard]] const History& get_history() const { return history_; }
   [[nodiscard]] const DurabilityIndex& get_durability() const { return durability_; }
-  [[nodiscard]] const Operation& get_operation(OperationIndex index) const {
+  [[nodiscard]] const RecordedOperation& get_operation(OperationIndex index) const {
     return history_.get_operations()[index];
   }
 

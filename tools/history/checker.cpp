@@ -14,7 +14,7 @@
 namespace symblock::history {
 namespace {
 
-bool has_overlap(const Operation& operation, const Access& access) {
+bool has_overlap(const RecordedOperation& operation, const Access& access) {
   return operation.offset < access.end && access.begin < operation.offset + operation.length;
 }
 
@@ -44,13 +44,13 @@ class Checker {
   };
 
   void add_access(OperationIndex index) {
-    const Operation& operation = state_.get_operation(index);
+    const RecordedOperation& operation = state_.get_operation(index);
     volumes_[operation.volume_id].accesses.push_back(
         {operation.offset, operation.offset + operation.length, operation.invocation_time, index});
   }
 
   void index_operation(OperationIndex index) {
-    const Operation& operation = state_.get_operation(index);
+    const RecordedOperation& operation = state_.get_operation(index);
     if (operation.kind == OperationKind::kWrite) {
       const auto [entry, is_new] = writes_by_id_.emplace(operation.write_id, index);
       if (!is_new) {
@@ -80,8 +80,8 @@ class Checker {
     if (entry == writes_by_id_.end()) {
       return report(ViolationKind::kInventedData, ", which nobody sent", kNoOperation);
     }
-    const Operation& read = state_.get_operation(part.operation);
-    const Operation& write = state_.get_operation(entry->second);
+    const RecordedOperation& read = state_.get_operation(part.operation);
+    const RecordedOperation& write = state_.get_operation(entry->second);
     if (write.volume_id != read.volume_id || part.begin < write.offset ||
         part.end > write.offset + write.length) {
       return report(ViolationKind::kInventedData, ", outside its range", entry->second);
@@ -97,7 +97,7 @@ class Checker {
 
   // Sets parts_ to the valid runs of a read.
   void split_read(OperationIndex index) {
-    const Operation& read = state_.get_operation(index);
+    const RecordedOperation& read = state_.get_operation(index);
     parts_.clear();
     Access part{read.offset, read.offset, read.invocation_time, index};
     for (const SectorRun& run : state_.get_history().get_runs(index)) {
@@ -120,7 +120,7 @@ class Checker {
   }
 
   void add_write(OperationIndex index) {
-    const Operation& write = state_.get_operation(index);
+    const RecordedOperation& write = state_.get_operation(index);
     const bool is_trim = write.kind == OperationKind::kTrim;
     if (!write.is_modification()) return;
     if (write.outcome == Outcome::kRejected || write.length == 0) return;
@@ -176,7 +176,7 @@ class Checker {
     EventTime snapshot_time = parts.front().start_time;
     for (const Access& part : parts) {
       if (part.source == kNoOperation) continue;
-      const Operation& write = state_.get_operation(part.source);
+      const RecordedOperation& write = state_.get_operation(part.source);
       snapshot_time = std::max(snapshot_time, write.invocation_time);
       for (const Access& other : parts) {
         if (other.source != part.source && has_overlap(write, other)) {
@@ -197,7 +197,7 @@ class Checker {
     const EventTime write_time = state_.get_operation(part.source).invocation_time;
     const EventTime response_time = state_.get_operation(part.operation).response_time;
     const auto may_follow = [&](OperationIndex index) {
-      const Operation& operation = state_.get_operation(index);
+      const RecordedOperation& operation = state_.get_operation(index);
       return state_.get_deadline(index).time >= write_time &&
              operation.invocation_time <= response_time && has_overlap(operation, other) &&
              !has_overlap(operation, part);
@@ -214,7 +214,7 @@ class Checker {
   }
 
   void check_response(OperationIndex index) {
-    const Operation& operation = state_.get_operation(index);
+    const RecordedOperation& operation = state_.get_operation(index);
     if (operation.error_code != 0 &&
         !(options_.is_error_allowed && options_.is_error_allowed(operation))) {
       state_.report(ViolationKind::kUnexpectedError, "an operation failed", {index});

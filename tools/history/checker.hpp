@@ -34,9 +34,9 @@ struct Violation {
 
 struct CheckOptions {
   // Asked about each operation with an error code. If empty, no error is allowed.
-  std::function<bool(const Operation&)> is_error_allowed;
+  std::function<bool(const RecordedOperation&)> is_error_allowed;
   // Whether an operation may have no response, as when its host crashed. If empty, all may.
-  std::function<bool(const Operation&)> is_missing_response_allowed;
+  std::function<bool(const RecordedOperation&)> is_missing_response_allowed;
   size_t max_violation_count = 20;
 };
 

@@ -6,7 +6,7 @@ namespace symblock::history {
 
 DurabilityIndex::DurabilityIndex(const History& history) : operations_(history.get_operations()) {
   for (OperationIndex index = 0; index < operations_.size(); ++index) {
-    const Operation& operation = operations_[index];
+    const RecordedOperation& operation = operations_[index];
     if (operation.is_loss()) losses_[operation.volume_id].push_back(index);
     if (operation.kind != OperationKind::kFlush || operation.is_durable == 0) continue;
     flush_times_.emplace(operation.volume_id, operation.invocation_time);
@@ -17,7 +17,7 @@ DurabilityIndex::DurabilityIndex(const History& history) : operations_(history.g
   }
 }
 
-OperationIndex DurabilityIndex::find_next_loss(const Operation& write) const {
+OperationIndex DurabilityIndex::find_next_loss(const RecordedOperation& write) const {
   const auto entry = losses_.find(write.volume_id);
   if (entry == losses_.end()) return kNoOperation;
   const auto next = std::ranges::find_if(entry->second, [&](OperationIndex index) {
@@ -26,12 +26,13 @@ OperationIndex DurabilityIndex::find_next_loss(const Operation& write) const {
   return next == entry->second.end() ? kNoOperation : *next;
 }
 
-bool DurabilityIndex::has_flush(EventTime time, const Operation& loss) const {
+bool DurabilityIndex::has_flush(EventTime time, const RecordedOperation& loss) const {
   const auto next = flush_times_.upper_bound({loss.volume_id, time});
   return next != flush_times_.end() && *next < std::pair(loss.volume_id, loss.invocation_time);
 }
 
-bool DurabilityIndex::is_durable(const Operation& write, const Operation& loss) const {
+bool DurabilityIndex::is_durable(const RecordedOperation& write,
+                                 const RecordedOperation& loss) const {
   if (write.outcome != Outcome::kOk || write.response_time >= loss.invocation_time) return false;
   return write.is_durable != 0 || has_flush(write.response_time, loss);
 }

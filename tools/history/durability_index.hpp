@@ -15,14 +15,15 @@ class DurabilityIndex {
   explicit DurabilityIndex(const History& history);
 
   // Returns the first loss in the volume of `write` that did not precede it, or kNoOperation.
-  [[nodiscard]] OperationIndex find_next_loss(const Operation& write) const;
+  [[nodiscard]] OperationIndex find_next_loss(const RecordedOperation& write) const;
   // Whether a successful flush of the volume was invoked after `time` and before `loss`.
-  [[nodiscard]] bool has_flush(EventTime time, const Operation& loss) const;
+  [[nodiscard]] bool has_flush(EventTime time, const RecordedOperation& loss) const;
   // Whether the write or trim had to be on disk at `loss`.
-  [[nodiscard]] bool is_durable(const Operation& write, const Operation& loss) const;
+  [[nodiscard]] bool is_durable(const RecordedOperation& write,
+                                const RecordedOperation& loss) const;
 
  private:
-  const std::vector<Operation>& operations_;
+  const std::vector<RecordedOperation>& operations_;
   std::map<VolumeId, std::vector<OperationIndex>> losses_;  // Sorted by invocation.
   std::set<std::pair<VolumeId, EventTime>> flush_times_;
 };

@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMaxDescribedRuns = 12;
 
-std::string describe_request(const Operation& operation) {
+std::string describe_request(const RecordedOperation& operation) {
   if (operation.kind == OperationKind::kCloseSession) return "close";
   if (operation.kind == OperationKind::kFlush) {
     return fmt::format("flush of volume {}", operation.volume_id);
@@ -24,7 +24,7 @@ std::string describe_request(const Operation& operation) {
                      operation.offset, operation.length);
 }
 
-std::string describe_response(const Operation& operation) {
+std::string describe_response(const RecordedOperation& operation) {
   if (operation.response_time == kNever) return "no response";
   if (operation.outcome == Outcome::kOk) {
     return fmt::format("{} at {}", operation.is_durable != 0 ? "durable" : "ok",
@@ -37,7 +37,7 @@ std::string describe_response(const Operation& operation) {
 
 }  // namespace
 
-size_t History::add_operation(const Operation& operation, std::span<const SectorRun> runs) {
+size_t History::add_operation(const RecordedOperation& operation, std::span<const SectorRun> runs) {
   operations_.push_back(operation);
   run_ranges_.push_back({runs_.size(), runs.size()});
   runs_.insert(runs_.end(), runs.begin(), runs.end());
@@ -46,7 +46,7 @@ size_t History::add_operation(const Operation& operation, std::span<const Sector
 
 void History::complete_operation(size_t index, EventTime response_time, Outcome outcome,
                                  int error_code, ByteSpan read_data) {
-  Operation& operation = operations_.at(index);
+  RecordedOperation& operation = operations_.at(index);
   operation.response_time = response_time;
   operation.outcome = outcome;
   operation.error_code = static_cast<uint8_t>(error_code);
@@ -62,7 +62,7 @@ std::span<const SectorRun> History::get_runs(size_t index) const {
 }
 
 std::string History::describe_operation(size_t index) const {
-  const Operation& operation = operations_[index];
+  const RecordedOperation& operation = operations_[index];
   std::string text =
       fmt::format("#{}: {}, session {:#x}, invoked at {}, {}", index, describe_request(operation),
                   operation.session_id, operation.invocation_time, describe_response(operation));

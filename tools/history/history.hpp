@@ -39,7 +39,7 @@ enum class Outcome : uint8_t {
 };
 
 // Also the stored format.
-struct Operation {
+struct RecordedOperation {
   OperationKind kind = OperationKind::kRead;
   Outcome outcome = Outcome::kUnknown;
   uint8_t error_code = 0;  // The errno value of the response, or 0.
@@ -71,14 +71,14 @@ struct SectorRun {
 class History {
  public:
   // Returns the operation's index. `runs` covers a successful read, and is otherwise empty.
-  size_t add_operation(const Operation& operation, std::span<const SectorRun> runs = {});
+  size_t add_operation(const RecordedOperation& operation, std::span<const SectorRun> runs = {});
   // Sets the response of an operation that was added at its invocation. `read_data` is the result
   // of a successful read, and is otherwise empty.
   void complete_operation(size_t index, EventTime response_time, Outcome outcome, int error_code,
                           ByteSpan read_data = {});
   void mark_durable(size_t index) { operations_.at(index).is_durable = 1; }
 
-  [[nodiscard]] const std::vector<Operation>& get_operations() const { return operations_; }
+  [[nodiscard]] const std::vector<RecordedOperation>& get_operations() const { return operations_; }
   [[nodiscard]] std::span<const SectorRun> get_runs(size_t index) const;
   // Returns one line with the operation's range, times, outcome and, for a read, its first runs.
   [[nodiscard]] std::string describe_operation(size_t index) const;
@@ -89,7 +89,7 @@ class History {
     size_t count = 0;
   };
 
-  std::vector<Operation> operations_;
+  std::vector<RecordedOperation> operations_;
   std::vector<RunRange> run_ranges_;
   std::vector<SectorRun> runs_;
 };

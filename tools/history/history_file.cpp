@@ -14,7 +14,7 @@ struct FileHeader {
   uint64_t format_version = kHistoryFormatVersion;
 };
 
-bool is_valid(const Operation& operation) {
+bool is_valid(const RecordedOperation& operation) {
   return operation.kind >= OperationKind::kRead && operation.kind <= OperationKind::kPoolLoss &&
          operation.outcome <= Outcome::kRejected && operation.offset % kSectorSize == 0 &&
          operation.length % kSectorSize == 0 && operation.offset <= kMaxVolumeSize &&
@@ -23,7 +23,7 @@ bool is_valid(const Operation& operation) {
 
 // Returns false if `input` does not start with a valid operation.
 bool decode_operation(ByteSpan& input, std::vector<SectorRun>& runs, History& history) {
-  const auto operation = consume_value<Operation>(input);
+  const auto operation = consume_value<RecordedOperation>(input);
   if (!operation || !is_valid(*operation)) return false;
   const bool has_runs =
       operation->kind == OperationKind::kRead && operation->outcome == Outcome::kOk;
@@ -40,7 +40,7 @@ bool decode_operation(ByteSpan& input, std::vector<SectorRun>& runs, History& hi
 
 }  // namespace
 
-void encode_operation(const Operation& operation, std::span<const SectorRun> runs,
+void encode_operation(const RecordedOperation& operation, std::span<const SectorRun> runs,
                       ByteVector& output) {
   append_value(output, operation);
   append_bytes(output, std::as_bytes(runs));

@@ -16,7 +16,7 @@ namespace symblock::history {
 inline constexpr uint64_t kHistoryFormatVersion = 1;
 
 // Appends the stored form of an operation to `output`.
-void encode_operation(const Operation& operation, std::span<const SectorRun> runs,
+void encode_operation(const RecordedOperation& operation, std::span<const SectorRun> runs,
                       ByteVector& output);
 
 class HistoryWriter {

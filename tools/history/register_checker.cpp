@@ -70,7 +70,7 @@ class SegmentChecker {
 
   // A read that is concurrent with a loss is in neither period, and such a write is in both.
   bool is_in_period(OperationIndex index) const {
-    const Operation& operation = state_.get_operation(index);
+    const RecordedOperation& operation = state_.get_operation(index);
     if (operation.kind == OperationKind::kRead) {
       return (previous_loss_ == nullptr ||
               operation.invocation_time > previous_loss_->response_time) &&
@@ -309,7 +309,7 @@ class SegmentChecker {
         state_.get_operation(successor.last_start.operation).response_time < read_time) {
       return ViolationKind::kRepeatedWrite;
     }
-    const Operation& evidence = state_.get_operation(successor.deadline.operation);
+    const RecordedOperation& evidence = state_.get_operation(successor.deadline.operation);
     const bool is_seen_elsewhere =
         evidence.kind == OperationKind::kRead &&
         (end_ <= evidence.offset || evidence.offset + evidence.length <= begin_ ||
@@ -347,8 +347,8 @@ class SegmentChecker {
   uint64_t end_ = 0;
   std::vector<Access> losses_;
   // The bounds of the current period, or null.
-  const Operation* previous_loss_ = nullptr;
-  const Operation* next_loss_ = nullptr;
+  const RecordedOperation* previous_loss_ = nullptr;
+  const RecordedOperation* next_loss_ = nullptr;
   OperationIndex last_durable_write_ = kNoOperation;  // Of the previous period, for reports.
   Zone initial_zeros_;
   std::vector<Zone> unseen_writes_;        // They may not have taken effect.

@@ -20,11 +20,11 @@ void FaultInjector::submit_in_background(AdminRequest request, std::function<voi
 
 // Submits `inverse` after both the fault's end and the reply to `request`.
 FaultInjector::Undo FaultInjector::submit_with_inverse(AdminRequest request, AdminRequest inverse) {
-  auto finish = [this, inverse = std::move(inverse), count = std::make_shared<int>(0)] {
+  auto finish_step = [this, inverse = std::move(inverse), count = std::make_shared<int>(0)] {
     if (++*count == 2) submit_in_background(inverse);
   };
-  submit_in_background(std::move(request), [finish](bool) { finish(); });
-  return finish;
+  submit_in_background(std::move(request), [finish_step](bool) { finish_step(); });
+  return finish_step;
 }
 
 FaultInjector::Undo FaultInjector::drain_node() {

@@ -16,9 +16,9 @@
 namespace symblock::simulation {
 namespace {
 
-using history::Operation;
 using history::OperationKind;
 using history::Outcome;
+using history::RecordedOperation;
 
 auto get_touched_blocks(uint64_t offset, uint64_t length) {
   return std::views::iota(offset / kBlockSize, (offset + length + kBlockSize - 1) / kBlockSize);
@@ -82,7 +82,7 @@ void PromiseChecker::add_map(const MapPointer& map) {
 // Only the modified blocks of the lost ranges matter. All others stay linearizable.
 void PromiseChecker::record_accepted_loss(const ClusterMap& lost_map, const Volume& volume) {
   std::set<uint64_t> blocks;
-  for (const Operation& operation : history_.get_operations()) {
+  for (const RecordedOperation& operation : history_.get_operations()) {
     if (!operation.is_modification() || operation.volume_id != volume.id) continue;
     for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
       if (surviving_blocks_.contains({volume.id, block})) continue;
@@ -189,12 +189,12 @@ void PromiseChecker::begin_request(HostRequest& request) {
   request.policy_version =
       change == policy_changes_.end() ? get_map()->version : change->second.first_version;
   if (request.type == RequestType::kQueryAllocation) return;
-  Operation operation{.kind = get_operation_kind(request.type),
-                      .length = static_cast<uint32_t>(request.length),
-                      .volume_id = request.volume.id,
-                      .offset = request.offset,
-                      .session_id = request.session_id,
-                      .invocation_time = request.invocation_time};
+  RecordedOperation operation{.kind = get_operation_kind(request.type),
+                              .length = static_cast<uint32_t>(request.length),
+                              .volume_id = request.volume.id,
+                              .offset = request.offset,
+                              .session_id = request.session_id,
+                              .invocation_time = request.invocation_time};
   if (request.type == RequestType::kWrite) {
     operation.write_id = ++last_write_id_;
     history::generate_payload(operation.write_id, operation.volume_id, operation.offset,
@@ -346,7 +346,7 @@ bool PromiseChecker::is_range_lost(const ClusterMap& map, const HostRequest& req
              damaged_blocks_.contains({request.volume.id, block});
     });
   };
-  const auto has_lost_intent = [&](const Operation& operation) {
+  const auto has_lost_intent = [&](const RecordedOperation& operation) {
     const auto blocks = get_touched_blocks(operation.offset, operation.length);
     const auto request_blocks = get_touched_blocks(request.offset, request.length);
     return operation.is_modification() && operation.volume_id == request.volume.id &&
@@ -381,8 +381,8 @@ void PromiseChecker::end_session_close(size_t history_index) {
 void PromiseChecker::check_history() {
   // end_request has checked the errors.
   const auto violations = history::check_history(
-      history_,
-      {.is_error_allowed = [](const Operation&) { return true; }, .max_violation_count = 1});
+      history_, {.is_error_allowed = [](const RecordedOperation&) { return true; },
+                 .max_violation_count = 1});
   for (const history::Violation& violation : violations) {
     environment_.report_failure("{}: {}", history::get_violation_name(violation.kind),
                                 violation.message);
@@ -391,7 +391,7 @@ void PromiseChecker::check_history() {
 
 std::set<uint64_t> PromiseChecker::list_written_blocks(VolumeId volume_id) const {
   std::set<uint64_t> blocks;
-  for (const Operation& operation : history_.get_operations()) {
+  for (const RecordedOperation& operation : history_.get_operations()) {
     if (operation.kind != OperationKind::kWrite || operation.volume_id != volume_id) continue;
     for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
       blocks.insert(block);
@@ -402,7 +402,7 @@ std::set<uint64_t> PromiseChecker::list_written_blocks(VolumeId volume_id) const
 
 std::vector<BlockAddress> PromiseChecker::list_blocks_in_flight() const {
   std::vector<BlockAddress> blocks;
-  for (const Operation& operation : history_.get_operations()) {
+  for (const RecordedOperation& operation : history_.get_operations()) {
     if (!operation.is_modification() || operation.response_time != history::kNever) continue;
     for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
       blocks.push_back({operation.volume_id, block});

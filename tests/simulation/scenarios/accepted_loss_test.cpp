@@ -57,7 +57,7 @@ TEST(AcceptedLoss, DelayedPartOfAnOlderWriteDoesNotReplaceANewerWrite) {
     scenario.wait_for(read);
     // The history checker lets a write take effect for as long as it is pending.
     if (read->data != rewrite->data) throw SimulationFailure("an old write replaced a newer one");
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("skip_parts_before_loss", script, options);
 }

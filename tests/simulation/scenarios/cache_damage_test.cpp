@@ -26,7 +26,7 @@ void run_damaged_home_scenario(const std::function<void(Scenario&)>& use_block,
     corrupt_block(scenario, scenario.get_home());
     use_block(scenario);
     scenario.empty_caches();
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("repair_cached_blocks", script, make_scenario_options(), rule_kind);
 }
@@ -82,7 +82,7 @@ TEST(CacheDamage, RecoveryCombinesTwoDamagedCaches) {
     mirror.kill();
     corrupt_block(scenario, home);
     corrupt_cached_block(mirror, {scenario.volume.id, kBlock - 1});
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("repair_cached_blocks", script, make_scenario_options(), RuleKind::kLiveness);
 }
@@ -102,7 +102,7 @@ TEST(CacheDamage, PromotedMirrorWaitsForTheIntactCopy) {
     scenario.read(0, kBlock - 1);
     home.start();
     scenario.wait_for(read);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -119,7 +119,7 @@ TEST(CacheDamage, RecordThatNoOtherCopyHasIsRepeatedByItsHost) {
     mirror.start();
     scenario.wait_for(write);
     scenario.wait_for(spanning_write);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -130,7 +130,7 @@ TEST(CacheDamage, CleanBlockIsReadFromThePoolAgain) {
     corrupt_block(scenario, scenario.get_home());
     corrupt_block(scenario, scenario.get_mirror());
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -146,7 +146,7 @@ TEST(CacheDamage, BlockThatIsDamagedInBothCachesFailsUntilItIsOverwritten) {
     scenario.read(1, kBlock - 1);
     scenario.write(0);
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 

@@ -49,7 +49,7 @@ class ContendingLoad {
           fmt::format("timeout: a request waited for {} later ones, and the limit is {}",
                       max_overtaken_count_, limit));
     }
-    scenario_.finish();
+    scenario_.finish_scenario();
   }
 
  private:

@@ -31,7 +31,7 @@ TEST(DamagedFrame, WriteDoesNotReachAnotherOffset) {
   run_scenario("messenger.verify_frames", [](Scenario& scenario) {
     damage_frames(scenario, MessageType::kIoRequest, offsetof(IoRequest, offset) + 2);
     scenario.write(0);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -43,7 +43,7 @@ TEST(DamagedFrame, MirrorDoesNotStoreARecordAtAnotherBlock) {
                   sizeof(MirrorRecordHeader) + offsetof(RecordHeader, first_block));
     scenario.write(0);
     scenario.destroy_node(scenario.get_home());
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -54,7 +54,7 @@ TEST(DamagedFrame, PoolDoesNotStoreARecordAtAnotherBlock) {
                   sizeof(PoolWriteRequest) + offsetof(RecordHeader, first_block), 2);
     scenario.write(0);
     scenario.empty_caches();
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -64,7 +64,7 @@ TEST(DamagedFrame, HomeDoesNotCacheADamagedBlockFromThePool) {
     scenario.empty_caches();
     damage_frames(scenario, MessageType::kPoolReply, kBlockSize);
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 

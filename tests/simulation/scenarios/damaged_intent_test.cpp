@@ -48,7 +48,7 @@ TEST(DamagedIntent, CorruptPayloadBlockFailsOnlyTheBlocksThatItBelongsTo) {
       }
       scenario.write(1, *damaged_blocks.begin(), damaged_blocks.size());
       scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-      scenario.finish();
+      scenario.finish_scenario();
     });
   }
 }
@@ -63,7 +63,7 @@ TEST(DamagedIntent, CorruptControlBlockIsALossInsteadOfAHang) {
       scenario.wait_for_requests();
       scenario.restore_volume(scenario.volume);
       scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-      scenario.finish();
+      scenario.finish_scenario();
     });
   }
 }

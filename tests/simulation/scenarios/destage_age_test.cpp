@@ -25,13 +25,12 @@ void run_destage_age_scenario(const std::function<void(Scenario&)>& change_slice
       const uint64_t initial_byte_count = count_destaged_bytes(scenario);
       const Timestamp deadline = scenario.get_world().get_time() + kMaxDirtyAge + 2 * kShortDelay;
       while (scenario.get_world().get_time() < deadline) change_slice(scenario);
-      scenario.wait_until(
-          "the block was destaged",
-          [is_destaged = count_destaged_bytes(scenario) > initial_byte_count] {
-            return is_destaged;
-          });
+      scenario.wait_until("the block was destaged",
+                          [is_destaged = count_destaged_bytes(scenario) > initial_byte_count] {
+                            return is_destaged;
+                          });
     }
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("keep_destage_deadline", script, options, RuleKind::kLiveness);
 }

@@ -65,7 +65,7 @@ TEST(DirtyMarks, IdleVolumeStaysOnlineThroughTheLossOfAllCaches) {
         wait_for_mark(scenario, DirtyMark::kClear);
         cycle_power(scenario);
         scenario.read(1);
-        scenario.finish();
+        scenario.finish_scenario();
       },
       options);
 }
@@ -80,7 +80,7 @@ TEST(DirtyMarks, WriteToAnUnmarkedVolumeIsDurableWithoutTheDatabase) {
     cycle_power(scenario);
     scenario.read(1);
     scenario.read(1, kNextBlock);
-    scenario.finish();
+    scenario.finish_scenario();
     scenario.write(0);
     wait_for_mark(scenario, DirtyMark::kSet);
   });
@@ -98,7 +98,7 @@ TEST(DirtyMarks, UnmarkedVolumeIsWritableWithOnePoolNode) {
         replica.kill();
         scenario.wait_for_eviction(replica);
         scenario.write(0);
-        scenario.finish();
+        scenario.finish_scenario();
       },
       options);
 }
@@ -151,7 +151,7 @@ TEST(DirtyMarks, DuplicateIsRecognizedAfterClearingAndTheLossOfAllCaches) {
     clear_mark(scenario);
     for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
     scenario.get_host(0).get_process().set_paused(false);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -164,7 +164,7 @@ TEST(DirtyMarks, LostVolumeKeepsItsMarkUntilTheLossIsAccepted) {
     scenario.wait_for(scenario.submit(1, kRead), EIO);
     scenario.accept_loss(scenario.volume);
     wait_for_mark(scenario, DirtyMark::kClear);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -180,7 +180,7 @@ TEST(DirtyMarks, WriteBetweenAPowerFailureAndItsDeclaredLossDoesNotMarkTheVolume
     scenario.start_all();
     scenario.wait_for_redundancy();
     check_no_loss(scenario);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -191,7 +191,7 @@ TEST(DirtyMarks, ChangeToWriteThroughStoresEarlierWrites) {
     set_policy(scenario, WritePolicy::kWriteThrough);
     cycle_power(scenario);
     scenario.wait_for(concurrent_write);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -204,7 +204,7 @@ TEST(DirtyMarks, FlushCoversWritesFromUnderTheBatteryBackedPolicy) {
     scenario.flush(0);
     cycle_power(scenario);
     scenario.accept_loss(scenario.volume);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -223,7 +223,7 @@ TEST(DirtyMarks, HandleFromBeforeAnAcceptedLossGetsErrors) {
       if (request->error != EIO) throw SimulationFailure("stale handle: a request did not get EIO");
     }
     scenario.write(0);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 

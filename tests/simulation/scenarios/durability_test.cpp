@@ -30,7 +30,7 @@ TEST(Durability, WriteToASliceWithOneCopyIsInThePool) {
     lose_last_copy(scenario, home);
     scenario.get_checker().require_block_survival({scenario.volume.id, kBlock});
     scenario.accept_loss(scenario.volume);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -53,7 +53,7 @@ TEST(Durability, RetryThatOnlyThePromotedMirrorHadIsWrittenThrough) {
     scenario.accept_loss(scenario.volume);
     scenario.read(1);
     scenario.write(1, kBlock - 1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -67,7 +67,7 @@ TEST(Durability, DestroyedDirtyDataFailsInsteadOfReturningOldData) {
     scenario.wait_for(scenario.submit(1, kRead), EIO);
     scenario.wait_for(scenario.submit(1, kWrite), EIO);
     scenario.restore_volume(scenario.volume);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -107,7 +107,7 @@ TEST(Durability, RewrittenBlockIsDestagedInEveryPeriod) {
       }
       Scenario::require(get_destaged_bytes() > initial_bytes, "the block was destaged");
     }
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }
@@ -140,7 +140,7 @@ TEST(Durability, LateReplyToAMissIsNotCached) {
     Scenario::require(!miss->is_complete, "that the trim passes the read");
     scenario.wait_for(miss);
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -160,7 +160,7 @@ TEST(Durability, MissDoesNotShowPartOfAnUncommittedTrim) {
       scenario.submit(1, kRead, block);
     }
     scenario.run_for(kShortDelay);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -178,7 +178,7 @@ TEST(Durability, DestageOfAPausedHomeDoesNotOverwriteNewerData) {
     home.get_process().set_paused(false);
     scenario.wait_for_redundancy();
     scenario.empty_caches();
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }
@@ -202,7 +202,7 @@ TEST(Durability, RecreatedVolumeHasNoneOfItsPredecessorsData) {
     scenario.wait_for_redundancy();
     scenario.empty_caches();
     scenario.wait_for(scenario.submit(1, kRead, kBlock - 1, 3));
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -229,7 +229,7 @@ TEST(Durability, WriteThatSpansSlicesPassesTheLockOfALostIntent) {
     scenario.read(2, kBlock - 1);
     scenario.wait_for(scenario.submit(2, kRead, kNextBlock), EIO);
     scenario.restore_volume(scenario.volume);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("pass_lost_locks", script, options, RuleKind::kLiveness);
 }

@@ -40,7 +40,7 @@ TEST(Eviction, ControllerWithLateAcknowledgementsEvictsNoHealthyNode) {
     FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kMirrorAck, {}, host));
     write_during_congestion(scenario, host);
     scenario.release_trap(trap);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, make_congestion_options());
 }
@@ -53,7 +53,7 @@ TEST(Eviction, MachineWithASlowLinkEvictsNoHealthyNode) {
     // What was sent at the low speed still arrives late, and may cause one more eviction.
     scenario.get_network().heal();
     scenario.run_for(10 * kFailureTimeout);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, make_congestion_options());
 }
@@ -85,7 +85,7 @@ TEST(Eviction, ReadmittedControllerDoesNotWaitForItsEarlierConnections) {
     if (!scenario.run_until([&] { return trim->is_complete; }, kFailureTimeout / 2)) {
       throw SimulationFailure("timeout: the trim waits for a connection from before the eviction");
     }
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("close_links_at_eviction", script, make_scenario_options(), RuleKind::kLiveness);
 }

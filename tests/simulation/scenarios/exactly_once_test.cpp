@@ -45,7 +45,7 @@ TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
     scenario.wait_for(write);
     scenario.write(0);
     scenario.release_trap(trap);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -65,7 +65,7 @@ TEST(ExactlyOnce, DuplicateFromBeforeALossIsRefusedOnceTheLossIsAccepted) {
     scenario.accept_loss(scenario.volume);
     scenario.write(1);
     scenario.release_trap(trap);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -78,7 +78,7 @@ TEST(ExactlyOnce, WriteOfARestartedHostsPreviousSessionIsRefused) {
     scenario.write(0);
     scenario.write(0);
     scenario.release_trap(trap);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -91,7 +91,7 @@ TEST(ExactlyOnce, ClosedSessionIsRefusedByTheSlicesNextHome) {
     scenario.write(1);
     scenario.swap_slice();
     scenario.release_trap(trap);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -111,7 +111,7 @@ TEST(ExactlyOnce, PausedHostCannotWriteAfterItsSessionIsClosed) {
     scenario.read(1);
     scenario.wait_for(write, ESHUTDOWN);
     scenario.restart_host(0);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -130,7 +130,7 @@ TEST(ExactlyOnce, RetryFindsTheCompletionRecordOfACleanSliceInThePool) {
     scenario.get_host(0).get_process().set_paused(false);
     scenario.wait_for(write);
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -154,7 +154,7 @@ TEST(ExactlyOnce, NewCopyRefusesADuplicateWhoseRecordWasDropped) {
     scenario.move_slice(scenario.get_spare_node());
     scenario.read(1);
     scenario.release_trap(trap);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -173,7 +173,7 @@ TEST(ExactlyOnce, ForwarderRefusesADuplicateThatIsOlderThanTheMirror) {
     scenario.swap_slice();
     scenario.run_for(kShortDelay);
     scenario.release_trap(second_hop);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -186,7 +186,7 @@ TEST(ExactlyOnce, HomeThatLoadsFromThePoolRefusesADuplicateWhoseRecordWasDropped
     scenario.read(1);
     scenario.release_trap(trap);
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-    scenario.finish();
+    scenario.finish_scenario();
   };
   // With one survivor, the other slice's records would bring it the watermark.
   ClusterOptions options = make_scenario_options();
@@ -210,7 +210,7 @@ TEST(ExactlyOnce, StopSendsNoMetadataOfSessionsThatDidNotWriteToASlice) {
     scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
     Scenario::require(other_slice_write_count == 0, "pool writes only for the written slice");
     scenario.empty_caches();
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }
@@ -222,7 +222,7 @@ TEST(ExactlyOnce, SessionsOpenedTogetherHaveDifferentIds) {
     for (size_t index = 0; index < 8; ++index) scenario.restart_host(index);
     scenario.wait_for_hosts();
     for (size_t index = 0; index < 8; ++index) scenario.write(index, index);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("map.unique_session_ids", script, options);
 }
@@ -237,7 +237,7 @@ TEST(SpanningWrite, NoPartIsVisibleUntilAllAreWritten) {
     scenario.run_for(kShortDelay);
     scenario.submit(1, kRead, kNextBlock);
     scenario.run_for(kShortDelay);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -256,7 +256,7 @@ TEST(SpanningWrite, CompletesBeforeTheCloseOfItsSessionReturns) {
     scenario.read(1, kBlock);
     scenario.read(1, kNextBlock);
     scenario.write(0, kNextBlock);
-    scenario.finish();
+    scenario.finish_scenario();
     Scenario::require(!was_closed_early, "that the close waits for the intent");
   });
 }
@@ -274,7 +274,7 @@ TEST(SpanningWrite, DelayedPartOfAReplacedCoordinatorIsRefused) {
     scenario.release_trap(trap);
     scenario.run_for(kShortDelay);
     scenario.wait_for(write);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("refuse_stale_parts", script, make_scenario_options(), RuleKind::kLiveness);
 }
@@ -292,7 +292,7 @@ TEST(SpanningWrite, ResumedIntentDoesNotRewriteAnUnlockedPart) {
     scenario.run_for(kShortDelay);
     scenario.destroy_node(coordinator);
     scenario.restart_host(0);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -317,7 +317,7 @@ TEST(SpanningWrite, DelayedPartOfAnIntentThatThePoolLostIsRefused) {
     // The history checker lets a failed write take effect at any time.
     if (read->data != rewrite->data) throw SimulationFailure("a lost write replaced a later one");
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-    scenario.finish();
+    scenario.finish_scenario();
   };
   // Each of refuse_lost_parts and skip_parts_before_loss suffices.
   run_scenario("", script);
@@ -357,7 +357,7 @@ TEST(SpanningWrite, LockOnTheReplicaThatSurvivedALossDoesNotReturn) {
     scenario.wait_for(scenario.submit(1, kRead, kNextBlock), EIO);
     scenario.restore_volume(scenario.volume);
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("skip_locks_before_loss", script, options, RuleKind::kLiveness);
 }
@@ -407,7 +407,7 @@ TEST(SpanningWrite, ResumedPartDoesNotOverwriteARangeWhoseLossWasAccepted) {
     scenario.release_trap(parts);
     scenario.read(2);
     scenario.read(2, kNextBlock);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("skip_parts_before_loss", script, options);
 }
@@ -452,7 +452,7 @@ TEST(SpanningWrite, RecoveryKeepsTheLockOfATrimThatReachedThePool) {
     scenario.submit(2, kRead, kLastBlock);
     scenario.run_for(kShortDelay);
     scenario.release_trap(parts);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("share_before_write_through", script, options);
 }
@@ -475,7 +475,7 @@ TEST(SpanningWrite, MissingPayloadIsALossInsteadOfZeros) {
     scenario.wait_for(scenario.submit(1, kRead), EIO);
     scenario.start_all();
     scenario.restore_volume(scenario.volume);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -501,7 +501,7 @@ TEST(SpanningWrite, VisitsOneSliceTwice) {
                       kBlocksPerExtent + 2 + index);
     }
     scenario.wait_for_requests();
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }

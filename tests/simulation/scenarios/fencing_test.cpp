@@ -65,7 +65,7 @@ void wait_for_fence(Scenario& scenario, const std::shared_ptr<bool>& has_returne
 void finish_scenario(Scenario& scenario) {
   scenario.get_host(0).set_credential(derive_administrator_credential(kNodeCredential));
   scenario.restart_host(0);
-  scenario.finish();
+  scenario.finish_scenario();
 }
 
 // Leaves a write of the paused host 0 on its way to a forwarding controller.

@@ -245,7 +245,7 @@ TEST(Flush, OnlyABatteryBackedVolumeIsAnsweredWithoutTwoDisks) {
         Scenario::require(request->is_complete == (policy == WritePolicy::kBatteryBacked),
                           "a response only with the battery-backed policy");
       }
-      scenario.finish();
+      scenario.finish_scenario();
     };
     run_scenario({}, script, options);
   }

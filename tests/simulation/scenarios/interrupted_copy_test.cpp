@@ -70,7 +70,7 @@ void overwrite_and_retry(Scenario& scenario, const RequestPointer& write) {
   scenario.get_host(0).get_process().set_paused(false);
   scenario.wait_for(write);
   scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-  scenario.finish();
+  scenario.finish_scenario();
 }
 
 TEST(InterruptedCopy, KeepsNoWriteWithoutItsCompletionRecord) {
@@ -121,7 +121,7 @@ TEST(InterruptedCopy, RetainedReplicaDoesNotReviveAWriteThatAReadHasMissed) {
     scenario.start_all();
     scenario.read(1);
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 

@@ -60,7 +60,7 @@ TEST(Map, RolledBackDatabaseIsRefusedUntilItIsReseeded) {
     scenario.run_for(10 * kFailureTimeout);
     Scenario::require(database.head == snapshot.head, "no change to the old database");
     scenario.get_environment().database.reseed(*scenario.get_map());
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -78,7 +78,7 @@ TEST(Map, RequestsContinueWithoutTheDatabaseAndTakeoverFollowsItsReturn) {
     scenario.run_for(10 * kFailureTimeout);
     database.is_available = true;
     scenario.wait_for(read);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -98,7 +98,7 @@ TEST(Map, IsolatedNodeCatchesUpAfterItsDeltasAreDiscarded) {
     }
     const auto& deltas = scenario.get_environment().database.get_contents().deltas;
     Scenario::require(!deltas.contains(isolated.get_map()->version + 1), "a discarded delta");
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }
@@ -119,9 +119,9 @@ TEST(Map, RequestsCompleteWhenTheFirstMessageOfEachTypeIsLost) {
     scenario.destroy_node(scenario.get_replica(0));
     scenario.restart_host(0);
     scenario.write(1, kBlock, 2);
-    scenario.finish();
+    scenario.finish_scenario();
     scenario.empty_caches();
-    scenario.finish();
+    scenario.finish_scenario();
     Scenario::require(lost_types->size() >= 20, "that most message types were lost once");
   });
 }
@@ -140,7 +140,7 @@ TEST(Map, RestartedNodeIsAdmittedWhileTheMapChangesConstantly) {
       }
       scenario.run_for(kShortDelay);
     }
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -162,7 +162,7 @@ TEST(Map, HostWhoseMapListsNoRunningControllerAsksTheConfiguredOnes) {
     scenario.wait_for_quiescence();
     scenario.destroy_node(get_controller(0));
     scenario.write(0);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 

@@ -58,7 +58,7 @@ TEST(Overload, LogThatFloodsItsHomeQueuesInTheHostsAndIsSpread) {
       Scenario::require(time < kSpreadTimeout, "that a part of the log gets another home");
       write_log(scenario, log_position);
     }
-    scenario.finish();
+    scenario.finish_scenario();
   };
   EXPECT_EQ(run_script(script, make_overload_options(), 1), "");
   EXPECT_EQ(run_script(script, make_overload_options(), 1, "send_window"),
@@ -85,7 +85,7 @@ TEST(Overload, LogThatFloodsItsMirrorQueuesInTheHosts) {
     }
     const uint64_t unsent_count = log_position - std::min(log_position, sent_count);
     Scenario::require(unsent_count > pending_count / 2, "most of the backlog in the hosts");
-    scenario.finish();
+    scenario.finish_scenario();
   };
   EXPECT_EQ(run_script(script, make_overload_options(), 1), "");
   EXPECT_EQ(run_script(script, make_overload_options(), 1, "defer_pings"),

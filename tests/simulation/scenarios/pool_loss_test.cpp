@@ -39,7 +39,7 @@ void check_contents_across_takeover(Scenario& scenario) {
   scenario.wait_for(first_read);
   scenario.read(1);
   scenario.write(0, kBlock - 1, 2);
-  scenario.finish();
+  scenario.finish_scenario();
 }
 
 TEST(PoolLoss, RetainedCopyDoesNotReviveALostBlock) {
@@ -96,7 +96,7 @@ TEST(PoolLoss, DestroyedSoleReplicaIsNoLossIfTheOtherDiskHasTheSameBlocks) {
     scenario.start_all();
     scenario.wait_for(read);
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, make_two_pool_node_options());
 }

@@ -38,7 +38,7 @@ TEST(Pool, WronglyEvictedReplicaIsKeptUntilItsReplacementIsInSync) {
                         [&] { return evicted.is_admitted(*scenario.get_map()); });
     scenario.destroy_node(source);
     replacement.get_disks().front().get_options() = {};
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -58,7 +58,7 @@ TEST(Pool, WriteBehindTheCopyCursorReachesTheNewReplica) {
       return &scenario.get_replica(0) != &drained && &scenario.get_replica(1) != &drained;
     });
     destroy_other_replica(scenario, replacement);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -87,7 +87,7 @@ TEST(Pool, TrimmedBlockDoesNotReturnWithAnOldDisk) {
     replica.start();
     scenario.wait_for_redundancy();
     destroy_other_replica(scenario, replica);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("pool.catch_up", script, make_two_replica_options());
 }
@@ -98,7 +98,7 @@ TEST(Pool, VersionFloorStaysBelowOlderDirtyBlocks) {
     scenario.trim(0, kBlock - 1);
     scenario.trim(0, kBlock - 2);
     scenario.empty_caches();
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -116,7 +116,7 @@ TEST(Pool, WriteIsNotAcknowledgedWithOneReplica) {
     scenario.start_all();
     scenario.wait_for_redundancy();
     scenario.empty_caches();
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("two_pool_replicas", script, make_two_replica_options());
 }
@@ -135,7 +135,7 @@ TEST(Pool, WriteThatWaitsForASecondReplicaDelaysNoRead) {
       scenario.read(1, kBlock - 1);
       Scenario::require(!trim->is_complete, "that the trim waits");
       scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-      scenario.finish();
+      scenario.finish_scenario();
     };
     run_scenario({}, script, make_two_replica_options());
   }
@@ -156,7 +156,7 @@ TEST(Pool, BlocksStayDirtyAfterAFailedSync) {
     replica.start();
     scenario.wait_for_redundancy();
     destroy_other_replica(scenario, replica);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, make_two_replica_options());
 }
@@ -177,7 +177,7 @@ TEST(Pool, DestageToAFullFileSystemIsRetriedOncePerSecond) {
     Scenario::require(count_written_blocks() == 3, "2 retries");
     disk = original_disk;
     scenario.wait_for_destage();
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, make_two_replica_options());
 }
@@ -216,7 +216,7 @@ TEST(Pool, FullPoolServesReadsThroughATakeover) {
     fill_pool(scenario);
     scenario.destroy_node(scenario.get_home());
     scenario.read_back(scenario.volume);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, make_small_pool_options());
 }
@@ -230,7 +230,7 @@ TEST(Pool, DeletingAVolumeFromAFullPoolLetsWritesResume) {
     scenario.use_new_volume(WritePolicy::kWriteThrough);
     scenario.run_for(10 * kFailureTimeout);
     for (uint64_t block = 0; block < 2 * kBlocksPerExtent; block += 8) scenario.write(0, block, 8);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, make_small_pool_options());
 }
@@ -246,7 +246,7 @@ TEST(Pool, LostRangeRefusesWritesAndCachedReads) {
     scenario.wait_for(scenario.submit(1, kWrite), EIO);
     scenario.wait_for(scenario.submit(1, kWrite, kBlock, 2), EIO);
     scenario.restore_volume(scenario.volume);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 

@@ -97,7 +97,7 @@ void run_rollback_script(NodeRole role, OtherHolder other_state, Order order, Sc
     scenario.wait_for_redundancy();
     scenario.accept_loss(scenario.volume);
   }
-  scenario.finish();
+  scenario.finish_scenario();
 }
 
 class OldCopy : public testing::TestWithParam<std::tuple<NodeRole, OtherHolder, Order>> {};
@@ -248,7 +248,7 @@ TEST(Rollback, CachesThatWereCopiedAfterACrashAreNoLoss) {
     scenario.run_for(kRecordDelay);
     kill_all_nodes(scenario);
     for (SimulatedNode& node : scenario.get_nodes()) node.touch_cache();
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -268,7 +268,7 @@ TEST(Rollback, CrashOrPowerLossOfTheOnlyCopyIsNoEvidence) {
         survivor.node.start();
         scenario.run_for(random.draw_duration(100us, kFailureTimeout));
       }
-      scenario.finish();
+      scenario.finish_scenario();
     });
   }
 }
@@ -295,7 +295,7 @@ TEST(Rollback, FinishedWriteInAnOldCacheReplacesNoFlushedData) {
     scenario.destroy_node(other.node);
     old.node.kill();
     old.roll_back_storage();
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("pool.filter_distrusted_records", script, options);
 }
@@ -314,7 +314,7 @@ TEST(Rollback, InterruptedWriteInAnOldCacheIsAppliedByItsRetry) {
     old.roll_back_storage();
     scenario.start_all();
     scenario.wait_for(write);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 

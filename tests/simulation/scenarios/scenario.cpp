@@ -267,7 +267,7 @@ void Scenario::end_faults() {
   wait_for_redundancy();
 }
 
-void Scenario::finish() {
+void Scenario::finish_scenario() {
   end_faults();
   wait_for_requests();
   run_for(kShortDelay);

@@ -98,7 +98,7 @@ class Scenario : public SimulatedCluster {
   // Also starts every node, and waits for redundancy and for the pending requests.
   void end_faults();
   // Ends all faults, and checks recovery, every written block and the history.
-  void finish();
+  void finish_scenario();
   // Throws if `condition` is false.
   static void require(bool condition, std::string_view description);
 

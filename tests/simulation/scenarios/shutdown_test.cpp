@@ -53,7 +53,7 @@ void cycle_power(Scenario& scenario) {
   if (scenario.get_map()->newest_losses != LossVersions()) {
     throw SimulationFailure("data loss after a shutdown");
   }
-  scenario.finish();
+  scenario.finish_scenario();
 }
 
 // Has every home store a marker for a pool node without a replica of kBlock, which is not evicted.

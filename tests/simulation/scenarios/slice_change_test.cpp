@@ -103,7 +103,7 @@ TEST_P(InterruptedChange, KeepsThePromisesAtEveryStep) {
     scenario.wait_for_requests();
     scenario.read_back(scenario.volume);
     submit_requests(scenario);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   for (; is_interrupted; ++step_count) {
     ASSERT_EQ(run_script(script, make_scenario_options(), 1), "")
@@ -128,7 +128,7 @@ TEST(SliceChange, SplitWaitsForALockThatCrossesItsKey) {
       scenario.submit(1, kRead, block);
       scenario.run_for(kShortDelay);
     }
-    scenario.finish();
+    scenario.finish_scenario();
     Scenario::require(scenario.get_slice().first_key == scenario.get_key(), "a completed split");
   });
 }
@@ -155,7 +155,7 @@ TEST(SliceChange, DelayedRequestsOfAStaleHostFollowTheSlice) {
       scenario.wait_for_quiescence();
     }
     stale_host.set_paused(false);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }
@@ -194,7 +194,7 @@ TEST(SliceChange, LockThatGrowsAfterAMergeIsDeletedFromThePool) {
     scenario.release_trap(trap);
     scenario.run_for(kShortDelay);
     scenario.empty_caches();
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("expose_replaced_lock", script, options, RuleKind::kLiveness);
 }
@@ -215,7 +215,7 @@ void trim_small_slices(Scenario& scenario, uint64_t first_block) {
   }
   scenario.write(0, first_block + 1);
   scenario.wait_for(scenario.submit(0, kTrim, first_block, kSliceCount));
-  scenario.finish();
+  scenario.finish_scenario();
 }
 
 ClusterOptions make_small_cache_options() {

@@ -45,7 +45,7 @@ TEST(StalledDisk, WritesContinueWithoutADiskThatCannotCommit) {
       set_disk_options(replica, options);
       scenario.write(0);
       set_disk_options(replica, {});
-      scenario.finish();
+      scenario.finish_scenario();
     };
     run_scenario("control.evict_stalled_disk", script, make_pool_options(3), RuleKind::kLiveness);
   }
@@ -62,7 +62,7 @@ TEST(StalledDisk, ReadsContinueOnTheLastPoolNode) {
       scenario.read(1);
       scenario.wait_for_eviction(replica);
       set_disk_options(replica, {});
-      scenario.finish();
+      scenario.finish_scenario();
     };
     run_scenario("control.evict_stalled_disk", script, make_pool_options(2), RuleKind::kLiveness);
   }
@@ -79,7 +79,7 @@ TEST(StalledDisk, DeallocationThatNeverCompletesIsAStall) {
     scenario.scrub_node(replica);  // Its checkpoint frees the overwritten segments.
     scenario.wait_for_eviction(replica);
     set_disk_options(replica, {});
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("control.evict_stalled_disk", script, options, RuleKind::kLiveness);
 }
@@ -91,7 +91,7 @@ TEST(StalledDisk, NodeStaysOutWhileEachOperationTimesOut) {
     scenario.wait_for_eviction(replica);
     require_constant_membership(scenario);
     set_disk_options(replica, {});
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -107,7 +107,7 @@ TEST(StalledDisk, StallOfAllDisksEvictsNoNode) {
     }
     require_constant_membership(scenario);
     Scenario::require(test_hooks.probe_counts["control.disk_eviction"] == 0, "no eviction");
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("control.compare_disks", script, make_pool_options(5));
 }
@@ -123,7 +123,7 @@ TEST(StalledDisk, RebuildFromASlowDiskEvictsNoNode) {
     scenario.wait_for_eviction(other_replica);
     require_constant_membership(scenario);
     set_all_disk_options(scenario, {});
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("pool.ping_peers", script, make_pool_options(5));
 }
@@ -146,7 +146,7 @@ TEST(StalledDisk, DrainCompletesAlthoughMostDisksAreStalled) {
     scenario.run_admin_request(
         {.operation = AdminOperation::kRemoveNode, .name = replica.get_name()});
     scenario.destroy_node(replica);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("control.evict_stalled_disk", script, make_pool_options(3), RuleKind::kLiveness);
 }

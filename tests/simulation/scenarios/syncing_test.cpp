@@ -53,7 +53,7 @@ TEST(Syncing, FinishedCopyWitnessesWritesBeforeItIsInSync) {
     home.set_proposals_held(false);
     promote_copy(scenario, target);
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -71,7 +71,7 @@ TEST(Syncing, DelayedCopyOfABlockDoesNotHideItsSuccessor) {
     scenario.wait_for_requests();
     promote_copy(scenario, target);
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -84,7 +84,7 @@ TEST(Syncing, RestartedCopyDropsWhatTheBrokenStreamDelivered) {
     scenario.release_trap(reconnection);
     promote_copy(scenario, target);
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -98,7 +98,7 @@ TEST(Syncing, RecordsOfABrokenStreamDoNotKeepTheCopyFromRestarting) {
     SimulatedNode& target = scenario.get_spare_node();
     scenario.release_trap(break_copy_stream(scenario, target));
     promote_copy(scenario, target);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("clear_stalled_copy", script, options, RuleKind::kLiveness);
 }
@@ -116,7 +116,7 @@ TEST(Syncing, PartialCopyIsNeverPromoted) {
     const RequestPointer read = scenario.submit(1, kRead);
     scenario.run_for(10 * kFailureTimeout);
     Scenario::require(!read->is_complete && !scenario.get_slice().home, "an offline slice");
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -132,7 +132,7 @@ TEST(Syncing, MirrorThatMissedItsEvictionDiscardsItsDirtyBlocks) {
     scenario.get_network().heal();
     promote_copy(scenario, mirror);
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }
@@ -152,7 +152,7 @@ TEST(Syncing, CopyCarriesCompletionRecords) {
     promote_copy(scenario, target);
     scenario.get_host(0).get_process().set_paused(false);
     scenario.wait_for(write);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -163,7 +163,7 @@ TEST(Syncing, SliceMovesWhileItsBlocksAreDestaged) {
       scenario.move_slice(scenario.get_spare_node());
       scenario.read_back(scenario.volume);
     }
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, make_prompt_destage_options());
 }
@@ -191,7 +191,7 @@ TEST(Syncing, HomeThatSkippedTheVersionThatDroppedItDiscardsItsBlocks) {
     shard.set_paused(false);
     scenario.read(1);
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -226,7 +226,7 @@ TEST(SliceReports, PlannerCommitsAnotherHomesCopy) {
     scenario.release_trap(trap_copy_report(scenario));
     scenario.run_for(kFailureTimeout);
     Scenario::require(!scenario.get_slice().syncing, "that the copy is in sync before the timeout");
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("", script, make_forwarding_options());
 }
@@ -236,7 +236,7 @@ TEST(SliceReports, HomeReportsItsCopyAgainIfThePlannerFails) {
     trap_copy_report(scenario);
     get_planner(scenario).kill();
     scenario.wait_until("the copy is in sync", [&] { return !scenario.get_slice().syncing; });
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("control.resubmit_forwarded_reports", script, make_forwarding_options(),
                RuleKind::kLiveness);

@@ -21,7 +21,7 @@ TEST(Takeover, IsolatedHomeServesNoStaleRead) {
     scenario.write(1);
     scenario.submit(0, kRead);
     scenario.run_for(5 * kFailureTimeout);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -41,7 +41,7 @@ TEST(Takeover, IsolatedHomeAndMirrorKeepTheSlice) {
     scenario.run_for(5 * kFailureTimeout);
     scenario.read(0);
     Scenario::require(!write->is_complete, "that the write waits for a cached copy");
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("map.await_last_copy", script, options);
 }
@@ -54,7 +54,7 @@ TEST(Takeover, WriteIsAcknowledgedOnlyOnceTheMirrorHasIt) {
     scenario.run_for(kShortDelay);
     scenario.destroy_node(scenario.get_home());
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -68,7 +68,7 @@ TEST(Takeover, RecordLostWithAConnectionIsResent) {
     scenario.wait_for(write);
     scenario.destroy_node(scenario.get_home());
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -93,7 +93,7 @@ TEST(Takeover, RecordThatOnlyTheFormerHomeHasNeverAppears) {
     scenario.read(1);
     scenario.destroy_node(scenario.get_home());
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -114,7 +114,7 @@ TEST(Takeover, RecordThatOnlyARetainedCopyHasNeverAppears) {
     scenario.destroy_node(mirror);
     scenario.start_all();
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -132,7 +132,7 @@ TEST(Takeover, HomeThatRestartsWithAnOlderCacheIsReplaced) {
     home.roll_back_storage(snapshot);
     home.start();
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -159,7 +159,7 @@ TEST(Takeover, OlderCacheWaitsForTheOtherHolder) {
     scenario.run_for(20 * kFailureTimeout);
     mirror.start();
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -169,7 +169,7 @@ TEST(Takeover, OlderCacheThatRestartsWithTheOtherHolderIsNotChosen) {
     scenario.run_for(5 * kFailureTimeout);
     scenario.start_all();
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -182,7 +182,7 @@ TEST(Takeover, HomeThatRestartsWithAnEmptyCacheIsReplaced) {
     home.start();
     scenario.wait_for_home(mirror);
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -197,7 +197,7 @@ TEST(Takeover, WritesAfterAWarmRestartReplaceDestagedOnes) {
     scenario.write(0);
     scenario.wait_for_redundancy();
     scenario.empty_caches();
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -216,7 +216,7 @@ TEST(Takeover, WronglyEvictedHomeIsKeptUntilTheSliceHasTwoCopies) {
     scenario.destroy_node(mirror);
     mirror.start();
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -238,7 +238,7 @@ TEST(Takeover, BrokenLinkEvictsOneEndAndReadmissionBacksOff) {
     }
     const MapVersion change_count = scenario.get_map()->version - first_version;
     Scenario::require(change_count < 120, fmt::format("few map changes, not {}", change_count));
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }
@@ -268,7 +268,7 @@ TEST(Takeover, RepeatedReadmissionsDoNotPostponeTheRecoveryFromARetainedCopy) {
       return read->is_complete;
     });
     scenario.wait_for(read);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario("control.ignore_readmission", script, options, RuleKind::kLiveness);
 }
@@ -290,7 +290,7 @@ TEST(Takeover, HostTriesAnotherForwarderWhenTheFirstCannotReachTheHome) {
     Scenario::require(scenario.get_map()->version == version, "a retry without a map change");
     scenario.write(1);
     scenario.release_trap(trap);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   // The first forwarder must not evict the home before the host's timeout.
   ClusterOptions options = make_scenario_options();
@@ -315,7 +315,7 @@ TEST(Takeover, PowerLossOfAMachineWithAControllerAndAReplicaStallsNoWrite) {
     scenario.run_for(2 * kFailureTimeout);
     scenario.get_network().set_isolated(MemoryDatabase::kHost, false);
     scenario.wait_for(write);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }
@@ -335,7 +335,7 @@ TEST(Takeover, ControllersFailOneAfterAnotherDownToOne) {
     }
     scenario.read_back(scenario.volume);
     scenario.destroy_node(scenario.get_nodes()[5]);
-    scenario.finish();
+    scenario.finish_scenario();
   };
   run_scenario({}, script, options);
 }
@@ -372,7 +372,7 @@ TEST(Takeover, LateProposalDoesNotMarkADirtySliceClean) {
     scenario.destroy_node(home);
     scenario.start_all();
     scenario.read(1);
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -395,7 +395,7 @@ TEST(Takeover, CrashWithFullCachesEvictsNoSecondNode) {
     const bool has_cascade = scenario.run_until(
         [&] { return count_down_nodes(*scenario.get_map()) > 1; }, 10 * kFailureTimeout);
     Scenario::require(!has_cascade, "only one eviction");
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 
@@ -406,7 +406,7 @@ TEST(Takeover, SlowMirrorLinkCausesBackPressureAndNoEviction) {
     const bool has_eviction = scenario.run_until(
         [&] { return count_down_nodes(*scenario.get_map()) > 0; }, 20 * kFailureTimeout);
     Scenario::require(!has_eviction, "no eviction");
-    scenario.finish();
+    scenario.finish_scenario();
   });
 }
 

@@ -39,7 +39,7 @@ void overwrite_other_volume(Scenario& scenario, const RequestSubmitter& submit_r
   Scenario::require(!request->is_complete, "that the request waits for a second disk");
 
   scenario.destroy_node(scenario.get_home(block));
-  scenario.finish();
+  scenario.finish_scenario();
   scenario.wait_for(request);
   scenario.lose_all_caches();
 }

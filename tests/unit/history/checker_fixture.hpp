@@ -19,8 +19,9 @@ struct Interval {
 inline constexpr SessionId kSessionId = 5;
 
 // Ranges are in sectors, 8 to a block.
-inline Operation make_operation(OperationKind kind, Interval interval, uint64_t first_sector = 0,
-                                uint64_t sector_count = 0, WriteId write_id = 0) {
+inline RecordedOperation make_operation(OperationKind kind, Interval interval,
+                                        uint64_t first_sector = 0, uint64_t sector_count = 0,
+                                        WriteId write_id = 0) {
   return {.kind = kind,
           .outcome = interval.response_time == kNever ? Outcome::kUnknown : Outcome::kOk,
           .length = static_cast<uint32_t>(sector_count * kSectorSize),

@@ -184,8 +184,9 @@ TEST_F(CheckerTest, AllowsErrorsAndMissingResponsesByOption) {
   add_write(2, {30});
   EXPECT_THAT(list_violations(history), ElementsAre("unexpected_error"));
   const CheckOptions options{
-      .is_error_allowed = [](const Operation& operation) { return operation.error_code == EIO; },
-      .is_missing_response_allowed = [](const Operation&) { return false; }};
+      .is_error_allowed =
+          [](const RecordedOperation& operation) { return operation.error_code == EIO; },
+      .is_missing_response_allowed = [](const RecordedOperation&) { return false; }};
   EXPECT_THAT(list_violations(history, options), ElementsAre("no_response"));
 }
 
@@ -206,7 +207,7 @@ History simulate_volume(uint64_t seed, bool is_faulty) {
     if (random() % 6 >= pending.size()) {
       const uint64_t first = random() % kSectorCount;
       const auto kind = static_cast<OperationKind>(1 + (random() % 5 / 2));
-      const Operation operation = make_operation(
+      const RecordedOperation operation = make_operation(
           kind, {time}, first, 1 + (random() % (kSectorCount - first)), static_cast<WriteId>(time));
       pending.push_back({history.add_operation(operation), 0, ByteVector(operation.length)});
       if (kind == OperationKind::kWrite) {
@@ -216,7 +217,7 @@ History simulate_volume(uint64_t seed, bool is_faulty) {
     }
     std::swap(pending[random() % pending.size()], pending.back());
     auto& [index, executed_size, data] = pending.back();
-    const Operation& operation = history.get_operations()[index];
+    const RecordedOperation& operation = history.get_operations()[index];
     const uint64_t offset = operation.offset + executed_size;
     if (random() % 40 == 0) {
       pending.pop_back();

@@ -21,7 +21,7 @@ constexpr EventTime kLossTime = 100;
 class LossTest : public CheckerTest {
  protected:
   void add_flush(Interval interval) {
-    Operation flush = make_operation(kFlush, interval);
+    RecordedOperation flush = make_operation(kFlush, interval);
     flush.session_id = kSessionId + 1;
     history.mark_durable(history.add_operation(flush));
   }
@@ -41,7 +41,7 @@ class LossTest : public CheckerTest {
     return values;
   }
 
-  CheckOptions options{.is_error_allowed = [](const Operation&) { return true; }};
+  CheckOptions options{.is_error_allowed = [](const RecordedOperation&) { return true; }};
 };
 
 TEST_F(LossTest, UnflushedBlockMayHaveAnyOfItsValues) {

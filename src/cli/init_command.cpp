@@ -50,10 +50,7 @@ void warn_about_few_domains(std::string_view description, const std::vector<Entr
 // A member's failure domain is that of its machine's other nodes, if it has any.
 void warn_about_etcd_quorum(const ClusterConfig& config, const std::vector<Machine>& machines) {
   std::map<std::string, std::string> domains_by_address;
-  for (const NodeConfig& node : config.controllers) {
-    domains_by_address[node.control_endpoint.host] = node.failure_domain;
-  }
-  for (const NodeConfig& node : config.pools) {
+  for (const NodeConfig& node : list_storage_nodes(config)) {
     domains_by_address[node.control_endpoint.host] = node.failure_domain;
   }
   std::map<std::string, size_t> member_counts;

@@ -34,9 +34,10 @@ void create_cluster_file(const fs::path& directory, const LocalSettings& setting
     if (!fs::exists(path)) return;
     throw CommandError("{} exists, but cluster.toml does not; use another --dir", path.string());
   };
-  for (const NodeConfig& node : config.controllers) check_absent(directory / node.data_directory);
-  for (const NodeConfig& node : config.pools) {
+  for (const NodeConfig& node : list_storage_nodes(config)) {
     check_absent(directory / node.data_directory);
+  }
+  for (const NodeConfig& node : config.pools) {
     check_absent(get_storage_id_path(directory, node.name));
   }
   for (const EtcdConfig& member : config.etcd_members)

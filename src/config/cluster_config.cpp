@@ -242,13 +242,17 @@ Result<void> extend_cluster_file(const ClusterConfig& config, const std::filesys
   return table.empty() ? Result<void>() : append_toml_tables(path, table);
 }
 
+std::vector<NodeConfig> list_storage_nodes(const ClusterConfig& config) {
+  std::vector<NodeConfig> nodes(config.controllers.begin(), config.controllers.end());
+  nodes.insert(nodes.end(), config.pools.begin(), config.pools.end());
+  return nodes;
+}
+
 Result<void> check_failure_domains(const ClusterConfig& config) {
   std::vector<NodeLocation> locations;
-  const auto add_location = [&locations](const NodeConfig& node) {
+  for (const NodeConfig& node : list_storage_nodes(config)) {
     locations.push_back({node.name, node.control_endpoint.host, node.failure_domain});
-  };
-  std::ranges::for_each(config.controllers, add_location);
-  std::ranges::for_each(config.pools, add_location);
+  }
   const std::vector<std::string> conflicts = list_domain_conflicts(locations);
   if (conflicts.empty()) return {};
   return make_error(EINVAL, "{}: give these nodes the same failure_domain", conflicts.front());

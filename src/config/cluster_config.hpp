@@ -113,6 +113,8 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
 // Appends the controllers and pool nodes that `config` has beyond the file's. Comments are kept.
 Result<void> extend_cluster_file(const ClusterConfig& config, const std::filesystem::path& path);
 
+// Returns the controllers, and then the pool nodes.
+std::vector<NodeConfig> list_storage_nodes(const ClusterConfig& config);
 // The default slice count, or more if the controllers have many shards.
 uint32_t choose_slice_count(const ClusterConfig& config);
 // The files in the directory of `up` or `init`, or in a bundle.

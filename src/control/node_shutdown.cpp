@@ -24,10 +24,15 @@ bool NodeShutdown::advance_shutdown() {
   const Node* node = map == nullptr ? nullptr : map->find_node(context_.node.name);
   if (node == nullptr || node->incarnation != context_.node.incarnation) return true;
   if (is_handover_abandoned_) return destage_.advance_destage();
+  bool has_another_begun = false;
   if (std::exchange(planned_version_, map->version) != map->version) {
     step_ = plan_shutdown_step(*map, *node);
+    // Nodes that got their signals together begin one per map version.
+    const auto stopping_count =
+        std::ranges::count_if(std::views::values(*map->nodes), &Node::is_shutting_down);
+    has_another_begun = std::exchange(stopping_count_, stopping_count) < stopping_count;
   }
-  record_progress(step_);
+  record_progress(step_, has_another_begun);
   const Timestamp now = context_.get_running_time();
   const ShutdownOptions& options = context_.options.shutdown;
   if ((step_.needs_destage || step_.action == ShutdownAction::kEvict) &&
@@ -66,7 +71,7 @@ bool NodeShutdown::advance_shutdown() {
   return false;
 }
 
-void NodeShutdown::record_progress(const ShutdownStep& step) {
+void NodeShutdown::record_progress(const ShutdownStep& step, bool has_another_begun) {
   uint64_t destaged_bytes = 0;
   for (const ShardMetrics& shard : context_.metrics) {
     destaged_bytes += shard.destaged_bytes + shard.pool_written_bytes;
@@ -74,10 +79,6 @@ void NodeShutdown::record_progress(const ShutdownStep& step) {
   // A destage may clean no slice until it is nearly complete.
   const bool is_destaging = std::exchange(destaged_bytes_, destaged_bytes) != destaged_bytes &&
                             context_.get_map()->settings.is_stopping;
-  // Nodes that got their signals together begin one per map version.
-  const auto stopping_count = std::ranges::count_if(std::views::values(*context_.get_map()->nodes),
-                                                    &Node::is_shutting_down);
-  const bool has_another_begun = std::exchange(stopping_count_, stopping_count) < stopping_count;
   if (is_destaging || has_another_begun || step.action != lowest_step_.action ||
       step.awaited_description != lowest_step_.awaited_description ||
       step.awaited_count < lowest_step_.awaited_count) {

@@ -25,7 +25,7 @@ class NodeShutdown {
  private:
   // Returns true once the process may exit.
   bool advance_shutdown();
-  void record_progress(const ShutdownStep& step);
+  void record_progress(const ShutdownStep& step, bool has_another_begun);
   [[nodiscard]] bool has_timed_out() const;
   void propose_step(NodeId id, ShutdownAction action);
   void expire_awaited_restarts();

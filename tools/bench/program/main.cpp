@@ -3,8 +3,10 @@
 #include "cli/command_error.hpp"
 #include "cli/program.hpp"
 
-int main(int argument_count, char** arguments) {
-  using namespace symblock;
+namespace symblock {
+namespace {
+
+int run_load_generator(int argument_count, char** arguments) {
   bench::BenchOptions options;
   return run_program(argument_count, arguments, [&](CLI::App& root, CommandOptions& client) {
     CLI::App& command = add_bench_command(root);
@@ -16,4 +18,11 @@ int main(int argument_count, char** arguments) {
       require_success(bench::run_bench(options, client.config_path));
     });
   });
+}
+
+}  // namespace
+}  // namespace symblock
+
+int main(int argument_count, char** arguments) {
+  return symblock::run_load_generator(argument_count, arguments);
 }

@@ -13,19 +13,22 @@ namespace symblock {
 class AccessTable {
  public:
   void handle_map(const ClusterMap& map, const ClusterMap* previous) {
-    if (previous == nullptr || previous->sessions != map.sessions) {
-      session_hosts_.clear();
-      for (const auto& [id, session] : *map.sessions) session_hosts_.emplace(id, session.host_id);
-    }
-    if (previous == nullptr || previous->hosts != map.hosts) {
-      grants_.clear();
-      for (const auto& [id, host] : *map.hosts) {
-        for (const Grant& grant : host.grants) {
-          grants_.emplace(GrantKey{grant.volume_id, id},
-                          GrantEntry{grant.since_version, grant.is_writable});
-        }
-      }
-    }
+    map.sessions->for_each_change(find_table(previous, &ClusterMap::sessions),
+                                  [&](SessionId id, const Session* session) {
+                                    session_hosts_.erase(id);
+                                    if (session != nullptr)
+                                      session_hosts_.emplace(id, session->host_id);
+                                  });
+    map.hosts->for_each_change(
+        find_table(previous, &ClusterMap::hosts), [&](HostId id, const Host* host) {
+          if (const Host* old_host = previous == nullptr ? nullptr : previous->find_host(id)) {
+            for (const Grant& grant : old_host->grants) grants_.erase({grant.volume_id, id});
+          }
+          if (host == nullptr) return;
+          for (const Grant& grant : host->grants) {
+            grants_[{grant.volume_id, id}] = {grant.since_version, grant.is_writable};
+          }
+        });
   }
 
   [[nodiscard]] bool is_session_open(SessionId id) const { return session_hosts_.contains(id); }

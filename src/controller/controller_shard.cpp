@@ -74,7 +74,13 @@ class ControllerShard::Implementation final : public MessageHandler {
     const bool has_resumed_slice = context_.slices.adopt_map(previous);
     context_.pool.handle_map(context_.control);
     for_each_link([&](Link& link) { link.handle_map(previous); });
-    for (SliceHome* home : context_.slices.get_homes()) home->handle_map();
+    for (const HomePointer& home : context_.ticking_homes) {
+      if (!home->is_closed()) home->handle_map();
+    }
+    // These include the homes whose pool requests this version has just failed.
+    for (const HomePointer& home : context_.runnable_homes) {
+      if (!home->is_closed()) home->handle_map();
+    }
     context_.flush_coordinator.retry_flushes();
     // Hosts learn of a planned move from the replies to their requests, which are forwarded.
     if (has_resumed_slice || (previous != nullptr && previous->nodes != map.nodes)) {

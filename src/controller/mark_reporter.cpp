@@ -19,16 +19,16 @@ constexpr int kReportsPerDirtyAge = 4;
 
 void MarkReporter::handle_map(const ClusterMap* previous) {
   const ClusterMap& map = context_.get_map();
-  if (previous != nullptr && previous->volumes == map.volumes &&
-      previous->newest_losses == map.newest_losses) {
-    return;
-  }
-  clearing_ids_.clear();
-  for (const auto& [id, volume] : *map.volumes) {
-    if (!is_awaiting_destage(map, volume)) continue;
+  // A loss affects volumes whose entries have not changed.
+  if (previous != nullptr && previous->newest_losses != map.newest_losses) previous = nullptr;
+  if (previous == nullptr) clearing_ids_.clear();
+  const auto update_volume = [&](VolumeId id, const Volume* volume) {
+    clearing_ids_.erase(id);
+    if (volume == nullptr || !is_awaiting_destage(map, *volume)) return;
     clearing_ids_.insert(id);
-    newest_clearing_version_ = std::max(newest_clearing_version_, volume.clearing_version);
-  }
+    newest_clearing_version_ = std::max(newest_clearing_version_, volume->clearing_version);
+  };
+  map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes), update_volume);
 }
 
 void MarkReporter::handle_tick() {

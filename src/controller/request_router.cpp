@@ -327,17 +327,21 @@ void RequestRouter::handle_close(Channel& channel) {
 
 void RequestRouter::handle_map(const ClusterMap* previous) {
   const ClusterMap& map = context_.get_map();
-  if (previous == nullptr || previous->volumes != map.volumes) {
-    const auto previous_entries = std::exchange(volumes_, {});
-    volumes_.reserve(map.volumes->size());
-    for (const auto& [id, volume] : *map.volumes) {
-      const auto entry = previous_entries.find(id);
-      volumes_.emplace(
-          id, VolumeEntry{volume.size, volume.recovery_version, may_cache_writes(volume),
-                          volume.policy, get_ignored_losses(volume), needs_mark(volume),
-                          entry != previous_entries.end() && entry->second.has_unreported_write});
+  const auto update_volume = [this](VolumeId id, const Volume* volume) {
+    if (volume == nullptr) {
+      volumes_.erase(id);
+      return;
     }
-  }
+    VolumeEntry& entry = volumes_[id];
+    entry = {volume->size,
+             volume->recovery_version,
+             may_cache_writes(*volume),
+             volume->policy,
+             get_ignored_losses(*volume),
+             needs_mark(*volume),
+             entry.has_unreported_write};
+  };
+  map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes), update_volume);
   if (previous == nullptr || previous->nodes != map.nodes) {
     max_forwarded_bytes_ =
         kShardBudget / std::max<size_t>(map.list_up_nodes(NodeRole::kController).size(), 1);

@@ -44,6 +44,7 @@ bool SliceHome::is_destage_urgent() const {
 void SliceHome::submit_request(Request& request) {
   const bool was_destage_awaited = is_destage_awaited();
   executor_.submit_request(request);
+  if (needs_full_run_) update_shard_state();
   if (!was_destage_awaited && is_destage_awaited() && destager_.get_pass()->is_queued) {
     shard.destage_scheduler.enqueue_home(*this);
   }

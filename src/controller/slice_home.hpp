@@ -43,6 +43,7 @@ class SliceHome final : public HomeContext {
 
   void submit_request(Request& request);
   void handle_acknowledgement(const PeerLink& link, const PeerLink::Waiter& waiter);
+  // Runs for a map version that changes the base slice, or while the home has work pending.
   void handle_map();
   // Runs at every tick, but only while the home is in ShardContext::ticking_homes.
   void handle_tick();

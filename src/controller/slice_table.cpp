@@ -45,14 +45,13 @@ bool SliceTable::adopt_map(const ClusterMap* previous) {
   const ClusterMap& map = context_.get_map();
   if (previous == nullptr) distribute_recovered_copies();
   bool has_resumed_slice = false;
-  for (size_t index = 0; index < buckets_.size(); ++index) {
-    if (previous != nullptr && previous->base_slices[index] == map.base_slices[index]) continue;
+  for (const size_t index : map.list_changed_bases(previous)) {
     adopt_base_slice(*map.base_slices[index], buckets_[index],
                      previous == nullptr ? 0 : previous->version);
     for (const LocalCopy& copy : buckets_[index]) {
-      if (copy.home && (previous == nullptr || !previous->get_slice(copy.first_key).home)) {
-        has_resumed_slice = true;
-      }
+      if (!copy.home) continue;
+      copy.home->handle_map();
+      has_resumed_slice |= previous == nullptr || !previous->get_slice(copy.first_key).home;
     }
   }
   finish_changes();

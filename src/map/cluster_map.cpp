@@ -4,12 +4,6 @@ namespace symblock {
 namespace {
 
 template <typename Id, typename Entry>
-const Entry* find_entry(const EntryTable<Id, Entry>& table, const Id& id) {
-  const auto position = table->find(id);
-  return position == table->end() ? nullptr : &position->second;
-}
-
-template <typename Id, typename Entry>
 const Entry* find_named_entry(const EntryTable<Id, Entry>& table, std::string_view name) {
   for (const auto& [id, entry] : *table) {
     if (entry.name == name) return &entry;
@@ -24,33 +18,33 @@ const Grant* Host::find_grant(VolumeId volume_id) const {
   return grant != grants.end() && grant->volume_id == volume_id ? &*grant : nullptr;
 }
 
-const Node* ClusterMap::find_node(NodeId id) const { return find_entry(nodes, id); }
+const Node* ClusterMap::find_node(NodeId id) const { return nodes->find_value(id); }
 
 const Node* ClusterMap::find_node(std::string_view name) const {
   return find_named_entry(nodes, name);
 }
 
-const Volume* ClusterMap::find_volume(VolumeId id) const { return find_entry(volumes, id); }
+const Volume* ClusterMap::find_volume(VolumeId id) const { return volumes->find_value(id); }
 
 const Volume* ClusterMap::find_volume(std::string_view name) const {
-  const VolumeId* id = find_entry(volume_ids, std::string(name));
+  const VolumeId* id = volume_ids->find_value(std::string(name));
   return id == nullptr ? nullptr : find_volume(*id);
 }
 
-const Session* ClusterMap::find_session(SessionId id) const { return find_entry(sessions, id); }
+const Session* ClusterMap::find_session(SessionId id) const { return sessions->find_value(id); }
 
-const Host* ClusterMap::find_host(HostId id) const { return find_entry(hosts, id); }
+const Host* ClusterMap::find_host(HostId id) const { return hosts->find_value(id); }
 
 const Host* ClusterMap::find_host(std::string_view name) const {
   return find_named_entry(hosts, name);
 }
 
 const Attachment* ClusterMap::find_attachment(AttachmentId id) const {
-  return find_entry(attachments, id);
+  return attachments->find_value(id);
 }
 
 const Receipt* ClusterMap::find_receipt(uint64_t token) const {
-  return find_entry(receipts, token);
+  return receipts->find_value(token);
 }
 
 bool ClusterMap::is_node_up(NodeId id) const {

@@ -13,6 +13,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/persistent_map.hpp"
+#include "base/persistent_vector.hpp"
 #include "base/result.hpp"
 #include "base/types.hpp"
 #include "block/routing.hpp"
@@ -251,7 +253,7 @@ struct ClusterSettings {
 
 // Ordered, so that iteration is deterministic.
 template <typename Id, typename Entry>
-using EntryTable = std::shared_ptr<const std::map<Id, Entry>>;
+using EntryTable = std::shared_ptr<const PersistentMap<Id, Entry>>;
 
 // Identifies a map version together with its history.
 struct MapHead {
@@ -274,7 +276,7 @@ struct ClusterMap {
   EntryTable<std::string, VolumeId> volume_ids;  // By name; derived from `volumes`.
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
   // across a snapshot.
-  std::vector<std::shared_ptr<const BaseSlice>> base_slices;
+  PersistentVector<std::shared_ptr<const BaseSlice>> base_slices;
   // Derived, so that routing takes one memory access: the home of each base slice that is not
   // split, and otherwise node 0. Empty in a map under edit.
   std::vector<ShardId> base_homes;
@@ -304,6 +306,11 @@ struct ClusterMap {
     return base_slices | std::views::transform(get_children) | std::views::join;
   }
 
+  // Returns the indexes of the base slices that changed since `previous`, or all if that is null.
+  [[nodiscard]] std::vector<size_t> list_changed_bases(const ClusterMap* previous) const {
+    return base_slices.list_changes(previous == nullptr ? nullptr : &previous->base_slices);
+  }
+
   // Each returns null if there is no such entry.
   [[nodiscard]] const Node* find_node(NodeId id) const;
   [[nodiscard]] const Node* find_node(std::string_view name) const;
@@ -321,6 +328,12 @@ struct ClusterMap {
 };
 
 using MapPointer = std::shared_ptr<const ClusterMap>;
+
+// Returns `table` of `map`, or null if `map` is null.
+template <typename Table>
+const Table* find_table(const ClusterMap* map, std::shared_ptr<const Table> ClusterMap::* table) {
+  return map == nullptr ? nullptr : (map->*table).get();
+}
 
 // Returns the first key of a base slice, and 0 if `base_index` is `base_slice_count`.
 constexpr RoutingKey get_first_base_key(size_t base_index, size_t base_slice_count) {

@@ -82,16 +82,21 @@ const char* find_placement_defect(const ClusterMap& map, const Slice& slice) {
   return nullptr;
 }
 
+// Checks the entries that `table` does not share with `checked_table`, which may be null.
 template <typename Id, typename Entry>
-Result<void> check_entries(const EntryTable<Id, Entry>& table, Id next_id,
+Result<void> check_entries(const PersistentMap<Id, Entry>& table,
+                           const PersistentMap<Id, Entry>* checked_table, Id next_id,
                            Result<void> (*check_entry)(const Entry&)) {
-  for (const auto& [id, entry] : *table) {
+  Result<void> result;
+  table.for_each_change(checked_table, [&](Id id, const Entry* entry) {
+    if (!result || entry == nullptr) return;
     if (id == 0 || id >= next_id) {
-      return make_error(EBADMSG, "the map has the unallocated ID {}", id);
+      result = make_error(EBADMSG, "the map has the unallocated ID {}", id);
+    } else {
+      result = check_entry(*entry);
     }
-    if (auto result = check_entry(entry); !result) return result;
-  }
-  return {};
+  });
+  return result;
 }
 
 }  // namespace
@@ -167,19 +172,21 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
   }
   const bool has_same_nodes = checked_map != nullptr && checked_map->nodes == map.nodes;
   if (!has_same_nodes) {
-    if (auto result = check_entries(map.nodes, map.settings.next_node_id, check_node); !result) {
+    if (auto result = check_entries(*map.nodes, find_table(checked_map, &ClusterMap::nodes),
+                                    map.settings.next_node_id, check_node);
+        !result) {
       return result;
     }
   }
   if (checked_map == nullptr || checked_map->volumes != map.volumes) {
-    auto result = check_entries(map.volumes, map.settings.next_volume_id, check_volume);
+    auto result = check_entries(*map.volumes, find_table(checked_map, &ClusterMap::volumes),
+                                map.settings.next_volume_id, check_volume);
     if (!result) return result;
     if (map.volume_ids->size() != map.volumes->size()) {
       return make_error(EBADMSG, "map version {} has two volumes of one name", map.version);
     }
   }
-  for (size_t index = 0; index < map.base_slices.size(); ++index) {
-    if (has_same_nodes && checked_map->base_slices[index] == map.base_slices[index]) continue;
+  for (const size_t index : map.list_changed_bases(has_same_nodes ? checked_map : nullptr)) {
     if (const char* defect = find_structure_defect(map, index)) {
       return make_error(EBADMSG, "base slice {} of map version {} is invalid: {}", index,
                         map.version, defect);

@@ -13,8 +13,8 @@ TableChange<Entry> collect_table_change(const EntryTable<Id, Entry>& table,
                                         const std::set<Id>& edited_ids) {
   TableChange<Entry> change;
   for (const Id id : edited_ids) {
-    if (const auto position = table->find(id); position != table->end()) {
-      change.entries.push_back(position->second);
+    if (const Entry* entry = table->find_value(id)) {
+      change.entries.push_back(*entry);
     } else {
       change.erased_ids.push_back(id);
     }
@@ -39,14 +39,15 @@ MapEditor::MapEditor(MapPointer predecessor)
 }
 
 template <typename Id, typename Entry>
-std::map<Id, Entry>& MapEditor::edit_table(EntryTable<Id, Entry> ClusterMap::* table) {
+PersistentMap<Id, Entry>& MapEditor::edit_table(EntryTable<Id, Entry> ClusterMap::* table) {
   ++edit_count_;
   return unshare_part(map_.*table, (*predecessor_).*table);
 }
 
 BaseSlice& MapEditor::edit_base_slice(size_t base_index) {
   ++edit_count_;
-  return unshare_part(map_.base_slices[base_index], predecessor_->base_slices[base_index]);
+  return unshare_part(map_.base_slices.edit_value(base_index),
+                      predecessor_->base_slices[base_index]);
 }
 
 Slice& MapEditor::edit_slice(RoutingKey key) {
@@ -89,35 +90,38 @@ ClusterSettings& MapEditor::edit_settings() {
 
 void MapEditor::put_node(const Node& node) {
   edited_nodes_.insert(node.id);
-  edit_table(&ClusterMap::nodes)[node.id] = node;
+  edit_table(&ClusterMap::nodes).insert_or_assign(node.id, node);
 }
 
 void MapEditor::put_volume(const Volume& volume) {
   edited_volumes_.insert(volume.id);
-  auto& volume_ids = edit_table(&ClusterMap::volume_ids);
-  if (const Volume* previous = map_.find_volume(volume.id)) volume_ids.erase(previous->name);
-  volume_ids[volume.name] = volume.id;
-  edit_table(&ClusterMap::volumes)[volume.id] = volume;
+  const Volume* previous = map_.find_volume(volume.id);
+  if (previous == nullptr || previous->name != volume.name) {
+    auto& volume_ids = edit_table(&ClusterMap::volume_ids);
+    if (previous != nullptr) volume_ids.erase(previous->name);
+    volume_ids.insert_or_assign(volume.name, volume.id);
+  }
+  edit_table(&ClusterMap::volumes).insert_or_assign(volume.id, volume);
 }
 
 void MapEditor::put_session(const Session& session) {
   edited_sessions_.insert(session.id);
-  edit_table(&ClusterMap::sessions)[session.id] = session;
+  edit_table(&ClusterMap::sessions).insert_or_assign(session.id, session);
 }
 
 void MapEditor::put_receipt(const Receipt& receipt) {
   edited_receipts_.insert(receipt.id);
-  edit_table(&ClusterMap::receipts)[receipt.id] = receipt;
+  edit_table(&ClusterMap::receipts).insert_or_assign(receipt.id, receipt);
 }
 
 void MapEditor::put_host(const Host& host) {
   edited_hosts_.insert(host.id);
-  edit_table(&ClusterMap::hosts)[host.id] = host;
+  edit_table(&ClusterMap::hosts).insert_or_assign(host.id, host);
 }
 
 void MapEditor::put_attachment(const Attachment& attachment) {
   edited_attachments_.insert(attachment.id);
-  edit_table(&ClusterMap::attachments)[attachment.id] = attachment;
+  edit_table(&ClusterMap::attachments).insert_or_assign(attachment.id, attachment);
 }
 
 void MapEditor::erase_attachment(AttachmentId id) {

@@ -64,7 +64,7 @@ class MapEditor {
 
  private:
   template <typename Id, typename Entry>
-  std::map<Id, Entry>& edit_table(EntryTable<Id, Entry> ClusterMap::* table);
+  PersistentMap<Id, Entry>& edit_table(EntryTable<Id, Entry> ClusterMap::* table);
   BaseSlice& edit_base_slice(size_t base_index);
 
   MapPointer predecessor_;

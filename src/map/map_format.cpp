@@ -34,18 +34,28 @@ TableChange<Entry> list_entries(const EntryTable<Id, Entry>& table) {
 template <typename Id, typename Entry>
 void apply_table_change(EntryTable<Id, Entry>& table, TableChange<Entry>& change) {
   if (table != nullptr && change.entries.empty() && change.erased_ids.empty()) return;
-  auto copy = table == nullptr ? std::map<Id, Entry>() : *table;
+  auto copy = table == nullptr ? PersistentMap<Id, Entry>() : *table;
   for (const Id id : change.erased_ids) copy.erase(id);
   for (Entry& entry : change.entries) {
     const Id id = entry.id;
-    copy.insert_or_assign(copy.end(), id, std::move(entry));
+    copy.insert_or_assign(id, std::move(entry));
   }
-  table = std::make_shared<const std::map<Id, Entry>>(std::move(copy));
+  table = std::make_shared<const PersistentMap<Id, Entry>>(std::move(copy));
 }
 
-EntryTable<std::string, VolumeId> index_volume_names(const ClusterMap& map) {
-  auto volume_ids = std::make_shared<std::map<std::string, VolumeId>>();
-  for (const auto& [id, volume] : *map.volumes) volume_ids->emplace(volume.name, id);
+// Returns the index of `base`, which may be null, after `change`.
+EntryTable<std::string, VolumeId> index_volume_names(const ClusterMap* base,
+                                                     const TableChange<Volume>& change) {
+  auto volume_ids = std::make_shared<PersistentMap<std::string, VolumeId>>();
+  if (base != nullptr) {
+    *volume_ids = *base->volume_ids;
+    const auto erase_name = [&](VolumeId id) {
+      if (const Volume* volume = base->find_volume(id)) volume_ids->erase(volume->name);
+    };
+    std::ranges::for_each(change.erased_ids, erase_name);
+    std::ranges::for_each(change.entries, erase_name, &Volume::id);
+  }
+  for (const Volume& volume : change.entries) volume_ids->insert_or_assign(volume.name, volume.id);
   return volume_ids;
 }
 
@@ -126,16 +136,17 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   map->hash = change.header.hash;
   map->format_version = change.header.format_version;
   map->settings = body->settings;
-  const bool has_same_names = base != nullptr && keeps_volume_names(*base, body->volumes);
+  if (base == nullptr || !keeps_volume_names(*base, body->volumes)) {
+    map->volume_ids = index_volume_names(base, body->volumes);
+  }
   apply_table_change(map->nodes, body->nodes);
   apply_table_change(map->volumes, body->volumes);
   apply_table_change(map->sessions, body->sessions);
   apply_table_change(map->receipts, body->receipts);
   apply_table_change(map->hosts, body->hosts);
   apply_table_change(map->attachments, body->attachments);
-  if (!has_same_names) map->volume_ids = index_volume_names(*map);
 
-  if (base == nullptr) map->base_slices.resize(body->base_slices.size());
+  if (base == nullptr) map->base_slices.append_defaults(body->base_slices.size());
   map->base_homes.resize(map->base_slices.size());
   for (auto& [base_index, base_slice] : body->base_slices) {
     if (base_index >= map->base_slices.size()) {
@@ -146,7 +157,8 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
     map->base_homes[base_index] =
         slices.size() == 1 && slices[0].home ? slices[0].home->shard : ShardId();
     include_losses(map->newest_losses, base_slice);
-    map->base_slices[base_index] = std::make_shared<const BaseSlice>(std::move(base_slice));
+    map->base_slices.edit_value(base_index) =
+        std::make_shared<const BaseSlice>(std::move(base_slice));
   }
   return check_map_structure(*map, base).map([&] { return MapPointer(std::move(map)); });
 }

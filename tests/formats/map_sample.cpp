@@ -119,8 +119,8 @@ ClusterMap make_sample_map() {
                .restriction_version = 38}}}};
   ClusterMap map{.version = 40, .hash = 0x4a54, .settings = change.settings};
   const auto make_table = []<typename Entry>(const TableChange<Entry>& table_change) {
-    auto table = std::make_shared<std::map<decltype(Entry::id), Entry>>();
-    for (const Entry& entry : table_change.entries) table->emplace(entry.id, entry);
+    auto table = std::make_shared<PersistentMap<decltype(Entry::id), Entry>>();
+    for (const Entry& entry : table_change.entries) table->insert_or_assign(entry.id, entry);
     return table;
   };
   map.nodes = make_table(change.nodes);

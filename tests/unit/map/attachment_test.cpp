@@ -88,7 +88,7 @@ TEST_F(AttachmentTest, SessionChangesOnlyItsOwnAttachmentsOfGrantedVolumes) {
                           .closed_ids = {1}}),
             0);
   ASSERT_EQ(get_map().attachments->size(), 1U);
-  EXPECT_TRUE(is_interrupted(get_map(), get_map().attachments->at(1)));
+  EXPECT_TRUE(is_interrupted(get_map(), *get_map().find_attachment(1)));
 }
 
 TEST_F(AttachmentTest, HostCannotExceedItsLimit) {

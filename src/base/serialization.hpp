@@ -40,7 +40,7 @@ consteval size_t count_fields() {
   }
 }
 
-// Returns a tuple of references to the fields of an aggregate, which has 1 to 31 of them.
+// Returns a tuple of references to the fields of an aggregate, which has 1 to 63 of them.
 template <typename Value>
 auto tie_fields(Value& value) {
   constexpr size_t kFieldCount = count_fields<std::remove_const_t<Value>>();
@@ -49,7 +49,7 @@ auto tie_fields(Value& value) {
     auto& [BOOST_PP_ENUM_PARAMS(count, field)] = value;  \
     return std::tie(BOOST_PP_ENUM_PARAMS(count, field)); \
   }
-  BOOST_PP_REPEAT_FROM_TO(1, 32, SYMBLOCK_TIE_FIELDS, )
+  BOOST_PP_REPEAT_FROM_TO(1, 64, SYMBLOCK_TIE_FIELDS, )
 #undef SYMBLOCK_TIE_FIELDS
 }
 

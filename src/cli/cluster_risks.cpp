@@ -136,6 +136,10 @@ void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& 
     risks.add_node_risk(Health::kDegraded, node.name, "The cache file was deleted",
                         "Restart them one at a time, with SIGTERM.");
   }
+  if (total.tcp_only_connection_count != 0) {
+    risks.add_node_risk(Health::kOk, node.name, "UDP is blocked, so some hosts use only TCP",
+                        "Allow UDP on the shards' ports for lower latency.");
+  }
   if (total.damaged_message_count != 0) {
     risks.add_node_risk(Health::kOk, node.name, "Received damaged blocks", "See their logs.");
   }

@@ -106,9 +106,7 @@ void encode_request_payload(const ClientOperation& operation, std::byte* payload
 }
 
 size_t get_reply_payload_size(const ClientOperation& operation) {
-  if (!operation.has_reply_payload()) return 0;
-  if (operation.type == IoOperation::kQueryAllocation) return sizeof(BlockBitmap);
-  return count_touched_blocks(operation.offset, operation.length) * (sizeof(uint32_t) + kBlockSize);
+  return get_reply_payload_size(operation.type, operation.offset, operation.length);
 }
 
 bool decode_reply_payload(const ClientOperation& operation, const std::byte* payload) {

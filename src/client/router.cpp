@@ -135,8 +135,9 @@ void Router::send_operation(Link& link, ClientOperation& operation) {
                          .logical_time = operation.logical_time,
                          .open_version = operation.request->volume.open_version};
   std::byte* body = link.get_or_connect(messenger_)
-                        .append_frame(MessageType::kIoRequest,
-                                      sizeof header + get_request_payload_size(operation));
+                        .append_request(sizeof header + get_request_payload_size(operation),
+                                        sizeof(IoReply) + get_reply_payload_size(operation),
+                                        link.outstanding_count - 1);
   encode_request_payload(operation, store_value(body, header));
 }
 
@@ -171,7 +172,8 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (&channel == map_channel_) return true;
 
   Link& link = *find_link<Link>(channel);
-  link.record_progress(tick_);
+  // A late operation may be waiting in a connection that has stopped, although datagrams pass.
+  if (!message.is_datagram || stalled_tick_count_ == 0) link.record_progress(tick_);
   logical_time_ = std::max(logical_time_, reply->logical_time);
   if (reply->tag == kPing.tag) {
     link.has_replied = true;

@@ -1,5 +1,7 @@
 #include "controller/controller_shard.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "controller/shard_context.hpp"
@@ -27,7 +29,13 @@ class ControllerShard::Implementation final : public MessageHandler {
     metrics.capacity_bytes = context_.cache.arena.get_capacity() * kBlockSize;
   }
 
-  Result<void> listen(const Endpoint& endpoint) { return messenger_.listen(endpoint); }
+  Result<void> listen(const Endpoint& endpoint) {
+    return messenger_.listen(endpoint).map([&] {
+      if (const Result<void> result = messenger_.listen_for_datagrams(endpoint); !result) {
+        spdlog::warn("all requests to this shard will use TCP: {}", result.error().message);
+      }
+    });
+  }
 
   bool handle_message(Channel& channel, const Message& message) override {
     if (message.type == MessageType::kIoRequest) {
@@ -194,6 +202,12 @@ class ControllerShard::Implementation final : public MessageHandler {
     metrics.single_copy_bytes = single_copy_count * kBlockSize;
     metrics.inactive_slice_count = inactive_count;
     metrics.used_bytes = context_.cache.arena.get_used_count() * kBlockSize;
+    const DatagramMetrics& datagrams = messenger_.get_datagram_metrics();
+    metrics.datagram_request_count = datagrams.received_request_count;
+    metrics.datagram_retransmission_count = datagrams.retransmission_count;
+    metrics.rejected_datagram_count = datagrams.rejected_count;
+    metrics.duplicate_datagram_count = datagrams.duplicate_count;
+    metrics.tcp_only_connection_count = datagrams.blocked_channel_count;
   }
 
   Messenger messenger_;

@@ -22,7 +22,7 @@ class Link : public ShardLink<uint64_t> {
   Channel* get_channel() { return find_channel() != nullptr ? find_channel() : open_channel(); }
 
   bool handle_message(const Message& message) {
-    record_progress(tick_);
+    if (!message.is_datagram) record_progress(tick_);
     clear_failures();
     return handle_reply(message);
   }

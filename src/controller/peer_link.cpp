@@ -103,7 +103,13 @@ std::byte* PeerLink::send_request(MessageType type, IoRequest header, size_t ext
   const uint32_t cost = std::max(kBlockSize, get_request_cost(header.operation, header.length));
   requests_.emplace(header.tag, PendingRequest{std::move(callback), cost});
   request_bytes_ += cost;
-  return store_value(channel->append_frame(type, sizeof header + extra_size), header);
+  const size_t body_size = sizeof header + extra_size;
+  if (type != MessageType::kIoRequest) {
+    return store_value(channel->append_frame(type, body_size), header);
+  }
+  const size_t reply_size =
+      sizeof(IoReply) + get_reply_payload_size(header.operation, header.offset, header.length);
+  return store_value(channel->append_request(body_size, reply_size, requests_.size() - 1), header);
 }
 
 bool PeerLink::handle_reply(const Message& message) {

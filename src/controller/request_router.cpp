@@ -301,9 +301,8 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   Requester& requester = entry.value();
   requester.needs_map_notice = false;
   if (requester.is_host && target.cost != 0) record_host_reply(requester, target, status);
-  return store_value(
-      requester.channel->append_frame(MessageType::kIoReply, sizeof(IoReply) + body_size),
-      IoReply{target.tag, status, ping_count_, logical_time_});
+  return store_value(requester.channel->append_reply(target.tag, sizeof(IoReply) + body_size),
+                     IoReply{target.tag, status, ping_count_, logical_time_});
 }
 
 void RequestRouter::finish_request(Request& request, IoStatus status) {

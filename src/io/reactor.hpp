@@ -14,6 +14,7 @@
 #include "base/bytes.hpp"
 #include "base/result.hpp"
 #include "base/types.hpp"
+#include "io/datagram_socket.hpp"
 
 namespace symblock {
 
@@ -67,6 +68,15 @@ class Registration {
   virtual ~Registration() = default;
 };
 
+// A timer that fires once per set_deadline. Setting and cancelling it make no system call.
+class Alarm {
+ public:
+  virtual ~Alarm() = default;
+  // Replaces any earlier deadline. `deadline` is after Reactor::get_time.
+  virtual void set_deadline(Timestamp deadline) = 0;
+  virtual void cancel() = 0;
+};
+
 class Reactor {
  public:
   using Task = std::function<void()>;
@@ -88,6 +98,13 @@ class Reactor {
   virtual Result<std::unique_ptr<Registration>> listen(const Endpoint& endpoint,
                                                        AcceptCallback callback) = 0;
 
+  // `endpoint` has a port.
+  virtual Result<DatagramAddress> make_datagram_address(const Endpoint& endpoint) = 0;
+  // The system's limits may reduce `buffer_size`, especially if `address` has no port.
+  virtual Result<std::unique_ptr<DatagramSocket>> open_datagram_socket(
+      const DatagramAddress& address, size_t buffer_size, DatagramHandler& handler) = 0;
+
+  [[nodiscard]] virtual std::unique_ptr<Alarm> create_alarm(Task task) = 0;
   // Runs `task` every `interval`. Missed intervals are skipped.
   [[nodiscard]] virtual std::unique_ptr<Registration> add_timer(Duration interval, Task task) = 0;
   // Runs `task` after each batch of events and before the batch's output is sent.

@@ -94,6 +94,13 @@ void Ring::add_receive(CompletionTarget& target, int descriptor, bool is_multish
   entry->buf_group = 0;
 }
 
+void Ring::add_datagram_receive(CompletionTarget& target, int descriptor, const msghdr& layout) {
+  io_uring_sqe* entry = add_operation(&target, kReceiveTag);
+  io_uring_prep_recvmsg_multishot(entry, descriptor, const_cast<msghdr*>(&layout), 0);
+  entry->flags |= IOSQE_BUFFER_SELECT;
+  entry->buf_group = 0;
+}
+
 void Ring::cancel_operation(CompletionTarget& target, unsigned tag) {
   io_uring_prep_cancel64(add_operation(nullptr), encode_user_data(&target, tag), 0);
 }

@@ -25,6 +25,8 @@ class Ring {
   // the completion is dropped.
   io_uring_sqe* add_operation(CompletionTarget* target, unsigned tag = 0);
   void add_receive(CompletionTarget& target, int descriptor, bool is_multishot);
+  // Multishot. `layout` has the sizes of the address and of the control data.
+  void add_datagram_receive(CompletionTarget& target, int descriptor, const msghdr& layout);
   void cancel_operation(CompletionTarget& target, unsigned tag);
 
   // Submits the added operations.

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <netinet/udp.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
@@ -111,6 +112,54 @@ Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buf
     return make_file_error("listen on", name);
   }
   return listener;
+}
+
+socklen_t encode_address(const DatagramAddress& address, IpSocketAddress& result) {
+  if (address.is_ipv6) {
+    result = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+    std::memcpy(&result.sin6_addr, address.ip.data(), sizeof result.sin6_addr);
+    return sizeof result;
+  }
+  const sockaddr_in ipv4_name{AF_INET, htons(address.port), load_value<in_addr>(address.ip.data())};
+  std::memcpy(&result, &ipv4_name, sizeof ipv4_name);
+  return sizeof ipv4_name;
+}
+
+DatagramAddress decode_address(const IpSocketAddress& name) {
+  DatagramAddress address{.port = ntohs(name.sin6_port), .is_ipv6 = name.sin6_family == AF_INET6};
+  if (address.is_ipv6) {
+    std::memcpy(address.ip.data(), &name.sin6_addr, sizeof name.sin6_addr);
+  } else {
+    sockaddr_in ipv4_name{};
+    std::memcpy(&ipv4_name, &name, sizeof ipv4_name);
+    store_value(address.ip.data(), ipv4_name.sin_addr);
+  }
+  return address;
+}
+
+Result<FileDescriptor> create_datagram_socket(const DatagramAddress& address, int buffer_size) {
+  FileDescriptor result(socket(address.is_ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!result.is_open()) return make_file_error("create", "a UDP socket");
+  set_option(result, SOL_SOCKET, SO_SNDBUF, buffer_size);
+  set_option(result, SOL_SOCKET, SO_RCVBUF, buffer_size);
+  set_option(result, SOL_SOCKET, SO_REUSEPORT, address.port != 0 ? 1 : 0);
+  set_option(result, SOL_UDP, UDP_GRO, 1);
+  // No IP fragments: after some loss, incomplete datagrams fill the receiver's reassembly memory.
+  set_option(result, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  if (address.is_ipv6) set_option(result, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
+  IpSocketAddress name{};
+  const socklen_t name_size = encode_address(address, name);
+  if (bind(result.get(), reinterpret_cast<const sockaddr*>(&name), name_size) != 0) {
+    return make_file_error("bind to", fmt::format("UDP port {}", address.port));
+  }
+  return result;
+}
+
+size_t get_receive_buffer_size(const FileDescriptor& socket) {
+  int buffer_size = 0;
+  socklen_t size = sizeof buffer_size;
+  SYMBLOCK_CHECK(getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, &size) == 0);
+  return buffer_size;
 }
 
 uint32_t get_peer_process_id(const FileDescriptor& socket) {

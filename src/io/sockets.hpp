@@ -1,6 +1,7 @@
-// Addresses, and the blocking system calls that set up stream sockets.
+// Addresses, and the blocking system calls that set up sockets.
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "base/file_descriptor.hpp"
@@ -15,6 +16,13 @@ struct SocketAddress {
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
 };
 
+// Holds a sockaddr_in or a sockaddr_in6.
+using IpSocketAddress = sockaddr_in6;
+
+// Returns the size of the result.
+socklen_t encode_address(const DatagramAddress& address, IpSocketAddress& result);
+DatagramAddress decode_address(const IpSocketAddress& name);
+
 // Fails with EHOSTUNREACH unless the host is a numeric address, so it never waits for a resolver.
 Result<SocketAddress> make_socket_address(const Endpoint& endpoint);
 
@@ -22,6 +30,10 @@ Result<SocketAddress> make_socket_address(const Endpoint& endpoint);
 Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_size);
 // Accepted sockets inherit the options of create_socket.
 Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buffer_size);
+
+// Sockets with the same port share its datagrams by sender. The kernel limits `buffer_size`.
+Result<FileDescriptor> create_datagram_socket(const DatagramAddress& address, int buffer_size);
+size_t get_receive_buffer_size(const FileDescriptor& socket);
 
 // Returns the host "unix" for a Unix socket, and an empty endpoint after a reset.
 Endpoint get_peer_endpoint(const FileDescriptor& socket);

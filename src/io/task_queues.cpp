@@ -19,23 +19,40 @@ std::vector<Reactor::Task> PostedTasks::take_tasks() {
   return std::exchange(tasks_, {});
 }
 
-struct TimerQueue::Timer final : Registration {
-  ~Timer() override { queue->timers_.erase(position); }
+// It keeps its node of the queue while it is not set, so setting it allocates nothing.
+struct TimerQueue::Timer final : Registration, Alarm {
+  Timer(TimerQueue& owner, Reactor::Task timer_task)
+      : queue(owner),
+        idle_node(queue.timers_.extract(queue.timers_.emplace(Timestamp(), this))),
+        task(std::make_shared<Reactor::Task>(std::move(timer_task))) {}
+  ~Timer() override { cancel(); }
 
-  TimerQueue* queue = nullptr;
+  void set_deadline(Timestamp deadline) override {
+    cancel();
+    idle_node.key() = deadline;
+    position = queue.timers_.insert(std::move(idle_node));
+  }
+  void cancel() override {
+    if (idle_node.empty()) idle_node = queue.timers_.extract(position);
+  }
+
+  TimerQueue& queue;
   std::multimap<Timestamp, Timer*>::iterator position;
-  Duration interval{};
+  std::multimap<Timestamp, Timer*>::node_type idle_node;
+  Duration interval{};                  // 0 for an alarm.
   std::shared_ptr<Reactor::Task> task;  // Shared with its call, which may destroy the timer.
 };
 
 std::unique_ptr<Registration> TimerQueue::add_timer(Timestamp time, Duration interval,
                                                     Reactor::Task task) {
-  auto timer = std::make_unique<Timer>();
-  timer->queue = this;
+  auto timer = std::make_unique<Timer>(*this, std::move(task));
   timer->interval = std::clamp(interval, Duration(1), Duration::max() / 2);
-  timer->task = std::make_shared<Reactor::Task>(std::move(task));
-  timer->position = timers_.emplace(time + timer->interval, timer.get());
+  timer->set_deadline(time + timer->interval);
   return timer;
+}
+
+std::unique_ptr<Alarm> TimerQueue::create_alarm(Reactor::Task task) {
+  return std::make_unique<Timer>(*this, std::move(task));
 }
 
 Timestamp TimerQueue::get_next_deadline() const {
@@ -44,11 +61,13 @@ Timestamp TimerQueue::get_next_deadline() const {
 
 void TimerQueue::run_due_timers(Timestamp time) {
   while (get_next_deadline() <= time) {
-    auto node = timers_.extract(timers_.begin());
-    Timer& timer = *node.mapped();
-    node.key() += timer.interval;
-    if (node.key() <= time) node.key() = time + timer.interval;
-    timer.position = timers_.insert(std::move(node));
+    Timer& timer = *timers_.begin()->second;
+    if (timer.interval == Duration::zero()) {
+      timer.cancel();
+    } else {
+      const Timestamp deadline = get_next_deadline() + timer.interval;
+      timer.set_deadline(deadline > time ? deadline : time + timer.interval);
+    }
     const std::shared_ptr<Reactor::Task> task = timer.task;
     (*task)();
   }

@@ -34,6 +34,7 @@ class PostedTasks {
 class TimerQueue {
  public:
   std::unique_ptr<Registration> add_timer(Timestamp time, Duration interval, Reactor::Task task);
+  std::unique_ptr<Alarm> create_alarm(Reactor::Task task);
   // Returns Timestamp::max() if there is no timer.
   [[nodiscard]] Timestamp get_next_deadline() const;
   void run_due_timers(Timestamp time);

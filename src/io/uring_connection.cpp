@@ -19,7 +19,7 @@ constexpr size_t kMinOffloadSize = size_t{32} * 1024;
 // An operation that has started on a kernel worker reports its cancellation as EINTR.
 bool is_cancellation(int result) { return result == -ECANCELED || result == -EINTR; }
 
-class StreamSocket final : public UringSocket, private TurnQueue::Member {
+class StreamSocket final : public UringSocket, private CompletionTarget, private TurnQueue::Member {
  public:
   StreamSocket(UringLoop& loop, FileDescriptor socket)
       : loop_(loop),

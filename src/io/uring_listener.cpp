@@ -16,7 +16,7 @@ using SocketCallback = std::function<void(FileDescriptor)>;
 
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
-class ListeningSocket final : public UringSocket {
+class ListeningSocket final : public UringSocket, private CompletionTarget {
  public:
   ListeningSocket(UringLoop& loop, Endpoint endpoint, FileDescriptor socket,
                   SocketCallback callback)

@@ -82,6 +82,10 @@ std::unique_ptr<Registration> UringLoop::add_batch_hook(Task task) {
   return hooks_.add_hook(std::move(task));
 }
 
+std::unique_ptr<Alarm> UringLoop::create_alarm(Task task) {
+  return timers_.create_alarm(std::move(task));
+}
+
 void UringLoop::post(Task task) { posted_tasks_.add_task(std::move(task), running_loop != this); }
 
 void UringLoop::stop() {
@@ -159,11 +163,16 @@ void UringLoop::finish_batch() {
     io_uring_prep_poll_multishot(ring_->add_operation(this), posted_tasks_.get_event_descriptor(),
                                  POLLIN);
   }
+  // NOLINTNEXTLINE(modernize-loop-convert): a socket may append to the vector.
+  for (size_t index = 0; index < scheduled_sockets_.size(); ++index) {
+    scheduled_sockets_[index]->produce_output();
+  }
   for (UringSocket* socket : scheduled_sockets_) {
     socket->is_scheduled_ = false;
     socket->add_operations();
   }
   scheduled_sockets_.clear();
+  if (!datagram_output_.empty()) datagram_output_.send_datagrams(*ring_);
   if (retired_sockets_.empty()) return;
   // Destroying a listener's callback may retire further sockets.
   for (auto& socket : std::exchange(retired_sockets_, {})) {

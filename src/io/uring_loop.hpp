@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/file_descriptor.hpp"
+#include "io/datagram_output.hpp"
 #include "io/output_queue.hpp"
 #include "io/polling_policy.hpp"
 #include "io/ring.hpp"
@@ -19,8 +20,11 @@ namespace symblock {
 // The part of a connection or listener that the kernel refers to. Its owner's handle passes it to
 // UringLoop::retire_socket, so it outlives both its operations and a callback that destroys the
 // handle.
-class UringSocket : public CompletionTarget {
+class UringSocket {
  public:
+  virtual ~UringSocket() = default;
+  // Precedes add_operations of all sockets, and may append output to any of them.
+  virtual void produce_output() {}
   // Adds the operations that the socket's state calls for. Runs no callback.
   virtual void add_operations() = 0;
   [[nodiscard]] virtual bool has_operations() const = 0;
@@ -42,6 +46,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   uint64_t generate_random() override { return random_(); }
   [[nodiscard]] std::unique_ptr<Registration> add_timer(Duration interval, Task task) override;
   [[nodiscard]] std::unique_ptr<Registration> add_batch_hook(Task task) override;
+  [[nodiscard]] std::unique_ptr<Alarm> create_alarm(Task task) override;
   void post(Task task) override;
   void run_until_stopped() override;
   void stop() override;
@@ -58,12 +63,19 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   Result<std::unique_ptr<Registration>> listen_round_robin(
       const Endpoint& endpoint, std::vector<AcceptTarget> targets) override;
 
+  // uring_datagram_socket.cpp
+  Result<DatagramAddress> make_datagram_address(const Endpoint& endpoint) override;
+  Result<std::unique_ptr<DatagramSocket>> open_datagram_socket(const DatagramAddress& address,
+                                                               size_t buffer_size,
+                                                               DatagramHandler& handler) override;
+
   // uring_file.cpp
   Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path,
                                           uint64_t size) override;
 
   [[nodiscard]] Ring& get_ring() const { return *ring_; }
   [[nodiscard]] const UringOptions& get_options() const { return options_; }
+  [[nodiscard]] DatagramOutput& get_datagram_output() { return datagram_output_; }
   [[nodiscard]] ChunkPool& get_chunk_pool() { return chunk_pool_; }
   [[nodiscard]] TurnQueue& get_turn_queue() { return turn_queue_; }
   [[nodiscard]] bool has_send_offload() const { return has_send_offload_; }
@@ -91,6 +103,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   UringOptions options_;
   PostedTasks posted_tasks_;
   TimerQueue timers_;
+  DatagramOutput datagram_output_;
   ChunkPool chunk_pool_;
   TurnQueue turn_queue_;
   std::vector<UringSocket*> scheduled_sockets_;

@@ -18,17 +18,25 @@ namespace {
 
 using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
 
-MacContext create_mac_context() {
-  EVP_MAC* algorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
+MacContext create_mac_context(const char* algorithm_name, const OSSL_PARAM& parameter) {
+  EVP_MAC* algorithm = EVP_MAC_fetch(nullptr, algorithm_name, nullptr);
   SYMBLOCK_CHECK(algorithm != nullptr);
   MacContext context(EVP_MAC_CTX_new(algorithm), EVP_MAC_CTX_free);
   EVP_MAC_free(algorithm);
-  std::string digest = "SHA256";
-  const std::array parameters{
-      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
-      OSSL_PARAM_construct_end()};
+  const std::array parameters{parameter, OSSL_PARAM_construct_end()};
   SYMBLOCK_CHECK(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
   return context;
+}
+
+MacContext create_hmac_context() {
+  std::string digest = "SHA256";
+  return create_mac_context(
+      "HMAC", OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0));
+}
+
+MacContext create_siphash_context() {
+  size_t size = sizeof(uint64_t);
+  return create_mac_context("SIPHASH", OSSL_PARAM_construct_size_t(OSSL_MAC_PARAM_SIZE, &size));
 }
 
 const unsigned char* get_characters(ByteSpan bytes) {
@@ -46,7 +54,7 @@ Secret generate_key() {
 Secret compute_mac(const Secret& key, std::string_view label,
                    std::initializer_list<ByteSpan> parts) {
   // Creating a context looks up the algorithms under a global lock, and costs more than the HMAC.
-  thread_local const MacContext context = create_mac_context();
+  thread_local const MacContext context = create_hmac_context();
   const auto update = [](ByteSpan bytes) {
     SYMBLOCK_CHECK(EVP_MAC_update(context.get(), get_characters(bytes), bytes.size()) == 1);
   };
@@ -58,6 +66,17 @@ Secret compute_mac(const Secret& key, std::string_view label,
   size_t size = 0;
   SYMBLOCK_CHECK(EVP_MAC_final(context.get(), reinterpret_cast<unsigned char*>(mac.data()), &size,
                                mac.size()) == 1);
+  return mac;
+}
+
+uint64_t compute_short_mac(const ShortKey& key, ByteSpan bytes) {
+  thread_local const MacContext context = create_siphash_context();
+  uint64_t mac = 0;
+  size_t size = 0;
+  SYMBLOCK_CHECK(EVP_MAC_init(context.get(), get_characters(key), key.size(), nullptr) == 1);
+  SYMBLOCK_CHECK(EVP_MAC_update(context.get(), get_characters(bytes), bytes.size()) == 1);
+  SYMBLOCK_CHECK(
+      EVP_MAC_final(context.get(), reinterpret_cast<unsigned char*>(&mac), &size, sizeof mac) == 1);
   return mac;
 }
 

@@ -17,6 +17,9 @@ namespace symblock {
 // A key, a nonce or an HMAC-SHA-256 value.
 using Secret = std::array<std::byte, 32>;
 
+// A key for SipHash.
+using ShortKey = std::array<std::byte, 16>;
+
 // Ordered by decreasing privilege. The values are part of the wire format.
 enum class CredentialRole : uint8_t {
   kNode = 0,           // The cluster key. Controllers, pool nodes and etcd members have it.
@@ -39,6 +42,8 @@ Secret generate_key();
 // Returns HMAC-SHA-256 of `label`, a zero byte and the concatenation of `parts`.
 Secret compute_mac(const Secret& key, std::string_view label,
                    std::initializer_list<ByteSpan> parts = {});
+// Returns SipHash-2-4 of `bytes`.
+uint64_t compute_short_mac(const ShortKey& key, ByteSpan bytes);
 // Takes a time that is independent of the values.
 bool are_secrets_equal(const Secret& left, const Secret& right);
 

@@ -53,6 +53,13 @@ struct ShardCounters {
 
   // Both roles: messages that were refused because a block did not match its checksum.
   Value damaged_message_count{};
+
+  // Controller shards: see DatagramMetrics.
+  Value datagram_request_count{};
+  Value datagram_retransmission_count{};
+  Value rejected_datagram_count{};
+  Value duplicate_datagram_count{};
+  Value tcp_only_connection_count{};
 };
 
 // A reading of one shard's counters, or the sum of several readings. Serialized in replies.

@@ -41,7 +41,8 @@ bool Authenticator::send_challenge(ChannelState& channel, ByteSpan hello_body) {
   const Secret secret =
       derive_connection_secret(credential.key, channel.handshake.hello_header, hello_body);
   const Secret nonce = generate_nonce();
-  channel.handshake.secret = compute_proof(secret, MessageType::kProof, nonce);
+  channel.handshake.secret = secret;
+  channel.handshake.challenge_nonce = nonce;
   store_value(channel.append_internal_frame(MessageType::kChallenge, sizeof(Challenge)),
               Challenge{nonce, compute_proof(secret, MessageType::kChallenge, nonce)});
   channel.phase = ChannelPhase::kAuthenticating;
@@ -60,12 +61,15 @@ bool Authenticator::handle_challenge(ChannelState& channel, ByteSpan body) {
   }
   store_value(channel.append_internal_frame(MessageType::kProof, sizeof(Secret)),
               compute_proof(channel.handshake.secret, MessageType::kProof, challenge->nonce));
+  channel.handshake.challenge_nonce = challenge->nonce;
   channel.phase = ChannelPhase::kVerifying;
   return true;
 }
 
 bool Authenticator::verify_proof(ChannelState& channel, const Secret& proof) {
-  if (are_secrets_equal(proof, channel.handshake.secret)) return true;
+  const Secret expected_proof = compute_proof(channel.handshake.secret, MessageType::kProof,
+                                              channel.handshake.challenge_nonce);
+  if (are_secrets_equal(proof, expected_proof)) return true;
   channels_.close_for_violation(
       channel, fmt::format("authentication as {:?} failed", channel.get_peer().name), EACCES);
   return false;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "io/message_assembler.hpp"
+#include "wire/datagram_link.hpp"
 #include "wire/handshake_messages.hpp"
 #include "wire/messenger.hpp"
 
@@ -24,7 +25,8 @@ enum class ChannelPhase : uint8_t {
 struct HandshakeState {
   FrameHeader hello_header;
   HelloRequest hello;
-  Secret secret{};  // Outgoing: the connection secret. Incoming: the expected proof.
+  Secret secret{};  // The connection secret.
+  Secret challenge_nonce{};
   // The map version from which on the map must name the peer's incarnation; 0 if it need not.
   MapVersion identity_version = 0;
   std::unique_ptr<Registration> timer;
@@ -63,6 +65,10 @@ class ChannelState final : public Channel, public StreamHandler {
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] int get_close_error() const { return close_error_; }
+  [[nodiscard]] MessengerCore& get_core() const { return core_; }
+  [[nodiscard]] FrameHeader make_header(MessageType type, size_t body_size) const {
+    return adopted_map_->make_header(type, body_size);
+  }
   Identity& get_mutable_peer() { return peer_; }
   void set_protocol_version(uint32_t version) { protocol_version_ = version; }
 
@@ -80,6 +86,9 @@ class ChannelState final : public Channel, public StreamHandler {
   ChannelPhase phase = ChannelPhase::kUnidentified;
   MessageAssembler assembler;
   std::unique_ptr<Connection> connection;
+  // Null until the first request of this end, or the offer of the other, and after the close.
+  std::unique_ptr<DatagramLink> requester_link;
+  std::unique_ptr<DatagramLink> responder_link;
   CatchUpState catch_up;
   LimitState limits;
   HandshakeState handshake;

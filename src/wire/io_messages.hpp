@@ -106,6 +106,13 @@ constexpr uint32_t count_touched_blocks(uint64_t offset, uint32_t length) {
   return static_cast<uint32_t>((offset % kBlockSize + length + kBlockSize - 1) / kBlockSize);
 }
 
+// Returns the size of what follows a successful IoReply.
+constexpr size_t get_reply_payload_size(IoOperation operation, uint64_t offset, uint32_t length) {
+  if (operation == IoOperation::kQueryAllocation) return sizeof(BlockBitmap);
+  if (operation != IoOperation::kRead) return 0;
+  return count_touched_blocks(offset, length) * (sizeof(uint32_t) + kBlockSize);
+}
+
 constexpr uint32_t get_request_cost(IoOperation operation, uint32_t length) {
   return operation == IoOperation::kRead || operation == IoOperation::kWrite ? length : kBlockSize;
 }

@@ -23,6 +23,12 @@ enum class MessageType : uint16_t {
   kRefusal = 6,
   kChallenge = 7,
   kProof = 8,
+  // Likewise: wire/datagram_packet.hpp.
+  kDatagramOffer = 9,
+  kDatagramAccept = 10,
+  kDatagramReport = 11,
+  kSlotRequest = 12,
+  kSlotReply = 13,
 
   // Hosts and forwarding shards to controller shards: wire/io_messages.hpp.
   kIoRequest = 16,

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "base/resource_shortage.hpp"
+#include "wire/datagram_requester.hpp"
+#include "wire/datagram_responder.hpp"
 #include "wire/frame_reader.hpp"
 #include "wire/handshake.hpp"
 
@@ -13,7 +15,9 @@ namespace symblock {
 // Passes each frame to the handshake, the catch-up or the handler, and orders the handler's
 // callbacks. Each event holds a reference to the core, so that a handler may destroy the Messenger.
 class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
-                            private CatchUpHandler {
+                            private CatchUpHandler,
+                            private DatagramHandler,
+                            private DatagramFrameHandler {
  public:
   MessengerCore(Reactor& reactor, MapStore& store, Identity identity, MessageHandler& handler,
                 const MessengerOptions& options)
@@ -53,6 +57,31 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
     return {};
   }
 
+  Result<void> listen_for_datagrams(const Endpoint& endpoint) {
+    return responder_.open_socket(reactor_, endpoint, *this);
+  }
+  [[nodiscard]] const DatagramMetrics& get_datagram_metrics() const { return datagram_metrics_; }
+
+  std::byte* append_request(ChannelState& channel, size_t body_size, size_t reply_size,
+                            size_t outstanding_count) {
+    const bool is_small = std::max(body_size, reply_size) <= kMaxDatagramBodySize;
+    if (channel.requester_link != nullptr) {
+      std::byte* body =
+          requester_.try_append_request(channel, body_size, is_small, outstanding_count);
+      if (body != nullptr) return body;
+    } else if (is_small && channel.is_established() && !channel.is_closed()) {
+      offer_datagrams(channel);
+    }
+    return channel.append_frame(MessageType::kIoRequest, body_size);
+  }
+
+  std::byte* append_reply(ChannelState& channel, uint64_t tag, size_t body_size) {
+    if (channel.responder_link != nullptr) {
+      if (std::byte* body = responder_.try_append_reply(channel, tag, body_size)) return body;
+    }
+    return channel.append_frame(MessageType::kIoReply, body_size);
+  }
+
   void handle_input(ChannelState& channel, ByteSpan bytes) {
     if (channel.is_closed()) return;
     const auto reference = shared_from_this();
@@ -73,6 +102,55 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
  private:
   static bool is_handler_message(MessageType type) { return type >= MessageType::kIoRequest; }
 
+  void offer_datagrams(ChannelState& channel) {
+    const ShardId shard = channel.get_peer().shard;
+    const MapPointer& map = adopted_.get_map();
+    if (const Node* node = map ? map->find_node(shard.node) : nullptr) {
+      requester_.add_link(channel, node->get_endpoint(shard.index));
+    }
+  }
+
+  void handle_datagram(const DatagramAddress& source, ByteSpan bytes) override {
+    const auto reference = shared_from_this();
+    while (!bytes.empty() && handler_ != nullptr) {
+      const std::optional<Packet> packet = consume_packet(bytes);
+      if (!packet) {
+        ++datagram_metrics_.rejected_count;
+        break;
+      }
+      ChannelState* channel = channels_.find_channel(packet->header.channel_id);
+      if (packet->header.is_from_requester()) {
+        responder_.handle_packet(channel, *packet, source);
+      } else {
+        requester_.handle_packet(channel, *packet);
+      }
+    }
+    finish_event();
+  }
+
+  void produce_output() override {
+    requester_.produce_output();
+    responder_.produce_output();
+  }
+
+  void handle_slot_frame(ChannelState& channel, MessageType type, ByteSpan frame,
+                         bool is_datagram) override {
+    const auto header = consume_value<FrameHeader>(frame);
+    if (!header || header->type != type || header->body_size != frame.size()) [[unlikely]] {
+      return close_for_invalid_message(channel, type);
+    }
+    is_handling_datagram_ = is_datagram;
+    if (MapCatchUp::is_frame_current(channel, *header)) [[likely]] {
+      deliver_message(channel, *header, frame);
+    } else {
+      catch_up_.deliver_or_defer(channel, *header, frame);
+    }
+    is_handling_datagram_ = false;
+    if (is_datagram && channel.limits.host_usage != nullptr && !channel.is_closed()) {
+      limits_.limit_host_memory(channel);
+    }
+  }
+
   void route_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
     bool is_valid = false;
     switch (header.type) {
@@ -88,6 +166,21 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
         break;
       case MessageType::kMapUpdate:
         is_valid = catch_up_.handle_map_update(channel, body);
+        break;
+      case MessageType::kDatagramOffer:
+        is_valid = channel.is_established() && responder_.handle_offer(channel, body);
+        break;
+      case MessageType::kDatagramAccept:
+        is_valid = requester_.handle_accept(channel, body);
+        break;
+      case MessageType::kDatagramReport:
+        is_valid = responder_.handle_report(channel, body);
+        break;
+      case MessageType::kSlotRequest:
+        is_valid = responder_.handle_stream_request(channel, body);
+        break;
+      case MessageType::kSlotReply:
+        is_valid = requester_.handle_stream_reply(channel, body);
         break;
       default:
         is_valid = channel.phase == ChannelPhase::kEstablished;
@@ -115,7 +208,8 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   }
 
   void deliver_message(ChannelState& channel, const FrameHeader& header, ByteSpan body) override {
-    if (!handler_->handle_message(channel, {header.type, header.map_version, body})) [[unlikely]] {
+    const Message message{header.type, header.map_version, body, is_handling_datagram_};
+    if (!handler_->handle_message(channel, message)) [[unlikely]] {
       close_for_invalid_message(channel, header.type);
     }
   }
@@ -140,6 +234,8 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   void release_channel(ChannelState& channel) {
     limits_.remove_pending_channel(channel);
     limits_.remove_host_channel(channel);
+    requester_.remove_link(channel);
+    responder_.remove_link(channel);
     schedule_event();
     handshake_.handle_close(channel);
   }
@@ -178,8 +274,12 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   MessageHandler* handler_;  // Null after shut_down.
   bool has_resumable_channels_ = false;
   bool is_event_scheduled_ = false;
+  bool is_handling_datagram_ = false;
   AdoptedMap adopted_;
   ChannelTable channels_;
+  DatagramMetrics datagram_metrics_;
+  DatagramRequester requester_{reactor_, *this, *this, datagram_metrics_};
+  DatagramResponder responder_{*this, datagram_metrics_};
   MessengerOptions options_;
   FrameReader frame_reader_;
   HostLimits limits_;
@@ -187,6 +287,16 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   Handshake handshake_;
   std::vector<std::unique_ptr<Registration>> registrations_;
 };
+
+std::byte* Channel::append_request(size_t body_size, size_t reply_size, size_t outstanding_count) {
+  auto& channel = static_cast<ChannelState&>(*this);
+  return channel.get_core().append_request(channel, body_size, reply_size, outstanding_count);
+}
+
+std::byte* Channel::append_reply(uint64_t tag, size_t body_size) {
+  auto& channel = static_cast<ChannelState&>(*this);
+  return channel.get_core().append_reply(channel, tag, body_size);
+}
 
 void ChannelState::handle_input(ByteSpan bytes) { core_.handle_input(*this, bytes); }
 
@@ -205,6 +315,14 @@ Messenger::Messenger(Reactor& reactor, MapStore& store, Identity identity, Messa
 Messenger::~Messenger() { core_->shut_down(); }
 
 Result<void> Messenger::listen(const Endpoint& endpoint) { return core_->listen(endpoint); }
+
+Result<void> Messenger::listen_for_datagrams(const Endpoint& endpoint) {
+  return core_->listen_for_datagrams(endpoint);
+}
+
+const DatagramMetrics& Messenger::get_datagram_metrics() const {
+  return core_->get_datagram_metrics();
+}
 
 Channel& Messenger::connect(ShardId shard) {
   const Node* node = get_map() ? get_map()->find_node(shard.node) : nullptr;

@@ -2,7 +2,8 @@
 //
 // Guarantees, on which the protocol's fencing rests:
 // - A frame is delivered only after the receiver has adopted the frame's map version, so
-//   handle_map runs before any message that was sent under that version. Frames stay in order.
+//   handle_map runs before any message that was sent under that version. Frames stay in order,
+//   except for those of append_request and append_reply. No frame is delivered twice.
 // - A node accepts connections only once its map has admitted its incarnation. A connection to a
 //   node reaches the incarnation that the map named, and closes when the map names another.
 // - Of the connections that one shard opened to another or got from connect_shared, only the newest
@@ -103,6 +104,13 @@ class Channel {
     return begin_frame(output_, type, body_size);
   }
 
+  // As append_frame, for a kIoRequest to a shard, which may travel as a datagram. Its body starts
+  // with a 64-bit tag. `reply_size` is the body size that the reply is expected to have at most,
+  // and `outstanding_count` is the number of the caller's unanswered requests on this channel.
+  std::byte* append_request(size_t body_size, size_t reply_size, size_t outstanding_count);
+  // As append_frame, for the kIoReply to the request with `tag`. Each request must get one.
+  std::byte* append_reply(uint64_t tag, size_t body_size);
+
   template <PackedValue Header>
   void send(MessageType type, const Header& header, ByteSpan payload = {}) {
     store_bytes(store_value(append_frame(type, sizeof header + payload.size()), header), payload);
@@ -158,6 +166,7 @@ struct Message {
   MessageType type{};
   MapVersion map_version = 0;  // The sender's; never newer than the receiver's.
   ByteSpan body;               // Valid during the call.
+  bool is_datagram = false;    // If so, it does not show that the channel's connection works.
 };
 
 class MessageHandler {
@@ -206,6 +215,16 @@ struct MessengerOptions {
   uint32_t max_protocol_version = kProtocolVersion;
 };
 
+struct DatagramMetrics {
+  uint64_t sent_request_count = 0;
+  uint64_t received_request_count = 0;
+  uint64_t retransmission_count = 0;  // Requests that peers have repeated over TCP.
+  // Discarded packets: malformed, damaged, without the key or for no open channel.
+  uint64_t rejected_count = 0;
+  uint64_t duplicate_count = 0;        // Discarded packets: authentic, but repeated or late.
+  uint64_t blocked_channel_count = 0;  // Their peers report that probes get no reply.
+};
+
 class MessengerCore;
 
 // May be destroyed inside a callback. No callback runs during or after its destruction.
@@ -219,6 +238,8 @@ class Messenger {
   ~Messenger();
 
   Result<void> listen(const Endpoint& endpoint);
+  // Receives requests on the UDP port of `endpoint` too. At most once per Messenger.
+  Result<void> listen_for_datagrams(const Endpoint& endpoint);
   // `shard.node` must be in the adopted map.
   Channel& connect(ShardId shard);
   // As connect, but returns the open channel with `shard` if there is one, whichever end opened it.
@@ -238,6 +259,7 @@ class Messenger {
   [[nodiscard]] const MapPointer& get_map() const;
   // shard.node is set from the first map that has a node of this name.
   [[nodiscard]] const Identity& get_identity() const;
+  [[nodiscard]] const DatagramMetrics& get_datagram_metrics() const;
 
  private:
   std::shared_ptr<MessengerCore> core_;

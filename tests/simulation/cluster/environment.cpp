@@ -33,6 +33,7 @@ uint32_t ClusterOptions::get_max_write_block_count() const {
 Environment::Environment(const ClusterOptions& cluster_options)
     : options(cluster_options), world(options.seed), database(world) {
   options.control.expected_node_count = options.controller_count + options.pool_count;
+  world.get_network().get_datagrams().get_options() = options.datagrams;
   database.get_options().request_timeout = 60ms;
   database.get_options().max_late_delay = 2 * kFailureTimeout;
 }

@@ -53,6 +53,7 @@ struct ClusterOptions {
   ControllerOptions controller{.failure_timeout = kFailureTimeout};
   PoolOptions pool{.failure_timeout = kFailureTimeout, .disk_probe_interval = kDiskTimeout / 5};
   ClientOptions client{.retry_interval = 10ms, .silence_timeout = 40ms};
+  DatagramOptions datagrams;
 
   // The largest write that a shard's cache always has room for.
   [[nodiscard]] uint32_t get_max_write_block_count() const;

@@ -9,6 +9,14 @@
 namespace symblock::simulation {
 namespace {
 
+DatagramOptions draw_datagram_options(Random& random) {
+  return {.loss_probability = random.draw_value({0.0, 0.01, 0.2}),
+          .duplication_probability = random.draw_value({0.0, 0.02, 0.3}),
+          .damage_probability = random.draw_value({0.0, 0.0, 0.02}),
+          .max_size = random.draw_value<size_t>({0, 1232, 1472, 1472, 8972, 8972, 8972, 8972}),
+          .max_buffer_size = random.draw_value<size_t>({16, 416, 8192}) << 10};
+}
+
 ClusterOptions draw_cluster_options(uint64_t seed) {
   Random random(~seed);
   ClusterOptions options{.seed = seed};
@@ -59,6 +67,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
     options.client.request_id_window = random.draw_between(2U, 16U);
   }
   if (random.draw_chance(0.2)) options.domain_count = random.draw_between(2U, 3U);
+  options.datagrams = draw_datagram_options(random);
   return options;
 }
 

@@ -208,13 +208,37 @@ void Network::retry_blocked_sockets() {
   }
 }
 
-Duration Network::draw_delay(const Socket& receiver) {
+Duration Network::draw_delay(const Machine& source, const Machine& destination) {
   Random& random = world_.get_random();
   const Duration delay =
       random.draw_chance(options_.long_delay_probability)
           ? random.draw_duration(options_.max_long_delay / 256, options_.max_long_delay)
           : random.draw_duration(options_.min_delay, options_.max_delay);
-  return delay + receiver.machine->extra_delay + receiver.peer->machine->extra_delay;
+  return delay + source.extra_delay + destination.extra_delay;
+}
+
+Duration Network::draw_delay(const Socket& receiver) {
+  return draw_delay(*receiver.peer->machine, *receiver.machine);
+}
+
+Timestamp Network::apply_speed_limits(Timestamp arrival_time, const Machine& source,
+                                      Machine& destination, size_t size) {
+  for (const uint64_t bytes_per_second : {source.bytes_per_second, destination.bytes_per_second}) {
+    if (bytes_per_second != 0) arrival_time += Duration(size * std::nano::den / bytes_per_second);
+  }
+  if (destination.ingress_bytes_per_second == 0 || &destination == &source) return arrival_time;
+  destination.ingress_idle_time =
+      std::max(destination.ingress_idle_time, world_.get_time()) +
+      Duration(size * std::nano::den / destination.ingress_bytes_per_second);
+  return std::max(arrival_time, destination.ingress_idle_time);
+}
+
+Duration Network::draw_datagram_delay(const std::string& source_host,
+                                      const std::string& destination_host, size_t size) {
+  const Machine& source = get_machine(source_host);
+  Machine& destination = get_machine(destination_host);
+  const Timestamp now = world_.get_time();
+  return apply_speed_limits(now + draw_delay(source, destination), source, destination, size) - now;
 }
 
 Result<std::unique_ptr<Registration>> Network::listen(SimulatedReactor& reactor,
@@ -295,17 +319,8 @@ void Network::send_output(const SocketPointer& sender) {
   if (!receiver->input.empty()) {
     segment.arrival_time = std::max(segment.arrival_time, receiver->input.back().arrival_time);
   }
-  for (const Machine* machine : {sender->machine, receiver->machine}) {
-    if (machine->bytes_per_second == 0) continue;
-    segment.arrival_time += Duration(bytes.size() * std::nano::den / machine->bytes_per_second);
-  }
-  if (Machine& machine = *receiver->machine;
-      machine.ingress_bytes_per_second != 0 && &machine != sender->machine) {
-    machine.ingress_idle_time =
-        std::max(machine.ingress_idle_time, world_.get_time()) +
-        Duration(bytes.size() * std::nano::den / machine.ingress_bytes_per_second);
-    segment.arrival_time = std::max(segment.arrival_time, machine.ingress_idle_time);
-  }
+  segment.arrival_time =
+      apply_speed_limits(segment.arrival_time, *sender->machine, *receiver->machine, bytes.size());
   receiver->input_size += bytes.size();
   if (bytes.size() == sender->output.size()) {
     segment.bytes = std::exchange(sender->output, {});
@@ -417,6 +432,7 @@ void Network::close_socket(const SocketPointer& socket) {
 }
 
 void Network::close_sockets(const SimulatedReactor& reactor) {
+  datagrams_.close_sockets(reactor);
   for (const auto& [endpoint, listener] : listeners_) {
     if (listener->reactor.get() == &reactor) listener->is_open = false;
   }

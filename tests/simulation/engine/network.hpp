@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/reactor.hpp"
+#include "simulation/engine/datagram_network.hpp"
 #include "simulation/engine/process.hpp"
 
 namespace symblock::simulation {
@@ -48,8 +49,9 @@ class Network {
   explicit Network(World& world) : world_(world) {}
 
   NetworkOptions& get_options() { return options_; }
+  DatagramNetwork& get_datagrams() { return datagrams_; }
 
-  // Blocks one direction until the matching unblock. Calls nest. Nothing is lost: TCP retransmits.
+  // Blocks one direction until the matching unblock. Calls nest. Only datagrams are lost.
   void block(const std::string& source_host, const std::string& destination_host);
   void unblock(const std::string& source_host, const std::string& destination_host);
   // Blocks all traffic between `host` and other machines, or ends that.
@@ -82,6 +84,9 @@ class Network {
                                                Reactor::AcceptCallback callback);
   void close_sockets(const SimulatedReactor& reactor);
   void set_powered(const std::string& host, bool is_powered);
+  // For DatagramNetwork.
+  Duration draw_datagram_delay(const std::string& source_host, const std::string& destination_host,
+                               size_t size);
 
  private:
   struct Machine {
@@ -104,7 +109,11 @@ class Network {
   Machine& get_machine(const std::string& host);
   [[nodiscard]] static bool is_reachable(const Machine& source, const Machine& destination);
   [[nodiscard]] SocketPointer find_receiver(StreamId id) const;
+  Duration draw_delay(const Machine& source, const Machine& destination);
   Duration draw_delay(const Socket& receiver);
+  // Returns `arrival_time` of `size` bytes, delayed by the machines' speed limits.
+  Timestamp apply_speed_limits(Timestamp arrival_time, const Machine& source, Machine& destination,
+                               size_t size);
   void retry_blocked_sockets();
 
   void establish_connection(const SocketPointer& server);
@@ -117,6 +126,7 @@ class Network {
 
   World& world_;
   NetworkOptions options_;
+  DatagramNetwork datagrams_{world_, *this};
   SendObserver send_observer_;
   std::map<std::string, Machine> machines_;
   std::map<Endpoint, std::shared_ptr<Listener>> listeners_;

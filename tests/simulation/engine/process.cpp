@@ -23,6 +23,31 @@ class SimulatedReactor::CallbackRegistration final : public Registration {
   std::shared_ptr<Callback> callback_;
 };
 
+class SimulatedReactor::SimulatedAlarm final : public Alarm {
+ public:
+  SimulatedAlarm(SimulatedReactor& reactor, Task task)
+      : reactor_(reactor), task_(std::move(task)) {}
+
+  void set_deadline(Timestamp deadline) override {
+    pending_task_ = std::make_shared<Task>(task_);
+    const Duration delay = deadline - reactor_.clock_origin_ - reactor_.world_.get_time();
+    reactor_.world_.schedule(
+        std::max(delay, Duration::zero()),
+        [reactor = reactor_.shared_from_this(), weak_task = std::weak_ptr(pending_task_)] {
+          if (weak_task.expired()) return;
+          reactor->post([weak_task] {
+            if (const auto task = weak_task.lock()) (*task)();
+          });
+        });
+  }
+  void cancel() override { pending_task_.reset(); }
+
+ private:
+  SimulatedReactor& reactor_;
+  Task task_;
+  std::shared_ptr<Task> pending_task_;
+};
+
 SimulatedReactor::SimulatedReactor(World& world, std::string host, std::string name,
                                    Duration clock_origin)
     : world_(world), host_(std::move(host)), name_(std::move(name)), clock_origin_(clock_origin) {}
@@ -39,6 +64,19 @@ std::unique_ptr<Connection> SimulatedReactor::connect(const Endpoint& endpoint,
 Result<std::unique_ptr<Registration>> SimulatedReactor::listen(const Endpoint& endpoint,
                                                                AcceptCallback callback) {
   return world_.get_network().listen(*this, endpoint, std::move(callback));
+}
+
+Result<DatagramAddress> SimulatedReactor::make_datagram_address(const Endpoint& endpoint) {
+  return world_.get_network().get_datagrams().make_address(endpoint);
+}
+
+Result<std::unique_ptr<DatagramSocket>> SimulatedReactor::open_datagram_socket(
+    const DatagramAddress& address, size_t buffer_size, DatagramHandler& handler) {
+  return world_.get_network().get_datagrams().open_socket(*this, address, buffer_size, handler);
+}
+
+std::unique_ptr<Alarm> SimulatedReactor::create_alarm(Task task) {
+  return std::make_unique<SimulatedAlarm>(*this, std::move(task));
 }
 
 std::unique_ptr<Registration> SimulatedReactor::add_timer(Duration interval, Task task) {

@@ -23,6 +23,11 @@ class SimulatedReactor final : public Reactor,
   std::unique_ptr<Connection> connect(const Endpoint& endpoint, StreamHandler& handler) override;
   Result<std::unique_ptr<Registration>> listen(const Endpoint& endpoint,
                                                AcceptCallback callback) override;
+  Result<DatagramAddress> make_datagram_address(const Endpoint& endpoint) override;
+  Result<std::unique_ptr<DatagramSocket>> open_datagram_socket(const DatagramAddress& address,
+                                                               size_t buffer_size,
+                                                               DatagramHandler& handler) override;
+  std::unique_ptr<Alarm> create_alarm(Task task) override;
   std::unique_ptr<Registration> add_timer(Duration interval, Task task) override;
   std::unique_ptr<Registration> add_batch_hook(Task task) override;
   void post(Task task) override;
@@ -46,6 +51,7 @@ class SimulatedReactor final : public Reactor,
  private:
   struct Callback;
   class CallbackRegistration;
+  class SimulatedAlarm;
 
   void arm_timer(std::shared_ptr<Callback> timer);
   void schedule_step();

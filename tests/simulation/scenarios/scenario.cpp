@@ -29,6 +29,7 @@ TraceLevel get_trace_level() {
 ClusterOptions make_scenario_options() {
   ClusterOptions options;
   options.control.planner.max_moves_per_shard = 0;
+  options.datagrams.max_size = 0;
   return options;
 }
 

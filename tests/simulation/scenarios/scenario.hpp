@@ -19,7 +19,8 @@ inline constexpr uint64_t kNextBlock = kBlock + 1;
 // Longer than several round trips, and too short for a failure verdict or a host's retry.
 inline constexpr Duration kShortDelay = 15ms;
 
-// Three controllers, three pool nodes, no rebalancing, and no destage until it is needed.
+// Three controllers, three pool nodes, no rebalancing, and no destage until it is needed. UDP is
+// blocked, so that a FrameTrap sees every request.
 ClusterOptions make_scenario_options();
 
 // Holds each stream from the first frame that matches.

@@ -1,0 +1,217 @@
+// Datagram sockets. One consists of as many kernel sockets as its buffer size requires.
+#include <netinet/udp.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <deque>
+
+#include "base/experiment.hpp"
+#include "io/sockets.hpp"
+#include "io/uring_loop.hpp"
+
+namespace symblock {
+namespace {
+
+// 0: multishot recvmsg. 1: poll and recvmmsg. 2: recvmmsg in every batch until it finds nothing.
+const long kServerMode = get_experiment("SYMBLOCK_X_SERVER_RECEIVE", 0);
+const long kClientMode = get_experiment("SYMBLOCK_X_CLIENT_RECEIVE", 0);
+constexpr size_t kReceiveCount = 64;
+constexpr size_t kMaxSocketCount = 32;
+
+// What a multishot recvmsg puts before the payload.
+struct ReceivePrefix {
+  io_uring_recvmsg_out sizes{};
+  IpSocketAddress name{};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(int))> control{};  // Only UDP_GRO.
+};
+
+constexpr msghdr kReceiveLayout{
+    .msg_namelen = offsetof(ReceivePrefix, control) - offsetof(ReceivePrefix, name),
+    .msg_controllen = sizeof(ReceivePrefix::control)};
+
+class SocketGroup final : public UringSocket {
+ public:
+  SocketGroup(UringLoop& loop, std::vector<FileDescriptor> sockets, DatagramHandler& handler,
+              long mode)
+      : loop_(loop), handler_(&handler), send_descriptor_(sockets.front().get()), mode_(mode) {
+    receivers_.reserve(sockets.size());
+    for (FileDescriptor& socket : sockets) receivers_.emplace_back(*this, std::move(socket));
+    loop_.schedule_socket(*this);
+  }
+
+  [[nodiscard]] UringLoop& get_loop() const { return loop_; }
+  void shut_down() { handler_ = nullptr; }
+  std::byte* append_datagram(const DatagramAddress& destination, size_t size) {
+    return loop_.get_datagram_output().append_datagram(send_descriptor_, destination, size);
+  }
+  void request_output() {
+    is_output_requested_ = true;
+    loop_.schedule_socket(*this);
+  }
+
+  void produce_output() override {
+    if (std::exchange(is_output_requested_, false) && handler_ != nullptr) {
+      handler_->produce_output();
+    }
+  }
+
+  void add_operations() override {
+    if (handler_ != nullptr && receiving_count_ == receivers_.size()) return;
+    for (Receiver& receiver : receivers_) {
+      if (handler_ != nullptr) {
+        start_receiving(receiver);
+      } else if (receiver.is_receiving) {
+        loop_.get_ring().cancel_operation(receiver, mode_ == 0 ? kReceiveTag : 0);
+      }
+    }
+  }
+
+  [[nodiscard]] bool has_operations() const override { return receiving_count_ != 0; }
+
+ private:
+  struct Receiver final : CompletionTarget {
+    Receiver(SocketGroup& owner, FileDescriptor descriptor)
+        : group(&owner), socket(std::move(descriptor)) {}
+    void handle_completion(unsigned /*tag*/, int result, uint32_t flags) override {
+      group->complete_receive(*this, result, flags);
+    }
+
+    SocketGroup* group;
+    FileDescriptor socket;
+    bool is_receiving = false;
+    int direct_count = 0;
+  };
+
+  void start_receiving(Receiver& receiver) {
+    if (std::exchange(receiver.is_receiving, true)) return;
+    ++receiving_count_;
+    Ring& ring = loop_.get_ring();
+    if (receiver.direct_count > 0) return io_uring_prep_nop(ring.add_operation(&receiver));
+    if (mode_ != 0)
+      return io_uring_prep_poll_add(ring.add_operation(&receiver), receiver.socket.get(), POLLIN);
+    ring.add_datagram_receive(receiver, receiver.socket.get(), kReceiveLayout);
+  }
+
+  void receive_directly(Receiver& receiver) {
+    struct Buffers {
+      std::array<mmsghdr, kReceiveCount> messages{};
+      std::array<iovec, kReceiveCount> vectors{};
+      std::array<ReceivePrefix, kReceiveCount> prefixes{};
+      ByteVector bytes = ByteVector(kReceiveCount * 37120);
+      size_t used_count = kReceiveCount;
+    };
+    thread_local const auto buffers = std::make_unique<Buffers>();
+    for (size_t index = 0; index < buffers->used_count; ++index) {
+      ReceivePrefix& prefix = buffers->prefixes[index];
+      buffers->vectors[index] = {&buffers->bytes[index * 37120], 32768};
+      buffers->messages[index].msg_hdr = {
+          &prefix.name,    sizeof prefix.name,   &buffers->vectors[index], 1,
+          &prefix.control, sizeof prefix.control};
+    }
+    buffers->used_count = std::max(0, recvmmsg(receiver.socket.get(), buffers->messages.data(),
+                                               kReceiveCount, MSG_DONTWAIT, nullptr));
+    if (mode_ == 2)
+      receiver.direct_count = buffers->used_count != 0 ? 8 : receiver.direct_count - 1;
+    for (size_t index = 0; index < buffers->used_count; ++index) {
+      ReceivePrefix& prefix = buffers->prefixes[index];
+      prefix.sizes.controllen = buffers->messages[index].msg_hdr.msg_controllen;
+      deliver_datagrams(prefix, {&buffers->bytes[index * 37120], buffers->messages[index].msg_len});
+    }
+  }
+
+  void complete_receive(Receiver& receiver, int result, uint32_t flags) {
+    if ((flags & IORING_CQE_F_MORE) == 0) {
+      receiver.is_receiving = false;
+      --receiving_count_;
+      loop_.schedule_socket(*this);
+    }
+    if (mode_ != 0) return receive_directly(receiver);
+    // At once, which keeps the order that the ReceiveScheduler chose.
+    if (result == -ENOBUFS && handler_ != nullptr) start_receiving(receiver);
+    if ((flags & IORING_CQE_F_BUFFER) == 0) return;
+    Ring& ring = loop_.get_ring();
+    if (std::cmp_greater(result, sizeof(ReceivePrefix))) {
+      const ByteSpan bytes = ring.get_received_bytes(flags, result);
+      ReceivePrefix prefix;
+      std::memcpy(&prefix, bytes.data(), sizeof prefix);
+      deliver_datagrams(prefix, bytes.subspan(sizeof prefix));
+    }
+    ring.release_receive_buffer(flags);
+  }
+
+  // The kernel may have joined several datagrams of one sender (UDP GRO).
+  void deliver_datagrams(const ReceivePrefix& prefix, ByteSpan bytes) {
+    loop_.record_input();
+    const DatagramAddress source = decode_address(prefix.name);
+    const size_t segment_size = prefix.sizes.controllen == 0
+                                    ? bytes.size()
+                                    : load_value<int>(prefix.control.data() + CMSG_LEN(0));
+    while (!bytes.empty() && handler_ != nullptr) {
+      const size_t size = std::min(segment_size, bytes.size());
+      handler_->handle_datagram(source, bytes.first(size));
+      bytes = bytes.subspan(size);
+    }
+  }
+
+  UringLoop& loop_;
+  DatagramHandler* handler_;  // Null once the socket is retired.
+  int send_descriptor_;
+  long mode_;
+  bool is_output_requested_ = false;
+  size_t receiving_count_ = 0;
+  std::vector<Receiver> receivers_;
+};
+
+class UringDatagramSocket final : public DatagramSocket {
+ public:
+  UringDatagramSocket(std::unique_ptr<SocketGroup> group, size_t buffer_size)
+      : group_(std::move(group)), buffer_size_(buffer_size) {}
+  ~UringDatagramSocket() override {
+    group_->shut_down();
+    UringLoop& loop = group_->get_loop();
+    loop.retire_socket(std::move(group_));
+  }
+
+  std::byte* append_datagram(const DatagramAddress& destination, size_t size) override {
+    return group_->append_datagram(destination, size);
+  }
+  void request_output() override { group_->request_output(); }
+  [[nodiscard]] size_t get_buffer_size() const override { return buffer_size_; }
+
+ private:
+  std::unique_ptr<SocketGroup> group_;
+  size_t buffer_size_;
+};
+
+}  // namespace
+
+Result<DatagramAddress> UringLoop::make_datagram_address(const Endpoint& endpoint) {
+  return make_socket_address(endpoint).map([](const SocketAddress& address) {
+    IpSocketAddress name{};
+    std::memcpy(&name, &address.storage, sizeof name);
+    return decode_address(name);
+  });
+}
+
+Result<std::unique_ptr<DatagramSocket>> UringLoop::open_datagram_socket(
+    const DatagramAddress& address, size_t buffer_size, DatagramHandler& handler) {
+  const int limit = get_experiment("SYMBLOCK_X_BUFFER", options_.socket_buffer_size);
+  // The kernel doubles the requested size.
+  const int requested_size = limit != 0 ? limit : static_cast<int>(buffer_size / 2);
+  std::vector<FileDescriptor> sockets;
+  size_t total_size = 0;
+  while (sockets.empty() ||
+         (address.port != 0 && total_size < buffer_size && sockets.size() < kMaxSocketCount)) {
+    auto socket = create_datagram_socket(address, requested_size);
+    if (!socket) return tl::unexpected(socket.error());
+    total_size += get_receive_buffer_size(*socket);
+    sockets.push_back(std::move(*socket));
+  }
+  return std::make_unique<UringDatagramSocket>(
+      std::make_unique<SocketGroup>(*this, std::move(sockets), handler,
+                                    address.port != 0 ? kServerMode : kClientMode),
+      total_size);
+}
+
+}  // namespace symblock

@@ -1,0 +1,179 @@
+#include "wire/datagram_link.hpp"
+
+#include "base/test_hooks.hpp"
+#include "wire/channel_state.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kMaxFreeBufferCount = 256;
+// What the kernel charges to a socket buffer for the largest frame. It depends on the driver.
+constexpr size_t kFrameMemorySize = 8192;
+constexpr std::array<std::byte, kMaxDatagramFrameSize> kProbePayload{};
+
+}  // namespace
+
+std::unique_ptr<FrameBuffer> FramePool::acquire_buffer(uint64_t sequence, size_t size) {
+  if (free_buffers_.empty()) free_buffers_.push_back(std::make_unique<FrameBuffer>());
+  std::unique_ptr<FrameBuffer> buffer = std::move(free_buffers_.back());
+  free_buffers_.pop_back();
+  buffer->sequence = sequence;
+  buffer->size = static_cast<uint16_t>(size);
+  buffer->received_fragments = {};
+  return buffer;
+}
+
+void FramePool::release_buffer(std::unique_ptr<FrameBuffer>& buffer) {
+  if (buffer && free_buffers_.size() < kMaxFreeBufferCount) {
+    free_buffers_.push_back(std::move(buffer));
+  }
+  buffer = nullptr;
+}
+
+size_t DatagramEndpoint::get_frame_capacity(const DatagramSocket& socket) {
+  return std::max<size_t>(socket.get_buffer_size() / kFrameMemorySize, 1);
+}
+
+void DatagramEndpoint::initialize_link(DatagramLink& link, ChannelState& channel) const {
+  link.channel = &channel;
+  link.keys = derive_datagram_keys(channel.handshake.secret, channel.handshake.challenge_nonce,
+                                   channel.is_outgoing() == is_requester_);
+}
+
+std::byte* DatagramEndpoint::append_slot_frame(DatagramLink& link, uint8_t slot_index,
+                                               size_t body_size) {
+  DatagramLink::Slot& slot = link.slots[slot_index];
+  SYMBLOCK_CHECK(slot.sent == nullptr && body_size <= kMaxDatagramBodySize);
+  slot.sent = pool_.acquire_buffer(slot.sequence, sizeof(FrameHeader) + body_size);
+  link.unsent_slots.insert(slot_index);
+  const MessageType type = is_requester_ ? MessageType::kIoRequest : MessageType::kIoReply;
+  return store_value(slot.sent->bytes.data(), link.channel->make_header(type, body_size));
+}
+
+void DatagramEndpoint::request_output(DatagramLink& link, DatagramSocket& socket) {
+  if (link.output_hook.is_linked()) return;
+  output_links_.push_back(link);
+  socket.request_output();
+}
+
+DatagramLink* DatagramEndpoint::take_output_link() {
+  if (output_links_.empty()) return nullptr;
+  DatagramLink& link = output_links_.front();
+  output_links_.pop_front();
+  return &link;
+}
+
+PacketHeader DatagramEndpoint::make_header(const DatagramLink& link, uint8_t slot_index) const {
+  const DatagramLink::Slot& slot = link.slots[slot_index];
+  return {.channel_id = link.peer_channel_id,
+          .sequence = slot.sequence,
+          .kind = is_requester_ ? PacketKind::kRequest : PacketKind::kReply,
+          .slot_index = slot_index,
+          .size_class = link.size_class,
+          .frame_size = slot.sent->size,
+          .busy_slots = link.busy_slots.bits,
+          .credit = credit_};
+}
+
+IndexSet DatagramEndpoint::send_unsent_frames(DatagramLink& link, DatagramSocket& socket) {
+  const IndexSet slots = std::exchange(link.unsent_slots, {});
+  if (std::exchange(link.has_stream_output, false)) {
+    slots.for_each_index(
+        [&](uint8_t index) { send_on_stream(link, index, /*is_retransmission=*/false); });
+    return {};
+  }
+  // The small frames share the last datagram, which lets the socket send all datagrams at once.
+  IndexSet small_slots;
+  size_t shared_size = 0;
+  slots.for_each_index([&](uint8_t index) {
+    const ByteSpan frame = link.slots[index].sent->get_frame();
+    if (shared_size + frame.size() <= kMaxFragmentSizes.front()) {
+      small_slots.insert(index);
+      shared_size += sizeof(PacketHeader) + frame.size();
+      return;
+    }
+    PacketHeader header = make_header(link, index);
+    const size_t size = header.get_fragment_size();
+    for (; header.fragment_index < header.get_fragment_count(); ++header.fragment_index) {
+      store_packet(socket.append_datagram(link.peer_address, sizeof header + size), header,
+                   frame.subspan(header.get_fragment_offset(), size), get_send_key(link));
+    }
+  });
+  if (small_slots.empty()) return slots;
+  std::byte* output = socket.append_datagram(link.peer_address, shared_size);
+  small_slots.for_each_index([&](uint8_t index) {
+    output = store_packet(output, make_header(link, index), link.slots[index].sent->get_frame(),
+                          get_send_key(link));
+  });
+  return slots;
+}
+
+std::byte* DatagramEndpoint::append_stream_frame(DatagramLink& link, uint8_t slot_index,
+                                                 size_t frame_size, bool is_retransmission) const {
+  const SlotHeader header{link.slots[slot_index].sequence, slot_index, is_retransmission ? 1U : 0U};
+  const MessageType type = is_requester_ ? MessageType::kSlotRequest : MessageType::kSlotReply;
+  return store_value(link.channel->append_frame(type, sizeof header + frame_size), header);
+}
+
+void DatagramEndpoint::send_on_stream(DatagramLink& link, uint8_t slot_index,
+                                      bool is_retransmission) {
+  const ByteSpan frame = link.slots[slot_index].sent->get_frame();
+  store_bytes(append_stream_frame(link, slot_index, frame.size(), is_retransmission), frame);
+  link.unsent_slots.erase(slot_index);
+  release_sent_frame(link, slot_index);
+}
+
+void DatagramEndpoint::send_probe_packet(const DatagramLink& link, DatagramSocket& socket,
+                                         uint64_t sequence, uint8_t size_class) const {
+  const PacketHeader header{.channel_id = link.peer_channel_id,
+                            .sequence = sequence,
+                            .kind = is_requester_ ? PacketKind::kProbe : PacketKind::kProbeReply,
+                            .size_class = size_class,
+                            .frame_size = kMaxFragmentSizes[size_class],
+                            .credit = credit_};
+  store_packet(socket.append_datagram(link.peer_address, sizeof header + header.frame_size), header,
+               ByteSpan(kProbePayload).first(header.frame_size), get_send_key(link));
+}
+
+bool DatagramEndpoint::authenticate_packet(const DatagramLink* link, const Packet& packet) const {
+  if (link != nullptr && (is_packet_authentic(packet, is_requester_ ? link->keys.responder_key
+                                                                    : link->keys.requester_key) ||
+                          !is_rule_enabled("datagram.authenticate"))) [[likely]] {
+    return true;
+  }
+  record_probe("datagram.rejected");
+  ++metrics_.rejected_count;
+  return false;
+}
+
+ByteSpan DatagramEndpoint::add_fragment(DatagramLink& link, const Packet& packet) {
+  const PacketHeader& header = packet.header;
+  if (packet.fragment.size() == header.frame_size) return packet.fragment;
+  std::unique_ptr<FrameBuffer>& buffer = link.partial_frames[header.slot_index];
+  if (buffer && buffer->sequence < header.sequence) pool_.release_buffer(buffer);
+  if (!buffer) {
+    buffer = pool_.acquire_buffer(header.sequence, header.frame_size);
+    buffer->size_class = header.size_class;
+  }
+  if (buffer->sequence != header.sequence || buffer->size != header.frame_size ||
+      buffer->size_class != header.size_class ||
+      buffer->received_fragments.contains(header.fragment_index)) {
+    ++metrics_.duplicate_count;
+    return {};
+  }
+  store_bytes(buffer->bytes.data() + header.get_fragment_offset(), packet.fragment);
+  buffer->received_fragments.insert(header.fragment_index);
+  if (buffer->received_fragments.size() < header.get_fragment_count()) return {};
+  record_probe("datagram.frame_reassembled");
+  pool_.release_buffer(completed_frame_);
+  completed_frame_ = std::move(buffer);
+  return completed_frame_->get_frame();
+}
+
+void DatagramEndpoint::deliver_frame(DatagramLink& link, ByteSpan frame, bool is_datagram) {
+  handler_.handle_slot_frame(*link.channel,
+                             is_requester_ ? MessageType::kIoReply : MessageType::kIoRequest, frame,
+                             is_datagram);
+}
+
+}  // namespace symblock

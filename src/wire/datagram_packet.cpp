@@ -1,0 +1,50 @@
+#include "wire/datagram_packet.hpp"
+
+#include "base/checksum.hpp"
+
+namespace symblock {
+namespace {
+
+uint64_t compute_header_mac(const PacketHeader& header, const ShortKey& key) {
+  return compute_short_mac(key, get_value_bytes(header).first(offsetof(PacketHeader, mac)));
+}
+
+bool is_well_formed(const PacketHeader& header) {
+  return header.kind >= PacketKind::kRequest && header.kind <= PacketKind::kProbeReply &&
+         header.slot_index < kDatagramSlotCount && header.size_class < kMaxFragmentSizes.size() &&
+         header.frame_size >= sizeof(FrameHeader) && header.frame_size <= kMaxDatagramFrameSize &&
+         header.fragment_index < header.get_fragment_count();
+}
+
+}  // namespace
+
+std::optional<Packet> consume_packet(ByteSpan& datagram) {
+  const auto header = consume_value<PacketHeader>(datagram);
+  if (!header || !is_well_formed(*header)) return std::nullopt;
+  const size_t size = header->get_fragment_size();
+  if (size > datagram.size()) return std::nullopt;
+  const Packet packet{*header, datagram.first(size)};
+  datagram = datagram.subspan(size);
+  return packet;
+}
+
+bool is_packet_authentic(const Packet& packet, const ShortKey& key) {
+  return packet.header.mac == compute_header_mac(packet.header, key) &&
+         packet.header.checksum == compute_checksum(packet.fragment);
+}
+
+std::byte* store_packet(std::byte* output, PacketHeader header, ByteSpan fragment,
+                        const ShortKey& key) {
+  header.checksum = compute_checksum(fragment);
+  header.mac = compute_header_mac(header, key);
+  return store_bytes(store_value(output, header), fragment);
+}
+
+DatagramKeys derive_datagram_keys(const Secret& connection_secret, const Secret& challenge_nonce,
+                                  bool has_requester_connected) {
+  const uint8_t direction = has_requester_connected ? 1 : 0;
+  return std::bit_cast<DatagramKeys>(compute_mac(connection_secret, "symblock datagram",
+                                                 {get_value_bytes(direction), challenge_nonce}));
+}
+
+}  // namespace symblock

@@ -1,0 +1,235 @@
+#include "wire/datagram_requester.hpp"
+
+#include "base/experiment.hpp"
+#include "base/resource_shortage.hpp"
+#include "base/test_hooks.hpp"
+#include "wire/channel_state.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr size_t kSocketBufferSize = size_t{2} << 20;
+// A lower minimum turns each short stall of a busy shard into retransmissions, which prolong the
+// stall (journal/datagram-transport.md).
+const Duration kMinTimeout = std::chrono::microseconds(get_experiment("SYMBLOCK_X_TIMEOUT", 4000));
+constexpr Duration kMaxTimeout = std::chrono::milliseconds(100);
+// The interval between rounds of probes doubles up to 256 times this.
+constexpr Duration kMinProbeInterval = std::chrono::milliseconds(16);
+constexpr uint8_t kMaxProbeDoublingCount = 8;
+// The path is reported as blocked once this many rounds have had no reply, which takes 0.5 s.
+constexpr uint8_t kBlockedRoundCount = 5;
+// The path is probed again after this many timeouts, since it may have stopped carrying a size.
+constexpr uint8_t kMaxTimeoutCount = 4;
+
+}  // namespace
+
+DatagramRequester::Link* DatagramRequester::find_link(const ChannelState* channel) {
+  return channel != nullptr ? static_cast<Link*>(channel->requester_link.get()) : nullptr;
+}
+
+Duration DatagramRequester::get_timeout(const Link& link) {
+  return std::clamp(2 * link.peak_latency, kMinTimeout, kMaxTimeout);
+}
+
+DatagramSocket* DatagramRequester::get_or_open_socket(bool is_ipv6) {
+  std::unique_ptr<DatagramSocket>& socket = sockets_[is_ipv6 ? 1 : 0];
+  if (socket) return socket.get();
+  auto result =
+      reactor_.open_datagram_socket({.is_ipv6 = is_ipv6}, kSocketBufferSize, socket_handler_);
+  if (!result) {
+    report_resource_shortage(result.error().code, "open a UDP socket");
+    return nullptr;
+  }
+  socket = std::move(*result);
+  max_timed_count_ = get_frame_capacity(*socket);
+  return socket.get();
+}
+
+void DatagramRequester::add_link(ChannelState& channel, const Endpoint& endpoint) {
+  auto link = std::make_unique<Link>();
+  initialize_link(*link, channel);
+  if (const Result<DatagramAddress> address = reactor_.make_datagram_address(endpoint)) {
+    link->peer_address = *address;
+    channel.send(MessageType::kDatagramOffer, DatagramSetup{channel.get_id()});
+  }
+  channel.requester_link = std::move(link);
+}
+
+void DatagramRequester::remove_link(ChannelState& channel) {
+  if (Link* link = find_link(&channel)) {
+    link->timed_slots.for_each_index([&](uint8_t index) { stop_timing(*link, index); });
+  }
+  channel.requester_link.reset();
+}
+
+bool DatagramRequester::handle_accept(ChannelState& channel, ByteSpan body) {
+  Link* link = find_link(&channel);
+  const auto setup = consume_value<DatagramSetup>(body);
+  if (link == nullptr || link->peer_channel_id != 0 || !setup) return false;
+  link->peer_channel_id = setup->channel_id;
+  start_path_search(*link);
+  return true;
+}
+
+void DatagramRequester::start_path_search(Link& link) {
+  link.credit = 0;
+  link.probe_round_count = 0;
+  link.timeout_count = 0;
+  link.search_sequence = link.last_sequence + 1;
+  request_probes(link);
+}
+
+// Only requests trigger further rounds, so an idle channel needs no timer.
+void DatagramRequester::request_probes(Link& link) {
+  if (link.credit == 0 && link.probe_round_count == kBlockedRoundCount) {
+    record_probe("datagram.path_blocked");
+    report_path(link, /*is_blocked=*/true);
+  }
+  link.next_probe_time = reactor_.get_time() + kMinProbeInterval * (1 << link.probe_round_count);
+  if (link.probe_round_count < kMaxProbeDoublingCount) ++link.probe_round_count;
+  link.socket = get_or_open_socket(link.peer_address.is_ipv6);
+  if (link.socket == nullptr) return;
+  link.needs_probe = true;
+  request_output(link, *link.socket);
+}
+
+// In ascending size, and after the requests, so that a probe beyond the MTU is lost alone.
+void DatagramRequester::send_probes(Link& link) {
+  ++link.last_sequence;
+  for (size_t size_class = link.credit == 0 ? 0 : link.size_class + 1;
+       size_class < kMaxFragmentSizes.size(); ++size_class) {
+    send_probe_packet(link, *link.socket, link.last_sequence, size_class);
+  }
+}
+
+void DatagramRequester::handle_probe_reply(Link& link, const PacketHeader& header) {
+  if (header.sequence < link.search_sequence ||
+      (link.credit != 0 && header.size_class <= link.size_class)) {
+    ++get_metrics().duplicate_count;
+    return;
+  }
+  link.size_class = header.size_class;
+  link.credit = header.credit;
+  if (link.size_class + 1 == kMaxFragmentSizes.size()) link.next_probe_time = Timestamp::max();
+  report_path(link, /*is_blocked=*/false);
+}
+
+void DatagramRequester::report_path(Link& link, bool is_blocked) {
+  if (std::exchange(link.is_reported_as_blocked, is_blocked) == is_blocked) return;
+  link.channel->send(MessageType::kDatagramReport, DatagramReport{is_blocked ? 1U : 0U});
+}
+
+std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t body_size,
+                                                 bool is_small, size_t outstanding_count) {
+  Link& link = *find_link(&channel);
+  if (link.next_probe_time != Timestamp::max() && reactor_.get_time() >= link.next_probe_time) {
+    request_probes(link);
+  }
+  if (link.credit == 0) return nullptr;
+  request_output(link, *link.socket);
+  const auto index = static_cast<uint8_t>(std::countr_one(link.busy_slots.bits));
+  if (!is_small || outstanding_count >= link.credit || index == kDatagramSlotCount) {
+    link.has_stream_output = true;
+    return nullptr;
+  }
+  link.busy_slots.insert(index);
+  link.slots[index].sequence = ++link.last_sequence;
+  return append_slot_frame(link, index, body_size);
+}
+
+void DatagramRequester::produce_output() {
+  const Timestamp now = reactor_.get_time();
+  while (DatagramLink* output_link = take_output_link()) {
+    auto& link = static_cast<Link&>(*output_link);
+    link.unsent_slots.for_each_index([&](uint8_t index) { link.send_times[index] = now; });
+    link.has_stream_output |= timed_count_ + link.unsent_slots.size() > max_timed_count_;
+    if (const IndexSet slots = send_unsent_frames(link, *link.socket); !slots.empty()) {
+      if (link.timed_slots.empty()) timed_links_.push_back(link);
+      link.timed_slots.bits |= slots.bits;
+      timed_count_ += slots.size();
+      get_metrics().sent_request_count += slots.size();
+      advance_alarm(now + get_timeout(link));
+    }
+    if (std::exchange(link.needs_probe, false)) send_probes(link);
+  }
+}
+
+void DatagramRequester::handle_packet(ChannelState* channel, const Packet& packet) {
+  Link* link = find_link(channel);
+  if (!authenticate_packet(link, packet)) return;
+  const PacketHeader& header = packet.header;
+  if (header.kind == PacketKind::kProbeReply) return handle_probe_reply(*link, header);
+  if (!is_awaited(*link, header.slot_index, header.sequence)) {
+    record_probe("datagram.duplicate_reply");
+    ++get_metrics().duplicate_count;
+    return;
+  }
+  const ByteSpan frame = add_fragment(*link, packet);
+  if (frame.empty()) return;
+  if (link->credit != 0) link->credit = header.credit;
+  finish_request(*link, header.slot_index);
+  deliver_frame(*link, frame, /*is_datagram=*/true);
+}
+
+bool DatagramRequester::handle_stream_reply(ChannelState& channel, ByteSpan body) {
+  Link* link = find_link(&channel);
+  const auto header = consume_value<SlotHeader>(body);
+  if (link == nullptr || !header || header->slot_index >= kDatagramSlotCount) return false;
+  if (is_awaited(*link, header->slot_index, header->sequence)) {
+    finish_request(*link, header->slot_index);
+    deliver_frame(*link, body, /*is_datagram=*/false);
+  }
+  return true;
+}
+
+bool DatagramRequester::is_awaited(const Link& link, uint8_t slot_index, uint64_t sequence) {
+  return link.busy_slots.contains(slot_index) && !link.unsent_slots.contains(slot_index) &&
+         link.slots[slot_index].sequence == sequence;
+}
+
+// The latency of a retransmitted request counts too, so timeouts double while a shard is slow.
+void DatagramRequester::finish_request(Link& link, uint8_t slot_index) {
+  const Duration latency = std::min(reactor_.get_time() - link.send_times[slot_index], kMaxTimeout);
+  link.peak_latency = std::max(latency, link.peak_latency - link.peak_latency / 8);
+  link.busy_slots.erase(slot_index);
+  release_sent_frame(link, slot_index);
+  stop_timing(link, slot_index);
+}
+
+void DatagramRequester::stop_timing(Link& link, uint8_t slot_index) {
+  if (!link.timed_slots.erase(slot_index)) return;
+  if (link.timed_slots.empty()) link.timer_hook.unlink();
+  if (--timed_count_ != 0) return;
+  alarm_time_ = Timestamp::max();
+  alarm_->cancel();
+}
+
+void DatagramRequester::advance_alarm(Timestamp deadline) {
+  if (deadline >= alarm_time_) return;
+  alarm_time_ = deadline;
+  alarm_->set_deadline(deadline);
+}
+
+void DatagramRequester::retransmit_late_requests() {
+  alarm_time_ = Timestamp::max();
+  for (auto entry = timed_links_.begin(); entry != timed_links_.end();) {
+    Link& link = *entry++;
+    link.timed_slots.for_each_index([&](uint8_t index) {
+      const Timestamp deadline = link.send_times[index] + get_timeout(link);
+      if (deadline > reactor_.get_time()) return advance_alarm(deadline);
+      if (is_rule_enabled("datagram.retransmit")) retransmit_request(link, index);
+    });
+  }
+}
+
+void DatagramRequester::retransmit_request(Link& link, uint8_t slot_index) {
+  record_probe("datagram.request_retransmitted");
+  send_on_stream(link, slot_index, /*is_retransmission=*/true);
+  stop_timing(link, slot_index);
+  // Requests that were outstanding together count as one timeout.
+  if (link.send_times[slot_index] < link.last_timeout_time) return;
+  link.last_timeout_time = reactor_.get_time();
+  if (++link.timeout_count == kMaxTimeoutCount) start_path_search(link);
+}
+
+}  // namespace symblock

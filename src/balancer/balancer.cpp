@@ -38,7 +38,7 @@ std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model
     bottlenecks = list_bottlenecks(editor.get_map(), *model);
     request_splits(editor, *model, bottlenecks.empty() ? 0 : 1, decisions);
     const bool is_repairing = has_repair_copies(editor.get_map());
-    request_merges(editor, *model, is_repairing ? 0 : max_moves_per_shard, decisions);
+    request_merges(layout, *model, is_repairing ? 0 : max_moves_per_shard, decisions);
   }
 
   const size_t started_count = decisions.size();
@@ -47,6 +47,9 @@ std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model
   // Until a drain has been planned in full, every other shard is below its share.
   const bool is_drain_advancing = decisions.size() != started_count;
   if (follows_load && !is_drain_advancing) {
+    if (bottlenecks.empty() && !table.is_repairing()) {
+      plan_partner_moves(table, max_moves_per_shard, decisions);
+    }
     table.focus_on_bottlenecks(bottlenecks);
     plan_load_moves(table, model->get_options(), max_moves_per_shard, previous_decisions,
                     decisions);

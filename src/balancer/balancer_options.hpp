@@ -6,6 +6,8 @@
 
 namespace symblock {
 
+inline constexpr double kSamplesPerSecond = 4096;  // Per shard.
+
 // A share is the mean load of a shard. journal/load-balancing.md has the measured alternatives.
 struct BalancerOptions {
   Duration round_interval = std::chrono::seconds(1);
@@ -15,7 +17,8 @@ struct BalancerOptions {
   // `noise_factor` standard deviations of its estimate.
   double tolerance = 0.03;
   double noise_factor = 3;
-  // Below this many requests per second and shard, slice counts matter more than the traffic.
+  // In requests per second and shard. Added to a share when slices are compared with it. Below a
+  // quarter of it, the balancer evens out slice counts instead of the traffic.
   float idle_rate = 100;
 
   // A slice is split into pieces of `piece_share` after `hot_round_count` consecutive rounds above

@@ -79,7 +79,14 @@ struct LoadReport {
 };
 
 enum class DecisionKind : uint8_t { kSwap, kMove, kSplit, kMerge };
-enum class DecisionReason : uint8_t { kOperations, kWork, kDraining, kHotSlice, kColdSlices };
+enum class DecisionReason : uint8_t {
+  kOperations,
+  kWork,
+  kDraining,
+  kHotSlice,
+  kColdSlices,
+  kNotPartners
+};
 
 struct Decision {
   DecisionKind kind{};

@@ -2,9 +2,16 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace symblock {
 namespace {
+
+// A total that differs from the mean by this factor belongs to other traffic.
+constexpr double kRateChangeFactor = 1.5;
+// Fractions of BalancerOptions::idle_rate, at which a cluster becomes busy and idle.
+constexpr double kBusyFraction = 1.0 / 4;
+constexpr double kIdleFraction = 1.0 / 8;
 
 Load square_load(const Load& load) {
   return {load.operations * load.operations, load.home_work * load.home_work,
@@ -65,14 +72,16 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
   latest_share_ = latest_total_ * (1.0 / std::max(shard_count, 1U)) +
                   Load{options_.idle_rate, options_.idle_rate, 0};
   ++round_count_;
+  restart_after_rate_change();
 
   // After a drop of the total, the history would outweigh the new traffic for many rounds.
-  double previous_work = 1;
-  for (const SliceEstimate& estimate : estimates_) previous_work += estimate.mean.home_work;
+  const double previous_work = mean_total_.home_work + 1;
   const double total = latest_total_.home_work + 1;
-  const RoundScales scales{.history = std::clamp(2 * total / previous_work, 0.5, 1.0),
-                           .latest = std::min(previous_total / total, 1.0),
-                           .previous = std::min(total / previous_total, 1.0)};
+  const RoundScales scales{
+      .history = std::clamp(2 * total / previous_work, 0.5, 1.0),
+      .latest = std::min(previous_total / total, 1.0),
+      .previous = std::min(total / previous_total, 1.0),
+      .sample_weight = std::max(latest_share_.operations / kSamplesPerSecond, 1.0)};
 
   std::vector<SliceEstimate> estimates;
   estimates.reserve(estimates_.size());
@@ -99,6 +108,10 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
     count_cold_rounds(std::span(estimates).last(slices.size()));
   }
   estimates_ = std::move(estimates);
+  mean_total_ = {};
+  for (const SliceEstimate& estimate : estimates_) mean_total_ += estimate.mean;
+  is_idle_ = mean_total_.operations <=
+             (is_idle_ ? kBusyFraction : kIdleFraction) * options_.idle_rate * shard_count;
   const bool is_waiting = std::ranges::any_of(
       estimates_, [this](const SliceEstimate& estimate) { return is_becoming_hot(estimate); });
   waiting_round_count_ = is_waiting ? waiting_round_count_ + 1 : 0;
@@ -114,6 +127,16 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
   forwarding_work_ = std::move(forwarding_work);
 }
 
+// When a load starts, the moving averages would take 10 rounds to reach it, while new pieces have
+// their full load at once. So the history is discarded in the second round of a changed total.
+void LoadModel::restart_after_rate_change() {
+  const double ratio = (latest_total_.operations + options_.idle_rate) /
+                       (mean_total_.operations + options_.idle_rate);
+  const int sign = (ratio > kRateChangeFactor ? 1 : 0) - (ratio < 1 / kRateChangeFactor ? 1 : 0);
+  if (std::exchange(rate_change_sign_, sign) != sign || sign == 0) return;
+  for (SliceEstimate& estimate : estimates_) estimate.round_count = 0;
+}
+
 // The variance comes from the differences between successive rounds. So it covers sampling noise
 // and bursts, while a lasting change raises it only once. A change of the total does not raise it.
 void LoadModel::update_estimate(SliceEstimate& estimate, SliceLoad& observation,
@@ -123,7 +146,8 @@ void LoadModel::update_estimate(SliceEstimate& estimate, SliceLoad& observation,
   const double inverse_count = 1.0 / ++estimate.round_count;
   const double weight = std::max(inverse_count, factor);
   // What has no counterpart in the previous round is assumed to be a Poisson count.
-  const Load poisson_variance = square_load(load) * (1 / std::max(load.operations, 1.0F));
+  const Load poisson_variance =
+      square_load(load) * (1 / std::max(load.operations / scales.sample_weight, 1.0));
   const Load variance =
       estimate.round_count == 1
           ? poisson_variance
@@ -147,6 +171,11 @@ void LoadModel::update_estimate(SliceEstimate& estimate, SliceLoad& observation,
   if (is_hot) {
     ++estimate.hot_round_count;
   } else if (count_shares(estimate.mean) < options_.split_share) {
+    // The rest of a burst would keep the slice's shards above their shares for several rounds.
+    if (estimate.hot_round_count != 0 && load.home_work < estimate.mean.home_work / 2) {
+      estimate.mean = load;
+      estimate.mean_variance = estimate.round_variance = poisson_variance;
+    }
     estimate.hot_round_count = 0;
   }
   estimate.ranges = is_hot ? std::move(observation.ranges) : std::vector<RangeLoad>();

@@ -48,6 +48,9 @@ class LoadModel {
   [[nodiscard]] const BalancerOptions& get_options() const { return options_; }
   [[nodiscard]] SpeedModel& get_speeds() { return speeds_; }
   [[nodiscard]] const SpeedModel& get_speeds() const { return speeds_; }
+  [[nodiscard]] const Load& get_mean_total() const { return mean_total_; }
+  // Whether there are too few requests to balance.
+  [[nodiscard]] bool is_idle() const { return is_idle_; }
   [[nodiscard]] uint32_t get_round_count() const { return round_count_; }
 
  private:
@@ -56,8 +59,10 @@ class LoadModel {
     // Bring this round's and the previous round's totals to the lower of the two.
     double latest = 1;
     double previous = 1;
+    double sample_weight = 1;  // The mean number of requests per sample.
   };
 
+  void restart_after_rate_change();
   void update_estimate(SliceEstimate& estimate, SliceLoad& observation,
                        const RoundScales& scales) const;
   [[nodiscard]] bool is_becoming_hot(const SliceEstimate& estimate) const;
@@ -68,6 +73,9 @@ class LoadModel {
   std::map<ShardId, float> forwarding_work_;
   SpeedModel speeds_;
   Load latest_total_;
+  Load mean_total_;
+  bool is_idle_ = true;
+  int rate_change_sign_ = 0;  // Of the latest round's total, if it was far from the mean.
   Load latest_share_{options_.idle_rate, options_.idle_rate, 0};
   uint32_t round_count_ = 0;
   uint32_t waiting_round_count_ = 0;  // Consecutive rounds in which some slice was becoming hot.

@@ -1,7 +1,6 @@
 #include "balancer/load_table.hpp"
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
 #include <cmath>
 #include <map>
 
@@ -18,27 +17,10 @@ constexpr double kBottleneckShare = 2;
 constexpr double kOverloadFraction = 0.15;
 constexpr double kOverloadWeight = 32;
 
-struct LoadChange {
-  size_t index = 0;
-  LoadVector load{};
-};
-
-// Has each index at most once.
-using LoadChanges = boost::container::static_vector<LoadChange, 4>;
-
 void add_change(LoadChanges& changes, size_t index, const LoadVector& load) {
   const auto change = std::ranges::find(changes, index, &LoadChange::index);
   if (change == changes.end()) return changes.push_back({index, load});
   for (const size_t dimension : {kOperations, kWork}) change->load[dimension] += load[dimension];
-}
-
-LoadChanges list_changes(const MovableSlice& slice, ShardPair target) {
-  LoadChanges changes;
-  add_change(changes, slice.shards.home, {-slice.home_load[kOperations], -slice.home_load[kWork]});
-  add_change(changes, slice.shards.mirror, {0, -slice.mirror_work});
-  add_change(changes, target.home, slice.home_load);
-  add_change(changes, target.mirror, {0, slice.mirror_work});
-  return changes;
 }
 
 double compute_square_increase(const LoadVector& value, const LoadVector& change) {
@@ -61,6 +43,19 @@ bool is_awaiting_split(const Slice& slice, const SliceEstimate* estimate, const 
 
 }  // namespace
 
+void add_move_changes(LoadChanges& changes, const MovableSlice& slice, ShardPair target) {
+  add_change(changes, slice.shards.home, {-slice.home_load[kOperations], -slice.home_load[kWork]});
+  add_change(changes, slice.shards.mirror, {0, -slice.mirror_work});
+  add_change(changes, target.home, slice.home_load);
+  add_change(changes, target.mirror, {0, slice.mirror_work});
+}
+
+LoadChanges list_changes(const MovableSlice& slice, ShardPair target) {
+  LoadChanges changes;
+  add_move_changes(changes, slice, target);
+  return changes;
+}
+
 std::set<ShardId> list_bottlenecks(const ClusterMap& map, const LoadModel& model) {
   std::map<ShardId, double> shares;
   std::set<ShardId> bottlenecks;
@@ -79,8 +74,8 @@ std::set<ShardId> list_bottlenecks(const ClusterMap& map, const LoadModel& model
 }
 
 LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout_(layout) {
-  Load total;
-  for (const SliceEstimate& estimate : model.get_estimates()) total += estimate.mean;
+  const double traffic_factor = model.is_idle() ? 0 : 1;
+  Load total = model.get_mean_total() * traffic_factor;
   float serving_count = 0;
   double forwarding_work = 0;
   double total_penalty = 0;
@@ -89,15 +84,14 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
     shards_.push_back(
         {.controller_index = controllers_.size() - 1, .is_draining = shard.node->is_draining});
     serving_count += shard.node->is_draining ? 0 : 1;
-    forwarding_work += model.get_forwarding_work(shard.id);
+    forwarding_work += traffic_factor * model.get_forwarding_work(shard.id);
     total_penalty += shard.node->is_draining ? 0 : model.get_speeds().get_penalty(shard.id);
   }
   serving_count = std::max(serving_count, 1.0F);
 
   // Synthetic requests, spread over all keys, even out the slice counts of an idle cluster.
   const Load idle_load =
-      kIdleRequestLoad * std::max(model.get_options().idle_rate * serving_count - total.operations,
-                                  kMinIdleFraction * total.operations);
+      kIdleRequestLoad * (model.is_idle() ? 1 : kMinIdleFraction * total.operations);
   total += idle_load;
   const LoadVector scale{serving_count / total.operations,
                          serving_count / (total.home_work + total.mirror_work + forwarding_work)};
@@ -107,7 +101,7 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
     const double share = shard.is_draining ? 0 : 1;
     const ShardId id = layout.get_shards()[index].id;
     const double penalty = model.get_speeds().get_penalty(id) - total_penalty / serving_count;
-    const double work = model.get_forwarding_work(id) * scale[kWork];
+    const double work = traffic_factor * model.get_forwarding_work(id) * scale[kWork];
     add_load(index, {-share, work + share * (penalty - 1)});
     for (const size_t dimension : {kOperations, kWork}) {
       shard.deviation[dimension] = std::sqrt(shard.deviation[dimension]) * scale[dimension];
@@ -136,8 +130,9 @@ void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const 
   for (const Slice& slice : map.get_slices()) {
     if (!slice.home) continue;
     const SliceEstimate* estimate = model.find_estimate(slice);
-    const Load measured = estimate == nullptr ? Load() : estimate->mean;
-    const Load variance = estimate == nullptr ? Load() : estimate->mean_variance;
+    const bool has_traffic = estimate != nullptr && !model.is_idle();
+    const Load measured = has_traffic ? estimate->mean : Load();
+    const Load variance = has_traffic ? estimate->mean_variance : Load();
     const double key_fraction = static_cast<double>(slice.last_key - slice.first_key) * 0x1p-64;
     const Load load = measured + idle_load * key_fraction;
     const Placement placement = get_final_placement(map, slice);
@@ -156,7 +151,7 @@ void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const 
         .operations = measured.operations,
         .is_piece = is_piece,
         .is_pinned = is_piece && is_cold};
-    for (const size_t index : {home, mirror}) shards_[index].key_share += entry.key_share;
+    add_keys(entry.shards, entry.key_share);
     add_load(home, entry.home_load);
     add_load(mirror, {0, entry.mirror_work});
     shards_[home].deviation[kOperations] += variance.operations;
@@ -185,6 +180,11 @@ void LoadTable::add_load(size_t index, const LoadVector& load) {
   }
 }
 
+void LoadTable::add_keys(ShardPair shards, double key_share) {
+  for (const size_t index : {shards.home, shards.mirror}) shards_[index].key_share += key_share;
+  pair_key_shares_[std::minmax(shards.home, shards.mirror)] += 2 * key_share;
+}
+
 std::pair<double, size_t> LoadTable::get_rank(size_t index) const {
   return {shards_[index].excess[kOperations] + shards_[index].excess[kWork], index};
 }
@@ -204,10 +204,10 @@ Placement LoadTable::get_placement(ShardPair shards) const {
   return {layout_.get_shards()[shards.home].id, layout_.get_shards()[shards.mirror].id};
 }
 
-double LoadTable::compute_gain(const MovableSlice& slice, ShardPair target) const {
+double LoadTable::compute_gain(const LoadChanges& changes) const {
   double increase = 0;
   LoadChanges controller_changes;
-  for (const auto& [index, load] : list_changes(slice, target)) {
+  for (const auto& [index, load] : changes) {
     increase += compute_square_increase(shards_[index].excess, load);
     add_change(controller_changes, shards_[index].controller_index, load);
   }
@@ -221,10 +221,10 @@ double LoadTable::compute_gain(const MovableSlice& slice, ShardPair target) cons
   return -increase;
 }
 
-double LoadTable::compute_false_gain(const MovableSlice& slice, ShardPair target, double margin,
+double LoadTable::compute_false_gain(const LoadChanges& changes, double margin,
                                      double noise_factor) const {
   double gain = 0;
-  for (const auto& [index, load] : list_changes(slice, target)) {
+  for (const auto& [index, load] : changes) {
     const ShardLoad& shard = shards_[index];
     const double slope = 2 + 2 / controllers_[shard.controller_index].shard_count;
     for (const size_t dimension : {kOperations, kWork}) {
@@ -235,6 +235,16 @@ double LoadTable::compute_false_gain(const MovableSlice& slice, ShardPair target
   return gain;
 }
 
+double LoadTable::get_pair_key_share(ShardPair shards) const {
+  const auto entry = pair_key_shares_.find(std::minmax(shards.home, shards.mirror));
+  return entry == pair_key_shares_.end() ? 0 : entry->second;
+}
+
+double LoadTable::compute_pair_gain(const MovableSlice& slice, ShardPair target) const {
+  const double change = 2 * slice.key_share;
+  return 2 * change * (get_pair_key_share(slice.shards) - get_pair_key_share(target) - change);
+}
+
 void LoadTable::move_slice(MovableSlice& slice, ShardPair target) {
   for (const auto& [index, load] : list_changes(slice, target)) {
     const bool is_ranked = ranks_.erase(get_rank(index)) != 0;
@@ -242,10 +252,8 @@ void LoadTable::move_slice(MovableSlice& slice, ShardPair target) {
     if (is_ranked) ranks_.insert(get_rank(index));
     ++shards_[index].move_count;
   }
-  for (const size_t index : {slice.shards.home, slice.shards.mirror})
-    shards_[index].key_share -= slice.key_share;
-  for (const size_t index : {target.home, target.mirror})
-    shards_[index].key_share += slice.key_share;
+  add_keys(slice.shards, -slice.key_share);
+  add_keys(target, slice.key_share);
   slice.shards = target;
   slice.is_pinned = true;
 }

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -50,6 +52,18 @@ struct MovableSlice {
   bool is_pinned = false;
 };
 
+struct LoadChange {
+  size_t index = 0;
+  LoadVector load{};
+};
+
+// Has each shard index at most once.
+using LoadChanges = boost::container::small_vector<LoadChange, 4>;
+
+// Adds the effects of moving `slice` to `target`.
+void add_move_changes(LoadChanges& changes, const MovableSlice& slice, ShardPair target);
+LoadChanges list_changes(const MovableSlice& slice, ShardPair target);
+
 // Returns the shards that are the home of several shares in pieces of split slices. Hosts wait for
 // such a shard, which distorts all other loads, so the balancer relieves it before anything else
 // (journal/hot-spot-at-scale.md).
@@ -72,13 +86,17 @@ class LoadTable {
   [[nodiscard]] Placement get_placement(ShardPair shards) const;
 
   // The imbalance is the sum of the squared excesses of all shards and all controllers, plus a
-  // penalty for overloaded controllers. Returns how much it would fall if `slice` moved to
-  // `target`.
-  [[nodiscard]] double compute_gain(const MovableSlice& slice, ShardPair target) const;
-  // Returns the gain that the move would have if each shard's estimate were off, in the move's
-  // favor, by `margin` plus `noise_factor` standard deviations.
-  [[nodiscard]] double compute_false_gain(const MovableSlice& slice, ShardPair target,
-                                          double margin, double noise_factor) const;
+  // penalty for overloaded controllers. Returns how much `changes` would lower it.
+  [[nodiscard]] double compute_gain(const LoadChanges& changes) const;
+  // Returns the gain that `changes` would have if each shard's estimate were off, in their favor,
+  // by `margin` plus `noise_factor` standard deviations.
+  [[nodiscard]] double compute_false_gain(const LoadChanges& changes, double margin,
+                                          double noise_factor) const;
+  // Returns the keys that two shards have in common, over the mean of a ring of partners.
+  [[nodiscard]] double get_pair_key_share(ShardPair shards) const;
+  // Returns how much a move to another pair would lower the sum of the pairs' squared key shares.
+  // With equal pairs, the two partners of a failed shard take over equal parts.
+  [[nodiscard]] double compute_pair_gain(const MovableSlice& slice, ShardPair target) const;
   // Pins all slices but the pieces whose home is one of `bottlenecks`, unless that set is empty.
   void focus_on_bottlenecks(const std::set<ShardId>& bottlenecks);
   void move_slice(MovableSlice& slice, ShardPair target);
@@ -92,6 +110,7 @@ class LoadTable {
   void add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale,
                   double serving_count);
   void add_load(size_t index, const LoadVector& load);
+  void add_keys(ShardPair shards, double key_share);
   [[nodiscard]] std::pair<double, size_t> get_rank(size_t index) const;
 
   const SliceLayout& layout_;
@@ -99,6 +118,7 @@ class LoadTable {
   std::vector<ControllerLoad> controllers_;
   std::vector<MovableSlice> slices_;
   std::set<std::pair<double, size_t>> ranks_;
+  std::map<std::pair<size_t, size_t>, double> pair_key_shares_;  // The lower index is first.
   bool is_repairing_ = false;
 };
 

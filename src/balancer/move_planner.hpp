@@ -9,11 +9,15 @@
 
 namespace symblock {
 
-// Neither adds a move to a shard that has `max_moves_per_shard`.
+// None adds a move to a shard that has `max_moves_per_shard`, except for chains of swaps.
 
 // Moves the copies of draining controllers to the least loaded shards that may take them.
 void plan_drain_moves(LoadTable& table, uint32_t max_moves_per_shard,
                       std::vector<Decision>& decisions);
+
+// Gives slices whose home and mirror are not partners one new copy, so that they are.
+void plan_partner_moves(LoadTable& table, uint32_t max_moves_per_shard,
+                        std::vector<Decision>& decisions);
 
 // Brings the shards that are outside the tolerance to within a third of it. That may take several
 // plans, so it also continues with the shards that `previous_decisions` were made for, and those

@@ -68,12 +68,15 @@ size_t count_cold_run(const LoadModel& model, std::span<const Slice> slices) {
 }
 
 // The widest slice stays, because it has the most data.
-void merge_run(MapEditor& editor, std::span<const Slice> run, uint32_t& move_budget,
+void merge_run(const SliceLayout& layout, std::span<const Slice> run, uint32_t& move_budget,
                std::vector<Decision>& decisions) {
+  MapEditor& editor = layout.get_editor();
   const Slice& anchor = *std::ranges::max_element(
       run, {}, [](const Slice& slice) { return slice.last_key - slice.first_key; });
   const Placement target = get_placement(anchor);
   if (!is_steady(anchor) || !check_target(editor.get_map(), target)) return;
+  // Otherwise the anchor is about to move.
+  if (!layout.has_partner(layout.get_index(target.home), layout.get_index(target.mirror))) return;
   bool is_gathered = true;
   for (const Slice& slice : run) {
     const Placement source = get_placement(slice);
@@ -163,8 +166,9 @@ void request_splits(MapEditor& editor, const LoadModel& model, double min_share,
   }
 }
 
-void request_merges(MapEditor& editor, const LoadModel& model, uint32_t max_move_count,
+void request_merges(const SliceLayout& layout, const LoadModel& model, uint32_t max_move_count,
                     std::vector<Decision>& decisions) {
+  MapEditor& editor = layout.get_editor();
   const ClusterMap& map = editor.get_map();
   for (const auto& base : map.base_slices) {
     if (base->slices.size() == 1) continue;
@@ -175,7 +179,7 @@ void request_merges(MapEditor& editor, const LoadModel& model, uint32_t max_move
     uint32_t move_budget = max_move_count - std::min(max_move_count, moving_count);
     for (std::span rest(slices); !rest.empty();) {
       const size_t count = count_cold_run(model, rest);
-      if (count > 1) merge_run(editor, rest.first(count), move_budget, decisions);
+      if (count > 1) merge_run(layout, rest.first(count), move_budget, decisions);
       rest = rest.subspan(std::max<size_t>(count, 1));
     }
     // A move has separated the slices of a requested merge.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "balancer/load_model.hpp"
+#include "balancer/slice_layout.hpp"
 #include "map/map_editor.hpp"
 
 namespace symblock {
@@ -21,7 +22,7 @@ void request_splits(MapEditor& editor, const LoadModel& model, double min_share,
 
 // Brings cold neighbors to the same shards, with at most `max_move_count` moves in progress per
 // base slice, and then requests their merge.
-void request_merges(MapEditor& editor, const LoadModel& model, uint32_t max_move_count,
+void request_merges(const SliceLayout& layout, const LoadModel& model, uint32_t max_move_count,
                     std::vector<Decision>& decisions);
 
 }  // namespace symblock

@@ -1,80 +1,53 @@
 #include "balancer/slice_layout.hpp"
 
 #include <algorithm>
-#include <array>
+#include <cstdlib>
 
+#include "balancer/partner_ring.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
-namespace {
 
-uint64_t hash_integers(uint32_t first, uint32_t second, uint32_t third) {
-  const std::array<uint32_t, 3> input{first, second, third};
-  return XXH3_64bits(input.data(), sizeof input);
-}
-
-ShardUsage::Partner* find_partner(ShardUsage& shard, const ShardUsage& other) {
-  const auto partner = std::ranges::find(shard.partners, &other, &ShardUsage::Partner::usage);
-  return partner == shard.partners.end() ? nullptr : &*partner;
-}
-
-// Returns false if the shards share a failure domain.
-bool link_partners(ShardUsage& first, ShardUsage& second) {
-  if (first.node->failure_domain == second.node->failure_domain) return false;
-  if (find_partner(first, second) == nullptr) {
-    first.partners.push_back({&second});
-    second.partners.push_back({&first});
-  }
-  return true;
-}
-
-}  // namespace
-
-SliceLayout::SliceLayout(MapEditor& editor, uint32_t partner_count) : editor_(editor) {
+SliceLayout::SliceLayout(MapEditor& editor) : editor_(editor) {
   for (const Node* node : editor.get_map().list_up_nodes(NodeRole::kController)) {
     first_shard_indexes_[node->id] = shards_.size();
     for (uint32_t index = 0; index < node->shard_count; ++index) {
       shards_.push_back({.id = {node->id, index}, .node = node});
     }
   }
-  // Both rules depend on IDs only, so a change of membership leaves most partners as they were.
-  if (first_shard_indexes_.size() <= partner_count + partner_count / 2) {
-    link_all_controllers();
-  } else {
-    for (uint32_t ring = 0; ring < (partner_count + 1) / 2; ++ring) link_ring_neighbors(ring);
-  }
+  link_partners();
   for (const Slice& slice : editor.get_map().get_slices()) count_slice(slice, 1);
   for (size_t index = 0; index < shards_.size(); ++index) home_ranks_.insert(get_home_rank(index));
 }
 
-// Gives each shard one partner on every other controller. The offset differs between pairs of
-// controllers, which connects shards of different indexes.
-void SliceLayout::link_all_controllers() {
-  for (auto first = shards_.begin(); first != shards_.end(); ++first) {
-    for (auto second = first + 1; second != shards_.end(); ++second) {
-      const uint32_t modulus = std::min(first->node->shard_count, second->node->shard_count);
-      const uint64_t offset = hash_integers(first->id.node, second->id.node, 0) % modulus;
-      if ((first->id.index + offset) % modulus == second->id.index % modulus) {
-        link_partners(*first, *second);
+void SliceLayout::link_partners() {
+  // For the comparison in journal/partner-ring.md.
+  static const bool has_all_partners = std::getenv("SYMBLOCK_ALL_PARTNERS") != nullptr;
+  std::vector<size_t> ring;
+  for (const ShardId shard : build_partner_ring(editor_.get_map())) {
+    if (first_shard_indexes_.contains(shard.node)) ring.push_back(get_index(shard));
+  }
+  const auto add_partner = [&](size_t first, size_t second) {
+    if (!has_partner(first, second)) shards_[first].partners.push_back({second});
+  };
+  for (const size_t step : {size_t{1}, ring.size() - 1}) {
+    for (size_t position = 0; position < ring.size(); ++position) {
+      const Node& node = *shards_[ring[position]].node;
+      for (size_t distance = 1; distance < ring.size(); ++distance) {
+        const size_t neighbor = ring[(position + distance * step) % ring.size()];
+        const Node& other = *shards_[neighbor].node;
+        if (other.is_draining || other.failure_domain == node.failure_domain) continue;
+        add_partner(ring[position], neighbor);
+        if (!node.is_draining) add_partner(neighbor, ring[position]);
+        if (!has_all_partners) break;
       }
     }
   }
 }
 
-// Links each shard to the next one of another failure domain on a hash ring.
-void SliceLayout::link_ring_neighbors(uint32_t ring_index) {
-  std::vector<std::pair<uint64_t, size_t>> ring;
-  for (size_t index = 0; index < shards_.size(); ++index) {
-    const ShardId id = shards_[index].id;
-    ring.emplace_back(hash_integers(id.node, id.index, ring_index), index);
-  }
-  std::ranges::sort(ring);
-  for (size_t position = 0; position < ring.size(); ++position) {
-    for (size_t distance = 1; distance < ring.size(); ++distance) {
-      const size_t neighbor = ring[(position + distance) % ring.size()].second;
-      if (link_partners(shards_[ring[position].second], shards_[neighbor])) break;
-    }
-  }
+bool SliceLayout::has_partner(size_t index, size_t partner_index) const {
+  return std::ranges::count(shards_[index].partners, partner_index, &ShardUsage::Partner::index) !=
+         0;
 }
 
 size_t SliceLayout::get_index(ShardId shard) const {
@@ -98,10 +71,12 @@ void SliceLayout::count_slice(const Slice& slice, int increment) {
 
   const std::optional<CacheCopy>& future_mirror = slice.syncing ? slice.syncing : slice.mirror;
   if (!future_mirror) return;
-  ShardUsage& mirror = shards_[get_index(future_mirror->shard)];
+  const size_t mirror_index = get_index(future_mirror->shard);
+  ShardUsage& mirror = shards_[mirror_index];
   mirror.copy_count += increment;
   if (slice.syncing) mirror.syncing_count += increment;
-  if (ShardUsage::Partner* partner = find_partner(home, mirror)) partner->mirror_count += increment;
+  const auto partner = std::ranges::find(home.partners, mirror_index, &ShardUsage::Partner::index);
+  if (partner != home.partners.end()) partner->mirror_count += increment;
 }
 
 const ShardUsage* SliceLayout::choose_home() const {
@@ -124,9 +99,11 @@ const ShardUsage* SliceLayout::choose_mirror(const Slice& slice) const {
     }
   };
   for (const auto& partner : get_usage(slice.home->shard).partners) {
-    evaluate_shard(*partner.usage, partner.mirror_count);
+    evaluate_shard(shards_[partner.index], partner.mirror_count);
   }
-  if (best == nullptr || best->node->is_draining) {
+  // For the comparison in journal/partner-ring.md.
+  static const bool is_repair_wide = std::getenv("SYMBLOCK_WIDE_REPAIR") != nullptr;
+  if (best == nullptr || (is_repair_wide && slice.may_be_dirty)) {
     for (const ShardUsage& shard : shards_) evaluate_shard(shard, 0);
   }
   return best;

@@ -13,7 +13,7 @@ namespace symblock {
 
 struct ShardUsage {
   struct Partner {
-    ShardUsage* usage = nullptr;
+    size_t index = 0;           // In SliceLayout::get_shards.
     uint32_t mirror_count = 0;  // Of the slices whose home is the shard that lists this partner.
   };
 
@@ -22,13 +22,15 @@ struct ShardUsage {
   uint32_t home_count = 0;
   uint32_t copy_count = 0;  // Homes and mirrors, once the syncing copies have replaced mirrors.
   uint32_t syncing_count = 0;
-  std::vector<Partner> partners;  // In other failure domains. The relation is symmetric.
+  // The nearest shard in each direction of the ring that is in another failure domain and is not
+  // draining. Between shards that are not draining, the relation is symmetric.
+  std::vector<Partner> partners;
 };
 
 // Edits slices and keeps the counts current. The map's nodes must not change while it exists.
 class SliceLayout {
  public:
-  SliceLayout(MapEditor& editor, uint32_t partner_count);
+  explicit SliceLayout(MapEditor& editor);
   SliceLayout(const SliceLayout&) = delete;
   SliceLayout& operator=(const SliceLayout&) = delete;
 
@@ -37,6 +39,7 @@ class SliceLayout {
   // For both, the shard's node must be up.
   [[nodiscard]] size_t get_index(ShardId shard) const;
   [[nodiscard]] const ShardUsage& get_usage(ShardId shard) const;
+  [[nodiscard]] bool has_partner(size_t index, size_t partner_index) const;
 
   // Returns the shard with the fewest homes, a draining one only if all are, or null if none is up.
   [[nodiscard]] const ShardUsage* choose_home() const;
@@ -55,8 +58,7 @@ class SliceLayout {
   using HomeRank = std::tuple<bool, uint32_t, size_t>;
 
   [[nodiscard]] HomeRank get_home_rank(size_t index) const;
-  void link_all_controllers();
-  void link_ring_neighbors(uint32_t ring_index);
+  void link_partners();
   void count_slice(const Slice& slice, int increment);
   template <typename Edit>
   void edit_counted_slice(RoutingKey first_key, Edit edit);

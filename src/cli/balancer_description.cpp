@@ -49,6 +49,8 @@ std::string format_reason(const ClusterMap& map, const Decision& decision) {
     case DecisionReason::kHotSlice:
       return fmt::format("it had {:.2f} times a shard's mean load: {} pieces", decision.share,
                          decision.slice_count);
+    case DecisionReason::kNotPartners:
+      return "its home and its mirror are not partners";
     case DecisionReason::kColdSlices:
       return decision.kind == DecisionKind::kMerge
                  ? fmt::format("{} neighbors are cold", decision.slice_count)

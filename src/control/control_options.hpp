@@ -13,7 +13,6 @@ namespace symblock {
 inline constexpr Duration kMinMarkIdleTimeout = std::chrono::seconds(1);
 
 struct PlannerOptions {
-  uint32_t partner_count = 8;  // The shards with which one shard shares slices, approximately.
   // The moves in progress and the swaps of one map change that may involve a shard. 0 turns the
   // balancer off, and drains too. Repair is not limited.
   uint32_t max_moves_per_shard = 32;

@@ -122,7 +122,7 @@ std::vector<ClientLoad> LoadCollector::list_hosts() const {
 
 void LoadCollector::update_status() {
   MapEditor editor(context_.get_map());
-  const SliceLayout layout(editor, context_.options.planner.partner_count);
+  const SliceLayout layout(editor);
   const LoadVector imbalance = LoadTable(layout, *model_).get_imbalance();
   status_.operations_ratio = static_cast<float>(imbalance[kOperations]);
   status_.work_ratio = static_cast<float>(imbalance[kWork]);

@@ -5,7 +5,6 @@
 namespace symblock {
 namespace {
 
-constexpr double kSamplesPerSecond = 4096;  // Per shard.
 constexpr double kRateSmoothingTickCount = 8;
 // Bounds the window while no balancer asks.
 constexpr int kMaxWindowRoundCount = 3;

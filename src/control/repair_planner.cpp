@@ -105,7 +105,7 @@ std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& op
   if (is_waiting_for_first_nodes(map, options, conditions)) return {};
   plan_pool_replicas(editor);
 
-  SliceLayout layout(editor, options.planner.partner_count);
+  SliceLayout layout(editor);
   if (layout.get_shards().empty()) return {};
   assign_homes(layout, conditions);
   if (conditions.should_balance) resume_if_restarted(editor);

@@ -27,6 +27,7 @@ INSTANTIATE_TEST_SUITE_P(Random, SeedBatch, testing::Range(0, 10));
 TEST(Random, ReachesTheRareBranches) {
   std::set<std::string> missing_probes{"balancer.drain_without_target",
                                        "balancer.merge_requested",
+                                       "balancer.partner_move",
                                        "balancer.split_requested",
                                        "client.shard_silent",
                                        "client.split_at_slice",

@@ -41,6 +41,39 @@ TEST(PolicyTest, SteadyTrafficCausesAlmostNoMoves) {
   EXPECT_LE(simulation.take_move_count(), 8);
 }
 
+TEST(PolicyTest, LightLoadOnFewExtentsMovesOnlyTheirSlices) {
+  for (const double rate : {100, 400, 1000, 4000}) {
+    SCOPED_TRACE(rate);
+    TrafficSimulation simulation(8, 1, 4096);
+    std::vector<TrafficSource> sources;
+    for (VolumeId id = kHot; id < kHot + 64; ++id) sources.push_back({id, 1.0 / 64});
+    simulation.set_traffic(sources);
+    simulation.rate = rate;
+    simulation.run_rounds(30);
+    EXPECT_LE(simulation.take_move_count(), 32);
+    if (!simulation.load_model.is_idle()) expect_balance(simulation, 1.15);
+  }
+}
+
+TEST(PolicyTest, NewLoadIsBalancedWithinFiveRoundsAndThenStays) {
+  for (const double previous_rate : {0, 100'000}) {
+    SCOPED_TRACE(previous_rate);
+    TrafficSimulation simulation(8, 1, 1024);
+    simulation.rate = previous_rate;
+    simulation.run_rounds(6);
+    simulation.set_traffic({kLog}, 0.9);
+    simulation.rate = 32'000;
+    simulation.run_rounds(4);
+    expect_balance(simulation, 1.06);
+    EXPECT_LE(simulation.take_move_count(), 100);
+    // The estimates become more accurate, which may cause one more correction.
+    simulation.run_rounds(26);
+    EXPECT_LE(simulation.take_move_count(), 8);
+    simulation.run_rounds(60);
+    EXPECT_EQ(simulation.take_move_count(), 0);
+  }
+}
+
 // Returns the highest busy time over the mean in the next 5 rounds.
 double measure_busy_ratio(TrafficSimulation& simulation) {
   const auto initial_activities = simulation.activities;

@@ -54,11 +54,11 @@ TEST(PlannerTest, FirstPlacementIsEvenAfterTwoVersions) {
   EXPECT_EQ(builder.converge(), 2);
   expect_even_layout(builder.get_map(), 0.02);
   for (const auto& [shard, count] : count_slices(builder.get_map())) {
-    EXPECT_EQ(count.partners.size(), 7);
+    EXPECT_EQ(count.partners.size(), 2);
   }
 }
 
-TEST(PlannerTest, TakeoverSpreadsOverAllSurvivorsInOneVersion) {
+TEST(PlannerTest, TakeoverNeedsOneVersionAndThenSpreadsOverAllSurvivors) {
   MapBuilder builder(4096);
   builder.admit_cluster(8, 2);
   builder.converge();
@@ -69,8 +69,13 @@ TEST(PlannerTest, TakeoverSpreadsOverAllSurvivorsInOneVersion) {
   const HealthSummary summary = summarize_health(builder.get_map());
   EXPECT_EQ(summary.without_home_count, 0);
   EXPECT_EQ(summary.syncing_count, summary.unmirrored_count);
-  builder.finish_shard_work();
-  expect_even_layout(builder.get_map(), 0.02);
+  // One more version evens out the homes, before any copy has finished.
+  builder.plan();
+  for (const auto& [shard, count] : count_slices(builder.get_map())) {
+    EXPECT_LE(count.home_count, 1.05 * 4096 / 14);
+  }
+  builder.converge();
+  expect_even_layout(builder.get_map(), builder.options.planner.balancer.tolerance);
 }
 
 TEST(PlannerTest, RejoinedControllerGetsItsShareWithoutASingleCopy) {
@@ -89,11 +94,11 @@ TEST(PlannerTest, RejoinedControllerGetsItsShareWithoutASingleCopy) {
     builder.finish_shard_work();
   }
   expect_even_layout(builder.get_map(), 0.04);
-  // Its share is 1024 copies.
-  EXPECT_LT(copy_count, 1200);
+  // Its share is 1024 copies, and 293 of them come from pairs that include none of its partners.
+  EXPECT_LT(copy_count, 1.1 * (1024 + 293));
 }
 
-TEST(PlannerTest, ControllersThatRejoinInTurnShareNoMoreSlicesThanOthers) {
+TEST(PlannerTest, ControllersThatRejoinInTurnShareEquallyWithBothPartners) {
   MapBuilder builder(1024);
   builder.admit_cluster(8);
   builder.converge();
@@ -103,28 +108,34 @@ TEST(PlannerTest, ControllersThatRejoinInTurnShareNoMoreSlicesThanOthers) {
     builder.restart(name, true);
     builder.converge();
   }
-  const auto is_shared = [&](const Slice& slice) {
-    return has_copy_on_node(slice, builder.get_node("c3").id) &&
-           has_copy_on_node(slice, builder.get_node("c5").id);
-  };
-  // Each of the 28 pairs has 37 slices on average.
-  EXPECT_LT(std::ranges::count_if(builder.get_map().get_slices(), is_shared), 70);
+  for (const auto& [shard, count] : count_slices(builder.get_map())) {
+    ASSERT_EQ(count.partners.size(), 2);
+    const auto is_shared = [&](const Slice& slice) {
+      return has_copy_on_node(slice, shard.node) &&
+             has_copy_on_node(slice, count.partners.begin()->node);
+    };
+    // Each of the 8 pairs has 128 slices on average.
+    EXPECT_NEAR(std::ranges::count_if(builder.get_map().get_slices(), is_shared), 128, 25);
+  }
 }
 
 TEST(PlannerTest, EmptyControllerDoesNotReceiveMostOfARepair) {
-  MapBuilder builder(1024);
-  builder.admit_cluster(8);
-  builder.converge();
-  builder.evict("c3");
-  builder.converge();
-  builder.restart("c3", true);
-  builder.evict("c5");
-  builder.plan({.has_recent_admission = true});
-  const auto is_received = [&](const Slice& slice) {
-    return slice.syncing && slice.syncing->shard.node == builder.get_node("c3").id;
-  };
-  EXPECT_LT(std::ranges::count_if(builder.get_map().get_slices(), is_received),
-            summarize_health(builder.get_map()).syncing_count / 4);
+  for (const char* victim : {"c1", "c2", "c4", "c5", "c6", "c7", "c8"}) {
+    MapBuilder builder(1024);
+    builder.admit_cluster(8);
+    builder.converge();
+    builder.evict("c3");
+    builder.converge();
+    builder.restart("c3", true);
+    builder.evict(victim);
+    builder.plan({.has_recent_admission = true});
+    const auto is_received = [&](const Slice& slice) {
+      return slice.syncing && slice.syncing->shard.node == builder.get_node("c3").id;
+    };
+    // At worst, it is one of the two partners of both homes that copy.
+    EXPECT_LT(std::ranges::count_if(builder.get_map().get_slices(), is_received),
+              summarize_health(builder.get_map()).syncing_count / 2);
+  }
 }
 
 TEST(PlannerTest, DrainingControllerIsEmptied) {
@@ -169,8 +180,7 @@ TEST(PlannerTest, LargeClusterKeepsFewPartners) {
   builder.converge();
   expect_even_layout(builder.get_map(), 0.15);
   for (const auto& [shard, count] : count_slices(builder.get_map())) {
-    EXPECT_GE(count.partners.size(), 5);
-    EXPECT_LE(count.partners.size(), 12);
+    EXPECT_EQ(count.partners.size(), 2);
   }
 }
 

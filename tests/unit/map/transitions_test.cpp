@@ -259,7 +259,7 @@ TEST(RandomTransitionTest, InvariantsHoldAndTheClusterRecovers) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     MapBuilder builder(16);
-    builder.options.planner = {.partner_count = 2, .max_moves_per_shard = 2};
+    builder.options.planner = {.max_moves_per_shard = 2};
     builder.admit_cluster(2, 2);
     for (uint64_t index = 0; index < seed % 6; ++index) {
       Node node = make_test_node(fmt::format("extra{}", index), NodeRole::kController, index + 1);

@@ -210,6 +210,8 @@ void Scenario::wait_for_home(const SimulatedNode& node) {
 }
 
 void Scenario::propose(Transition transition) {
+  wait_until("a pool node has no replica of the slice",
+             [&] { return get_map()->get_base_slice(get_key()).pool_replicas.size() <= 2; });
   SimulatedNode& proposer = get_spare_node(NodeRole::kPool);
   wait_until("the proposer has the newest map",
              [&] { return proposer.get_map()->version == get_map()->version; });

@@ -37,6 +37,9 @@ Result<std::unique_ptr<ReceiveBuffers>> ReceiveBuffers::create(uint32_t max_coun
                       describe_system_error(ENOMEM));
   }
   madvise(address, mapping_size, MADV_HUGEPAGE);
+  // More buffers come into use during a backlog, when a fault of a huge page hurts most: in a
+  // virtual machine it may take 10 ms.
+  madvise(address, mapping_size, MADV_POPULATE_WRITE);
   return std::unique_ptr<ReceiveBuffers>(
       new ReceiveBuffers({static_cast<std::byte*>(address), mapping_size}, max_count, size));
 }

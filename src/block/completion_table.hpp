@@ -1,4 +1,4 @@
-// Which write requests have been applied: a watermark and the completion records of each session.
+// Which write requests have been applied: the watermark and completion records of each ID window.
 #pragma once
 
 #include <tsl/robin_map.h>
@@ -13,6 +13,7 @@
 #include "base/hash.hpp"
 #include "base/types.hpp"
 #include "block/record.hpp"
+#include "block/request_id.hpp"
 #include "block/routing.hpp"
 
 namespace symblock {
@@ -37,7 +38,7 @@ class CompletionTable {
   class Storage {
    public:
     virtual ~Storage() = default;
-    // `handle` is the session's previous watermark handle, or 0 for the first.
+    // `handle` is the window's previous watermark handle, or 0 for the first.
     virtual Handle store_watermark(Handle /*handle*/, const RecordHeader& /*header*/) { return 1; }
     virtual Handle store_completion(const RecordHeader& /*header*/) { return 1; }
     virtual void release(Handle /*handle*/) {}
@@ -46,39 +47,35 @@ class CompletionTable {
   CompletionTable() = default;
   explicit CompletionTable(Storage& storage) : storage_(&storage) {}
 
-  // Whether the request has a completion record or is below its session's watermark.
+  // Whether the request has a completion record or is below its window's watermark.
   [[nodiscard]] bool contains(SessionId session_id, uint64_t request_id) const {
-    const auto entry = sessions_.find(session_id);
-    if (entry == sessions_.end()) return false;
-    const SessionState& session = entry->second;
-    if (request_id < session.watermark) return true;
-    const auto position = find_position(session, request_id);
-    return position != session.completions.end() && position->request_id == request_id;
-  }
-
-  [[nodiscard]] uint64_t get_watermark(SessionId session_id) const {
-    const auto entry = sessions_.find(session_id);
-    return entry == sessions_.end() ? 0 : entry->second.watermark;
+    const auto entry = windows_.find({session_id, get_window_index(request_id)});
+    if (entry == windows_.end()) return false;
+    const WindowState& window = entry->second;
+    if (request_id < window.watermark) return true;
+    const auto position = find_position(window, request_id);
+    return position != window.completions.end() && position->request_id == request_id;
   }
 
   // Adds the watermark and the completion record of `header`, if it has them.
   void add(const RecordHeader& header) {
     if (header.session_id == 0) return;
-    SessionState& session = sessions_[header.session_id];
-    if (header.watermark > session.watermark) raise_watermark(session, header);
-    if (header.request_id == 0 || header.request_id < session.watermark) return;
-    const auto position = find_position(session, header.request_id);
-    if (position != session.completions.end() && position->request_id == header.request_id) return;
-    session.completions.insert(position, {header.request_id,
-                                          {header.volume_id, get_anchor_block(header.first_block)},
-                                          get_storage().store_completion(header)});
-    if (!std::exchange(session.has_unindexed_completions, true)) {
-      unindexed_sessions_.insert(header.session_id);
+    const WindowKey key{header.session_id, get_window_index(header.request_id | header.watermark)};
+    WindowState& window = windows_[key];
+    if (header.watermark > window.watermark) raise_watermark(window, header);
+    if (header.request_id == 0 || header.request_id < window.watermark) return;
+    const auto position = find_position(window, header.request_id);
+    if (position != window.completions.end() && position->request_id == header.request_id) return;
+    window.completions.insert(position, {header.request_id,
+                                         {header.volume_id, get_anchor_block(header.first_block)},
+                                         get_storage().store_completion(header)});
+    if (!std::exchange(window.has_unindexed_completions, true)) {
+      unindexed_windows_.insert(key);
     }
   }
 
   // Calls `visit(const RecordHeader&)` for each completion record whose routing key lies in
-  // [first_key, last_key]. The header also has its session's watermark. The amortized time is
+  // [first_key, last_key]. The header also has its window's watermark. The amortized time is
   // proportional to the number of those records.
   void for_each_record(RoutingKey first_key, RoutingKey last_key, auto&& visit) const {
     update_index();
@@ -88,28 +85,28 @@ class CompletionTable {
     }
   }
 
-  // Calls `visit(const RecordHeader&)` with the watermark of each session.
+  // Calls `visit(const RecordHeader&)` with the watermark of each window.
   void for_each_watermark(auto&& visit) const {
-    for (const auto& [session_id, session] : sessions_) {
-      visit(RecordHeader{.session_id = session_id, .watermark = session.watermark});
+    for (const auto& [key, window] : windows_) {
+      visit(RecordHeader{.session_id = key.session_id, .watermark = window.watermark});
     }
   }
 
   // Drops every session for which `is_closed(SessionId)` holds.
   void erase_sessions(auto&& is_closed) {
-    for (auto entry = sessions_.begin(); entry != sessions_.end();) {
-      if (!is_closed(entry->first)) {
+    for (auto entry = windows_.begin(); entry != windows_.end();) {
+      if (!is_closed(entry->first.session_id)) {
         ++entry;
         continue;
       }
       for (const Completion& completion : entry->second.completions) {
-        release_completion(entry->first, completion);
+        release_completion(entry->first.session_id, completion);
       }
-      unindexed_sessions_.erase(entry->first);
+      unindexed_windows_.erase(entry->first);
       if (entry->second.watermark_handle != 0) {
         get_storage().release(entry->second.watermark_handle);
       }
-      entry = sessions_.erase(entry);
+      entry = windows_.erase(entry);
     }
   }
 
@@ -119,15 +116,28 @@ class CompletionTable {
     for (auto entry = key_index_.lower_bound({first_key});
          entry != key_index_.end() && entry->first.routing_key <= last_key;) {
       const IndexKey key = (entry++)->first;
-      SessionState& session = sessions_.at(key.session_id);
-      const auto position = find_position(session, key.request_id);
+      WindowState& window = windows_.at(key.get_window_key());
+      const auto position = find_position(window, key.request_id);
       release_completion(key.session_id, *position);
-      session.completions.erase(position);
+      window.completions.erase(position);
     }
   }
 
  private:
-  struct SessionState {
+  struct WindowKey {
+    SessionId session_id = 0;
+    uint32_t index = 0;
+
+    friend auto operator<=>(const WindowKey&, const WindowKey&) = default;
+  };
+
+  struct WindowKeyHash {
+    size_t operator()(const WindowKey& key) const {
+      return IntegerHash()(key.session_id ^ uint64_t{key.index} << 16);
+    }
+  };
+
+  struct WindowState {
     uint64_t watermark = 0;
     Handle watermark_handle = 0;
     bool has_unindexed_completions = false;
@@ -139,6 +149,9 @@ class CompletionTable {
     SessionId session_id = 0;
     uint64_t request_id = 0;
 
+    [[nodiscard]] WindowKey get_window_key() const {
+      return {session_id, get_window_index(request_id)};
+    }
     friend auto operator<=>(const IndexKey&, const IndexKey&) = default;
   };
 
@@ -152,17 +165,17 @@ class CompletionTable {
             .first_block = address.block_index,
             .session_id = key.session_id,
             .request_id = key.request_id,
-            .watermark = get_watermark(key.session_id)};
+            .watermark = windows_.at(key.get_window_key()).watermark};
   }
 
-  // Most records are dropped by their session's next write, so only a query indexes them.
+  // Most records are dropped by their window's next write, so only a query indexes them.
   void update_index() const {
-    for (const SessionId session_id : std::exchange(unindexed_sessions_, {})) {
-      SessionState& session = sessions_.at(session_id);
-      session.has_unindexed_completions = false;
-      for (Completion& completion : session.completions) {
+    for (const WindowKey& key : std::exchange(unindexed_windows_, {})) {
+      WindowState& window = windows_.at(key);
+      window.has_unindexed_completions = false;
+      for (Completion& completion : window.completions) {
         if (std::exchange(completion.is_indexed, true)) continue;
-        key_index_.emplace(make_index_key(session_id, completion), completion.address);
+        key_index_.emplace(make_index_key(key.session_id, completion), completion.address);
       }
     }
   }
@@ -172,21 +185,21 @@ class CompletionTable {
     if (completion.is_indexed) key_index_.erase(make_index_key(session_id, completion));
   }
 
-  static std::vector<Completion>::const_iterator find_position(const SessionState& session,
+  static std::vector<Completion>::const_iterator find_position(const WindowState& window,
                                                                uint64_t request_id) {
-    const auto& completions = session.completions;
+    const auto& completions = window.completions;
     if (completions.empty() || completions.back().request_id < request_id) return completions.end();
     return std::ranges::lower_bound(completions, request_id, {}, &Completion::request_id);
   }
 
-  void raise_watermark(SessionState& session, const RecordHeader& header) {
-    session.watermark = header.watermark;
-    session.watermark_handle = get_storage().store_watermark(session.watermark_handle, header);
-    const auto end = find_position(session, session.watermark);
-    std::for_each(session.completions.cbegin(), end, [&](const Completion& completion) {
+  void raise_watermark(WindowState& window, const RecordHeader& header) {
+    window.watermark = header.watermark;
+    window.watermark_handle = get_storage().store_watermark(window.watermark_handle, header);
+    const auto end = find_position(window, window.watermark);
+    std::for_each(window.completions.cbegin(), end, [&](const Completion& completion) {
       release_completion(header.session_id, completion);
     });
-    session.completions.erase(session.completions.cbegin(), end);
+    window.completions.erase(window.completions.cbegin(), end);
   }
 
   Storage& get_storage() { return storage_ != nullptr ? *storage_ : no_storage_; }
@@ -194,8 +207,8 @@ class CompletionTable {
   Storage no_storage_;
   Storage* storage_ = nullptr;
   // A query changes the index, and the flags that say what it contains.
-  mutable tsl::robin_map<SessionId, SessionState, IntegerHash> sessions_;
-  mutable std::set<SessionId> unindexed_sessions_;
+  mutable tsl::robin_map<WindowKey, WindowState, WindowKeyHash> windows_;
+  mutable std::set<WindowKey> unindexed_windows_;
   mutable std::map<IndexKey, BlockAddress> key_index_;
 };
 

@@ -18,7 +18,7 @@ inline constexpr uint32_t kRecordNeedsPool = 1U << 1;
 // Sets or deletes `block_count` consecutive blocks that share `first_block / kBlocksPerExtent`.
 // Unless it deletes, one checksum per block follows, and then the blocks.
 //
-// If session_id is not 0, the record also raises that session's watermark. If request_id is not 0
+// If session_id is not 0, the record also raises its window's watermark. If request_id is not 0
 // either, it is that request's completion record, and belongs to the routing key of first_block.
 // With a block_count of 0 it does nothing else.
 struct RecordHeader {

@@ -23,7 +23,7 @@ struct ReplyTarget {
   uint32_t is_write : 1 = 0;
   // Not 0 if the request was sampled, for the latency per volume.
   uint64_t sample_weight : 24 = 0;
-  uint64_t sample_volume_id : 40 = 0;
+  uint64_t volume_id : 40 = 0;
 };
 
 // What a home knows of an uncommitted record. It is neither stored nor mirrored.

@@ -2,11 +2,12 @@
 
 #include <cerrno>
 #include <deque>
+#include <map>
 #include <utility>
 
 #include "base/test_hooks.hpp"
 #include "client/operation.hpp"
-#include "client/request_id_window.hpp"
+#include "client/request_id_allocator.hpp"
 #include "client/router.hpp"
 
 namespace symblock {
@@ -24,8 +25,8 @@ class Client::Implementation final : private RouterHandler {
   Implementation(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
                  const ClientOptions& options)
       : store_(store),
-        window_(options.request_id_window),
-        router_(reactor, store, std::move(identity), session_id, options, window_, *this) {}
+        request_ids_(options.request_id_window),
+        router_(reactor, store, std::move(identity), session_id, options, request_ids_, *this) {}
 
   Result<void> submit(BlockRequest& request) {
     if (auto validation = validate_request(request, store_); !validation) return validation;
@@ -61,19 +62,34 @@ class Client::Implementation final : private RouterHandler {
     ClientOperation& operation = allocate_operation(request);
     plan_operation(request, request.progress.issued_length, operation);
     request.progress.issued_length += operation.length;
-    if (!operation.is_mutation()) {
+    if (!operation.is_mutation() || try_assign_id(operation)) {
       router_.dispatch(operation);
-    } else if (window_.is_full()) {
-      record_probe("client.request_id_window_full");
-      unnumbered_.push_back(operation);
     } else {
-      dispatch_mutation(operation);
+      record_probe("client.request_id_window_full");
+      unnumbered_[request.volume.id].push_back(operation);
     }
   }
 
-  void dispatch_mutation(ClientOperation& operation) {
-    operation.request_id = window_.allocate_id();
-    router_.dispatch(operation);
+  bool try_assign_id(ClientOperation& operation) {
+    operation.request_id = request_ids_.try_allocate_id(operation.request->volume.id);
+    return operation.request_id != 0;
+  }
+
+  // Returns whether all of `operations` have got their IDs.
+  bool dispatch_unnumbered(OperationList& operations) {
+    while (!operations.empty() && try_assign_id(operations.front())) {
+      operations.pop_front_and_dispose([this](ClientOperation* next) { router_.dispatch(*next); });
+    }
+    return operations.empty();
+  }
+
+  void release_id(uint64_t request_id, VolumeId volume_id) {
+    const bool is_window_free = request_ids_.mark_answered(request_id);
+    auto [entry, end] = is_window_free ? std::pair(unnumbered_.begin(), unnumbered_.end())
+                                       : unnumbered_.equal_range(volume_id);
+    while (entry != end) {
+      entry = dispatch_unnumbered(entry->second) ? unnumbered_.erase(entry) : std::next(entry);
+    }
   }
 
   ClientOperation& split_operation(ClientOperation& operation, uint32_t length) override {
@@ -108,6 +124,7 @@ class Client::Implementation final : private RouterHandler {
       case IoStatus::kDataLost:
         return finish_operation(operation, EIO);
       case IoStatus::kInvalid:
+      case IoStatus::kPending:
         break;
     }
     finish_operation(operation, EINVAL);
@@ -163,14 +180,7 @@ class Client::Implementation final : private RouterHandler {
   void finish_operation(ClientOperation& operation, int error) {
     BlockRequest& request = *std::exchange(operation.request, nullptr);
     unused_.push_front(operation);
-    if (operation.request_id != 0) {
-      window_.mark_answered(operation.request_id);
-      while (!unnumbered_.empty() && !window_.is_full()) {
-        ClientOperation& next = unnumbered_.front();
-        unnumbered_.pop_front();
-        dispatch_mutation(next);
-      }
-    }
+    if (operation.request_id != 0) release_id(operation.request_id, request.volume.id);
 
     BlockRequest::Progress& progress = request.progress;
     --progress.operation_count;
@@ -182,8 +192,8 @@ class Client::Implementation final : private RouterHandler {
   MapStore& store_;
   std::deque<ClientOperation> operations_;  // Grows to the highest concurrency seen.
   OperationList unused_;
-  OperationList unnumbered_;  // Waiting for a request ID. Empty unless the window is full.
-  RequestIdWindow window_;
+  std::map<VolumeId, OperationList> unnumbered_;  // Waiting for a request ID.
+  RequestIdAllocator request_ids_;
   Router router_;
 };
 

@@ -21,8 +21,7 @@ struct ClientOptions {
   // again it counts as unreachable: its requests go through other controllers until it replies.
   Duration silence_timeout = std::chrono::milliseconds(200);
   // Lower than the protocol's limits only in tests.
-  uint32_t max_outstanding_requests = kMaxOutstandingRequests;
-  uint32_t max_outstanding_bytes = kMaxOutstandingBytes;
+  uint32_t max_credit = kMaxFlowCredit;
   uint64_t request_id_window = kMaxRequestIdWindow;
   // Of the configured controllers. A stalled client asks them for the map too, since its own map
   // may list none that is still running.

@@ -1,22 +1,25 @@
-// A session's write request IDs and its watermark.
+// One window of a session's write request IDs, and its watermark.
 #pragma once
 
-#include <bitset>
+#include <bit>
 #include <cstdint>
+#include <vector>
 
 #include "base/result.hpp"
-#include "wire/io_messages.hpp"
+#include "block/request_id.hpp"
 
 namespace symblock {
 
 class RequestIdWindow {
  public:
-  explicit RequestIdWindow(uint64_t size) : size_(size) {
-    SYMBLOCK_CHECK(size > 0 && size <= kMaxRequestIdWindow);
+  RequestIdWindow(uint32_t index, uint64_t size)
+      : size_(size), watermark_(get_first_request_id(index)), answered_(std::bit_ceil(size)) {
+    SYMBLOCK_CHECK(size > 0 && size <= get_window_size(index));
   }
 
   // Returns the lowest unanswered ID, or the next ID if all are answered.
   [[nodiscard]] uint64_t get_watermark() const { return watermark_; }
+  [[nodiscard]] bool is_empty() const { return next_id_ == watermark_; }
   [[nodiscard]] bool is_full() const { return next_id_ - watermark_ == size_; }
 
   uint64_t allocate_id() {
@@ -25,21 +28,20 @@ class RequestIdWindow {
   }
 
   void mark_answered(uint64_t id) {
+    const uint64_t mask = answered_.size() - 1;
     if (id != watermark_) {
-      answered_[id % kMaxRequestIdWindow] = true;
+      answered_[id & mask] = true;
       return;
     }
     ++watermark_;
-    while (watermark_ != next_id_ && answered_[watermark_ % kMaxRequestIdWindow]) {
-      answered_[watermark_++ % kMaxRequestIdWindow] = false;
-    }
+    while (!is_empty() && answered_[watermark_ & mask]) answered_[watermark_++ & mask] = false;
   }
 
  private:
   uint64_t size_;
-  uint64_t watermark_ = 1;
-  uint64_t next_id_ = 1;
-  std::bitset<kMaxRequestIdWindow> answered_;  // The answered IDs above the watermark.
+  uint64_t watermark_;
+  uint64_t next_id_ = watermark_;
+  std::vector<bool> answered_;  // The answered IDs above the watermark.
 };
 
 }  // namespace symblock

@@ -9,12 +9,12 @@
 namespace symblock {
 
 Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
-               const ClientOptions& options, const RequestIdWindow& window, RouterHandler& handler)
+               const ClientOptions& options, const RequestIdAllocator& request_ids,
+               RouterHandler& handler)
     : session_id_(session_id),
-      window_(window),
+      request_ids_(request_ids),
       handler_(handler),
-      max_outstanding_requests_(options.max_outstanding_requests),
-      max_outstanding_bytes_(options.max_outstanding_bytes),
+      max_credit_(options.max_credit),
       reactor_(reactor),
       retry_interval_(options.retry_interval),
       silence_ticks_(std::max<uint64_t>(2, options.silence_timeout / options.retry_interval)),
@@ -58,19 +58,9 @@ void Router::route_operation(ClientOperation& operation) {
   Link* link = &get_link(operation.home, operation.is_bulk());
   if (link->has_failed()) link = choose_forwarder(operation);
   if (link == nullptr) return defer(operation, silence_ticks_);
-  if (link->waiting.empty() && link->window.is_open() && has_credits(*link, operation)) {
-    send_operation(*link, operation);
-    return;
-  }
-  OperationList& waiting = link->waiting;
-  auto position = waiting.end();
-  if (!waiting.empty() && is_older(operation, waiting.back())) {
-    // A retry. Only other retries are older, so the search is short.
-    position = std::ranges::find_if_not(
-        waiting, [&](const ClientOperation& other) { return is_older(other, operation); });
-  }
-  waiting.insert(position, operation);
-  send_waiting(*link);
+  Flow& flow = get_flow(*link, operation);
+  flow.enqueue_operation(operation);
+  send_waiting(*link, flow);
 }
 
 void Router::split_at_slice(ClientOperation& operation, uint32_t block_count) {
@@ -90,50 +80,71 @@ Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
   return *link;
 }
 
-bool Router::has_credits(const Link& link, const ClientOperation& operation) const {
-  return link.outstanding_count == 0 ||
-         (link.outstanding_count < max_outstanding_requests_ &&
-          link.outstanding_bytes + get_request_cost(operation.type, operation.length) <=
-              max_outstanding_bytes_);
+Flow& Router::get_flow(Link& link, const ClientOperation& operation) const {
+  const VolumeId volume_id =
+      is_rule_enabled("credits_per_volume") ? operation.request->volume.id : 0;
+  Flow& flow = link.flows[{volume_id, operation.has_reply_payload()}];
+  // The shard may have given an idle flow's share to others.
+  if (flow.outstanding_cost == 0 && tick_ >= flow.credit_expiry_tick)
+    set_credit(flow, kInitialCredit);
+  return flow;
 }
 
-void Router::send_waiting(Link& link) {
-  while (!link.waiting.empty()) {
-    ClientOperation& operation = link.waiting.front();
-    if (!has_credits(link, operation)) return;
-    if (!link.window.is_open() && is_rule_enabled("send_window")) {
-      record_probe("client.window_full");
-      return send_ping(link);
+void Router::set_credit(Flow& flow, uint32_t credit) const {
+  flow.credit = std::min(credit, max_credit_);
+  flow.credit_expiry_tick = tick_ + silence_ticks_;
+}
+
+void Router::send_waiting(Link& link, Flow& flow) {
+  while (flow.can_send() && !link.is_full()) send_operation(link, flow);
+}
+
+// Round robin: the flow that has sent least recently goes first.
+void Router::send_all_waiting(Link& link) {
+  while (!link.is_full()) {
+    Flow* next = nullptr;
+    for (auto& [key, flow] : link.flows) {
+      if (flow.can_send() && (next == nullptr || flow.send_number < next->send_number))
+        next = &flow;
     }
-    link.waiting.pop_front();
-    send_operation(link, operation);
+    if (next == nullptr) return;
+    send_operation(link, *next);
   }
 }
 
-void Router::send_operation(Link& link, ClientOperation& operation) {
+void Router::send_operation(Link& link, Flow& flow) {
+  ClientOperation& operation = flow.waiting.front();
+  flow.waiting.pop_front();
   Attempt& attempt = allocate_attempt();
   attempt.link = &link;
   attempt.operation = &operation;
   attempt.sent_tick = tick_;
-  attempt.cost = get_request_cost(operation.type, operation.length);
-  attempt.window_position = link.window.record_request(attempt.cost);
+  attempt.flow = &flow;
+  attempt.cost = get_credit_cost(operation.type, operation.length);
   if (link.outstanding_count++ == 0 && !link.is_ping_outstanding) link.record_progress(tick_);
-  link.outstanding_bytes += attempt.cost;
+  link.outstanding_cost += attempt.cost;
+  flow.outstanding_cost += attempt.cost;
+  flow.needs_credit = flow.outstanding_cost >= flow.credit;
+  flow.send_number = ++send_count_;
   operation.sent_map_version = map_->version;
   if (operation.attempt_count++ != 0) ++metrics_.retry_count;
   if (link.get_shard() != operation.home) ++metrics_.indirect_count;
 
+  const uint64_t watermark =
+      operation.is_mutation() ? request_ids_.get_watermark(operation.request_id) : 0;
+  const uint16_t flags = operation.get_flags() | flow.get_flags();
   const IoRequest header{.tag = attempt.tag,
                          .session_id = session_id_,
                          .request_id = operation.request_id,
-                         .watermark = window_.get_watermark(),
+                         .watermark = watermark,
                          .volume_id = operation.request->volume.id,
                          .offset = operation.offset,
                          .length = operation.length,
                          .operation = operation.type,
-                         .flags = operation.get_flags(),
+                         .flags = flags,
                          .logical_time = operation.logical_time,
-                         .open_version = operation.request->volume.open_version};
+                         .open_version = operation.request->volume.open_version,
+                         .outstanding_cost = flow.outstanding_cost};
   std::byte* body = link.get_or_connect(messenger_)
                         .append_request(sizeof header + get_request_payload_size(operation),
                                         sizeof(IoReply) + get_reply_payload_size(operation),
@@ -158,7 +169,8 @@ Router::Attempt& Router::allocate_attempt() {
 
 void Router::release_attempt(Attempt& attempt) {
   --attempt.link->outstanding_count;
-  attempt.link->outstanding_bytes -= attempt.cost;
+  attempt.link->outstanding_cost -= attempt.cost;
+  attempt.flow->outstanding_cost -= attempt.cost;
   attempt.link = nullptr;
   attempt.operation = nullptr;
   attempt.next_free_index = std::exchange(free_attempt_index_, static_cast<uint32_t>(attempt.tag));
@@ -178,8 +190,6 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (reply->tag == kPing.tag) {
     link.has_replied = true;
     link.is_ping_outstanding = false;
-    link.window.record_ping_reply(reply->ping_count, tick_, silence_ticks_ / 2);
-    send_waiting(link);
     if (link.clear_failures()) {
       record_probe("client.link_recovered");
       --failed_link_count_;
@@ -191,17 +201,24 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   const auto index = static_cast<uint32_t>(reply->tag);
   if (index >= attempts_.size()) return false;
   Attempt& attempt = attempts_[index];
-  if (attempt.link != &link || attempt.tag != reply->tag) return false;
+  const bool is_pending = reply->status == IoStatus::kPending;
+  if (attempt.link != &link || attempt.tag != reply->tag) return is_pending;
   ClientOperation* operation = attempt.operation;
   if (operation != nullptr && reply->status == IoStatus::kOk &&
       payload.size() != get_reply_payload_size(*operation)) {
     return false;
   }
   link.has_replied = true;
+  Flow& flow = *attempt.flow;
+  set_credit(flow, reply->credit);
+  if (is_pending) {
+    send_waiting(link, flow);
+    return true;
+  }
   congestion_.record_reply(tick_ - attempt.sent_tick);
-  link.window.record_reply(attempt.window_position, reply->ping_count);
+  const bool was_full = link.is_full();
   release_attempt(attempt);
-  if (!link.waiting.empty()) send_waiting(link);
+  was_full ? send_all_waiting(link) : send_waiting(link, flow);
   if (operation != nullptr) handler_.handle_reply(*operation, reply->status, payload.data());
   return true;
 }

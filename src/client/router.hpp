@@ -5,15 +5,17 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/hash.hpp"
 #include "client/client.hpp"
 #include "client/congestion_estimate.hpp"
+#include "client/flow.hpp"
 #include "client/operation.hpp"
-#include "client/request_id_window.hpp"
-#include "client/send_window.hpp"
+#include "client/request_id_allocator.hpp"
 #include "wire/shard_link.hpp"
 
 namespace symblock {
@@ -35,7 +37,8 @@ class RouterHandler {
 class Router final : private MessageHandler {
  public:
   Router(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
-         const ClientOptions& options, const RequestIdWindow& window, RouterHandler& handler);
+         const ClientOptions& options, const RequestIdAllocator& request_ids,
+         RouterHandler& handler);
 
   // Neither calls handle_reply or handle_session_close.
   void dispatch(ClientOperation& operation);
@@ -53,12 +56,14 @@ class Router final : private MessageHandler {
   struct Link final : ShardLink<uint64_t> {
     using ShardLink::ShardLink;
 
+    [[nodiscard]] bool is_full() const { return outstanding_cost >= kMaxConnectionCost; }
+
     uint32_t outstanding_count = 0;
-    uint32_t outstanding_bytes = 0;
+    uint32_t outstanding_cost = 0;
     bool has_replied = false;  // On the current connection.
     bool is_ping_outstanding = false;
-    OperationList waiting;  // For credits or for the window. Oldest first.
-    SendWindow window;
+    // By volume, and by whether the flow has the reads.
+    std::map<std::pair<VolumeId, bool>, Flow> flows;
     size_t unsent_size = 0;  // At the last tick.
   };
 
@@ -68,7 +73,7 @@ class Router final : private MessageHandler {
     ClientOperation* operation = nullptr;  // Null if a later attempt has superseded this one.
     uint64_t tag = 0;                      // A sequence number << 32 | the attempt's index.
     uint64_t sent_tick = 0;
-    uint64_t window_position = 0;
+    Flow* flow = nullptr;
     uint32_t cost = 0;
     uint32_t next_free_index = 0;
   };
@@ -79,9 +84,12 @@ class Router final : private MessageHandler {
   // Routes the part of `operation` after its first `block_count` blocks separately.
   void split_at_slice(ClientOperation& operation, uint32_t block_count);
   Link& get_link(ShardId shard, bool is_bulk);
-  [[nodiscard]] bool has_credits(const Link& link, const ClientOperation& operation) const;
-  void send_waiting(Link& link);
-  void send_operation(Link& link, ClientOperation& operation);
+  Flow& get_flow(Link& link, const ClientOperation& operation) const;
+  void set_credit(Flow& flow, uint32_t credit) const;
+  void send_waiting(Link& link, Flow& flow);
+  void send_all_waiting(Link& link);
+  // Sends the first waiting operation of `flow`.
+  void send_operation(Link& link, Flow& flow);
   Attempt& allocate_attempt();
   void release_attempt(Attempt& attempt);
 
@@ -112,12 +120,12 @@ class Router final : private MessageHandler {
 
   const ClusterMap* map_ = nullptr;  // The adopted map, once it is new enough to have the session.
   const SessionId session_id_;
-  const RequestIdWindow& window_;
+  const RequestIdAllocator& request_ids_;
   RouterHandler& handler_;
-  const uint32_t max_outstanding_requests_;
-  const uint32_t max_outstanding_bytes_;
+  const uint32_t max_credit_;
   LogicalTime logical_time_ = 0;
   uint64_t tick_ = 0;
+  uint64_t send_count_ = 0;
   uint64_t active_tick_ = 0;  // Of the last dispatch or unfinished operation.
   uint32_t tag_sequence_ = 0;
   uint32_t free_attempt_index_ = kNoIndex;

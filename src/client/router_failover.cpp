@@ -13,6 +13,8 @@ namespace {
 
 // The timer stops after this many ticks without an operation.
 constexpr uint64_t kIdleTickCount = 50;
+// Idle flows are erased at this interval.
+constexpr uint64_t kFlowSweepTickCount = 512;
 // A forwarder that answers pings gets this many silence timeouts before another one is tried.
 constexpr uint64_t kForwardingTimeoutFactor = 4;
 // A new connection for the map is opened once per silence timeout, or this many times less often.
@@ -75,8 +77,10 @@ void Router::disconnect(Link& link) {
     if (attempt.operation != nullptr) supersede(attempt);
     release_attempt(attempt);
   }
-  link.waiting.clear_and_dispose([this](ClientOperation* operation) { defer(*operation, 0); });
-  link.window = {};
+  for (auto& [key, flow] : link.flows) {
+    flow.waiting.clear_and_dispose([this](ClientOperation* operation) { defer(*operation, 0); });
+  }
+  link.flows.clear();
   link.has_replied = false;
   link.is_ping_outstanding = false;
   link.record_progress(tick_);
@@ -149,7 +153,9 @@ void Router::reroute_all() {
     record_probe("client.route_changed");
     supersede(attempt);
   }
-  for (Link& link : links_) deferred_.splice(deferred_.end(), link.waiting);
+  for (Link& link : links_) {
+    for (auto& [key, flow] : link.flows) deferred_.splice(deferred_.end(), flow.waiting);
+  }
   route_deferred(UINT64_MAX);
 }
 
@@ -210,7 +216,12 @@ void Router::check_link(Link& link) {
     if (link.has_failed() && !link.is_backing_off(tick_)) send_ping(link);
     return;
   }
-  if (link.waiting.empty()) link.window.decay(link.outstanding_bytes);
+  if (tick_ % kFlowSweepTickCount == 0) {
+    std::erase_if(link.flows, [this](const auto& entry) {
+      const Flow& flow = entry.second;
+      return flow.outstanding_cost == 0 && flow.waiting.empty() && tick_ >= flow.credit_expiry_tick;
+    });
+  }
   if (link.outstanding_count == 0 && !link.is_ping_outstanding) return;
 
   // A ping waits behind a long write on a slow network, so draining output counts as progress.
@@ -248,7 +259,6 @@ void Router::send_ping(Link& link) {
   if (link.is_ping_outstanding) return;
   if (link.outstanding_count == 0) link.record_progress(tick_);
   link.is_ping_outstanding = true;
-  link.window.record_ping(tick_);
   link.get_or_connect(messenger_).send(MessageType::kIoRequest, kPing);
 }
 

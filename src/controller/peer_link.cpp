@@ -7,14 +7,6 @@
 #include "controller/slice_home.hpp"
 
 namespace symblock {
-namespace {
-
-constexpr uint32_t kCongestedBlockCount = kShardBudget / kBlockSize / 2;
-// After this long without a reply the peer may have failed, and must not delay other slices.
-constexpr uint32_t kMaxCongestedTickCount = 16;
-constexpr size_t kMaxDeferredPingCount = 16384;
-
-}  // namespace
 
 PeerLink::PeerLink(ShardContext& context, ShardId shard)
     : Link(context.messenger, shard), context_(context) {}
@@ -72,28 +64,7 @@ void PeerLink::run_barrier_callbacks(uint64_t barrier_number, IoStatus status) {
   }
 }
 
-void PeerLink::send_probe() {
-  request_barrier();
-  if (get_silent_tick_count() >= kMaxCongestedTickCount) answer_pings(UINT64_MAX);
-}
-
-bool PeerLink::try_defer_ping(const ReplyTarget& reply) {
-  if (unacknowledged_block_count_ <= kCongestedBlockCount ||
-      get_silent_tick_count() >= kMaxCongestedTickCount ||
-      deferred_pings_.size() == kMaxDeferredPingCount || !is_rule_enabled("defer_pings")) {
-    return false;
-  }
-  record_probe("controller.ping_deferred");
-  deferred_pings_.push_back({reply, sent_barrier_number_});
-  return true;
-}
-
-void PeerLink::answer_pings(uint64_t barrier_number) {
-  for (; !deferred_pings_.empty() && deferred_pings_.front().barrier_number <= barrier_number;
-       deferred_pings_.pop_front()) {
-    context_.router.send_reply(deferred_pings_.front().reply, IoStatus::kOk);
-  }
-}
+void PeerLink::send_probe() { request_barrier(); }
 
 std::byte* PeerLink::send_request(MessageType type, IoRequest header, size_t extra_size,
                                   ReplyCallback callback) {
@@ -145,7 +116,6 @@ void PeerLink::handle_ack(const MirrorAck& ack) {
     const Waiter waiter = pop_waiter();
     if (!waiter.home->is_closed()) waiter.home->handle_acknowledgement(*this, waiter);
   }
-  answer_pings(ack.barrier_number);
   run_barrier_callbacks(ack.barrier_number, IoStatus::kOk);
   if (!had_window && has_window()) context_.has_new_space = true;
 }
@@ -161,7 +131,6 @@ void PeerLink::handle_io_reply(const IoReply& reply, ByteSpan body) {
 void PeerLink::handle_disconnect() {
   while (!waiters_.empty()) pop_waiter();
   acknowledged_barrier_number_ = sent_barrier_number_;
-  answer_pings(UINT64_MAX);
   run_barrier_callbacks(UINT64_MAX, IoStatus::kRetry);
   window_ = 0;
   // The peer may have closed the connection because it had no room.

@@ -62,10 +62,6 @@ class PeerLink final : public Link {
   void add_witnessed_slice() { ++witnessed_slice_count_; }
   void remove_witnessed_slice() { --witnessed_slice_count_; }
 
-  // Returns false unless many blocks are queued for a peer that is making progress. The ping is
-  // then answered once they are acknowledged, which keeps its host's send window from reopening.
-  bool try_defer_ping(const ReplyTarget& reply);
-
   // Sends `header` with a new tag, and returns the `extra_size` bytes that follow it for the caller
   // to fill. Returns null, without calling `callback`, if there is no channel.
   std::byte* send_request(MessageType type, IoRequest header, size_t extra_size,
@@ -77,11 +73,6 @@ class PeerLink final : public Link {
     uint32_t cost = 0;
   };
 
-  struct DeferredPing {
-    ReplyTarget reply;
-    uint64_t barrier_number = 0;
-  };
-
   bool handle_reply(const Message& message) override;
   void handle_disconnect() override;
   [[nodiscard]] bool is_waiting() const override;
@@ -91,11 +82,9 @@ class PeerLink final : public Link {
   void handle_io_reply(const IoReply& reply, ByteSpan body);
   Waiter pop_waiter();
   void run_barrier_callbacks(uint64_t barrier_number, IoStatus status);
-  void answer_pings(uint64_t barrier_number);
 
   ShardContext& context_;
   boost::circular_buffer<Waiter> waiters_;
-  std::deque<DeferredPing> deferred_pings_;
   std::deque<std::pair<uint64_t, BarrierCallback>> barrier_callbacks_;  // By barrier number.
   size_t witnessed_slice_count_ = 0;
   uint64_t sent_barrier_number_ = 0;

@@ -13,8 +13,8 @@ namespace symblock {
 namespace {
 
 constexpr uint8_t kMaxHopCount = 2;
-// Replies to 512-byte reads carry whole blocks, so a host within its credits stays below this.
-constexpr size_t kMaxUnsentReplyBytes = 4 * size_t{kMaxOutstandingBytes};
+// Replies carry whole blocks, so they can be slightly more than twice their requests' cost.
+constexpr size_t kMaxUnsentReplyBytes = 2 * size_t{kMaxConnectionCost} + kMaxFlowCredit;
 constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kMinStallTime = std::chrono::seconds(5);
 constexpr size_t kMapNoticesPerBatch = 8;
@@ -22,7 +22,7 @@ constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
 
 bool is_well_formed(const Request& request) {
   const IoRequest& header = request.header;
-  if ((header.flags & ~kIoFua) != 0) return false;
+  if ((header.flags & ~(kIoFua | kIoNeedsCredit | kIoHasBacklog)) != 0) return false;
   if (header.operation == IoOperation::kFlush) {
     return !request.is_part() && request.payload.empty() && header.offset == 0 &&
            header.length == 0;
@@ -34,10 +34,7 @@ bool is_well_formed(const Request& request) {
   if (header.operation == IoOperation::kRead || header.operation == IoOperation::kQueryAllocation) {
     return request.payload.empty() && header.offset % kExtentSize + header.length <= kExtentSize;
   }
-  if (!request.is_part() && (header.watermark == 0 || header.request_id < header.watermark ||
-                             header.request_id - header.watermark >= kMaxRequestIdWindow)) {
-    return false;
-  }
+  if (!request.is_part() && !is_within_window(header.request_id, header.watermark)) return false;
   if (header.operation == IoOperation::kTrim) {
     return request.payload.empty() && header.offset % kBlockSize == 0 &&
            header.length % kBlockSize == 0;
@@ -87,15 +84,17 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   const auto part =
       message.type == MessageType::kPartRequest ? consume_value<PartHeader>(body) : PartHeader{};
   if (!header || !part) return false;
-  const uint32_t cost =
-      std::min(get_request_cost(header->operation, header->length), kMaxRequestSize);
+  const bool is_ping = header->operation == IoOperation::kPing;
   const bool is_write = is_mutation(header->operation) || header->operation == IoOperation::kFlush;
-  const ReplyTarget reply{channel.get_id(), header->tag,
-                          header->operation == IoOperation::kPing ? 0 : cost,
-                          measure_microseconds(context_.reactor, 0), is_write ? 1U : 0U};
-  if (!charge_credits(channel, reply.cost)) return false;
-  if (header->operation == IoOperation::kPing) {
-    handle_ping(reply);
+  const ReplyTarget reply{.channel_id = channel.get_id(),
+                          .tag = header->tag,
+                          .cost = is_ping ? 0 : get_credit_cost(header->operation, header->length),
+                          .arrival_microseconds = measure_microseconds(context_.reactor, 0),
+                          .is_write = is_write ? 1U : 0U,
+                          .volume_id = header->volume_id};
+  if (!charge_credits(channel, reply, *header)) return false;
+  if (is_ping) {
+    send_reply(reply, IoStatus::kOk);
     return true;
   }
   if (message.type == MessageType::kShardFlush) {
@@ -131,14 +130,6 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   return true;
 }
 
-void RequestRouter::handle_ping(const ReplyTarget& reply) {
-  ++ping_count_;
-  for (const auto& [shard, link] : context_.peer_links) {
-    if (link->try_defer_ping(reply)) return;
-  }
-  send_reply(reply, IoStatus::kOk);
-}
-
 void RequestRouter::start_request(Request& request) {
   // These misses overlap with each other and with the checksum.
   context_.cache.arena.prefetch_bucket({request.header.volume_id, request.first_block});
@@ -156,7 +147,6 @@ void RequestRouter::start_request(Request& request) {
   }
   // Not in route_request: a backlog would be counted again at each change of its slice.
   if (RequestSampler& sampler = context_.metrics.sampler; sampler.count_request()) {
-    request.reply.sample_volume_id = request.header.volume_id;
     request.reply.sample_weight = sampler.push_sample(
         make_sample(request, context_.slices.find_home(request.key) == nullptr));
   }
@@ -171,7 +161,8 @@ void RequestRouter::finish_batch() {
   if (!unnotified_hosts_.empty()) send_map_notices();
 }
 
-bool RequestRouter::charge_credits(Channel& channel, uint32_t cost) {
+bool RequestRouter::charge_credits(Channel& channel, const ReplyTarget& reply,
+                                   const IoRequest& header) {
   auto entry = requesters_.find(channel.get_id());
   if (entry == requesters_.end()) {
     const bool is_host = channel.get_peer().kind == PeerKind::kHost;
@@ -182,11 +173,19 @@ bool RequestRouter::charge_credits(Channel& channel, uint32_t cost) {
   Requester& requester = entry.value();
   if (!requester.is_host) return true;
   if (channel.get_unsent_size() > kMaxUnsentReplyBytes) return false;
-  if (cost == 0) return true;
+  if (reply.cost == 0) return true;
+  if (requester.cost >= kMaxConnectionCost) return false;
   ++requester.request_count;
-  requester.cost += cost;
-  return requester.request_count == 1 || (requester.request_count <= kMaxOutstandingRequests &&
-                                          requester.cost <= kMaxOutstandingBytes);
+  requester.cost += reply.cost;
+  credits_.add_request(reply.cost);
+  if (CreditTable::exceeds_initial_credit(header) && find_volume(header.volume_id) != nullptr &&
+      credits_.update_flow(reply, header, requester.cost) && is_rule_enabled("pending_replies")) {
+    record_probe("controller.pending_reply");
+    channel.send(MessageType::kIoReply,
+                 IoReply{reply.tag, IoStatus::kPending, credits_.get_credit(reply, requester.cost),
+                         logical_time_});
+  }
+  return true;
 }
 
 size_t RequestRouter::get_held_bytes(const Channel& channel) const {
@@ -257,12 +256,13 @@ inline void RequestRouter::record_host_reply(Requester& requester, const ReplyTa
                                              IoStatus status) {
   --requester.request_count;
   requester.cost -= target.cost;
+  credits_.remove_requests(target.cost);
   ShardMetrics& metrics = context_.metrics;
   const uint32_t latency = measure_microseconds(context_.reactor, target.arrival_microseconds);
   metrics.requests.record_request(target.is_write != 0, latency);
   if (target.sample_weight != 0) [[unlikely]] {
     metrics.sampler.push_latency(
-        {target.sample_volume_id, static_cast<uint32_t>(target.sample_weight), latency});
+        {target.volume_id, static_cast<uint32_t>(target.sample_weight), latency});
   }
   if (requester.old_request_count != 0 &&
       get_microseconds(context_.reactor) - latency <= cutoff_microseconds_) [[unlikely]] {
@@ -278,6 +278,7 @@ inline void RequestRouter::record_host_reply(Requester& requester, const ReplyTa
 // Needs no list of requests: it counts those that are unanswered at a cutoff, and advances the
 // cutoff once all of them are answered.
 void RequestRouter::handle_tick() {
+  credits_.handle_tick();
   const Timestamp now = context_.reactor.get_time();
   if (now < next_stall_check_time_) return;
   next_stall_check_time_ = now + kStallCheckInterval;
@@ -300,9 +301,13 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   if (entry == requesters_.end()) return nullptr;
   Requester& requester = entry.value();
   requester.needs_map_notice = false;
-  if (requester.is_host && target.cost != 0) record_host_reply(requester, target, status);
+  uint32_t credit = 0;
+  if (requester.is_host && target.cost != 0) {
+    record_host_reply(requester, target, status);
+    credit = credits_.get_credit(target, requester.cost);
+  }
   return store_value(requester.channel->append_reply(target.tag, sizeof(IoReply) + body_size),
-                     IoReply{target.tag, status, ping_count_, logical_time_});
+                     IoReply{target.tag, status, credit, logical_time_});
 }
 
 void RequestRouter::finish_request(Request& request, IoStatus status) {
@@ -321,7 +326,11 @@ void RequestRouter::release_request(Request& request) {
 }
 
 void RequestRouter::handle_close(Channel& channel) {
-  if (requesters_.erase(channel.get_id()) != 0) context_.has_lost_requester = true;
+  const auto entry = requesters_.find(channel.get_id());
+  if (entry == requesters_.end()) return;
+  credits_.remove_requests(entry->second.cost);
+  requesters_.erase(entry);
+  context_.has_lost_requester = true;
 }
 
 void RequestRouter::handle_map(const ClusterMap* previous) {

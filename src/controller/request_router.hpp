@@ -6,6 +6,7 @@
 #include "base/object_pool.hpp"
 #include "controller/access_table.hpp"
 #include "controller/bulk_queue.hpp"
+#include "controller/credit_table.hpp"
 #include "controller/request.hpp"
 #include "wire/messenger.hpp"
 
@@ -87,9 +88,8 @@ class RequestRouter {
         0;  // The unanswered ones that had arrived by cutoff_microseconds_.
   };
 
-  bool charge_credits(Channel& channel, uint32_t cost);
+  bool charge_credits(Channel& channel, const ReplyTarget& reply, const IoRequest& header);
   void record_host_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
-  void handle_ping(const ReplyTarget& reply);
   void start_request(Request& request);
   void send_map_notices();
   [[nodiscard]] IoStatus validate_request(const Request& request) const;
@@ -98,7 +98,7 @@ class RequestRouter {
   ShardContext& context_;
   ObjectPool<Request> requests_;
   BulkQueue bulk_queue_;
-  uint32_t ping_count_ = 0;
+  CreditTable credits_;
   LogicalTime logical_time_ = 0;
   uint64_t arrival_count_ = 0;
   int64_t cutoff_microseconds_ = 0;

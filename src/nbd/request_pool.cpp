@@ -8,6 +8,8 @@ namespace {
 
 // Every connection may use this much, whatever the others hold.
 constexpr uint64_t kReservedBytes = uint64_t{128} << 10;
+// Every volume may use this fraction of the total limit, until twice that limit is in use.
+constexpr uint64_t kVolumeReserveDivisor = 64;
 // Unused buffers are kept up to this fraction of the total limit.
 constexpr uint64_t kUnusedDivisor = 4;
 
@@ -17,10 +19,24 @@ RequestPool::~RequestPool() {
   for (RequestList& requests : unused_) requests.clear_and_dispose(std::default_delete<Request>());
 }
 
+// The requests of other volumes may hold the whole limit until a pool node returns.
+bool RequestPool::is_within_volume_reserve(const Account& account, uint32_t capacity) const {
+  const auto entry = volume_bytes_.find(account.volume_id);
+  return (entry == volume_bytes_.end() ||
+          entry->second + capacity <= max_total_bytes_ / kVolumeReserveDivisor) &&
+         total_bytes_ + capacity <= 2 * max_total_bytes_;
+}
+
+void RequestPool::add_usage(const Account& account, int64_t size) {
+  if (size == 0) return;
+  total_bytes_ += size;
+  if ((volume_bytes_[account.volume_id] += size) == 0) volume_bytes_.erase(account.volume_id);
+}
+
 bool RequestPool::admit_request(const Account& account, uint32_t capacity) {
   const uint64_t account_bytes = account.request_bytes + account.output_bytes;
   if (account_bytes != 0 && account_bytes + capacity > max_account_bytes_) return false;
-  if (account_bytes + capacity > kReservedBytes) {
+  if (account_bytes + capacity > kReservedBytes && !is_within_volume_reserve(account, capacity)) {
     if (first_waiter_ != nullptr) return false;
     if (total_bytes_ != 0 && total_bytes_ + capacity > max_total_bytes_) {
       first_waiter_ = &account;
@@ -35,7 +51,7 @@ Request* RequestPool::acquire_request(Account& account, uint32_t size) {
   if (first_waiter_ == &account) first_waiter_ = nullptr;
   if (!admit_request(account, capacity)) return nullptr;
   account.request_bytes += capacity;
-  total_bytes_ += capacity;
+  add_usage(account, capacity);
 
   RequestList& unused = unused_[std::countr_zero(capacity)];
   if (!unused.empty()) {
@@ -53,7 +69,7 @@ Request* RequestPool::acquire_request(Account& account, uint32_t size) {
 
 void RequestPool::release_request(Account& account, Request& request) {
   account.request_bytes -= request.capacity;
-  total_bytes_ -= request.capacity;
+  add_usage(account, -int64_t{request.capacity});
   // The longest buffers are freed first, so that they never displace the frequent short ones.
   unused_[std::countr_zero(request.capacity)].push_front(request);
   unused_bytes_ += request.capacity;
@@ -68,7 +84,7 @@ void RequestPool::release_request(Account& account, Request& request) {
 }
 
 void RequestPool::set_output_size(Account& account, uint64_t size) {
-  total_bytes_ += size - account.output_bytes;
+  add_usage(account, static_cast<int64_t>(size - account.output_bytes));
   account.output_bytes = size;
 }
 

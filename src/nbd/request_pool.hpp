@@ -1,12 +1,14 @@
 // The memory of one thread's NBD requests: its limits, and its reuse.
 #pragma once
 
+#include <tsl/robin_map.h>
 #include <boost/intrusive/list.hpp>
 
 #include <array>
 #include <cstdint>
 #include <memory>
 
+#include "base/hash.hpp"
 #include "client/block_request.hpp"
 #include "nbd/protocol.hpp"
 
@@ -26,6 +28,7 @@ class RequestPool {
  public:
   // One connection's share: the buffers of its requests, and its unsent replies.
   struct Account {
+    VolumeId volume_id = 0;
     uint64_t request_bytes = 0;
     uint64_t output_bytes = 0;
   };
@@ -47,12 +50,15 @@ class RequestPool {
   [[nodiscard]] bool is_exhausted() const { return first_waiter_ != nullptr; }
 
  private:
+  [[nodiscard]] bool is_within_volume_reserve(const Account& account, uint32_t capacity) const;
+  void add_usage(const Account& account, int64_t size);
   bool admit_request(const Account& account, uint32_t capacity);
 
   const uint64_t max_account_bytes_;
   const uint64_t max_total_bytes_;
   uint64_t total_bytes_ = 0;
   uint64_t unused_bytes_ = 0;
+  tsl::robin_map<VolumeId, uint64_t, IntegerHash> volume_bytes_;  // The parts of total_bytes_.
   const Account* first_waiter_ = nullptr;  // Goes first, so that long requests do not starve.
   std::array<RequestList, 32> unused_;     // By the logarithm of the capacity.
 };

@@ -63,7 +63,7 @@ class Transmission final : private CompletionHandler {
   Client& client_;
   RequestPool& pool_;
   MapStore& store_;
-  RequestPool::Account account_;
+  RequestPool::Account account_{.volume_id = export_.volume.id};
   const std::shared_ptr<WriteOrder> order_;
   RequestList started_requests_;
 

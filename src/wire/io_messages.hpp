@@ -1,22 +1,25 @@
 // Block requests from hosts to controller shards.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
 
 #include "base/types.hpp"
+#include "block/request_id.hpp"
 
 namespace symblock {
 
-// A host's credits on one connection. A request costs its length, except that a trim, a query or a
-// flush costs kBlockSize. One request of any cost is allowed when none is outstanding.
-inline constexpr uint32_t kMaxOutstandingRequests = 1024;
-inline constexpr uint32_t kMaxOutstandingBytes = 4 * kExtentSize;
+// A flow is the reads, or the writes, trims and flushes, of one volume on one host connection. It
+// sends while the sum of get_credit_cost over its unanswered requests is below its credit, which
+// each reply sets.
+inline constexpr uint32_t kInitialCredit = 8 * kBlockSize;
+inline constexpr uint32_t kMaxFlowCredit = 4 * kExtentSize;
+// A host sends no request while those of all flows of the connection cost this much.
+inline constexpr uint32_t kMaxConnectionCost = 2 * kMaxRequestSize;
 // What all hosts together may have in transit to a slow shard, and likewise all forwarders.
-inline constexpr uint32_t kShardBudget = 2 * kMaxOutstandingBytes;
-// A session's request IDs are less than its watermark plus this.
-inline constexpr uint64_t kMaxRequestIdWindow = 16384;
+inline constexpr uint32_t kShardBudget = 2 * kMaxFlowCredit;
 
 enum class IoOperation : uint8_t {
   // Within one slice and one extent. The reply has the checksums and then the data of every block
@@ -38,6 +41,10 @@ enum class IoOperation : uint8_t {
 
 // Force unit access: a write or a trim is answered only once it is on two disks.
 inline constexpr uint16_t kIoFua = 1U << 0;
+// The request exhausts its flow's credit. It may get a kPending reply before its final one.
+inline constexpr uint16_t kIoNeedsCredit = 1U << 1;
+// More requests of the flow are waiting in the host.
+inline constexpr uint16_t kIoHasBacklog = 1U << 2;
 
 constexpr bool is_mutation(IoOperation operation) {
   return operation == IoOperation::kWrite || operation == IoOperation::kTrim;
@@ -50,17 +57,17 @@ using LogicalTime = uint64_t;
 struct IoRequest {
   uint64_t tag = 0;  // Returned in the reply.
   SessionId session_id = 0;
-  uint64_t request_id = 0;  // Writes and trims only. Starts at 1; a retry keeps its ID.
-  uint64_t watermark = 0;   // The session's lowest unanswered request ID.
+  uint64_t request_id = 0;  // Writes and trims only. A retry keeps its ID.
+  uint64_t watermark = 0;   // The lowest unanswered ID in the window of request_id.
   VolumeId volume_id = 0;
   uint64_t offset = 0;  // Offset and length are multiples of kSectorSize.
   uint32_t length = 0;
   IoOperation operation{};
   uint8_t hop_count = 0;
   uint16_t flags = 0;
-  LogicalTime logical_time = 0;  // The host's, at the first attempt. A part has that of its write.
-  MapVersion open_version = 0;   // Of the VolumeHandle. Unused in a part.
-  uint32_t reserved = 0;
+  LogicalTime logical_time = 0;   // The host's, at the first attempt. A part has that of its write.
+  MapVersion open_version = 0;    // Of the VolumeHandle. Unused in a part.
+  uint32_t outstanding_cost = 0;  // Of the host's flow, with this request.
 };
 
 enum class IoStatus : uint32_t {
@@ -74,12 +81,13 @@ enum class IoStatus : uint32_t {
   kNoSpace = 7,
   kDataLost = 8,
   kAccessDenied = 9,  // The session's host has no grant that allows the request.
+  kPending = 10,      // Only sets the credit. It may arrive after the final reply.
 };
 
 struct IoReply {
   uint64_t tag = 0;
   IoStatus status{};
-  uint32_t ping_count = 0;       // The pings that the shard has received, modulo 2^32.
+  uint32_t credit = 0;           // Of the request's flow.
   LogicalTime logical_time = 0;  // The shard's.
 };
 
@@ -115,6 +123,10 @@ constexpr size_t get_reply_payload_size(IoOperation operation, uint64_t offset, 
 
 constexpr uint32_t get_request_cost(IoOperation operation, uint32_t length) {
   return operation == IoOperation::kRead || operation == IoOperation::kWrite ? length : kBlockSize;
+}
+
+constexpr uint32_t get_credit_cost(IoOperation operation, uint32_t length) {
+  return std::clamp(get_request_cost(operation, length), kBlockSize, kMaxRequestSize);
 }
 
 }  // namespace symblock

@@ -63,7 +63,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   options.pool.max_compared_extent_count = random.draw_value({1U, 256U});
   options.pool.rebuild_bytes_per_second = random.draw_value<uint64_t>({8, 400}) << 20;
   if (random.draw_chance(0.3)) {
-    options.client.max_outstanding_requests = random.draw_between(1U, 4U);
+    options.client.max_credit = random.draw_between(1U, 4U) * kBlockSize;
     options.client.request_id_window = random.draw_between(2U, 16U);
   }
   if (random.draw_chance(0.2)) options.domain_count = random.draw_between(2U, 3U);

@@ -61,7 +61,7 @@ TEST(Overload, LogThatFloodsItsHomeQueuesInTheHostsAndIsSpread) {
     scenario.finish_scenario();
   };
   EXPECT_EQ(run_script(script, make_overload_options(), 1), "");
-  EXPECT_EQ(run_script(script, make_overload_options(), 1, "send_window"),
+  EXPECT_EQ(run_script(script, make_overload_options(), 1, "share_credits"),
             "script: expected a queue below the failure timeout");
 }
 
@@ -88,7 +88,7 @@ TEST(Overload, LogThatFloodsItsMirrorQueuesInTheHosts) {
     scenario.finish_scenario();
   };
   EXPECT_EQ(run_script(script, make_overload_options(), 1), "");
-  EXPECT_EQ(run_script(script, make_overload_options(), 1, "defer_pings"),
+  EXPECT_EQ(run_script(script, make_overload_options(), 1, "share_credits"),
             "script: expected most of the backlog in the hosts");
 }
 

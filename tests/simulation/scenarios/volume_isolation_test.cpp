@@ -85,5 +85,46 @@ TEST(VolumeIsolation, WaitingFlushDelaysNoOtherVolume) {
   check_isolation({""}, [](Scenario& scenario) { return scenario.submit_flush(0); });
 }
 
+// The waiting requests exhaust their flow's credit, and the first of them holds its watermark.
+TEST(VolumeIsolation, WaitingRequestsDelayNoOtherVolumeOfTheirSession) {
+  constexpr uint32_t kWindowSize = 64;
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  options.client.request_id_window = kWindowSize;
+  options.client.max_credit = kInitialCredit;
+  const auto script = [](Scenario& scenario) {
+    overwrite_other_volume(scenario, [](Scenario& self) {
+      for (uint32_t index = 0; index < kWindowSize / 4; ++index) {
+        self.submit(0, RequestType::kTrim);
+        self.submit_flush(0);
+      }
+      return self.submit_fua_write(0);
+    });
+  };
+  for (const std::string_view rule : {"request_ids_per_volume", "credits_per_volume"}) {
+    run_scenario(rule, script, options, RuleKind::kLiveness);
+  }
+}
+
+TEST(VolumeIsolation, WaitingTrimsDelayNoWriteToAnotherSlice) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  const auto script = [](Scenario& scenario) {
+    uint64_t block = kNextBlock;
+    while (scenario.get_slice(block).first_key == scenario.get_slice().first_key ||
+           &scenario.get_home(block) != &scenario.get_home()) {
+      block += kBlocksPerExtent;
+    }
+    scenario.write(0, block);
+    SimulatedNode& replica = scenario.get_node("pool-1");
+    replica.get_process().set_paused(true);
+    scenario.wait_for_eviction(replica);
+    for (int index = 0; index < 200; ++index) scenario.submit(0, RequestType::kTrim);
+    scenario.write(0, block);
+    scenario.finish_scenario();
+  };
+  run_scenario("pending_replies", script, options, RuleKind::kLiveness);
+}
+
 }  // namespace
 }  // namespace symblock::simulation

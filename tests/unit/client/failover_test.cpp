@@ -146,20 +146,20 @@ TEST_F(FailoverTest, RequestsWaitWhileEveryControllerIsUnreachable) {
 }
 
 TEST_F(FailoverTest, SupersededRequestKeepsItsCreditUntilItsReply) {
-  start_client({.max_outstanding_requests = 1});
+  start_client({.max_credit = kBlockSize});
   const TestRequest& write = submit_held_write();
   cluster.set_home(2);
   ASSERT_EQ(wait_for_completion(write), 0);
   cluster.set_home(1);
   world.run_for(100ms);
-  const TestRequest& read = submit(kRead, 0, 512);
-  EXPECT_EQ(wait_for_completion(read, 1s), -1);
+  const TestRequest& next_write = submit(kWrite, 0, 512);
+  EXPECT_EQ(wait_for_completion(next_write, 1s), -1);
   cluster.answer(cluster.requests[0], IoStatus::kRetry);
-  EXPECT_EQ(wait_for_completion(read), 0);
+  EXPECT_EQ(wait_for_completion(next_write), 0);
 }
 
 TEST_F(FailoverTest, ClosedSessionFailsSentWaitingAndNewRequests) {
-  start_client({.max_outstanding_requests = 1, .request_id_window = 2});
+  start_client({.max_credit = kBlockSize, .request_id_window = 2});
   const TestRequest& sent = submit_held_write();
   const TestRequest& without_credit = submit(kWrite, 0, 512);
   const TestRequest& without_id = submit(kTrim, 0, kVolumeSize);

@@ -75,6 +75,10 @@ class Cluster::Shard final : private MessageHandler {
                                                               ByteVector(body.begin(), body.end()));
     const auto status = cluster_.choose_status ? cluster_.choose_status(request) : IoStatus::kOk;
     if (status) cluster_.answer(request, *status);
+    // After the final reply, as if that had overtaken it.
+    if ((header.flags & kIoNeedsCredit) != 0) {
+      channel.send(MessageType::kIoReply, IoReply{header.tag, IoStatus::kPending, cluster_.credit});
+    }
     return true;
   }
 
@@ -217,7 +221,7 @@ void Cluster::answer(ReceivedRequest& request, IoStatus status) {
   request.is_answered = true;
   const ByteVector payload = status == IoStatus::kOk ? execute(request) : ByteVector();
   if (Channel* channel = controllers_[request.node - 1]->shard.find_channel(request.channel_id)) {
-    channel->send(MessageType::kIoReply, IoReply{request.header.tag, status}, payload);
+    channel->send(MessageType::kIoReply, IoReply{request.header.tag, status, credit}, payload);
   }
 }
 

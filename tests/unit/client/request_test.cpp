@@ -1,7 +1,6 @@
 // Validation, splitting, checksums, credits and request IDs.
 #include <tuple>
 
-#include "client/send_window.hpp"
 #include "unit/client/client_fixture.hpp"
 
 namespace symblock {
@@ -160,10 +159,10 @@ TEST_F(RequestTest, MissingVolumeIsAnErrorOnlyIfTheMapAgrees) {
 }
 
 TEST_F(RequestTest, CreditsLimitRequestsAndBytesButAdmitOneOfAnySize) {
-  start_client({.max_outstanding_requests = 3, .max_outstanding_bytes = 4 * kBlockSize});
+  cluster.credit = 3 * kBlockSize;
   cluster.choose_status = fake::hold_request;
   submit(kWrite, 0, 8 * kBlockSize);
-  for (int index = 0; index < 4; ++index) submit(kRead, 0, 512);
+  for (int index = 0; index < 4; ++index) submit(kWrite, 0, 512);
   world.run_for(100ms);
   ASSERT_EQ(cluster.requests.size(), 1U);
   cluster.answer(cluster.requests[0]);
@@ -173,14 +172,16 @@ TEST_F(RequestTest, CreditsLimitRequestsAndBytesButAdmitOneOfAnySize) {
   EXPECT_EQ(wait_for_completion(requests.back()), 0);
 }
 
-TEST_F(RequestTest, WindowLimitsRequestsInTransitButNotThoseThatTheShardHolds) {
+TEST_F(RequestTest, InitialCreditLimitsRequestsInTransitButNotThoseThatTheShardHolds) {
   constexpr size_t kRequestCount = 200;
+  cluster.credit = kInitialCredit;
   ASSERT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize)), 0);
+  cluster.credit = kMaxFlowCredit;
   world.get_network().set_link_speed("host", 10ms, 0);
   cluster.choose_status = fake::hold_request;
   for (size_t index = 0; index < kRequestCount; ++index) submit(kWrite, 0, kBlockSize);
   world.run_for(25ms);
-  EXPECT_EQ(cluster.requests.size(), 1 + SendWindow::kInitialSize / kBlockSize);
+  EXPECT_EQ(cluster.requests.size(), 1 + kInitialCredit / kBlockSize);
   world.run_for(100ms);
   EXPECT_EQ(cluster.requests.size(), 1 + kRequestCount);
   cluster.answer_all();
@@ -191,11 +192,11 @@ TEST_F(RequestTest, SmallRequestsShareNeitherCreditsNorConnectionWithLargeOnes) 
   cluster.choose_status = [](const fake::ReceivedRequest& request) {
     return request.header.length == kExtentSize ? std::nullopt : std::optional(IoStatus::kOk);
   };
-  for (int index = 0; index < 3; ++index) {
+  for (int index = 0; index < 5; ++index) {
     submit(kWrite, 0, kExtentSize);
     submit(kRead, 0, kExtentSize);
   }
-  ASSERT_TRUE(wait_for_request_count(kMaxOutstandingBytes / kExtentSize));
+  ASSERT_TRUE(wait_for_request_count(2 * kMaxFlowCredit / kExtentSize));
   EXPECT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize)), 0);
   EXPECT_EQ(wait_for_completion(submit(kRead, 0, kBlockSize)), 0);
   EXPECT_NE(cluster.requests.back().channel_id, cluster.requests.front().channel_id);
@@ -215,6 +216,67 @@ TEST_F(RequestTest, UnansweredWriteHoldsTheWatermarkAndTheWindow) {
   ASSERT_EQ(wait_for_completion(requests[4]), 0);
   EXPECT_EQ(cluster.requests.back().header.request_id, 5U);
   EXPECT_EQ(cluster.requests.back().header.watermark, 4U);
+}
+
+TEST_F(RequestTest, CreditOfZeroAdmitsOneRequestAtATime) {
+  cluster.credit = 0;
+  ASSERT_EQ(wait_for_completion(submit(kWrite, 0, 512)), 0);
+  cluster.choose_status = fake::hold_request;
+  for (int index = 0; index < 3; ++index) submit(kWrite, 0, 512);
+  world.run_for(1s);
+  EXPECT_EQ(cluster.requests.size(), 2U);
+  cluster.answer_all();
+  EXPECT_EQ(wait_for_completion(requests.back()), 0);
+}
+
+TEST_F(RequestTest, CreditExpiresOnlyWhileUnused) {
+  constexpr size_t kRequestCount = 20;
+  const auto count_first_flight = [&] {
+    const size_t previous_count = cluster.requests.size();
+    for (size_t index = 0; index < kRequestCount; ++index) submit(kWrite, 0, kBlockSize);
+    world.run_for(25ms);
+    const size_t count = cluster.requests.size() - previous_count;
+    EXPECT_EQ(wait_for_completion(requests.back()), 0);
+    return count;
+  };
+  ASSERT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize)), 0);
+  world.get_network().set_link_speed("host", 10ms, 0);
+  for (int round = 0; round < 20; ++round) EXPECT_EQ(count_first_flight(), kRequestCount);
+  world.run_for(1s);
+  EXPECT_EQ(count_first_flight(), kInitialCredit / kBlockSize);
+}
+
+TEST_F(RequestTest, VolumesShareAFullConnectionInRoundRobinOrder) {
+  cluster.choose_status = fake::hold_request;
+  std::vector<VolumeId> volume_ids;
+  for (const char* name : {"a", "b", "c"})
+    volume_ids.push_back(cluster.create_volume(name, kVolumeSize));
+  for (const VolumeId id : volume_ids) {
+    volume.id = id;
+    submit(kWrite, 0, id == volume_ids.back() ? kExtentSize : kMaxRequestSize);
+    submit(kWrite, 0, kExtentSize);
+  }
+  world.run_for(1s);
+  ASSERT_EQ(cluster.requests.size(), kMaxConnectionCost / kMaxRequestSize);
+  cluster.answer(cluster.requests[0]);
+  ASSERT_TRUE(wait_for_request_count(5));
+  EXPECT_EQ(cluster.requests[2].header.volume_id, volume_ids[2]);
+  EXPECT_EQ(cluster.requests[3].header.volume_id, volume_ids[0]);
+}
+
+TEST_F(RequestTest, UnansweredWritesBlockNeitherReadsNorOtherVolumes) {
+  const VolumeId other_id = cluster.create_volume("other", kVolumeSize);
+  cluster.choose_status = [](const fake::ReceivedRequest& request) {
+    return request.header.operation == IoOperation::kTrim ? std::nullopt
+                                                          : std::optional(IoStatus::kOk);
+  };
+  for (uint32_t index = 0; index <= kMaxRequestIdWindow; ++index) submit(kTrim, 0, kBlockSize);
+  EXPECT_EQ(wait_for_completion(submit(kRead, 0, 512)), 0);
+  volume.id = other_id;
+  for (uint32_t index = 0; index <= kMaxRequestIdWindow; ++index) {
+    ASSERT_EQ(wait_for_completion(submit(kWrite, 0, 512)), 0);
+    ASSERT_EQ(cluster.requests.back().header.watermark, get_first_request_id(1) + index);
+  }
 }
 
 TEST_F(RequestTest, IdleClientHasNoTimer) {

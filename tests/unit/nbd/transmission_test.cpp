@@ -230,6 +230,23 @@ TEST_F(TransmissionTest, StalledClientCannotStarveOthers) {
   EXPECT_TRUE(stalled.wait_for_close());
 }
 
+TEST_F(TransmissionTest, WaitingWritesLeaveMemoryForOtherVolumes) {
+  options.max_thread_bytes = kExtentSize;
+  cluster.create_volume("other", kVolumeSize);
+  cluster.choose_status = [&](const fake::ReceivedRequest& request) {
+    return request.header.volume_id == volume_id ? std::nullopt : std::optional(IoStatus::kOk);
+  };
+  RawClient& waiting = open_export();
+  RawClient& other = start_negotiation();
+  ASSERT_EQ(other.exchange_go("other").back().type, kReplyAck);
+  const std::string data(kExtentSize, 'x');
+  for (int index = 0; index < 2; ++index) waiting.send_command(kCommandWrite, 0, kExtentSize, data);
+  world.run_for(1s);
+  EXPECT_EQ(cluster.requests.size(), 1U);
+  other.send_command(kCommandWrite, 0, kExtentSize, data);
+  EXPECT_EQ(other.receive_simple_error(), 0U);
+}
+
 TEST_F(TransmissionTest, WriteOfAClosedConnectionPrecedesLaterWrites) {
   EXPECT_EQ(overwrite_after_close(), 'b');
 }

@@ -12,6 +12,30 @@ namespace {
 
 using RecordKeys = std::map<std::pair<SessionId, uint64_t>, RoutingKey>;
 
+TEST(CompletionTable, WatermarkCoversOnlyItsWindow) {
+  CompletionTable table;
+  const uint64_t high_id = get_first_request_id(3);
+  table.add({.session_id = 1, .request_id = 2, .watermark = 1});
+  table.add({.session_id = 1, .request_id = high_id, .watermark = high_id});
+  table.add({.session_id = 1, .request_id = high_id + 6, .watermark = high_id + 5});
+  CompletionTable copy;
+  size_t record_count = 0;
+  table.for_each_watermark([&](const RecordHeader& header) { copy.add(header); });
+  table.for_each_record(0, UINT64_MAX, [&](const RecordHeader& header) {
+    copy.add(header);
+    ++record_count;
+  });
+  EXPECT_EQ(record_count, 2);
+  EXPECT_FALSE(copy.contains(1, 1));
+  EXPECT_TRUE(copy.contains(1, 2));
+  EXPECT_TRUE(copy.contains(1, high_id + 4));
+  EXPECT_FALSE(copy.contains(1, high_id + 5));
+  EXPECT_TRUE(copy.contains(1, high_id + 6));
+  copy.erase_sessions([](SessionId id) { return id == 1; });
+  EXPECT_FALSE(copy.contains(1, 2));
+  EXPECT_FALSE(copy.contains(1, high_id));
+}
+
 TEST(CompletionTable, RangeQueriesMatchAModelThroughRandomChanges) {
   std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   CompletionTable table;

@@ -1,0 +1,77 @@
+#include "controller/credit_table.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock {
+namespace {
+
+// The budget for requests in transit is what the shard has answered in this many ticks.
+constexpr uint32_t kBudgetTickCount = 10;
+constexpr uint64_t kMaxTransitBudget = uint64_t{4} * kShardBudget;
+// Requests that wait in the shard have a second budget, so that they do not stop their flow.
+constexpr uint32_t kHeldBudget = 2 * kShardBudget;
+// Beyond this, only a flow that gets final replies gets more credit.
+constexpr uint64_t kMaxHeldCost = uint64_t{4} * kShardBudget;
+// All hosts may start to use their unused credit at once, so it follows the used part.
+constexpr uint32_t kGrowthFactor = 4;
+// Longer than the time that an overloaded shard takes to answer its budget.
+constexpr uint32_t kIdleTickCount = 100;
+
+}  // namespace
+
+bool CreditTable::update_flow(const ReplyTarget& target, const IoRequest& header,
+                              uint32_t connection_cost) {
+  FlowState& flow = flows_[FlowKey(target)];
+  flow.outstanding_cost = std::min(header.outstanding_cost, kMaxFlowCredit);
+  flow.request_tick = tick_;
+  if ((header.outstanding_cost > target.cost || (header.flags & kIoHasBacklog) != 0) &&
+      !std::exchange(flow.is_competing, true)) {
+    ++competing_flow_counts_[target.volume_id];
+  }
+  return (header.flags & kIoNeedsCredit) != 0 && connection_cost >= header.outstanding_cost &&
+         held_cost_ < kMaxHeldCost &&
+         compute_credit(target, connection_cost) > header.outstanding_cost;
+}
+
+uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connection_cost) const {
+  if (!is_rule_enabled("share_credits")) return kMaxFlowCredit;
+  const auto entry = flows_.find(FlowKey(target));
+  if (entry == flows_.end()) return kInitialCredit;
+  const FlowState& flow = entry->second;
+  // Single large requests take no share from other flows, but all of them may start to compete.
+  const auto divisor =
+      static_cast<uint32_t>(flow.is_competing ? competing_flow_counts_.size() *
+                                                    competing_flow_counts_.at(target.volume_id)
+                                              : flows_.size());
+  const uint32_t transit_credit = std::min(
+      transit_budget_ / divisor, kGrowthFactor * std::max(flow.outstanding_cost, kInitialCredit));
+  const uint32_t held_credit =
+      std::min({kHeldBudget / divisor, flow.outstanding_cost, connection_cost});
+  return std::min(transit_credit + held_credit, kMaxFlowCredit);
+}
+
+void CreditTable::handle_tick() {
+  if (++tick_ % kBudgetTickCount != 0) return;
+  transit_budget_ =
+      std::clamp<uint64_t>(std::exchange(answered_cost_, 0), kShardBudget, kMaxTransitBudget);
+  erase_idle_flows();
+}
+
+void CreditTable::erase_idle_flows() {
+  for (auto entry = flows_.begin(); entry != flows_.end();) {
+    if (tick_ - entry->second.request_tick < kIdleTickCount) {
+      ++entry;
+      continue;
+    }
+    const VolumeId volume_id = entry->first.volume_id;
+    if (entry->second.is_competing && --competing_flow_counts_.at(volume_id) == 0) {
+      competing_flow_counts_.erase(volume_id);
+    }
+    entry = flows_.erase(entry);
+  }
+}
+
+}  // namespace symblock

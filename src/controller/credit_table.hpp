@@ -1,0 +1,69 @@
+// Divides a shard's budget of unanswered requests among volumes, and each share among its flows.
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <cstdint>
+
+#include "base/hash.hpp"
+#include "cache/shard_cache.hpp"
+#include "wire/io_messages.hpp"
+
+namespace symblock {
+
+// A flow within kInitialCredit has no entry. The credits keep an overloaded shard's backlog in the
+// hosts, and not ahead of its mirroring and heartbeats (journal/scheduler.md).
+class CreditTable {
+ public:
+  static bool exceeds_initial_credit(const IoRequest& header) {
+    return (header.flags & kIoNeedsCredit) != 0 || header.outstanding_cost >= kInitialCredit;
+  }
+  // For a request that exceeds the initial credit. Returns whether it must get a kPending reply.
+  // `connection_cost` is the cost of the connection's requests in this shard.
+  bool update_flow(const ReplyTarget& target, const IoRequest& header, uint32_t connection_cost);
+
+  void add_request(uint32_t cost) { held_cost_ += cost; }
+  void remove_requests(uint64_t cost) {
+    held_cost_ -= cost;
+    answered_cost_ += cost;
+  }
+  [[nodiscard]] uint32_t get_credit(const ReplyTarget& target, uint32_t connection_cost) const {
+    return flows_.empty() ? kInitialCredit : compute_credit(target, connection_cost);
+  }
+  void handle_tick();
+
+ private:
+  struct FlowKey {
+    explicit FlowKey(const ReplyTarget& target)
+        : channel_id(target.channel_id), volume_id(target.volume_id), is_write(target.is_write) {}
+    friend bool operator==(const FlowKey&, const FlowKey&) = default;
+
+    uint64_t channel_id;
+    uint64_t volume_id : 63;
+    uint64_t is_write : 1;
+  };
+
+  struct FlowKeyHash {
+    size_t operator()(const FlowKey& key) const {
+      return IntegerHash()(key.channel_id << 32 ^ uint64_t{key.volume_id} << 1 ^ key.is_write);
+    }
+  };
+
+  struct FlowState {
+    uint32_t outstanding_cost = 0;  // As last reported.
+    uint32_t request_tick = 0;
+    bool is_competing = false;  // It has had several requests at once.
+  };
+
+  [[nodiscard]] uint32_t compute_credit(const ReplyTarget& target, uint32_t connection_cost) const;
+  void erase_idle_flows();
+
+  uint64_t held_cost_ = 0;
+  uint64_t answered_cost_ = 0;  // Since the last update of transit_budget_.
+  uint32_t transit_budget_ = kShardBudget;
+  uint32_t tick_ = 0;
+  tsl::robin_map<FlowKey, FlowState, FlowKeyHash> flows_;
+  tsl::robin_map<VolumeId, uint32_t, IntegerHash> competing_flow_counts_;
+};
+
+}  // namespace symblock

@@ -1,6 +1,7 @@
 #include "cache/cache_file.hpp"
 
 #include <cerrno>
+#include <cstddef>
 
 #include "base/types.hpp"
 #include "cache/slot_arena.hpp"
@@ -25,8 +26,8 @@ Result<void> check_cache_format(ByteSpan first_block) {
   const auto header = load_value<CacheHeader>(first_block.data());
   if (header.magic == 0) return {};
   if (header.magic != kCacheMagic) return make_error(EINVAL, "the file is not a symblock cache");
-  if (header.format_version == kCacheFormatVersion) return {};
-  return make_error(EINVAL, "the cache has format version {}, but this release reads only {}",
+  if (header.format_version >= 1 && header.format_version <= kCacheFormatVersion) return {};
+  return make_error(EINVAL, "the cache has format version {}, but this release reads only 1 to {}",
                     header.format_version, kCacheFormatVersion);
 }
 
@@ -52,6 +53,10 @@ Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdent
                       "the cache has {} shards and {} bytes, but the configuration has {} shards "
                       "and {} bytes; drain the controller and delete its cache to change them",
                       header.shard_count, header.size, identity.shard_count, memory.size());
+  }
+  if (header.format_version != kCacheFormatVersion) {
+    store_value(memory.data() + offsetof(CacheHeader, format_version), kCacheFormatVersion);
+    order_stores();
   }
   return CacheIdentity{header.cluster_id, header.cache_id, header.shard_count};
 }

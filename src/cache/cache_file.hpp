@@ -8,7 +8,8 @@
 
 namespace symblock {
 
-inline constexpr uint32_t kCacheFormatVersion = 1;
+// Version 1 has only one watermark per session, and needs no conversion.
+inline constexpr uint32_t kCacheFormatVersion = 2;
 
 struct CacheIdentity {
   uint64_t cluster_id = 0;
@@ -16,11 +17,12 @@ struct CacheIdentity {
   uint32_t shard_count = 0;
 };
 
-// Fails unless the cache is unformatted or has this release's format version.
+// Fails unless the cache is unformatted or has a format version that this release reads.
 Result<void> check_cache_format(ByteSpan first_block);
 
 // Formats `memory` with `identity` if it is unformatted, in which case it must be all zeros, and
-// returns the stored identity. Fails for another format version, cluster, size or shard count.
+// returns the stored identity. Raises an older format version. Fails for an unknown one, and for
+// another cluster, size or shard count.
 Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdentity& identity);
 
 MutableByteSpan get_shard_region(MutableByteSpan memory, uint32_t shard_count,

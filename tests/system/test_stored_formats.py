@@ -13,6 +13,7 @@ from harness import find_binary
 from volume_data import (BLOCK_SIZE, MIB, assert_contents, assert_read_fails, overwrite_volume,
                          run_tool)
 
+CACHE_FORMAT_VERSION = 2
 UNKNOWN_VERSION = 99
 
 
@@ -57,6 +58,9 @@ def test_a_killed_cluster_of_each_release_starts_with_all_its_data(stored_cluste
         volumes = stored_cluster.run_query("volume", "list", "--config", host_path)
         assert [volume["name"] for volume in volumes] == ["back"]
         assert_contents(stored_cluster, "through", overwrite_volume(stored_cluster, "through"))
+    for controller in stored_cluster.config["controller"]:
+        contents = Path(controller["cache_path"]).read_bytes()
+        assert struct.unpack_from("<I", contents, 8) == (CACHE_FORMAT_VERSION,)
     # During an upgrade, the processes of both releases must trust each other's certificates.
     assert authority_path.read_text() == authority
 

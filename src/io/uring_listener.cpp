@@ -15,6 +15,8 @@ namespace {
 using SocketCallback = std::function<void(FileDescriptor)>;
 
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+// A multishot accept would take a descriptor for the whole backlog before any is refused.
+constexpr size_t kMaxAcceptCount = 16;
 
 class ListeningSocket final : public UringSocket, private CompletionTarget {
  public:
@@ -37,21 +39,21 @@ class ListeningSocket final : public UringSocket, private CompletionTarget {
 
   void add_operations() override {
     if (is_retired_) {
-      if (is_accepting_) loop_.get_ring().cancel_operation(*this, 0);
-    } else if (!retry_timer_ && !std::exchange(is_accepting_, true)) {
-      io_uring_prep_multishot_accept(loop_.get_ring().add_operation(this), socket_.get(), nullptr,
-                                     nullptr, SOCK_CLOEXEC);
+      if (accept_count_ != 0) loop_.get_ring().cancel_operation(*this, 0);
+      return;
+    }
+    for (; !retry_timer_ && accept_count_ < kMaxAcceptCount; ++accept_count_) {
+      io_uring_prep_accept(loop_.get_ring().add_operation(this), socket_.get(), nullptr, nullptr,
+                           SOCK_CLOEXEC);
     }
   }
 
-  [[nodiscard]] bool has_operations() const override { return is_accepting_; }
+  [[nodiscard]] bool has_operations() const override { return accept_count_ != 0; }
 
-  void handle_completion(unsigned /*tag*/, int result, uint32_t flags) override {
+  void handle_completion(unsigned /*tag*/, int result, uint32_t /*flags*/) override {
     FileDescriptor accepted_socket(result);
-    if ((flags & IORING_CQE_F_MORE) == 0) {
-      is_accepting_ = false;
-      loop_.schedule_socket(*this);
-    }
+    --accept_count_;
+    loop_.schedule_socket(*this);
     if (is_retired_ || result == -ECONNABORTED || result == -ECANCELED) return;
     if (result < 0) return delay_accepting(-result);
     is_failing_ = false;
@@ -78,7 +80,7 @@ class ListeningSocket final : public UringSocket, private CompletionTarget {
   FileDescriptor socket_;
   SocketCallback callback_;
   std::unique_ptr<Registration> retry_timer_;
-  bool is_accepting_ = false;
+  size_t accept_count_ = 0;
   bool is_failing_ = false;
   bool is_retired_ = false;
 };

@@ -25,15 +25,19 @@ class Peer:
     ports: frozenset[int] = frozenset()
 
 
+def enter_network_namespace() -> None:
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+        reason = os.strerror(ctypes.get_errno())
+        raise PermissionError(f"cannot create a network namespace ({reason}); "
+                              "network faults need root")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
 class Network:
     """Moves this process to a new network namespace, so that no rule affects any other."""
 
     def __init__(self) -> None:
-        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-            reason = os.strerror(ctypes.get_errno())
-            raise PermissionError(f"cannot create a network namespace ({reason}); "
-                                  "run as root, or pass --no-partitions")
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        enter_network_namespace()
         run_nft("table ip marks { chain output { type filter hook output priority 0; }; }")
         self.group_ids: dict[str, int] = {}
         self.table_indexes = itertools.count()

@@ -25,7 +25,7 @@ from fault_campaign.load import PREFILL_TIMEOUT_SECONDS, Load, LoadOptions
 from fault_campaign.network import Network
 from fault_campaign.target import Target
 from harness import ClusterOptions, wait_until
-from performance.measurement import print_json
+from performance.measurement import count_evictions, print_json
 
 DEFAULT_KINDS = ["controller_crash", "controller_pause", "controller_crash", "controller_cutoff",
                  "controller_and_etcd_leader_crash"]
@@ -75,12 +75,6 @@ def parse_arguments() -> argparse.Namespace:
     if arguments.dir.exists():
         parser.error(f"--dir {arguments.dir} exists; the benchmark erases its cluster's data")
     return arguments
-
-
-def count_evictions(target: Target) -> int:
-    """Counts the evictions of running processes, each of which the evicted process logs once."""
-    return sum(Path(node.log_path).read_text().count(" has been evicted")
-               for node in target.get_nodes())
 
 
 def measure_saturation(target: Target, arguments: argparse.Namespace) -> int:

@@ -1,9 +1,9 @@
-"""Finds the highest offered rate of `vireo` at which p99 stays within 1 ms.
+"""Finds the highest offered rate of a workload at which p99 stays within 1 ms.
 
 A trial starts a cluster, offers one rate, and destroys the home of the log in the middle of the
 run. It passes if p99 is within the limit both before the crash and from 5 s after it. The transport
 ceiling is searched by the same rule, without a crash. Prints one line of JSON per trial, and one
-with the result of each search.
+with the result of each search. Unknown options go to `symblock bench`.
 
 Usage: PYTHONPATH=tools python3 -m performance.headline
 """
@@ -23,6 +23,8 @@ RECOVERY_SECONDS = 5
 
 def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
+    parser.add_argument("--workload", default="vireo", help="a name or a file")
+    parser.add_argument("--no-crash", action="store_true", help="for a workload without a log")
     parser.add_argument("--duration", type=int, default=30,
                         help="the seconds that count before the crash, and again after it")
     parser.add_argument("--min-rate", type=int, default=25_000)
@@ -30,7 +32,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--trials", type=int, default=6, help="per search")
     parser.add_argument("--systems", nargs="+", choices=["symblock", "ceiling"],
                         default=["symblock", "ceiling"])
-    return parser.parse_args()
+    arguments, bench_options = parser.parse_known_args()
+    arguments.bench_options = bench_options
+    return arguments
 
 
 def compute_percent_above_limit(windows: list[Any]) -> float:
@@ -41,16 +45,18 @@ def compute_percent_above_limit(windows: list[Any]) -> float:
 
 def try_cluster(arguments: argparse.Namespace, rate: int) -> dict[str, Any]:
     duration = arguments.duration
+    start_seconds = [0] if arguments.no_crash else [0, duration + RECOVERY_SECONDS]
     with start_cluster(arguments) as cluster:
-        report = run_bench(cluster, ["--workload=vireo", f"--rate={rate}",
-                                     f"--duration={2 * duration + RECOVERY_SECONDS}",
-                                     *format_host_options(arguments)],
-                           plan_crash(cluster, duration)[1])
-    percents = [compute_percent_above_limit(windows) for windows in
-                (report["windows"][:duration], report["windows"][duration + RECOVERY_SECONDS:])]
+        report = run_bench(cluster, [f"--workload={arguments.workload}", f"--rate={rate}",
+                                     f"--duration={start_seconds[-1] + duration}",
+                                     *format_host_options(arguments), *arguments.bench_options],
+                           None if arguments.no_crash else plan_crash(cluster, duration)[1])
+    percents = [compute_percent_above_limit(report["windows"][start:start + duration])
+                for start in start_seconds]
     return {"passed": max(percents) <= 1 and report["io_errors"] == 0,
             "percent_above_1ms": [round(percent, 2) for percent in percents],
-            **select_fields(report, "p50_us", "longest_stall_us", "io_errors", "steal_fraction")}
+            **select_fields(report, "p50_us", "longest_stall_us", "io_errors", "steal_fraction",
+                            "cpu_us_per_op")}
 
 
 def try_ceiling(arguments: argparse.Namespace, rate: int) -> dict[str, Any]:

@@ -15,6 +15,7 @@ from harness import Cluster, ClusterOptions, find_binary
 from harness.bench import run_observed_bench
 
 CEILING_SECONDS = 10
+ACCESS_PATHS = ["library", "agent", "controller"]
 
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:
@@ -27,6 +28,12 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
+def add_size_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--sizes", type=int, nargs="+", help="in bytes",
+                        default=[512, 4 << 10, 16 << 10, 64 << 10, 256 << 10, 1 << 20])
+    parser.add_argument("--paths", nargs="+", choices=ACCESS_PATHS, default=ACCESS_PATHS)
+
+
 @contextlib.contextmanager
 def start_cluster(arguments: argparse.Namespace,
                   destage_age: str | None = None) -> Iterator[Target]:
@@ -37,6 +44,19 @@ def start_cluster(arguments: argparse.Namespace,
     with (tempfile.TemporaryDirectory() as directory,
           Target(Path(directory), options, None) as cluster):
         yield cluster
+
+
+def count_evictions(target: Target) -> int:
+    """Counts the evictions of running processes, each of which the evicted process logs once."""
+    return sum(Path(node.log_path).read_text().count(" has been evicted")
+               for node in target.get_nodes())
+
+
+def sum_server_cpu_seconds(cluster: Cluster) -> float:
+    """Of the whole processes of controllers and pool nodes, with their polling."""
+    processes = [cluster.find_process(name) for role in ("controller", "pool")
+                 for name in cluster.get_node_names(role)]
+    return float(sum(sum(process.cpu_times()[:2]) for process in processes if process))
 
 
 def format_host_options(arguments: argparse.Namespace) -> list[str]:

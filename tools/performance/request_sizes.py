@@ -6,10 +6,9 @@ JSON per access path, for performance.plot. Unknown options go to `symblock benc
 Usage: PYTHONPATH=tools python3 -m performance.request_sizes
 """
 
-from performance.measurement import (create_parser, format_host_options, print_json, run_bench,
-                                     start_cluster)
+from performance.measurement import (add_size_arguments, create_parser, format_host_options,
+                                     print_json, run_bench, start_cluster)
 
-ACCESS_PATHS = ["library", "agent", "controller"]
 # Per thread.
 MAX_QUEUE_DEPTH = 256
 MAX_QUEUE_BYTES = 8 << 20
@@ -17,9 +16,7 @@ MAX_QUEUE_BYTES = 8 << 20
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--sizes", type=int, nargs="+", help="in bytes",
-                        default=[512, 4 << 10, 16 << 10, 64 << 10, 256 << 10, 1 << 20])
-    parser.add_argument("--paths", nargs="+", choices=ACCESS_PATHS, default=ACCESS_PATHS)
+    add_size_arguments(parser)
     parser.add_argument("--duration", type=int, default=10, help="per size, in seconds")
     parser.set_defaults(hosts=8)
     arguments, bench_options = parser.parse_known_args()

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/test_hooks.hpp"
+#include "map/data_loss.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -61,6 +62,30 @@ std::vector<const Attachment*> list_predecessors(const ClusterMap& map,
            other->since_version >= attachment.since_version || !is_interrupted(map, *other);
   });
   return predecessors;
+}
+
+MapVersion find_client_open_version(const ClusterMap& map, const Attachment& connection) {
+  MapVersion version = map.version;
+  for (const Attachment* other : list_attachments(map, connection.volume_id)) {
+    if (other->host_id == connection.host_id && other->export_name == connection.export_name &&
+        other->process_id == connection.process_id && is_interrupted(map, *other)) {
+      version = std::min(version, other->since_version);
+    }
+  }
+  return version;
+}
+
+void renew_tcp_attachments(MapEditor& editor, const Volume& volume) {
+  const ClusterMap& map = editor.get_map();
+  std::vector<Attachment> renewed;
+  for (const Attachment* attachment : list_attachments(map, volume.id)) {
+    if (attachment->process_id == 0 &&
+        (is_interrupted(map, *attachment) ||
+         is_opened_before_loss(map, volume, attachment->since_version))) {
+      renewed.emplace_back(*attachment).since_version = map.version;
+    }
+  }
+  for (const Attachment& attachment : renewed) editor.put_attachment(attachment);
 }
 
 Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::string> names,

@@ -37,6 +37,14 @@ std::string get_client_name(const ClusterMap& map, const Attachment& attachment)
 std::vector<const Attachment*> list_predecessors(const ClusterMap& map,
                                                  const Attachment& attachment);
 
+// Returns the oldest since_version among the interrupted attachments of the same host, export,
+// volume and process_id as `connection`, or the map's version. Over TCP every process_id is 0.
+MapVersion find_client_open_version(const ClusterMap& map, const Attachment& connection);
+
+// Call it before a loss of `volume` is accepted. A TCP client that was not connected after the loss
+// is indistinguishable from one whose host has restarted, so it counts as opened in this version.
+void renew_tcp_attachments(MapEditor& editor, const Volume& volume);
+
 // Fails with EBUSY if an attachment reserves one of `names` for a volume other than `volume_id`.
 Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::string> names,
                                     VolumeId volume_id);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "map/data_loss.hpp"
 #include "map/map_check.hpp"
 #include "nbd/export_lookup.hpp"
 
@@ -121,13 +122,17 @@ bool NbdConnection::negotiate(ByteSpan& input) {
   return false;
 }
 
-void NbdConnection::start_attachment() {
+Attachment NbdConnection::describe_attachment() const {
   const Export& target = negotiation_.get_export();
-  attachment_id_ = context_.cluster.get_session()->attachments.record_open(
-      {.volume_id = target.volume.id,
-       .export_name = target.name,
-       .is_writable = !target.is_read_only,
-       .process_id = socket_->get_remote_process_id()});
+  return {.host_id = context_.cluster.get_session()->context.session.host_id,
+          .volume_id = target.volume.id,
+          .export_name = target.name,
+          .is_writable = !target.is_read_only,
+          .process_id = socket_->get_remote_process_id()};
+}
+
+void NbdConnection::start_attachment() {
+  attachment_id_ = context_.cluster.get_session()->attachments.record_open(describe_attachment());
   attachment_deadline_ = context_.reactor.get_time();
   if (!context_.cluster.has_last_fetch_failed()) {
     attachment_deadline_ += context_.options.map_fetch_timeout;
@@ -158,6 +163,12 @@ Result<void> NbdConnection::check_export(const ClusterMap& map, bool is_attachme
     return make_error(ENOENT, "name {:?} passed to another volume during the handshake",
                       target.name);
   }
+  if (is_opened_before_recovery(**volume, find_client_open_version(map, describe_attachment()))) {
+    return make_error(EACCES,
+                      "a loss of volume {:?} was accepted since this client first opened it; stop "
+                      "the client, and run 'symblock volume detach' with the name",
+                      target.name);
+  }
   if (!is_attachment_refused) return {};
   return make_error(ENOSPC,
                     "cannot attach volume {:?}: the limit is {} attachments, and {} per host",
@@ -167,8 +178,15 @@ Result<void> NbdConnection::check_export(const ClusterMap& map, bool is_attachme
 void NbdConnection::start_transmission(MapVersion attach_version, size_t unconsumed_size) {
   const Export& target = negotiation_.get_export();
   NbdSession& session = *context_.cluster.get_session();
-  open_volume_ = context_.cluster.get_open_volume_reporter().add_open_volume(
-      target.volume.id, target.volume.open_version);
+  // A process that reconnects has had the volume open since its previous connection.
+  const Attachment attachment = describe_attachment();
+  MapVersion open_version = target.volume.open_version;
+  if (attachment.process_id != 0) {
+    open_version =
+        std::min(open_version, find_client_open_version(*context_.store.get_map(), attachment));
+  }
+  open_volume_ =
+      context_.cluster.get_open_volume_reporter().add_open_volume(target.volume.id, open_version);
   const auto order =
       WriteOrder::create(context_.write_orders, context_.reactor, target.volume.id, attach_version,
                          [this]() -> uint64_t {

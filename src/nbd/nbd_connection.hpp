@@ -59,6 +59,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   bool finish_negotiation(ByteSpan& input);
   bool transmit(ByteSpan& input);
 
+  [[nodiscard]] Attachment describe_attachment() const;
   void start_attachment();
   [[nodiscard]] Result<void> check_export(const ClusterMap& map, bool is_attachment_refused) const;
   void start_transmission(MapVersion attach_version, size_t unconsumed_size);

@@ -7,10 +7,12 @@ import pytest
 
 from fault_campaign.load import LoadOptions
 from harness import wait_until
+from harness.disk import Disk
+from host_agent import read_agent_log, run_agent
 from library_host import Host, expect_error
 from verified_load import LOAD_FAILURE_TIMEOUT, run_verified_loads
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, assert_read_fails,
-                         create_filled_volume, get_dirty_mark, open_disk)
+                         create_filled_volume, get_dirty_mark, open_disk, run_tool)
 
 
 def lose_all_caches(cluster):
@@ -79,6 +81,58 @@ def test_recover_refuses_until_an_attached_host_has_gone(start_cluster, detachme
     cluster.run_command("recover", "--all", "--accept-data-loss")
     cluster.start()
     assert len(open_disk(cluster, "disk").read(4 * MIB)) == 4 * MIB
+
+
+def test_recover_refuses_while_a_process_that_has_reconnected_is_attached(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    config_path = cluster.create_host("host", "disk")
+    with run_agent(config_path) as get_uri:
+        disk = Disk(get_uri("disk"))
+    lose_all_caches(cluster)
+    wait_until(lambda: cluster.get_status()["slices"]["without_home"] == 0, "every slice's home")
+    with run_agent(config_path) as get_uri:
+        disk = Disk(get_uri("disk"))
+        result = cluster.run_command("recover", "--all", "--accept-data-loss", expected_status=1)
+        assert "volume 'disk': host" in result.stderr
+        disk.handle.shutdown()
+        cluster.run_command("recover", "--all", "--accept-data-loss")
+        Disk(get_uri("disk")).read(BLOCK_SIZE)
+
+
+def test_process_whose_agent_was_down_cannot_reconnect_after_a_recovery(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    config_path = cluster.create_host("host", "disk")
+    with run_agent(config_path) as get_uri:
+        disk = Disk(get_uri("disk"))
+        disk.write(b"x" * BLOCK_SIZE)
+    lose_all_caches(cluster)
+    cluster.run_command("recover", "--all", "--accept-data-loss")
+    with run_agent(config_path) as get_uri:
+        for _ in range(2):
+            with pytest.raises(nbd.Error, match="policy"):
+                Disk(get_uri("disk"))
+            run_tool("qemu-io", "--format=raw", "--cmd", "write 64k 4k", get_uri("disk"))
+        wait_until(lambda: "was accepted since" in read_agent_log(config_path), "the log line")
+        cluster.run_command("volume", "detach", "disk")
+        assert Disk(get_uri("disk")).read(BLOCK_SIZE) != b"x" * BLOCK_SIZE
+
+
+def test_tcp_client_that_was_connected_during_a_recovery_cannot_reconnect(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    disks = [open_disk(cluster, "disk", "controller-1")]
+    lose_all_caches(cluster)
+    wait_until(lambda: cluster.get_status()["slices"]["without_home"] == 0, "every slice's home")
+    disks.append(open_disk(cluster, "disk", "controller-1"))
+    cluster.run_command("recover", "--all", "--accept-data-loss")
+    cluster.kill_nodes("controller-1")
+    cluster.wait_for_state("controller-1", "down")
+    with pytest.raises(nbd.Error, match="policy"):
+        open_disk(cluster, "disk", "controller-2")
+    cluster.run_command("volume", "detach", "disk")
+    open_disk(cluster, "disk", "controller-2").read(BLOCK_SIZE)
 
 
 def test_connections_and_handles_from_before_a_loss_get_errors(start_cluster, library):

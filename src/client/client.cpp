@@ -107,7 +107,7 @@ class Client::Implementation final : private RouterHandler {
     switch (status) {
       case IoStatus::kOk:
         if (!decode_reply_payload(operation, payload)) return handle_checksum_failure(operation);
-        return finish_operation(operation, 0);
+        return finish_operation(operation, operation.deferred_error);
       case IoStatus::kRetry:
         return router_.retry(operation);
       case IoStatus::kChecksumMismatch:
@@ -120,14 +120,26 @@ class Client::Implementation final : private RouterHandler {
       case IoStatus::kAccessDenied:
         return handle_denial(operation);
       case IoStatus::kNoSpace:
-        return finish_operation(operation, ENOSPC);
+        return fail_operation(operation, ENOSPC);
       case IoStatus::kDataLost:
-        return finish_operation(operation, EIO);
+        return fail_operation(operation, EIO);
       case IoStatus::kInvalid:
       case IoStatus::kPending:
         break;
     }
     finish_operation(operation, EINVAL);
+  }
+
+  // An earlier attempt of a write may still be in transit, and arrive after the cause of `error`
+  // has ended.
+  void fail_operation(ClientOperation& operation, uint8_t error) {
+    if (operation.type != IoOperation::kWrite || operation.attempt_count == 1 ||
+        operation.deferred_error != 0 || !is_rule_enabled("client.cancel_failed_writes")) {
+      return finish_operation(operation, error);
+    }
+    record_probe("client.write_cancelled");
+    operation.deferred_error = error;
+    router_.retry(operation);
   }
 
   void handle_checksum_failure(ClientOperation& operation) {

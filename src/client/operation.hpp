@@ -25,8 +25,9 @@ struct ClientOperation : OperationHook {
   uint32_t length = 0;
   IoOperation type{};
   uint8_t checksum_failure_count = 0;
+  uint8_t deferred_error = 0;  // The errno value of a failed write that is being cancelled.
 
-  // Private to Router.
+  // Set only by Router.
   uint32_t attempt_count = 0;
   MapVersion sent_map_version = 0;
   ShardId home;  // As of the last routing.
@@ -37,7 +38,10 @@ struct ClientOperation : OperationHook {
   [[nodiscard]] bool has_reply_payload() const {
     return type == IoOperation::kRead || type == IoOperation::kQueryAllocation;
   }
-  [[nodiscard]] uint16_t get_flags() const { return is_mutation() && request->is_fua ? kIoFua : 0; }
+  [[nodiscard]] uint16_t get_flags() const {
+    if (deferred_error != 0) return kIoCancel;
+    return is_mutation() && request->is_fua ? kIoFua : 0;
+  }
   [[nodiscard]] bool is_bulk() const { return get_request_cost(type, length) > kMaxSmallCost; }
 };
 

@@ -286,6 +286,7 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
     home_.shard.mark_reporter.record_write(*home_.shard.router.find_volume(header.volume_id));
   }
   if (request.is_part()) return append_request(request);
+  if ((header.flags & kIoCancel) != 0) return try_duplicate(request);
   if (home_.shard.cache.is_duplicate(header.session_id, header.request_id) &&
       is_rule_enabled("refuse_duplicates")) {
     return try_duplicate(request);

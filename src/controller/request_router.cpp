@@ -22,7 +22,7 @@ constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
 
 bool is_well_formed(const Request& request) {
   const IoRequest& header = request.header;
-  if ((header.flags & ~(kIoFua | kIoNeedsCredit | kIoHasBacklog)) != 0) return false;
+  if ((header.flags & ~(kIoFua | kIoNeedsCredit | kIoHasBacklog | kIoCancel)) != 0) return false;
   if (header.operation == IoOperation::kFlush) {
     return !request.is_part() && request.payload.empty() && header.offset == 0 &&
            header.length == 0;

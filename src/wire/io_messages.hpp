@@ -45,6 +45,9 @@ inline constexpr uint16_t kIoFua = 1U << 0;
 inline constexpr uint16_t kIoNeedsCredit = 1U << 1;
 // More requests of the flow are waiting in the host.
 inline constexpr uint16_t kIoHasBacklog = 1U << 2;
+// On a repetition of a failed write: the home logs its completion record without its data, so no
+// earlier attempt can take effect after the reply.
+inline constexpr uint16_t kIoCancel = 1U << 3;
 
 constexpr bool is_mutation(IoOperation operation) {
   return operation == IoOperation::kWrite || operation == IoOperation::kTrim;

@@ -24,7 +24,7 @@ void CheckState::limit_deadline(OperationIndex write, OperationIndex evidence) {
 
 void CheckState::confirm_effect(OperationIndex write, OperationIndex evidence) {
   const OperationIndex loss = durability_.find_next_loss(get_operation(write));
-  if (loss != kNoOperation &&
+  if (loss != kNoOperation && evidence != write &&
       get_operation(evidence).response_time >= get_operation(loss).invocation_time) {
     return;
   }

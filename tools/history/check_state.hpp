@@ -47,7 +47,7 @@ class CheckState {
   [[nodiscard]] bool has_effect(OperationIndex write) const { return effect_flags_[write]; }
   // Lowers the deadline of `write` to the response of `evidence`.
   void limit_deadline(OperationIndex write, OperationIndex evidence);
-  // As limit_deadline, where `evidence` also proves that `write` took effect. Ignores evidence
+  // As limit_deadline, where `evidence` also proves that `write` took effect. Ignores a read
   // that follows a loss in the write's volume, which may have kept only some of its blocks.
   void confirm_effect(OperationIndex write, OperationIndex evidence);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <map>
 #include <optional>
 #include <span>
@@ -125,6 +126,7 @@ class Checker {
     if (!write.is_modification()) return;
     if (write.outcome == Outcome::kRejected || write.length == 0) return;
     if (write.outcome == Outcome::kOk) state_.confirm_effect(index, index);
+    if (write.error_code == ENOSPC) state_.limit_deadline(index, index);
     if (const auto close = closes_.find(write.session_id); close != closes_.end()) {
       if (write.invocation_time <= state_.get_operation(close->second).response_time) {
         state_.limit_deadline(index, close->second);

@@ -49,7 +49,30 @@ TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
   });
 }
 
+TEST(ExactlyOnce, WriteThatFailedForLackOfSpaceIsNotAppliedLater) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(1);
+    DiskOptions& disk = scenario.get_replica(0).get_disks().front().get_options();
+    disk = {.write_error_probability = 1, .error_code = ENOSPC};
+    scenario.wait_for(scenario.submit_flush(1), ENOSPC);
+    RequestPointer write;
+    FrameTrap& trap = trap_forwarded_write(scenario, write);
+    scenario.get_network().unblock("host-1", scenario.get_home().get_host());
+    scenario.wait_for(write, ENOSPC);
+    disk = {};
+    scenario.run_for(20 * kFailureTimeout);
+    scenario.write(1);
+    scenario.swap_slice();
+    scenario.release_trap(trap);
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_scenario_options();
+  options.may_fill_pool = true;
+  run_scenario("client.cancel_failed_writes", script, options);
+}
+
 TEST(ExactlyOnce, DuplicateFromBeforeALossIsRefusedOnceTheLossIsAccepted) {
+  // Each of refuse_before_loss and refuse_before_copy suffices.
   run_scenario({}, [](Scenario& scenario) {
     const std::array holders{&scenario.get_home(), &scenario.get_mirror()};
     scenario.get_network().block("host-1", scenario.get_mirror().get_host());
@@ -82,14 +105,26 @@ TEST(ExactlyOnce, WriteOfARestartedHostsPreviousSessionIsRefused) {
   });
 }
 
+FrameTrap& trap_write_of_closed_session(Scenario& scenario) {
+  RequestPointer write;
+  FrameTrap& trap = trap_forwarded_write(scenario, write);
+  scenario.restart_host(0);
+  scenario.wait_for_hosts();
+  scenario.write(1);
+  return trap;
+}
+
 TEST(ExactlyOnce, ClosedSessionIsRefusedByTheSlicesNextHome) {
   run_scenario("refuse_closed_sessions", [](Scenario& scenario) {
-    RequestPointer write;
-    FrameTrap& trap = trap_forwarded_write(scenario, write);
-    scenario.restart_host(0);
-    scenario.wait_for_hosts();
-    scenario.write(1);
+    FrameTrap& trap = trap_write_of_closed_session(scenario);
     scenario.swap_slice();
+    scenario.release_trap(trap);
+    scenario.finish_scenario();
+  });
+  // After a move, each of refuse_closed_sessions and refuse_before_copy suffices.
+  run_scenario({}, [](Scenario& scenario) {
+    FrameTrap& trap = trap_write_of_closed_session(scenario);
+    scenario.move_slice(scenario.get_spare_node());
     scenario.release_trap(trap);
     scenario.finish_scenario();
   });
@@ -296,31 +331,44 @@ TEST(SpanningWrite, ResumedIntentDoesNotRewriteAnUnlockedPart) {
   });
 }
 
+void delay_part_of_lost_intent(Scenario& scenario, bool is_accepted_first) {
+  // Without mirrors the held stream carries only the part, and no slice gets a new epoch.
+  scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+  FrameTrap& trap =
+      scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
+  const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+  scenario.wait_for_trap(trap);
+  for (const size_t index : {0, 1}) scenario.destroy_node(scenario.get_replica(index));
+  scenario.start_all();
+  scenario.wait_for(write, EIO);
+  if (is_accepted_first) scenario.restore_volume(scenario.volume);
+  const RequestPointer rewrite = scenario.submit(1, kWrite, kNextBlock);
+  scenario.wait_for(rewrite);
+  scenario.release_trap(trap);
+  scenario.run_for(kShortDelay);
+  if (!is_accepted_first) scenario.restore_volume(scenario.volume);
+  const RequestPointer read = scenario.submit(1, kRead, kNextBlock);
+  scenario.wait_for(read);
+  // The history checker lets a failed write take effect at any time.
+  if (read->data != rewrite->data) throw SimulationFailure("a lost write replaced a later one");
+  scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+  scenario.finish_scenario();
+}
+
 TEST(SpanningWrite, DelayedPartOfAnIntentThatThePoolLostIsRefused) {
-  const auto script = [](Scenario& scenario) {
-    // Without mirrors the held stream carries only the part, and no slice gets a new epoch.
-    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
-    FrameTrap& trap =
-        scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
-    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
-    scenario.wait_for_trap(trap);
-    for (const size_t index : {0, 1}) scenario.destroy_node(scenario.get_replica(index));
-    scenario.start_all();
-    scenario.wait_for(write, EIO);
-    scenario.restore_volume(scenario.volume);
-    const RequestPointer rewrite = scenario.submit(1, kWrite, kNextBlock);
-    scenario.wait_for(rewrite);
-    scenario.release_trap(trap);
-    scenario.run_for(kShortDelay);
-    const RequestPointer read = scenario.submit(1, kRead, kNextBlock);
-    scenario.wait_for(read);
-    // The history checker lets a failed write take effect at any time.
-    if (read->data != rewrite->data) throw SimulationFailure("a lost write replaced a later one");
-    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-    scenario.finish_scenario();
-  };
-  // Each of refuse_lost_parts and skip_parts_before_loss suffices.
-  run_scenario("", script);
+  run_scenario("refuse_lost_parts", [](Scenario& scenario) {
+    // kNextBlock must survive the loss, so it needs a replica on the third pool node.
+    while (find_pool_replica(scenario.get_map()->get_base_slice(scenario.get_key(kNextBlock)),
+                             scenario.get_shard(scenario.get_spare_node(NodeRole::kPool))) ==
+           nullptr) {
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+    }
+    delay_part_of_lost_intent(scenario, /*is_accepted_first=*/false);
+  });
+  // After the acceptance, each of refuse_lost_parts and skip_parts_before_loss suffices.
+  run_scenario({}, [](Scenario& scenario) {
+    delay_part_of_lost_intent(scenario, /*is_accepted_first=*/true);
+  });
 }
 
 TEST(SpanningWrite, LockOnTheReplicaThatSurvivedALossDoesNotReturn) {

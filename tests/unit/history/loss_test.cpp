@@ -127,6 +127,20 @@ TEST_F(LossTest, InterruptedWriteMayBePartialButNotTorn) {
   EXPECT_THAT(list_violations(history, options), ElementsAre("torn_block"));
 }
 
+TEST_F(LossTest, WriteThatSucceedsAfterALossIsKeptOutsideItsRange) {
+  add_write(1, {10, kLossTime + 1}, 0, 16);
+  add_loss();
+  EXPECT_THAT(list_accepted_values(0), ElementsAre(0, 1));
+  EXPECT_THAT(list_accepted_values(8), ElementsAre(1));
+}
+
+TEST_F(LossTest, WriteThatFailedForLackOfSpaceCannotReplaceALaterOne) {
+  history.complete_operation(add_write(1, {10}), 20, Outcome::kUnknown, ENOSPC);
+  EXPECT_THAT(list_accepted_values(), ElementsAre(0, 1));
+  add_write(2, {30, 31});
+  EXPECT_THAT(list_accepted_values(), ElementsAre(2));
+}
+
 TEST_F(LossTest, OnlyAPendingWriteMayTakeEffectAfterTheLoss) {
   history.complete_operation(add_write(1, {10}), 20, Outcome::kUnknown, EIO);
   add_write(2, {10});

@@ -11,6 +11,7 @@ import pytest
 
 from harness import find_binary
 from library_host import LIBRARY_PATH, Host, call_function, expect_error, open_handle
+from volume_data import set_dirty_mark
 
 BUILD_DIRECTORY = find_binary().parents[1]
 KIB = 1024
@@ -122,6 +123,7 @@ def test_handle_follows_growth_and_never_reaches_a_successor(library, cluster, h
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_failure_of_a_home_is_hidden(cluster, host, fault):
+    set_dirty_mark(cluster, "disk")
     host.write(0, b"a" * MIB)
     home = cluster.locate_offset("disk", 0)["home"]
     data = b"b" * 4 * KIB

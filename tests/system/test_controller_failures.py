@@ -9,12 +9,13 @@ import threading
 from harness import wait_until
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, LONG_FAILURE_TIMEOUT, MIB, assert_contents,
                          assert_read_fails, create_filled_volume, find_different_blocks, open_disk,
-                         overwrite_volume)
+                         overwrite_volume, set_dirty_mark)
 
 
 def test_dirty_data_survives_the_crash_of_every_process(start_cluster):
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE, etcd_members=3, cache_size="128M")
     cluster.create_volume("disk", 16 * MIB)
+    set_dirty_mark(cluster, "disk")
     for _ in range(2):
         data = overwrite_volume(cluster, "disk")
         assert cluster.get_status()["dirty_bytes"] > 0

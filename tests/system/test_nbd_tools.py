@@ -6,7 +6,7 @@ import os
 import pytest
 
 from volume_data import (BLOCK_SIZE, MIB, assert_contents, find_different_blocks, open_disk,
-                         overwrite_volume, run_tool)
+                         overwrite_volume, run_tool, set_dirty_mark)
 
 VOLUME_SIZE = 32 * MIB
 
@@ -80,6 +80,7 @@ def test_nbdinfo_reports_capabilities_and_allocation(cluster, volume_uri):
 def test_every_controller_reads_what_any_other_wrote(start_cluster):
     cluster = start_cluster(controllers=8)
     cluster.create_volume("disk", 8 * MIB)
+    set_dirty_mark(cluster, "disk")
     node_names = [*cluster.get_node_names("controller"), "agent"]
     for writer_name in node_names:
         data = overwrite_volume(cluster, "disk", writer_name)

@@ -83,7 +83,7 @@ void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, Faul
     faults.stop_and_power_cycle();
     for (const Volume& volume : workload.get_volumes()) cluster.read_back(volume);
   }
-  if (random.draw_chance(0.3)) cluster.wait_for_quiescence();
+  if (random.draw_chance(0.3)) cluster.wait_for_quiescence(/*has_workload=*/false);
   cluster.poll_until("the cluster is healthy",
                      [&] { return summarize_health(*cluster.get_map()).health == Health::kOk; });
   cluster.check_history();

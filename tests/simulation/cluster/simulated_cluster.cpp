@@ -166,20 +166,22 @@ void SimulatedCluster::wait_for_redundancy() {
   poll_until("every node is up and every slice has all its copies", [&] { return is_redundant(); });
 }
 
-void SimulatedCluster::wait_for_quiescence() {
+void SimulatedCluster::wait_for_quiescence(bool has_workload) {
   // The balancer follows the workload for as long as it runs.
   run_admin_request({.operation = AdminOperation::kPauseBalancer});
   // So do the dirty marks.
-  const auto changes_only_volumes = [](const ClusterMap& previous, const ClusterMap& next) {
-    return previous.volumes != next.volumes && previous.base_slices == next.base_slices &&
-           previous.nodes == next.nodes && previous.sessions == next.sessions;
+  const auto is_caused_by_workload = [has_workload](const ClusterMap& previous,
+                                                    const ClusterMap& next) {
+    return has_workload && previous.volumes != next.volumes &&
+           previous.base_slices == next.base_slices && previous.nodes == next.nodes &&
+           previous.sessions == next.sessions;
   };
   MapPointer map;
   Timestamp change_time{};
   poll_until("the map is stable", [&] {
     const Timestamp now = get_world().get_time();
     const MapPointer previous = std::exchange(map, get_map());
-    if (previous == nullptr || (previous != map && !changes_only_volumes(*previous, *map)))
+    if (previous == nullptr || (previous != map && !is_caused_by_workload(*previous, *map)))
       change_time = now;
     return now - change_time > 4 * kFailureTimeout && is_redundant();
   });
@@ -206,6 +208,7 @@ void SimulatedCluster::wait_for_requests() {
 }
 
 void SimulatedCluster::wait_for_destage() {
+  run_for(20ms);  // A shard updates dirty_bytes only every 10 ms.
   poll_until("no cache has dirty data", [&] {
     return std::ranges::all_of(nodes_, [](const SimulatedNode& node) {
       return !node.is_running() ||

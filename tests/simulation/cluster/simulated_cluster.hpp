@@ -51,7 +51,8 @@ class SimulatedCluster {
   [[nodiscard]] bool is_redundant() const;
   void wait_for_redundancy();
   // Also waits until the map has not changed for several failure timeouts.
-  void wait_for_quiescence();
+  // With `has_workload`, dirty marks and policies may continue to change.
+  void wait_for_quiescence(bool has_workload = true);
   void wait_for_hosts();
   // Waits for the requests that are pending now, unless their hosts are killed.
   void wait_for_requests();

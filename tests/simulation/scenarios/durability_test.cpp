@@ -34,6 +34,31 @@ TEST(Durability, WriteToASliceWithOneCopyIsInThePool) {
   });
 }
 
+TEST(Durability, PartialWriteDoesNotReachThePoolBeforeTheWriteThatItMerges) {
+  run_scenario("order_dependent_records", [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    const auto set_write_error_probability = [&](double probability) {
+      for (const size_t index : {0, 1}) {
+        scenario.get_replica(index).get_disks().front().get_options().write_error_probability =
+            probability;
+      }
+    };
+    // The first write fails on both replicas, and the home never learns that.
+    set_write_error_probability(1);
+    scenario.add_trap(match_frames(MessageType::kPoolReply, {}, scenario.get_home().get_host()));
+    scenario.submit(0, RequestType::kWrite, kBlock - 1, 2);
+    scenario.run_for(kShortDelay);
+    set_write_error_probability(0);
+    scenario.get_host(0).submit(
+        make_request(RequestType::kWrite, scenario.volume, kBlock * kBlockSize, kSectorSize));
+    scenario.run_for(2 * kShortDelay);
+    scenario.destroy_node(scenario.get_home());
+    scenario.restart_host(0);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.finish_scenario();
+  });
+}
+
 TEST(Durability, RetryThatOnlyThePromotedMirrorHadIsWrittenThrough) {
   run_scenario("rewrite_duplicate", [](Scenario& scenario) {
     scenario.read(0);

@@ -73,7 +73,7 @@ ClusterOptions make_two_replica_options() {
 TEST(Pool, TrimmedBlockDoesNotReturnWithAnOldDisk) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);
-    scenario.flush(0);
+    scenario.wait_for_destage();
     SimulatedNode& replica = scenario.get_replica(0);
     const auto snapshot = replica.take_storage_snapshot();
     scenario.trim(0);

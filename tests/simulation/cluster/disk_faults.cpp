@@ -1,6 +1,7 @@
 // Disks that make no progress or have no space.
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
@@ -80,6 +81,12 @@ void FaultInjector::run_with_full_pool(const Undo& free_space) {
     if (random_.draw_chance(0.3)) move_slices();
     if (random_.draw_chance(0.3)) draw_node().kill();
     if (random_.draw_chance(0.3)) cluster_.start_all();
+  }
+  // An admin request needs a controller.
+  if (std::ranges::none_of(cluster_.get_nodes(), [](const SimulatedNode& node) {
+        return node.is_controller() && node.is_running();
+      })) {
+    cluster_.start_all();
   }
   free_space();
   cluster_.start_all();

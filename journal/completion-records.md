@@ -55,3 +55,10 @@ The table alone, with one record per session, listing all of 512 slices (`-O2`, 
 
 An idle session still leaves its last records on each shard that it wrote to. They travel with their own
 slice at each clean or copy, even if the pool has them.
+
+## Failed writes
+
+A write that failed with `ENOSPC` left no record, so a script could deliver its first attempt over another host's
+later write. A record at the failure itself would turn a lost error reply into a success without data, and an error
+that only the home remembers would not survive a swap. Neither was built. The host asks for the record instead, once
+it has the error, and only if it has sent more than one attempt. If that record needs the pool, the error waits for it.

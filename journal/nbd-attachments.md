@@ -42,3 +42,6 @@ version was built with `-O1`, so the times show only the order of magnitude.
   reply, and the name is looked up again.
 - `qemu-img convert` defaults to the cache mode `unsafe`, so the documented command seemed to need
   `-t writeback`. It left no dirty bytes without it.
+- A client that had reconnected counted as new, so `recover` accepted a loss under it, and after a further
+  reconnection it read rolled-back data. Refusing `recover` for every interrupted attachment would need a
+  `volume detach` after each power failure of a site. The server refuses the returning process instead.

@@ -86,22 +86,19 @@ void ControlContext::record_planner_state(bool is_stalled) {
 Channel& ControlContext::get_channel(NodeId id) {
   if (Channel* channel = find_channel(id)) return *channel;
   Channel& channel = messenger.connect(ShardId{id, kControlShardIndex});
-  channel_ids_[id] = channel.get_id();
+  channels_[id] = {channel.get_id(), id, get_map()->find_node(id)->incarnation};
   return channel;
 }
 
 Channel* ControlContext::find_channel(NodeId id) {
-  const auto position = channel_ids_.find(id);
-  return position == channel_ids_.end() ? nullptr : messenger.find_channel(position->second);
+  const auto position = channels_.find(id);
+  return position == channels_.end() ? nullptr : messenger.find_channel(position->second.id);
 }
 
-NodeId ControlContext::remove_channel(const Channel& channel) {
+OutgoingChannel ControlContext::remove_channel(const Channel& channel) {
   const auto position = std::ranges::find_if(
-      channel_ids_, [&](const auto& entry) { return entry.second == channel.get_id(); });
-  if (position == channel_ids_.end()) return 0;
-  const NodeId id = position->first;
-  channel_ids_.erase(position);
-  return id;
+      channels_, [&](const auto& entry) { return entry.second.id == channel.get_id(); });
+  return position == channels_.end() ? OutgoingChannel{} : channels_.extract(position).mapped();
 }
 
 }  // namespace symblock

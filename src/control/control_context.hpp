@@ -12,6 +12,12 @@
 
 namespace symblock {
 
+struct OutgoingChannel {
+  ChannelId id = 0;
+  NodeId node = 0;
+  uint64_t incarnation = 0;  // The one that the map named when the channel was opened.
+};
+
 // Of the disk that holds data_dir.
 struct DiskState {
   Duration wait_time{};  // The longest current wait.
@@ -49,8 +55,8 @@ class ControlContext {
   // Returns the outgoing channel to a node of the adopted map, and connects if there is none.
   Channel& get_channel(NodeId id);
   Channel* find_channel(NodeId id);
-  // Returns the node that `channel` was the outgoing channel to, or 0.
-  NodeId remove_channel(const Channel& channel);
+  // The node is 0 unless `channel` was the outgoing channel to one.
+  OutgoingChannel remove_channel(const Channel& channel);
 
   Reactor& reactor;
   MapStore& store;
@@ -75,7 +81,7 @@ class ControlContext {
   Timestamp running_time_{};
   Timestamp planner_expiry_time_{};
   std::vector<ShardProgress> shard_progress_;
-  std::map<NodeId, ChannelId> channel_ids_;
+  std::map<NodeId, OutgoingChannel> channels_;
 };
 
 }  // namespace symblock

@@ -1,5 +1,7 @@
 #include "control/control_loop.hpp"
 
+#include <cerrno>
+
 #include "control/admin_service.hpp"
 #include "control/admission.hpp"
 #include "control/barrier_relay.hpp"
@@ -181,8 +183,13 @@ class ControlLoop::Implementation final : private MessageHandler {
   void handle_close(Channel& channel, int error) override {
     admin_service_.handle_close(channel);
     barrier_relay_.handle_close(channel);
-    const NodeId node = context_.remove_channel(channel);
+    const auto [id, node, incarnation] = context_.remove_channel(channel);
     if (node == 0 || !is_running()) return;
+    // A new process refuses a connection that was meant for its predecessor.
+    if (const Node* peer = context_.get_map()->find_node(node);
+        peer != nullptr && peer->incarnation != incarnation) {
+      error = ESTALE;
+    }
     collector_.handle_close(node);
     destage_.handle_close(node, error);
     monitor_.handle_close(node, channel.is_established(), error);

@@ -272,6 +272,19 @@ TEST_F(FailureDetectionTest, StaggeredRestartOfAllNodesEvictsNone) {
   EXPECT_THAT(evicted_names, IsEmpty());
 }
 
+TEST_F(FailureDetectionTest, RefusalOfAConnectionToItsPredecessorDoesNotEvictANewProcess) {
+  start_cluster();
+  world.get_network().get_options().max_delay = 20ms;
+  const std::vector<std::string> hosts{"c1", "c2", "c3", "c4", "p1", "p2", "p3"};
+  for (int round = 0; round < 20; ++round) {
+    for (const std::string& host : hosts) kill_node(host);
+    for (const std::string& host : hosts) start_node(host);
+    world.run_for(3s);
+    ASSERT_TRUE(wait_until_healthy());
+  }
+  EXPECT_THAT(evicted_names, IsEmpty());
+}
+
 TEST_F(FailureDetectionTest, NodeThatRecoversDuringADatabaseOutageIsNotEvicted) {
   start_cluster();
   database.get_options().is_available = false;

@@ -95,6 +95,7 @@ bool MirrorServer::handle_activation(Channel& channel, const Message& message) {
     cache.truncate_log(activation->last_version);
   }
   cache.raise_shared_version(cache.get_last_version());
+  for (LogRecord& record : cache.get_log()) record.may_withdraw = false;
   activation->last_version = cache.get_last_version();
   activation->started_marker_version = cache.get_markers().started_version;
   activation->stored_marker_version = cache.get_markers().stored_version;

@@ -155,7 +155,6 @@ std::unique_ptr<CachedSlice> SliceTable::take_range(Bucket& copies, const Slice&
 
 void SliceTable::refuse_logged_requests(CachedSlice& cache) {
   for (LogRecord& record : cache.get_log()) {
-    record.may_withdraw = false;
     context_.router.send_reply(std::exchange(record.state.reply, {}), IoStatus::kRetry);
   }
 }

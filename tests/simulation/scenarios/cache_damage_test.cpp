@@ -123,6 +123,23 @@ TEST(CacheDamage, RecordThatNoOtherCopyHasIsRepeatedByItsHost) {
   });
 }
 
+TEST(CacheDamage, RecordIsRepeatedAfterASwapThatTheMirrorNeverSaw) {
+  run_scenario("withdraw_damaged_records", [](Scenario& scenario) {
+    scenario.write(0, kBlock - 1);
+    SimulatedNode& mirror = scenario.get_mirror();
+    mirror.get_process().set_paused(true);
+    const RequestPointer write = scenario.submit(0, kWrite);
+    scenario.run_for(kShortDelay);
+    corrupt_block(scenario, scenario.get_home());
+    scenario.swap_slice();
+    scenario.run_for(kShortDelay);
+    mirror.kill();
+    mirror.start();
+    scenario.wait_for(write);
+    scenario.finish_scenario();
+  });
+}
+
 TEST(CacheDamage, CleanBlockIsReadFromThePoolAgain) {
   run_scenario("repair_cached_blocks", [](Scenario& scenario) {
     scenario.write(0);

@@ -2,16 +2,21 @@
 
 #include <cstddef>
 
+#include "base/phase_experiment.hpp"
+
 namespace symblock {
 
-// Starts loading the bytes from `begin` to `end` into the CPU's cache.
+// Starts loading the bytes from `begin` to `end`, at least one, into the CPU's cache.
 inline void prefetch_range(const void* begin, const void* end) {
   constexpr ptrdiff_t kCacheLineSize = 64;
   const auto* bytes = static_cast<const std::byte*>(begin);
   const ptrdiff_t size = static_cast<const std::byte*>(end) - bytes;
   for (ptrdiff_t offset = 0; offset < size; offset += kCacheLineSize) {
     __builtin_prefetch(bytes + offset);
+    // GCC may otherwise delete a loop or a function that only prefetches.
+    asm volatile("");
   }
+  __builtin_prefetch(bytes + size - 1);
 }
 
 // Starts loading all of `*object`, which may be null.

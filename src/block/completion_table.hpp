@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
-#include <set>
 #include <utility>
 #include <vector>
 
 #include "base/hash.hpp"
+#include "base/prefetch_entry.hpp"
 #include "base/types.hpp"
 #include "block/record.hpp"
 #include "block/request_id.hpp"
@@ -57,6 +57,11 @@ class CompletionTable {
     return position != window.completions.end() && position->request_id == request_id;
   }
 
+  // Starts loading what `contains` and `add` read into the CPU's cache.
+  void prefetch_request(SessionId session_id, uint64_t request_id) const {
+    prefetch_entry(windows_, {session_id, get_window_index(request_id)});
+  }
+
   // Adds the watermark and the completion record of `header`, if it has them.
   void add(const RecordHeader& header) {
     if (header.session_id == 0) return;
@@ -69,8 +74,9 @@ class CompletionTable {
     window.completions.insert(position, {header.request_id,
                                          {header.volume_id, get_anchor_block(header.first_block)},
                                          get_storage().store_completion(header)});
+    scan_cost_ -= std::min(scan_cost_, kIndexCost);
     if (!std::exchange(window.has_unindexed_completions, true)) {
-      unindexed_windows_.insert(key);
+      unindexed_windows_.push_back(key);
     }
   }
 
@@ -78,11 +84,8 @@ class CompletionTable {
   // [first_key, last_key]. The header also has its window's watermark. The amortized time is
   // proportional to the number of those records.
   void for_each_record(RoutingKey first_key, RoutingKey last_key, auto&& visit) const {
-    update_index();
-    for (auto entry = key_index_.lower_bound({first_key});
-         entry != key_index_.end() && entry->first.routing_key <= last_key; ++entry) {
-      visit(make_header(entry->first, entry->second));
-    }
+    for (const auto& [key, address] : find_records(first_key, last_key))
+      visit(make_header(key, address));
   }
 
   // Calls `visit(const RecordHeader&)` with the watermark of each window.
@@ -102,20 +105,18 @@ class CompletionTable {
       for (const Completion& completion : entry->second.completions) {
         release_completion(entry->first.session_id, completion);
       }
-      unindexed_windows_.erase(entry->first);
       if (entry->second.watermark_handle != 0) {
         get_storage().release(entry->second.watermark_handle);
       }
       entry = windows_.erase(entry);
     }
+    std::erase_if(unindexed_windows_,
+                  [this](const WindowKey& key) { return !windows_.contains(key); });
   }
 
   // Drops each completion record whose routing key lies in [first_key, last_key].
   void erase_completions(RoutingKey first_key, RoutingKey last_key) {
-    update_index();
-    for (auto entry = key_index_.lower_bound({first_key});
-         entry != key_index_.end() && entry->first.routing_key <= last_key;) {
-      const IndexKey key = (entry++)->first;
+    for (const auto& [key, address] : find_records(first_key, last_key)) {
       WindowState& window = windows_.at(key.get_window_key());
       const auto position = find_position(window, key.request_id);
       release_completion(key.session_id, *position);
@@ -155,6 +156,11 @@ class CompletionTable {
     friend auto operator<=>(const IndexKey&, const IndexKey&) = default;
   };
 
+  using KeyIndex = std::map<IndexKey, BlockAddress>;
+
+  // Adding a record to the index and removing it takes as long as this many steps of a scan.
+  static constexpr size_t kIndexCost = 32;
+
   static IndexKey make_index_key(SessionId session_id, const Completion& completion) {
     return {get_routing_key(completion.address.volume_id, completion.address.block_index),
             session_id, completion.request_id};
@@ -168,8 +174,28 @@ class CompletionTable {
             .watermark = windows_.at(key.get_window_key()).watermark};
   }
 
-  // Most records are dropped by their window's next write, so only a query indexes them.
+  // Most records are dropped by their window's next write. So queries scan the new ones, and index
+  // them only once the scans have cost more than indexing each record when it was added.
+  [[nodiscard]] KeyIndex find_records(RoutingKey first_key, RoutingKey last_key) const {
+    if (scan_cost_ > kIndexCost * unindexed_windows_.size()) update_index();
+    KeyIndex records(key_index_.lower_bound({first_key}),
+                     key_index_.upper_bound({last_key, UINT64_MAX, UINT64_MAX}));
+    for (const WindowKey& key : unindexed_windows_) prefetch_entry(windows_, key);
+    for (const WindowKey& window_key : unindexed_windows_) {
+      ++scan_cost_;
+      for (const Completion& completion : windows_.at(window_key).completions) {
+        ++scan_cost_;
+        const IndexKey key = make_index_key(window_key.session_id, completion);
+        if (key.routing_key >= first_key && key.routing_key <= last_key) {
+          records.emplace(key, completion.address);
+        }
+      }
+    }
+    return records;
+  }
+
   void update_index() const {
+    scan_cost_ = 0;
     for (const WindowKey& key : std::exchange(unindexed_windows_, {})) {
       WindowState& window = windows_.at(key);
       window.has_unindexed_completions = false;
@@ -208,8 +234,9 @@ class CompletionTable {
   Storage* storage_ = nullptr;
   // A query changes the index, and the flags that say what it contains.
   mutable tsl::robin_map<WindowKey, WindowState, WindowKeyHash> windows_;
-  mutable std::set<WindowKey> unindexed_windows_;
-  mutable std::map<IndexKey, BlockAddress> key_index_;
+  mutable std::vector<WindowKey> unindexed_windows_;
+  mutable KeyIndex key_index_;
+  mutable size_t scan_cost_ = 0;
 };
 
 }  // namespace symblock

@@ -80,12 +80,14 @@ void CachedSlice::raise_shared_version(WriteVersion version) {
 
 void CachedSlice::prefetch_record() const {
   prefetch_object(&log_.front());
+  prefetch_object(cell_);
   if (!dirty_.empty()) prefetch_object(&dirty_.back());
 }
 
 void CachedSlice::prefetch_record_parts() const {
   const LogRecord& record = log_.front();
   if (!record.slots.empty()) prefetch_object(&record.slots.front());
+  cache_.prefetch_request(record.header.session_id, record.header.request_id);
   prefetch_object(&cache_.cells.get_cell(record.cell));
   cache_.arena.prefetch_bucket({record.header.volume_id, record.header.first_block});
 }

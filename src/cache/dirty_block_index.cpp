@@ -1,44 +1,76 @@
 #include "cache/dirty_block_index.hpp"
 
+#include <bit>
+
 #include "base/result.hpp"
 
 namespace symblock {
+namespace {
+
+constexpr uint64_t kGroupSize = 64;
+
+BlockAddress get_group_address(const BlockAddress& address) {
+  return {address.volume_id, address.block_index - address.block_index % kGroupSize};
+}
+
+uint64_t get_block_mask(const BlockAddress& address) {
+  return uint64_t{1} << address.block_index % kGroupSize;
+}
+
+std::vector<BlockAddress> list_blocks(auto group, auto end_group) {
+  std::vector<BlockAddress> addresses;
+  for (; group != end_group; ++group) {
+    for (uint64_t mask = group->second; mask != 0; mask &= mask - 1) {
+      addresses.push_back(
+          {group->first.volume_id, group->first.block_index + std::countr_zero(mask)});
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
 
 std::vector<VolumeId> DirtyBlockIndex::list_volumes() const {
   std::vector<VolumeId> volume_ids;
-  for (auto position = addresses_.begin(); position != addresses_.end();
-       position = addresses_.upper_bound({position->volume_id, UINT64_MAX})) {
-    volume_ids.push_back(position->volume_id);
+  for (auto group = groups_.begin(); group != groups_.end();
+       group = groups_.upper_bound({group->first.volume_id, UINT64_MAX})) {
+    volume_ids.push_back(group->first.volume_id);
   }
   return volume_ids;
 }
 
 std::vector<BlockAddress> DirtyBlockIndex::list_data_blocks(VolumeId volume_id) const {
-  return {addresses_.lower_bound({volume_id, 0}),
-          addresses_.lower_bound({volume_id, kAuxiliaryFlag})};
+  return list_blocks(groups_.lower_bound({volume_id, 0}),
+                     groups_.lower_bound({volume_id, kAuxiliaryFlag}));
 }
 
-bool DirtyBlockIndex::is_only_block_of_volume(AddressSet::const_iterator position) const {
-  const auto next = std::next(position);
-  return (next == addresses_.end() || next->volume_id != position->volume_id) &&
-         (position == addresses_.begin() || std::prev(position)->volume_id != position->volume_id);
+bool DirtyBlockIndex::is_only_group_of_volume(GroupMap::const_iterator group) const {
+  const VolumeId volume_id = group->first.volume_id;
+  const auto next = std::next(group);
+  return (next == groups_.end() || next->first.volume_id != volume_id) &&
+         (group == groups_.begin() || std::prev(group)->first.volume_id != volume_id);
 }
 
 void DirtyBlockIndex::add_block(const BlockAddress& address) {
-  if (is_only_block_of_volume(addresses_.insert(address).first)) {
+  const auto [group, is_new] = groups_.try_emplace(get_group_address(address));
+  if ((group->second & get_block_mask(address)) == 0) ++block_count_;
+  group->second |= get_block_mask(address);
+  if (is_new && is_only_group_of_volume(group))
     volume_index_.emplace(address.volume_id, first_key_);
-  }
 }
 
 void DirtyBlockIndex::remove_block(const BlockAddress& address) {
-  const auto position = addresses_.find(address);
-  SYMBLOCK_CHECK(position != addresses_.end());
-  if (is_only_block_of_volume(position)) volume_index_.erase({address.volume_id, first_key_});
-  addresses_.erase(position);
+  const auto group = groups_.find(get_group_address(address));
+  SYMBLOCK_CHECK(group != groups_.end() && (group->second & get_block_mask(address)) != 0);
+  --block_count_;
+  group->second &= ~get_block_mask(address);
+  if (group->second != 0) return;
+  if (is_only_group_of_volume(group)) volume_index_.erase({address.volume_id, first_key_});
+  groups_.erase(group);
 }
 
 void DirtyBlockIndex::move_blocks(RoutingKey first_key, DirtyBlockIndex& target) {
-  for (const BlockAddress& address : std::vector(addresses_.begin(), addresses_.end())) {
+  for (const BlockAddress& address : list_blocks(groups_.begin(), groups_.end())) {
     if (get_routing_key(address.volume_id, address.block_index) < first_key) continue;
     remove_block(address);
     target.add_block(address);
@@ -47,7 +79,8 @@ void DirtyBlockIndex::move_blocks(RoutingKey first_key, DirtyBlockIndex& target)
 
 void DirtyBlockIndex::clear() {
   for (const VolumeId volume_id : list_volumes()) volume_index_.erase({volume_id, first_key_});
-  addresses_.clear();
+  groups_.clear();
+  block_count_ = 0;
 }
 
 }  // namespace symblock

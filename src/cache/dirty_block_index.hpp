@@ -1,6 +1,7 @@
 // Finds a volume's dirty blocks without visiting those of other volumes or slices that have none.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
@@ -20,7 +21,7 @@ class DirtyBlockIndex {
   DirtyBlockIndex(DirtyVolumeIndex& volume_index, RoutingKey first_key)
       : volume_index_(volume_index), first_key_(first_key) {}
 
-  [[nodiscard]] size_t get_block_count() const { return addresses_.size(); }
+  [[nodiscard]] size_t get_block_count() const { return block_count_; }
   [[nodiscard]] std::vector<VolumeId> list_volumes() const;
   // In ascending order, without auxiliary blocks.
   [[nodiscard]] std::vector<BlockAddress> list_data_blocks(VolumeId volume_id) const;
@@ -32,11 +33,13 @@ class DirtyBlockIndex {
   void clear();
 
  private:
-  using AddressSet = absl::btree_set<BlockAddress>;
+  // The first address of 64 aligned blocks, and a bit for each dirty one.
+  using GroupMap = absl::btree_map<BlockAddress, uint64_t>;
 
-  [[nodiscard]] bool is_only_block_of_volume(AddressSet::const_iterator position) const;
+  [[nodiscard]] bool is_only_group_of_volume(GroupMap::const_iterator group) const;
 
-  AddressSet addresses_;
+  GroupMap groups_;
+  size_t block_count_ = 0;
   DirtyVolumeIndex& volume_index_;
   RoutingKey first_key_;
 };

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/object_pool.hpp"
+#include "base/prefetch_entry.hpp"
 #include "cache/cell_table.hpp"
 #include "cache/dirty_block_index.hpp"
 #include "cache/slot_arena.hpp"
@@ -64,6 +65,19 @@ struct ShardCache {
   [[nodiscard]] bool is_duplicate(SessionId session_id, uint64_t request_id) const {
     return completions.contains(session_id, request_id) ||
            logged_requests.contains({session_id, request_id});
+  }
+
+  // Starts loading what is_duplicate and a commit of the request read into the CPU's cache.
+  void prefetch_request(SessionId session_id, uint64_t request_id) const {
+    if (!is_experiment_on(1)) return;
+    completions.prefetch_request(session_id, request_id);
+    prefetch_entry(logged_requests, {session_id, request_id});
+  }
+
+  // Call it periodically. A table that a burst has enlarged would miss the CPU's cache.
+  void shrink_logged_requests() {
+    const size_t bucket_count = 4 * logged_requests.size() + 128;
+    if (logged_requests.bucket_count() > 4 * bucket_count) logged_requests.rehash(bucket_count);
   }
 
   // Whether `slot_count` more slots leave the reserve for cell pages intact.

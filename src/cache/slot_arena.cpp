@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <memory>
+#include <utility>
 
 #include "base/result.hpp"
 
@@ -14,13 +15,11 @@ std::span<Slot> locate_slots(MutableByteSpan region) {
 SlotArena::SlotArena(MutableByteSpan region)
     : slots_(locate_slots(region)),
       data_(region.last(slots_.size() * kBlockSize).data()),
-      buckets_(std::bit_ceil(slots_.size())),
-      index_(Index::bucket_traits(buckets_.data(), buckets_.size())) {
+      buckets_(std::bit_ceil(slots_.size())) {
   free_slots_.reserve(slots_.size());
   for (size_t index = slots_.size(); index-- > 0;) {
     Slot& slot = slots_[index];
     std::construct_at(&slot.list_hook);
-    std::construct_at(&slot.index_hook);
     slot.use_count = 0;
     slot.is_on_probation = false;
     if (slot.state == SlotState::kPending || slot.state == SlotState::kCells) continue;
@@ -78,13 +77,14 @@ SlotState SlotArena::publish(Slot& slot, SlotState state) {
   slot.state = SlotState::kDirty;
   order_stores();
   SlotState previous_state = SlotState::kFree;
-  if (Slot* previous = find(slot.address)) {
+  Slot*& link = find_link(slot.address);
+  if (Slot* previous = link) {
     previous_state = previous->state;
     slot.use_count = previous->use_count;
     slot.record_use();
     release(*previous);
   }
-  index_.insert(slot);
+  slot.next_in_bucket = std::exchange(link, &slot);
   if (state == SlotState::kClean) mark_clean(slot);
   return previous_state;
 }
@@ -98,7 +98,7 @@ void SlotArena::mark_clean(Slot& slot) {
 void SlotArena::release(Slot& slot) {
   if (slot.state == SlotState::kClean) --clean_count_;
   if (slot.state == SlotState::kClean || slot.state == SlotState::kDirty) {
-    index_.erase(index_.iterator_to(slot));
+    find_link(slot.address) = slot.next_in_bucket;
   }
   slot.list_hook.unlink();
   slot.state = SlotState::kFree;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <boost/intrusive/unordered_set.hpp>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -28,9 +27,6 @@ enum class SlotState : uint8_t {
 };
 
 struct Slot {
-  using IndexHook = boost::intrusive::unordered_set_member_hook<
-      boost::intrusive::link_mode<boost::intrusive::normal_link>>;
-
   // Stored format. The state is written last.
   BlockAddress address;
   WriteVersion version;
@@ -41,7 +37,7 @@ struct Slot {
   uint8_t use_count;  // Reads and overwrites since the block was cached, less its decay.
   bool is_on_probation;
   ListHook list_hook;
-  IndexHook index_hook;
+  Slot* next_in_bucket;
   Slot* next_on_probation;
 
   void record_use() {
@@ -72,18 +68,24 @@ class SlotArena {
   }
 
   // Returns the committed version of a block, or null.
-  Slot* find(const BlockAddress& address) {
-    const auto entry = index_.find(address);
-    return entry == index_.end() ? nullptr : &*entry;
-  }
+  Slot* find(const BlockAddress& address) { return find_link(address); }
 
   // The two steps of find's memory accesses, the second of which waits for the first.
   void prefetch_bucket(const BlockAddress& address) const {
-    prefetch_object(&buckets_[index_.bucket(address)]);
+    prefetch_object(&buckets_[get_bucket_index(address)]);
   }
   void prefetch_slot(const BlockAddress& address) const {
-    const size_t bucket = index_.bucket(address);
-    if (const auto slot = index_.begin(bucket); slot != index_.end(bucket)) prefetch_object(&*slot);
+    prefetch_object(buckets_[get_bucket_index(address)]);
+  }
+  void prefetch_data(const Slot& slot) const {
+    const MutableByteSpan block = get_data(slot);
+    prefetch_range(block.data(), block.data() + block.size());
+  }
+  // Starts loading the slot that the next call of allocate returns.
+  void prefetch_free_slot() const {
+    if (free_slots_.empty() || !is_experiment_on(0)) return;
+    prefetch_object(free_slots_.back());
+    prefetch_data(*free_slots_.back());
   }
 
   // Returns a slot that is still marked free, evicting a clean one if necessary. Requires
@@ -111,22 +113,20 @@ class SlotArena {
     RoutingKey last_key;
     SlotList slots;
   };
-  struct AddressOfSlot {
-    using type = BlockAddress;  // NOLINT(readability-identifier-naming): named by Boost.
-    const BlockAddress& operator()(const Slot& slot) const { return slot.address; }
-  };
-  struct AddressHash {
-    // The blocks of an extent get adjacent buckets, so large requests touch few cache lines.
-    size_t operator()(const BlockAddress& address) const {
-      const IntegerHash hash;
-      return hash(hash(address.volume_id) ^ address.block_index / kBlocksPerExtent) +
-             address.block_index % kBlocksPerExtent;
-    }
-  };
-  using Index = boost::intrusive::unordered_set<
-      Slot, boost::intrusive::member_hook<Slot, Slot::IndexHook, &Slot::index_hook>,
-      boost::intrusive::key_of_value<AddressOfSlot>, boost::intrusive::hash<AddressHash>,
-      boost::intrusive::power_2_buckets<true>, boost::intrusive::constant_time_size<false>>;
+
+  // The blocks of an extent get adjacent buckets, so large requests touch few cache lines.
+  [[nodiscard]] size_t get_bucket_index(const BlockAddress& address) const {
+    const IntegerHash hash;
+    const size_t extent_hash =
+        hash(hash(address.volume_id) ^ address.block_index / kBlocksPerExtent);
+    return (extent_hash + address.block_index % kBlocksPerExtent) & (buckets_.size() - 1);
+  }
+  // Returns the pointer to the indexed slot of `address`, or the null pointer that ends its chain.
+  Slot*& find_link(const BlockAddress& address) {
+    Slot** link = &buckets_[get_bucket_index(address)];
+    while (*link != nullptr && (*link)->address != address) link = &(*link)->next_in_bucket;
+    return *link;
+  }
 
   void release_overlapping_ranges(RoutingKey first_key, RoutingKey last_key);
   void release_dropped_slots(size_t count);
@@ -136,8 +136,7 @@ class SlotArena {
 
   std::span<Slot> slots_;
   std::byte* data_;
-  std::vector<Index::bucket_type> buckets_;
-  Index index_;
+  std::vector<Slot*> buckets_;  // The index: a power of two of chains.
   std::vector<Slot*> free_slots_;
   size_t clean_count_ = 0;
   std::vector<DroppedRange> dropped_ranges_;

@@ -4,6 +4,7 @@
 #include <tsl/robin_map.h>
 
 #include "base/hash.hpp"
+#include "base/prefetch_entry.hpp"
 #include "base/test_hooks.hpp"
 #include "map/cluster_map.hpp"
 #include "wire/io_messages.hpp"
@@ -31,6 +32,7 @@ class AccessTable {
         });
   }
 
+  void prefetch_session(SessionId id) const { prefetch_entry(session_hosts_, id); }
   [[nodiscard]] bool is_session_open(SessionId id) const { return session_hosts_.contains(id); }
 
   // Whether the session is open and belongs to `host_id`.

@@ -82,14 +82,17 @@ std::optional<BlockView> BlockReader::find_newest_block(const Request& request,
 
 // Reads missing blocks while the read is being confirmed.
 void BlockReader::prefetch_blocks(Request& request) {
+  SlotArena& arena = home_.shard.cache.arena;
   const bool is_query = request.header.operation == IoOperation::kQueryAllocation;
   uint32_t first_missing = UINT32_MAX;
   uint32_t last_missing = 0;
   for (uint32_t index = 0; index < request.block_count; ++index) {
-    if (is_query || home_.shard.cache.arena.find(
-                        {request.header.volume_id, request.first_block + index}) == nullptr) {
+    const Slot* slot = arena.find({request.header.volume_id, request.first_block + index});
+    if (is_query || slot == nullptr) {
       first_missing = std::min(first_missing, index);
       last_missing = index;
+    } else if (index == 0 && is_experiment_on(2)) {
+      arena.prefetch_data(*slot);
     }
   }
   if (first_missing == UINT32_MAX) return;

@@ -64,9 +64,14 @@ bool DestageScheduler::is_background_paused() const {
 
 // Each slice destages all of its dirty blocks once per max_dirty_age, which bounds their age.
 void DestageScheduler::start_age_passes() {
-  if (context_.reactor.get_time() < next_deadline_) return;
-  next_deadline_ = Timestamp::max();
-  for (SliceHome* home : context_.slices.get_homes()) home->get_destager().check_deadline();
+  while (!deadlines_.empty() && deadlines_.begin()->first <= context_.reactor.get_time()) {
+    const RoutingKey key = deadlines_.extract(deadlines_.begin()).value().second;
+    if (SliceHome* home = context_.slices.find_home(key)) home->get_destager().check_deadline();
+  }
+}
+
+void DestageScheduler::add_deadline(const CachedSlice& slice) {
+  deadlines_.emplace(slice.get_destage_deadline(), slice.get_first_key());
 }
 
 void DestageScheduler::send_flush_batches() {

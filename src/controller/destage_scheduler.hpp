@@ -1,10 +1,10 @@
 // Decides which homes of a shard destage, and bounds the batches in flight.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <deque>
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -13,6 +13,7 @@
 
 namespace symblock {
 
+class CachedSlice;
 struct DestagePass;
 
 class DestageScheduler {
@@ -28,8 +29,8 @@ class DestageScheduler {
   void enqueue_home(SliceHome& home);
   // Flushes go before all other destage, and take turns.
   void enqueue_flush(SliceHome& home, const std::shared_ptr<DestagePass>& pass);
-  // Has every home check its destage deadline at that time.
-  void add_deadline(Timestamp deadline) { next_deadline_ = std::min(next_deadline_, deadline); }
+  // Has the home of `slice` check its destage deadline at that time.
+  void add_deadline(const CachedSlice& slice);
   void handle_batch_end(size_t block_count);
 
   void handle_tick();
@@ -51,7 +52,7 @@ class DestageScheduler {
   size_t background_batch_size_;
   size_t run_count_ = 0;          // Since the last tick.
   uint64_t operation_count_ = 0;  // At the last tick.
-  Timestamp next_deadline_ = Timestamp::max();
+  std::set<std::pair<Timestamp, RoutingKey>> deadlines_;
   bool is_under_pressure_ = false;
   bool should_check_pressure_ = false;
 };

@@ -28,7 +28,7 @@ Destager::Destager(HomeContext& home, ReplicatedLog& log, DurableWriter& writer,
     const Duration delay(home.get_first_key() / (UINT64_MAX / period.count()));
     home.cache.set_destage_deadline(home.shard.reactor.get_time() + delay);
   }
-  home.shard.destage_scheduler.add_deadline(home.cache.get_destage_deadline());
+  home.shard.destage_scheduler.add_deadline(home.cache);
 }
 
 bool Destager::can_queue_pass(const DestagePass& pass) const {
@@ -57,7 +57,7 @@ void Destager::check_deadline() {
   if (age_pass_start_time_) return;
   const Timestamp now = home_.shard.reactor.get_time();
   if (now < home_.cache.get_destage_deadline()) {
-    home_.shard.destage_scheduler.add_deadline(home_.cache.get_destage_deadline());
+    home_.shard.destage_scheduler.add_deadline(home_.cache);
     return;
   }
   age_pass_start_time_ = now;
@@ -71,7 +71,7 @@ void Destager::finish_age_pass() {
   const Timestamp start_time = *std::exchange(age_pass_start_time_, std::nullopt);
   const Duration lateness = (start_time - home_.cache.get_destage_deadline()) % period;
   home_.cache.set_destage_deadline(start_time - lateness + period);
-  home_.shard.destage_scheduler.add_deadline(home_.cache.get_destage_deadline());
+  home_.shard.destage_scheduler.add_deadline(home_.cache);
   log_.send_progress();
 }
 

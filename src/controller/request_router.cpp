@@ -130,13 +130,23 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   return true;
 }
 
-void RequestRouter::start_request(Request& request) {
-  // These misses overlap with each other and with the checksum.
-  context_.cache.arena.prefetch_bucket({request.header.volume_id, request.first_block});
+// These cache misses overlap with each other and with the checksum.
+void RequestRouter::prefetch_request(const Request& request) {
+  const IoRequest& header = request.header;
+  context_.cache.arena.prefetch_bucket({header.volume_id, request.first_block});
+  if (is_experiment_on(1)) access_.prefetch_session(header.session_id);
+  if (is_experiment_on(1)) prefetch_entry(volumes_, header.volume_id);
+  if (!request.is_read_only())
+    context_.cache.prefetch_request(header.session_id, header.request_id);
   if (const LocalCopy* copy = context_.slices.find_copy(request.key)) {
     if (copy->home) copy->home->prefetch_request_path();
     prefetch_object(copy->cache.get());
   }
+  if (!request.is_read_only()) context_.cache.arena.prefetch_free_slot();
+}
+
+void RequestRouter::start_request(Request& request) {
+  prefetch_request(request);
   if (const IoStatus status = validate_request(request); status != IoStatus::kOk) {
     if (status == IoStatus::kChecksumMismatch) {
       ++context_.metrics.damaged_message_count;

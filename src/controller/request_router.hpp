@@ -90,6 +90,7 @@ class RequestRouter {
 
   bool charge_credits(Channel& channel, const ReplyTarget& reply, const IoRequest& header);
   void record_host_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
+  void prefetch_request(const Request& request);
   void start_request(Request& request);
   void send_map_notices();
   [[nodiscard]] IoStatus validate_request(const Request& request) const;

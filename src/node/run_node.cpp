@@ -9,6 +9,7 @@
 #include <future>
 
 #include "base/files.hpp"
+#include "base/huge_pages.hpp"
 #include "cache/cache_check.hpp"
 #include "cache/cache_file.hpp"
 #include "controller/controller_shard.hpp"
@@ -81,6 +82,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     if (!nbd) return tl::unexpected(nbd.error());
     runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
+  disable_huge_page_faults();
   return runtime.serve_until_terminated(
       {.id = identity->cache_id,
        .external_change_time = (*cache)->get_external_change_time(),

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/huge_pages.hpp"
 #include "base/machine_resources.hpp"
 #include "base/units.hpp"
 #include "bench/state_file.hpp"
@@ -93,6 +94,7 @@ Result<void> Benchmark::run_workload_stages(LoadDriver& driver, const Workload& 
   if (!driver.scan_volumes(RequestClass::kWrite)) {
     return make_error(EIO, "the prefill did not complete");
   }
+  disable_huge_page_faults();
   auto measurement = driver.measure_traffic(workload);
   if (!measurement) return tl::unexpected(measurement.error());
   measurement_ = std::move(*measurement);

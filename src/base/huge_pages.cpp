@@ -5,12 +5,10 @@
 #include <algorithm>
 
 #include "base/bytes.hpp"
-#include "base/experiment.hpp"
 
 namespace symblock {
 
 void prefault_heap(size_t size) {
-  if (get_experiment("SYMBLOCK_X_HUGE_FAULTS", 0) != 0) return;
   // Below the size at which malloc maps and unmaps an allocation separately.
   constexpr size_t kMaxSize = size_t{24} << 20;
   const ByteVector memory(std::min(size, kMaxSize));
@@ -18,9 +16,6 @@ void prefault_heap(size_t size) {
   asm volatile("" : : "r"(memory.data()) : "memory");
 }
 
-void disable_huge_page_faults() {
-  if (get_experiment("SYMBLOCK_X_HUGE_FAULTS", 0) != 0) return;
-  prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
-}
+void disable_huge_page_faults() { prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL); }
 
 }  // namespace symblock

@@ -2,8 +2,6 @@
 
 #include <cstddef>
 
-#include "base/phase_experiment.hpp"
-
 namespace symblock {
 
 // Starts loading the bytes from `begin` to `end`, at least one, into the CPU's cache.

@@ -69,7 +69,6 @@ struct ShardCache {
 
   // Starts loading what is_duplicate and a commit of the request read into the CPU's cache.
   void prefetch_request(SessionId session_id, uint64_t request_id) const {
-    if (!is_experiment_on(1)) return;
     completions.prefetch_request(session_id, request_id);
     prefetch_entry(logged_requests, {session_id, request_id});
   }

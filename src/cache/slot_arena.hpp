@@ -83,7 +83,7 @@ class SlotArena {
   }
   // Starts loading the slot that the next call of allocate returns.
   void prefetch_free_slot() const {
-    if (free_slots_.empty() || !is_experiment_on(0)) return;
+    if (free_slots_.empty()) return;
     prefetch_object(free_slots_.back());
     prefetch_data(*free_slots_.back());
   }

@@ -91,7 +91,7 @@ void BlockReader::prefetch_blocks(Request& request) {
     if (is_query || slot == nullptr) {
       first_missing = std::min(first_missing, index);
       last_missing = index;
-    } else if (index == 0 && is_experiment_on(2)) {
+    } else if (index == 0) {
       arena.prefetch_data(*slot);
     }
   }

@@ -15,12 +15,6 @@ constexpr size_t kSweepTickCount = 16;
 // The dirty blocks that one tick lists for shutdown markers, at 150 ns each.
 constexpr size_t kMaxListedBlockCount = 65536;
 
-uint64_t experiment_cycles = 0;
-struct ExperimentScope {
-  ExperimentScope() { experiment_cycles -= __builtin_ia32_rdtsc(); }
-  ~ExperimentScope() { experiment_cycles += __builtin_ia32_rdtsc(); }
-};
-
 }  // namespace
 
 class ControllerShard::Implementation final : public MessageHandler {
@@ -44,7 +38,6 @@ class ControllerShard::Implementation final : public MessageHandler {
   }
 
   bool handle_message(Channel& channel, const Message& message) override {
-    const ExperimentScope experiment_scope;
     if (message.type == MessageType::kIoRequest) {
       return context_.router.handle_message(channel, message);
     }
@@ -163,11 +156,6 @@ class ControllerShard::Implementation final : public MessageHandler {
   }
 
   void finish_batch() {
-    advance_experiment(context_.reactor.get_time().count(), context_.metrics.host_operation_count,
-                       context_.metrics.requests.reads.sum_microseconds +
-                           context_.metrics.requests.writes.sum_microseconds,
-                       experiment_cycles, experiment_send_count);
-    const ExperimentScope experiment_scope;
     if (!is_admitted_) return;
     context_.mirror_server.commit_records();
     context_.router.finish_batch();

@@ -25,7 +25,7 @@ bool MirrorServer::handle_message(Channel& channel, const Message& message) {
     case MessageType::kBlockFetch:
       return handle_block_fetch(channel, message.body);
     case MessageType::kMirrorBarrier:
-      return handle_barrier(channel, message);
+      return handle_barrier(channel, message.body);
     case MessageType::kActivate:
       commit_records();
       return handle_activation(channel, message);
@@ -60,23 +60,13 @@ MirrorAck MirrorServer::make_ack(uint64_t barrier_number) const {
           context_.sync_scheduler.get_receive_limit() / stream_count};
 }
 
-bool MirrorServer::handle_barrier(Channel& channel, const Message& message) {
-  ByteSpan body = message.body;
+bool MirrorServer::handle_barrier(Channel& channel, ByteSpan body) {
   const auto barrier = consume_value<MirrorBarrier>(body);
   if (!barrier) return false;
-  while (const auto commit = consume_value<SliceCommit>(body)) {
-    if (const LocalCopy* copy = find_current_copy(channel, message, commit->slice_key)) {
-      prefetch_object(copy->cache.get());
-      pending_commits_.push_back({copy->cache.get(), commit->commit_version});
-    }
-  }
   streams_[channel.get_id()] = {&channel, barrier->number};
   // Keeps the state that every home knows equal to the announced one.
   announce_space();
-  experiment_hold_microseconds = get_hold_mode() == 3 || get_hold_mode() == 4 ? 50 : 0;
   channel.send(MessageType::kMirrorAck, make_ack(barrier->number));
-  experiment_hold_microseconds = 0;
-  if (get_hold_mode() == 6) experiment_flush();
   return true;
 }
 
@@ -188,7 +178,7 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   const auto record = consume_record(body);
   if (!record) return false;
   // These cache misses overlap with each other and with the checksum.
-  if (is_experiment_on(4)) prefetch_object(&cache);
+  prefetch_object(&cache);
   context_.cache.arena.prefetch_free_slot();
   if (!accept_record(channel, *record)) return true;
   if (record->header.version <= cache.get_last_version()) return false;

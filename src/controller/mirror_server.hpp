@@ -35,7 +35,7 @@ class MirrorServer {
   // Returns the copy that a message of the slice's current home is for, or null.
   LocalCopy* find_current_copy(const Channel& channel, const Message& message, RoutingKey key);
   [[nodiscard]] MirrorAck make_ack(uint64_t barrier_number) const;
-  bool handle_barrier(Channel& channel, const Message& message);
+  bool handle_barrier(Channel& channel, ByteSpan body);
   bool handle_activation(Channel& channel, const Message& message);
   bool handle_progress(Channel& channel, const Message& message);
   bool handle_sync(Channel& channel, const Message& message);

@@ -47,30 +47,10 @@ void PeerLink::request_barrier() {
 
 void PeerLink::flush_barrier() {
   is_barrier_requested_ = false;
-  std::erase_if(committing_homes_, [](const HomePointer& home) { return home->is_closed(); });
   if (Channel* channel = get_channel()) {
-    experiment_hold_microseconds = get_hold_microseconds(true);
-    if (experiment_hold_microseconds == 0) released_barrier_number_ = sent_barrier_number_ + 1;
-    std::byte* output = channel->append_frame(
-        MessageType::kMirrorBarrier,
-        sizeof(MirrorBarrier) + committing_homes_.size() * sizeof(SliceCommit));
-    output = store_value(output, MirrorBarrier{++sent_barrier_number_});
-    for (const HomePointer& home : committing_homes_) {
-      output = store_value(output, home->get_log().make_commit_notice());
-    }
+    channel->send(MessageType::kMirrorBarrier, MirrorBarrier{++sent_barrier_number_});
   }
-  committing_homes_.clear();
-  experiment_hold_microseconds = 0;
 }
-
-int PeerLink::get_hold_microseconds(bool is_barrier) const {
-  const uint64_t mode = get_hold_mode();
-  if (mode == 2) return acknowledged_barrier_number_ < released_barrier_number_ ? 500 : 0;
-  if (acknowledged_barrier_number_ == sent_barrier_number_) return 0;
-  return mode == 1 || mode == 4 || (mode == 5 && is_barrier) ? 50 : 0;
-}
-
-void PeerLink::announce_commit(SliceHome& home) { committing_homes_.emplace_back(&home); }
 
 void PeerLink::await_barrier(BarrierCallback callback) {
   barrier_callbacks_.emplace_back(sent_barrier_number_ + 1, std::move(callback));
@@ -128,9 +108,6 @@ bool PeerLink::handle_reply(const Message& message) {
 void PeerLink::handle_ack(const MirrorAck& ack) {
   const bool had_window = has_window();
   acknowledged_barrier_number_ = std::max(acknowledged_barrier_number_, ack.barrier_number);
-  if (get_hold_mode() == 2 && acknowledged_barrier_number_ >= released_barrier_number_ &&
-      acknowledged_barrier_number_ < sent_barrier_number_)
-    request_barrier();
   window_ = ack.window_block_count;
   copy_window_ = ack.copy_window_block_count;
   const bool needed_destage = std::exchange(needs_destage_, (ack.flags & kMirrorNeedsDestage) != 0);

@@ -53,10 +53,6 @@ class PeerLink final : public Link {
   // Asks for an acknowledgement, and so for the window, at the end of the batch.
   void request_barrier();
   void flush_barrier();
-  [[nodiscard]] int get_hold_microseconds(bool is_barrier) const;
-  // Has the next barrier carry the commit version of `home`, so that the peer commits the records
-  // while they are in its CPU's cache.
-  void announce_commit(SliceHome& home);
   // Calls `callback` with kOk once the peer has handled everything sent so far, or with kRetry if
   // the connection breaks. Requires an open channel.
   void await_barrier(BarrierCallback callback);
@@ -90,9 +86,7 @@ class PeerLink final : public Link {
   ShardContext& context_;
   boost::circular_buffer<Waiter> waiters_;
   std::deque<std::pair<uint64_t, BarrierCallback>> barrier_callbacks_;  // By barrier number.
-  std::vector<HomePointer> committing_homes_;
   size_t witnessed_slice_count_ = 0;
-  uint64_t released_barrier_number_ = 0;
   uint64_t sent_barrier_number_ = 0;
   uint64_t acknowledged_barrier_number_ = 0;
   uint32_t unacknowledged_block_count_ = 0;

@@ -57,14 +57,8 @@ struct SyncHeader {
 };
 
 // kMirrorBarrier: asks for a kMirrorAck once all earlier frames of the connection are handled.
-// Followed by a SliceCommit for each slice that has committed records since the last barrier.
 struct MirrorBarrier {
   uint64_t number = 0;
-};
-
-struct SliceCommit {
-  RoutingKey slice_key = 0;
-  WriteVersion commit_version = 0;
 };
 
 // The mirror's cache holds too much dirty data.

@@ -187,10 +187,8 @@ void ReplicatedLog::replicate_record(LogRecord& record) {
 
 void ReplicatedLog::send_record(const Follower& follower, const LogRecord& record) {
   const MirrorRecordHeader header{home_.get_first_key(), home_.cache.get_commit_version()};
-  experiment_hold_microseconds = follower.link->get_hold_microseconds(false);
   std::byte* output = follower.link->get_channel()->append_frame(
       MessageType::kMirrorRecord, sizeof header + record.header.get_encoded_size());
-  experiment_hold_microseconds = 0;
   encode_record(store_value(output, header), home_.shard.cache.arena, record);
   follower.link->add_waiter({.home = &home_.get_home(),
                              .version = record.header.version,
@@ -225,21 +223,6 @@ void ReplicatedLog::send_progress() {
 
 void ReplicatedLog::send_progress_if_stale() {
   if (announced_commit_version_ < home_.cache.get_commit_version()) send_progress();
-}
-
-void ReplicatedLog::announce_commits() {
-  if (mirror_.state == FollowerState::kWitness && is_experiment_on(3) &&
-      announced_commit_version_ < home_.cache.get_commit_version() &&
-      !std::exchange(is_commit_notice_queued_, true)) {
-    mirror_.link->announce_commit(home_.get_home());
-  }
-}
-
-SliceCommit ReplicatedLog::make_commit_notice() {
-  is_commit_notice_queued_ = false;
-  const WriteVersion commit_version = home_.cache.get_commit_version();
-  if (syncing_.link == nullptr) announced_commit_version_ = commit_version;
-  return {home_.get_first_key(), commit_version};
 }
 
 void ReplicatedLog::send_volume_progress(VolumeId volume_id, WriteVersion commit_version) {

@@ -80,10 +80,6 @@ class ReplicatedLog {
   // Tells the followers what is committed and clean, and when the next destage is due.
   void send_progress();
   void send_progress_if_stale();
-  // Tells the mirror of new commits with the next barrier, if there is one.
-  void announce_commits();
-  // Returns the commit version for the mirror's barrier.
-  SliceCommit make_commit_notice();
   void send_volume_progress(VolumeId volume_id, WriteVersion commit_version);
 
   // Asks the witnesses to confirm the epoch, and everything that was sent to them.
@@ -122,7 +118,6 @@ class ReplicatedLog {
   uint64_t pool_confirmed_read_sequence_ = 0;
   uint64_t activation_tag_;
   bool is_confirming_with_pool_ = false;
-  bool is_commit_notice_queued_ = false;
 };
 
 }  // namespace symblock

@@ -134,8 +134,8 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
 void RequestRouter::prefetch_request(const Request& request) {
   const IoRequest& header = request.header;
   context_.cache.arena.prefetch_bucket({header.volume_id, request.first_block});
-  if (is_experiment_on(1)) access_.prefetch_session(header.session_id);
-  if (is_experiment_on(1)) prefetch_entry(volumes_, header.volume_id);
+  access_.prefetch_session(header.session_id);
+  prefetch_entry(volumes_, header.volume_id);
   if (!request.is_read_only())
     context_.cache.prefetch_request(header.session_id, header.request_id);
   if (const LocalCopy* copy = context_.slices.find_copy(request.key)) {

@@ -5,7 +5,6 @@
 
 #include <cerrno>
 
-#include "base/phase_experiment.hpp"
 #include "base/resource_shortage.hpp"
 #include "io/endpoint_text.hpp"
 #include "io/sockets.hpp"
@@ -35,19 +34,6 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   std::byte* append_output(size_t size) {
     if (output_error_ != 0) output_.consume(output_.size());
     loop_.schedule_socket(*this);
-    const Timestamp deadline =
-        loop_.get_time() + std::chrono::microseconds(experiment_hold_microseconds);
-    hold_deadline_ = std::min(hold_deadline_, deadline);
-    experiment_socket = this;
-    experiment_flush = [] {
-      auto& self = *static_cast<StreamSocket*>(experiment_socket);
-      if (self.is_sending_) return;
-      self.handler_->finish_output();
-      const ssize_t size =
-          sendmsg(self.socket_.get(), &self.output_.prepare_message(), MSG_NOSIGNAL | MSG_DONTWAIT);
-      ++experiment_send_count;
-      if (size > 0) self.output_.consume(size);
-    };
     return output_.append(size);
   }
   [[nodiscard]] size_t get_unsent_size() const { return output_.size(); }
@@ -109,8 +95,6 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   bool is_sending_ = false;
   bool is_polling_ = false;
   OutputQueue output_;
-  Timestamp hold_deadline_ = Timestamp::max();
-  std::unique_ptr<Alarm> hold_alarm_;
   std::unique_ptr<ConnectionAttempt> connection_attempt_;
 };
 
@@ -181,13 +165,7 @@ void StreamSocket::add_operations() {
     io_uring_prep_poll_multishot(ring.add_operation(this, kPollTag), socket_.get(), POLLHUP);
   }
   if (output_.empty() || output_error_ != 0 || is_corked()) return;
-  if (hold_deadline_ != Timestamp::max() && hold_deadline_ > loop_.get_time()) {
-    if (!hold_alarm_) hold_alarm_ = loop_.create_alarm([this] { loop_.schedule_socket(*this); });
-    return hold_alarm_->set_deadline(hold_deadline_);
-  }
   if (std::exchange(is_sending_, true)) return;
-  hold_deadline_ = Timestamp::max();
-  ++experiment_send_count;
   io_uring_sqe* entry = ring.add_operation(this, kSendTag);
   if (const ByteSpan bytes = output_.get_first_bytes(); bytes.size() == output_.size()) {
     io_uring_prep_send(entry, socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);

@@ -69,6 +69,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     shards[index] = std::make_unique<ControllerShard>(
         reactor, runtime.get_map_store(), runtime.get_control_port(), runtime.get_metrics(index),
         runtime.get_identity(index), region, options);
+    prefault_heap(region.size() / 32);
     return shards[index]->listen(runtime.get_endpoint(index));
   };
   if (auto started = run_on_threads(runtime.get_shard_threads(), start_shard); !started) {

@@ -1,6 +1,7 @@
 #include "wire/map_catch_up.hpp"
 
 #include <cerrno>
+#include <vector>
 
 #include "base/test_hooks.hpp"
 
@@ -36,7 +37,10 @@ bool MapCatchUp::verify_map_history(ChannelState& channel, const FrameHeader& he
 void MapCatchUp::deliver_or_defer(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
   const bool is_first = channel.catch_up.deferred_frames.empty();
   if (is_first) {
-    if (header.map_version > adopted_.get_version()) handler_.adopt_newest_map();
+    if (header.map_version > adopted_.get_version()) {
+      waiting_ids_.insert(channel.get_id());
+      handler_.adopt_newest_map();
+    }
     if (channel.is_closed()) return;
     if (header.map_version <= adopted_.get_version())
       return handler_.deliver_frame(channel, header, body);
@@ -76,6 +80,19 @@ void MapCatchUp::defer_frame(ChannelState& channel, const FrameHeader& header, B
     channel.catch_up.is_input_paused = true;
     channel.connection->set_input_paused(true);
   }
+}
+
+void MapCatchUp::for_each_waiting_channel(const ChannelTable::ChannelCallback& visit) const {
+  for (const ChannelId id : std::vector(waiting_ids_.begin(), waiting_ids_.end())) {
+    if (ChannelState* channel = channels_.find_channel(id)) visit(*channel);
+  }
+}
+
+void MapCatchUp::resume_channels() {
+  for_each_waiting_channel([this](ChannelState& channel) {
+    resume_channel(channel);
+    if (channel.catch_up.deferred_frames.empty()) remove_channel(channel);
+  });
 }
 
 void MapCatchUp::resume_channel(ChannelState& channel) {

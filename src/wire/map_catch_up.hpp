@@ -1,6 +1,8 @@
 // Defers a channel's frames until their map version has been adopted, and fetches that version.
 #pragma once
 
+#include <set>
+
 #include "wire/channel_table.hpp"
 
 namespace symblock {
@@ -37,14 +39,19 @@ class MapCatchUp {
   bool verify_map_history(ChannelState& channel, const FrameHeader& header);
 
   void deliver_or_defer(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  // Visits the channels that have received a frame of a newer map version than the adopted one,
+  // until resume_channels has delivered their frames.
+  void for_each_waiting_channel(const ChannelTable::ChannelCallback& visit) const;
   // Delivers the deferred frames whose map version has been adopted.
-  void resume_channel(ChannelState& channel);
+  void resume_channels();
+  void remove_channel(const ChannelState& channel) { waiting_ids_.erase(channel.get_id()); }
   // Both return false for an unexpected or malformed frame.
   bool handle_map_request(ChannelState& channel, ByteSpan body);
   bool handle_map_update(ChannelState& channel, ByteSpan body);
 
  private:
   void defer_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body);
+  void resume_channel(ChannelState& channel);
   void start_catch_up(ChannelState& channel);
   void request_map(ChannelState& channel);
 
@@ -54,6 +61,7 @@ class MapCatchUp {
   ChannelTable& channels_;
   CatchUpHandler& handler_;
   const MessengerOptions& options_;
+  std::set<ChannelId> waiting_ids_;
 };
 
 }  // namespace symblock

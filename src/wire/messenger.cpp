@@ -224,14 +224,21 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
     const std::optional<MapPointer> replaced_map = adopted_.adopt_newest_version();
     if (!replaced_map) return;
     const ClusterMap* previous = replaced_map->get();
-    channels_.for_each_channel([this, previous](ChannelState& channel) {
-      has_resumable_channels_ |= !channel.catch_up.deferred_frames.empty();
+    const auto check_channel = [this, previous](ChannelState& channel) {
+      has_resumable_channels_ = true;
       handshake_.verify_peer(channel, previous);
-    });
+    };
+    const ClusterMap& map = *adopted_.get_map();
+    if (previous != nullptr && previous->nodes == map.nodes && previous->hosts == map.hosts) {
+      catch_up_.for_each_waiting_channel(check_channel);
+    } else {
+      channels_.for_each_channel(check_channel);
+    }
     handler_->handle_map(previous);
   }
 
   void release_channel(ChannelState& channel) {
+    catch_up_.remove_channel(channel);
     limits_.remove_pending_channel(channel);
     limits_.remove_host_channel(channel);
     requester_.remove_link(channel);
@@ -265,8 +272,7 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
         }
       });
       if (!std::exchange(has_resumable_channels_, false)) continue;
-      channels_.for_each_channel(
-          [this](ChannelState& channel) { catch_up_.resume_channel(channel); });
+      catch_up_.resume_channels();
     }
   }
 

@@ -115,6 +115,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     request_markers();
     tick_homes();
     context_.router.handle_tick();
+    context_.scheduler.handle_tick();
     context_.mark_reporter.handle_tick();
     context_.flush_coordinator.retry_flushes();
     context_.cache.arena.release_dropped_batch();
@@ -145,6 +146,9 @@ class ControllerShard::Implementation final : public MessageHandler {
     const auto& homes = context_.slices.get_homes();
     if (std::exchange(context_.has_lost_requester, false)) {
       for (SliceHome* home : homes) home->get_executor().drop_disconnected_requests();
+      context_.scheduler.for_each_deferred_request([&router = context_.router](Request& request) {
+        if (!router.is_connected(request.reply)) router.release_request(request);
+      });
     }
     for (const HomePointer& home : std::exchange(context_.ticking_homes, {})) {
       if (!home->is_closed()) home->handle_tick();

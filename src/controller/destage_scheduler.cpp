@@ -9,12 +9,8 @@
 namespace symblock {
 namespace {
 
-constexpr size_t kMaxInFlightBlockCount = 2048;
-// Flushes have this much more, so that they never wait for the replies to other destage.
-constexpr size_t kFlushReserveBlockCount = 512;
 constexpr size_t kFlushBatchSize = 64;
-// Without pressure, small limits keep destage from delaying host requests (journal/destage.md).
-constexpr size_t kMaxBackgroundBlockCount = 256;
+// Without pressure, small batches keep destage from delaying host requests (journal/destage.md).
 constexpr size_t kMinBatchSize = 16;
 // Longer iterations of the event loop hide larger batches, which save the pool syncs.
 constexpr size_t kBatchBlocksPerRequest = 3;
@@ -43,7 +39,7 @@ void DestageScheduler::enqueue_flush(SliceHome& home, const PassPointer& pass) {
 }
 
 void DestageScheduler::handle_batch_end(size_t block_count) {
-  in_flight_block_count_ -= block_count;
+  context_.scheduler.remove_in_flight(WorkClass::kDestage, block_count);
   should_check_pressure_ = true;
 }
 
@@ -58,7 +54,7 @@ void DestageScheduler::handle_tick() {
 
 // A destaged block costs the shard as much as a copied one, and the disks serve write-through.
 bool DestageScheduler::is_background_paused() const {
-  const auto repair_time = context_.sync_scheduler.get_repair_time();
+  const auto repair_time = context_.scheduler.get_repair_time();
   return repair_time && *repair_time < context_.options.max_dirty_age / kRepairPauseDivisor;
 }
 
@@ -75,14 +71,14 @@ void DestageScheduler::add_deadline(const CachedSlice& slice) {
 }
 
 void DestageScheduler::send_flush_batches() {
-  while (!flush_queue_.empty() &&
-         in_flight_block_count_ < kMaxInFlightBlockCount + kFlushReserveBlockCount) {
+  while (!flush_queue_.empty() && context_.scheduler.can_send_destage(DestagePriority::kFlush)) {
     const HomePointer home = std::move(flush_queue_.front().first);
     const PassPointer pass = flush_queue_.front().second.lock();
     flush_queue_.pop_front();
     if (!pass || home->is_closed()) continue;
     pass->is_queued = false;
-    in_flight_block_count_ += home->get_destager().send_batch(pass, kFlushBatchSize);
+    context_.scheduler.add_in_flight(WorkClass::kDestage,
+                                     home->get_destager().send_batch(pass, kFlushBatchSize));
     if (home->get_destager().can_queue_pass(*pass)) enqueue_flush(*home, pass);
   }
 }
@@ -99,13 +95,13 @@ void DestageScheduler::send_batches() {
   if (is_under_pressure_ && !was_under_pressure) should_check_pressure_ = true;
 
   bool may_send_background = !is_background_paused();
-  while (in_flight_block_count_ < kMaxInFlightBlockCount) {
+  while (context_.scheduler.can_send_destage(DestagePriority::kUrgent)) {
     if (queue_.empty() && should_check_pressure_) start_pressure_pass();
     if (queue_.empty()) break;
     const HomePointer home = queue_.front();
     const bool is_background = !home->is_closed() && !home->is_destage_urgent();
-    if (is_background &&
-        (!may_send_background || in_flight_block_count_ >= kMaxBackgroundBlockCount)) {
+    if (is_background && (!may_send_background ||
+                          !context_.scheduler.can_send_destage(DestagePriority::kBackground))) {
       // Only a home whose destage is urgent may still send.
       const auto urgent_home = std::ranges::find_if(queue_, [](const HomePointer& other) {
         return other->is_closed() || other->is_destage_urgent();
@@ -125,7 +121,7 @@ void DestageScheduler::send_batches() {
     // A home that has moved to the front is in the queue twice.
     if (home->is_closed() || !std::exchange(pass->is_queued, false)) continue;
     const size_t block_count = home->get_destager().send_batch(pass, batch_size);
-    in_flight_block_count_ += block_count;
+    context_.scheduler.add_in_flight(WorkClass::kDestage, block_count);
     may_send_background &= block_count == 0;
   }
 }

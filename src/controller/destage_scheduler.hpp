@@ -1,4 +1,4 @@
-// Decides which homes of a shard destage, and bounds the batches in flight.
+// Decides which homes of a shard destage, and the size of their batches.
 #pragma once
 
 #include <cstddef>
@@ -48,7 +48,6 @@ class DestageScheduler {
   std::deque<HomePointer> queue_;
   std::deque<std::pair<HomePointer, std::weak_ptr<DestagePass>>> flush_queue_;
   std::vector<Candidate> candidates_;  // Only to reuse its memory.
-  size_t in_flight_block_count_ = 0;
   size_t background_batch_size_;
   size_t run_count_ = 0;          // Since the last tick.
   uint64_t operation_count_ = 0;  // At the last tick.

@@ -20,6 +20,7 @@ class Link : public ShardLink<uint64_t> {
 
   // Connects if necessary. Returns null while the node is down or the link is backing off.
   Channel* get_channel() { return find_channel() != nullptr ? find_channel() : open_channel(); }
+  [[nodiscard]] uint64_t get_silent_tick_count() const { return get_silence(tick_); }
 
   bool handle_message(const Message& message) {
     if (!message.is_datagram) record_progress(tick_);
@@ -39,7 +40,6 @@ class Link : public ShardLink<uint64_t> {
   // Sends a message that the peer answers at once.
   virtual void send_probe() = 0;
 
-  [[nodiscard]] uint64_t get_silent_tick_count() const { return get_silence(tick_); }
   void request_probe() { needs_probe_ = true; }
 
  private:

@@ -56,8 +56,9 @@ MirrorAck MirrorServer::make_ack(uint64_t barrier_number) const {
   const auto stream_count = static_cast<uint32_t>(std::max<size_t>(streams_.size(), 1));
   const size_t window = free_count == 0 ? 0 : free_count / stream_count + 1;
   return {barrier_number, static_cast<uint32_t>(std::min(window, kMaxWindowBlockCount)),
-          context_.destage_scheduler.is_cache_under_pressure() ? kMirrorNeedsDestage : 0,
-          context_.sync_scheduler.get_receive_limit() / stream_count};
+          (context_.destage_scheduler.is_cache_under_pressure() ? kMirrorNeedsDestage : 0) |
+              (context_.is_space_low() ? kMirrorSpaceLow : 0),
+          context_.scheduler.get_copy_receive_limit() / stream_count};
 }
 
 bool MirrorServer::handle_barrier(Channel& channel, ByteSpan body) {

@@ -16,11 +16,8 @@ PeerLink::~PeerLink() = default;
 void PeerLink::add_waiter(Waiter waiter) {
   waiter.barrier_number = sent_barrier_number_ + 1;
   unacknowledged_block_count_ += waiter.block_count;
-  if (waiter.is_bulk()) bulk_block_count_ += waiter.block_count;
-  if (waiter.is_copy) {
-    copy_block_count_ += waiter.block_count;
-    context_.sync_scheduler.add_in_flight(waiter.block_count);
-  }
+  context_.scheduler.add_in_flight(waiter.get_class(), waiter.block_count);
+  if (waiter.is_copy) copy_block_count_ += waiter.block_count;
   if (waiters_.full()) waiters_.set_capacity(2 * waiters_.capacity() + 16);
   waiters_.push_back(std::move(waiter));
   request_barrier();
@@ -29,15 +26,14 @@ void PeerLink::add_waiter(Waiter waiter) {
 PeerLink::Waiter PeerLink::pop_waiter() {
   Waiter waiter = std::move(waiters_.front());
   waiters_.pop_front();
-  unacknowledged_block_count_ -= waiter.block_count;
-  if (waiter.is_bulk()) {
-    bulk_block_count_ -= waiter.block_count;
+  // A bulk record may be waiting for either of the two counts to fall.
+  if (!context_.scheduler.can_send_bulk_record(unacknowledged_block_count_) ||
+      waiter.get_class() == WorkClass::kBulk) {
     context_.has_new_space = true;
   }
-  if (waiter.is_copy) {
-    copy_block_count_ -= waiter.block_count;
-    context_.sync_scheduler.remove_in_flight(waiter.block_count);
-  }
+  unacknowledged_block_count_ -= waiter.block_count;
+  context_.scheduler.remove_in_flight(waiter.get_class(), waiter.block_count);
+  if (waiter.is_copy) copy_block_count_ -= waiter.block_count;
   return waiter;
 }
 
@@ -109,6 +105,7 @@ void PeerLink::handle_ack(const MirrorAck& ack) {
   const bool had_window = has_window();
   acknowledged_barrier_number_ = std::max(acknowledged_barrier_number_, ack.barrier_number);
   window_ = ack.window_block_count;
+  is_space_low_ = (ack.flags & kMirrorSpaceLow) != 0;
   copy_window_ = ack.copy_window_block_count;
   const bool needed_destage = std::exchange(needs_destage_, (ack.flags & kMirrorNeedsDestage) != 0);
   if (needs_destage_ && !needed_destage) context_.destage_scheduler.check_pressure();

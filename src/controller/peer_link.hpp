@@ -7,9 +7,9 @@
 #include <functional>
 #include <map>
 
-#include "controller/bulk_queue.hpp"
 #include "controller/link.hpp"
 #include "controller/peer_messages.hpp"
+#include "controller/scheduler.hpp"
 
 namespace symblock {
 
@@ -32,7 +32,9 @@ class PeerLink final : public Link {
     bool is_copy = false;        // The blocks belong to a slice copy.
     uint64_t barrier_number = 0;
 
-    [[nodiscard]] bool is_bulk() const { return block_count > kMaxSmallBlockCount && !is_copy; }
+    [[nodiscard]] WorkClass get_class() const {
+      return is_copy ? WorkClass::kRepair : get_work_class(block_count);
+    }
   };
 
   PeerLink(ShardContext& context, ShardId shard);
@@ -43,7 +45,8 @@ class PeerLink final : public Link {
   [[nodiscard]] bool has_copy_window() const {
     return has_window() && copy_block_count_ <= copy_window_;
   }
-  [[nodiscard]] bool has_bulk_window() const { return bulk_block_count_ < kBulkBlockLimit; }
+  [[nodiscard]] uint32_t get_unacknowledged_count() const { return unacknowledged_block_count_; }
+  [[nodiscard]] bool is_space_low() const { return is_space_low_; }
   [[nodiscard]] bool is_window_closed() const { return window_ == 0; }
   [[nodiscard]] bool needs_destage() const { return needs_destage_; }
   [[nodiscard]] size_t get_request_bytes() const { return request_bytes_; }
@@ -90,12 +93,12 @@ class PeerLink final : public Link {
   uint64_t sent_barrier_number_ = 0;
   uint64_t acknowledged_barrier_number_ = 0;
   uint32_t unacknowledged_block_count_ = 0;
-  uint32_t bulk_block_count_ = 0;  // The unacknowledged blocks of bulk records.
-  uint32_t copy_block_count_ = 0;  // Those of slice copies.
+  uint32_t copy_block_count_ = 0;  // The unacknowledged blocks of slice copies.
   uint32_t window_ = 0;
   uint32_t copy_window_ = 0;
   bool is_barrier_requested_ = false;
   bool needs_destage_ = false;
+  bool is_space_low_ = false;
   std::map<uint64_t, PendingRequest> requests_;
   uint64_t next_tag_ = 1;
   size_t request_bytes_ = 0;

@@ -63,6 +63,8 @@ struct MirrorBarrier {
 
 // The mirror's cache holds too much dirty data.
 inline constexpr uint32_t kMirrorNeedsDestage = 1U << 0;
+// It is nearly full, so the home throttles bulk writes.
+inline constexpr uint32_t kMirrorSpaceLow = 1U << 1;
 
 // Also sent unasked, with the previous number, when the window opens or closes or a flag changes.
 struct MirrorAck {

@@ -148,7 +148,8 @@ bool ReplicatedLog::has_space(size_t block_count) const {
   };
   // A record without data needs only a cell, and a deletion may be what frees the space.
   if (block_count == 0) return home_.shard.cache.can_allocate(0);
-  if (block_count > kMaxSmallBlockCount && home_.has_mirror() && !mirror_.link->has_bulk_window()) {
+  if (get_work_class(block_count) == WorkClass::kBulk && home_.has_mirror() &&
+      !home_.shard.scheduler.can_send_bulk_record(mirror_.link->get_unacknowledged_count())) {
     return false;
   }
   return home_.shard.has_home_space(block_count) && has_window(mirror_) && has_window(syncing_);

@@ -93,6 +93,8 @@ class ReplicatedLog {
   void start_syncing_stream();
   void stop_syncing_stream() { syncing_.state = FollowerState::kIdle; }
   void make_syncing_witness();
+  // Requires a mirror.
+  [[nodiscard]] const PeerLink& get_mirror_link() const { return *mirror_.link; }
   // Whether a follower's cache holds too much dirty data.
   [[nodiscard]] bool needs_destage() const;
 

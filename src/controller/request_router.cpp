@@ -17,6 +17,8 @@ constexpr uint8_t kMaxHopCount = 2;
 constexpr size_t kMaxUnsentReplyBytes = 2 * size_t{kMaxConnectionCost} + kMaxFlowCredit;
 constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kMinStallTime = std::chrono::seconds(5);
+// A mirror that is silent for longer may have failed, and must not delay other slices.
+constexpr uint32_t kMaxBusyTickCount = 4;
 constexpr size_t kMapNoticesPerBatch = 8;
 constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
 
@@ -126,7 +128,7 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   }
   request.block_count = count_touched_blocks(header->offset, header->length);
   request.key = get_routing_key(header->volume_id, request.first_block);
-  if (!bulk_queue_.try_defer(request)) start_request(request);
+  if (!context_.scheduler.try_defer_request(request)) start_request(request);
   return true;
 }
 
@@ -163,11 +165,24 @@ void RequestRouter::start_request(Request& request) {
   route_request(request);
 }
 
+bool RequestRouter::is_space_low(const Request& request) const {
+  SliceHome* home = context_.slices.find_home(request.key);
+  // Such a write is forwarded or refused.
+  if (home == nullptr || context_.pool.is_full(request.key)) return false;
+  return context_.is_space_low() ||
+         (home->has_mirror() && home->get_log().get_mirror_link().is_space_low());
+}
+
+bool RequestRouter::is_mirror_busy(const Request& request) const {
+  SliceHome* home = context_.slices.find_home(request.key);
+  if (home == nullptr || !home->has_mirror()) return false;
+  const PeerLink& link = home->get_log().get_mirror_link();
+  return !context_.scheduler.can_send_bulk_record(link.get_unacknowledged_count()) &&
+         link.get_silent_tick_count() < kMaxBusyTickCount;
+}
+
 void RequestRouter::finish_batch() {
-  if (bulk_queue_.finish_batch([this](Request& request) { start_request(request); })) {
-    record_probe("controller.bulk_request_deferred");
-    context_.request_batch();
-  }
+  if (context_.scheduler.finish_batch()) context_.request_batch();
   if (!unnotified_hosts_.empty()) send_map_notices();
 }
 
@@ -187,12 +202,13 @@ bool RequestRouter::charge_credits(Channel& channel, const ReplyTarget& reply,
   if (requester.cost >= kMaxConnectionCost) return false;
   ++requester.request_count;
   requester.cost += reply.cost;
-  credits_.add_request(reply.cost);
+  CreditTable& credits = context_.scheduler.get_credits();
+  credits.add_request(reply.cost);
   if (CreditTable::exceeds_initial_credit(header) && find_volume(header.volume_id) != nullptr &&
-      credits_.update_flow(reply, header, requester.cost) && is_rule_enabled("pending_replies")) {
+      credits.update_flow(reply, header, requester.cost) && is_rule_enabled("pending_replies")) {
     record_probe("controller.pending_reply");
     channel.send(MessageType::kIoReply,
-                 IoReply{reply.tag, IoStatus::kPending, credits_.get_credit(reply, requester.cost),
+                 IoReply{reply.tag, IoStatus::kPending, credits.get_credit(reply, requester.cost),
                          logical_time_});
   }
   return true;
@@ -266,7 +282,7 @@ inline void RequestRouter::record_host_reply(Requester& requester, const ReplyTa
                                              IoStatus status) {
   --requester.request_count;
   requester.cost -= target.cost;
-  credits_.remove_requests(target.cost);
+  context_.scheduler.get_credits().remove_requests(target.cost);
   ShardMetrics& metrics = context_.metrics;
   const uint32_t latency = measure_microseconds(context_.reactor, target.arrival_microseconds);
   metrics.requests.record_request(target.is_write != 0, latency);
@@ -288,7 +304,6 @@ inline void RequestRouter::record_host_reply(Requester& requester, const ReplyTa
 // Needs no list of requests: it counts those that are unanswered at a cutoff, and advances the
 // cutoff once all of them are answered.
 void RequestRouter::handle_tick() {
-  credits_.handle_tick();
   const Timestamp now = context_.reactor.get_time();
   if (now < next_stall_check_time_) return;
   next_stall_check_time_ = now + kStallCheckInterval;
@@ -314,7 +329,7 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   uint32_t credit = 0;
   if (requester.is_host && target.cost != 0) {
     record_host_reply(requester, target, status);
-    credit = credits_.get_credit(target, requester.cost);
+    credit = context_.scheduler.get_credits().get_credit(target, requester.cost);
   }
   return store_value(requester.channel->append_reply(target.tag, sizeof(IoReply) + body_size),
                      IoReply{target.tag, status, credit, logical_time_});
@@ -338,7 +353,7 @@ void RequestRouter::release_request(Request& request) {
 void RequestRouter::handle_close(Channel& channel) {
   const auto entry = requesters_.find(channel.get_id());
   if (entry == requesters_.end()) return;
-  credits_.remove_requests(entry->second.cost);
+  context_.scheduler.get_credits().remove_requests(entry->second.cost);
   requesters_.erase(entry);
   context_.has_lost_requester = true;
 }

@@ -5,16 +5,15 @@
 
 #include "base/object_pool.hpp"
 #include "controller/access_table.hpp"
-#include "controller/bulk_queue.hpp"
-#include "controller/credit_table.hpp"
 #include "controller/request.hpp"
+#include "controller/scheduler.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
 
 struct ShardContext;
 
-class RequestRouter {
+class RequestRouter final : public ScheduledRequestHandler {
  public:
   // The fields of a volume that requests need.
   struct VolumeEntry {
@@ -91,15 +90,15 @@ class RequestRouter {
   bool charge_credits(Channel& channel, const ReplyTarget& reply, const IoRequest& header);
   void record_host_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
   void prefetch_request(const Request& request);
-  void start_request(Request& request);
+  void start_request(Request& request) override;
+  [[nodiscard]] bool is_space_low(const Request& request) const override;
+  [[nodiscard]] bool is_mirror_busy(const Request& request) const override;
   void send_map_notices();
   [[nodiscard]] IoStatus validate_request(const Request& request) const;
   void forward_request(Request& request);
 
   ShardContext& context_;
   ObjectPool<Request> requests_;
-  BulkQueue bulk_queue_;
-  CreditTable credits_;
   LogicalTime logical_time_ = 0;
   uint64_t arrival_count_ = 0;
   int64_t cutoff_microseconds_ = 0;

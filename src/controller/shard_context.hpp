@@ -18,6 +18,7 @@
 #include "controller/peer_link.hpp"
 #include "controller/pool_client.hpp"
 #include "controller/request_router.hpp"
+#include "controller/scheduler.hpp"
 #include "controller/shard_flusher.hpp"
 #include "controller/slice_table.hpp"
 #include "controller/sync_scheduler.hpp"
@@ -48,6 +49,10 @@ struct ShardContext {
     reactor.post([] {});
   }
 
+  [[nodiscard]] bool is_space_low() const {
+    return destage_scheduler.is_cache_under_pressure() &&
+           cache.arena.get_used_count() >= cache.arena.get_capacity() * 70 / 100;
+  }
   // Homes stop at 80% of the cache and mirrors' windows close at 88%. The rest absorbs the records
   // in flight, and keeps space for reads.
   [[nodiscard]] bool has_home_space(size_t block_count) const {
@@ -83,6 +88,7 @@ struct ShardContext {
   ShardCache cache;
   IntentBudget intent_budget{cache.arena.get_capacity()};
   RequestRouter router{*this};
+  Scheduler scheduler{reactor, router};
   PoolClient pool{messenger};
   std::map<ShardId, std::unique_ptr<PeerLink>> peer_links;
   std::vector<PeerLink*> barrier_links;     // Send a barrier at the end of the batch.

@@ -9,19 +9,6 @@
 namespace symblock {
 namespace {
 
-// Host requests share the connections and the event loop, so the blocks in flight bound the delay
-// that copies add to them (journal/takeover-stall.md).
-constexpr int64_t kMoveBlockLimit = 256;
-constexpr int64_t kRepairBlockLimit = 1024;
-// The limit falls to the minimum as the hosts' input delay approaches kMaxInputDelay.
-constexpr int64_t kMinBlockLimit = 32;
-constexpr Duration kMaxInputDelay = std::chrono::milliseconds(70);
-// It stays there after a takeover, while the requests that waited for it catch up, and then rises.
-constexpr Duration kRepairRampTime = std::chrono::milliseconds(200);
-constexpr Duration kRepairDelay = std::chrono::milliseconds(100);
-// Overload must not keep data at one copy for long.
-constexpr Duration kLongRepairTime = std::chrono::seconds(2);
-constexpr uint32_t kMinLongRepairBlockLimit = 128;
 // Every node and host adopts each map version, so a repair makes few of them.
 constexpr Duration kMaxHoldTime = std::chrono::milliseconds(100);
 constexpr uint32_t kChunkBlockCount = 16;
@@ -44,29 +31,7 @@ SyncScheduler::~SyncScheduler() = default;
 
 void SyncScheduler::enqueue(SliceHome& home) {
   waiting_homes_.emplace_back(&home);
-  if (!home.has_mirror() && !std::exchange(is_repairing_, true)) {
-    repair_start_time_ = context_.reactor.get_time();
-  }
-}
-
-std::optional<Duration> SyncScheduler::get_repair_time() const {
-  if (!is_repairing_) return std::nullopt;
-  return context_.reactor.get_time() - repair_start_time_;
-}
-
-uint32_t SyncScheduler::scale_to_load(int64_t limit) const {
-  const Duration slack = kMaxInputDelay - context_.reactor.get_input_delay();
-  return static_cast<uint32_t>(std::max(limit * slack / kMaxInputDelay, kMinBlockLimit));
-}
-
-uint32_t SyncScheduler::get_receive_limit() const { return scale_to_load(2 * kRepairBlockLimit); }
-
-uint32_t SyncScheduler::get_send_limit() const {
-  const auto repair_time = get_repair_time();
-  if (!repair_time) return scale_to_load(kMoveBlockLimit);
-  const Duration ramp_time = std::clamp(*repair_time - kRepairDelay, {}, kRepairRampTime);
-  const uint32_t limit = scale_to_load(kRepairBlockLimit * ramp_time / kRepairRampTime);
-  return *repair_time < kLongRepairTime ? limit : std::max(limit, kMinLongRepairBlockLimit);
+  if (!home.has_mirror()) context_.scheduler.start_repair();
 }
 
 void SyncScheduler::report_copy(const SliceReport& report) {
@@ -77,19 +42,21 @@ void SyncScheduler::report_copy(const SliceReport& report) {
 void SyncScheduler::advance_copies() {
   if (!waiting_homes_.empty() || !copying_homes_.empty()) send_copies();
   if (held_reports_.empty()) return;
-  if (!is_repairing_ || context_.reactor.get_time() >= report_time_) {
+  if ((waiting_homes_.empty() && copying_homes_.empty()) ||
+      context_.reactor.get_time() >= report_time_) {
     context_.control.report_slices(std::exchange(held_reports_, {}));
   }
 }
 
 void SyncScheduler::send_copies() {
   std::erase_if(waiting_homes_, [](const HomePointer& home) { return home->is_closed(); });
-  const uint32_t limit = get_send_limit();
+  Scheduler& scheduler = context_.scheduler;
   // While hosts get their replies at once, a planned move adds only one chunk to a batch.
-  const bool is_paced = !is_repairing_ && context_.reactor.get_input_delay() == Duration::zero();
+  const bool is_paced =
+      !scheduler.is_repairing() && context_.reactor.get_input_delay() == Duration::zero();
   // The oldest copy takes its link's whole window, so a link has one copy at a time.
   for (size_t index = 0;
-       in_flight_block_count_ < limit && (index < copying_homes_.size() || start_next_copy());) {
+       scheduler.can_send_copy() && (index < copying_homes_.size() || start_next_copy());) {
     SliceHome& home = *copying_homes_[index];
     if (home.is_closed() || !home.get_copier().send_copy_chunk(kChunkBlockCount)) {
       ++index;
@@ -101,9 +68,12 @@ void SyncScheduler::send_copies() {
   std::erase_if(copying_homes_, [](const HomePointer& home) {
     return home->is_closed() || !home->get_copier().is_copying();
   });
-  is_repairing_ = is_repairing_ && !(std::ranges::all_of(copying_homes_, &SliceHome::has_mirror) &&
-                                     std::ranges::all_of(waiting_homes_, &SliceHome::has_mirror));
-  context_.reactor.set_send_offload(is_repairing_);
+  if (scheduler.is_repairing() && std::ranges::all_of(copying_homes_, &SliceHome::has_mirror) &&
+      std::ranges::all_of(waiting_homes_, &SliceHome::has_mirror)) {
+    scheduler.finish_repair();
+    report_time_ = context_.reactor.get_time();
+  }
+  context_.reactor.set_send_offload(scheduler.is_repairing());
 }
 
 bool SyncScheduler::start_next_copy() {

@@ -92,5 +92,30 @@ TEST(Overload, LogThatFloodsItsMirrorQueuesInTheHosts) {
             "script: expected most of the backlog in the hosts");
 }
 
+// The pool takes 60 MiB/s, which is less than the writer sends.
+TEST(Overload, BulkWriterLeavesCacheSpaceForSmallWrites) {
+  ClusterOptions options = make_scenario_options();
+  options.shard_cache_size = size_t{32} << 20;
+  options.disk_size = uint64_t{512} << 20;
+  options.control.failure_timeout = options.controller.failure_timeout =
+      options.pool.failure_timeout = kTimeout;
+  const auto script = [](Scenario& scenario) {
+    for (const char* name : {"pool-1", "pool-2", "pool-3"}) {
+      scenario.get_network().set_ingress_speed(scenario.get_node(name).get_host(), 40 << 20);
+    }
+    for (uint64_t extent = 0; extent < 400; ++extent) {
+      scenario.submit(0, RequestType::kWrite, extent * kBlocksPerExtent, 64);
+      scenario.wait_until("a write completes",
+                          [&] { return scenario.get_host(0).get_pending_requests().size() < 32; });
+      const ShardMetrics& metrics = scenario.get_home().get_metrics()[0];
+      Scenario::require(metrics.used_bytes < metrics.capacity_bytes * 79 / 100, "free cache space");
+    }
+    scenario.end_faults();
+  };
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "throttle_bulk_writes"),
+            "script: expected free cache space");
+}
+
 }  // namespace
 }  // namespace symblock::simulation

@@ -1,0 +1,1 @@
+add_symblock_test(controller symblock_controller symblock_simulation)

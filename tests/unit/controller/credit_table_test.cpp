@@ -1,0 +1,90 @@
+#include "controller/credit_table.hpp"
+
+#include <gtest/gtest.h>
+
+namespace symblock {
+namespace {
+
+constexpr uint32_t kHostCount = 512;
+
+class CreditTableTest : public testing::Test {
+ protected:
+  static ReplyTarget make_target(uint64_t channel_id, VolumeId volume_id) {
+    return {.channel_id = channel_id, .cost = kBlockSize, .volume_id = volume_id};
+  }
+
+  // Returns whether the request gets a pending reply.
+  bool exhaust_credit(const ReplyTarget& target, uint32_t outstanding_cost,
+                      uint32_t held_cost = 0) {
+    return table.update_flow(
+        target, {.flags = kIoNeedsCredit, .outstanding_cost = outstanding_cost}, held_cost);
+  }
+
+  void add_competitors() {
+    for (uint32_t id = 1; id <= kHostCount; ++id)
+      exhaust_credit(make_target(id, id), kMaxFlowCredit);
+  }
+
+  void run_ticks(int tick_count) {
+    for (int index = 0; index < tick_count; ++index) table.handle_tick();
+  }
+
+  CreditTable table;
+  ReplyTarget flow = make_target(1, 1);
+};
+
+TEST_F(CreditTableTest, CompetitorsShareBothBudgets) {
+  add_competitors();
+  EXPECT_EQ(table.get_credit(flow, 0), kShardBudget / kHostCount);
+  EXPECT_EQ(table.get_credit(flow, kMaxFlowCredit), 3 * kShardBudget / kHostCount);
+  EXPECT_FALSE(exhaust_credit(flow, 3 * kShardBudget / kHostCount, kMaxFlowCredit));
+}
+
+TEST_F(CreditTableTest, FastShardHasFourTimesTheBudget) {
+  add_competitors();
+  table.add_request(8 * kShardBudget);
+  table.remove_requests(uint64_t{8} * kShardBudget);
+  run_ticks(10);
+  EXPECT_EQ(table.get_credit(flow, 0), 4 * kShardBudget / kHostCount);
+  run_ticks(10);
+  EXPECT_EQ(table.get_credit(flow, 0), kShardBudget / kHostCount);
+}
+
+TEST_F(CreditTableTest, VolumeWithManyConnectionsGetsOneShare) {
+  add_competitors();
+  for (uint64_t id = 2; id <= 4; ++id) exhaust_credit(make_target(id, 1), kMaxFlowCredit);
+  EXPECT_EQ(table.get_credit(flow, 0), kShardBudget / kHostCount / 4);
+  EXPECT_EQ(table.get_credit(make_target(2, 2), 0), kShardBudget / kHostCount);
+}
+
+TEST_F(CreditTableTest, CreditGrowsWithItsUseAndExpires) {
+  uint32_t credit = table.get_credit(flow, 0);
+  for (const uint32_t expected_kibibytes : {128, 512, 2048, 4096, 4096}) {
+    exhaust_credit(flow, credit);
+    credit = table.get_credit(flow, 0);
+    EXPECT_EQ(credit, expected_kibibytes << 10);
+  }
+  run_ticks(100);
+  EXPECT_EQ(table.get_credit(flow, 0), kInitialCredit);
+}
+
+TEST_F(CreditTableTest, IdleFlowsAndSingleLargeRequestsTakeNoShare) {
+  add_competitors();
+  run_ticks(100);
+  for (uint32_t id = 2; id <= kHostCount; ++id) {
+    exhaust_credit({.channel_id = id, .cost = kExtentSize, .volume_id = id}, kExtentSize);
+  }
+  exhaust_credit(flow, kMaxFlowCredit);
+  EXPECT_EQ(table.get_credit(flow, 0), kMaxFlowCredit);
+  EXPECT_EQ(table.get_credit(make_target(2, 2), 0), kShardBudget / kHostCount);
+}
+
+TEST_F(CreditTableTest, PendingReplyRequiresThatAllRequestsArrivedAndThatTheShardHasRoom) {
+  EXPECT_FALSE(exhaust_credit(flow, kInitialCredit, kInitialCredit - kBlockSize));
+  EXPECT_TRUE(exhaust_credit(flow, kInitialCredit, kInitialCredit));
+  table.add_request(4 * kShardBudget);
+  EXPECT_FALSE(exhaust_credit(flow, kInitialCredit, kInitialCredit));
+}
+
+}  // namespace
+}  // namespace symblock

@@ -12,6 +12,8 @@
 namespace symblock {
 namespace {
 
+using enum WaitReason::Kind;
+
 RecordHeader make_request_header(const Request& request, uint32_t block_count) {
   const IoRequest& header = request.header;
   RecordHeader record{.volume_id = header.volume_id,
@@ -27,6 +29,15 @@ RecordHeader make_request_header(const Request& request, uint32_t block_count) {
 
 bool is_within_slice(const Request& request, const Slice& slice) {
   return request.block_count <= count_blocks_in_slice(slice, request.key);
+}
+
+bool needs_intent(const Request& request, const Slice& slice) {
+  return !request.is_read_only() &&
+         request.block_count > count_blocks_in_record(slice, request.key);
+}
+
+bool needs_disks(const Request& request) {
+  return request.header.operation == IoOperation::kTrim || request.is_fua();
 }
 
 Request& take_oldest(RequestsByAge& requests) {
@@ -56,15 +67,19 @@ void RequestExecutor::close(RequestQueue& requests) {
   reader_.get_fetching_requests().clear_and_dispose([&](Request* request) {
     if (!request->is_queued()) requests.push_back(*request);
   });
-  for (RequestsByAge* queue : {&waiting_requests_, &blocked_requests_}) {
-    for (Request& request : *queue) requests.push_back(request);
-    queue->clear();
-  }
+  const auto move_requests = [&](RequestsByAge& queue) {
+    for (Request& request : queue) requests.push_back(request);
+    queue.clear();
+  };
+  waiting_requests_.clear_reasons();
+  waiting_requests_.for_each_queue(move_requests);
+  move_requests(blocked_requests_);
   requests.splice(requests.end(), unconfirmed_reads_);
 }
 
 void RequestExecutor::handle_map() {
   losses_ = get_range_losses(home_.get_base_slice(), home_.slice);
+  waiting_requests_.clear_reasons();
 }
 
 void RequestExecutor::submit_request(Request& request) {
@@ -87,7 +102,7 @@ RequestExecutor::Outcome RequestExecutor::execute_request(Request& request) {
     blocked_requests_.insert(request);
     home_.block_on_space();
   } else {
-    waiting_requests_.insert(waiting_requests_.end(), request);
+    waiting_requests_.add_request(request);
     home_.request_full_run();
   }
   return outcome;
@@ -109,19 +124,22 @@ void RequestExecutor::run_requests() {
   // Last, because these may have yielded to the others.
   locks_.clear_new_unlock();
   if (!waiting_requests_.empty()) {
-    RequestsByAge requests = std::exchange(waiting_requests_, {});
-    while (!requests.empty()) execute_request(take_oldest(requests));
+    waiting_requests_.retry_requests([this](Request& request) {
+      record_probe("controller.request_retried");
+      execute_request(request);
+    });
   }
 }
 
 void RequestExecutor::drop_disconnected_requests() {
-  for (RequestsByAge* queue : {&blocked_requests_, &waiting_requests_}) {
-    for (auto entry = queue->begin(); entry != queue->end();) {
+  const auto drop_requests = [&router = home_.shard.router](RequestsByAge& queue) {
+    for (auto entry = queue.begin(); entry != queue.end();) {
       Request& request = *entry++;
-      if (!home_.shard.router.is_connected(request.reply))
-        home_.shard.router.release_request(request);
+      if (!router.is_connected(request.reply)) router.release_request(request);
     }
-  }
+  };
+  drop_requests(blocked_requests_);
+  waiting_requests_.for_each_queue(drop_requests);
 }
 
 RequestExecutor::Outcome RequestExecutor::finish_request(Request& request, IoStatus status) {
@@ -294,27 +312,31 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   if (header.operation == IoOperation::kWrite && home_.shard.pool.is_full(request.key)) {
     return finish_request(request, IoStatus::kNoSpace);
   }
-  if (must_wait_for_replicas(request)) return Outcome::kNeedsEvent;
-  if (request.block_count > count_blocks_in_record(home_.slice, request.key)) {
-    return try_start_intent(request);
+  if (const auto first_block = find_unwritable_extent(request)) {
+    return wait_in_group(request, needs_disks(request) ? kReplicas : kReplicasOrDirtyMark,
+                         *first_block);
   }
+  if (needs_intent(request, home_.slice)) return try_start_intent(request);
   return append_request(request);
 }
 
 // Until its replicas can be written, a request that needs them stays out of the log. There it would
-// hold cache space, locks and an intent, which other volumes need.
-bool RequestExecutor::must_wait_for_replicas(const Request& request) const {
+// hold cache space, locks and an intent, which other volumes need. Returns the extent's first
+// block.
+std::optional<uint64_t> RequestExecutor::find_unwritable_extent(const Request& request) const {
   const IoRequest& header = request.header;
-  if ((header.operation != IoOperation::kTrim && !request.is_fua() &&
+  if ((!needs_disks(request) &&
        home_.shard.router.find_volume(header.volume_id)->may_cache_writes) ||
       !is_rule_enabled("admit_only_with_pool")) {
-    return false;
+    return std::nullopt;
   }
   for (uint64_t block = request.first_block; block < request.get_range().get_end_block();
        block += kBlocksPerExtent - block % kBlocksPerExtent) {
-    if (!home_.shard.pool.can_write(get_routing_key(header.volume_id, block))) return true;
+    if (!home_.shard.pool.can_write(get_routing_key(header.volume_id, block))) {
+      return block - block % kBlocksPerExtent;
+    }
   }
-  return false;
+  return std::nullopt;
 }
 
 // A duplicate is answered like a new write, by a record that follows the original. Without a mirror
@@ -399,7 +421,7 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::load_edge_blocks(Reques
 RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   const IoRequest& header = request.header;
   const bool is_trim = header.operation == IoOperation::kTrim;
-  if ((is_trim || request.is_part()) && must_yield(request)) return Outcome::kNeedsEvent;
+  if ((is_trim || request.is_part()) && must_yield(request)) return yield_request(request);
   if (!log_.has_space((is_trim ? 0 : request.block_count) + (request.is_part() ? 1 : 0))) {
     return Outcome::kNeedsSpace;
   }
@@ -431,7 +453,35 @@ RequestExecutor::Outcome RequestExecutor::wait_for_lock(Request& request, const 
     return finish_request(request, IoStatus::kDataLost);
   }
   record_probe("controller.request_awaits_lock");
-  return Outcome::kNeedsEvent;
+  if (request.is_part()) return Outcome::kNeedsEvent;
+  // An intent outlasts its anchor's lock, so the whole group would otherwise move at each unlock.
+  const IoRequest& header = request.header;
+  if (needs_intent(request, home_.slice) &&
+      !intents_.is_anchor_free({header.volume_id, request.first_block}) &&
+      !home_.shard.cache.is_duplicate(header.session_id, header.request_id)) {
+    return wait_in_group(request, kAnchor, request.first_block);
+  }
+  // All writes across one boundary contain the last block before it.
+  const uint64_t end_block =
+      std::min(request.get_range().get_end_block(), get_range(lock).get_end_block());
+  return wait_in_group(request, kLock, end_block - 1);
+}
+
+RequestExecutor::Outcome RequestExecutor::wait_in_group(Request& request, WaitReason::Kind kind,
+                                                        uint64_t first_block,
+                                                        uint32_t block_count) {
+  if (!is_rule_enabled("group_waiting_requests")) return Outcome::kNeedsEvent;
+  request.retain_payload();
+  waiting_requests_.add_request(request,
+                                {kind, request.header.volume_id, first_block, block_count});
+  home_.request_full_run();
+  return Outcome::kHandled;
+}
+
+RequestExecutor::Outcome RequestExecutor::yield_request(Request& request) {
+  return request.is_part()
+             ? Outcome::kNeedsEvent
+             : wait_in_group(request, kOlderRequest, request.first_block, request.block_count);
 }
 
 // Whether a request that takes a lock or deletes blocks must let an older one go first. A lock
@@ -449,7 +499,8 @@ bool RequestExecutor::must_yield(const Request& request) const {
   };
   // A waiting request may depend on a lock that the part's write holds, so a part waits only until
   // the older ones have been tried again.
-  return (request.is_part() ? locks_.has_new_unlock() : has_older_overlap(waiting_requests_)) ||
+  return (request.is_part() ? locks_.has_new_unlock()
+                            : waiting_requests_.has_matching_queue(has_older_overlap)) ||
          has_older_overlap(blocked_requests_) ||
          std::ranges::any_of(unconfirmed_reads_, has_priority) ||
          std::ranges::any_of(reader_.get_fetching_requests(), is_fetching_with_priority);
@@ -460,14 +511,15 @@ RequestExecutor::Outcome RequestExecutor::try_start_intent(Request& request) {
   if (has_lost_block(home_.shard.get_map(), request.get_range())) {
     return finish_request(request, IoStatus::kDataLost);
   }
-  if (!intents_.is_anchor_free({header.volume_id, request.first_block}))
-    return Outcome::kNeedsEvent;
+  if (!intents_.is_anchor_free({header.volume_id, request.first_block})) {
+    return wait_in_group(request, kAnchor, request.first_block);
+  }
   // Not kNeedsSpace, which would hold up the parts that other intents wait for.
   if (!home_.shard.intent_budget.try_reserve(request)) {
     home_.block_on_space();
-    return Outcome::kNeedsEvent;
+    return wait_in_group(request, kIntentBudget);
   }
-  if (must_yield(request)) return Outcome::kNeedsEvent;
+  if (must_yield(request)) return yield_request(request);
   if (!log_.has_space(1)) return Outcome::kNeedsSpace;
   intents_.start_intent(request);
   ++home_.shard.metrics.host_operation_count;
@@ -496,7 +548,7 @@ void RequestExecutor::drop_superseded_parts(const Request& request) {
       home_.shard.router.send_reply(std::exchange(other.reply, {}), IoStatus::kRetry);
     }
   };
-  std::ranges::for_each(waiting_requests_, supersede);
+  std::ranges::for_each(waiting_requests_.get_ungrouped_requests(), supersede);
   std::ranges::for_each(blocked_requests_, supersede);
   std::ranges::for_each(reader_.get_fetching_requests(), supersede);
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "controller/intent_table.hpp"
+#include "controller/wait_queues.hpp"
 
 namespace symblock {
 
@@ -29,7 +30,7 @@ class RequestExecutor {
 
  private:
   enum class Outcome : uint8_t {
-    kHandled,     // Answered, logged, or owned by an intent, a flush or a pool read.
+    kHandled,     // Answered, logged, or owned by an intent, a flush, a pool read or a wait group.
     kNeedsSpace,  // In this cache or in a follower's window.
     kNeedsEvent,  // A commit, an unlock, an older request, a repair, the activation or a tick.
   };
@@ -51,10 +52,13 @@ class RequestExecutor {
   Outcome try_start_intent(Request& request);
   Outcome try_unlock(Request& request);
   Outcome start_fetch(Request& request, uint64_t first_block, uint32_t block_count);
+  Outcome wait_in_group(Request& request, WaitReason::Kind kind, uint64_t first_block = 0,
+                        uint32_t block_count = 0);
+  Outcome yield_request(Request& request);
   Outcome wait_for_lock(Request& request, const LockValue& lock);
   std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
   Outcome append_request(Request& request);
-  [[nodiscard]] bool must_wait_for_replicas(const Request& request) const;
+  [[nodiscard]] std::optional<uint64_t> find_unwritable_extent(const Request& request) const;
   [[nodiscard]] bool must_yield(const Request& request) const;
   void drop_superseded_parts(const Request& request);
 
@@ -68,7 +72,7 @@ class RequestExecutor {
   uint32_t request_count_ = 0;
   RequestQueue unconfirmed_reads_;
   RequestsByAge blocked_requests_;  // Outcome::kNeedsSpace.
-  RequestsByAge waiting_requests_;  // Outcome::kNeedsEvent.
+  WaitQueues waiting_requests_;     // Outcome::kNeedsEvent, and wait_in_group.
 };
 
 }  // namespace symblock

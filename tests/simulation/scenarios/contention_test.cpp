@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/test_hooks.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -150,6 +151,28 @@ TEST(Contention, BusyHomeSharesTheIntentsOfItsShard) {
         .check_overtaking();
   };
   run_scenario("reserve_intent", script, options, RuleKind::kLiveness);
+}
+
+TEST(Contention, RetriesPerWriteDoNotGrowWithTheQueue) {
+  constexpr uint64_t kWriteCount = 300;
+  constexpr uint64_t kMaxRetriesPerWrite = 40;
+  ClusterOptions options = make_scenario_options();
+  options.shard_cache_size = size_t{4} << 20;
+  for (const uint64_t anchor_count : {1, 8}) {
+    const auto script = [&](Scenario& scenario) {
+      test_hooks.probe_counts["controller.request_retried"] = 0;
+      for (uint64_t index = 0; index < kWriteCount; ++index) {
+        scenario.submit(index % 3, kWrite, kBlock - index % anchor_count, 2 + index % anchor_count);
+      }
+      scenario.finish_scenario();
+      Scenario::require(
+          test_hooks.probe_counts["controller.request_retried"] < kMaxRetriesPerWrite * kWriteCount,
+          "few retries per write");
+    };
+    EXPECT_EQ(run_script(script, options, 1), "");
+    EXPECT_EQ(run_script(script, options, 1, "group_waiting_requests"),
+              "script: expected few retries per write");
+  }
 }
 
 }  // namespace

@@ -190,6 +190,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (reply->tag == kPing.tag) {
     link.has_replied = true;
     link.is_ping_outstanding = false;
+    link.answered_ping_tick = link.ping_tick;
     if (link.clear_failures()) {
       record_probe("client.link_recovered");
       --failed_link_count_;
@@ -215,7 +216,8 @@ bool Router::handle_message(Channel& channel, const Message& message) {
     send_waiting(link, flow);
     return true;
   }
-  congestion_.record_reply(tick_ - attempt.sent_tick);
+  // Until a ping that has overtaken it, the request waited in the shard and not in the network.
+  congestion_.record_reply(tick_ - std::max(attempt.sent_tick, link.answered_ping_tick));
   const bool was_full = link.is_full();
   release_attempt(attempt);
   was_full ? send_all_waiting(link) : send_waiting(link, flow);

@@ -62,6 +62,9 @@ class Router final : private MessageHandler {
     uint32_t outstanding_cost = 0;
     bool has_replied = false;  // On the current connection.
     bool is_ping_outstanding = false;
+    // When the last ping was sent, and the last one that has been answered.
+    uint64_t ping_tick = 0;
+    uint64_t answered_ping_tick = 0;
     // By volume, and by whether the flow has the reads.
     std::map<std::pair<VolumeId, bool>, Flow> flows;
     size_t unsent_size = 0;  // At the last tick.

@@ -242,6 +242,7 @@ bool Router::check_attempts() {
   for (Attempt& attempt : attempts_) {
     if (attempt.link == nullptr || tick_ - attempt.sent_tick < silence_ticks_) continue;
     is_any_late = true;
+    if (tick_ - attempt.link->ping_tick >= silence_ticks_) send_ping(*attempt.link);
     const ClientOperation* operation = attempt.operation;
     // A home that answers pings is applying back-pressure, but a forwarder that does may be unable
     // to reach the home.
@@ -259,6 +260,7 @@ void Router::send_ping(Link& link) {
   if (link.is_ping_outstanding) return;
   if (link.outstanding_count == 0) link.record_progress(tick_);
   link.is_ping_outstanding = true;
+  link.ping_tick = tick_;
   link.get_or_connect(messenger_).send(MessageType::kIoRequest, kPing);
 }
 

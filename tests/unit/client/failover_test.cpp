@@ -92,6 +92,16 @@ TEST_F(FailoverTest, CongestedHostExtendsItsTimeoutAndThenRestoresIt) {
   EXPECT_EQ(wait_for_completion(write, 500ms), 0);
 }
 
+TEST_F(FailoverTest, WaitInsideAShardDoesNotExtendTheTimeout) {
+  const TestRequest& slow_write = submit_held_write();
+  world.run_for(10s);
+  cluster.answer_all();
+  ASSERT_EQ(wait_for_completion(slow_write), 0);
+  const TestRequest& write = submit_held_write();
+  world.get_network().block("controller-1", "host");
+  EXPECT_EQ(wait_for_completion(write, 500ms), 0);
+}
+
 TEST_F(FailoverTest, ForwarderThatNeverAnswersIsReplaced) {
   cluster.get_process(1).kill();
   cluster.choose_status = [&](const fake::ReceivedRequest& request) {

@@ -35,7 +35,9 @@ void Router::connect_all() {
   for (const auto& [id, node] : *map_->nodes) {
     if (node.role != NodeRole::kController || !node.is_up) continue;
     for (uint32_t index = 0; index < node.shard_count; ++index) {
-      send_ping(get_link({id, index}, false));
+      Link& link = get_link({id, index}, false);
+      send_ping(link);
+      link.get_or_connect(messenger_).offer_datagrams();
     }
   }
 }
@@ -185,7 +187,10 @@ bool Router::handle_message(Channel& channel, const Message& message) {
 
   Link& link = *find_link<Link>(channel);
   // A late operation may be waiting in a connection that has stopped, although datagrams pass.
-  if (!message.is_datagram || stalled_tick_count_ == 0) link.record_progress(tick_);
+  if (!message.is_datagram || stalled_tick_count_ == 0 ||
+      !is_rule_enabled("client.detect_stopped_connection")) {
+    link.record_progress(tick_);
+  }
   logical_time_ = std::max(logical_time_, reply->logical_time);
   if (reply->tag == kPing.tag) {
     link.has_replied = true;

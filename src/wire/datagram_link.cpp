@@ -34,7 +34,9 @@ size_t DatagramEndpoint::get_frame_capacity(const DatagramSocket& socket) {
   return std::max<size_t>(socket.get_buffer_size() / kFrameMemorySize, 1);
 }
 
-void DatagramEndpoint::initialize_link(DatagramLink& link, ChannelState& channel) const {
+void DatagramEndpoint::initialize_link(DatagramLink& link, ChannelState& channel,
+                                       const DatagramSetup& setup) const {
+  link.peer_channel_id = setup.channel_id;
   link.channel = &channel;
   link.keys = derive_datagram_keys(channel.handshake.secret, channel.handshake.challenge_nonce,
                                    channel.is_outgoing() == is_requester_);
@@ -136,9 +138,10 @@ void DatagramEndpoint::send_probe_packet(const DatagramLink& link, DatagramSocke
 }
 
 bool DatagramEndpoint::authenticate_packet(const DatagramLink* link, const Packet& packet) const {
-  if (link != nullptr && (is_packet_authentic(packet, is_requester_ ? link->keys.responder_key
-                                                                    : link->keys.requester_key) ||
-                          !is_rule_enabled("datagram.authenticate"))) [[likely]] {
+  if (link != nullptr && link->channel != nullptr &&
+      (is_packet_authentic(packet,
+                           is_requester_ ? link->keys.responder_key : link->keys.requester_key) ||
+       !is_rule_enabled("datagram.authenticate"))) [[likely]] {
     return true;
   }
   record_probe("datagram.rejected");

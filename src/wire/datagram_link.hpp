@@ -64,7 +64,7 @@ struct DatagramLink {
 
   virtual ~DatagramLink() = default;
 
-  ChannelState* channel = nullptr;
+  ChannelState* channel = nullptr;  // Null, and without keys, until the peer's DatagramSetup.
   ListHook output_hook;
   ChannelId peer_channel_id = 0;
   DatagramKeys keys;
@@ -99,7 +99,7 @@ class DatagramEndpoint {
 
   // Returns how many frames of the largest size can wait in `socket`.
   static size_t get_frame_capacity(const DatagramSocket& socket);
-  void initialize_link(DatagramLink& link, ChannelState& channel) const;
+  void initialize_link(DatagramLink& link, ChannelState& channel, const DatagramSetup& setup) const;
   [[nodiscard]] DatagramMetrics& get_metrics() const { return metrics_; }
 
   // Makes a new frame the slot's `sent` frame, and returns its body.

@@ -47,7 +47,6 @@ DatagramSocket* DatagramRequester::get_or_open_socket(bool is_ipv6) {
 
 void DatagramRequester::add_link(ChannelState& channel, const Endpoint& endpoint) {
   auto link = std::make_unique<Link>();
-  initialize_link(*link, channel);
   if (const Result<DatagramAddress> address = reactor_.make_datagram_address(endpoint)) {
     link->peer_address = *address;
     channel.send(MessageType::kDatagramOffer, DatagramSetup{channel.get_id()});
@@ -65,8 +64,8 @@ void DatagramRequester::remove_link(ChannelState& channel) {
 bool DatagramRequester::handle_accept(ChannelState& channel, ByteSpan body) {
   Link* link = find_link(&channel);
   const auto setup = consume_value<DatagramSetup>(body);
-  if (link == nullptr || link->peer_channel_id != 0 || !setup) return false;
-  link->peer_channel_id = setup->channel_id;
+  if (link == nullptr || link->channel != nullptr || !setup) return false;
+  initialize_link(*link, channel, *setup);
   start_path_search(*link);
   return true;
 }

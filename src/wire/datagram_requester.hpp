@@ -15,7 +15,7 @@ class DatagramRequester final : private DatagramEndpoint {
         reactor_(reactor),
         socket_handler_(socket_handler) {}
 
-  // Offers datagrams on `channel`, which is established with the shard at `endpoint`.
+  // Offers datagrams on `channel`, whose peer listens at `endpoint`.
   void add_link(ChannelState& channel, const Endpoint& endpoint);
   void remove_link(ChannelState& channel);
 

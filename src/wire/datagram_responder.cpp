@@ -43,8 +43,7 @@ bool DatagramResponder::handle_offer(ChannelState& channel, ByteSpan body) {
   const auto setup = consume_value<DatagramSetup>(body);
   if (channel.responder_link != nullptr || !setup) return false;
   channel.responder_link = std::make_unique<Link>();
-  initialize_link(*channel.responder_link, channel);
-  channel.responder_link->peer_channel_id = setup->channel_id;
+  initialize_link(*channel.responder_link, channel, *setup);
   ++link_count_;
   update_credit();
   channel.send(MessageType::kDatagramAccept, DatagramSetup{channel.get_id()});

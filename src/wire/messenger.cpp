@@ -62,6 +62,15 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   }
   [[nodiscard]] const DatagramMetrics& get_datagram_metrics() const { return datagram_metrics_; }
 
+  void offer_datagrams(ChannelState& channel) {
+    if (channel.requester_link != nullptr || channel.is_closed()) return;
+    const ShardId shard = channel.get_peer().shard;
+    const MapPointer& map = adopted_.get_map();
+    if (const Node* node = map ? map->find_node(shard.node) : nullptr) {
+      requester_.add_link(channel, node->get_endpoint(shard.index));
+    }
+  }
+
   std::byte* append_request(ChannelState& channel, size_t body_size, size_t reply_size,
                             size_t outstanding_count) {
     const bool is_small = std::max(body_size, reply_size) <= kMaxDatagramBodySize;
@@ -69,7 +78,7 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
       std::byte* body =
           requester_.try_append_request(channel, body_size, is_small, outstanding_count);
       if (body != nullptr) return body;
-    } else if (is_small && channel.is_established() && !channel.is_closed()) {
+    } else if (is_small) {
       offer_datagrams(channel);
     }
     return channel.append_frame(MessageType::kIoRequest, body_size);
@@ -101,14 +110,6 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
 
  private:
   static bool is_handler_message(MessageType type) { return type >= MessageType::kIoRequest; }
-
-  void offer_datagrams(ChannelState& channel) {
-    const ShardId shard = channel.get_peer().shard;
-    const MapPointer& map = adopted_.get_map();
-    if (const Node* node = map ? map->find_node(shard.node) : nullptr) {
-      requester_.add_link(channel, node->get_endpoint(shard.index));
-    }
-  }
 
   void handle_datagram(const DatagramAddress& source, ByteSpan bytes) override {
     const auto reference = shared_from_this();
@@ -293,6 +294,11 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   Handshake handshake_;
   std::vector<std::unique_ptr<Registration>> registrations_;
 };
+
+void Channel::offer_datagrams() {
+  auto& channel = static_cast<ChannelState&>(*this);
+  channel.get_core().offer_datagrams(channel);
+}
 
 std::byte* Channel::append_request(size_t body_size, size_t reply_size, size_t outstanding_count) {
   auto& channel = static_cast<ChannelState&>(*this);

@@ -104,6 +104,8 @@ class Channel {
     return begin_frame(output_, type, body_size);
   }
 
+  // Starts the probes that datagrams require. The first append_request does so otherwise.
+  void offer_datagrams();
   // As append_frame, for a kIoRequest to a shard, which may travel as a datagram. Its body starts
   // with a 64-bit tag. `reply_size` is the body size that the reply is expected to have at most,
   // and `outstanding_count` is the number of the caller's unanswered requests on this channel.

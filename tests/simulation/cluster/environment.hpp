@@ -54,6 +54,8 @@ struct ClusterOptions {
   PoolOptions pool{.failure_timeout = kFailureTimeout, .disk_probe_interval = kDiskTimeout / 5};
   ClientOptions client{.retry_interval = 10ms, .silence_timeout = 40ms};
   DatagramOptions datagrams;
+  // Hosts connect to every shard at once, and a Scenario has a DatagramTap.
+  bool has_datagram_traps = false;
 
   // The largest write that a shard's cache always has room for.
   [[nodiscard]] uint32_t get_max_write_block_count() const;

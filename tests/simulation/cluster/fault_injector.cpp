@@ -44,6 +44,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.flip_link_bits", kTolerated, 6, &Self::flip_link_bits},
       {"fault.hold_stream", kStalling, 12, &Self::hold_stream},
       {"fault.slow_down_link", kStalling, 4, &Self::slow_down_link},
+      {"fault.limit_datagram_size", kStalling, 3, &Self::limit_datagram_size},
       {"fault.stop_database", kStalling, 3, &Self::stop_database},
       {"fault.move_slices", kTolerated, 20, &Self::move_slices},
       {"fault.interrupt_slice_change", kTolerated, 16, &Self::interrupt_slice_change},

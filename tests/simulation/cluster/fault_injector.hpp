@@ -111,6 +111,7 @@ class FaultInjector {
   Undo reset_connections();
   Undo hold_stream();
   Undo slow_down_link();
+  Undo limit_datagram_size();
   Undo stop_database();
   Undo reset_host_connections(const std::string& host);
   Undo block_links(const std::vector<std::string>& sources,

@@ -105,6 +105,13 @@ FaultInjector::Undo FaultInjector::slow_down_link() {
   return [this, host] { network_.set_link_speed(host, Duration(0), 0); };
 }
 
+FaultInjector::Undo FaultInjector::limit_datagram_size() {
+  DatagramOptions& options = network_.get_datagrams().get_options();
+  options.max_size = random_.draw_value<size_t>({0, 512, 1472});
+  spdlog::info("drop datagrams of more than {} bytes", options.max_size);
+  return [this, &options] { options = cluster_.get_environment().options.datagrams; };
+}
+
 FaultInjector::Undo FaultInjector::stop_database() {
   network_.set_isolated(MemoryDatabase::kHost, true);
   return [this] { network_.set_isolated(MemoryDatabase::kHost, false); };

@@ -112,6 +112,7 @@ class SimulatedHost::Instance final : public CompletionHandler {
           host_.unclosed_sessions_.push_back(reply.first_id);
           client = std::make_unique<Client>(reactor, store, make_identity(host_), reply.first_id,
                                             host_.environment_.options.client);
+          if (host_.environment_.options.has_datagram_traps) client->connect_all();
         });
   }
 

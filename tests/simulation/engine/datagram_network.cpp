@@ -32,8 +32,8 @@ class DatagramNetwork::SocketHandle final : public DatagramSocket {
   ~SocketHandle() override { network_.close_socket(*socket_); }
 
   std::byte* append_datagram(const DatagramAddress& destination, size_t size) override {
-    socket_->output.push_back(
-        {socket_->reactor->get_host(), socket_->address, destination, ByteVector(size)});
+    socket_->output.push_back({socket_->reactor->get_host(), socket_->address, destination,
+                               ByteVector(size), socket_->reactor.get()});
     schedule_send();
     return socket_->output.back().bytes.data();
   }

@@ -28,6 +28,7 @@ struct Datagram {
   DatagramAddress source;
   DatagramAddress destination;
   ByteVector bytes;
+  const SimulatedReactor* sender = nullptr;
 };
 
 class DatagramNetwork {

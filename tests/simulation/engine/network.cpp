@@ -183,6 +183,11 @@ void Network::set_held(StreamId id, bool is_held) {
   if (!is_held) retry_blocked_sockets();
 }
 
+bool Network::is_held(StreamId id) const {
+  const SocketPointer receiver = find_receiver(id);
+  return receiver != nullptr && receiver->is_held;
+}
+
 void Network::flip_bit(StreamId id, size_t bit_distance) {
   if (const SocketPointer receiver = find_receiver(id))
     receiver->flipped_bit_distance = bit_distance;

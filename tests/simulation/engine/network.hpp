@@ -69,6 +69,7 @@ class Network {
   [[nodiscard]] std::vector<StreamInfo> list_streams() const;
   // A held stream delivers nothing, also after its sender has closed it or died.
   void set_held(StreamId id, bool is_held);
+  [[nodiscard]] bool is_held(StreamId id) const;
   // Damages the stream's next send, or the current one if the send observer calls it.
   // `bit_distance` counts back from its last bit, modulo its size.
   void flip_bit(StreamId id, size_t bit_distance);

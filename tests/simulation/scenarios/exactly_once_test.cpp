@@ -38,7 +38,7 @@ std::function<bool(const Frame&)> match_parts(PartOperation operation,
 }
 
 TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
-  run_scenario("refuse_duplicates", [](Scenario& scenario) {
+  run_on_both_transports("refuse_duplicates", [](Scenario& scenario) {
     RequestPointer write;
     FrameTrap& trap = trap_forwarded_write(scenario, write);
     scenario.get_network().unblock("host-1", scenario.get_home().get_host());
@@ -68,12 +68,12 @@ TEST(ExactlyOnce, WriteThatFailedForLackOfSpaceIsNotAppliedLater) {
   };
   ClusterOptions options = make_scenario_options();
   options.may_fill_pool = true;
-  run_scenario("client.cancel_failed_writes", script, options);
+  run_on_both_transports("client.cancel_failed_writes", script, options);
 }
 
 TEST(ExactlyOnce, DuplicateFromBeforeALossIsRefusedOnceTheLossIsAccepted) {
   // Each of refuse_before_loss and refuse_before_copy suffices.
-  run_scenario({}, [](Scenario& scenario) {
+  run_on_both_transports({}, [](Scenario& scenario) {
     const std::array holders{&scenario.get_home(), &scenario.get_mirror()};
     scenario.get_network().block("host-1", scenario.get_mirror().get_host());
     RequestPointer write;
@@ -93,7 +93,7 @@ TEST(ExactlyOnce, DuplicateFromBeforeALossIsRefusedOnceTheLossIsAccepted) {
 }
 
 TEST(ExactlyOnce, WriteOfARestartedHostsPreviousSessionIsRefused) {
-  run_scenario("refuse_closed_sessions", [](Scenario& scenario) {
+  run_on_both_transports("refuse_closed_sessions", [](Scenario& scenario) {
     RequestPointer write;
     FrameTrap& trap = trap_forwarded_write(scenario, write);
     scenario.restart_host(0);
@@ -115,14 +115,14 @@ FrameTrap& trap_write_of_closed_session(Scenario& scenario) {
 }
 
 TEST(ExactlyOnce, ClosedSessionIsRefusedByTheSlicesNextHome) {
-  run_scenario("refuse_closed_sessions", [](Scenario& scenario) {
+  run_on_both_transports("refuse_closed_sessions", [](Scenario& scenario) {
     FrameTrap& trap = trap_write_of_closed_session(scenario);
     scenario.swap_slice();
     scenario.release_trap(trap);
     scenario.finish_scenario();
   });
   // After a move, each of refuse_closed_sessions and refuse_before_copy suffices.
-  run_scenario({}, [](Scenario& scenario) {
+  run_on_both_transports({}, [](Scenario& scenario) {
     FrameTrap& trap = trap_write_of_closed_session(scenario);
     scenario.move_slice(scenario.get_spare_node());
     scenario.release_trap(trap);
@@ -131,7 +131,7 @@ TEST(ExactlyOnce, ClosedSessionIsRefusedByTheSlicesNextHome) {
 }
 
 TEST(ExactlyOnce, PausedHostCannotWriteAfterItsSessionIsClosed) {
-  run_scenario("refuse_closed_sessions", [](Scenario& scenario) {
+  run_on_both_transports("refuse_closed_sessions", [](Scenario& scenario) {
     scenario.write(0);
     SimulatedHost& host = scenario.get_host(0);
     host.get_process().set_paused(true);
@@ -151,7 +151,7 @@ TEST(ExactlyOnce, PausedHostCannotWriteAfterItsSessionIsClosed) {
 }
 
 TEST(ExactlyOnce, RetryFindsTheCompletionRecordOfACleanSliceInThePool) {
-  run_scenario("load_completions", [](Scenario& scenario) {
+  run_on_both_transports("load_completions", [](Scenario& scenario) {
     scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
     scenario.read(0);
     FrameTrap& reply = scenario.add_trap(match_frames(MessageType::kIoReply, {}, "host-1"));
@@ -184,7 +184,7 @@ FrameTrap& trap_duplicate_without_record(Scenario& scenario) {
 }
 
 TEST(ExactlyOnce, NewCopyRefusesADuplicateWhoseRecordWasDropped) {
-  run_scenario("refuse_before_copy", [](Scenario& scenario) {
+  run_on_both_transports("refuse_before_copy", [](Scenario& scenario) {
     FrameTrap& trap = trap_duplicate_without_record(scenario);
     scenario.move_slice(scenario.get_spare_node());
     scenario.read(1);
@@ -194,7 +194,7 @@ TEST(ExactlyOnce, NewCopyRefusesADuplicateWhoseRecordWasDropped) {
 }
 
 TEST(ExactlyOnce, ForwarderRefusesADuplicateThatIsOlderThanTheMirror) {
-  run_scenario("refuse_before_mirror", [](Scenario& scenario) {
+  run_on_both_transports("refuse_before_mirror", [](Scenario& scenario) {
     FrameTrap& trap = trap_duplicate_without_record(scenario);
     scenario.start_copy(scenario.get_spare_node());
     scenario.wait_until("the copy is in sync", [&] { return !scenario.get_slice().syncing; });
@@ -226,7 +226,7 @@ TEST(ExactlyOnce, HomeThatLoadsFromThePoolRefusesADuplicateWhoseRecordWasDropped
   // With one survivor, the other slice's records would bring it the watermark.
   ClusterOptions options = make_scenario_options();
   options.controller_count = 5;
-  run_scenario("refuse_before_copy", script, options);
+  run_on_both_transports("refuse_before_copy", script, options);
 }
 
 TEST(ExactlyOnce, StopSendsNoMetadataOfSessionsThatDidNotWriteToASlice) {
@@ -247,7 +247,7 @@ TEST(ExactlyOnce, StopSendsNoMetadataOfSessionsThatDidNotWriteToASlice) {
     scenario.empty_caches();
     scenario.finish_scenario();
   };
-  run_scenario({}, script, options);
+  run_on_both_transports({}, script, options);
 }
 
 TEST(ExactlyOnce, SessionsOpenedTogetherHaveDifferentIds) {
@@ -259,11 +259,11 @@ TEST(ExactlyOnce, SessionsOpenedTogetherHaveDifferentIds) {
     for (size_t index = 0; index < 8; ++index) scenario.write(index, index);
     scenario.finish_scenario();
   };
-  run_scenario("map.unique_session_ids", script, options);
+  run_on_both_transports("map.unique_session_ids", script, options);
 }
 
 TEST(SpanningWrite, NoPartIsVisibleUntilAllAreWritten) {
-  run_scenario("wait_for_locks", [](Scenario& scenario) {
+  run_on_both_transports("wait_for_locks", [](Scenario& scenario) {
     FrameTrap& trap =
         scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
     scenario.submit(0, kWrite, kBlock, 2);
@@ -277,7 +277,7 @@ TEST(SpanningWrite, NoPartIsVisibleUntilAllAreWritten) {
 }
 
 TEST(SpanningWrite, CompletesBeforeTheCloseOfItsSessionReturns) {
-  run_scenario("control.close_barrier", [](Scenario& scenario) {
+  run_on_both_transports("control.close_barrier", [](Scenario& scenario) {
     FrameTrap& trap =
         scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
     scenario.submit(0, kWrite, kBlock, 2);
@@ -311,11 +311,12 @@ TEST(SpanningWrite, DelayedPartOfAReplacedCoordinatorIsRefused) {
     scenario.wait_for(write);
     scenario.finish_scenario();
   };
-  run_scenario("refuse_stale_parts", script, make_scenario_options(), RuleKind::kLiveness);
+  run_on_both_transports("refuse_stale_parts", script, make_scenario_options(),
+                         RuleKind::kLiveness);
 }
 
 TEST(SpanningWrite, ResumedIntentDoesNotRewriteAnUnlockedPart) {
-  run_scenario("apply_only_under_anchor_lock", [](Scenario& scenario) {
+  run_on_both_transports("apply_only_under_anchor_lock", [](Scenario& scenario) {
     SimulatedNode& coordinator = scenario.get_home();
     const SimulatedNode& participant = scenario.get_home(kNextBlock);
     FrameTrap& unlock = scenario.add_trap(match_parts(PartOperation::kUnlock, participant));
@@ -356,7 +357,7 @@ void delay_part_of_lost_intent(Scenario& scenario, bool is_accepted_first) {
 }
 
 TEST(SpanningWrite, DelayedPartOfAnIntentThatThePoolLostIsRefused) {
-  run_scenario("refuse_lost_parts", [](Scenario& scenario) {
+  run_on_both_transports("refuse_lost_parts", [](Scenario& scenario) {
     // kNextBlock must survive the loss, so it needs a replica on the third pool node.
     while (find_pool_replica(scenario.get_map()->get_base_slice(scenario.get_key(kNextBlock)),
                              scenario.get_shard(scenario.get_spare_node(NodeRole::kPool))) ==
@@ -366,7 +367,7 @@ TEST(SpanningWrite, DelayedPartOfAnIntentThatThePoolLostIsRefused) {
     delay_part_of_lost_intent(scenario, /*is_accepted_first=*/false);
   });
   // After the acceptance, each of refuse_lost_parts and skip_parts_before_loss suffices.
-  run_scenario({}, [](Scenario& scenario) {
+  run_on_both_transports({}, [](Scenario& scenario) {
     delay_part_of_lost_intent(scenario, /*is_accepted_first=*/true);
   });
 }
@@ -407,7 +408,7 @@ TEST(SpanningWrite, LockOnTheReplicaThatSurvivedALossDoesNotReturn) {
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
     scenario.finish_scenario();
   };
-  run_scenario("skip_locks_before_loss", script, options, RuleKind::kLiveness);
+  run_on_both_transports("skip_locks_before_loss", script, options, RuleKind::kLiveness);
 }
 
 TEST(SpanningWrite, ResumedPartDoesNotOverwriteARangeWhoseLossWasAccepted) {
@@ -457,7 +458,7 @@ TEST(SpanningWrite, ResumedPartDoesNotOverwriteARangeWhoseLossWasAccepted) {
     scenario.read(2, kNextBlock);
     scenario.finish_scenario();
   };
-  run_scenario("skip_parts_before_loss", script, options);
+  run_on_both_transports("skip_parts_before_loss", script, options);
 }
 
 TEST(SpanningWrite, RecoveryKeepsTheLockOfATrimThatReachedThePool) {
@@ -502,11 +503,11 @@ TEST(SpanningWrite, RecoveryKeepsTheLockOfATrimThatReachedThePool) {
     scenario.release_trap(parts);
     scenario.finish_scenario();
   };
-  run_scenario("share_before_write_through", script, options);
+  run_on_both_transports("share_before_write_through", script, options);
 }
 
 TEST(SpanningWrite, MissingPayloadIsALossInsteadOfZeros) {
-  run_scenario("require_payload", [](Scenario& scenario) {
+  run_on_both_transports("require_payload", [](Scenario& scenario) {
     scenario.write(0, kNextBlock);
     scenario.get_checker().allow_pool_loss(scenario.get_key());
     FrameTrap& trap =
@@ -551,7 +552,7 @@ TEST(SpanningWrite, VisitsOneSliceTwice) {
     scenario.wait_for_requests();
     scenario.finish_scenario();
   };
-  run_scenario({}, script, options);
+  run_on_both_transports({}, script, options);
 }
 
 }  // namespace

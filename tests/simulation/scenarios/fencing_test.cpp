@@ -103,7 +103,7 @@ int send_as_host(Scenario& scenario, const AdminRequest& request) {
 class Fencing : public testing::TestWithParam<AdminOperation> {};
 
 TEST_P(Fencing, WaitsForAWriteThatSpansSlices) {
-  run_scenario("control.close_barrier", [](Scenario& scenario) {
+  run_on_both_transports("control.close_barrier", [](Scenario& scenario) {
     attach_host(scenario);
     FrameTrap& trap = scenario.add_trap(
         match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
@@ -121,7 +121,7 @@ TEST_P(Fencing, WaitsForAWriteThatSpansSlices) {
 }
 
 TEST_P(Fencing, WaitsForAnIntentThatAPromotedMirrorResumes) {
-  run_scenario({}, [](Scenario& scenario) {
+  run_on_both_transports({}, [](Scenario& scenario) {
     attach_host(scenario);
     FrameTrap& trap = scenario.add_trap(
         match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
@@ -136,7 +136,7 @@ TEST_P(Fencing, WaitsForAnIntentThatAPromotedMirrorResumes) {
 }
 
 TEST_P(Fencing, DelayedWriteIsRefusedByTheSlicesNextHome) {
-  run_scenario({}, [](Scenario& scenario) {
+  run_on_both_transports({}, [](Scenario& scenario) {
     attach_host(scenario);
     FrameTrap& trap = delay_forwarded_write(scenario);
     wait_for_fence(scenario, start_fence(scenario, GetParam()));
@@ -151,7 +151,7 @@ TEST_P(Fencing, DelayedWriteIsRefusedByTheSlicesNextHome) {
 }
 
 TEST_P(Fencing, HomeThatMissedItCannotAcknowledgeAWrite) {
-  run_scenario({}, [](Scenario& scenario) {
+  run_on_both_transports({}, [](Scenario& scenario) {
     attach_host(scenario);
     scenario.cut_off({kHostName, scenario.get_home().get_host()});
     wait_for_fence(scenario, start_fence(scenario, GetParam()));
@@ -171,7 +171,7 @@ INSTANTIATE_TEST_SUITE_P(Operations, Fencing,
                                          kDeleteHost));
 
 TEST(HostAccess, WriteFromBeforeARevocationIsRefusedAfterANewGrant) {
-  run_scenario("refuse_before_grant", [](Scenario& scenario) {
+  run_on_both_transports("refuse_before_grant", [](Scenario& scenario) {
     attach_host(scenario);
     FrameTrap& trap = delay_forwarded_write(scenario);
     wait_for_fence(scenario, start_fence(scenario, kRevokeVolumes));
@@ -185,7 +185,7 @@ TEST(HostAccess, WriteFromBeforeARevocationIsRefusedAfterANewGrant) {
 }
 
 TEST(HostAccess, FencedHostOpensNoSessionUntilItIsUnfenced) {
-  run_scenario({}, [](Scenario& scenario) {
+  run_on_both_transports({}, [](Scenario& scenario) {
     attach_host(scenario);
     wait_for_fence(scenario, start_fence(scenario, kFenceHost));
     scenario.wait_for(scenario.submit(0, kWrite), ESHUTDOWN);
@@ -204,7 +204,7 @@ TEST(HostAccess, FencedHostOpensNoSessionUntilItIsUnfenced) {
 
 TEST(HostAccess, GrantsApplyToDirectAndForwardedRequests) {
   for (const bool is_forwarded : {false, true}) {
-    run_scenario({}, [is_forwarded](Scenario& scenario) {
+    run_on_both_transports({}, [is_forwarded](Scenario& scenario) {
       scenario.write(1);
       restart_with_key(scenario, kCreateHost);
       if (is_forwarded) scenario.get_network().block(kHostName, scenario.get_home().get_host());
@@ -224,7 +224,7 @@ TEST(HostAccess, GrantsApplyToDirectAndForwardedRequests) {
 }
 
 TEST(HostAccess, HostChangesOnlyItsOwnSessionsAndWithinItsLimits) {
-  run_scenario({}, [](Scenario& scenario) {
+  run_on_both_transports({}, [](Scenario& scenario) {
     attach_host(scenario);
     const SimulatedHost& other_host = scenario.get_host(1);
     send_as_host(scenario, {.operation = kCloseSessions,

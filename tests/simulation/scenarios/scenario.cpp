@@ -44,13 +44,15 @@ std::function<bool(const Frame&)> match_frames(MessageType type, std::string sou
 }
 
 Scenario::Scenario(const ClusterOptions& options) : SimulatedCluster(options, get_trace_level()) {
-  get_frame_tap().add_observer([this](const Frame& frame) {
+  const auto apply_traps = [this](const Frame& frame) {
     for (FrameTrap& trap : traps_) {
       if (!trap.is_armed || !trap.matches(frame)) continue;
       trap.held_streams.insert(frame.stream.id);
       get_network().set_held(frame.stream.id, true);
     }
-  });
+  };
+  get_frame_tap().add_observer(apply_traps);
+  if (options.has_datagram_traps) datagram_tap_.emplace(get_world(), get_frame_tap(), apply_traps);
   start_all();
   wait_for_quiescence();
   use_new_volume(WritePolicy::kWriteBack);
@@ -317,6 +319,15 @@ void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& s
     if (failure.starts_with("timeout") == (rule_kind == RuleKind::kLiveness)) return;
   }
   ADD_FAILURE() << "no promise was broken without the rule " << rule << ". " << failure;
+}
+
+void run_on_both_transports(std::string_view rule, const std::function<void(Scenario&)>& script,
+                            ClusterOptions options, RuleKind rule_kind) {
+  run_scenario(rule, script, options, rule_kind);
+  SCOPED_TRACE("with datagrams");
+  options.datagrams = {};
+  options.has_datagram_traps = true;
+  run_scenario(rule, script, options, rule_kind);
 }
 
 }  // namespace symblock::simulation

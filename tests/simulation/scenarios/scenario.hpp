@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "simulation/cluster/datagram_tap.hpp"
 #include "simulation/cluster/simulated_cluster.hpp"
 
 namespace symblock::simulation {
@@ -107,6 +108,7 @@ class Scenario : public SimulatedCluster {
 
  private:
   std::list<FrameTrap> traps_;
+  std::optional<DatagramTap> datagram_tap_;
 };
 
 // Returns the failure, or an empty string.
@@ -124,5 +126,9 @@ enum class RuleKind : uint8_t {
 void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& script,
                   const ClusterOptions& options = make_scenario_options(),
                   RuleKind rule_kind = RuleKind::kSafety);
+// As run_scenario, once with requests on TCP and once with datagrams.
+void run_on_both_transports(std::string_view rule, const std::function<void(Scenario&)>& script,
+                            ClusterOptions options = make_scenario_options(),
+                            RuleKind rule_kind = RuleKind::kSafety);
 
 }  // namespace symblock::simulation

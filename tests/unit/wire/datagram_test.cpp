@@ -200,6 +200,25 @@ TEST_F(DatagramTest, DatagramOfAClosedChannelIsRejected) {
   EXPECT_EQ(node.get_metrics().rejected_count, 2);
 }
 
+TEST_F(DatagramTest, ChannelWithoutKeysYetRejectsTheZeroKey) {
+  start();
+  node.process.set_paused(true);
+  Channel& channel = host.messenger.connect(ShardId{1, kControlShardIndex});
+  channel.offer_datagrams();
+  const ByteVector fragment(sizeof(FrameHeader));
+  Datagram datagram = sent_datagrams.back();
+  datagram.bytes.resize(sizeof(PacketHeader) + fragment.size());
+  store_packet(datagram.bytes.data(),
+               {.channel_id = channel.get_id(),
+                .kind = PacketKind::kProbeReply,
+                .frame_size = sizeof(FrameHeader),
+                .credit = 1},
+               fragment, ShortKey{});
+  datagrams.inject_datagram(datagram);
+  deliver_messages();
+  EXPECT_EQ(host.get_metrics().rejected_count, 1);
+}
+
 TEST(DatagramKeysTest, KeysDependOnBothNoncesTheDirectionAndTheRole) {
   const Secret other{std::byte{1}};
   std::set<ShortKey> distinct_keys;

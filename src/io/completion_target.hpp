@@ -6,6 +6,8 @@ namespace symblock {
 
 // The tag of Ring::add_receive's completions. No other operation may use it.
 inline constexpr unsigned kReceiveTag = 7;
+// Likewise for Ring::add_datagram_receive, whose completions are reported with kReceiveTag.
+inline constexpr unsigned kDatagramReceiveTag = 6;
 
 // Stays alive until all of its operations have completed or the ring has been destroyed.
 class CompletionTarget {

@@ -12,6 +12,10 @@ namespace {
 
 constexpr uint32_t kMinCompletionQueueSize = 256;
 constexpr uint64_t kTagMask = 7;
+constexpr uint16_t kDatagramBufferGroup = 1;
+// Limits a batch to about 1 ms of requests, so that a backlog does not delay mirroring or timers.
+constexpr uint32_t kDatagramBufferCount = 64;
+constexpr uint32_t kDatagramBufferSize = 32 * 1024;
 
 uint64_t encode_user_data(const CompletionTarget* target, unsigned tag) {
   return reinterpret_cast<uint64_t>(target) | tag;
@@ -73,6 +77,7 @@ Ring::~Ring() {
   // Closing a ring is asynchronous, so the buffers are withdrawn first. On another thread than the
   // bound one this fails, but then nothing runs the deferred receives either.
   io_uring_unregister_buf_ring(&ring_, 0);
+  if (datagram_buffers_) io_uring_unregister_buf_ring(&ring_, kDatagramBufferGroup);
   io_uring_queue_exit(&ring_);
 }
 
@@ -94,11 +99,23 @@ void Ring::add_receive(CompletionTarget& target, int descriptor, bool is_multish
   entry->buf_group = 0;
 }
 
+Result<void> Ring::create_datagram_buffers() {
+  if (datagram_buffers_) return {};
+  auto buffers = ReceiveBuffers::create(kDatagramBufferCount, kDatagramBufferSize);
+  if (!buffers) return tl::unexpected(buffers.error());
+  io_uring_buf_reg registration = (*buffers)->get_registration();
+  registration.bgid = kDatagramBufferGroup;
+  const int result = io_uring_register_buf_ring(&ring_, &registration, 0);
+  if (result < 0) return make_setup_error(-result);
+  datagram_buffers_ = std::move(*buffers);
+  return {};
+}
+
 void Ring::add_datagram_receive(CompletionTarget& target, int descriptor, const msghdr& layout) {
-  io_uring_sqe* entry = add_operation(&target, kReceiveTag);
+  io_uring_sqe* entry = add_operation(&target, kDatagramReceiveTag);
   io_uring_prep_recvmsg_multishot(entry, descriptor, const_cast<msghdr*>(&layout), 0);
   entry->flags |= IOSQE_BUFFER_SELECT;
-  entry->buf_group = 0;
+  entry->buf_group = kDatagramBufferGroup;
 }
 
 void Ring::cancel_operation(CompletionTarget& target, unsigned tag) {
@@ -162,6 +179,8 @@ void Ring::dispatch_completions() {
     if (target == nullptr) continue;
     if (const unsigned tag = completion.user_data & kTagMask; tag == kReceiveTag) {
       receive_scheduler_.dispatch_completion(*target, completion.result, completion.flags);
+    } else if (tag == kDatagramReceiveTag) {
+      datagram_scheduler_.dispatch_completion(*target, completion.result, completion.flags);
     } else {
       target->handle_completion(tag, completion.result, completion.flags);
     }
@@ -170,6 +189,7 @@ void Ring::dispatch_completions() {
   next_index_ = 0;
   buffers_->finish_batch(receive_scheduler_.has_starved_targets());
   receive_scheduler_.dispatch_starved();
+  datagram_scheduler_.dispatch_starved();
 }
 
 size_t Ring::count_undispatched_bytes(const CompletionTarget& target) {

@@ -21,10 +21,12 @@ class Ring {
   Ring& operator=(const Ring&) = delete;
   ~Ring();
 
-  // Returns an entry for an io_uring_prep_* call. `tag` is below kReceiveTag. With a null `target`,
-  // the completion is dropped.
+  // Returns an entry for an io_uring_prep_* call. `tag` is below kDatagramReceiveTag. With a null
+  // `target`, the completion is dropped.
   io_uring_sqe* add_operation(CompletionTarget* target, unsigned tag = 0);
   void add_receive(CompletionTarget& target, int descriptor, bool is_multishot);
+  // Must precede add_datagram_receive. Has no effect the second time.
+  Result<void> create_datagram_buffers();
   // Multishot. `layout` has the sizes of the address and of the control data.
   void add_datagram_receive(CompletionTarget& target, int descriptor, const msghdr& layout);
   void cancel_operation(CompletionTarget& target, unsigned tag);
@@ -49,6 +51,7 @@ class Ring {
   void release_receive_buffer(uint32_t flags) {
     buffers_->release_buffer(flags >> IORING_CQE_BUFFER_SHIFT);
   }
+  [[nodiscard]] ReceiveBuffers& get_datagram_buffers() const { return *datagram_buffers_; }
 
  private:
   struct Completion {
@@ -69,6 +72,8 @@ class Ring {
   size_t next_index_ = 0;
   ReceiveScheduler receive_scheduler_;
   std::unique_ptr<ReceiveBuffers> buffers_;
+  ReceiveScheduler datagram_scheduler_;
+  std::unique_ptr<ReceiveBuffers> datagram_buffers_;
 };
 
 }  // namespace symblock

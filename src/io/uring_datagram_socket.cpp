@@ -62,7 +62,7 @@ class SocketGroup final : public UringSocket {
       if (handler_ != nullptr) {
         start_receiving(receiver);
       } else if (receiver.is_receiving) {
-        loop_.get_ring().cancel_operation(receiver, mode_ == 0 ? kReceiveTag : 0);
+        loop_.get_ring().cancel_operation(receiver, mode_ == 0 ? kDatagramReceiveTag : 0);
       }
     }
   }
@@ -130,14 +130,15 @@ class SocketGroup final : public UringSocket {
     // At once, which keeps the order that the ReceiveScheduler chose.
     if (result == -ENOBUFS && handler_ != nullptr) start_receiving(receiver);
     if ((flags & IORING_CQE_F_BUFFER) == 0) return;
-    Ring& ring = loop_.get_ring();
+    ReceiveBuffers& buffers = loop_.get_ring().get_datagram_buffers();
+    const uint16_t buffer_id = flags >> IORING_CQE_BUFFER_SHIFT;
     if (std::cmp_greater(result, sizeof(ReceivePrefix))) {
-      const ByteSpan bytes = ring.get_received_bytes(flags, result);
+      const ByteSpan bytes = buffers.get_bytes(buffer_id, result);
       ReceivePrefix prefix;
       std::memcpy(&prefix, bytes.data(), sizeof prefix);
       deliver_datagrams(prefix, bytes.subspan(sizeof prefix));
     }
-    ring.release_receive_buffer(flags);
+    buffers.release_buffer(buffer_id);
   }
 
   // The kernel may have joined several datagrams of one sender (UDP GRO).
@@ -196,6 +197,8 @@ Result<DatagramAddress> UringLoop::make_datagram_address(const Endpoint& endpoin
 
 Result<std::unique_ptr<DatagramSocket>> UringLoop::open_datagram_socket(
     const DatagramAddress& address, size_t buffer_size, DatagramHandler& handler) {
+  if (auto result = ring_->create_datagram_buffers(); !result)
+    return tl::unexpected(result.error());
   const int limit = get_experiment("SYMBLOCK_X_BUFFER", options_.socket_buffer_size);
   // The kernel doubles the requested size.
   const int requested_size = limit != 0 ? limit : static_cast<int>(buffer_size / 2);

@@ -7,9 +7,9 @@ std::byte* Channel::append_held_output(size_t size) {
   return held_output_.append(size);
 }
 
-ChannelState::ChannelState(MessengerCore& core, ChannelId id, const MapReference& adopted_map,
+ChannelState::ChannelState(MessengerCore& owner, ChannelId id, const MapReference& adopted_map,
                            PeerKind own_kind, bool is_outgoing)
-    : core_(core) {
+    : core(owner) {
   id_ = id;
   adopted_map_ = &adopted_map;
   is_host_channel_ = own_kind == PeerKind::kHost;

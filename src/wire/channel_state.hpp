@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "io/message_assembler.hpp"
 #include "wire/datagram_link.hpp"
 #include "wire/handshake_messages.hpp"
@@ -56,7 +57,7 @@ struct LimitState {
 // messenger.cpp defines the StreamHandler's input and close callbacks, to inline the dispatch.
 class ChannelState final : public Channel, public StreamHandler {
  public:
-  ChannelState(MessengerCore& core, ChannelId id, const MapReference& adopted_map,
+  ChannelState(MessengerCore& owner, ChannelId id, const MapReference& adopted_map,
                PeerKind own_kind, bool is_outgoing);
 
   void handle_input(ByteSpan bytes) override;
@@ -65,7 +66,7 @@ class ChannelState final : public Channel, public StreamHandler {
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] int get_close_error() const { return close_error_; }
-  [[nodiscard]] MessengerCore& get_core() const { return core_; }
+  void prefetch_request_path() const { prefetch_range(this, &limits.pending_address); }
   [[nodiscard]] FrameHeader make_header(MessageType type, size_t body_size) const {
     return adopted_map_->make_header(type, body_size);
   }
@@ -89,12 +90,12 @@ class ChannelState final : public Channel, public StreamHandler {
   // Null until the first request of this end, or the offer of the other, and after the close.
   std::unique_ptr<DatagramLink> requester_link;
   std::unique_ptr<DatagramLink> responder_link;
+  MessengerCore& core;
   CatchUpState catch_up;
   LimitState limits;
   HandshakeState handshake;
 
  private:
-  MessengerCore& core_;
   int close_error_ = 0;
 };
 

@@ -35,7 +35,9 @@ ChannelState& ChannelTable::add_channel(bool is_outgoing) {
 ChannelState* ChannelTable::find_channel(ChannelId id) const {
   const size_t index = id % kMaxChannelCount;
   ChannelState* channel = index < channels_.size() ? channels_[index].get() : nullptr;
-  return channel != nullptr && channel->get_id() == id ? channel : nullptr;
+  if (channel == nullptr) return nullptr;
+  channel->prefetch_request_path();
+  return channel->get_id() == id ? channel : nullptr;
 }
 
 void ChannelTable::for_each_channel(const ChannelCallback& visit) const {

@@ -1,6 +1,7 @@
 #include "wire/datagram_requester.hpp"
 
 #include "base/experiment.hpp"
+#include "base/prefetch.hpp"
 #include "base/resource_shortage.hpp"
 #include "base/test_hooks.hpp"
 #include "wire/channel_state.hpp"
@@ -155,6 +156,7 @@ void DatagramRequester::produce_output() {
 
 void DatagramRequester::handle_packet(ChannelState* channel, const Packet& packet) {
   Link* link = find_link(channel);
+  prefetch_object(link);
   if (!authenticate_packet(link, packet)) return;
   const PacketHeader& header = packet.header;
   if (header.kind == PacketKind::kProbeReply) return handle_probe_reply(*link, header);

@@ -1,6 +1,7 @@
 #include "wire/datagram_responder.hpp"
 
 #include "base/experiment.hpp"
+#include "base/prefetch.hpp"
 #include "base/test_hooks.hpp"
 #include "wire/channel_state.hpp"
 
@@ -75,6 +76,7 @@ void DatagramResponder::set_blocked(Link& link, bool is_blocked) {
 void DatagramResponder::handle_packet(ChannelState* channel, const Packet& packet,
                                       const DatagramAddress& source) {
   Link* link = socket_ != nullptr ? find_link(channel) : nullptr;
+  prefetch_object(link);
   if (!authenticate_packet(link, packet)) return;
   const PacketHeader& header = packet.header;
   if (header.kind == PacketKind::kProbe) return handle_probe(*link, header, source);

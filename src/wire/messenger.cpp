@@ -297,23 +297,23 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
 
 void Channel::offer_datagrams() {
   auto& channel = static_cast<ChannelState&>(*this);
-  channel.get_core().offer_datagrams(channel);
+  channel.core.offer_datagrams(channel);
 }
 
 std::byte* Channel::append_request(size_t body_size, size_t reply_size, size_t outstanding_count) {
   auto& channel = static_cast<ChannelState&>(*this);
-  return channel.get_core().append_request(channel, body_size, reply_size, outstanding_count);
+  return channel.core.append_request(channel, body_size, reply_size, outstanding_count);
 }
 
 std::byte* Channel::append_reply(uint64_t tag, size_t body_size) {
   auto& channel = static_cast<ChannelState&>(*this);
-  return channel.get_core().append_reply(channel, tag, body_size);
+  return channel.core.append_reply(channel, tag, body_size);
 }
 
-void ChannelState::handle_input(ByteSpan bytes) { core_.handle_input(*this, bytes); }
+void ChannelState::handle_input(ByteSpan bytes) { core.handle_input(*this, bytes); }
 
 void ChannelState::handle_close(int error) {
-  core_.get_channels().close_channel(
+  core.get_channels().close_channel(
       *this, error, error == 0 ? "the peer closed the connection" : describe_system_error(error));
 }
 

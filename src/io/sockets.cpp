@@ -13,6 +13,7 @@
 #include <system_error>
 
 #include "base/files.hpp"
+#include "io/congestion_control.hpp"
 #include "io/endpoint_text.hpp"
 
 namespace symblock {
@@ -22,10 +23,6 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 15;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kKeepaliveProbeCount = 3;
-
-// Every kernel has it. BBR, the default on some, paces replies and adds a third to the median
-// latency (journal/request-path.md).
-constexpr std::string_view kCongestionControl = "reno";
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   SYMBLOCK_CHECK(setsockopt(socket.get(), level, name, &value, sizeof value) == 0);
@@ -86,9 +83,7 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_si
     set_option(result, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
-    // Fails, which leaves the default, if net.ipv4.tcp_allowed_congestion_control omits it.
-    setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
-               kCongestionControl.size());
+    select_initial_congestion_control(result);
     set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
     set_option(result, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);

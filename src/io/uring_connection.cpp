@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/resource_shortage.hpp"
+#include "io/congestion_control.hpp"
 #include "io/endpoint_text.hpp"
 #include "io/sockets.hpp"
 #include "io/uring_loop.hpp"
@@ -95,6 +96,7 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   bool is_sending_ = false;
   bool is_polling_ = false;
   OutputQueue output_;
+  CongestionMonitor congestion_monitor_;
   std::unique_ptr<ConnectionAttempt> connection_attempt_;
 };
 
@@ -224,6 +226,7 @@ void StreamSocket::complete_send(int result) {
   is_sending_ = false;
   if (result >= 0) {
     output_.consume(result);
+    congestion_monitor_.record_send(socket_, result, loop_.get_time());
   } else if (!is_cancellation(result)) {
     output_error_ = -result;
     is_broken_ = true;

@@ -14,6 +14,11 @@ constexpr size_t kSocketBufferSize = size_t{2} << 20;
 // stall (journal/datagram-transport.md).
 const Duration kMinTimeout = std::chrono::microseconds(get_experiment("SYMBLOCK_X_TIMEOUT", 4000));
 constexpr Duration kMaxTimeout = std::chrono::milliseconds(100);
+// While a shard has a backlog, requests on TCP wait in its kernel and share receives and sends.
+// That is cheaper than datagrams from about three requests per connection on.
+const Duration kBacklogLatency =
+    std::chrono::microseconds(get_experiment("SYMBLOCK_X_SLOW", 10000));
+const size_t kBacklogCredit = get_experiment("SYMBLOCK_X_SLOW_CREDIT", 7);
 // The interval between rounds of probes doubles up to 256 times this.
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(16);
 constexpr uint8_t kMaxProbeDoublingCount = 8;
@@ -128,7 +133,10 @@ std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t b
   if (link.credit == 0) return nullptr;
   request_output(link, *link.socket);
   const auto index = static_cast<uint8_t>(std::countr_one(link.busy_slots.bits));
-  if (!is_small || outstanding_count >= link.credit || index == kDatagramSlotCount) {
+  const bool is_backlogged =
+      link.peak_latency > kBacklogLatency && outstanding_count >= kBacklogCredit;
+  if (!is_small || is_backlogged || outstanding_count >= link.credit ||
+      index == kDatagramSlotCount) {
     link.has_stream_output = true;
     return nullptr;
   }
@@ -142,7 +150,9 @@ void DatagramRequester::produce_output() {
   while (DatagramLink* output_link = take_output_link()) {
     auto& link = static_cast<Link&>(*output_link);
     link.unsent_slots.for_each_index([&](uint8_t index) { link.send_times[index] = now; });
-    link.has_stream_output |= timed_count_ + link.unsent_slots.size() > max_timed_count_;
+    // In the second case, each datagram would be retransmitted.
+    link.has_stream_output |= timed_count_ + link.unsent_slots.size() > max_timed_count_ ||
+                              link.peak_latency == kMaxTimeout;
     if (const IndexSet slots = send_unsent_frames(link, *link.socket); !slots.empty()) {
       if (link.timed_slots.empty()) timed_links_.push_back(link);
       link.timed_slots.bits |= slots.bits;

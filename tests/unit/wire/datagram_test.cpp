@@ -90,8 +90,7 @@ TEST_F(DatagramTest, BatchBeyondTheCreditUsesOnlyTheConnection) {
   for (size_t count = 0; count <= kDatagramSlotCount; ++count) {
     send_request(count, kLargeSize, count);
   }
-  world.run_for(1s);
-  EXPECT_THAT(node.bodies, SizeIs(kDatagramSlotCount + 1));
+  ASSERT_TRUE(world.run_until([&] { return node.bodies.size() > kDatagramSlotCount; }));
   for (uint64_t tag = 0; tag <= kDatagramSlotCount; ++tag) send_reply(tag);
   world.run_for(1s);
   EXPECT_THAT(std::exchange(host.bodies, {}),
@@ -138,6 +137,16 @@ TEST_F(DatagramTest, TimeoutAdaptsToALongRoundTrip) {
   world.get_network().set_link_speed("node", 10ms, 0);
   exchange_for(1s);
   EXPECT_EQ(node.get_metrics().retransmission_count, 1);
+  EXPECT_TRUE(exchange_datagrams());
+}
+
+TEST_F(DatagramTest, LatencyBeyondTheLongestTimeoutSuspendsDatagrams) {
+  start();
+  world.get_network().set_link_speed("node", 100ms, 0);
+  exchange_for(5s);
+  EXPECT_EQ(node.get_metrics().retransmission_count, 1);
+  world.get_network().heal();
+  EXPECT_FALSE(exchange_datagrams());
   EXPECT_TRUE(exchange_datagrams());
 }
 

@@ -11,7 +11,7 @@ import pytest
 
 from harness import wait_until
 from library_host import Host, expect_error
-from test_metrics import list_values
+from node_metrics import list_values
 from volume_data import (BLOCK_SIZE, LONG_FAILURE_TIMEOUT, MIB, create_filled_volume, empty_caches,
                          open_disk, overwrite_volume)
 

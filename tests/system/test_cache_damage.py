@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from test_metrics import list_values
+from node_metrics import list_values
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, empty_caches,
                          overwrite_volume)
 

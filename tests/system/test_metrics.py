@@ -6,12 +6,12 @@ import json
 import re
 import socket
 import urllib.parse
-import urllib.request
 from pathlib import Path
 
 from harness import wait_until
 from harness.cluster import has_exited
 from host_agent import read_agent_log, run_agent
+from node_metrics import list_values, scrape_nodes
 from volume_data import BLOCK_SIZE, MIB, open_disk, run_tool
 
 ROOT_PATH = Path(__file__).parents[2]
@@ -19,19 +19,6 @@ RULES_PATH = ROOT_PATH / "packaging" / "monitoring" / "alerts.yml"
 DASHBOARD_PATH = RULES_PATH.with_name("dashboard.json")
 CASES_PATH = Path(__file__).with_name("alert_cases.yml")
 METRIC_NAME_PATTERN = r"\bsymblock_\w+"
-
-
-def scrape_nodes(cluster):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    return {node.name: opener.open(node.metrics_uri, timeout=60).read().decode()
-            for node in cluster.get_nodes() if node.role != "etcd" and
-            cluster.find_process(node.name)}
-
-
-def list_values(cluster, name, label=""):
-    return [float(line.rsplit(" ", 1)[1]) for text in scrape_nodes(cluster).values()
-            for line in text.splitlines()
-            if line.startswith(f"symblock_{name}{{") and label in line]
 
 
 def list_dashboard_queries():

@@ -3,12 +3,16 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "client/operation.hpp"
 
 namespace symblock {
 
 struct Flow {
+  using Key = std::pair<VolumeId, bool>;
+
+  Key key;  // In its link.
   uint32_t outstanding_cost = 0;
   uint32_t credit = 0;
   uint64_t credit_expiry_tick = 0;

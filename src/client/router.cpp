@@ -85,7 +85,9 @@ Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
 Flow& Router::get_flow(Link& link, const ClientOperation& operation) const {
   const VolumeId volume_id =
       is_rule_enabled("credits_per_volume") ? operation.request->volume.id : 0;
-  Flow& flow = link.flows[{volume_id, operation.has_reply_payload()}];
+  const Flow::Key key{volume_id, operation.has_reply_payload()};
+  Flow& flow = link.flows[key];
+  flow.key = key;
   // The shard may have given an idle flow's share to others.
   if (flow.outstanding_cost == 0 && tick_ >= flow.credit_expiry_tick)
     set_credit(flow, kInitialCredit);
@@ -226,6 +228,11 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   const bool was_full = link.is_full();
   release_attempt(attempt);
   was_full ? send_all_waiting(link) : send_waiting(link, flow);
+  // Such a flow equals a new one, and each map version visits all flows (journal/long-steps.md).
+  if (flow.outstanding_cost == 0 && flow.waiting.empty() &&
+      flow.credit == std::min(kInitialCredit, max_credit_)) {
+    link.flows.erase(Flow::Key(flow.key));
+  }
   if (operation != nullptr) handler_.handle_reply(*operation, reply->status, payload.data());
   return true;
 }

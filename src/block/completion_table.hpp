@@ -78,6 +78,8 @@ class CompletionTable {
     if (!std::exchange(window.has_unindexed_completions, true)) {
       unindexed_windows_.push_back(key);
     }
+    window.was_written = true;
+    if (++added_count_ % kAddsPerClockStep == 0) index_next_idle_window();
   }
 
   // Calls `visit(const RecordHeader&)` for each completion record whose routing key lies in
@@ -142,6 +144,7 @@ class CompletionTable {
     uint64_t watermark = 0;
     Handle watermark_handle = 0;
     bool has_unindexed_completions = false;
+    bool was_written = false;  // Since the clock hand passed it.
     std::vector<Completion> completions;  // Ordered by request ID.
   };
 
@@ -160,6 +163,7 @@ class CompletionTable {
 
   // Adding a record to the index and removing it takes as long as this many steps of a scan.
   static constexpr size_t kIndexCost = 32;
+  static constexpr size_t kAddsPerClockStep = 16;
 
   static IndexKey make_index_key(SessionId session_id, const Completion& completion) {
     return {get_routing_key(completion.address.volume_id, completion.address.block_index),
@@ -196,14 +200,25 @@ class CompletionTable {
 
   void update_index() const {
     scan_cost_ = 0;
-    for (const WindowKey& key : std::exchange(unindexed_windows_, {})) {
-      WindowState& window = windows_.at(key);
-      window.has_unindexed_completions = false;
-      for (Completion& completion : window.completions) {
-        if (std::exchange(completion.is_indexed, true)) continue;
-        key_index_.emplace(make_index_key(key.session_id, completion), completion.address);
-      }
+    for (const WindowKey& key : std::exchange(unindexed_windows_, {})) index_window(key);
+  }
+
+  void index_window(const WindowKey& key) const {
+    WindowState& window = windows_.at(key);
+    window.has_unindexed_completions = false;
+    for (Completion& completion : window.completions) {
+      if (std::exchange(completion.is_indexed, true)) continue;
+      key_index_.emplace(make_index_key(key.session_id, completion), completion.address);
     }
+  }
+
+  // A burst leaves many windows that are not written again, and which no query should scan.
+  void index_next_idle_window() {
+    clock_hand_ = (clock_hand_ + 1) % unindexed_windows_.size();
+    WindowKey& key = unindexed_windows_[clock_hand_];
+    if (std::exchange(windows_.at(key).was_written, false)) return;
+    index_window(std::exchange(key, unindexed_windows_.back()));
+    unindexed_windows_.pop_back();
   }
 
   void release_completion(SessionId session_id, const Completion& completion) {
@@ -237,6 +252,8 @@ class CompletionTable {
   mutable std::vector<WindowKey> unindexed_windows_;
   mutable KeyIndex key_index_;
   mutable size_t scan_cost_ = 0;
+  size_t added_count_ = 0;
+  size_t clock_hand_ = 0;  // In unindexed_windows_.
 };
 
 }  // namespace symblock

@@ -20,7 +20,7 @@ inline void prefetch_range(const void* begin, const void* end) {
 // Starts loading all of `*object`, which may be null.
 template <typename Object>
 void prefetch_object(const Object* object) {
-  if (object != nullptr) prefetch_range(object, object + 1);
+  if (object != nullptr) prefetch_range(object, object + 1);  // NOLINT(*-multi-level-*)
 }
 
 }  // namespace symblock

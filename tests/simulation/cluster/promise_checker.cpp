@@ -89,7 +89,7 @@ void PromiseChecker::record_accepted_loss(const ClusterMap& lost_map, const Volu
       if (is_block_lost(lost_map, volume.id, block)) blocks.insert(block);
     }
   }
-  ++event_time_;
+  acceptance_times_[volume.id] = ++event_time_;
   history_.add_operation({.kind = OperationKind::kCacheLoss,
                           .outcome = Outcome::kOk,
                           .volume_id = volume.id,
@@ -195,6 +195,13 @@ void PromiseChecker::begin_request(HostRequest& request) {
                               .offset = request.offset,
                               .session_id = request.session_id,
                               .invocation_time = request.invocation_time};
+  // Until its host knows of an acceptance, a write may start at a home that does not know either.
+  // The acceptance then interrupts it like a write that was invoked just before.
+  if (const Volume* volume = get_map()->find_volume(request.volume.id);
+      operation.is_modification() && volume != nullptr &&
+      std::max(request.host_map_version, request.volume.open_version) < volume->recovery_version) {
+    operation.invocation_time = acceptance_times_.at(volume->id);
+  }
   if (request.type == RequestType::kWrite) {
     operation.write_id = ++last_write_id_;
     history::generate_payload(operation.write_id, operation.volume_id, operation.offset,

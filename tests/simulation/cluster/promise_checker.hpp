@@ -116,6 +116,7 @@ class PromiseChecker {
   std::map<VolumeId, PolicyChange> policy_changes_;
   std::set<SessionId> closed_sessions_;
   std::set<VolumeId> deleted_volumes_;
+  std::map<VolumeId, history::EventTime> acceptance_times_;  // Of the newest accepted loss.
 };
 
 }  // namespace symblock::simulation

@@ -20,3 +20,31 @@ damage within microseconds of a broken link. The promise check hit it three time
 wait for a paused mirror for the whole failure timeout. Such a record is now withdrawn, with its
 volume's later ones, and the host repeats it. That is safe only until it has been sent to the pool,
 where a failed write may still take effect. After that its host gets `EIO`.
+
+## Slot headers and cells
+
+These had no checksum, so one flipped bit could give a stale read or a misplaced destage. The file also
+held the index's pointers. The options were compared on paper.
+
+| Option | Outcome |
+|---|---|
+| Verify at each use, then exit and distrust the cache | Rejected. Every use needs a check, the pointers stay exposed, and one bit costs all of a controller's copies. |
+| Keep the working copy in the heap, and correct the file's copy | Chosen. Requests only write the file's metadata. It costs 64 bytes of heap per slot, and needs no other copy. |
+
+The check value is a residue modulo a 24-bit prime, which takes one multiplication per 8 bytes and no
+call. A search over all sums of three powers of two showed that 16,700,003 corrects one bit and detects
+two. A field that changes in place needs two stores, so the tag has both check values in between.
+
+A loop that appends and commits one random block at a time, without copying data, took about 400 ns per
+write before and about 500 ns after, in a 1 GiB region. The machine was loaded, and runs ranged from 276 to
+590 ns. That loop overlaps no cache misses, which a batch does. A read that hits touches no stored header.
+
+Not covered: the process's own memory, a tag that is zeroed whole, and the file's 4 KiB header. Damage to
+the header's identity makes the controller refuse the file, or join as an empty one.
+
+## Flushes
+
+A flush succeeded after it had stored a block as damaged. Keeping such a block dirty would let every flush
+find it, but would also stop the mirror's cleaning, a shutdown and a recovery. So the map has a flag per
+volume. Clearing it at the first `EIO` is not enough, because that reply can be lost. A flush therefore
+carries the map version of its first attempt, and fails if the flag has changed since.

@@ -13,15 +13,25 @@ tl::unexpected<Error> make_corruption_error(std::string_view detail) {
                     detail);
 }
 
-Result<void> check_cells(ByteSpan page) {
-  for (const Cell& cell :
-       std::span(reinterpret_cast<const Cell*>(page.data()), CellTable::kCellsPerPage)) {
-    if (cell.kind > CellKind::kControl) {
-      return make_corruption_error(
-          fmt::format("a cell has the kind {}", static_cast<uint64_t>(cell.kind)));
+MutableByteSpan locate_block(MutableByteSpan region, size_t slot_index) {
+  return region.last((locate_slots(region).size() - slot_index) * kBlockSize).first(kBlockSize);
+}
+
+std::span<Cell> locate_cells(MutableByteSpan page) {
+  return {reinterpret_cast<Cell*>(page.data()), CellTable::kCellsPerPage};
+}
+
+Result<void> check_cells(MutableByteSpan page) {
+  DamageCounts counts;
+  for (Cell cell : locate_cells(page)) {
+    if (!repair_entry(cell, counts))
+      return make_corruption_error("a cell does not match its check value");
+    const CellKind kind = cell.tag.get_kind();
+    if (kind > CellKind::kControl) {
+      return make_corruption_error(fmt::format("a cell has the kind {}", static_cast<int>(kind)));
     }
     const RecordHeader& record = cell.record;
-    if (cell.kind == CellKind::kLogRecord &&
+    if (kind == CellKind::kLogRecord &&
         record.first_block % kBlocksPerExtent + record.block_count > kBlocksPerExtent) {
       return make_corruption_error(fmt::format("a record has {} blocks from block {}",
                                                record.block_count, record.first_block));
@@ -32,17 +42,48 @@ Result<void> check_cells(ByteSpan page) {
 
 }  // namespace
 
-Result<void> check_cache_region(MutableByteSpan region) {
-  const std::span<const Slot> slots = locate_slots(region);
-  const ByteSpan blocks = region.last(slots.size() * kBlockSize);
+void add_entry_tags(MutableByteSpan region) {
+  const std::span<StoredSlot> slots = locate_slots(region);
   for (size_t index = 0; index < slots.size(); ++index) {
-    const SlotState state = slots[index].state;
+    StoredSlot& slot = slots[index];
+    if (slot.untagged_state == SlotState::kFree || slot.untagged_state == SlotState::kClean) {
+      slot.tag.clear();
+    } else {
+      slot.tag.store(slot.untagged_state, slot.identity);
+    }
+    if (slot.untagged_state != SlotState::kCells) continue;
+    // A cell's first byte is its kind, with or without a tag.
+    for (Cell& cell : locate_cells(locate_block(region, index))) {
+      const CellKind kind = cell.tag.get_kind();
+      if (kind == CellKind::kFree) continue;
+      cell.visit_contents(kind, [&](const auto& value) { cell.tag.store(kind, value); });
+    }
+  }
+}
+
+Result<void> check_cache_region(MutableByteSpan region) {
+  const std::span<const StoredSlot> slots = locate_slots(region);
+  DamageCounts counts;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    StoredSlot slot = slots[index];
+    if (!repair_entry(slot, counts)) {
+      return make_corruption_error(fmt::format("slot {} does not match its check value", index));
+    }
+    const SlotState state = slot.tag.get_kind();
     if (state > SlotState::kCells) {
       return make_corruption_error(
           fmt::format("slot {} has the state {}", index, static_cast<int>(state)));
     }
+    const MutableByteSpan block = locate_block(region, index);
+    if (state == SlotState::kPending && is_control_block(slot.identity.address.block_index)) {
+      ByteVector copy(block.begin(), block.end());
+      if (!repair_control_block(copy, slot.checksum, counts)) {
+        return make_corruption_error(
+            fmt::format("the lock or intent in slot {} does not match its checksum", index));
+      }
+    }
     if (state != SlotState::kCells) continue;
-    if (auto checked = check_cells(blocks.subspan(index * kBlockSize)); !checked) return checked;
+    if (auto checked = check_cells(block); !checked) return checked;
   }
   return {};
 }

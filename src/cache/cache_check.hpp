@@ -5,8 +5,11 @@
 
 namespace symblock {
 
-// Fails, without modifying it, if a shard's region holds what no killed process leaves behind.
-// Recovery requires a region that passes.
+// Tags the slots and cells of a region of format version 1. It may be repeated after a kill.
+void add_entry_tags(MutableByteSpan region);
+
+// Fails, without modifying it, if a shard's region holds what no killed process leaves behind,
+// other than one flipped bit per entry. Recovery requires a region that passes.
 Result<void> check_cache_region(MutableByteSpan region);
 
 }  // namespace symblock

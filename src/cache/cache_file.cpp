@@ -1,10 +1,12 @@
 #include "cache/cache_file.hpp"
 
+#include <bit>
 #include <cerrno>
 #include <cstddef>
 
 #include "base/types.hpp"
-#include "cache/slot_arena.hpp"
+#include "cache/cache_check.hpp"
+#include "cache/entry_tag.hpp"
 
 namespace symblock {
 namespace {
@@ -18,6 +20,7 @@ struct CacheHeader {
   uint64_t cluster_id = 0;
   uint64_t cache_id = 0;
   uint64_t size = 0;
+  uint64_t tag_marker = UINT64_MAX;  // 0 until all entries have tags.
 };
 
 }  // namespace
@@ -56,6 +59,14 @@ Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdent
   }
   if (header.format_version != kCacheFormatVersion) {
     store_value(memory.data() + offsetof(CacheHeader, format_version), kCacheFormatVersion);
+    order_stores();
+  }
+  // The majority of the bits decides, so that a flipped one changes nothing.
+  if (std::popcount(header.tag_marker) < 32) {
+    for (uint32_t index = 0; index < header.shard_count; ++index) {
+      add_entry_tags(get_shard_region(memory, header.shard_count, index));
+    }
+    store_value(memory.data() + offsetof(CacheHeader, tag_marker), CacheHeader{}.tag_marker);
     order_stores();
   }
   return CacheIdentity{header.cluster_id, header.cache_id, header.shard_count};

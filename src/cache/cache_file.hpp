@@ -8,7 +8,7 @@
 
 namespace symblock {
 
-// Version 1 has only one watermark per session, and needs no conversion.
+// Version 1 has only one watermark per session, and no entry tags.
 inline constexpr uint32_t kCacheFormatVersion = 2;
 
 struct CacheIdentity {
@@ -21,7 +21,7 @@ struct CacheIdentity {
 Result<void> check_cache_format(ByteSpan first_block);
 
 // Formats `memory` with `identity` if it is unformatted, in which case it must be all zeros, and
-// returns the stored identity. Raises an older format version. Fails for an unknown one, and for
+// returns the stored identity. Converts an older format version. Fails for an unknown one, and for
 // another cluster, size or shard count.
 Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdentity& identity);
 

@@ -37,8 +37,10 @@ class CacheRecovery {
     std::ranges::stable_sort(slices_, {}, &CachedSlice::get_first_key);
     // A crash inside a split or a merge leaves two ranges that overlap.
     for (size_t index = 1; index < slices_.size(); ++index) {
-      RoutingKey& last_key = slices_[index - 1]->cell_->last_key;
-      last_key = std::min(last_key, slices_[index]->get_first_key() - 1);
+      CachedSlice& previous = *slices_[index - 1];
+      previous.store_range_field(
+          &SliceCell::last_key,
+          std::min(previous.get_last_key(), slices_[index]->get_first_key() - 1));
     }
   }
 

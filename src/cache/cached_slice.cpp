@@ -40,10 +40,16 @@ CachedSlice::CachedSlice(ShardCache& cache, RoutingKey first_key, RoutingKey las
 
 CachedSlice::CachedSlice(ShardCache& cache, CellTable::Handle handle)
     : cache_(cache),
-      cell_(&cache.cells.get_cell(handle).slice),
-      last_version_(cell_->shared_version),
-      dirty_index_(cache.dirty_volumes, cell_->first_key),
+      cell_(&cache.cells.get_cell(handle)),
+      range_(cell_->slice),
+      last_version_(range_.shared_version),
+      dirty_index_(cache.dirty_volumes, range_.first_key),
       handle_(handle) {}
+
+void CachedSlice::store_range_field(uint64_t SliceCell::* field, uint64_t value) {
+  range_.*field = value;
+  cell_->tag.update_field(CellKind::kSlice, range_, cell_->slice.*field, value);
+}
 
 Slot& CachedSlice::allocate_slot(const BlockAddress& address, WriteVersion version) {
   Slot& slot = cache_.arena.allocate();
@@ -71,10 +77,8 @@ LogRecord& CachedSlice::append(const RecordView& record) {
 }
 
 void CachedSlice::raise_shared_version(WriteVersion version) {
-  if (cell_->shared_version == 0 && version != 0) release_dropped_slots();
-  order_stores();
-  cell_->shared_version = std::max(cell_->shared_version, version);
-  order_stores();
+  if (range_.shared_version == 0 && version != 0) release_dropped_slots();
+  if (version > range_.shared_version) store_range_field(&SliceCell::shared_version, version);
   last_version_ = std::max(last_version_, version);
 }
 
@@ -95,6 +99,7 @@ void CachedSlice::prefetch_record_parts() const {
 void CachedSlice::prefetch_replaced_slot() const {
   const RecordHeader& header = log_.front().header;
   cache_.arena.prefetch_slot({header.volume_id, header.first_block});
+  cache_.arena.prefetch_stored_slot({header.volume_id, header.first_block});
 }
 
 void CachedSlice::commit_record(LogRecord& record, bool is_in_pool) {
@@ -107,7 +112,7 @@ void CachedSlice::commit_record(LogRecord& record, bool is_in_pool) {
 void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
   if (is_control_block(slot.address.block_index)) {
     add_control_cell(cache_.cells.store_control(
-        make_control_cell(slot.address, slot.version, cache_.arena.get_data(slot))));
+        make_control_cell(slot.address, slot.version, cache_.arena.read_control_block(slot))));
     cache_.arena.release(slot);
     return;
   }
@@ -129,18 +134,17 @@ void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
 }
 
 void CachedSlice::add_control_cell(CellTable::Handle handle) {
-  const ControlCell& cell = cache_.cells.get_cell(handle).control;
-  const auto [entry, is_new] = control_cells_.emplace(cell.address, handle);
+  ControlEntry added{handle, cache_.cells.get_cell(handle).control};
+  const auto [entry, is_new] = control_cells_.emplace(added.value.address, added);
   if (is_new) return;
-  if (find_version(cell.address) < cell.version) std::swap(entry->second, handle);
-  cache_.cells.release(handle);
+  if (entry->second.value.version < added.value.version) std::swap(entry->second, added);
+  cache_.cells.release(added.handle);
 }
 
 std::vector<ControlCell> CachedSlice::list_control_cells() const {
   std::vector<ControlCell> cells;
   cells.reserve(control_cells_.size());
-  for (const auto& [address, handle] : control_cells_)
-    cells.push_back(cache_.cells.get_cell(handle).control);
+  for (const auto& [address, entry] : control_cells_) cells.push_back(entry.value);
   return cells;
 }
 
@@ -148,7 +152,7 @@ std::optional<WriteVersion> CachedSlice::find_version(const BlockAddress& addres
   if (const Slot* slot = cache_.arena.find(address)) return slot->version;
   const auto entry = control_cells_.find(address);
   if (entry == control_cells_.end()) return std::nullopt;
-  return cache_.cells.get_cell(entry->second).control.version;
+  return entry->second.value.version;
 }
 
 Slot* CachedSlice::find_slot(const BlockAddress& address, WriteVersion version) {
@@ -167,7 +171,8 @@ Slot* CachedSlice::find_slot(const BlockAddress& address, WriteVersion version) 
 void CachedSlice::delete_blocks(const RecordHeader& header) {
   for (uint32_t index = 0; index < header.block_count; ++index) {
     const BlockAddress address{header.volume_id, header.first_block + index};
-    if (const auto entry = control_cells_.extract(address)) cache_.cells.release(entry.mapped());
+    if (const auto entry = control_cells_.extract(address))
+      cache_.cells.release(entry.mapped().handle);
     Slot* slot = cache_.arena.find(address);
     if (slot == nullptr) continue;
     if (slot->state == SlotState::kDirty) dirty_index_.remove_block(address);
@@ -252,8 +257,8 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
   }
   // Recovery gives an overlap to the range that starts later, so that cell is complete at once.
   std::unique_ptr<CachedSlice> next(new CachedSlice(
-      cache_, cache_.cells.store_slice({key, cell_->last_key, cell_->shared_version})));
-  cell_->last_key = key - 1;
+      cache_, cache_.cells.store_slice({key, range_.last_key, range_.shared_version})));
+  store_range_field(&SliceCell::last_key, key - 1);
   next->last_version_ = last_version_;
   next->pool_loss_version_ = pool_loss_version_;
   next->markers_ = markers_;
@@ -261,9 +266,9 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
   move_from_key(dirty_, next->dirty_, key);
   dirty_index_.move_blocks(key, next->dirty_index_);
   move_from_key(clean_, next->clean_, key);
-  for (const auto& [address, handle] : std::exchange(control_cells_, {})) {
+  for (const auto& [address, entry] : std::exchange(control_cells_, {})) {
     const bool is_moved = get_routing_key(address.volume_id, address.block_index) >= key;
-    (is_moved ? next->control_cells_ : control_cells_).emplace(address, handle);
+    (is_moved ? next->control_cells_ : control_cells_).emplace(address, entry);
   }
   // A record without blocks or a request has no key. It changes nothing, so either side may get it.
   move_from_key(log_, next->log_, key);
@@ -273,7 +278,7 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
 void CachedSlice::merge_next(CachedSlice& next) {
   next.release_dropped_slots();
   raise_shared_version(next.get_shared_version());
-  cell_->last_key = next.get_last_key();
+  store_range_field(&SliceCell::last_key, next.get_last_key());
   cache_.cells.release(next.handle_);
   last_version_ = std::max(last_version_, next.last_version_);
   markers_ = {std::max(markers_.started_version, next.markers_.started_version),
@@ -291,11 +296,10 @@ void CachedSlice::merge_next(CachedSlice& next) {
 }
 
 void CachedSlice::clear() {
-  cell_->shared_version = 0;
-  order_stores();
+  store_range_field(&SliceCell::shared_version, 0);
   truncate_log(0);
-  for (const auto& [address, handle] : std::exchange(control_cells_, {}))
-    cache_.cells.release(handle);
+  for (const auto& [address, entry] : std::exchange(control_cells_, {}))
+    cache_.cells.release(entry.handle);
   dirty_.splice(dirty_.end(), clean_);
   cache_.arena.drop_slots(get_first_key(), get_last_key(), dirty_, get_dirty_count());
   dirty_index_.clear();

@@ -30,10 +30,10 @@ class CachedSlice {
   // blocks are in no particular order. Call once, before any other use of `cache`.
   static std::vector<std::unique_ptr<CachedSlice>> recover_slices(ShardCache& cache);
 
-  [[nodiscard]] RoutingKey get_first_key() const { return cell_->first_key; }
-  [[nodiscard]] RoutingKey get_last_key() const { return cell_->last_key; }
+  [[nodiscard]] RoutingKey get_first_key() const { return range_.first_key; }
+  [[nodiscard]] RoutingKey get_last_key() const { return range_.last_key; }
   // The newest record that this copy and a witness both have. 0 while the copy is incomplete.
-  [[nodiscard]] WriteVersion get_shared_version() const { return cell_->shared_version; }
+  [[nodiscard]] WriteVersion get_shared_version() const { return range_.shared_version; }
   [[nodiscard]] WriteVersion get_last_version() const { return last_version_; }
   // Every record up to this version is committed.
   [[nodiscard]] WriteVersion get_commit_version() const {
@@ -69,7 +69,7 @@ class CachedSlice {
     for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
       Slot& slot = allocate_slot({header.volume_id, header.first_block + index}, header.version);
       slot.checksum = fill_block(index, cache_.arena.get_data(slot));
-      slot.state = SlotState::kPending;
+      cache_.arena.store_slot(slot, SlotState::kPending);
       record.slots.push_back(slot);
     }
     link_record(record, header, cache_.cells.store_record(CellKind::kLogRecord, header));
@@ -121,14 +121,21 @@ class CachedSlice {
   // Releases the dropped blocks of this range, which a lookup in the arena would otherwise find.
   // Everything that adds to the copy calls it, so recovery never takes them for this copy's.
   void release_dropped_slots() {
-    cache_.arena.release_dropped_range(cell_->first_key, cell_->last_key);
+    cache_.arena.release_dropped_range(range_.first_key, range_.last_key);
   }
 
  private:
   friend class CacheRecovery;
 
+  struct ControlEntry {
+    CellTable::Handle handle;
+    ControlCell value;
+  };
+
   CachedSlice(ShardCache& cache, CellTable::Handle handle);
 
+  // Sets `field` in range_ and in the stored cell.
+  void store_range_field(uint64_t SliceCell::* field, uint64_t value);
   Slot& allocate_slot(const BlockAddress& address, WriteVersion version);
   void link_record(LogRecord& record, const RecordHeader& header, CellTable::Handle cell);
   void prefetch_record() const;
@@ -141,7 +148,8 @@ class CachedSlice {
   void delete_blocks(const RecordHeader& header);
 
   ShardCache& cache_;
-  SliceCell* cell_;
+  Cell* cell_;
+  SliceCell range_;  // What cell_ has, unless the file is damaged.
   RecordList log_;
   WriteVersion last_version_ = 0;
   MarkerVersions markers_;
@@ -149,7 +157,7 @@ class CachedSlice {
   SlotList dirty_;
   DirtyBlockIndex dirty_index_;
   SlotList clean_;
-  std::map<BlockAddress, CellTable::Handle> control_cells_;
+  std::map<BlockAddress, ControlEntry> control_cells_;
   Timestamp destage_deadline_ = kNoDestageDeadline;
   CellTable::Handle handle_;
 };

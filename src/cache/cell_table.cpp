@@ -13,7 +13,7 @@ CellTable::CellTable(SlotArena& arena) : arena_(arena) {
 std::vector<CellTable::Handle> CellTable::list_cells(CellKind kind) const {
   std::vector<Handle> handles;
   for (Handle handle = 1; handle <= pages_.size() * kCellsPerPage; ++handle) {
-    if (get_cell(handle).kind == kind) handles.push_back(handle);
+    if (get_cell(handle).tag.get_kind() == kind) handles.push_back(handle);
   }
   return handles;
 }
@@ -23,9 +23,7 @@ CellTable::Handle CellTable::store_cell(CellKind kind, Value Cell::* member, con
   const Handle handle = allocate();
   Cell& cell = get_cell(handle);
   cell.*member = value;
-  order_stores();
-  cell.kind = kind;
-  order_stores();
+  cell.tag.store(kind, value);
   return handle;
 }
 
@@ -42,12 +40,10 @@ CellTable::Handle CellTable::store_control(const ControlCell& control) {
 }
 
 CellTable::Handle CellTable::store_watermark(Handle handle, const RecordHeader& header) {
-  if (handle == 0) {
-    return store_record(CellKind::kWatermark,
-                        {.session_id = header.session_id, .watermark = header.watermark});
-  }
-  get_cell(handle).record.watermark = header.watermark;
-  order_stores();
+  const RecordHeader value{.session_id = header.session_id, .watermark = header.watermark};
+  if (handle == 0) return store_record(CellKind::kWatermark, value);
+  Cell& cell = get_cell(handle);
+  cell.tag.update_field(CellKind::kWatermark, value, cell.record.watermark, value.watermark);
   return handle;
 }
 
@@ -56,18 +52,22 @@ CellTable::Handle CellTable::store_completion(const RecordHeader& header) {
 }
 
 void CellTable::release(Handle handle) {
-  order_stores();
-  get_cell(handle).kind = CellKind::kFree;
-  order_stores();
+  get_cell(handle).tag.clear();
   free_cells_.push_back(handle);
+}
+
+void CellTable::scrub_batch() {
+  if (pages_.empty()) return;
+  for (Cell& cell : std::span(pages_[scrub_count_++ % pages_.size()], kCellsPerPage)) {
+    repair_entry(cell, arena_.get_damage_counts());
+  }
 }
 
 CellTable::Handle CellTable::allocate() {
   if (free_cells_.empty()) {
     Slot& slot = arena_.allocate();
     std::ranges::fill(arena_.get_data(slot), std::byte{0});
-    order_stores();
-    slot.state = SlotState::kCells;
+    arena_.store_slot(slot, SlotState::kCells);
     add_page(slot);
   }
   const Handle handle = free_cells_.back();
@@ -79,7 +79,8 @@ void CellTable::add_page(Slot& slot) {
   pages_.push_back(reinterpret_cast<Cell*>(arena_.get_data(slot).data()));
   const auto last_handle = static_cast<Handle>(pages_.size() * kCellsPerPage);
   for (Handle handle = last_handle; handle > last_handle - kCellsPerPage; --handle) {
-    if (get_cell(handle).kind == CellKind::kFree) free_cells_.push_back(handle);
+    repair_entry(get_cell(handle), arena_.get_damage_counts());
+    if (get_cell(handle).tag.get_kind() == CellKind::kFree) free_cells_.push_back(handle);
   }
 }
 

@@ -11,7 +11,7 @@
 
 namespace symblock {
 
-enum class CellKind : uint64_t {
+enum class CellKind : uint8_t {
   kFree = 0,
   kSlice = 1,
   kLogRecord = 2,  // Written after the record's slots, and freed after its commit.
@@ -26,16 +26,27 @@ struct SliceCell {
   WriteVersion shared_version;
 };
 
-// Stored format. The kind is written last.
+// Stored format. The tag is written last. Only recovery and the scrub read a cell's contents.
 struct Cell {
-  CellKind kind;
+  EntryTag<CellKind> tag;
   union {
     SliceCell slice;
     RecordHeader record;
     ControlCell control;
   };
+
+  // Calls `visit` with the bytes that the check value covers in a cell of `kind`.
+  auto visit_contents(CellKind kind, const auto& visit) const {
+    const auto* contents = reinterpret_cast<const std::byte*>(&record);
+    return kind == CellKind::kSlice ? visit(load_value<SliceCell>(contents))
+                                    : visit(load_value<RecordHeader>(contents));
+  }
+  [[nodiscard]] bool is_intact() const {
+    return visit_contents(tag.get_kind(),
+                          [this](const auto& value) { return tag.is_valid_for(value); });
+  }
 };
-static_assert(sizeof(Cell) == 64);
+static_assert(sizeof(Cell) == 64 && sizeof(ControlCell) == sizeof(RecordHeader));
 
 class CellTable final : public CompletionTable::Storage {
  public:
@@ -57,6 +68,8 @@ class CellTable final : public CompletionTable::Storage {
   Handle store_completion(const RecordHeader& header) override;
 
   void release(Handle handle) override;
+  // Repairs the cells of the next page. Call it periodically.
+  void scrub_batch();
 
  private:
   template <typename Value>
@@ -67,6 +80,7 @@ class CellTable final : public CompletionTable::Storage {
   SlotArena& arena_;
   std::vector<Cell*> pages_;
   std::vector<Handle> free_cells_;
+  size_t scrub_count_ = 0;
 };
 
 }  // namespace symblock

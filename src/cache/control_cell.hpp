@@ -3,11 +3,15 @@
 // and one write may have a lock for each of its 8,192 blocks.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstdint>
 
 #include "base/bytes.hpp"
 #include "base/types.hpp"
+#include "block/record.hpp"
 #include "block/routing.hpp"
+#include "cache/entry_tag.hpp"
 
 namespace symblock {
 
@@ -74,6 +78,26 @@ struct ControlCell {
             size % 2};
   }
 };
+
+// Corrects and counts a flipped bit in the block of a lock or an intent, or in its `checksum`.
+// Returns whether they now match.
+inline bool repair_control_block(MutableByteSpan block, uint32_t& checksum, DamageCounts& counts) {
+  if (verify_block(block, checksum) != BlockIntegrity::kChecksumMismatch) return true;
+  std::array<std::byte, kBlockSize> copy{};
+  store_bytes(copy.data(), block.first(sizeof(LockValue)));
+  const auto is_intact = [&] { return compute_checksum(copy) == checksum; };
+  if (std::has_single_bit(compute_checksum(block) ^ checksum)) {
+    checksum = compute_checksum(block);
+  } else if (is_intact() ||
+             correct_flipped_bit(std::span(copy).first(sizeof(LockValue)), is_intact)) {
+    store_bytes(block.data(), copy);
+  } else {
+    ++counts.unrepairable_count;
+    return false;
+  }
+  ++counts.repaired_count;
+  return true;
+}
 
 inline ControlCell make_control_cell(const BlockAddress& address, WriteVersion version,
                                      ByteSpan block) {

@@ -1,27 +1,36 @@
 #include "cache/slot_arena.hpp"
 
+#include <algorithm>
 #include <bit>
-#include <memory>
 #include <utility>
 
+#include "base/huge_pages.hpp"
 #include "base/result.hpp"
+#include "cache/control_cell.hpp"
 
 namespace symblock {
 
-std::span<Slot> locate_slots(MutableByteSpan region) {
-  return {reinterpret_cast<Slot*>(region.data()), region.size() / (sizeof(Slot) + kBlockSize)};
+std::span<StoredSlot> locate_slots(MutableByteSpan region) {
+  return {reinterpret_cast<StoredSlot*>(region.data()),
+          region.size() / (sizeof(StoredSlot) + kBlockSize)};
 }
 
 SlotArena::SlotArena(MutableByteSpan region)
-    : slots_(locate_slots(region)),
-      data_(region.last(slots_.size() * kBlockSize).data()),
-      buckets_(std::bit_ceil(slots_.size())) {
+    : stored_slots_(locate_slots(region)),
+      data_(region.last(stored_slots_.size() * kBlockSize).data()),
+      buckets_(std::bit_ceil(stored_slots_.size())) {
+  slots_.reserve(stored_slots_.size());
+  advise_huge_pages(slots_.data(), slots_.capacity() * sizeof(Slot));
+  slots_.resize(stored_slots_.size());
   free_slots_.reserve(slots_.size());
   for (size_t index = slots_.size(); index-- > 0;) {
     Slot& slot = slots_[index];
-    std::construct_at(&slot.list_hook);
-    slot.use_count = 0;
-    slot.is_on_probation = false;
+    StoredSlot& stored = stored_slots_[index];
+    repair_entry(stored, damage_counts_);
+    slot.address = stored.identity.address;
+    slot.version = stored.identity.version;
+    slot.checksum = stored.checksum;
+    slot.state = stored.tag.get_kind();
     if (slot.state == SlotState::kPending || slot.state == SlotState::kCells) continue;
     if (slot.state == SlotState::kDirty) {
       // A crash inside publish leaves two versions.
@@ -32,6 +41,7 @@ SlotArena::SlotArena(MutableByteSpan region)
       }
     }
     slot.state = SlotState::kFree;
+    stored.tag.clear();
     free_slots_.push_back(&slot);
   }
 }
@@ -70,12 +80,47 @@ void SlotArena::add_to_probation(Slot& slot) {
   last_on_probation_ = &slot;
 }
 
+void SlotArena::store_slot(Slot& slot, SlotState state) {
+  const StoredSlot::Identity identity{slot.address, slot.version};
+  StoredSlot& stored = get_stored_slot(slot);
+  stored.identity = identity;
+  stored.checksum = slot.checksum;
+  stored.tag.store(state, identity);
+  slot.state = state;
+}
+
+void SlotArena::scrub_batch() {
+  for (size_t count = std::min<size_t>((slots_.size() / 64) + 1, 256); count > 0; --count) {
+    if (++scrub_index_ >= slots_.size()) scrub_index_ = 0;
+    StoredSlot& stored = stored_slots_[scrub_index_];
+    if (stored.is_intact()) continue;
+    ++damage_counts_.repaired_count;
+    Slot& slot = slots_[scrub_index_];
+    if (slot.state == SlotState::kFree || slot.state == SlotState::kClean) {
+      stored.tag.clear();
+    } else {
+      store_slot(slot, slot.state);
+    }
+  }
+}
+
+bool SlotArena::repair_control_slot(Slot& slot) {
+  uint32_t checksum = slot.checksum;
+  if (!repair_control_block(get_data(slot), checksum, damage_counts_)) return false;
+  set_checksum(slot, checksum);
+  return true;
+}
+
+ByteSpan SlotArena::read_control_block(Slot& slot) {
+  const bool is_cached_lock_or_intent_intact = repair_control_slot(slot);
+  SYMBLOCK_CHECK(is_cached_lock_or_intent_intact);
+  return get_data(slot);
+}
+
 SlotState SlotArena::publish(Slot& slot, SlotState state) {
   // The slot stays dirty until its predecessor is free. Otherwise a crash would drop the clean slot
   // and recover the predecessor.
-  order_stores();
-  slot.state = SlotState::kDirty;
-  order_stores();
+  store_slot(slot, SlotState::kDirty);
   SlotState previous_state = SlotState::kFree;
   Slot*& link = find_link(slot.address);
   if (Slot* previous = link) {
@@ -91,6 +136,7 @@ SlotState SlotArena::publish(Slot& slot, SlotState state) {
 
 void SlotArena::mark_clean(Slot& slot) {
   slot.state = SlotState::kClean;
+  get_stored_slot(slot).tag.clear();
   ++clean_count_;
   if (slot.use_count == 0) add_to_probation(slot);
 }
@@ -101,8 +147,8 @@ void SlotArena::release(Slot& slot) {
     find_link(slot.address) = slot.next_in_bucket;
   }
   slot.list_hook.unlink();
+  if (slot.state != SlotState::kClean) get_stored_slot(slot).tag.clear();
   slot.state = SlotState::kFree;
-  order_stores();
   free_slots_.push_back(&slot);
 }
 

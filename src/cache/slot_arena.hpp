@@ -1,7 +1,7 @@
 // A shard's cache region: self-describing block slots, their index, and eviction.
 #pragma once
 
-#include <atomic>
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -11,29 +11,41 @@
 #include "base/intrusive_list.hpp"
 #include "base/prefetch.hpp"
 #include "block/routing.hpp"
+#include "cache/entry_tag.hpp"
 
 namespace symblock {
-
-// The cache outlives a killed process, which stops between two instructions. This keeps the
-// compiler from moving a store to the cache across the call.
-inline void order_stores() { std::atomic_signal_fence(std::memory_order_seq_cst); }
 
 enum class SlotState : uint8_t {
   kFree = 0,
   kPending = 1,  // Part of an uncommitted record. Not in the index.
   kDirty = 2,
-  kClean = 3,  // Evictable, and free after a restart.
+  kClean = 3,  // Evictable, and stored as kFree.
   kCells = 4,  // The data is a page of the cell table.
 };
 
-struct Slot {
-  // Stored format. The state is written last.
+// Stored format. The tag is written last.
+struct StoredSlot {
+  struct Identity {
+    BlockAddress address;
+    WriteVersion version;
+  };
+
+  Identity identity;
+  uint32_t checksum;
+  SlotState untagged_state;  // Only in a file without tags.
+  EntryTag<SlotState> tag;
+  std::array<std::byte, 24> padding;
+
+  [[nodiscard]] bool is_intact() const { return tag.is_valid_for(identity); }
+};
+static_assert(sizeof(StoredSlot) == 64);
+
+// In the process's own memory, so requests never depend on a StoredSlot.
+struct alignas(64) Slot {
   BlockAddress address;
   WriteVersion version;
   uint32_t checksum;
   SlotState state;
-
-  // Rebuilt at each start.
   uint8_t use_count;  // Reads and overwrites since the block was cached, less its decay.
   bool is_on_probation;
   ListHook list_hook;
@@ -50,14 +62,14 @@ static_assert(sizeof(Slot) == 64);
 using SlotList = IntrusiveList<Slot, &Slot::list_hook>;
 
 // The slot headers come first in a region, and the blocks last.
-std::span<Slot> locate_slots(MutableByteSpan region);
+std::span<StoredSlot> locate_slots(MutableByteSpan region);
 
 class SlotArena {
  public:
   // Keeps the dirty, pending and cell slots of `region`, and indexes the newest dirty ones.
   explicit SlotArena(MutableByteSpan region);
 
-  [[nodiscard]] std::span<Slot> get_slots() const { return slots_; }
+  [[nodiscard]] std::span<Slot> get_slots() { return slots_; }
   [[nodiscard]] MutableByteSpan get_data(const Slot& slot) const {
     return {data_ + static_cast<size_t>(&slot - slots_.data()) * kBlockSize, kBlockSize};
   }
@@ -77,6 +89,11 @@ class SlotArena {
   void prefetch_slot(const BlockAddress& address) const {
     prefetch_object(buckets_[get_bucket_index(address)]);
   }
+  // Starts loading what a release of the slot of `address` writes.
+  void prefetch_stored_slot(const BlockAddress& address) const {
+    if (const Slot* slot = buckets_[get_bucket_index(address)])
+      prefetch_object(&get_stored_slot(*slot));
+  }
   void prefetch_data(const Slot& slot) const {
     const MutableByteSpan block = get_data(slot);
     prefetch_range(block.data(), block.data() + block.size());
@@ -85,12 +102,18 @@ class SlotArena {
   void prefetch_free_slot() const {
     if (free_slots_.empty()) return;
     prefetch_object(free_slots_.back());
+    prefetch_object(&get_stored_slot(*free_slots_.back()));
     prefetch_data(*free_slots_.back());
   }
 
   // Returns a slot that is still marked free, evicting a clean one if necessary. Requires
   // get_used_count() < get_capacity().
   Slot& allocate();
+  // Gives an allocated slot a state other than kFree and kClean, and stores its header.
+  void store_slot(Slot& slot, SlotState state);
+  void set_checksum(Slot& slot, uint32_t checksum) {
+    get_stored_slot(slot).checksum = slot.checksum = checksum;
+  }
   // Makes an allocated or pending slot the committed version of its block, as kDirty or kClean.
   // Frees the previous version, and returns the state that it had, or kFree.
   SlotState publish(Slot& slot, SlotState state);
@@ -106,6 +129,15 @@ class SlotArena {
   }
   // Releases dropped slots, up to 1/2048 of the capacity. Call it periodically.
   void release_dropped_batch() { release_dropped_slots((slots_.size() / 2048) + 1); }
+
+  // Rewrites the damaged ones among the next stored headers. Call it periodically.
+  void scrub_batch();
+  // Counts the damage to the region's slot headers, cells, and pending locks and intents.
+  [[nodiscard]] DamageCounts& get_damage_counts() { return damage_counts_; }
+  // Returns the block of a lock or an intent, and aborts if more than one bit of it is damaged.
+  ByteSpan read_control_block(Slot& slot);
+  // Corrects a flipped bit in such a block. Returns whether it is now intact.
+  bool repair_control_slot(Slot& slot);
 
  private:
   struct DroppedRange {
@@ -128,13 +160,18 @@ class SlotArena {
     return *link;
   }
 
+  [[nodiscard]] StoredSlot& get_stored_slot(const Slot& slot) const {
+    return stored_slots_[static_cast<size_t>(&slot - slots_.data())];
+  }
+
   void release_overlapping_ranges(RoutingKey first_key, RoutingKey last_key);
   void release_dropped_slots(size_t count);
   void release_dropped_slot(Slot& slot);
   void evict_slot();
   void add_to_probation(Slot& slot);
 
-  std::span<Slot> slots_;
+  std::span<StoredSlot> stored_slots_;
+  std::vector<Slot> slots_;
   std::byte* data_;
   std::vector<Slot*> buckets_;  // The index: a power of two of chains.
   std::vector<Slot*> free_slots_;
@@ -142,6 +179,8 @@ class SlotArena {
   std::vector<DroppedRange> dropped_ranges_;
   size_t dropped_dirty_count_ = 0;
   size_t clock_hand_ = 0;
+  size_t scrub_index_ = 0;
+  DamageCounts damage_counts_;
   // The slots whose blocks became clean without having been used again, oldest first. A slot keeps
   // its position when its block changes, so that a write never has to unlink it.
   Slot* first_on_probation_ = nullptr;

@@ -131,11 +131,12 @@ void Router::send_operation(Link& link, Flow& flow) {
   flow.needs_credit = flow.outstanding_cost >= flow.credit;
   flow.send_number = ++send_count_;
   operation.sent_map_version = map_->version;
+  if (operation.attempt_count == 0) operation.first_map_version = map_->version;
   if (operation.attempt_count++ != 0) ++metrics_.retry_count;
   if (link.get_shard() != operation.home) ++metrics_.indirect_count;
 
-  const uint64_t watermark =
-      operation.is_mutation() ? request_ids_.get_watermark(operation.request_id) : 0;
+  uint64_t watermark = operation.type == IoOperation::kFlush ? operation.first_map_version : 0;
+  if (operation.is_mutation()) watermark = request_ids_.get_watermark(operation.request_id);
   const uint16_t flags = operation.get_flags() | flow.get_flags();
   const IoRequest header{.tag = attempt.tag,
                          .session_id = session_id_,

@@ -7,6 +7,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/write_damage.hpp"
 
 namespace symblock {
 namespace {
@@ -22,6 +23,9 @@ bool is_damaged(const SlotArena& arena, const Slot& slot) {
 bool BlockRepairer::verify_slot(Slot& slot) {
   ShardContext& shard = home_.shard;
   if (!is_damaged(shard.cache.arena, slot) || !is_rule_enabled("repair_cached_blocks")) [[likely]] {
+    return true;
+  }
+  if (is_control_block(slot.address.block_index) && shard.cache.arena.repair_control_slot(slot)) {
     return true;
   }
   if (slot.state == SlotState::kClean) {
@@ -63,7 +67,7 @@ void BlockRepairer::retry_repairs() {
 }
 
 void BlockRepairer::start_attempt(const BlockVersion& block, Repair& repair) {
-  repair = {};
+  repair = {.loss_version = repair.loss_version};
   const auto count_request = [&](bool is_sent) {
     repair.awaited_reply_count += is_sent ? 1 : 0;
     repair.has_unreachable_copy |= !is_sent;
@@ -127,7 +131,7 @@ void BlockRepairer::handle_reply(const BlockVersion& block, bool is_answered, By
       verify_block(view.get_block(0), view.get_checksum(0)) == BlockIntegrity::kIntact) {
     record_probe("controller.block_repaired");
     store_bytes(shard.cache.arena.get_data(*slot).data(), view.get_block(0));
-    slot->checksum = view.get_checksum(0);
+    shard.cache.arena.set_checksum(*slot, view.get_checksum(0));
     ++shard.metrics.cache_repaired_block_count;
     shard.log_damaged_block(block.first, "in this cache, and was repaired from another copy");
   }
@@ -139,7 +143,7 @@ void BlockRepairer::handle_reply(const BlockVersion& block, bool is_answered, By
 
 void BlockRepairer::finish_attempt(const BlockVersion& block) {
   Slot* slot = find_damaged_slot(block);
-  const Repair repair = repairs_.at(block);
+  Repair repair = repairs_.at(block);
   if (slot != nullptr && repair.has_unreachable_copy && is_rule_enabled("await_intact_copy"))
     return;
   repairs_.erase(block);
@@ -155,10 +159,24 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
     }
     shard.router.send_reply(std::exchange(record.state.reply, {}), IoStatus::kDataLost);
   }
+  if (is_rule_enabled("flush_reports_damage") && !record_damage(block.first.volume_id, repair)) {
+    repairs_.emplace(block, repair);
+    return;
+  }
   record_probe("controller.block_unrepairable");
-  slot->checksum = ~compute_checksum(shard.cache.arena.get_data(*slot));
+  shard.cache.arena.set_checksum(*slot, ~compute_checksum(shard.cache.arena.get_data(*slot)));
   ++shard.metrics.cache_unrepairable_block_count;
   shard.log_damaged_block(block.first, "in every copy, and fails reads until it is overwritten");
+}
+
+bool BlockRepairer::record_damage(VolumeId volume_id, Repair& repair) {
+  const ClusterMap& map = home_.shard.get_map();
+  if (repair.loss_version == 0) {
+    repair.loss_version = map.version;
+    home_.shard.control.propose_urgently(make_damage_transition(volume_id, map.version, false));
+  }
+  const Volume* volume = map.find_volume(volume_id);
+  return volume == nullptr || volume->damage_version > repair.loss_version;
 }
 
 // No other copy has the volume's later records either. They end as they would at a takeover, and a

@@ -33,6 +33,7 @@ class BlockRepairer {
     size_t awaited_reply_count = 0;
     bool has_unreachable_copy = false;
     bool has_other_copy = false;
+    MapVersion loss_version = 0;  // The map version at which an attempt first found no intact copy.
   };
 
   void start_attempt(const BlockVersion& block, Repair& repair);
@@ -41,6 +42,8 @@ class BlockRepairer {
   // `copy` is a checksum and a block, or is empty if the source has none.
   void handle_reply(const BlockVersion& block, bool is_answered, ByteSpan copy);
   void finish_attempt(const BlockVersion& block);
+  // Returns true once the map makes a flush of the volume fail for the block of `repair`.
+  [[nodiscard]] bool record_damage(VolumeId volume_id, Repair& repair);
   void withdraw_records(const LogRecord& first_record);
   // Returns null if the block is intact by now, or has been replaced.
   [[nodiscard]] Slot* find_damaged_slot(const BlockVersion& block) const;

@@ -119,10 +119,23 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.mark_reporter.handle_tick();
     context_.flush_coordinator.retry_flushes();
     context_.cache.arena.release_dropped_batch();
+    scrub_cache();
     context_.cache.shrink_logged_requests();
     context_.destage_scheduler.handle_tick();
     context_.has_new_space = true;
     update_gauges();
+  }
+
+  void scrub_cache() {
+    context_.cache.arena.scrub_batch();
+    context_.cache.cells.scrub_batch();
+    const DamageCounts counts = std::exchange(context_.cache.arena.get_damage_counts(), {});
+    if (counts.repaired_count + counts.unrepairable_count == 0) return;
+    context_.metrics.cache_repaired_block_count += counts.repaired_count;
+    if (!damage_log_limiter_.try_acquire(context_.reactor.get_time())) return;
+    spdlog::warn(
+        "the cache's metadata is damaged: {} entries were repaired, and {} are unrepairable",
+        counts.repaired_count, counts.unrepairable_count);
   }
 
   void request_markers() {
@@ -219,6 +232,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   ShardContext context_;
   bool is_admitted_ = false;
   size_t sweep_index_ = 0;
+  LogLimiter damage_log_limiter_;
   std::unique_ptr<Registration> timer_;
   std::unique_ptr<Registration> batch_hook_;
 };

@@ -6,6 +6,7 @@
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 #include "map/data_loss.hpp"
+#include "map/write_damage.hpp"
 
 namespace symblock {
 
@@ -93,6 +94,14 @@ void FlushCoordinator::defer_ranges(const FlushPointer& flush, const KeyRanges& 
 }
 
 void FlushCoordinator::retry_flushes() {
+  std::erase_if(reporting_flushes_, [this](const FlushRequest& request) {
+    const Volume* volume = context_.get_map().find_volume(request.volume_id);
+    if (volume != nullptr && volume->damage_version <= request.map_version) {
+      return !context_.router.is_connected(request.reply);
+    }
+    context_.router.send_reply(request.reply, IoStatus::kDataLost);
+    return true;
+  });
   for (const FlushPointer& flush : std::exchange(deferred_flushes_, {})) {
     if (const IoStatus status = check_flush(flush->request); status != IoStatus::kOk) {
       context_.router.send_reply(std::exchange(flush->request.reply, {}), status);
@@ -108,8 +117,13 @@ IoStatus FlushCoordinator::check_flush(const FlushRequest& request) const {
   if (status != IoStatus::kOk) return status;
   const Volume* volume = context_.get_map().find_volume(request.volume_id);
   if (volume == nullptr) return IoStatus::kNoVolume;
+  if (volume->damage_version > request.submit_version &&
+      is_rule_enabled("retried_flush_reports_damage")) {
+    return IoStatus::kDataLost;
+  }
   if (!is_rule_enabled("flush_fails_after_loss")) return IoStatus::kOk;
-  const bool is_lost = request.blocks ? has_lost_block(context_.get_map(), *request.blocks)
+  const bool is_lost = request.blocks ? volume->has_unreported_damage ||
+                                            has_lost_block(context_.get_map(), *request.blocks)
                                       : has_unaccepted_loss(context_.get_map(), *volume);
   return is_lost || is_opened_before_recovery(*volume, request.open_version) ? IoStatus::kDataLost
                                                                              : IoStatus::kOk;
@@ -117,7 +131,16 @@ IoStatus FlushCoordinator::check_flush(const FlushRequest& request) const {
 
 void FlushCoordinator::finish_flush(const FlushRequest& request) {
   ++context_.metrics.flush_count;
-  context_.router.send_reply(request.reply, check_flush(request));
+  const ClusterMap& map = context_.get_map();
+  const Volume* volume = map.find_volume(request.volume_id);
+  const IoStatus status = check_flush(request);
+  if (volume == nullptr || !volume->has_unreported_damage || request.blocks ||
+      (status != IoStatus::kOk && status != IoStatus::kDataLost)) {
+    context_.router.send_reply(request.reply, status);
+    return;
+  }
+  context_.control.propose_urgently(make_damage_transition(volume->id, map.version, true));
+  reporting_flushes_.emplace_back(request).map_version = map.version;
 }
 
 }  // namespace symblock

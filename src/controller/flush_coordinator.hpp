@@ -21,6 +21,7 @@ struct FlushRequest {
   VolumeId volume_id = 0;
   MapVersion map_version = 0;        // Of the request's frame.
   MapVersion open_version = 0;       // A version at which the host's handle was valid.
+  MapVersion submit_version = 0;     // Of the first attempt. A host sends it as the watermark.
   std::optional<BlockRange> blocks;  // If only these, and not the whole volume, must be covered.
 };
 
@@ -57,6 +58,7 @@ class FlushCoordinator {
 
   ShardContext& context_;
   std::vector<FlushPointer> deferred_flushes_;
+  std::vector<FlushRequest> reporting_flushes_;  // Fail once the map shows the damage as reported.
   RangesByShard all_ranges_;
   MapVersion all_ranges_version_ = 0;
 };

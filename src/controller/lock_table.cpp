@@ -21,13 +21,13 @@ void LockTable::load_locks() {
   for (const ControlCell& cell : home_.cache.list_control_cells()) {
     if (cell.is_lock()) locks_.push_back(cell.get_lock());
   }
-  for (const LogRecord& record : home_.cache.get_log()) {
+  for (LogRecord& record : home_.cache.get_log()) {
     const RecordHeader& header = record.header;
     if (!is_lock_block(header.first_block) || header.block_count == 0) continue;
     erase_lock(locks_, {header.volume_id, header.first_block});
     if (!header.is_deletion()) {
-      locks_.push_back(
-          load_value<LockValue>(home_.shard.cache.arena.get_data(record.slots.front()).data()));
+      locks_.push_back(load_value<LockValue>(
+          home_.shard.cache.arena.read_control_block(record.slots.front()).data()));
     }
   }
 }

@@ -71,7 +71,7 @@ void RecordCommitter::commit_record(LogRecord& record) {
   if (state.flush_block_count != 0) [[unlikely]] {
     home_.shard.flush_coordinator.start_flush(
         {state.reply, header.session_id, header.volume_id, get_map_version(header.version),
-         get_map_version(header.version),
+         get_map_version(header.version), get_map_version(header.version),
          BlockRange{header.volume_id, header.first_block, state.flush_block_count}});
   } else {
     home_.shard.router.send_reply(state.reply, IoStatus::kOk);

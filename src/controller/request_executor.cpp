@@ -221,8 +221,12 @@ RequestExecutor::Outcome RequestExecutor::confirm_read(Request& request) {
 
 // A former home may have missed the end of the battery-backed policy, so that needs a confirmation.
 RequestExecutor::Outcome RequestExecutor::try_flush(Request& request) {
-  const FlushRequest flush{request.reply, request.header.session_id, request.header.volume_id,
-                           request.map_version, request.header.open_version};
+  const FlushRequest flush{request.reply,
+                           request.header.session_id,
+                           request.header.volume_id,
+                           request.map_version,
+                           request.header.open_version,
+                           static_cast<MapVersion>(request.header.watermark)};
   if (request.policy != WritePolicy::kBatteryBacked) {
     home_.shard.flush_coordinator.start_flush(flush);
   } else if (request.read_sequence == 0) {

@@ -178,6 +178,9 @@ struct Volume {
   MapVersion recovery_version = 0;  // The map version that last accepted a loss that affected it.
   MapVersion policy_version =
       0;  // The map version that last set the policy of the existing volume.
+  // A write was damaged in every cache, and no flush has failed for it (map/write_damage.hpp).
+  bool has_unreported_damage = false;
+  MapVersion damage_version = 0;  // The map version that last recorded or reported such damage.
 };
 
 // A map version for each kind of loss (map/data_loss.hpp).

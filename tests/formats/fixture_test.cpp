@@ -80,6 +80,22 @@ TEST_P(FormatFixture, CacheIsReadWhole) {
   EXPECT_THAT(*contents, UnorderedElementsAreArray(list_cache_sample_contents()));
 }
 
+// Each image has the words of the converted file up to some offset, and the old header.
+TEST_P(FormatFixture, CacheIsReadWholeAfterAnInterruptedConversion) {
+  ByteVector image = load_file("cache");
+  ByteVector converted = image;
+  ASSERT_TRUE(open_cache_memory(converted, {kSampleClusterId, 0, kSampleCacheShardCount}));
+  store_value(&image[8], kCacheFormatVersion);
+  for (size_t offset = kBlockSize; offset < image.size(); offset += sizeof(uint64_t)) {
+    const auto word = load_value<uint64_t>(&converted[offset]);
+    if (word == load_value<uint64_t>(&image[offset])) continue;
+    store_value(&image[offset], word);
+    ByteVector memory = image;
+    EXPECT_THAT(read_cache_sample(memory).value(),
+                UnorderedElementsAreArray(list_cache_sample_contents()));
+  }
+}
+
 // Both sides are encoded by this release, so a field that it added has its default on both.
 TEST_P(FormatFixture, MapIsReadWhole) {
   MapStore store;
@@ -153,8 +169,10 @@ TEST_P(FormatFixture, UnknownCacheVersionIsRefusedUnmodified) {
 TEST_P(FormatFixture, UnknownSlotStateIsRefused) {
   ByteVector memory = load_file("cache");
   const MutableByteSpan region = get_shard_region(memory, kSampleCacheShardCount, 1);
+  ASSERT_TRUE(open_cache_memory(memory, {kSampleClusterId, 0, kSampleCacheShardCount}));
   ASSERT_TRUE(check_cache_region(region));
-  locate_slots(region)[2].state = SlotState{9};
+  StoredSlot& slot = locate_slots(region)[2];
+  slot.tag.store(SlotState{9}, slot.identity);
   EXPECT_THAT(check_cache_region(region).error().message, HasSubstr("slot 2 has the state 9"));
 }
 

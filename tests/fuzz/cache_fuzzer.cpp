@@ -45,7 +45,16 @@ bool run_input(ByteSpan input) {
 }
 
 std::vector<ByteVector> generate_seeds() {
-  return {encode_sparse_image(formats::write_cache_sample())};
+  const ByteVector sample = formats::write_cache_sample();
+  // Opening a file without tags computes them, so that its mutations reach the recovery.
+  constexpr size_t kTagMarkerOffset = 40;
+  ByteVector untagged = sample;
+  store_value(&untagged[kTagMarkerOffset], uint64_t{0});
+  for (StoredSlot& slot :
+       locate_slots(get_shard_region(untagged, formats::kSampleCacheShardCount, 1))) {
+    slot.untagged_state = slot.tag.get_kind();
+  }
+  return {encode_sparse_image(sample), encode_sparse_image(untagged)};
 }
 
 }  // namespace symblock::fuzz

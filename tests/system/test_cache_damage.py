@@ -1,14 +1,17 @@
 """Blocks that are damaged in one controller's cache."""
 
+import errno
 import mmap
+import struct
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness import wait_until
 from node_metrics import list_values
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, empty_caches,
-                         overwrite_volume)
+                         open_disk, overwrite_volume)
 
 
 def corrupt_cached_block(cluster, controller_name, data, block_index):
@@ -19,6 +22,22 @@ def corrupt_cached_block(cluster, controller_name, data, block_index):
         assert contents.find(block) >= 0
         while (offset := contents.find(block)) >= 0:
             contents[offset + 100] ^= 1
+
+
+def corrupt_slot_headers(cluster, controller_name):
+    """Flips a different bit of the address, version or tag of each dirty block in the cache."""
+    bit_indexes = [*range(256, 320), *range(192)]
+    with (Path(cluster.get_node(controller_name).cache_path).open("r+b") as file,
+          mmap.mmap(file.fileno(), 0) as contents):
+        shard_count, = struct.unpack_from("<I", contents, 12)
+        region_size = (len(contents) // BLOCK_SIZE - 1) // shard_count * BLOCK_SIZE
+        offsets = [BLOCK_SIZE + shard_index * region_size + slot_index * 64
+                   for shard_index in range(shard_count)
+                   for slot_index in range(region_size // (BLOCK_SIZE + 64))]
+        dirty_offsets = [offset for offset in offsets if contents[offset + 32] == 2]
+        assert len(dirty_offsets) >= len(bit_indexes)
+        for offset, bit_index in zip(dirty_offsets, bit_indexes):
+            contents[offset + bit_index // 8] ^= 1 << bit_index % 8
 
 
 @pytest.fixture
@@ -67,4 +86,35 @@ def test_a_move_copies_the_intact_blocks(cluster, data):
 def test_a_restart_of_both_holders_combines_their_caches(cluster, data):
     cluster.kill_nodes(*cluster.get_node_names("controller"))
     cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_damaged_slot_headers_are_repaired_counted_and_logged(cluster, data, is_running):
+    home = cluster.locate_offset("disk", 0)["home"]
+    if not is_running:
+        # Without the pool, no controller can destage before it is killed.
+        cluster.kill_nodes(*cluster.get_node_names("pool"), *cluster.get_node_names("controller"))
+    corrupt_slot_headers(cluster, home)
+    if not is_running:
+        cluster.start()
+    assert_contents(cluster, "disk", data)
+    wait_until(lambda: sum(list_values(cluster, "cache_repaired_blocks_total")) >= 256,
+               "the repairs to be counted")
+    assert "metadata is damaged" in (cluster.directory / "logs" / f"{home}.log").read_text()
+    empty_caches(cluster)
+    assert_contents(cluster, "disk", data)
+
+
+@pytest.mark.parametrize("is_destaged", [False, True])
+def test_a_flush_fails_for_a_block_that_is_damaged_in_both_caches(cluster, data, is_destaged):
+    corrupt_cached_block(cluster, cluster.locate_offset("disk", 0)["mirrors"][0], data, 1)
+    if is_destaged:
+        empty_caches(cluster)
+    disk = open_disk(cluster, "disk")
+    with pytest.raises(nbd.Error) as raised:
+        disk.wait_for_request(disk.handle.aio_flush())
+    assert raised.value.errnum == errno.EIO
+    disk.write(data)
+    disk.wait_for_request(disk.handle.aio_flush())
     assert_contents(cluster, "disk", data)

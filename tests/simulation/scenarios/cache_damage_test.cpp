@@ -6,6 +6,8 @@
 #include <cerrno>
 
 #include "simulation/scenarios/scenario.hpp"
+#include "wire/frame_checksums.hpp"
+#include "wire/io_messages.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -163,6 +165,76 @@ TEST(CacheDamage, BlockThatIsDamagedInBothCachesFailsUntilItIsOverwritten) {
     scenario.read(1, kBlock - 1);
     scenario.write(0);
     scenario.read(1);
+    scenario.finish_scenario();
+  });
+}
+
+// Runs `use_block` after kBlock was damaged in both caches, and before the flush.
+void run_flush_scenario(const std::function<void(Scenario&)>& use_block) {
+  const auto script = [&](Scenario& scenario) {
+    scenario.write(0);
+    scenario.get_checker().allow_block_damage({scenario.volume.id, kBlock});
+    corrupt_block(scenario, scenario.get_home());
+    corrupt_block(scenario, scenario.get_mirror());
+    use_block(scenario);
+    scenario.wait_for(scenario.submit_flush(1), EIO);
+    scenario.write(1);
+    scenario.flush(1);
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script);
+  EXPECT_NE(run_script(script, make_scenario_options(), 1, "flush_reports_damage"), "");
+}
+
+TEST(CacheDamage, FlushFailsForABlockThatIsDamagedInBothCaches) {
+  run_flush_scenario([](Scenario&) {});
+}
+
+TEST(CacheDamage, FlushFailsAfterAMoveOfTheDamagedBlock) {
+  run_flush_scenario([](Scenario& scenario) { scenario.move_slice(scenario.get_spare_node()); });
+}
+
+TEST(CacheDamage, FlushFailsAfterTheDestageOfTheDamagedBlock) {
+  run_flush_scenario([](Scenario& scenario) { scenario.empty_caches(); });
+}
+
+TEST(CacheDamage, FlushFailsAgainIfItsReplyIsLost) {
+  run_flush_scenario([](Scenario& scenario) {
+    scenario.add_trap([&scenario, is_armed = true](const Frame& frame) mutable {
+      if (frame.header.type == MessageType::kIoReply &&
+          load_value<IoReply>(frame.body.data()).status == IoStatus::kDataLost &&
+          std::exchange(is_armed, false)) {
+        flip_frame_bit(scenario.get_network(), frame, 8 * sizeof(ChecksummedHeader));
+      }
+      return false;
+    });
+  });
+}
+
+TEST(CacheDamage, NoFlippedMetadataBitAffectsARunningController) {
+  const auto script = [](Scenario& scenario) {
+    for (size_t bit_index = 0; bit_index < kEntryBitCount; ++bit_index) {
+      const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+      scenario.run_for(bit_index % 16 * 50us);
+      corrupt_cache_metadata(scenario.get_home(), bit_index);
+      corrupt_cache_metadata(scenario.get_mirror(), bit_index);
+      scenario.wait_for(write);
+      scenario.read(1);
+    }
+    scenario.empty_caches();
+    scenario.finish_scenario();
+  };
+  EXPECT_EQ(run_script(script, make_scenario_options(), 1), "");
+}
+
+TEST(CacheDamage, RestartCorrectsFlippedMetadataBits) {
+  run_scenario("cache.repair_entries", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.run_for(kShortDelay);
+    for (SimulatedNode* node : {&scenario.get_home(), &scenario.get_mirror()}) {
+      node->kill();
+      corrupt_cache_metadata(*node, 8 * offsetof(BlockAddress, block_index));
+    }
     scenario.finish_scenario();
   });
 }

@@ -47,6 +47,17 @@ TEST(DamagedFrame, MirrorDoesNotStoreARecordAtAnotherBlock) {
   });
 }
 
+TEST(DamagedFrame, MirrorDoesNotAcknowledgeADamagedBlock) {
+  run_scenario("mirror_verifies_blocks", [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.wait_for_quiescence();
+    damage_frames(scenario, MessageType::kMirrorRecord, kBlockSize);
+    scenario.write(0);
+    scenario.destroy_node(scenario.get_home());
+    scenario.finish_scenario();
+  });
+}
+
 TEST(DamagedFrame, PoolDoesNotStoreARecordAtAnotherBlock) {
   run_scenario("messenger.verify_frames", [](Scenario& scenario) {
     scenario.use_new_volume(WritePolicy::kWriteThrough);

@@ -16,10 +16,10 @@ inline constexpr VolumeId kVolume = 7;
 // Appends a record whose blocks start with its version.
 inline LogRecord& append_write(CachedSlice& slice, RecordHeader header) {
   header.volume_id = kVolume;
-  return slice.append(header, [&](uint32_t index, MutableByteSpan block) {
+  return slice.append(header, [&](uint32_t /*index*/, MutableByteSpan block) {
     store_value(block.data(), header.version);
     store_value(block.last(sizeof header.version).data(), header.version);
-    return index;
+    return compute_checksum(block);
   });
 }
 

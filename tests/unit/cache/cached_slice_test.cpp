@@ -179,7 +179,7 @@ void commit_lock(CachedSlice& slice, WriteVersion version, uint64_t first_block,
                 .block_count = 1},
                [&](uint32_t, MutableByteSpan block) {
                  store_value(block.data(), lock);
-                 return 0U;
+                 return compute_checksum(block);
                });
   slice.raise_shared_version(version);
   slice.commit_front(false);

@@ -81,6 +81,8 @@ TEST(CacheKillTest, RecoversAWholePrefixThatIncludesEveryAcknowledgedRecord) {
 
     ByteVector copy(region.begin(), region.end());
     ShardCache cache(copy);
+    const DamageCounts counts = cache.arena.get_damage_counts();
+    ASSERT_EQ(counts.unrepairable_count, 0);
     const auto slice = recover_slice(cache);
     const WriteVersion last_version = slice->get_shared_version();
     ASSERT_GE(last_version, acknowledged);

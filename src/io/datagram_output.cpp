@@ -3,9 +3,8 @@
 #include <netinet/udp.h>
 
 #include <algorithm>
-
-#include "base/experiment.hpp"
-#include "io/ring.hpp"
+#include <cstring>
+#include <utility>
 
 namespace symblock {
 namespace {
@@ -14,9 +13,8 @@ namespace {
 constexpr size_t kMaxSendSize = 32000;
 constexpr size_t kMaxSegmentCount = 64;  // The kernel's UDP_MAX_SEGMENTS.
 // With UDP_SEGMENT, the kernel keeps even a single datagram in page fragments. Otherwise it rounds
-// the size up to a power of two, which is slower and halves what a socket buffer holds.
-const size_t kMinPagedSize = get_experiment("SYMBLOCK_X_PAGED", 2048);
-const bool kSendsThroughRing = get_experiment("SYMBLOCK_X_RING_SEND", 0) != 0;
+// the size up to a power of two, which halves what a socket buffer holds.
+constexpr size_t kMinPagedSize = 2048;
 
 }  // namespace
 
@@ -50,19 +48,13 @@ msghdr DatagramOutput::prepare_message(Send& send) {
   return message;
 }
 
-void DatagramOutput::send_datagrams(Ring& ring) {
+void DatagramOutput::send_datagrams() {
   auto* position = const_cast<std::byte*>(bytes_.get_bytes().data());
   for (Send& send : sends_) {
     send.bytes.iov_base = std::exchange(position, position + send.bytes.iov_len);
     messages_.push_back({prepare_message(send)});
   }
-  for (size_t index = 0; kSendsThroughRing && index < sends_.size(); ++index) {
-    io_uring_sqe* entry = ring.add_operation(nullptr);
-    io_uring_prep_sendmsg(entry, sends_[index].descriptor, &messages_[index].msg_hdr, MSG_DONTWAIT);
-    entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
-  }
-  ring.submit_operations();
-  for (size_t index = 0; !kSendsThroughRing && index < sends_.size();) {
+  for (size_t index = 0; index < sends_.size();) {
     const int descriptor = sends_[index].descriptor;
     size_t end_index = index + 1;
     while (end_index < sends_.size() && sends_[end_index].descriptor == descriptor) ++end_index;

@@ -12,15 +12,13 @@
 
 namespace symblock {
 
-class Ring;
-
 class DatagramOutput {
  public:
   [[nodiscard]] bool empty() const { return sends_.empty(); }
   // See DatagramSocket::append_datagram.
   std::byte* append_datagram(int descriptor, const DatagramAddress& destination, size_t size);
   // Never blocks. A datagram that the kernel refuses is lost.
-  void send_datagrams(Ring& ring);
+  void send_datagrams();
 
  private:
   struct Send {

@@ -1,22 +1,18 @@
 // Datagram sockets. One consists of as many kernel sockets as its buffer size requires.
 #include <netinet/udp.h>
-#include <poll.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <deque>
+#include <cstring>
+#include <utility>
+#include <vector>
 
-#include "base/experiment.hpp"
 #include "io/sockets.hpp"
 #include "io/uring_loop.hpp"
 
 namespace symblock {
 namespace {
 
-// 0: multishot recvmsg. 1: poll and recvmmsg. 2: recvmmsg in every batch until it finds nothing.
-const long kServerMode = get_experiment("SYMBLOCK_X_SERVER_RECEIVE", 0);
-const long kClientMode = get_experiment("SYMBLOCK_X_CLIENT_RECEIVE", 0);
-constexpr size_t kReceiveCount = 64;
 constexpr size_t kMaxSocketCount = 32;
 
 // What a multishot recvmsg puts before the payload.
@@ -32,9 +28,8 @@ constexpr msghdr kReceiveLayout{
 
 class SocketGroup final : public UringSocket {
  public:
-  SocketGroup(UringLoop& loop, std::vector<FileDescriptor> sockets, DatagramHandler& handler,
-              long mode)
-      : loop_(loop), handler_(&handler), send_descriptor_(sockets.front().get()), mode_(mode) {
+  SocketGroup(UringLoop& loop, std::vector<FileDescriptor> sockets, DatagramHandler& handler)
+      : loop_(loop), handler_(&handler), send_descriptor_(sockets.front().get()) {
     receivers_.reserve(sockets.size());
     for (FileDescriptor& socket : sockets) receivers_.emplace_back(*this, std::move(socket));
     loop_.schedule_socket(*this);
@@ -62,7 +57,7 @@ class SocketGroup final : public UringSocket {
       if (handler_ != nullptr) {
         start_receiving(receiver);
       } else if (receiver.is_receiving) {
-        loop_.get_ring().cancel_operation(receiver, mode_ == 0 ? kDatagramReceiveTag : 0);
+        loop_.get_ring().cancel_operation(receiver, kDatagramReceiveTag);
       }
     }
   }
@@ -80,44 +75,12 @@ class SocketGroup final : public UringSocket {
     SocketGroup* group;
     FileDescriptor socket;
     bool is_receiving = false;
-    int direct_count = 0;
   };
 
   void start_receiving(Receiver& receiver) {
     if (std::exchange(receiver.is_receiving, true)) return;
     ++receiving_count_;
-    Ring& ring = loop_.get_ring();
-    if (receiver.direct_count > 0) return io_uring_prep_nop(ring.add_operation(&receiver));
-    if (mode_ != 0)
-      return io_uring_prep_poll_add(ring.add_operation(&receiver), receiver.socket.get(), POLLIN);
-    ring.add_datagram_receive(receiver, receiver.socket.get(), kReceiveLayout);
-  }
-
-  void receive_directly(Receiver& receiver) {
-    struct Buffers {
-      std::array<mmsghdr, kReceiveCount> messages{};
-      std::array<iovec, kReceiveCount> vectors{};
-      std::array<ReceivePrefix, kReceiveCount> prefixes{};
-      ByteVector bytes = ByteVector(kReceiveCount * 37120);
-      size_t used_count = kReceiveCount;
-    };
-    thread_local const auto buffers = std::make_unique<Buffers>();
-    for (size_t index = 0; index < buffers->used_count; ++index) {
-      ReceivePrefix& prefix = buffers->prefixes[index];
-      buffers->vectors[index] = {&buffers->bytes[index * 37120], 32768};
-      buffers->messages[index].msg_hdr = {
-          &prefix.name,    sizeof prefix.name,   &buffers->vectors[index], 1,
-          &prefix.control, sizeof prefix.control};
-    }
-    buffers->used_count = std::max(0, recvmmsg(receiver.socket.get(), buffers->messages.data(),
-                                               kReceiveCount, MSG_DONTWAIT, nullptr));
-    if (mode_ == 2)
-      receiver.direct_count = buffers->used_count != 0 ? 8 : receiver.direct_count - 1;
-    for (size_t index = 0; index < buffers->used_count; ++index) {
-      ReceivePrefix& prefix = buffers->prefixes[index];
-      prefix.sizes.controllen = buffers->messages[index].msg_hdr.msg_controllen;
-      deliver_datagrams(prefix, {&buffers->bytes[index * 37120], buffers->messages[index].msg_len});
-    }
+    loop_.get_ring().add_datagram_receive(receiver, receiver.socket.get(), kReceiveLayout);
   }
 
   void complete_receive(Receiver& receiver, int result, uint32_t flags) {
@@ -126,7 +89,6 @@ class SocketGroup final : public UringSocket {
       --receiving_count_;
       loop_.schedule_socket(*this);
     }
-    if (mode_ != 0) return receive_directly(receiver);
     // At once, which keeps the order that the ReceiveScheduler chose.
     if (result == -ENOBUFS && handler_ != nullptr) start_receiving(receiver);
     if ((flags & IORING_CQE_F_BUFFER) == 0) return;
@@ -158,7 +120,6 @@ class SocketGroup final : public UringSocket {
   UringLoop& loop_;
   DatagramHandler* handler_;  // Null once the socket is retired.
   int send_descriptor_;
-  long mode_;
   bool is_output_requested_ = false;
   size_t receiving_count_ = 0;
   std::vector<Receiver> receivers_;
@@ -199,7 +160,7 @@ Result<std::unique_ptr<DatagramSocket>> UringLoop::open_datagram_socket(
     const DatagramAddress& address, size_t buffer_size, DatagramHandler& handler) {
   if (auto result = ring_->create_datagram_buffers(); !result)
     return tl::unexpected(result.error());
-  const int limit = get_experiment("SYMBLOCK_X_BUFFER", options_.socket_buffer_size);
+  const int limit = options_.socket_buffer_size;
   // The kernel doubles the requested size.
   const int requested_size = limit != 0 ? limit : static_cast<int>(buffer_size / 2);
   std::vector<FileDescriptor> sockets;
@@ -212,9 +173,7 @@ Result<std::unique_ptr<DatagramSocket>> UringLoop::open_datagram_socket(
     sockets.push_back(std::move(*socket));
   }
   return std::make_unique<UringDatagramSocket>(
-      std::make_unique<SocketGroup>(*this, std::move(sockets), handler,
-                                    address.port != 0 ? kServerMode : kClientMode),
-      total_size);
+      std::make_unique<SocketGroup>(*this, std::move(sockets), handler), total_size);
 }
 
 }  // namespace symblock

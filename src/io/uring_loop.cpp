@@ -172,7 +172,10 @@ void UringLoop::finish_batch() {
     socket->add_operations();
   }
   scheduled_sockets_.clear();
-  if (!datagram_output_.empty()) datagram_output_.send_datagrams(*ring_);
+  if (!datagram_output_.empty()) {
+    ring_->submit_operations();  // A mirror can then work while this shard sends its replies.
+    datagram_output_.send_datagrams();
+  }
   if (retired_sockets_.empty()) return;
   // Destroying a listener's callback may retire further sockets.
   for (auto& socket : std::exchange(retired_sockets_, {})) {

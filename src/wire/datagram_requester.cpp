@@ -1,6 +1,5 @@
 #include "wire/datagram_requester.hpp"
 
-#include "base/experiment.hpp"
 #include "base/prefetch.hpp"
 #include "base/resource_shortage.hpp"
 #include "base/test_hooks.hpp"
@@ -12,13 +11,12 @@ namespace {
 constexpr size_t kSocketBufferSize = size_t{2} << 20;
 // A lower minimum turns each short stall of a busy shard into retransmissions, which prolong the
 // stall (journal/datagram-transport.md).
-const Duration kMinTimeout = std::chrono::microseconds(get_experiment("SYMBLOCK_X_TIMEOUT", 4000));
+constexpr Duration kMinTimeout = std::chrono::milliseconds(4);
 constexpr Duration kMaxTimeout = std::chrono::milliseconds(100);
 // While a shard has a backlog, requests on TCP wait in its kernel and share receives and sends.
 // That is cheaper than datagrams from about three requests per connection on.
-const Duration kBacklogLatency =
-    std::chrono::microseconds(get_experiment("SYMBLOCK_X_SLOW", 10000));
-const size_t kBacklogCredit = get_experiment("SYMBLOCK_X_SLOW_CREDIT", 7);
+constexpr Duration kBacklogLatency = std::chrono::milliseconds(10);
+constexpr uint8_t kBacklogCredit = 2;
 // The interval between rounds of probes doubles up to 256 times this.
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(16);
 constexpr uint8_t kMaxProbeDoublingCount = 8;
@@ -133,10 +131,8 @@ std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t b
   if (link.credit == 0) return nullptr;
   request_output(link, *link.socket);
   const auto index = static_cast<uint8_t>(std::countr_one(link.busy_slots.bits));
-  const bool is_backlogged =
-      link.peak_latency > kBacklogLatency && outstanding_count >= kBacklogCredit;
-  if (!is_small || is_backlogged || outstanding_count >= link.credit ||
-      index == kDatagramSlotCount) {
+  const size_t credit = link.is_backlogged ? std::min(link.credit, kBacklogCredit) : link.credit;
+  if (!is_small || outstanding_count >= credit || index == kDatagramSlotCount) {
     link.has_stream_output = true;
     return nullptr;
   }
@@ -202,6 +198,7 @@ bool DatagramRequester::is_awaited(const Link& link, uint8_t slot_index, uint64_
 void DatagramRequester::finish_request(Link& link, uint8_t slot_index) {
   const Duration latency = std::min(reactor_.get_time() - link.send_times[slot_index], kMaxTimeout);
   link.peak_latency = std::max(latency, link.peak_latency - link.peak_latency / 8);
+  link.is_backlogged = latency > kBacklogLatency;
   link.busy_slots.erase(slot_index);
   release_sent_frame(link, slot_index);
   stop_timing(link, slot_index);

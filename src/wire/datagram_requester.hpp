@@ -37,9 +37,10 @@ class DatagramRequester final : private DatagramEndpoint {
     DatagramSocket* socket = nullptr;  // Null if it could not be opened.
     uint64_t last_sequence = 0;
     Timestamp next_probe_time = Timestamp::max();
-    Duration peak_latency{};  // A maximum that decays with each reply.
-    IndexSet timed_slots;     // Sent as datagrams, and neither answered nor retransmitted.
-    uint8_t credit = 0;       // 0 until a probe is answered.
+    Duration peak_latency{};     // A maximum that decays with each reply.
+    IndexSet timed_slots;        // Sent as datagrams, and neither answered nor retransmitted.
+    uint8_t credit = 0;          // 0 until a probe is answered.
+    bool is_backlogged = false;  // Judged by the latency of the last reply.
     bool needs_probe = false;
     bool is_reported_as_blocked = false;
     uint8_t probe_round_count = 0;  // Since the search for a working size class began.

@@ -1,6 +1,5 @@
 #include "wire/datagram_responder.hpp"
 
-#include "base/experiment.hpp"
 #include "base/prefetch.hpp"
 #include "base/test_hooks.hpp"
 #include "wire/channel_state.hpp"
@@ -13,7 +12,6 @@ constexpr size_t kSocketBufferSize = size_t{8} << 20;
 // Few requesters use their whole credit at once, and an overflow costs only retransmissions.
 constexpr size_t kOvercommitFactor = 4;
 constexpr size_t kMinCredit = 2;
-const size_t kMaxCredit = get_experiment("SYMBLOCK_X_CREDIT", kDatagramSlotCount);
 
 }  // namespace
 
@@ -37,7 +35,7 @@ Result<void> DatagramResponder::open_socket(Reactor& reactor, const Endpoint& en
 void DatagramResponder::update_credit() {
   if (socket_ == nullptr || link_count_ == 0) return;
   const size_t share = kOvercommitFactor * get_frame_capacity(*socket_) / link_count_;
-  set_credit(std::min(std::max(share, kMinCredit), kMaxCredit));
+  set_credit(std::clamp<size_t>(share, kMinCredit, kDatagramSlotCount));
 }
 
 bool DatagramResponder::handle_offer(ChannelState& channel, ByteSpan body) {

@@ -150,6 +150,20 @@ TEST_F(DatagramTest, LatencyBeyondTheLongestTimeoutSuspendsDatagrams) {
   EXPECT_TRUE(exchange_datagrams());
 }
 
+TEST_F(DatagramTest, BacklogReducesTheCreditUntilItEnds) {
+  start();
+  for (const Duration delay : {20ms, 0ms}) {
+    world.get_network().set_link_speed("node", delay, 0);
+    exchange_for(1s);
+    ASSERT_TRUE(exchange_datagrams());
+    send_request(1, kLargeSize, /*outstanding_count=*/2);
+    ASSERT_TRUE(receive_body(node, 1));
+    EXPECT_EQ(node.was_last_message_datagram, delay == 0ms);
+    send_reply(1);
+    ASSERT_TRUE(receive_body(host, 1));
+  }
+}
+
 TEST_F(DatagramTest, IdleChannelHasNoEvents) {
   start();
   EXPECT_TRUE(exchange_datagrams());

@@ -42,6 +42,12 @@ flows dominated both. Pool nodes and agents still fault in huge pages.
 
 ## What remains
 
+At 100,000 ops/s, with a volume created and deleted in a loop, p99 was 27 ms on the loaded machine
+before these changes, 18 ms with the idle flows, and 4.0 ms with all of them and 2% steal time. A
+host thread still stopped for 2.6 ms per version, for idle flows that have another credit than the
+initial one. One run each at 250,000 and 300,000 ops/s still fell into a backlog of 130 to 610 ms.
+That build had no limit on the datagrams of a batch, and no reduced datagram credit under a backlog.
+
 A change of the sessions still visits every completion window. A report of written volumes visits
 every volume, and the first tick of a map version visits every home. An age pass lists all dirty
 blocks of its slice in one step, which grows with the cache. An eviction changes most chunks of base

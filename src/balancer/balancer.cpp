@@ -51,8 +51,12 @@ std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model
       plan_partner_moves(table, max_moves_per_shard, decisions);
     }
     table.focus_on_bottlenecks(bottlenecks);
-    plan_load_moves(table, model->get_options(), max_moves_per_shard, previous_decisions,
-                    decisions);
+    // The pieces will even out the other shards with far fewer moves.
+    const bool waits_for_pieces = model->is_any_split_expected() && bottlenecks.empty() &&
+                                  !table.is_repairing() && !model->has_recent_failure();
+    if (!waits_for_pieces) {
+      plan_load_moves(table, *model, max_moves_per_shard, previous_decisions, decisions);
+    }
   }
   for (const Decision& decision : decisions | std::views::drop(started_count)) {
     SYMBLOCK_CHECK(start_move(editor, decision.first_key, decision.target));

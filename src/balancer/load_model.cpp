@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "map/move_transitions.hpp"
+
 namespace symblock {
 namespace {
 
@@ -67,6 +69,8 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
   for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
     if (!node->is_draining) shard_count += node->shard_count;
   }
+  has_recent_failure_ =
+      std::exchange(shard_count_, shard_count) > shard_count || has_repair_copies(map);
   const double previous_total = latest_total_.home_work + 1;
   latest_total_ = observations.total;
   latest_share_ = latest_total_ * (1.0 / std::max(shard_count, 1U)) +
@@ -203,9 +207,13 @@ bool LoadModel::is_becoming_hot(const SliceEstimate& estimate) const {
   return estimate.hot_round_count > 0 && estimate.hot_round_count < options_.hot_round_count;
 }
 
-// A succession of briefly hot slices must not stop all moves.
 bool LoadModel::is_split_expected(const SliceEstimate& estimate) const {
-  return is_becoming_hot(estimate) && waiting_round_count_ <= 2 * options_.hot_round_count;
+  return is_becoming_hot(estimate) && is_any_split_expected();
+}
+
+// A succession of briefly hot slices must not stop all moves.
+bool LoadModel::is_any_split_expected() const {
+  return waiting_round_count_ != 0 && waiting_round_count_ <= 2 * options_.hot_round_count;
 }
 
 float LoadModel::get_forwarding_work(ShardId shard) const {

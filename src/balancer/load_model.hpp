@@ -39,6 +39,7 @@ class LoadModel {
   [[nodiscard]] const SliceEstimate* find_estimate(const Slice& slice) const;
   // Whether the slice is likely to be split within a few rounds, so that moves should wait for it.
   [[nodiscard]] bool is_split_expected(const SliceEstimate& estimate) const;
+  [[nodiscard]] bool is_any_split_expected() const;
   [[nodiscard]] float get_forwarding_work(ShardId shard) const;
   // Returns `load` in shares of the latest round, by operations or by work, whichever is more.
   [[nodiscard]] double count_shares(const Load& load) const;
@@ -51,6 +52,8 @@ class LoadModel {
   [[nodiscard]] const Load& get_mean_total() const { return mean_total_; }
   // Whether there are too few requests to balance.
   [[nodiscard]] bool is_idle() const { return is_idle_; }
+  // Whether the latest round saw a repair, or fewer shards than the previous one.
+  [[nodiscard]] bool has_recent_failure() const { return has_recent_failure_; }
   [[nodiscard]] uint32_t get_round_count() const { return round_count_; }
 
  private:
@@ -75,6 +78,8 @@ class LoadModel {
   Load latest_total_;
   Load mean_total_;
   bool is_idle_ = true;
+  bool has_recent_failure_ = false;
+  uint32_t shard_count_ = 0;
   int rate_change_sign_ = 0;  // Of the latest round's total, if it was far from the mean.
   Load latest_share_{options_.idle_rate, options_.idle_rate, 0};
   uint32_t round_count_ = 0;

@@ -16,11 +16,16 @@ constexpr double kBottleneckShare = 2;
 // A controller's operations count further once they exceed its share by this fraction.
 constexpr double kOverloadFraction = 0.15;
 constexpr double kOverloadWeight = 32;
+// The mean of its operations and its work at the home, from which a slice is heavy.
+constexpr double kHeavyShare = 1.0 / 8;
+constexpr double kHeavyOverloadWeight = 4;
 
-void add_change(LoadChanges& changes, size_t index, const LoadVector& load) {
-  const auto change = std::ranges::find(changes, index, &LoadChange::index);
-  if (change == changes.end()) return changes.push_back({index, load});
-  for (const size_t dimension : {kOperations, kWork}) change->load[dimension] += load[dimension];
+void add_change(LoadChanges& changes, const LoadChange& change) {
+  const auto sum = std::ranges::find(changes, change.index, &LoadChange::index);
+  if (sum == changes.end()) return changes.push_back(change);
+  for (const size_t dimension : {kOperations, kWork})
+    sum->load[dimension] += change.load[dimension];
+  sum->heavy_operations += change.heavy_operations;
 }
 
 double compute_square_increase(const LoadVector& value, const LoadVector& change) {
@@ -35,19 +40,30 @@ double compute_overload_penalty(double excess_operations, double shard_count) {
   return kOverloadWeight * (shard_count - 1) * overload * overload;
 }
 
-bool is_awaiting_split(const Slice& slice, const SliceEstimate* estimate, const LoadModel& model) {
+// Once the other controllers have filled up with light slices, moving a hot block to one of them
+// gains nothing by itself. The penalty anticipates that the light slices then move back.
+double compute_heavy_penalty(double heavy_operations, double shard_count) {
+  const double overload = std::max(heavy_operations - shard_count, 0.0);
+  return kHeavyOverloadWeight * overload * overload / shard_count;
+}
+
+// During a repair, the partners of the failed shard cannot wait for a split that may never come.
+bool is_awaiting_split(const Slice& slice, const SliceEstimate* estimate, const LoadModel& model,
+                       bool is_repairing) {
   if (!slice.split_keys.empty()) return true;
-  return estimate != nullptr &&
-         (estimate->last_key > slice.last_key || model.is_split_expected(*estimate));
+  return estimate != nullptr && (estimate->last_key > slice.last_key ||
+                                 (!is_repairing && model.is_split_expected(*estimate)));
 }
 
 }  // namespace
 
 void add_move_changes(LoadChanges& changes, const MovableSlice& slice, ShardPair target) {
-  add_change(changes, slice.shards.home, {-slice.home_load[kOperations], -slice.home_load[kWork]});
-  add_change(changes, slice.shards.mirror, {0, -slice.mirror_work});
-  add_change(changes, target.home, slice.home_load);
-  add_change(changes, target.mirror, {0, slice.mirror_work});
+  const auto [operations, work] = slice.home_load;
+  const double heavy_operations = slice.is_heavy ? operations : 0;
+  add_change(changes, {slice.shards.home, {-operations, -work}, -heavy_operations});
+  add_change(changes, {slice.shards.mirror, {0, -slice.mirror_work}});
+  add_change(changes, {target.home, slice.home_load, heavy_operations});
+  add_change(changes, {target.mirror, {0, slice.mirror_work}});
 }
 
 LoadChanges list_changes(const MovableSlice& slice, ShardPair target) {
@@ -73,7 +89,8 @@ std::set<ShardId> list_bottlenecks(const ClusterMap& map, const LoadModel& model
   return bottlenecks;
 }
 
-LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout_(layout) {
+LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model)
+    : layout_(layout), is_repairing_(has_repair_copies(layout.get_editor().get_map())) {
   const double traffic_factor = model.is_idle() ? 0 : 1;
   Load total = model.get_mean_total() * traffic_factor;
   float serving_count = 0;
@@ -102,7 +119,7 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model) : layout
     const ShardId id = layout.get_shards()[index].id;
     const double penalty = model.get_speeds().get_penalty(id) - total_penalty / serving_count;
     const double work = traffic_factor * model.get_forwarding_work(id) * scale[kWork];
-    add_load(index, {-share, work + share * (penalty - 1)});
+    add_load({index, {-share, work + share * (penalty - 1)}});
     for (const size_t dimension : {kOperations, kWork}) {
       shard.deviation[dimension] = std::sqrt(shard.deviation[dimension]) * scale[dimension];
     }
@@ -142,28 +159,29 @@ void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const 
     const bool is_piece = map.get_base_slice(slice.first_key).slices.size() > 1;
     const bool is_cold =
         estimate != nullptr && estimate->cold_round_count >= model.get_options().cold_round_count;
+    const LoadVector home_load{load.operations * scale[kOperations], load.home_work * scale[kWork]};
     const MovableSlice entry{
         .first_key = slice.first_key,
         .shards = {home, mirror},
-        .home_load = {load.operations * scale[kOperations], load.home_work * scale[kWork]},
+        .home_load = home_load,
         .mirror_work = load.mirror_work * scale[kWork],
         .key_share = key_fraction * serving_count / 2,
         .operations = measured.operations,
         .is_piece = is_piece,
+        .is_heavy = is_piece || home_load[kOperations] + home_load[kWork] >= 2 * kHeavyShare,
         .is_pinned = is_piece && is_cold};
     add_keys(entry.shards, entry.key_share);
-    add_load(home, entry.home_load);
-    add_load(mirror, {0, entry.mirror_work});
+    add_load({home, home_load, entry.is_heavy ? home_load[kOperations] : 0});
+    add_load({mirror, {0, entry.mirror_work}});
     shards_[home].deviation[kOperations] += variance.operations;
     shards_[home].deviation[kWork] += variance.home_work;
     shards_[mirror].deviation[kWork] += variance.mirror_work;
 
-    if (is_awaiting_split(slice, estimate, model)) {
+    if (is_awaiting_split(slice, estimate, model, is_repairing_)) {
       shards_[home].is_awaiting_split = shards_[mirror].is_awaiting_split = true;
     }
-    if (!slice.mirror) {
-      is_repairing_ |= slice.syncing.has_value();
-    } else if (!slice.syncing && !slice.target) {
+    if (!slice.mirror) continue;
+    if (!slice.syncing && !slice.target) {
       slices_.push_back(entry);
     } else {
       const size_t source = layout_.get_index(slice.home->shard);
@@ -172,12 +190,14 @@ void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const 
   }
 }
 
-void LoadTable::add_load(size_t index, const LoadVector& load) {
-  ShardLoad& shard = shards_[index];
+void LoadTable::add_load(const LoadChange& change) {
+  ShardLoad& shard = shards_[change.index];
+  ControllerLoad& controller = controllers_[shard.controller_index];
   for (const size_t dimension : {kOperations, kWork}) {
-    shard.excess[dimension] += load[dimension];
-    controllers_[shard.controller_index].excess[dimension] += load[dimension];
+    shard.excess[dimension] += change.load[dimension];
+    controller.excess[dimension] += change.load[dimension];
   }
+  controller.heavy_operations += change.heavy_operations;
 }
 
 void LoadTable::add_keys(ShardPair shards, double key_share) {
@@ -207,16 +227,19 @@ Placement LoadTable::get_placement(ShardPair shards) const {
 double LoadTable::compute_gain(const LoadChanges& changes) const {
   double increase = 0;
   LoadChanges controller_changes;
-  for (const auto& [index, load] : changes) {
+  for (const auto& [index, load, heavy_operations] : changes) {
     increase += compute_square_increase(shards_[index].excess, load);
-    add_change(controller_changes, shards_[index].controller_index, load);
+    add_change(controller_changes, {shards_[index].controller_index, load, heavy_operations});
   }
-  for (const auto& [index, load] : controller_changes) {
+  for (const auto& [index, load, heavy_operations] : controller_changes) {
     const ControllerLoad& controller = controllers_[index];
     increase += compute_square_increase(controller.excess, load) / controller.shard_count;
     const double excess = controller.excess[kOperations];
     increase += compute_overload_penalty(excess + load[kOperations], controller.shard_count) -
                 compute_overload_penalty(excess, controller.shard_count);
+    increase += compute_heavy_penalty(controller.heavy_operations + heavy_operations,
+                                      controller.shard_count) -
+                compute_heavy_penalty(controller.heavy_operations, controller.shard_count);
   }
   return -increase;
 }
@@ -224,7 +247,7 @@ double LoadTable::compute_gain(const LoadChanges& changes) const {
 double LoadTable::compute_false_gain(const LoadChanges& changes, double margin,
                                      double noise_factor) const {
   double gain = 0;
-  for (const auto& [index, load] : changes) {
+  for (const auto& [index, load, heavy_operations] : changes) {
     const ShardLoad& shard = shards_[index];
     const double slope = 2 + 2 / controllers_[shard.controller_index].shard_count;
     for (const size_t dimension : {kOperations, kWork}) {
@@ -246,11 +269,11 @@ double LoadTable::compute_pair_gain(const MovableSlice& slice, ShardPair target)
 }
 
 void LoadTable::move_slice(MovableSlice& slice, ShardPair target) {
-  for (const auto& [index, load] : list_changes(slice, target)) {
-    const bool is_ranked = ranks_.erase(get_rank(index)) != 0;
-    add_load(index, load);
-    if (is_ranked) ranks_.insert(get_rank(index));
-    ++shards_[index].move_count;
+  for (const LoadChange& change : list_changes(slice, target)) {
+    const bool is_ranked = ranks_.erase(get_rank(change.index)) != 0;
+    add_load(change);
+    if (is_ranked) ranks_.insert(get_rank(change.index));
+    ++shards_[change.index].move_count;
   }
   add_keys(slice.shards, -slice.key_share);
   add_keys(target, slice.key_share);

@@ -48,6 +48,7 @@ struct MovableSlice {
   double key_share = 0;   // What one copy adds to ShardLoad::key_share.
   float operations = 0;   // Per second.
   bool is_piece = false;  // Its base slice is split.
+  bool is_heavy = false;  // A piece, or so busy that it moves before the others.
   // Moved by this plan, or a cold piece, which stays where its merge needs it.
   bool is_pinned = false;
 };
@@ -55,6 +56,7 @@ struct MovableSlice {
 struct LoadChange {
   size_t index = 0;
   LoadVector load{};
+  double heavy_operations = 0;
 };
 
 // Has each shard index at most once.
@@ -105,11 +107,12 @@ class LoadTable {
   struct ControllerLoad {
     LoadVector excess{};  // The sum over its shards.
     double shard_count = 0;
+    double heavy_operations = 0;  // Of the heavy slices whose home it is.
   };
 
   void add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale,
                   double serving_count);
-  void add_load(size_t index, const LoadVector& load);
+  void add_load(const LoadChange& change);
   void add_keys(ShardPair shards, double key_share);
   [[nodiscard]] std::pair<double, size_t> get_rank(size_t index) const;
 

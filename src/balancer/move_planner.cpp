@@ -15,8 +15,6 @@
 namespace symblock {
 namespace {
 
-// A slice of this many shares moves before any other, wherever it fits best.
-constexpr double kHeavyShare = 1.0 / 8;
 // An outlier with fewer keys than this, over the mean, gets slices of any load before busy ones.
 constexpr double kMinKeyShare = 0.9;
 // However noisy the traffic is, the tolerance stays below the promised 25%.
@@ -32,6 +30,8 @@ constexpr double kMinUrgentWeightFraction = 1.0 / 8;
 constexpr size_t kMaxEvaluationCount = 4096;
 // Bounds the search for a shard outside a slice's partners.
 constexpr size_t kMaxRankCount = 16;
+// A heavy slice needs room on both of its shards, and on their controllers.
+constexpr size_t kHeavyRankCount = 8;
 // The operations that one chain of swaps passes on, in the order in which they are tried.
 constexpr std::array kChainShares{1.0 / 16, 1.0 / 32, 1.0 / 64, 1.0 / 128};
 // Swaps copy nothing, so chains may exceed a shard's limit of moves by this factor.
@@ -72,10 +72,13 @@ class MoveGenerator {
     }
   }
 
-  // Visits the placements around the least loaded shard, which may be anywhere in the cluster.
-  void visit_least_loaded(const auto& visit) const {
+  // Visits the placements around the `shard_count` least loaded shards, which may be anywhere in
+  // the cluster.
+  void visit_least_loaded(const auto& visit, size_t shard_count = 1) const {
     for (const auto& [load, index] : table_.get_ranks() | std::views::take(kMaxRankCount)) {
-      if (can_receive(index)) return visit_partners(index, visit);
+      if (!can_receive(index)) continue;
+      visit_partners(index, visit);
+      if (--shard_count == 0) return;
     }
   }
 
@@ -152,11 +155,12 @@ class LoadPlanner {
  public:
   enum class Pass : uint8_t { kFill, kHeavySlices, kSwaps, kCopies };
 
-  LoadPlanner(LoadTable& table, const BalancerOptions& options, MoveGenerator generator,
+  LoadPlanner(LoadTable& table, const LoadModel& model, MoveGenerator generator,
               std::span<const Decision> previous_decisions)
       : table_(table),
-        options_(options),
+        options_(model.get_options()),
         generator_(generator),
+        start_margin_(model.is_idle() ? 0 : options_.tolerance / 2),
         mean_slice_share_(
             static_cast<double>(table.get_ranks().size()) /
             static_cast<double>(table.get_layout().get_editor().get_map().base_slices.size())) {
@@ -164,7 +168,8 @@ class LoadPlanner {
     for (const Decision& decision : previous_decisions) previous_outliers.insert(decision.shard);
     const std::vector<ShardUsage>& shards = table.get_layout().get_shards();
     for (size_t index = 0; index < shards.size(); ++index) {
-      was_outlier_.push_back(previous_outliers.contains(shards[index].id));
+      was_outlier_.push_back(model.has_recent_failure() ||
+                             previous_outliers.contains(shards[index].id));
       is_outlier_.push_back(
           is_eligible(index) &&
           find_excess_dimension(index, is_in_progress(index) ? kConvergedFraction : 1));
@@ -191,9 +196,8 @@ class LoadPlanner {
     for (MovableSlice& slice : table_.get_slices()) {
       if (!has_outliers() || evaluation_count == kMaxEvaluationCount) return;
       const auto [home, mirror] = slice.shards;
-      const bool is_heavy = slice.is_piece || get_weight(slice) >= 2 * kHeavyShare;
-      if (!is_heavy && pass != Pass::kFill && !is_worth_moving(slice)) continue;
-      if (slice.is_pinned || pass == (is_heavy ? Pass::kFill : Pass::kHeavySlices) ||
+      if (!slice.is_heavy && pass != Pass::kFill && !is_worth_moving(slice)) continue;
+      if (slice.is_pinned || pass == (slice.is_heavy ? Pass::kFill : Pass::kHeavySlices) ||
           !is_eligible(home) || !is_eligible(mirror) || !generator_.has_budget(home) ||
           !(pass == Pass::kFill || is_affected(home) || is_affected(mirror))) {
         continue;
@@ -278,10 +282,12 @@ class LoadPlanner {
     const auto get_overrun = [&](size_t dimension) {
       const double tolerance =
           options_.tolerance + options_.noise_factor * shard.deviation[dimension];
+      if (fraction != 1)
+        return std::abs(shard.excess[dimension]) - fraction * std::min(tolerance, kMaxTolerance);
       // All other shards share the cost of an underloaded one, so it takes more to start moves.
-      const double factor = fraction == 1 && shard.excess[dimension] < 0 ? 2 : 1;
+      const double factor = shard.excess[dimension] < 0 ? 2 : 1;
       return std::abs(shard.excess[dimension]) -
-             fraction * std::min(factor * tolerance, kMaxTolerance);
+             std::min(factor * tolerance + start_margin_, kMaxTolerance);
     };
     const size_t dimension = get_overrun(kWork) > get_overrun(kOperations) ? kWork : kOperations;
     return get_overrun(dimension) > 0 ? std::optional(dimension) : std::nullopt;
@@ -336,7 +342,10 @@ class LoadPlanner {
     if (pass == Pass::kSwaps) return best;
     generator_.visit_partners(home, evaluate_target);
     generator_.visit_partners(mirror, evaluate_target);
-    if (is_outlier_[home] || is_outlier_[mirror]) generator_.visit_least_loaded(evaluate_target);
+    if (is_outlier_[home] || is_outlier_[mirror]) {
+      generator_.visit_least_loaded(evaluate_target,
+                                    pass == Pass::kHeavySlices ? kHeavyRankCount : 1);
+    }
     return best;
   }
 
@@ -363,7 +372,7 @@ class LoadPlanner {
   }
 
   void remove_converged_outliers(const LoadChanges& changes) {
-    for (const auto& [index, load] : changes) {
+    for (const auto& [index, load, heavy_operations] : changes) {
       if (!is_outlier_[index] || find_excess_dimension(index, kConvergedFraction)) continue;
       is_outlier_[index] = false;
       --outlier_count_;
@@ -373,6 +382,7 @@ class LoadPlanner {
   LoadTable& table_;
   const BalancerOptions& options_;
   MoveGenerator generator_;
+  double start_margin_;  // Covers the error that earlier moves have left.
   double mean_slice_share_;
   std::vector<bool> was_outlier_;  // In the previous plan.
   std::vector<bool> is_outlier_;
@@ -418,10 +428,10 @@ void plan_partner_moves(LoadTable& table, uint32_t max_moves_per_shard,
 // The busiest slices go first, because they move the most load per map entry and per copied byte.
 // Spreading the pieces of a hot spot also gives all shards the same mix of requests, which keeps
 // their busy times equal whatever those requests cost.
-void plan_load_moves(LoadTable& table, const BalancerOptions& options, uint32_t max_moves_per_shard,
+void plan_load_moves(LoadTable& table, const LoadModel& model, uint32_t max_moves_per_shard,
                      std::span<const Decision> previous_decisions,
                      std::vector<Decision>& decisions) {
-  LoadPlanner planner(table, options, {table, max_moves_per_shard, decisions}, previous_decisions);
+  LoadPlanner planner(table, model, {table, max_moves_per_shard, decisions}, previous_decisions);
   if (!planner.has_outliers()) return;
   // A new controller that took only the busiest slices would leave most of its cache unused.
   const auto indexes = std::views::iota(size_t{0}, table.get_layout().get_shards().size());

@@ -21,9 +21,10 @@ void plan_partner_moves(LoadTable& table, uint32_t max_moves_per_shard,
 
 // Brings the shards that are outside the tolerance to within a third of it. That may take several
 // plans, so it also continues with the shards that `previous_decisions` were made for, and those
-// with moves in progress. Every move lowers the table's imbalance by more than noise could, so
-// repeated calls reach a fixed point.
-void plan_load_moves(LoadTable& table, const BalancerOptions& options, uint32_t max_moves_per_shard,
+// with moves in progress. After a failure it continues with all shards, whose copies have waited
+// for the repair. Every move lowers the table's imbalance by more than noise could, so repeated
+// calls reach a fixed point.
+void plan_load_moves(LoadTable& table, const LoadModel& model, uint32_t max_moves_per_shard,
                      std::span<const Decision> previous_decisions,
                      std::vector<Decision>& decisions);
 

@@ -1,7 +1,6 @@
 #include "balancer/slice_layout.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "balancer/partner_ring.hpp"
 #include "map/slice_transitions.hpp"
@@ -21,8 +20,6 @@ SliceLayout::SliceLayout(MapEditor& editor) : editor_(editor) {
 }
 
 void SliceLayout::link_partners() {
-  // For the comparison in journal/partner-ring.md.
-  static const bool has_all_partners = std::getenv("SYMBLOCK_ALL_PARTNERS") != nullptr;
   std::vector<size_t> ring;
   for (const ShardId shard : build_partner_ring(editor_.get_map())) {
     if (first_shard_indexes_.contains(shard.node)) ring.push_back(get_index(shard));
@@ -39,7 +36,7 @@ void SliceLayout::link_partners() {
         if (other.is_draining || other.failure_domain == node.failure_domain) continue;
         add_partner(ring[position], neighbor);
         if (!node.is_draining) add_partner(neighbor, ring[position]);
-        if (!has_all_partners) break;
+        break;
       }
     }
   }
@@ -101,9 +98,7 @@ const ShardUsage* SliceLayout::choose_mirror(const Slice& slice) const {
   for (const auto& partner : get_usage(slice.home->shard).partners) {
     evaluate_shard(shards_[partner.index], partner.mirror_count);
   }
-  // For the comparison in journal/partner-ring.md.
-  static const bool is_repair_wide = std::getenv("SYMBLOCK_WIDE_REPAIR") != nullptr;
-  if (best == nullptr || (is_repair_wide && slice.may_be_dirty)) {
+  if (best == nullptr) {
     for (const ShardUsage& shard : shards_) evaluate_shard(shard, 0);
   }
   return best;

@@ -16,6 +16,10 @@ constexpr double kPenaltyStep = 0.04;
 constexpr double kMaxPenalty = 0.4;
 // A shard whose busy ratio is within this of its operations ratio only has too many requests.
 constexpr double kMinUnexplainedRatio = 0.08;
+// Busy time varies by 15% between rounds on shared cores, and each step of a penalty causes moves.
+// So below kUrgentBusyRatio, a shard must have been slow in each of this many rounds.
+constexpr uint32_t kMinSlowRoundCount = 5;
+constexpr double kUrgentBusyRatio = 1.2;
 // Per shard and round. Below it, busy time is mostly that of timers.
 constexpr double kMinOperationCount = 500;
 
@@ -24,7 +28,10 @@ constexpr double kMinOperationCount = 500;
 void SpeedModel::Estimate::update(double latest_busy_ratio, double latest_operations_ratio) {
   busy_ratio += kSmoothingFactor * (latest_busy_ratio - busy_ratio);
   operations_ratio += kSmoothingFactor * (latest_operations_ratio - operations_ratio);
-  if (busy_ratio > std::max(kMaxBusyRatio, operations_ratio + kMinUnexplainedRatio)) {
+  slow_round_count = latest_busy_ratio > kMaxBusyRatio ? slow_round_count + 1 : 0;
+  const double max_ratio =
+      slow_round_count >= kMinSlowRoundCount ? kMaxBusyRatio : kUrgentBusyRatio;
+  if (busy_ratio > std::max(max_ratio, operations_ratio + kMinUnexplainedRatio)) {
     penalty = std::min(penalty + kPenaltyStep, kMaxPenalty);
   } else if (busy_ratio < kMinBusyRatio) {
     penalty = std::max(penalty - kPenaltyStep / 2, 0.0);

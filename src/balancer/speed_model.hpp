@@ -30,6 +30,7 @@ class SpeedModel {
     double busy_ratio = 1;
     double operations_ratio = 1;
     double penalty = 0;
+    uint32_t slow_round_count = 0;  // Consecutive, up to the latest round.
 
     void update(double latest_busy_ratio, double latest_operations_ratio);
   };

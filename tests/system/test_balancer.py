@@ -58,9 +58,13 @@ def wait_for_balance(cluster):
 
 def test_hot_spot_is_split_spread_and_merged_again(cluster):
     cluster.run_command("balancer", "pause")
-    initial_write_throughs = read_counters(cluster, "write_through_records_total")
     with run_hot_spot(cluster):
+        # A volume's writes go through to the pool until its dirty mark is set.
+        wait_until(lambda: all(volume["dirty_mark"] == "set"
+                               for volume in cluster.run_query("volume", "list")),
+                   "every volume's dirty mark")
         assert measure_ratio(cluster) > 2
+        initial_write_throughs = read_counters(cluster, "write_through_records_total")
         balancer = get_balancer(cluster)
         assert (balancer["state"], balancer["slice_count"]) == ("paused", 128)
         cluster.run_command("balancer", "resume")

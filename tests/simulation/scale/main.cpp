@@ -27,6 +27,7 @@ struct ScaleOptions {
   uint32_t cache_mebibytes = 16;
   uint32_t rate = 120;
   uint32_t load_seconds = 10;
+  uint32_t steady_seconds = 1;
   uint32_t database_milliseconds = 2;
 };
 
@@ -72,6 +73,7 @@ class ScaleSimulation {
     measure_phase("idle", [&] { cluster_.run_for(1s); });
     schedule_request();
     measure_phase("load", [&] { cluster_.run_for(options_.load_seconds * 1s); });
+    measure_phase("steady_load", [&] { cluster_.run_for(options_.steady_seconds * 1s); });
     const MapPointer healthy_map = cluster_.get_map();
     const std::vector<const Node*> victims = list_planner_domain(*healthy_map);
     measure_phase("power_loss", [&] {
@@ -136,6 +138,7 @@ class ScaleSimulation {
     const uint64_t start_appended_bytes = database.get_appended_bytes();
     frame_count_ = heartbeat_count_ = 0;
     map_traffic_.clear();
+    const std::vector<uint64_t> start_counts = list_operation_counts();
     run_phase();
     count_evictions();
 
@@ -156,6 +159,7 @@ class ScaleSimulation {
                     {"map_bytes", encode_map_snapshot(*map).size()},
                     {"proposed_bytes", database.get_appended_bytes() - start_appended_bytes},
                     {"slices", std::ranges::distance(map->get_slices())},
+                    {"operations_ratio", compute_operations_ratio(start_counts)},
                     {"frames", frame_count_},
                     {"heartbeats_per_node_second",
                      std::lround(static_cast<double>(heartbeat_count_) / node_count / seconds)},
@@ -166,6 +170,33 @@ class ScaleSimulation {
                     {"evictions", eviction_count_}};
     fmt::print("{}\n", line.dump());
     std::fflush(stdout);
+  }
+
+  // Returns each controller's host operations since the start of its process.
+  std::vector<uint64_t> list_operation_counts() {
+    std::vector<uint64_t> counts(options_.controller_count);
+    for (size_t index = 0; index < counts.size(); ++index) {
+      const SimulatedNode& node = cluster_.get_nodes()[index];
+      if (!node.is_running()) continue;
+      for (const ShardMetrics& metrics : node.get_metrics()) {
+        counts[index] += metrics.host_operation_count;
+      }
+    }
+    return counts;
+  }
+
+  // Returns the busiest controller's increase since `start_counts`, over the mean increase.
+  double compute_operations_ratio(const std::vector<uint64_t>& start_counts) {
+    const std::vector<uint64_t> counts = list_operation_counts();
+    uint64_t max_increase = 0;
+    uint64_t total_increase = 0;
+    for (size_t index = 0; index < counts.size(); ++index) {
+      const uint64_t increase = counts[index] - std::min(counts[index], start_counts[index]);
+      max_increase = std::max(max_increase, increase);
+      total_increase += increase;
+    }
+    return static_cast<double>(max_increase * counts.size()) /
+           static_cast<double>(std::max<uint64_t>(total_increase, 1));
   }
 
   uint64_t count_max_connections() {
@@ -250,7 +281,9 @@ int main(int argument_count, char** arguments) try {
       ->capture_default_str()
       ->check(CLI::Range(16U, 1U << 20));
   add_option("--rate", options.rate, 1, "Requests per second and controller");
-  add_option("--seconds", options.load_seconds, 1, "Of load before the power loss");
+  add_option("--seconds", options.load_seconds, 1, "Of load in which the balancer converges");
+  add_option("--steady-seconds", options.steady_seconds, 1,
+             "Of further load before the power loss");
   add_option("--database-delay", options.database_milliseconds, 1,
              "The longest delay to or from the map database, in milliseconds");
   CLI11_PARSE(parser, argument_count, arguments);

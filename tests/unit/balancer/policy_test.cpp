@@ -112,6 +112,19 @@ TEST(PolicyTest, SlowControllersGetLessWorkUntilTheyRecover) {
   }
 }
 
+TEST(PolicyTest, BrieflySlowCoresCauseNoMoves) {
+  TrafficSimulation simulation(8, 1, 512);
+  simulation.cost_factors = {{1, 1}};
+  simulation.set_traffic({kLog});
+  simulation.run_rounds(60);
+  simulation.take_move_count();
+  for (NodeId id = 1; id <= 8; ++id) {
+    simulation.cost_factors = {{id, 1.22}};
+    simulation.run_rounds(4);
+  }
+  EXPECT_EQ(simulation.take_move_count(), 0);
+}
+
 TEST(PolicyTest, HotSpotIsNotMistakenForASlowCore) {
   TrafficSimulation simulation(8, 1, 512);
   simulation.cost_factors = {{1, 1}};
@@ -137,7 +150,7 @@ TEST(PolicyTest, HotSpotSpreadsBeyondItsPartnersWithinThePartnerBound) {
     partners[slice.home->shard].insert(slice.mirror->shard);
     partners[slice.mirror->shard].insert(slice.home->shard);
   }
-  for (const auto& [shard, shards] : partners) EXPECT_LE(shards.size(), 8);
+  for (const auto& [shard, shards] : partners) EXPECT_EQ(shards.size(), 2);
 }
 
 TEST(PolicyTest, PiecesLeaveABottleneckAtOnceAndNothingElseMovesUntilTheyHave) {
@@ -313,7 +326,7 @@ TEST(PolicyTest, RestartedControllerGetsItsShareWhileSlicesAreBrieflyHot) {
 // A shard is the home of one or two of these blocks, so even shards do not give even controllers.
 TEST(PolicyTest, FewHotBlocksAreSpreadOverControllersWithSeveralShards) {
   for (const auto& [controller_count, shard_count, block_count] :
-       {std::tuple(8, 2, 22), {6, 2, 16}}) {
+       {std::tuple(8, 2, 22), {6, 2, 16}, {6, 2, 17}, {6, 1, 17}, {8, 1, 22}}) {
     SCOPED_TRACE(
         fmt::format("{} x {} shards, {} blocks", controller_count, shard_count, block_count));
     TrafficSimulation simulation(controller_count, shard_count, 256);
@@ -396,6 +409,62 @@ TEST(PolicyComparison, DISABLED_PrintsEachAlternative) {
         std::fflush(stdout);
       }
     }
+  }
+}
+
+// Prints a table of journal/partner-ring.md.
+TEST(PolicyComparison, DISABLED_PrintsTheBalanceOfEachSkew) {
+  const std::vector<std::tuple<const char*, TrafficSource, double>> skews{
+      {"log", kLog, 0},
+      {"log, Zipf 0.9", kLog, 0.9},
+      {"log, Zipf 1.2", kLog, 1.2},
+      {"30% on 1 MiB", kHotSpot, 0},
+      {"60% reads of 1 MiB", {.volume_id = kHot, .fraction = 0.6, .write_fraction = 0}, 0}};
+  for (const auto& [controller_count, shard_count] :
+       {std::pair(4, 1), {8, 1}, {8, 2}, {32, 1}, {128, 1}}) {
+    for (const auto& [name, source, zipf_exponent] : skews) {
+      TrafficSimulation simulation(controller_count, shard_count, 4096);
+      const auto print_phase = [&](uint32_t round_count) {
+        simulation.run_rounds(round_count);
+        const auto balance = simulation.compute_balance();
+        fmt::print(" {:.2f}, {} |", std::max(balance.operations_ratio, balance.work_ratio),
+                   simulation.take_move_count());
+      };
+      fmt::print("| {} x {} | {} |", controller_count, shard_count, name);
+      simulation.set_traffic({source}, zipf_exponent);
+      for (const uint32_t round_count : {5, 25, 30}) print_phase(round_count);
+      simulation.evict("c3");
+      print_phase(2);
+      simulation.restart("c3", true);
+      print_phase(30);
+      fmt::print("\n");
+      std::fflush(stdout);
+    }
+  }
+}
+
+// 90% of the requests go to a few blocks. The optimum has equally many on each controller.
+TEST(PolicyComparison, DISABLED_PrintsTheBalanceOfFewHotBlocks) {
+  for (const auto& [controller_count, shard_count] :
+       {std::pair(4U, 2U), {6, 1}, {6, 2}, {6, 3}, {8, 1}, {8, 2}, {8, 4}}) {
+    fmt::print("{} x {}:", controller_count, shard_count);
+    for (uint32_t block_count = 2 * controller_count; block_count <= 5 * controller_count;
+         ++block_count) {
+      const double optimum =
+          0.9 * controller_count / block_count * std::ceil(1.0 * block_count / controller_count);
+      if (optimum > 1.2) continue;
+      TrafficSimulation simulation(controller_count, shard_count, 256);
+      simulation.rate = 500.0 * controller_count * shard_count;
+      simulation.set_traffic({{kHot, 0.9, block_count, 1, 1, 0.05}});
+      simulation.run_rounds(30);
+      const double first_ratio = simulation.compute_balance().operations_ratio;
+      simulation.evict("c1");
+      simulation.run_rounds(10);
+      simulation.restart("c1", true);
+      simulation.run_rounds(30);
+      fmt::print(" {:.2f}", std::max(first_ratio, simulation.compute_balance().operations_ratio));
+    }
+    fmt::print("\n");
   }
 }
 

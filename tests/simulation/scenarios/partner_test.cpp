@@ -1,0 +1,96 @@
+// The ring of partners through failures and rejoins, with dirty data and concurrent writes.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "map/move_transitions.hpp"
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+constexpr uint32_t kControllerCount = 6;
+constexpr uint32_t kSliceCount = 128;
+constexpr uint64_t kExtentCount = 32;
+
+ClusterOptions make_ring_options() {
+  ClusterOptions options;
+  options.controller_count = kControllerCount;
+  options.control.base_slice_count = kSliceCount;
+  return options;
+}
+
+// Whether `shard_count` shards have two peers each and at most 1.1 times the mean home count.
+bool is_balanced_ring(const ClusterMap& map, size_t shard_count) {
+  std::map<ShardId, std::set<ShardId>> peers;
+  std::map<ShardId, size_t> home_counts;
+  for (const Slice& slice : map.get_slices()) {
+    if (!is_steady(slice)) return false;
+    peers[slice.home->shard].insert(slice.mirror->shard);
+    peers[slice.mirror->shard].insert(slice.home->shard);
+    ++home_counts[slice.home->shard];
+  }
+  return peers.size() == shard_count && std::ranges::all_of(peers, [&](const auto& entry) {
+           return entry.second.size() == 2 &&
+                  home_counts[entry.first] * shard_count <= kSliceCount * 11 / 10;
+         });
+}
+
+void submit_writes(Scenario& scenario) {
+  for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+    scenario.submit(0, RequestType::kWrite, extent * kBlocksPerExtent);
+  }
+}
+
+// Destroys a controller during writes, and returns it once a chain of swaps has been planned.
+SimulatedNode& start_swap_chain(Scenario& scenario) {
+  scenario.volume =
+      scenario.create_volume("wide", kExtentCount * kExtentSize, WritePolicy::kWriteBack);
+  for (SimulatedHost& host : scenario.get_hosts()) scenario.open_volume(host, scenario.volume);
+  while (scenario.get_map()->find_volume(scenario.volume.id)->mark != DirtyMark::kSet) {
+    scenario.write(0);
+    scenario.run_for(kShortDelay);
+  }
+  submit_writes(scenario);
+  scenario.wait_for_requests();
+  submit_writes(scenario);
+  SimulatedNode& victim = scenario.get_home();
+  scenario.destroy_node(victim);
+  scenario.wait_for_eviction(victim);
+  scenario.wait_for_probe("balancer.swap_chain");
+  return victim;
+}
+
+void wait_for_ring(Scenario& scenario, size_t shard_count) {
+  submit_writes(scenario);
+  scenario.poll_until("the ring is closed and balanced",
+                      [&] { return is_balanced_ring(*scenario.get_map(), shard_count); });
+}
+
+TEST(Partners, RingClosesAfterACrashAndOpensForTheRejoin) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& victim = start_swap_chain(scenario);
+    wait_for_ring(scenario, kControllerCount - 1);
+    victim.start();
+    wait_for_ring(scenario, kControllerCount);
+    scenario.finish_scenario();
+  };
+  run_scenario("", script, make_ring_options());
+}
+
+TEST(Partners, PartnerOfTheVictimCrashesDuringTheSwaps) {
+  const auto script = [](Scenario& scenario) {
+    start_swap_chain(scenario);
+    submit_writes(scenario);
+    scenario.get_home().kill();
+    scenario.end_faults();
+    wait_for_ring(scenario, kControllerCount);
+    scenario.finish_scenario();
+  };
+  run_scenario("", script, make_ring_options());
+}
+
+}  // namespace
+}  // namespace symblock::simulation

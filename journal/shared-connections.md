@@ -37,7 +37,7 @@ In the product, two clusters took the load in alternate seconds, at 190,000 ops/
 instead of 7 lowered p50 from 320 to 285 µs, and the share above 1 ms from 5.3% to 3.6%: worth perhaps
 8% of the rate. But a failure then adds a quarter to four survivors instead of a seventh to all, and
 only they can re-mirror. At 70% of saturation that is 88% instead of 80%, before write-through. The
-count stays at 7. `partner_count` in `control_options.hpp` is where to try another.
+count stayed at 7 until the [ring of partners](partner-ring.md).
 
 ## Which connection survives
 

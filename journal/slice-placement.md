@@ -22,6 +22,8 @@ the cycle. Homes per surviving controller right after one of 8 is evicted, with 
 
 ## Choosing the partners
 
+The [ring of partners](partner-ring.md) has replaced the rules of this section.
+
 Partners are a function of node and shard IDs, so nothing is stored and a membership change leaves
 most of them in place. Two rules were rejected on paper. Pairing shards of equal index divides the
 cluster into disconnected groups, between which no swap can move load. Hash rings alone do not give

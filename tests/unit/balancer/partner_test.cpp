@@ -189,7 +189,7 @@ TEST(PartnerTest, PlacementWithSevenPartnersConvergesGradually) {
   simulation.plan();
   EXPECT_LE(simulation.decisions.size(), 8 * simulation.options.planner.max_moves_per_shard / 2);
   // 5 of 7 slices need one new copy.
-  EXPECT_LE(count_copies_until_idle(simulation), 1024 * 5 / 7 * 1.1);
+  EXPECT_LE(count_copies_until_idle(simulation), 1.1 * 1024 * 5 / 7);
   expect_two_peers(simulation.get_map(), 8);
   EXPECT_LE(simulation.compute_balance().work_ratio, 1.05);
 }

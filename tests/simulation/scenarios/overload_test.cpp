@@ -61,7 +61,16 @@ TEST(Overload, LogThatFloodsItsHomeQueuesInTheHostsAndIsSpread) {
     scenario.finish_scenario();
   };
   EXPECT_EQ(run_script(script, make_overload_options(), 1), "");
-  EXPECT_EQ(run_script(script, make_overload_options(), 1, "share_credits"),
+  // Without credits, a gradual flood may end in the hosts' timeouts before the queue is that long.
+  const auto burst_script = [&](Scenario& scenario) {
+    for (size_t index = 0; index < kHostCount; ++index) scenario.write(index);
+    for (size_t index = 0; index < size_t{kHostCount} * kQueueDepth; ++index) {
+      scenario.submit(index % kHostCount, RequestType::kWrite, index % kBlocksPerExtent);
+    }
+    script(scenario);
+  };
+  EXPECT_EQ(run_script(burst_script, make_overload_options(), 1), "");
+  EXPECT_EQ(run_script(burst_script, make_overload_options(), 1, "share_credits"),
             "script: expected a queue below the failure timeout");
 }
 

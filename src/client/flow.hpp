@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/intrusive_list.hpp"
 #include "client/operation.hpp"
 
 namespace symblock {
@@ -16,7 +17,7 @@ struct Flow {
   uint32_t outstanding_cost = 0;
   uint32_t credit = 0;
   uint64_t credit_expiry_tick = 0;
-  uint64_t send_number = 0;  // Of the last request, among those of all flows.
+  ListHook ready_hook;
   // The last request had kIoNeedsCredit. A flow stops only after it has told the shard.
   bool needs_credit = false;
   OperationList waiting;  // Oldest first.

@@ -100,19 +100,16 @@ void Router::set_credit(Flow& flow, uint32_t credit) const {
 }
 
 void Router::send_waiting(Link& link, Flow& flow) {
-  while (flow.can_send() && !link.is_full()) send_operation(link, flow);
+  if (flow.can_send() && !flow.ready_hook.is_linked()) link.ready_flows.push_back(flow);
+  send_ready_flows(link);
 }
 
-// Round robin: the flow that has sent least recently goes first.
-void Router::send_all_waiting(Link& link) {
-  while (!link.is_full()) {
-    Flow* next = nullptr;
-    for (auto& [key, flow] : link.flows) {
-      if (flow.can_send() && (next == nullptr || flow.send_number < next->send_number))
-        next = &flow;
-    }
-    if (next == nullptr) return;
-    send_operation(link, *next);
+void Router::send_ready_flows(Link& link) {
+  while (!link.ready_flows.empty() && !link.is_full()) {
+    Flow& flow = link.ready_flows.front();
+    link.ready_flows.pop_front();
+    if (flow.can_send()) send_operation(link, flow);
+    if (flow.can_send()) link.ready_flows.push_back(flow);
   }
 }
 
@@ -129,7 +126,6 @@ void Router::send_operation(Link& link, Flow& flow) {
   link.outstanding_cost += attempt.cost;
   flow.outstanding_cost += attempt.cost;
   flow.needs_credit = flow.outstanding_cost >= flow.credit;
-  flow.send_number = ++send_count_;
   operation.sent_map_version = map_->version;
   if (operation.attempt_count == 0) operation.first_map_version = map_->version;
   if (operation.attempt_count++ != 0) ++metrics_.retry_count;
@@ -137,7 +133,8 @@ void Router::send_operation(Link& link, Flow& flow) {
 
   uint64_t watermark = operation.type == IoOperation::kFlush ? operation.first_map_version : 0;
   if (operation.is_mutation()) watermark = request_ids_.get_watermark(operation.request_id);
-  const uint16_t flags = operation.get_flags() | flow.get_flags();
+  const uint16_t flags =
+      operation.get_flags() | flow.get_flags() | (link.is_full() ? kIoNeedsConnectionCredit : 0);
   const IoRequest header{.tag = attempt.tag,
                          .session_id = session_id_,
                          .request_id = operation.request_id,
@@ -195,10 +192,12 @@ bool Router::handle_message(Channel& channel, const Message& message) {
     link.record_progress(tick_);
   }
   logical_time_ = std::max(logical_time_, reply->logical_time);
+  link.credit = std::min(reply->connection_credit, kMaxConnectionCost);
   if (reply->tag == kPing.tag) {
     link.has_replied = true;
     link.is_ping_outstanding = false;
     link.answered_ping_tick = link.ping_tick;
+    send_ready_flows(link);
     if (link.clear_failures()) {
       record_probe("client.link_recovered");
       --failed_link_count_;
@@ -211,7 +210,10 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (index >= attempts_.size()) return false;
   Attempt& attempt = attempts_[index];
   const bool is_pending = reply->status == IoStatus::kPending;
-  if (attempt.link != &link || attempt.tag != reply->tag) return is_pending;
+  if (attempt.link != &link || attempt.tag != reply->tag) {
+    if (is_pending) send_ready_flows(link);
+    return is_pending;
+  }
   ClientOperation* operation = attempt.operation;
   if (operation != nullptr && reply->status == IoStatus::kOk &&
       payload.size() != get_reply_payload_size(*operation)) {
@@ -226,9 +228,8 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   }
   // Until a ping that has overtaken it, the request waited in the shard and not in the network.
   congestion_.record_reply(tick_ - std::max(attempt.sent_tick, link.answered_ping_tick));
-  const bool was_full = link.is_full();
   release_attempt(attempt);
-  was_full ? send_all_waiting(link) : send_waiting(link, flow);
+  send_waiting(link, flow);
   // Such a flow equals a new one, and each map version visits all flows (journal/long-steps.md).
   if (flow.outstanding_cost == 0 && flow.waiting.empty() &&
       flow.credit == std::min(kInitialCredit, max_credit_)) {

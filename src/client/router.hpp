@@ -56,10 +56,14 @@ class Router final : private MessageHandler {
   struct Link final : ShardLink<uint64_t> {
     using ShardLink::ShardLink;
 
-    [[nodiscard]] bool is_full() const { return outstanding_cost >= kMaxConnectionCost; }
+    // A single large request does not exhaust the credit, and so needs no pending reply.
+    [[nodiscard]] bool is_full() const {
+      return outstanding_cost >= (outstanding_count > 1 ? credit : kMaxConnectionCost);
+    }
 
     uint32_t outstanding_count = 0;
     uint32_t outstanding_cost = 0;
+    uint32_t credit = kInitialCredit;
     bool has_replied = false;  // On the current connection.
     bool is_ping_outstanding = false;
     // When the last ping was sent, and the last one that has been answered.
@@ -67,6 +71,8 @@ class Router final : private MessageHandler {
     uint64_t answered_ping_tick = 0;
     // By volume, and by whether the flow has the reads.
     std::map<std::pair<VolumeId, bool>, Flow> flows;
+    IntrusiveList<Flow, &Flow::ready_hook>
+        ready_flows;         // Waiting for `credit`, in round-robin order.
     size_t unsent_size = 0;  // At the last tick.
   };
 
@@ -90,7 +96,7 @@ class Router final : private MessageHandler {
   Flow& get_flow(Link& link, const ClientOperation& operation) const;
   void set_credit(Flow& flow, uint32_t credit) const;
   void send_waiting(Link& link, Flow& flow);
-  void send_all_waiting(Link& link);
+  void send_ready_flows(Link& link);
   // Sends the first waiting operation of `flow`.
   void send_operation(Link& link, Flow& flow);
   Attempt& allocate_attempt();
@@ -128,7 +134,6 @@ class Router final : private MessageHandler {
   const uint32_t max_credit_;
   LogicalTime logical_time_ = 0;
   uint64_t tick_ = 0;
-  uint64_t send_count_ = 0;
   uint64_t active_tick_ = 0;  // Of the last dispatch or unfinished operation.
   uint32_t tag_sequence_ = 0;
   uint32_t free_attempt_index_ = kNoIndex;

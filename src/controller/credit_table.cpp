@@ -53,14 +53,38 @@ uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connect
   return std::min(transit_credit + held_credit, kMaxFlowCredit);
 }
 
+void CreditTable::update_connection(uint64_t channel_id) {
+  ConnectionState& connection = connections_[channel_id];
+  connection.request_tick = tick_;
+  connection.transit_credit = std::min<uint64_t>(
+      uint64_t{kGrowthFactor} * connection.transit_credit, transit_budget_ / connections_.size());
+}
+
+uint32_t CreditTable::get_connection_credit(uint64_t channel_id, uint32_t connection_cost) const {
+  if (!is_rule_enabled("share_credits") || !is_rule_enabled("connection_credits"))
+    return kMaxConnectionCost;
+  uint32_t transit_credit = kInitialCredit;
+  uint32_t held_credit = connection_cost;
+  if (const auto entry = connections_.find(channel_id); entry != connections_.end()) {
+    const auto divisor = static_cast<uint32_t>(connections_.size());
+    transit_credit = std::min(entry->second.transit_credit, transit_budget_ / divisor);
+    if (is_congested_) held_credit = std::min(held_credit, kHeldBudget / divisor);
+  }
+  return std::min(transit_credit + held_credit, kMaxConnectionCost);
+}
+
 void CreditTable::handle_tick() {
   if (++tick_ % kBudgetTickCount != 0) return;
   transit_budget_ =
       std::clamp<uint64_t>(std::exchange(answered_cost_, 0), kShardBudget, kMaxTransitBudget);
-  erase_idle_flows();
+  erase_idle_entries();
 }
 
-void CreditTable::erase_idle_flows() {
+void CreditTable::erase_idle_entries() {
+  for (auto entry = connections_.begin(); entry != connections_.end();) {
+    const bool is_idle = tick_ - entry->second.request_tick >= kIdleTickCount;
+    entry = is_idle ? connections_.erase(entry) : std::next(entry);
+  }
   for (auto entry = flows_.begin(); entry != flows_.end();) {
     if (tick_ - entry->second.request_tick < kIdleTickCount) {
       ++entry;

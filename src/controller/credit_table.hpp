@@ -30,6 +30,12 @@ class CreditTable {
   [[nodiscard]] uint32_t get_credit(const ReplyTarget& target, uint32_t connection_cost) const {
     return flows_.empty() ? kInitialCredit : compute_credit(target, connection_cost);
   }
+  // For a request with kIoNeedsConnectionCredit.
+  void update_connection(uint64_t channel_id);
+  // Bounds the sum of the initial credits of a host with many volumes. Requests that wait in the
+  // shard count only while it is congested, since they would otherwise stop other volumes.
+  [[nodiscard]] uint32_t get_connection_credit(uint64_t channel_id, uint32_t connection_cost) const;
+  void set_congested(bool is_congested) { is_congested_ = is_congested; }
   void handle_tick();
 
  private:
@@ -55,13 +61,20 @@ class CreditTable {
     bool is_competing = false;  // It has had several requests at once.
   };
 
+  struct ConnectionState {
+    uint32_t transit_credit = kInitialCredit;
+    uint32_t request_tick = 0;
+  };
+
   [[nodiscard]] uint32_t compute_credit(const ReplyTarget& target, uint32_t connection_cost) const;
-  void erase_idle_flows();
+  void erase_idle_entries();
 
   uint64_t held_cost_ = 0;
   uint64_t answered_cost_ = 0;  // Since the last update of transit_budget_.
   uint32_t transit_budget_ = kShardBudget;
   uint32_t tick_ = 0;
+  bool is_congested_ = false;
+  tsl::robin_map<uint64_t, ConnectionState, IntegerHash> connections_;  // By channel ID.
   tsl::robin_map<FlowKey, FlowState, FlowKeyHash> flows_;
   tsl::robin_map<VolumeId, uint32_t, IntegerHash> competing_flow_counts_;
 };

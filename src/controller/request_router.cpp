@@ -19,12 +19,16 @@ constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kMinStallTime = std::chrono::seconds(5);
 // A mirror that is silent for longer may have failed, and must not delay other slices.
 constexpr uint32_t kMaxBusyTickCount = 4;
+constexpr uint32_t kMaxCongestedTickCount = 16;
+constexpr uint32_t kCongestedBlockCount = kShardBudget / kBlockSize / 2;
 constexpr size_t kMapNoticesPerBatch = 8;
 constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
 
 bool is_well_formed(const Request& request) {
   const IoRequest& header = request.header;
-  if ((header.flags & ~(kIoFua | kIoNeedsCredit | kIoHasBacklog | kIoCancel)) != 0) return false;
+  if ((header.flags &
+       ~(kIoFua | kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog | kIoCancel)) != 0)
+    return false;
   if (header.operation == IoOperation::kFlush) {
     return !request.is_part() && request.payload.empty() && header.offset == 0 &&
            header.length == 0;
@@ -204,14 +208,30 @@ bool RequestRouter::charge_credits(Channel& channel, const ReplyTarget& reply,
   requester.cost += reply.cost;
   CreditTable& credits = context_.scheduler.get_credits();
   credits.add_request(reply.cost);
-  if (CreditTable::exceeds_initial_credit(header) && find_volume(header.volume_id) != nullptr &&
-      credits.update_flow(reply, header, requester.cost) && is_rule_enabled("pending_replies")) {
+  bool needs_reply = CreditTable::exceeds_initial_credit(header) &&
+                     find_volume(header.volume_id) != nullptr &&
+                     credits.update_flow(reply, header, requester.cost);
+  if ((header.flags & kIoNeedsConnectionCredit) != 0) {
+    credits.update_connection(reply.channel_id);
+    needs_reply |= requester.cost >= requester.connection_credit &&
+                   credits.get_connection_credit(reply.channel_id, requester.cost) > requester.cost;
+  }
+  if (needs_reply && is_rule_enabled("pending_replies")) {
     record_probe("controller.pending_reply");
-    channel.send(MessageType::kIoReply,
-                 IoReply{reply.tag, IoStatus::kPending, credits.get_credit(reply, requester.cost),
-                         logical_time_});
+    channel.send(MessageType::kIoReply, make_reply(requester, reply, IoStatus::kPending));
   }
   return true;
+}
+
+IoReply RequestRouter::make_reply(Requester& requester, const ReplyTarget& target,
+                                  IoStatus status) {
+  IoReply reply{.tag = target.tag, .status = status, .logical_time = logical_time_};
+  if (!requester.is_host) return reply;
+  const CreditTable& credits = context_.scheduler.get_credits();
+  reply.credit = credits.get_credit(target, requester.cost);
+  reply.connection_credit = credits.get_connection_credit(target.channel_id, requester.cost);
+  requester.connection_credit = reply.connection_credit;
+  return reply;
 }
 
 size_t RequestRouter::get_held_bytes(const Channel& channel) const {
@@ -304,6 +324,11 @@ inline void RequestRouter::record_host_reply(Requester& requester, const ReplyTa
 // Needs no list of requests: it counts those that are unanswered at a cutoff, and advances the
 // cutoff once all of them are answered.
 void RequestRouter::handle_tick() {
+  context_.scheduler.get_credits().set_congested(
+      std::ranges::any_of(context_.peer_links, [](const auto& entry) {
+        return entry.second->get_unacknowledged_count() > kCongestedBlockCount &&
+               entry.second->get_silent_tick_count() < kMaxCongestedTickCount;
+      }));
   const Timestamp now = context_.reactor.get_time();
   if (now < next_stall_check_time_) return;
   next_stall_check_time_ = now + kStallCheckInterval;
@@ -326,13 +351,9 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   if (entry == requesters_.end()) return nullptr;
   Requester& requester = entry.value();
   requester.needs_map_notice = false;
-  uint32_t credit = 0;
-  if (requester.is_host && target.cost != 0) {
-    record_host_reply(requester, target, status);
-    credit = context_.scheduler.get_credits().get_credit(target, requester.cost);
-  }
+  if (requester.is_host && target.cost != 0) record_host_reply(requester, target, status);
   return store_value(requester.channel->append_reply(target.tag, sizeof(IoReply) + body_size),
-                     IoReply{target.tag, status, credit, logical_time_});
+                     make_reply(requester, target, status));
 }
 
 void RequestRouter::finish_request(Request& request, IoStatus status) {

@@ -83,11 +83,13 @@ class RequestRouter final : public ScheduledRequestHandler {
     uint32_t cost = 0;
     bool is_host = false;
     bool needs_map_notice = false;
+    uint32_t connection_credit = kInitialCredit;  // In the last reply.
     uint32_t old_request_count =
         0;  // The unanswered ones that had arrived by cutoff_microseconds_.
   };
 
   bool charge_credits(Channel& channel, const ReplyTarget& reply, const IoRequest& header);
+  IoReply make_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
   void record_host_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
   void prefetch_request(const Request& request);
   void start_request(Request& request) override;

@@ -16,7 +16,7 @@ namespace symblock {
 // each reply sets.
 inline constexpr uint32_t kInitialCredit = 8 * kBlockSize;
 inline constexpr uint32_t kMaxFlowCredit = 4 * kExtentSize;
-// A host sends no request while those of all flows of the connection cost this much.
+// The connection has a credit too, for all of its flows together, from kInitialCredit up to this.
 inline constexpr uint32_t kMaxConnectionCost = 2 * kMaxRequestSize;
 // What all hosts together may have in transit to a slow shard, and likewise all forwarders.
 inline constexpr uint32_t kShardBudget = 2 * kMaxFlowCredit;
@@ -48,6 +48,8 @@ inline constexpr uint16_t kIoHasBacklog = 1U << 2;
 // On a repetition of a failed write: the home logs its completion record without its data, so no
 // earlier attempt can take effect after the reply.
 inline constexpr uint16_t kIoCancel = 1U << 3;
+// As kIoNeedsCredit, for the connection's credit.
+inline constexpr uint16_t kIoNeedsConnectionCredit = 1U << 4;
 
 constexpr bool is_mutation(IoOperation operation) {
   return operation == IoOperation::kWrite || operation == IoOperation::kTrim;
@@ -92,6 +94,8 @@ struct IoReply {
   IoStatus status{};
   uint32_t credit = 0;           // Of the request's flow.
   LogicalTime logical_time = 0;  // The shard's.
+  uint32_t connection_credit = kMaxConnectionCost;
+  uint32_t reserved = 0;
 };
 
 // Bit i (word i / 64, bit i % 64) stands for the request's i-th block.

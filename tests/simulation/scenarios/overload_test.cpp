@@ -101,6 +101,42 @@ TEST(Overload, LogThatFloodsItsMirrorQueuesInTheHosts) {
             "script: expected most of the backlog in the hosts");
 }
 
+// No flow exceeds its initial credit.
+TEST(Overload, HostsWithManyVolumesQueueTheirBacklog) {
+  ClusterOptions options = make_overload_options();
+  options.host_count = 40;
+  const auto script = [](Scenario& scenario) {
+    const SimulatedNode& home = scenario.get_home();
+    std::vector<std::pair<Volume, uint64_t>> targets;
+    while (targets.size() < 64) {
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+      uint64_t block = 0;
+      while (&scenario.get_home(block) != &home) block += kBlocksPerExtent;
+      targets.emplace_back(scenario.volume, block);
+    }
+    scenario.refresh_host_maps();
+    for (size_t index = 0; index < scenario.get_hosts().size(); ++index) {
+      scenario.write(index, targets.back().second);
+    }
+    scenario.get_network().set_ingress_speed(home.get_host(), kIngressBytesPerSecond);
+    for (const auto& [volume, block] : targets) {
+      scenario.volume = volume;
+      for (size_t index = 0; index < 7 * scenario.get_hosts().size(); ++index) {
+        scenario.submit(index / 7, RequestType::kWrite, block + index % 7);
+      }
+    }
+    for (Duration time{0}; time < kTimeout; time += kStepTime) {
+      Scenario::require(scenario.get_network().get_ingress_delay(home.get_host()) < kTimeout,
+                        "a queue below the failure timeout");
+      scenario.run_for(kStepTime);
+    }
+    scenario.finish_scenario();
+  };
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "connection_credits"),
+            "script: expected a queue below the failure timeout");
+}
+
 // The pool takes 60 MiB/s, which is less than the writer sends.
 TEST(Overload, BulkWriterLeavesCacheSpaceForSmallWrites) {
   ClusterOptions options = make_scenario_options();

@@ -86,5 +86,17 @@ TEST_F(CreditTableTest, PendingReplyRequiresThatAllRequestsArrivedAndThatTheShar
   EXPECT_FALSE(exhaust_credit(flow, kInitialCredit, kInitialCredit));
 }
 
+TEST_F(CreditTableTest, ConnectionCreditCoversHeldRequestsUnlessTheShardIsCongested) {
+  EXPECT_EQ(table.get_connection_credit(1, kExtentSize), kExtentSize + kInitialCredit);
+  table.update_connection(1);
+  EXPECT_EQ(table.get_connection_credit(1, 0), 4 * kInitialCredit);
+  for (uint64_t id = 2; id <= kHostCount; ++id) table.update_connection(id);
+  EXPECT_EQ(table.get_connection_credit(1, kExtentSize), kExtentSize + kShardBudget / kHostCount);
+  table.set_congested(true);
+  EXPECT_EQ(table.get_connection_credit(1, kExtentSize), 3 * kShardBudget / kHostCount);
+  run_ticks(100);
+  EXPECT_EQ(table.get_connection_credit(1, 0), kInitialCredit);
+}
+
 }  // namespace
 }  // namespace symblock

@@ -28,7 +28,7 @@ wrong answer. The last three also have the other changes of that day, such as
 | Credits for unanswered requests, from one budget per shard | Rejected on paper. A host would have 3, so 3 requests for an offline slice would block all its others on that shard. |
 | A window that follows the queueing delay | Rejected as the only rule. It needs the base round trip, which a host that connects during a flood never sees, and a longer route would close it. |
 | The shard adds up the demand that hosts report | Rejected on paper. A backlog that a map reroutes leaves its report behind. |
-| A window for bytes in transit, reopened by any reply or by a ping | Chosen: `SendWindow`. The shard only counts pings. |
+| A window for bytes in transit, reopened by any reply or by a ping | Chosen: `SendWindow`. The shard only counts pings. [Credits](scheduler.md) have since replaced it. |
 
 The first version let a window grow fourfold at its first ping, before it knew the number of
 competitors. 600 hosts then sent 48,000 requests, timed out, and went through forwarders. Every reply

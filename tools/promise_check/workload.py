@@ -76,7 +76,7 @@ def create_spanning_volumes(generator: random.Random) -> list[Volume]:
 
 
 def create_streaming_volumes(generator: random.Random) -> list[Volume]:
-    """Requests of about 200 KiB to 320 MiB of data fill the caches and the hosts' send windows."""
+    """Requests of about 200 KiB to 320 MiB of data fill the caches and exhaust the credits."""
     return [Volume(f"stream-{index}", "write-back" if index else "write-through",
                    draw_boundaries(generator, 0, 64 * SECTORS_PER_MIB, 1500), 16, (1, 1))
             for index in range(5)]

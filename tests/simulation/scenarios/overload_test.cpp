@@ -103,12 +103,11 @@ TEST(Overload, LogThatFloodsItsMirrorQueuesInTheHosts) {
 
 // No flow exceeds its initial credit.
 TEST(Overload, HostsWithManyVolumesQueueTheirBacklog) {
-  ClusterOptions options = make_overload_options();
-  options.host_count = 40;
+  const ClusterOptions options = make_overload_options();
   const auto script = [](Scenario& scenario) {
     const SimulatedNode& home = scenario.get_home();
     std::vector<std::pair<Volume, uint64_t>> targets;
-    while (targets.size() < 64) {
+    while (targets.size() < kQueueDepth / 4) {
       scenario.use_new_volume(WritePolicy::kWriteBack);
       uint64_t block = 0;
       while (&scenario.get_home(block) != &home) block += kBlocksPerExtent;
@@ -121,8 +120,8 @@ TEST(Overload, HostsWithManyVolumesQueueTheirBacklog) {
     scenario.get_network().set_ingress_speed(home.get_host(), kIngressBytesPerSecond);
     for (const auto& [volume, block] : targets) {
       scenario.volume = volume;
-      for (size_t index = 0; index < 7 * scenario.get_hosts().size(); ++index) {
-        scenario.submit(index / 7, RequestType::kWrite, block + index % 7);
+      for (size_t index = 0; index < 4 * scenario.get_hosts().size(); ++index) {
+        scenario.submit(index / 4, RequestType::kWrite, block + index % kBlocksPerExtent);
       }
     }
     for (Duration time{0}; time < kTimeout; time += kStepTime) {

@@ -196,7 +196,7 @@ bool RequestRouter::charge_credits(Channel& channel, const ReplyTarget& reply,
   if (entry == requesters_.end()) {
     const bool is_host = channel.get_peer().kind == PeerKind::kHost;
     // A request then waits behind the hosts' backlog once, and not again at each hop.
-    if (is_host && std::getenv("SYMBLOCK_NO_TURNS") == nullptr) channel.lower_priority();
+    if (is_host) channel.lower_priority();
     entry = requesters_.emplace(channel.get_id(), Requester{&channel, 0, 0, is_host}).first;
   }
   Requester& requester = entry.value();

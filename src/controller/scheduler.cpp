@@ -129,8 +129,7 @@ uint32_t Scheduler::scale_to_load(int64_t limit) const {
 }
 
 uint32_t Scheduler::get_copy_receive_limit() const {
-  static const bool is_unlimited = std::getenv("SYMBLOCK_NO_COPY_WINDOW") != nullptr;
-  return is_unlimited ? UINT32_MAX : scale_to_load(2 * kRepairBlockLimit);
+  return scale_to_load(2 * kRepairBlockLimit);
 }
 
 uint32_t Scheduler::get_copy_send_limit() const {

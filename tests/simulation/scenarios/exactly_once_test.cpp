@@ -85,6 +85,14 @@ TEST(ExactlyOnce, DuplicateFromBeforeALossIsRefusedOnceTheLossIsAccepted) {
     for (SimulatedNode* holder : holders) scenario.destroy_node(*holder);
     scenario.start_all();
     scenario.wait_for(scenario.submit(1, kRead), EIO);
+    // Slices are declared lost in several map versions, and get their new homes afterward.
+    scenario.wait_until("every slice has a home", [&] {
+      const MapPointer map = scenario.get_map();
+      const Slice* slice = &map->get_slice(0);
+      while (slice->home && slice->last_key != UINT64_MAX)
+        slice = &map->get_slice(slice->last_key + 1);
+      return slice->home.has_value();
+    });
     scenario.accept_loss(scenario.volume);
     scenario.write(1);
     scenario.release_trap(trap);

@@ -96,7 +96,8 @@ IndexSet DatagramEndpoint::send_unsent_frames(DatagramLink& link, DatagramSocket
     }
     PacketHeader header = make_header(link, index);
     const size_t size = header.get_fragment_size();
-    for (; header.fragment_index < header.get_fragment_count(); ++header.fragment_index) {
+    for (uint32_t count = 0; count < header.get_fragment_count(); ++count) {
+      header.fragment_index = static_cast<uint8_t>(count);
       store_packet(socket.append_datagram(link.peer_address, sizeof header + size), header,
                    frame.subspan(header.get_fragment_offset(), size), get_send_key(link));
     }

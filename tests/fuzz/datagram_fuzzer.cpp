@@ -117,7 +117,8 @@ std::vector<ByteVector> generate_seeds() {
                       .kind = PacketKind::kRequest,
                       .frame_size = sizeof(FrameHeader) + kBodySize};
   ByteVector fragments;
-  for (; header.fragment_index < header.get_fragment_count(); ++header.fragment_index) {
+  for (uint32_t count = 0; count < header.get_fragment_count(); ++count) {
+    header.fragment_index = static_cast<uint8_t>(count);
     append_bytes(fragments, pack_host_step(StepKind::kSignedPacket, {}, header,
                                            FrameHeader{kBodySize, MessageType::kIoRequest}));
   }

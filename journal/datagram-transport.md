@@ -55,6 +55,7 @@ Closed loop with 24 requests per thread, in k ops/s.
 | Hosts poll, and call `recvmmsg` | 289 | |
 | No `UDP_SEGMENT` for a single datagram | 326 | |
 | An MTU of 1,500: three fragments, with GSO and GRO | | 192 |
+| An MTU of 1,500: TCP alone | | 150 |
 
 The two series rank the variants in opposite orders, so they show no winner. The first stays, because it
 costs nothing for idle sockets, and a shard has 20 under a stock kernel's buffer limit. It has 64 receive buffers of its own,
@@ -74,6 +75,23 @@ not: behind a backlog, datagrams timed out and were sent twice.
 
 That variant judged by the peak latency, which took repeated losses for a backlog in the simulator. The
 last reply's latency decides now.
+
+Saturated with `uniform` on 4 shards, a fixed credit gave 229,000 ops/s, a credit of 2 gave 281,000, one of 1
+gave 297,000, and TCP alone 306,000. With 1, the return to datagrams is unmeasured, so 2 stays. The much larger gap with
+`vireo` is unexplained. In its profile two shards were the limit, and used almost only TCP.
+
+## Packet loss
+
+130,000 ops/s of `uniform` on 4 shards, with a share of all TCP and UDP packets dropped for 2 s:
+
+| Loss | p99 | p99.9 |
+|---|---|---|
+| 0.1% | 0.65 to 0.69 ms | 4.3 ms |
+| 1% | 212 to 233 ms | 237 to 298 ms |
+
+The second row misses the goal of 20 ms. The estimate had been that only 0.04% of the requests lose both a datagram
+and its retransmission. The latencies match TCP's minimum timeout of 200 ms, probably on the mirror links, where one
+timeout delays thousands of requests. `TCP_RTO_MIN_US`, from Linux 6.15, is untried.
 
 ## Mirror links
 

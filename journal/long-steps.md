@@ -46,7 +46,7 @@ At 100,000 ops/s, with a volume created and deleted in a loop, p99 was 27 ms on 
 before these changes, 18 ms with the idle flows, and 4.0 ms with all of them and 2% steal time. A
 host thread still stopped for 2.6 ms per version, for idle flows that have another credit than the
 initial one. One run each at 250,000 and 300,000 ops/s still fell into a backlog of 130 to 610 ms.
-That build had no limit on the datagrams of a batch, and no reduced datagram credit under a backlog.
+That build had no reduced datagram credit under a backlog.
 
 A change of the sessions still visits every completion window. A report of written volumes visits
 every volume, and the first tick of a map version visits every home. An age pass lists all dirty

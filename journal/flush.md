@@ -57,3 +57,10 @@ unacknowledged write inside a merged block.
 - A flush that was pending while a loss was accepted succeeded at its retry, since the retry had the
   new map version. Requests now carry the version at which their volume was opened.
 - The flush after a repeated FUA write covered the whole volume, and so failed for a loss elsewhere.
+
+## Power losses on separate machines
+
+Commit 2114c69 ran on four storage machines and one host, with PostgreSQL on ext4 under pgbench. All five
+lost power four times, which dropped unsynced disk writes, and the caches were erased. Each time `recover`
+named only the database's volume, and not an idle one. After one `recover --all`, all 7,973 recorded
+commits were present, and `pg_amcheck` and `e2fsck` were clean.

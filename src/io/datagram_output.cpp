@@ -13,8 +13,9 @@ namespace {
 constexpr size_t kMaxSendSize = 32000;
 constexpr size_t kMaxSegmentCount = 64;  // The kernel's UDP_MAX_SEGMENTS.
 // With UDP_SEGMENT, the kernel keeps even a single datagram in page fragments. Otherwise it rounds
-// the size up to a power of two, which halves what a socket buffer holds.
-constexpr size_t kMinPagedSize = 2048;
+// the size up to a power of two, which halves what a socket buffer holds. It is below the smallest
+// probe, so that probes fail on a route that refuses UDP_SEGMENT, such as one with IPsec.
+constexpr size_t kMinPagedSize = 1024;
 
 }  // namespace
 

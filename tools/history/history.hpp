@@ -77,6 +77,9 @@ class History {
   void complete_operation(size_t index, EventTime response_time, Outcome outcome, int error_code,
                           ByteSpan read_data = {});
   void mark_durable(size_t index) { operations_.at(index).is_durable = 1; }
+  void set_invocation_time(size_t index, EventTime time) {
+    operations_.at(index).invocation_time = time;
+  }
 
   [[nodiscard]] const std::vector<RecordedOperation>& get_operations() const { return operations_; }
   [[nodiscard]] std::span<const SectorRun> get_runs(size_t index) const;

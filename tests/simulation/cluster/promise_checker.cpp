@@ -233,6 +233,7 @@ void PromiseChecker::end_request(const HostRequest& request) {
   }
   if (request.type == RequestType::kQueryAllocation) return record_unallocated_blocks(request);
   const size_t index = request.history_index;
+  if (request.error == 0) history_.set_invocation_time(index, request.invocation_time);
   history_.complete_operation(index, event_time_,
                               request.error == 0 ? Outcome::kOk : Outcome::kUnknown, request.error,
                               request.data);

@@ -141,6 +141,17 @@ void BlockRepairer::handle_reply(const BlockVersion& block, bool is_answered, By
   if (--repair.awaited_reply_count == 0) finish_attempt(block);
 }
 
+// The former home drops a version when it commits the next one, which this home may still have to
+// commit. Reads and flushes wait for that inherited record, so the older version is not needed.
+bool BlockRepairer::is_replaced(const BlockVersion& block) const {
+  const WriteVersion inherited_version = home_.get_home().get_log().get_inherited_version();
+  const BlockRange range{block.first.volume_id, block.first.block_index, 1};
+  return std::ranges::any_of(home_.cache.get_log(), [&](const LogRecord& record) {
+    return record.header.version > block.second && record.header.version <= inherited_version &&
+           !record.may_withdraw && get_range(record.header).is_overlapping(range);
+  });
+}
+
 void BlockRepairer::finish_attempt(const BlockVersion& block) {
   Slot* slot = find_damaged_slot(block);
   Repair repair = repairs_.at(block);
@@ -149,6 +160,11 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
   repairs_.erase(block);
   if (slot == nullptr) return;
   ShardContext& shard = home_.shard;
+  const uint32_t damaged_checksum = ~compute_checksum(shard.cache.arena.get_data(*slot));
+  if (is_replaced(block)) {
+    record_probe("controller.damaged_block_replaced");
+    return shard.cache.arena.set_checksum(*slot, damaged_checksum);
+  }
   for (LogRecord& record : home_.cache.get_log()) {
     if (record.header.version != block.second) continue;
     if (record.may_withdraw && !repair.has_other_copy &&
@@ -164,7 +180,7 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
     return;
   }
   record_probe("controller.block_unrepairable");
-  shard.cache.arena.set_checksum(*slot, ~compute_checksum(shard.cache.arena.get_data(*slot)));
+  shard.cache.arena.set_checksum(*slot, damaged_checksum);
   ++shard.metrics.cache_unrepairable_block_count;
   shard.log_damaged_block(block.first, "in every copy, and fails reads until it is overwritten");
 }

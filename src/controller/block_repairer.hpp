@@ -41,6 +41,7 @@ class BlockRepairer {
   [[nodiscard]] bool ask_pool(const BlockVersion& block);
   // `copy` is a checksum and a block, or is empty if the source has none.
   void handle_reply(const BlockVersion& block, bool is_answered, ByteSpan copy);
+  [[nodiscard]] bool is_replaced(const BlockVersion& block) const;
   void finish_attempt(const BlockVersion& block);
   // Returns true once the map makes a flush of the volume fail for the block of `repair`.
   [[nodiscard]] bool record_damage(VolumeId volume_id, Repair& repair);

@@ -46,6 +46,19 @@ Request& take_oldest(RequestsByAge& requests) {
   return request;
 }
 
+// A write from before an accepted loss must not appear after a host that has attached again has
+// read its blocks. A valid handle is never older than the acceptance.
+bool has_record_before_recovery(HomeContext& home, const ReplicatedLog& log,
+                                const Request& request) {
+  if (get_map_version(home.cache.get_commit_version()) >= request.header.open_version ||
+      request.is_part() || !is_rule_enabled("await_records_before_recovery")) {
+    return false;
+  }
+  const MapVersion version =
+      home.shard.router.find_volume(request.header.volume_id)->recovery_version;
+  return log.has_uncommitted_record(request.get_range(), get_first_write_version(version));
+}
+
 ByteSpan get_fragment(const Request& request, uint32_t index) {
   return get_block_fragment(request.get_data(), request.header.offset, index);
 }
@@ -205,6 +218,7 @@ RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {
       is_rule_enabled("await_inherited")) {
     return Outcome::kNeedsEvent;
   }
+  if (has_record_before_recovery(home_, log_, request)) return Outcome::kNeedsEvent;
   return request.header.operation == IoOperation::kRead ? try_read(request) : try_query(request);
 }
 

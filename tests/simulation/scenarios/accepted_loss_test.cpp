@@ -25,6 +25,49 @@ uint64_t find_unrelated_block(Scenario& scenario) {
   }
 }
 
+void lose_block_and_accept(Scenario& scenario, uint64_t lost_block) {
+  const Slice lost_slice = scenario.get_slice(lost_block);
+  for (const auto& copy : {lost_slice.home, lost_slice.mirror}) {
+    scenario.destroy_node(scenario.get_node(copy->shard));
+  }
+  scenario.start_all();
+  scenario.wait_until("every loss is known", [&] {
+    return scenario.get_slice(lost_block).loss_version != 0 &&
+           std::ranges::all_of(scenario.get_map()->get_slices(),
+                               [](const Slice& slice) { return slice.home.has_value(); });
+  });
+  scenario.accept_loss(scenario.volume);
+}
+
+TEST(AcceptedLoss, OlderTrimDoesNotAppearAfterARead) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 8;
+  options.pool_count = 2;
+  options.control.base_slice_count = 32;
+  const auto script = [](Scenario& scenario) {
+    const uint64_t lost_block = find_unrelated_block(scenario);
+    scenario.write(0, lost_block);
+    scenario.write(0);
+    scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+    Process& replica = scenario.get_replica(0).get_process();
+    replica.set_paused(true);
+    scenario.submit(0, kTrim);
+    scenario.run_for(kShortDelay);
+    lose_block_and_accept(scenario, lost_block);
+    const RequestPointer read = scenario.submit(1, kRead);
+    scenario.run_for(4 * kFailureTimeout);
+    replica.set_paused(false);
+    scenario.wait_for(read);
+    scenario.wait_for_redundancy();
+    scenario.run_for(kFailureTimeout);
+    const RequestPointer later_read = scenario.submit(1, kRead);
+    scenario.wait_for(later_read);
+    if (later_read->data != read->data) throw SimulationFailure("an old trim changed the block");
+    scenario.finish_scenario();
+  };
+  run_scenario("await_records_before_recovery", script, options);
+}
+
 TEST(AcceptedLoss, DelayedPartOfAnOlderWriteDoesNotReplaceANewerWrite) {
   ClusterOptions options = make_scenario_options();
   options.controller_count = 8;
@@ -37,17 +80,7 @@ TEST(AcceptedLoss, DelayedPartOfAnOlderWriteDoesNotReplaceANewerWrite) {
         match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
     scenario.submit(0, kWrite, kBlock, 2);
     scenario.wait_until("a part is trapped", [&] { return !trap.held_streams.empty(); });
-    const Slice lost_slice = scenario.get_slice(lost_block);
-    for (const auto& copy : {lost_slice.home, lost_slice.mirror}) {
-      scenario.destroy_node(scenario.get_node(copy->shard));
-    }
-    scenario.start_all();
-    scenario.wait_until("every loss is known", [&] {
-      return scenario.get_slice(lost_block).loss_version != 0 &&
-             std::ranges::all_of(scenario.get_map()->get_slices(),
-                                 [](const Slice& slice) { return slice.home.has_value(); });
-    });
-    scenario.accept_loss(scenario.volume);
+    lose_block_and_accept(scenario, lost_block);
 
     const RequestPointer rewrite = scenario.submit(1, kWrite, kNextBlock);
     scenario.wait_for(rewrite);

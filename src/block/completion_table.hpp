@@ -144,7 +144,7 @@ class CompletionTable {
     uint64_t watermark = 0;
     Handle watermark_handle = 0;
     bool has_unindexed_completions = false;
-    bool was_written = false;  // Since the clock hand passed it.
+    bool was_written = false;             // Since the clock hand passed it.
     std::vector<Completion> completions;  // Ordered by request ID.
   };
 

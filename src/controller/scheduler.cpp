@@ -128,9 +128,7 @@ uint32_t Scheduler::scale_to_load(int64_t limit) const {
   return static_cast<uint32_t>(std::max(limit * slack / kMaxInputDelay, kMinCopyBlockLimit));
 }
 
-uint32_t Scheduler::get_copy_receive_limit() const {
-  return scale_to_load(2 * kRepairBlockLimit);
-}
+uint32_t Scheduler::get_copy_receive_limit() const { return scale_to_load(2 * kRepairBlockLimit); }
 
 uint32_t Scheduler::get_copy_send_limit() const {
   const auto repair_time = get_repair_time();

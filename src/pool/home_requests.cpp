@@ -123,7 +123,9 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
                                  : count_new_blocks(write.base_index, records);
   if (new_count != 0 && !store.can_grow(pending_new_block_count_ + new_count, write.is_urgent())) {
     record_probe("pool.no_space");
-    context_.send_reply(write.origin, PoolStatus::kNoSpace);
+    // The pending count is an upper bound, so the write may fit once those blocks have committed.
+    const bool may_fit = store.can_grow(new_count, write.is_urgent());
+    context_.send_reply(write.origin, may_fit ? PoolStatus::kUnavailable : PoolStatus::kNoSpace);
     return;
   }
   append_records(write, records);

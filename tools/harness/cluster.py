@@ -247,6 +247,12 @@ class Cluster:
             self.run_command("host", "grant", name, *volume_names)
         return config_path
 
+    def list_partner_pairs(self) -> list[list[str]]:
+        """Returns the names of the home and the mirror of each slice that has both."""
+        return wait_until(lambda: [[entry["home"], *entry["mirrors"]]
+                                   for entry in self.run_query("slice", "list")
+                                   if entry["mirrors"]], "a slice with a mirror")
+
     def locate_offset(self, volume_name: str, offset: int) -> Any:
         return self.run_query("volume", "locate", volume_name, offset)
 

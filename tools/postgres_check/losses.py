@@ -27,7 +27,8 @@ def run_loss(cluster: Cluster, host: DatabaseHost, cache_count: int, max_load_se
              generator: random.Random) -> dict[str, Any]:
     """Runs the load, destroys cache_count caches, recovers and verifies. Returns a summary."""
     controller_names = cluster.get_node_names("controller")
-    destroyed_names = generator.sample(controller_names, cache_count)
+    destroyed_names = (generator.choice(cluster.list_partner_pairs()) if cache_count == 2
+                       else generator.sample(controller_names, cache_count))
     includes_pool = cache_count == len(controller_names) and generator.random() < 0.5
     killed_names = cluster.get_node_names("pool") if includes_pool else []
     load_seconds = generator.uniform(0, max_load_seconds)

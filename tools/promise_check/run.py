@@ -215,6 +215,8 @@ class Run:
         self.check_recovery()
         names = self.target.get_node_names(role)
         victims = self.generator.sample(names, self.generator.choice([2, 2, len(names)]))
+        if role == "controller" and len(victims) == 2:
+            victims = self.generator.choice(self.target.list_partner_pairs())
         log_event(f"destruction of {', '.join(victims)}")
         start_time = time.monotonic()
         first_count = self.generator.choice([1, len(victims)])

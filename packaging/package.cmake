@@ -11,7 +11,7 @@ install(DIRECTORY include/symblock DESTINATION include)
 
 install(EXPORT symblock NAMESPACE symblock:: FILE symblock-config.cmake
         DESTINATION ${library_directory}/cmake/symblock)
-write_basic_package_version_file(symblock-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(symblock-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/symblock-config-version.cmake
         DESTINATION ${library_directory}/cmake/symblock)
 file(RELATIVE_PATH relative_include_directory /${library_directory}/pkgconfig /include)

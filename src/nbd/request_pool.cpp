@@ -30,7 +30,9 @@ bool RequestPool::is_within_volume_reserve(const Account& account, uint32_t capa
 void RequestPool::add_usage(const Account& account, int64_t size) {
   if (size == 0) return;
   total_bytes_ += size;
-  if ((volume_bytes_[account.volume_id] += size) == 0) volume_bytes_.erase(account.volume_id);
+  auto& volume_bytes = volume_bytes_[account.volume_id];
+  volume_bytes += size;
+  if (volume_bytes == 0) volume_bytes_.erase(account.volume_id);
 }
 
 bool RequestPool::admit_request(const Account& account, uint32_t capacity) {

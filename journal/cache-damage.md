@@ -48,3 +48,12 @@ A flush succeeded after it had stored a block as damaged. Keeping such a block d
 find it, but would also stop the mirror's cleaning, a shutdown and a recovery. So the map has a flag per
 volume. Clearing it at the first `EIO` is not enough, because that reply can be lost. A flush therefore
 carries the map version of its first attempt, and fails if the flag has changed since.
+
+## Findings of random seeds
+
+- A former home forgot that its record had never been shared when a swap made it the mirror, although
+  the new home had never activated it. Activation now ends that knowledge.
+- A restart forgets it too. A recovering home withdraws a damaged record that neither a trusted retained
+  copy nor the pool has.
+- A promoted mirror found a damaged version that the former home had already replaced, and failed the
+  next flush for it. A version that an inherited record replaces is not needed.

@@ -7,6 +7,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/rollback.hpp"
 #include "map/write_damage.hpp"
 
 namespace symblock {
@@ -152,6 +153,16 @@ bool BlockRepairer::is_replaced(const BlockVersion& block) const {
   });
 }
 
+// A restart forgets which records were never shared. But a trusted retained copy has each record
+// that was acknowledged from the caches, until the pool has it or a later record replaces it.
+bool BlockRepairer::may_withdraw(const LogRecord& record) const {
+  const auto is_trusted = [this](const CacheCopy& copy) {
+    return !is_copy_distrusted(home_.shard.get_map(), copy);
+  };
+  return record.may_withdraw ||
+         (home_.slice.is_recovering && std::ranges::any_of(home_.slice.retained, is_trusted));
+}
+
 void BlockRepairer::finish_attempt(const BlockVersion& block) {
   Slot* slot = find_damaged_slot(block);
   Repair repair = repairs_.at(block);
@@ -167,7 +178,7 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
   }
   for (LogRecord& record : home_.cache.get_log()) {
     if (record.header.version != block.second) continue;
-    if (record.may_withdraw && !repair.has_other_copy &&
+    if (may_withdraw(record) && !repair.has_other_copy &&
         is_rule_enabled("withdraw_damaged_records")) {
       ++shard.metrics.cache_repaired_block_count;
       shard.log_damaged_block(block.first, "in an unanswered write, which its sender repeats");
@@ -205,7 +216,7 @@ void BlockRepairer::withdraw_records(const LogRecord& first_record) {
     LogRecord& record = *position++;
     if (record.header.volume_id != first.volume_id || record.header.version < first.version)
       continue;
-    SYMBLOCK_CHECK(record.may_withdraw);
+    SYMBLOCK_CHECK(may_withdraw(record));
     home_.shard.router.send_reply(record.state.reply, IoStatus::kRetry);
     home_.cache.release_record(record);
   }

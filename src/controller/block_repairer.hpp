@@ -42,6 +42,7 @@ class BlockRepairer {
   // `copy` is a checksum and a block, or is empty if the source has none.
   void handle_reply(const BlockVersion& block, bool is_answered, ByteSpan copy);
   [[nodiscard]] bool is_replaced(const BlockVersion& block) const;
+  [[nodiscard]] bool may_withdraw(const LogRecord& record) const;
   void finish_attempt(const BlockVersion& block);
   // Returns true once the map makes a flush of the volume fail for the block of `repair`.
   [[nodiscard]] bool record_damage(VolumeId volume_id, Repair& repair);

@@ -142,6 +142,34 @@ TEST(CacheDamage, RecordIsRepeatedAfterASwapThatTheMirrorNeverSaw) {
   });
 }
 
+TEST(CacheDamage, RecordThatNoOtherCopyHasIsWithdrawnAfterARestart) {
+  run_scenario("withdraw_damaged_records", [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    const RoutingKey slice_key = scenario.get_slice().first_key;
+    mirror.get_process().set_paused(true);
+    const RequestPointer write = scenario.submit(0, kWrite);
+    scenario.run_for(kShortDelay);
+    corrupt_block(scenario, home);
+    mirror.kill();
+    // Another volume's write raises the shared version above the damaged record.
+    const Volume other_volume =
+        scenario.create_volume("other", 1024 * uint64_t{kExtentSize}, WritePolicy::kWriteBack);
+    const Volume damaged_volume = std::exchange(scenario.volume, other_volume);
+    uint64_t block = 0;
+    while (scenario.get_slice(block).first_key != slice_key) block += kBlocksPerExtent;
+    scenario.refresh_host_maps();
+    scenario.write(1, block);
+    scenario.volume = damaged_volume;
+    home.kill();
+    scenario.start_all();
+    scenario.wait_for(write);
+    scenario.read(1);
+    scenario.finish_scenario();
+  });
+}
+
 TEST(CacheDamage, CleanBlockIsReadFromThePoolAgain) {
   run_scenario("repair_cached_blocks", [](Scenario& scenario) {
     scenario.write(0);

@@ -124,3 +124,14 @@ the holder has adopted the newer one, or it would not be in sync for that piece.
   The home and the node then crashed, and the node undid the write when it returned. Keeping the write
   would have shown a part of it, and the pool does not index overwritten versions. So the error is what
   P6 requires, and the fault now allows it for blocks that are in flight at such crashes.
+
+## Seeds with flushes, exact checks after a loss, and datagrams
+
+| Finding | Fix |
+|---|---|
+| A rolled-back cache had a record that crossed a later split, and its commit changed the neighboring slice. An assertion of the dirty index caught it. | A split drops such a record. |
+| A trim that waited for a stalled disk took effect after a loss was accepted and a host had read the block. | Reads wait for records from before the acceptance. |
+| A flush got `ENOSPC` from a small pool with a slow disk, which counted each uncommitted overwrite as a new block. | The pool has the home retry if only those keep a write from fitting. |
+| After a pool loss, the surviving replica's version floor rejected an old record that its new partner accepted, so reads alternated between them. | A floor from before a loss rejects nothing. |
+
+`cache-damage.md` has three more.

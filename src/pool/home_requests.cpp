@@ -160,8 +160,12 @@ void HomeRequests::append_records(const Write& write, ByteSpan records) {
   const uint32_t base_index = write.base_index;
   const Slice& slice = context_.get_map().get_slice(write.request.slice_key);
   LogWriter& log = context_.store.get_log();
-  const WriteVersion floor =
-      context_.store.get_index().get_replica(base_index).pending_state.write_floor;
+  WriteVersion floor = context_.store.get_index().get_replica(base_index).pending_state.write_floor;
+  // After a loss, a replica may lack blocks below its floor, which its new partner would accept.
+  if (get_map_version(floor) < context_.get_base(base_index).pool_loss_version &&
+      is_rule_enabled("pool.void_floor_at_loss")) {
+    floor = 0;
+  }
   uint64_t block_count = 0;
   while (const auto record = consume_record(records)) {
     const RecordHeader& header = record->header;

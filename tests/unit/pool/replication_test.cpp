@@ -262,6 +262,31 @@ TEST_F(PoolReplication, RetainedReplicaSavesTheDataWhenTheSurvivorIsDestroyed) {
   expect_versions(0, {1, 2});
 }
 
+TEST_F(PoolReplication, FloorFromBeforeALossRejectsNothing) {
+  for (const std::string_view disabled_rule : {"", "pool.void_floor_at_loss"}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({.node_count = 3});
+    write_blocks(0, 1, 1);
+    const std::vector<NodeId> nodes = home->list_in_sync_nodes(0);
+    const NodeId replacement = 6 - nodes[0] - nodes[1];
+    cluster->get_world().get_network().block(cluster->get_node(replacement).name,
+                                             cluster->get_node(nodes[1]).name);
+    cluster->evict(nodes[0]);
+    ASSERT_EQ(home->write_all(0, {.version_floor = 1}), PoolStatus::kOk);
+    restart_all([&] {
+      for (const NodeId node : nodes) cluster->get_node(node).disk.erase();
+      cluster->get_world().get_network().heal();
+    });
+    // A promoted mirror sends a record that the former home had already stored.
+    write_blocks(0, 1, 1);
+    ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
+      return accept_loss(editor, std::vector<std::string>{"volume"}, editor.get_map().version - 1);
+    }));
+    EXPECT_EQ(home->read_from(replacement, 0, 1).versions,
+              BlockVersions{disabled_rule.empty() ? 1U : 0U});
+  }
+}
+
 TEST_F(PoolReplication, LastReplicaRestartsWithoutWaitingForOneEvictedEarlier) {
   write_blocks(0, 1, 1);
   cluster->cut_power(1);

@@ -133,5 +133,6 @@ the holder has adopted the newer one, or it would not be in sync for that piece.
 | A trim that waited for a stalled disk took effect after a loss was accepted and a host had read the block. | Reads wait for records from before the acceptance. |
 | A flush got `ENOSPC` from a small pool with a slow disk, which counted each uncommitted overwrite as a new block. | The pool has the home retry if only those keep a write from fitting. |
 | After a pool loss, the surviving replica's version floor rejected an old record that its new partner accepted, so reads alternated between them. | A floor from before a loss rejects nothing. |
+| A merge during a shutdown voided the marker of one half after the pool nodes had exited. | Merges wait until caching resumes. |
 
 `cache-damage.md` has three more.

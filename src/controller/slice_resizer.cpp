@@ -51,6 +51,11 @@ void SliceResizer::advance_merge() {
   }
   SliceHome& next = *home_.shard.slices.find_home(home_.slice.last_key + 1);
   if (!next.is_active() || next.get_resizer().is_merge_proposed()) return;
+  // The merged slice has the higher void_marker_version, which could void a shutdown marker.
+  if ((home_.is_caching_stopped() || next.is_caching_stopped()) &&
+      is_rule_enabled("merge_awaits_resumption")) {
+    return;
+  }
   // A marker also gives a copy a shared version that the merged since_epoch does not exceed.
   const bool is_next_marked = next.get_resizer().is_marker_committed();
   if (!is_marker_committed() || !is_next_marked) return;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/test_hooks.hpp"
+#include "map/resize_transitions.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -208,6 +209,36 @@ TEST(Shutdown, MarkerIsRenewedBeforeACopy) {
     cycle_power(scenario);
   };
   run_scenario("copy_awaits_marker", script);
+}
+
+TEST(Shutdown, MergeAfterThePoolHasLeftVoidsNoMarker) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+    scenario.split_slice();
+    write_to_caches(scenario);
+    SimulatedNode& requester = scenario.get_replica(0);
+    store_markers(scenario, requester);
+    // Each copy raises the void_marker_version of the upper slice alone.
+    for (SimulatedNode* target : {&scenario.get_spare_node(), &scenario.get_mirror()}) {
+      scenario.start_copy(*target);
+      scenario.wait_until("the copy is in sync", [&] { return &scenario.get_mirror() == target; });
+    }
+    scenario.get_home().set_proposals_held(true);
+    scenario.propose([key = scenario.get_slice(kBlock - 1).first_key](MapEditor& editor) {
+      return request_merge(editor, key);
+    });
+    scenario.run_for(kFailureTimeout);
+    // The requester leaves last, or the homes would cache writes again.
+    for (SimulatedNode* node :
+         {&scenario.get_spare_node(kPool), &scenario.get_replica(1), &requester}) {
+      node->kill();
+      scenario.wait_for_eviction(*node);
+    }
+    scenario.get_home().set_proposals_held(false);
+    scenario.run_for(kFailureTimeout);
+    cycle_power(scenario);
+  };
+  run_scenario("merge_awaits_resumption", script, make_long_timeout_options());
 }
 
 TEST(Shutdown, MarkerIsVoidOnceAnotherHomeCachesWrites) {

@@ -12,8 +12,7 @@ A mirror's damage is found when it becomes the home. Its intact twin may then be
 of a controller that is down, and finishing the new mirror would drop that. So the slice's copy waits,
 and the log names the controller. Writes continue, through the pool.
 
-The other copy may already have dropped the block as clean. The pool is therefore asked too. It
-returns no version, so its block counts only if the checksums show that it is the same write.
+The other copy may already have dropped the block as clean. The pool is therefore asked too.
 
 The first version stored a record as damaged if no second copy had it yet, on the guess that this takes
 damage within microseconds of a broken link. The promise check hit it three times in one run: records
@@ -57,3 +56,5 @@ carries the map version of its first attempt, and fails if the flag has changed 
   copy nor the pool has.
 - A promoted mirror found a damaged version that the former home had already replaced, and failed the
   next flush for it. A version that an inherited record replaces is not needed.
+- So did a recovering home whose block the pool had in a newer version. The pool's block had been matched
+  by its checksum, and now comes with its version.

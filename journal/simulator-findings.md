@@ -135,4 +135,4 @@ the holder has adopted the newer one, or it would not be in sync for that piece.
 | After a pool loss, the surviving replica's version floor rejected an old record that its new partner accepted, so reads alternated between them. | A floor from before a loss rejects nothing. |
 | A merge during a shutdown voided the marker of one half after the pool nodes had exited. | Merges wait until caching resumes. |
 
-`cache-damage.md` has three more.
+`cache-damage.md` has four more.

@@ -104,23 +104,18 @@ bool BlockRepairer::ask_cache(const BlockVersion& block, ShardId shard_id) {
 }
 
 bool BlockRepairer::ask_pool(const BlockVersion& block) {
-  // The pool returns no version, so a checksum must show that its block is the same write: the
-  // stored one if the contents are damaged, and that of the contents if the stored one is.
   const auto handle_pool_reply = [this, block](PoolStatus status, ByteSpan body) {
-    const Slot* slot = find_damaged_slot(block);
     ByteSpan copy;
-    if (slot != nullptr && body.size() == sizeof(BlockBitmap) + kCopySize) {
-      const auto checksum = load_value<uint32_t>(body.last(kCopySize).data());
-      if (checksum == slot->checksum ||
-          checksum == compute_checksum(home_.shard.cache.arena.get_data(*slot))) {
-        copy = body.last(kCopySize);
-      }
+    if (body.size() == sizeof(BlockBitmap) + kCopySize + sizeof(WriteVersion)) {
+      const auto version = load_value<WriteVersion>(body.last(sizeof(WriteVersion)).data());
+      if (version == block.second) copy = body.subspan(sizeof(BlockBitmap), kCopySize);
+      repairs_.at(block).is_pool_newer = version > block.second;
     }
     handle_reply(block, status == PoolStatus::kOk || status == PoolStatus::kCorrupt, copy);
   };
   const auto [volume_id, block_index] = block.first;
   return home_.shard.pool.send_read(get_routing_key(volume_id, block_index),
-                                    {0, volume_id, block_index, 1, 0},
+                                    {0, volume_id, block_index, 1, kPoolReadVersions},
                                     home_.bind_callback(handle_pool_reply));
 }
 
@@ -172,7 +167,8 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
   if (slot == nullptr) return;
   ShardContext& shard = home_.shard;
   const uint32_t damaged_checksum = ~compute_checksum(shard.cache.arena.get_data(*slot));
-  if (is_replaced(block)) {
+  if (is_replaced(block) || (repair.is_pool_newer && home_.slice.is_recovering &&
+                             is_rule_enabled("ignore_replaced_damage"))) {
     record_probe("controller.damaged_block_replaced");
     return shard.cache.arena.set_checksum(*slot, damaged_checksum);
   }

@@ -33,6 +33,7 @@ class BlockRepairer {
     size_t awaited_reply_count = 0;
     bool has_unreachable_copy = false;
     bool has_other_copy = false;
+    bool is_pool_newer = false;
     MapVersion loss_version = 0;  // The map version at which an attempt first found no intact copy.
   };
 

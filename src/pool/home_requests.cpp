@@ -264,7 +264,9 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
     status = co_await read.read_blocks(blocks);
   }
   const size_t data_count = has_data ? blocks.size() : 0;
-  const size_t size = sizeof(BlockBitmap) + data_count * (sizeof(uint32_t) + kBlockSize);
+  const size_t version_count = (request.flags & kPoolReadVersions) != 0 ? blocks.size() : 0;
+  const size_t size = sizeof(BlockBitmap) + data_count * (sizeof(uint32_t) + kBlockSize) +
+                      version_count * sizeof(WriteVersion);
   if (status != PoolStatus::kOk) {
     context_.send_reply(origin, status);
   } else if (std::byte* output = context_.append_reply(origin, status, size)) {
@@ -278,6 +280,9 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
     }
     for (size_t index = 0; index < data_count; ++index) {
       output = store_bytes(output, read.get_block(index).get_bytes());
+    }
+    for (size_t index = 0; index < version_count; ++index) {
+      output = store_value(output, blocks[index].version);
     }
     context_.metrics.pool_read_bytes += data_count * kBlockSize;
   }

@@ -170,6 +170,23 @@ TEST(CacheDamage, RecordThatNoOtherCopyHasIsWithdrawnAfterARestart) {
   });
 }
 
+TEST(CacheDamage, RecoveryReportsNoDamageOfAVersionThatThePoolHasReplaced) {
+  run_scenario("ignore_replaced_damage", [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    mirror.set_proposals_held(true);
+    home.kill();
+    corrupt_block(scenario, home);
+    scenario.write(0);
+    scenario.destroy_node(mirror);
+    scenario.start_all();
+    scenario.wait_for_redundancy();
+    scenario.flush(0);
+    scenario.finish_scenario();
+  });
+}
+
 TEST(CacheDamage, CleanBlockIsReadFromThePoolAgain) {
   run_scenario("repair_cached_blocks", [](Scenario& scenario) {
     scenario.write(0);

@@ -52,8 +52,9 @@ carries the map version of its first attempt, and fails if the flag has changed 
 
 - A former home forgot that its record had never been shared when a swap made it the mirror, although
   the new home had never activated it. Activation now ends that knowledge.
-- A restart forgets it too. A recovering home withdraws a damaged record that neither a trusted retained
-  copy nor the pool has.
+- A restart forgets it too. A recovering home withdraws a damaged record if a trusted retained copy ends
+  before it. The first version only required that copy to lack the block. A review showed that a trim has
+  the same effect, so that acknowledged records were withdrawn.
 - A promoted mirror found a damaged version that the former home had already replaced, and failed the
   next flush for it. A version that an inherited record replaces is not needed.
 - So did a recovering home whose block the pool had in a newer version. The pool's block had been matched

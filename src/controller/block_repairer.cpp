@@ -86,6 +86,10 @@ void BlockRepairer::start_attempt(const BlockVersion& block, Repair& repair) {
 bool BlockRepairer::ask_cache(const BlockVersion& block, ShardId shard_id) {
   ShardContext& shard = home_.shard;
   const auto handle_cache_reply = [this, block](IoStatus status, ByteSpan body) {
+    if (status == IoStatus::kDataLost && home_.slice.is_recovering &&
+        is_rule_enabled("keep_shared_records")) {
+      repairs_.at(block).was_shared = true;
+    }
     handle_reply(block, status != IoStatus::kRetry, body);
   };
   const BlockFetch fetch{block.first, block.second};
@@ -133,7 +137,7 @@ void BlockRepairer::handle_reply(const BlockVersion& block, bool is_answered, By
   }
   Repair& repair = repairs_.at(block);
   repair.has_unreachable_copy |= !is_answered;
-  repair.has_other_copy |= !copy.empty();
+  repair.was_shared |= !copy.empty();
   if (--repair.awaited_reply_count == 0) finish_attempt(block);
 }
 
@@ -148,8 +152,8 @@ bool BlockRepairer::is_replaced(const BlockVersion& block) const {
   });
 }
 
-// A restart forgets which records were never shared. But a trusted retained copy has each record
-// that was acknowledged from the caches, until the pool has it or a later record replaces it.
+// A restart forgets which records were never shared. But a trusted retained copy ends before such a
+// record, and after each that was acknowledged from the caches.
 bool BlockRepairer::may_withdraw(const LogRecord& record) const {
   const auto is_trusted = [this](const CacheCopy& copy) {
     return !is_copy_distrusted(home_.shard.get_map(), copy);
@@ -174,8 +178,7 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
   }
   for (LogRecord& record : home_.cache.get_log()) {
     if (record.header.version != block.second) continue;
-    if (may_withdraw(record) && !repair.has_other_copy &&
-        is_rule_enabled("withdraw_damaged_records")) {
+    if (may_withdraw(record) && !repair.was_shared && is_rule_enabled("withdraw_damaged_records")) {
       ++shard.metrics.cache_repaired_block_count;
       shard.log_damaged_block(block.first, "in an unanswered write, which its sender repeats");
       return withdraw_records(record);

@@ -32,7 +32,7 @@ class BlockRepairer {
   struct Repair {
     size_t awaited_reply_count = 0;
     bool has_unreachable_copy = false;
-    bool has_other_copy = false;
+    bool was_shared = false;  // Another copy has the version, or may have had it.
     bool is_pool_newer = false;
     MapVersion loss_version = 0;  // The map version at which an attempt first found no intact copy.
   };

@@ -158,7 +158,9 @@ bool MirrorServer::handle_block_fetch(Channel& channel, ByteSpan body) {
   const Slot* slot =
       copy != nullptr ? copy->cache->find_slot(fetch->address, fetch->version) : nullptr;
   if (slot == nullptr) {
-    channel.send(MessageType::kIoReply, IoReply{request->tag, IoStatus::kDataLost});
+    const bool is_newer = copy == nullptr || copy->cache->get_last_version() < fetch->version;
+    channel.send(MessageType::kIoReply,
+                 IoReply{request->tag, is_newer ? IoStatus::kOutOfRange : IoStatus::kDataLost});
     return true;
   }
   std::byte* output = channel.append_frame(MessageType::kIoReply,

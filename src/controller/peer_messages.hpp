@@ -46,6 +46,7 @@ struct VolumeProgress {
 
 // kBlockFetch: an IoRequest, of which only the tag is used, and this. Any shard answers it. A
 // successful kIoReply has the checksum and the contents that its cache has for that version.
+// kOutOfRange means that the copy ends before the version, and kDataLost that it may have had it.
 struct BlockFetch {
   BlockAddress address;
   WriteVersion version = 0;

@@ -187,6 +187,27 @@ TEST(CacheDamage, RecoveryReportsNoDamageOfAVersionThatThePoolHasReplaced) {
   });
 }
 
+TEST(CacheDamage, RecoveryKeepsTheRecordsAfterADamagedOneThatWasTrimmed) {
+  run_scenario("keep_shared_records", [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    scenario.add_trap(
+        match_frames(MessageType::kSliceProgress, home.get_host(), mirror.get_host()));
+    const RequestPointer first_write = scenario.submit(0, kWrite, kBlock - 1);
+    scenario.wait_for(scenario.submit(0, kWrite));
+    scenario.wait_for(first_write);
+    home.set_proposals_held(true);
+    mirror.kill();
+    corrupt_cached_block(mirror, {scenario.volume.id, kBlock - 1});
+    scenario.trim(0, kBlock - 1);
+    home.kill();
+    mirror.start();
+    scenario.wait_for_home(mirror);
+    scenario.finish_scenario();
+  });
+}
+
 TEST(CacheDamage, CleanBlockIsReadFromThePoolAgain) {
   run_scenario("repair_cached_blocks", [](Scenario& scenario) {
     scenario.write(0);

@@ -134,5 +134,6 @@ the holder has adopted the newer one, or it would not be in sync for that piece.
 | A flush got `ENOSPC` from a small pool with a slow disk, which counted each uncommitted overwrite as a new block. | The pool has the home retry if only those keep a write from fitting. |
 | After a pool loss, the surviving replica's version floor rejected an old record that its new partner accepted, so reads alternated between them. | A floor from before a loss rejects nothing. |
 | A merge during a shutdown voided the marker of one half after the pool nodes had exited. | Merges wait until caching resumes. |
+| A marker made a slice clean while its home and mirror were cut off together, and they served a stale read. | The decision waits until one of them has reported or is dropped. |
 
 `cache-damage.md` has four more.

@@ -35,6 +35,13 @@ bool is_slice_covered(const Slice& slice, const ShutdownMarkers& markers,
   return false;
 }
 
+// A home and a mirror that are cut off together confirm each other's reads. A copy reports its
+// shared version only once its shard has adopted the eviction.
+bool may_have_serving_pair(const Slice& slice) {
+  return std::ranges::count(slice.retained, WriteVersion{0}, &CacheCopy::shared_version) >= 2 &&
+         is_rule_enabled("map.marker_awaits_one_holder");
+}
+
 // Some blocks may be on only one disk, so its destruction must be declared as a loss.
 void record_single_replica(MapEditor& editor, size_t base_index) {
   const BaseSlice& current = *editor.get_map().base_slices[base_index];
@@ -106,7 +113,7 @@ Transition plan_marker_report(
     const PoolReplica* replica = find_pool_replica(*map.base_slices[index], shard);
     if (replica == nullptr || replica->state != ReplicaState::kInSync) continue;
     for (const Slice& slice : map.base_slices[index]->slices) {
-      if (slice.home || !slice.may_be_dirty) continue;
+      if (slice.home || !slice.may_be_dirty || may_have_serving_pair(slice)) continue;
       ShutdownMarkers markers = get_markers(index);
       // A retained copy stays the second copy of blocks that only one replica took.
       if (slice.retained.empty() || is_slice_covered(slice, markers, kPoolReplicaCount)) {

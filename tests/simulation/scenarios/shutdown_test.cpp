@@ -241,6 +241,28 @@ TEST(Shutdown, MergeAfterThePoolHasLeftVoidsNoMarker) {
   run_scenario("merge_awaits_resumption", script, make_long_timeout_options());
 }
 
+TEST(Shutdown, MarkerDoesNotReplaceAHomeThatIsCutOffWithItsMirror) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 5;
+  options.control.shutdown.progress_timeout = 5s;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    store_markers(scenario, scenario.get_spare_node(kPool));
+    const SimulatedNode& home = scenario.get_home();
+    const SimulatedNode& mirror = scenario.get_mirror();
+    scenario.read(0);
+    scenario.cut_off({home.get_host(), mirror.get_host(), "host-1"});
+    scenario.wait_for_eviction(home);
+    scenario.wait_for_eviction(mirror);
+    scenario.submit(1, kWrite);
+    scenario.run_for(10 * kFailureTimeout);
+    scenario.read(0);
+    scenario.get_spare_node(kPool).kill();
+    scenario.finish_scenario();
+  };
+  run_scenario("map.marker_awaits_one_holder", script, options);
+}
+
 TEST(Shutdown, MarkerIsVoidOnceAnotherHomeCachesWrites) {
   run_scenario("map.in_sync_voids_markers", [](Scenario& scenario) {
     write_to_caches(scenario);

@@ -161,6 +161,9 @@ TEST_F(SliceTransitionTest, RetainedCopiesAreDroppedOnlyForAMarkerOfTwoReplicas)
   evict("c1");
   evict("c2");
   const WriteVersion version = get_slice().void_marker_version + 1;
+  EXPECT_FALSE(plan_report({{0, get_slice().last_key, version, 2}}));
+  restart("c1");
+  ASSERT_EQ(report("c1", 90), 0);
   EXPECT_FALSE(plan_report({{0, get_slice().last_key, version, 1}}));
   EXPECT_EQ(run_transition(plan_report({{0, get_slice().last_key, version, 2}})), 0);
   EXPECT_TRUE(get_slice().retained.empty());

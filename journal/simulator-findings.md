@@ -137,3 +137,8 @@ the holder has adopted the newer one, or it would not be in sync for that piece.
 | A marker made a slice clean while its home and mirror were cut off together, and they served a stale read. | The decision waits until one of them has reported or is dropped. |
 
 `cache-damage.md` has four more.
+
+Seed 1928588 fails at d313295 with `lost_write`, and is not fixed. A resumed intent writes a part into a
+lost range before the loss is accepted, and only the caches have it. A second loss then takes it. The write
+was never flushed, so the probable cause is the checker, which assumes that a value that survives a loss of
+caches is on disk. Writing such parts through to the pool would make that true.

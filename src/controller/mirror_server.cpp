@@ -29,13 +29,9 @@ bool MirrorServer::handle_message(Channel& channel, const Message& message) {
     case MessageType::kActivate:
       commit_records();
       return handle_activation(channel, message);
-    case MessageType::kSyncBegin:
-    case MessageType::kSyncRecords:
-    case MessageType::kSyncEnd:
-      commit_records();
-      return handle_sync(channel, message);
     default:
-      return false;
+      commit_records();
+      return context_.copy_receiver.handle_message(channel, message);
   }
 }
 
@@ -188,28 +184,6 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
   ++context_.metrics.mirrored_record_count;
-  return true;
-}
-
-bool MirrorServer::handle_sync(Channel& channel, const Message& message) {
-  ByteSpan body = message.body;
-  const auto header = consume_value<SyncHeader>(body);
-  if (!header) return false;
-  const LocalCopy* copy = find_current_copy(channel, message, header->slice_key);
-  if (copy == nullptr || copy->role != CopyRole::kSyncing) return true;
-  CachedSlice& cache = *copy->cache;
-  if (message.type == MessageType::kSyncBegin) {
-    cache.truncate_log(0);
-    if (is_rule_enabled("clear_at_sync_begin")) cache.clear();
-  } else if (message.type == MessageType::kSyncEnd) {
-    cache.raise_shared_version(cache.get_last_version());
-  }
-  while (!body.empty()) {
-    const auto record = consume_record(body);
-    if (!record) return false;
-    if (!accept_record(channel, *record)) return true;
-    cache.add_committed(*record);
-  }
   return true;
 }
 

@@ -1,4 +1,4 @@
-// The receiving side of mirror streams and slice copies.
+// The receiving side of mirror streams.
 #pragma once
 
 #include <map>
@@ -20,6 +20,10 @@ class MirrorServer {
   void announce_space();
   // Commits the records that their homes have committed. Must run before the slice table changes.
   void commit_records();
+  // Returns the copy that a message of the slice's current home is for, or null.
+  LocalCopy* find_current_copy(const Channel& channel, const Message& message, RoutingKey key);
+  // Closes the channel if the record is damaged or the cache is full. The home then sends it again.
+  bool accept_record(Channel& channel, const RecordView& record);
 
  private:
   struct Stream {
@@ -32,18 +36,13 @@ class MirrorServer {
     WriteVersion version = 0;
   };
 
-  // Returns the copy that a message of the slice's current home is for, or null.
-  LocalCopy* find_current_copy(const Channel& channel, const Message& message, RoutingKey key);
   [[nodiscard]] MirrorAck make_ack(uint64_t barrier_number) const;
   bool handle_barrier(Channel& channel, ByteSpan body);
   bool handle_activation(Channel& channel, const Message& message);
   bool handle_progress(Channel& channel, const Message& message);
-  bool handle_sync(Channel& channel, const Message& message);
   bool handle_record(Channel& channel, const Message& message);
   bool handle_volume_progress(Channel& channel, const Message& message);
   bool handle_block_fetch(Channel& channel, ByteSpan body);
-  // Closes the channel if the record is damaged or the cache is full. The home then sends it again.
-  bool accept_record(Channel& channel, const RecordView& record);
 
   ShardContext& context_;
   std::map<ChannelId, Stream> streams_;

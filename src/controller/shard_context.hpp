@@ -10,6 +10,7 @@
 #include "base/log_limiter.hpp"
 #include "cache/shard_cache.hpp"
 #include "controller/controller_shard.hpp"
+#include "controller/copy_receiver.hpp"
 #include "controller/destage_scheduler.hpp"
 #include "controller/flush_coordinator.hpp"
 #include "controller/intent_budget.hpp"
@@ -103,6 +104,7 @@ struct ShardContext {
   FlushCoordinator flush_coordinator{*this};
   MarkReporter mark_reporter{*this};
   MirrorServer mirror_server{*this};
+  CopyReceiver copy_receiver{*this};
   SliceTable slices{*this};
 };
 

@@ -76,6 +76,7 @@ struct LoadReport {
   std::vector<float> forwarding_work;  // By shard index.
   std::vector<ClientLoad> volumes;
   std::vector<ClientLoad> sessions;
+  float combined_operations = 0;  // Of its slices, but answered by other shards.
 };
 
 enum class DecisionKind : uint8_t { kSwap, kMove, kSplit, kMerge };

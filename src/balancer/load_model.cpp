@@ -32,12 +32,14 @@ struct Observations {
   // Split or merged between a report and now, so that the report fits no slice.
   std::set<size_t> resized_base_indexes;
   Load total;
+  float combined_operations = 0;
 };
 
 Observations sum_reports(const ClusterMap& map, std::span<const LoadReport> reports) {
   Observations sum;
   for (const LoadReport& report : reports) {
     sum.nodes.insert(report.node);
+    sum.combined_operations += report.combined_operations;
     for (const SliceLoad& entry : report.slices) {
       const Slice& slice = map.get_slice(entry.first_key);
       if (slice.first_key != entry.first_key || slice.last_key != entry.last_key) {
@@ -73,6 +75,7 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
       std::exchange(shard_count_, shard_count) > shard_count || has_repair_copies(map);
   const double previous_total = latest_total_.home_work + 1;
   latest_total_ = observations.total;
+  latest_combined_operations_ = observations.combined_operations;
   latest_share_ = latest_total_ * (1.0 / std::max(shard_count, 1U)) +
                   Load{options_.idle_rate, options_.idle_rate, 0};
   ++round_count_;
@@ -240,7 +243,8 @@ std::vector<HotBlock> LoadModel::list_hot_blocks(const ClusterMap& map) const {
            range != estimate.ranges.end() && range->key == key;) {
         block.operations += range++->operations;
       }
-      block.share = block.operations * controller_count / latest_total_.operations;
+      block.share = block.operations * controller_count /
+                    (latest_total_.operations + latest_combined_operations_);
       if (block.share > 1 + options_.tolerance) blocks.push_back(block);
     }
   }

@@ -76,6 +76,7 @@ class LoadModel {
   std::map<ShardId, float> forwarding_work_;
   SpeedModel speeds_;
   Load latest_total_;
+  float latest_combined_operations_ = 0;
   Load mean_total_;
   bool is_idle_ = true;
   bool has_recent_failure_ = false;

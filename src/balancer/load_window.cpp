@@ -61,7 +61,8 @@ std::vector<ClientLoad> list_clients(std::span<const RequestSample> samples,
   for (size_t index = 0; index < samples.size(); index += stride) {
     const RequestSample& sample = samples[index];
     if (sample.is_part) continue;
-    const auto operations = static_cast<float>(sample.weight * scale * stride);
+    const auto operations =
+        static_cast<float>(sample.weight * (sample.follower_count + 1.0) * scale * stride);
     ClientLoad& client = clients.try_emplace(sample.*id, ClientLoad{sample.*id}).first->second;
     client.operations += operations;
     client.bytes += operations * sample.length;
@@ -115,6 +116,7 @@ LoadReport LoadWindow::build_report(const ClusterMap& map, const LoadQuery& quer
     auto end = first;
     for (; end != samples_.end() && end->key <= slice.last_key; ++end) {
       entry.load += estimate_request_load(*end) * (end->weight * scale);
+      report.combined_operations += static_cast<float>(end->weight * scale * end->follower_count);
     }
     if (entry.load.operations >= query.hot_threshold.operations ||
         entry.load.home_work >= query.hot_threshold.home_work) {

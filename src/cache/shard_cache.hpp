@@ -23,7 +23,8 @@ struct ReplyTarget {
   uint32_t arrival_microseconds : 31 = 0;
   uint32_t is_write : 1 = 0;
   // Not 0 if the request was sampled, for the latency per volume.
-  uint64_t sample_weight : 24 = 0;
+  uint64_t sample_weight : 23 = 0;
+  uint64_t is_range_hot : 1 = 0;
   uint64_t volume_id : 40 = 0;
 };
 

@@ -7,7 +7,7 @@
 
 #include "base/bytes.hpp"
 #include "client/block_request.hpp"
-#include "wire/io_messages.hpp"
+#include "wire/request_range.hpp"
 
 namespace symblock {
 
@@ -31,7 +31,8 @@ struct ClientOperation : OperationHook {
   uint32_t attempt_count = 0;
   MapVersion first_map_version = 0;  // Of the first attempt.
   MapVersion sent_map_version = 0;
-  ShardId home;  // As of the last routing.
+  ShardId home;                  // As of the last routing.
+  bool may_be_combined = false;  // Likewise.
   uint64_t retry_tick = 0;
   LogicalTime logical_time = 0;
 
@@ -41,7 +42,11 @@ struct ClientOperation : OperationHook {
   }
   [[nodiscard]] uint16_t get_flags() const {
     if (deferred_error != 0) return kIoCancel;
+    if (may_be_combined) return kIoCombine;
     return is_mutation() && request->is_fua ? kIoFua : 0;
+  }
+  [[nodiscard]] RequestRange get_range() const {
+    return {request->volume.id, offset, length, type};
   }
   [[nodiscard]] bool is_bulk() const { return get_request_cost(type, length) > kMaxSmallCost; }
 };

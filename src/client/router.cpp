@@ -57,7 +57,9 @@ void Router::route_operation(ClientOperation& operation) {
     operation.home = slice.home->shard;
   }
 
-  Link* link = &get_link(operation.home, operation.is_bulk());
+  Link* link = hot_ranges_.empty() ? nullptr : choose_combiner(operation);
+  operation.may_be_combined = link != nullptr;
+  if (link == nullptr) link = &get_link(operation.home, operation.is_bulk());
   if (link->has_failed()) link = choose_forwarder(operation);
   if (link == nullptr) return defer(operation, silence_ticks_);
   Flow& flow = get_flow(*link, operation);
@@ -80,6 +82,19 @@ Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
       links_by_shard_[uint64_t{shard.node} << 32 | shard.index << 1 | (is_bulk ? 1U : 0U)];
   if (link == nullptr) link = &links_.emplace_back(shard);
   return *link;
+}
+
+Router::Link* Router::choose_combiner(const ClientOperation& operation) {
+  const RequestRange range = operation.get_range();
+  // A combined write gets no completion record, which would stop a delayed earlier attempt.
+  if ((operation.attempt_count != 0 && is_rule_enabled("client.combine_only_first_attempts")) ||
+      !range.can_combine(operation.get_flags())) {
+    return nullptr;
+  }
+  const auto shard = hot_ranges_.choose_combiner(range, *map_, operation.home);
+  if (!shard) return nullptr;
+  Link& link = get_link(*shard, false);
+  return link.has_failed() ? nullptr : &link;
 }
 
 Flow& Router::get_flow(Link& link, const ClientOperation& operation) const {
@@ -235,7 +250,11 @@ bool Router::handle_message(Channel& channel, const Message& message) {
       flow.credit == std::min(kInitialCredit, max_credit_)) {
     link.flows.erase(Flow::Key(flow.key));
   }
-  if (operation != nullptr) handler_.handle_reply(*operation, reply->status, payload.data());
+  if (operation == nullptr) return true;
+  if (reply->is_range_hot != 0 || !hot_ranges_.empty()) [[unlikely]] {
+    hot_ranges_.record_reply(operation->get_range(), reply->is_range_hot != 0);
+  }
+  handler_.handle_reply(*operation, reply->status, payload.data());
   return true;
 }
 

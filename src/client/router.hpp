@@ -14,6 +14,7 @@
 #include "client/client.hpp"
 #include "client/congestion_estimate.hpp"
 #include "client/flow.hpp"
+#include "client/hot_range_table.hpp"
 #include "client/operation.hpp"
 #include "client/request_id_allocator.hpp"
 #include "wire/shard_link.hpp"
@@ -93,6 +94,8 @@ class Router final : private MessageHandler {
   // Routes the part of `operation` after its first `block_count` blocks separately.
   void split_at_slice(ClientOperation& operation, uint32_t block_count);
   Link& get_link(ShardId shard, bool is_bulk);
+  // Returns null unless `operation` should go to a shard that combines it with equal ones.
+  Link* choose_combiner(const ClientOperation& operation);
   Flow& get_flow(Link& link, const ClientOperation& operation) const;
   void set_credit(Flow& flow, uint32_t credit) const;
   void send_waiting(Link& link, Flow& flow);
@@ -143,6 +146,7 @@ class Router final : private MessageHandler {
   std::vector<Attempt> attempts_;
   tsl::robin_map<uint64_t, Link*, IntegerHash> links_by_shard_;
   std::unique_ptr<Registration> timer_;
+  HotRangeTable hot_ranges_{IntegerHash()(session_id_)};
 
   Reactor& reactor_;
   const Duration retry_interval_;

@@ -167,7 +167,7 @@ bool Router::is_route_current(const Attempt& attempt) {
     const Slice& slice = map_->get_slice(key);
     if (!slice.home || slice.home->shard != operation.home) return false;
   }
-  return attempt.link->get_shard() == operation.home ||
+  return attempt.link->get_shard() == operation.home || operation.may_be_combined ||
          get_link(operation.home, operation.is_bulk()).has_failed();
 }
 

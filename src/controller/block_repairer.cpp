@@ -85,12 +85,12 @@ void BlockRepairer::start_attempt(const BlockVersion& block, Repair& repair) {
 
 bool BlockRepairer::ask_cache(const BlockVersion& block, ShardId shard_id) {
   ShardContext& shard = home_.shard;
-  const auto handle_cache_reply = [this, block](IoStatus status, ByteSpan body) {
-    if (status == IoStatus::kDataLost && home_.slice.is_recovering &&
+  const auto handle_cache_reply = [this, block](const IoReply& reply, ByteSpan body) {
+    if (reply.status == IoStatus::kDataLost && home_.slice.is_recovering &&
         is_rule_enabled("keep_shared_records")) {
       repairs_.at(block).was_shared = true;
     }
-    handle_reply(block, status != IoStatus::kRetry, body);
+    handle_reply(block, reply.status != IoStatus::kRetry, body);
   };
   const BlockFetch fetch{block.first, block.second};
   std::byte* output = shard.get_peer_link(shard_id).send_request(

@@ -17,6 +17,10 @@ struct ControllerOptions {
   // at full speed.
   double destage_threshold = 0.6;
   Duration failure_timeout = std::chrono::milliseconds(500);
+  // Other shards combine the equal requests of a range that gets this many per second. Each sends
+  // one request per combining_interval to the home (journal/hot-blocks.md).
+  double hot_range_rate = 16000;
+  Duration combining_interval = std::chrono::microseconds(500);
 };
 
 class ControllerShard {

@@ -52,9 +52,11 @@ void FlushCoordinator::send_requests(const FlushPointer& flush,
                                      const RangesByShard& ranges_by_shard) {
   const IoRequest header{.volume_id = flush->request.volume_id, .operation = IoOperation::kFlush};
   for (const auto& [shard, ranges] : ranges_by_shard) {
-    const auto handle_shard_reply =
-        [this, flush, sent_ranges = ranges, version = context_.get_map().version](
-            IoStatus status, ByteSpan) { handle_reply(flush, *sent_ranges, version, status); };
+    const auto handle_shard_reply = [this, flush, sent_ranges = ranges,
+                                     version = context_.get_map().version](const IoReply& reply,
+                                                                           ByteSpan) {
+      handle_reply(flush, *sent_ranges, version, reply.status);
+    };
     if (shard.node != 0 &&
         context_.get_peer_link(shard).send_request(MessageType::kShardFlush, header, 0,
                                                    handle_shard_reply) != nullptr) {

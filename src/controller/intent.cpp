@@ -238,8 +238,8 @@ void Intent::send_part(PartOperation operation) {
 
   auto attempt = std::make_shared<Attempt>(
       Attempt{key, context.get_map().version, context.reactor.get_time(), length});
-  const auto handle_reply = [attempt](IoStatus status, ByteSpan body) {
-    attempt->status = status;
+  const auto handle_reply = [attempt](const IoReply& reply, ByteSpan body) {
+    attempt->status = reply.status;
     attempt->body.assign(body.begin(), body.end());
   };
   const bool is_damaged =

@@ -122,7 +122,7 @@ void PeerLink::handle_io_reply(const IoReply& reply, ByteSpan body) {
   auto entry = requests_.extract(reply.tag);
   if (!entry) return;
   request_bytes_ -= entry.mapped().cost;
-  entry.mapped().callback(reply.status, body);
+  entry.mapped().callback(reply, body);
 }
 
 void PeerLink::handle_disconnect() {
@@ -134,7 +134,9 @@ void PeerLink::handle_disconnect() {
   if (context_.get_map().is_node_up(get_shard().node)) context_.destage_scheduler.check_pressure();
   context_.slices.restart_homes([this](SliceHome& home) { return home.get_log().is_using(*this); });
   request_bytes_ = 0;
-  for (auto& [tag, request] : std::exchange(requests_, {})) request.callback(IoStatus::kRetry, {});
+  for (auto& [tag, request] : std::exchange(requests_, {})) {
+    request.callback({.status = IoStatus::kRetry}, {});
+  }
 }
 
 bool PeerLink::is_waiting() const {

@@ -20,7 +20,7 @@ using HomePointer = boost::intrusive_ptr<SliceHome>;
 class PeerLink final : public Link {
  public:
   // `body` is what follows the IoReply. A broken connection gives kRetry.
-  using ReplyCallback = std::function<void(IoStatus status, ByteSpan body)>;
+  using ReplyCallback = std::function<void(const IoReply& reply, ByteSpan body)>;
   using BarrierCallback = std::function<void(IoStatus status)>;
 
   // What a home learns when the peer has handled everything sent so far.

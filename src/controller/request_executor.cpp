@@ -325,6 +325,10 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   if ((header.flags & kIoCancel) != 0) return try_duplicate(request);
   if (home_.shard.cache.is_duplicate(header.session_id, header.request_id) &&
       is_rule_enabled("refuse_duplicates")) {
+    // It may have been applied before its followers arrived, and so does not overwrite them.
+    if ((header.flags & kIoLeader) != 0 && is_rule_enabled("refuse_duplicate_leader")) {
+      return finish_request(request, IoStatus::kRetry);
+    }
     return try_duplicate(request);
   }
   if (header.operation == IoOperation::kWrite && home_.shard.pool.is_full(request.key)) {

@@ -26,9 +26,12 @@ constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
 
 bool is_well_formed(const Request& request) {
   const IoRequest& header = request.header;
-  if ((header.flags &
-       ~(kIoFua | kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog | kIoCancel)) != 0)
+  if ((header.flags & ~(kIoFua | kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog |
+                        kIoCancel | kIoCombine | kIoLeader)) != 0)
     return false;
+  if ((header.flags & kIoCombine) != 0 && !get_request_range(header).can_combine(header.flags)) {
+    return false;
+  }
   if (header.operation == IoOperation::kFlush) {
     return !request.is_part() && request.payload.empty() && header.offset == 0 &&
            header.length == 0;
@@ -73,6 +76,7 @@ RequestSample make_sample(const Request& request, bool is_forwarded) {
           .session_id = header.session_id,
           .offset = header.offset,
           .length = get_request_cost(header.operation, header.length),
+          .follower_count = (header.flags & kIoLeader) != 0 ? header.outstanding_cost : 0,
           .is_write = !request.is_read_only(),
           .is_part = request.is_part(),
           .is_forwarded = is_forwarded};
@@ -83,6 +87,9 @@ void recycle_buffer(ByteVector& buffer) {
 }
 
 }  // namespace
+
+RequestRouter::RequestRouter(ShardContext& context)
+    : context_(context), hot_ranges_(context.options.hot_range_rate, context.reactor.get_time()) {}
 
 bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   ByteSpan body = message.body;
@@ -162,11 +169,22 @@ void RequestRouter::start_request(Request& request) {
     return finish_request(request, status);
   }
   // Not in route_request: a backlog would be counted again at each change of its slice.
-  if (RequestSampler& sampler = context_.metrics.sampler; sampler.count_request()) {
-    request.reply.sample_weight = sampler.push_sample(
-        make_sample(request, context_.slices.find_home(request.key) == nullptr));
+  if (context_.metrics.sampler.count_request()) sample_request(request);
+  if (hot_ranges_.has_hot_range() && hot_ranges_.is_hot(get_request_range(request.header))) {
+    request.reply.is_range_hot = 1;
   }
   route_request(request);
+}
+
+void RequestRouter::sample_request(Request& request) {
+  const RequestSample sample =
+      make_sample(request, context_.slices.find_home(request.key) == nullptr);
+  const uint64_t weight = context_.metrics.sampler.push_sample(sample);
+  request.reply.sample_weight = weight;
+  const RequestRange range = get_request_range(request.header);
+  if (!sample.is_forwarded && !sample.is_part && range.can_combine(request.header.flags)) {
+    hot_ranges_.add_requests(range, weight * (sample.follower_count + uint64_t{1}));
+  }
 }
 
 bool RequestRouter::is_space_low(const Request& request) const {
@@ -187,6 +205,7 @@ bool RequestRouter::is_mirror_busy(const Request& request) const {
 
 void RequestRouter::finish_batch() {
   if (context_.scheduler.finish_batch()) context_.request_batch();
+  context_.combiner.finish_batch();
   if (!unnotified_hosts_.empty()) send_map_notices();
 }
 
@@ -201,7 +220,9 @@ bool RequestRouter::charge_credits(Channel& channel, const ReplyTarget& reply,
   }
   Requester& requester = entry.value();
   if (!requester.is_host) return true;
-  if (channel.get_unsent_size() > kMaxUnsentReplyBytes) return false;
+  if (channel.get_unsent_size() > kMaxUnsentReplyBytes || (header.flags & kIoLeader) != 0) {
+    return false;
+  }
   if (reply.cost == 0) return true;
   if (requester.cost >= kMaxConnectionCost) return false;
   ++requester.request_count;
@@ -225,7 +246,10 @@ bool RequestRouter::charge_credits(Channel& channel, const ReplyTarget& reply,
 
 IoReply RequestRouter::make_reply(Requester& requester, const ReplyTarget& target,
                                   IoStatus status) {
-  IoReply reply{.tag = target.tag, .status = status, .logical_time = logical_time_};
+  IoReply reply{.tag = target.tag,
+                .status = status,
+                .logical_time = logical_time_,
+                .is_range_hot = static_cast<uint32_t>(target.is_range_hot)};
   if (!requester.is_host) return reply;
   const CreditTable& credits = context_.scheduler.get_credits();
   reply.credit = credits.get_credit(target, requester.cost);
@@ -254,48 +278,52 @@ void RequestRouter::route_request(Request& request) {
   request.fetch.state = Fetch::State::kNone;
   if (SliceHome* home = context_.slices.find_home(request.key)) {
     home->submit_request(request);
-  } else {
+  } else if ((request.header.flags & kIoCombine) == 0 ||
+             !context_.combiner.try_add_request(request)) {
     forward_request(request);
   }
 }
 
 void RequestRouter::forward_request(Request& request) {
+  const IoStatus status = send_to_home(
+      request, request.header, [this, target = request.reply](const IoReply& reply, ByteSpan body) {
+        relay_reply(target, reply, body);
+      });
+  if (status != IoStatus::kOk) send_reply(request.reply, status);
+  release_request(request);
+}
+
+IoStatus RequestRouter::send_to_home(const Request& request, IoRequest header,
+                                     PeerLink::ReplyCallback callback) {
   const Slice& slice = context_.get_map().get_slice(request.key);
   const auto& home = slice.home;
-  if (request.is_part() || !home || request.header.hop_count >= kMaxHopCount) {
-    finish_request(request, IoStatus::kRetry);
-    return;
-  }
+  if (request.is_part() || !home || header.hop_count >= kMaxHopCount) return IoStatus::kRetry;
   // The forwarded frame has this shard's map version, so the home cannot see the original's age.
   if (const IoStatus status = check_permission(request);
       status == IoStatus::kRetry || status == IoStatus::kAccessDenied) {
-    finish_request(request, status);
-    return;
+    return status;
   }
   // A swap may make the mirror the home before the frame arrives.
   if (is_write_before_copy(request, *home) ||
       (slice.mirror && is_write_before_copy(request, *slice.mirror) &&
        is_rule_enabled("refuse_before_mirror"))) {
-    finish_request(request, IoStatus::kRetry);
-    return;
+    return IoStatus::kRetry;
   }
   PeerLink& link = context_.get_peer_link(home->shard);
-  ++request.header.hop_count;
-  const auto relay_reply = [this, target = request.reply](IoStatus status, ByteSpan body) {
-    if (std::byte* output = send_reply(target, status, body.size())) store_bytes(output, body);
-  };
-  std::byte* output = link.get_request_bytes() > max_forwarded_bytes_
-                          ? nullptr
-                          : link.send_request(MessageType::kIoRequest, request.header,
-                                              request.payload.size(), relay_reply);
-  if (output == nullptr) {
-    finish_request(request, IoStatus::kRetry);
-    return;
-  }
+  if (link.get_request_bytes() > max_forwarded_bytes_) return IoStatus::kRetry;
+  ++header.hop_count;
+  std::byte* output = link.send_request(MessageType::kIoRequest, header, request.payload.size(),
+                                        std::move(callback));
+  if (output == nullptr) return IoStatus::kRetry;
   record_probe("controller.request_forwarded");
   store_bytes(output, request.payload);
   ++context_.metrics.forwarded_request_count;
-  release_request(request);
+  return IoStatus::kOk;
+}
+
+void RequestRouter::relay_reply(ReplyTarget target, const IoReply& reply, ByteSpan body) {
+  target.is_range_hot = reply.is_range_hot != 0 ? 1 : 0;
+  if (std::byte* output = send_reply(target, reply.status, body.size())) store_bytes(output, body);
 }
 
 inline void RequestRouter::record_host_reply(Requester& requester, const ReplyTarget& target,
@@ -330,6 +358,7 @@ void RequestRouter::handle_tick() {
                entry.second->get_silent_tick_count() < kMaxCongestedTickCount;
       }));
   const Timestamp now = context_.reactor.get_time();
+  hot_ranges_.handle_tick(now);
   if (now < next_stall_check_time_) return;
   next_stall_check_time_ = now + kStallCheckInterval;
   uint64_t old_count = 0;

@@ -5,6 +5,8 @@
 
 #include "base/object_pool.hpp"
 #include "controller/access_table.hpp"
+#include "controller/hot_range_detector.hpp"
+#include "controller/peer_link.hpp"
 #include "controller/request.hpp"
 #include "controller/scheduler.hpp"
 #include "wire/messenger.hpp"
@@ -26,7 +28,7 @@ class RequestRouter final : public ScheduledRequestHandler {
     mutable bool has_unreported_write = false;  // Belongs to MarkReporter.
   };
 
-  explicit RequestRouter(ShardContext& context) : context_(context) {}
+  explicit RequestRouter(ShardContext& context);
 
   // Handles kIoRequest, kPartRequest and kShardFlush.
   bool handle_message(Channel& channel, const Message& message);
@@ -39,6 +41,10 @@ class RequestRouter final : public ScheduledRequestHandler {
 
   // Passes `request` to its slice's home, here or elsewhere.
   void route_request(Request& request);
+  // Sends `header` and the payload of `request` to the home, which is another shard. Returns kOk if
+  // `callback` will get the reply, and otherwise the status for the requester.
+  IoStatus send_to_home(const Request& request, IoRequest header, PeerLink::ReplyCallback callback);
+  void relay_reply(ReplyTarget target, const IoReply& reply, ByteSpan body);
 
   // Returns the `body_size` bytes after the IoReply for the caller to fill, or null if the
   // requester is gone.
@@ -97,12 +103,14 @@ class RequestRouter final : public ScheduledRequestHandler {
   [[nodiscard]] bool is_mirror_busy(const Request& request) const override;
   void send_map_notices();
   [[nodiscard]] IoStatus validate_request(const Request& request) const;
+  void sample_request(Request& request);
   void forward_request(Request& request);
 
   ShardContext& context_;
   ObjectPool<Request> requests_;
   LogicalTime logical_time_ = 0;
   uint64_t arrival_count_ = 0;
+  HotRangeDetector hot_ranges_;
   int64_t cutoff_microseconds_ = 0;
   Timestamp next_stall_check_time_{};
   // Per home. Hosts that time out on a flooded home must not flood it through the forwarders.

@@ -18,6 +18,7 @@
 #include "controller/mirror_server.hpp"
 #include "controller/peer_link.hpp"
 #include "controller/pool_client.hpp"
+#include "controller/request_combiner.hpp"
 #include "controller/request_router.hpp"
 #include "controller/scheduler.hpp"
 #include "controller/shard_flusher.hpp"
@@ -89,6 +90,7 @@ struct ShardContext {
   ShardCache cache;
   IntentBudget intent_budget{cache.arena.get_capacity()};
   RequestRouter router{*this};
+  RequestCombiner combiner{*this};
   Scheduler scheduler{reactor, router};
   PoolClient pool{messenger};
   std::map<ShardId, std::unique_ptr<PeerLink>> peer_links;

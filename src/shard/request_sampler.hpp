@@ -15,8 +15,9 @@ struct RequestSample {
   VolumeId volume_id = 0;
   SessionId session_id = 0;
   uint64_t offset = 0;
-  uint32_t length = 0;  // A trim or a query counts as one block.
-  uint32_t weight = 0;  // The number of requests that the sample stands for.
+  uint32_t length = 0;          // A trim or a query counts as one block.
+  uint32_t weight = 0;          // The number of requests that the sample stands for.
+  uint32_t follower_count = 0;  // The equal requests that another shard has combined with each.
   bool is_write = false;
   bool is_part = false;  // Of a write that spans slices, which its first home counts.
   bool is_forwarded = false;

@@ -50,6 +50,11 @@ inline constexpr uint16_t kIoHasBacklog = 1U << 2;
 inline constexpr uint16_t kIoCancel = 1U << 3;
 // As kIoNeedsCredit, for the connection's credit.
 inline constexpr uint16_t kIoNeedsConnectionCredit = 1U << 4;
+// The first attempt of a request for a hot range, sent to a shard that may answer it together with
+// equal ones. A write that is answered that way has no completion record, and needs none.
+inline constexpr uint16_t kIoCombine = 1U << 5;
+// Such a request on its way to the home. `outstanding_cost` is the number of the equal ones.
+inline constexpr uint16_t kIoLeader = 1U << 6;
 
 constexpr bool is_mutation(IoOperation operation) {
   return operation == IoOperation::kWrite || operation == IoOperation::kTrim;
@@ -95,7 +100,7 @@ struct IoReply {
   uint32_t credit = 0;           // Of the request's flow.
   LogicalTime logical_time = 0;  // The shard's.
   uint32_t connection_credit = kMaxConnectionCost;
-  uint32_t reserved = 0;
+  uint32_t is_range_hot = 0;  // Further equal requests should have kIoCombine.
 };
 
 // Bit i (word i / 64, bit i % 64) stands for the request's i-th block.

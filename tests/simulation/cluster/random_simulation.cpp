@@ -59,6 +59,11 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   options.controller.max_dirty_age = random.draw_value<Duration>({20ms, 200ms, 1s});
   options.control.mark_idle_timeout = options.controller.max_dirty_age * (seed % 2 == 0 ? 1 : 5);
   options.controller.destage_threshold = random.draw_value({0.2, 0.6});
+  // Every range is hot after one request.
+  if (seed % 5 == 1) {
+    options.controller.hot_range_rate = 1;
+    options.controller.combining_interval = seed % 2 == 0 ? 100us : 5ms;
+  }
   options.pool.checkpoint_interval_bytes = random.draw_value<uint64_t>({64, 1024}) << 10;
   options.pool.max_compared_extent_count = random.draw_value({1U, 256U});
   options.pool.rebuild_bytes_per_second = random.draw_value<uint64_t>({8, 400}) << 20;

@@ -81,6 +81,24 @@ void RandomWorkload::submit_random_request() {
     return submit_request(RequestType::kFlush, volume, {});
   const RequestType type = draw_type();
   submit_request(type, volume, draw_range(type, volume));
+  if (cluster_.get_environment().options.controller.hot_range_rate <= 1) {
+    schedule_hot_requests(volume);
+  }
+}
+
+// Shards combine only concurrent requests for the same range.
+void RandomWorkload::schedule_hot_requests(const Volume& volume) {
+  if (random_.draw_chance(0.7)) return;
+  Range& range = hot_ranges_[volume.id];
+  if (range.length == 0 || random_.draw_chance(0.02)) {
+    range = draw_range(RequestType::kWrite, volume);
+    range.length = std::min<uint64_t>(range.length, 3 * kBlockSize);
+  }
+  for (int count = random_.draw_between(2, 10); count > 0; --count) {
+    const RequestType type = random_.draw_chance(0.5) ? RequestType::kWrite : RequestType::kRead;
+    cluster_.get_world().schedule(random_.draw_duration(10us, 2ms),
+                                  [=, this] { submit_request(type, volume, range); });
+  }
 }
 
 void RandomWorkload::submit_request(RequestType type, const Volume& volume, Range range) {

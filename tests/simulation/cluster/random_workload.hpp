@@ -36,6 +36,7 @@ class RandomWorkload {
   void schedule_next_request();
   void schedule_requests();
   void submit_random_request();
+  void schedule_hot_requests(const Volume& volume);
   void submit_request(RequestType type, const Volume& volume, Range range);
   void submit_follow_up(const Volume& volume, const HostRequest& request);
   RequestType draw_type();
@@ -48,6 +49,7 @@ class RandomWorkload {
   SimulatedCluster& cluster_;
   Random& random_;
   std::vector<Volume> volumes_;
+  std::map<VolumeId, Range> hot_ranges_;
   bool is_paused_ = false;
   bool is_replacing_volume_ = false;
   bool is_changing_policy_ = false;

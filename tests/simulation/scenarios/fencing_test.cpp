@@ -5,7 +5,7 @@
 
 #include "controller/peer_messages.hpp"
 #include "map/map_check.hpp"
-#include "simulation/scenarios/scenario.hpp"
+#include "simulation/scenarios/hot_range.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -97,6 +97,26 @@ int send_as_host(Scenario& scenario, const AdminRequest& request) {
       [code](const Result<AdminReply>& reply) { *code = reply ? 0 : reply.error().code; });
   scenario.wait_until("the host's request is answered", [&] { return code->has_value(); });
   return **code;
+}
+
+TEST(Grants, RevocationAppliesToCombinedRequests) {
+  for (const RequestType type : {kRead, kWrite}) {
+    const auto script = [&](Scenario& scenario) {
+      attach_host(scenario);
+      make_range_hot(scenario, type);
+      change_host(scenario, kRevokeVolumes);
+      scenario.wait_for(scenario.submit(2, type));
+      const RequestPointer request = scenario.submit(0, type);
+      request->may_be_denied = true;
+      scenario.run_for(2ms);
+      send_leaders_until_complete(scenario, type, request);
+      Scenario::require(request->error == EACCES, "a denial");
+      finish_scenario(scenario);
+    };
+    const ClusterOptions options = make_hot_range_options(2);
+    EXPECT_EQ(run_script(script, options, 1), "");
+    EXPECT_EQ(run_script(script, options, 1, "check_followers"), "script: expected a denial");
+  }
 }
 
 // Each of these operations takes write access away. kGrantVolumes makes the grant read-only.

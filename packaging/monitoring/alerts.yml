@@ -140,6 +140,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} is {{ $value | humanizePercentage }} full. Writes fail once it is full."
+      - alert: SymblockPoolFull
+        expr: symblock_pool_full_shards > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} is full. Writes to unallocated blocks fail."
       # Only controllers that are meant to serve count, and only above 1,000 requests/s each.
       - record: symblock:serving_host_operations:rate5m
         expr: >-

@@ -11,5 +11,7 @@ inline constexpr size_t kMinShardCacheSize = size_t{16} << 20;
 // The smallest file of a pool shard, and the largest that 32-bit slot numbers address.
 inline constexpr uint64_t kMinPoolShardCapacity = uint64_t{16} << 20;
 inline constexpr uint64_t kMaxPoolShardCapacity = uint64_t{16} << 40;
+// Above this share of a pool's capacity, the log and `status` warn.
+inline constexpr uint64_t kPoolWarningPercent = 80;
 
 }  // namespace symblock

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/units.hpp"
+#include "block/storage_limits.hpp"
 #include "cli/balancer_description.hpp"
 #include "cli/etcd_status.hpp"
 #include "cli/output.hpp"
@@ -14,8 +15,6 @@
 
 namespace symblock {
 namespace {
-
-constexpr uint64_t kPoolWarningPercent = 80;
 
 // The nodes whose copies slices lack or wait for.
 struct CopyHolders {
@@ -143,8 +142,12 @@ void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& 
   if (total.damaged_message_count != 0) {
     risks.add_node_risk(Health::kOk, node.name, "Received damaged blocks", "See their logs.");
   }
-  if (node.role == NodeRole::kPool &&
-      total.used_bytes * 100 > total.capacity_bytes * kPoolWarningPercent) {
+  if (total.pool_full_shard_count != 0) {
+    risks.add_node_risk(Health::kDegraded, node.name,
+                        "The pool is full, so writes to unallocated blocks fail",
+                        "Delete or trim data, or add a pool node.");
+  } else if (node.role == NodeRole::kPool &&
+             total.used_bytes * 100 > total.capacity_bytes * kPoolWarningPercent) {
     risks.add_node_risk(Health::kOk, node.name,
                         fmt::format("More than {}% full", kPoolWarningPercent),
                         "Delete or trim data, or add a pool node.");

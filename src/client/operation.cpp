@@ -12,7 +12,7 @@ uint64_t limit_to_boundary(uint64_t offset, uint64_t length, uint32_t alignment)
   return std::min(length, alignment - offset % alignment);
 }
 
-// Only whole blocks can be deleted, so any other part of a trim is a write of zeros.
+// A trim that is too long to be atomic is cut so that no piece needs an intent.
 void plan_trim(uint64_t request_length, uint64_t remaining_length, ClientOperation& operation) {
   uint64_t length = remaining_length;
   if (request_length > kMaxRequestSize) {
@@ -21,8 +21,7 @@ void plan_trim(uint64_t request_length, uint64_t remaining_length, ClientOperati
                  ? limit_to_boundary(operation.offset, length, kBlockSize)
                  : limit_to_boundary(operation.offset, length - length % kBlockSize, kExtentSize);
   }
-  const bool is_aligned = (operation.offset | length) % kBlockSize == 0;
-  operation.type = is_aligned ? IoOperation::kTrim : IoOperation::kWrite;
+  operation.type = IoOperation::kTrim;
   operation.length = static_cast<uint32_t>(length);
 }
 
@@ -95,11 +94,7 @@ void encode_request_payload(const ClientOperation& operation, std::byte* payload
   for (uint64_t position = 0; position < operation.length;) {
     const uint64_t size =
         limit_to_boundary(operation.offset + position, operation.length - position, kBlockSize);
-    if (request.type == RequestType::kWrite) {
-      std::memcpy(data + position, request.buffer + position, size);
-    } else {
-      std::memset(data + position, 0, size);
-    }
+    std::memcpy(data + position, request.buffer + position, size);
     payload = store_value(payload, compute_checksum({data + position, size}));
     position += size;
   }

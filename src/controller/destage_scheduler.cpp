@@ -18,6 +18,7 @@ constexpr double kPressureHysteresis = 0.02;
 // A pass under pressure takes 1/16 of the dirty blocks of 1/8 of the homes.
 constexpr size_t kHomeDivisor = 8;
 constexpr size_t kBlockDivisor = 16;
+constexpr size_t kDirtyLimitPercent = 75;
 // A repair postpones background destage by at most this fraction of max_dirty_age.
 constexpr int kRepairPauseDivisor = 10;
 
@@ -40,7 +41,7 @@ void DestageScheduler::enqueue_flush(SliceHome& home, const PassPointer& pass) {
 
 void DestageScheduler::handle_batch_end(size_t block_count) {
   context_.scheduler.remove_in_flight(WorkClass::kDestage, block_count);
-  should_check_pressure_ = true;
+  check_pressure();
 }
 
 void DestageScheduler::handle_tick() {
@@ -48,7 +49,7 @@ void DestageScheduler::handle_tick() {
   const size_t request_count = operation_count - std::exchange(operation_count_, operation_count);
   background_batch_size_ = std::max(
       kMinBatchSize, kBatchBlocksPerRequest * request_count / (std::exchange(run_count_, 0) + 1));
-  should_check_pressure_ = true;
+  check_pressure();
   start_age_passes();
 }
 
@@ -94,6 +95,10 @@ void DestageScheduler::send_batches() {
                                             threshold * static_cast<double>(arena.get_capacity()));
   if (is_under_pressure_ && !was_under_pressure) should_check_pressure_ = true;
 
+  if (queue_.empty() && std::exchange(should_check_dirty_limit_, false) && is_near_dirty_limit()) {
+    start_dirty_limit_passes();
+  }
+
   bool may_send_background = !is_background_paused();
   while (context_.scheduler.can_send_destage(DestagePriority::kUrgent)) {
     if (queue_.empty() && should_check_pressure_) start_pressure_pass();
@@ -123,6 +128,17 @@ void DestageScheduler::send_batches() {
     const size_t block_count = home->get_destager().send_batch(pass, batch_size);
     context_.scheduler.add_in_flight(WorkClass::kDestage, block_count);
     may_send_background &= block_count == 0;
+  }
+}
+
+bool DestageScheduler::is_near_dirty_limit() const {
+  return context_.count_unstored_blocks() * 100 >
+         context_.pool.get_dirty_block_limit() * kDirtyLimitPercent;
+}
+
+void DestageScheduler::start_dirty_limit_passes() {
+  for (SliceHome* home : context_.slices.get_homes()) {
+    if (home->get_destager().can_start_pass()) home->get_destager().start_data_blocks_pass();
   }
 }
 

@@ -22,8 +22,10 @@ class DestageScheduler {
   ~DestageScheduler();
 
   [[nodiscard]] bool is_cache_under_pressure() const { return is_under_pressure_; }
+  // Whether writes will soon wait, because the pool could not take more dirty blocks.
+  [[nodiscard]] bool is_near_dirty_limit() const;
   // Makes the next run look for homes whose cache or mirror holds too much dirty data.
-  void check_pressure() { should_check_pressure_ = true; }
+  void check_pressure() { should_check_pressure_ = should_check_dirty_limit_ = true; }
 
   // The pass of `home` has a batch to send. It goes first if requests wait for it.
   void enqueue_home(SliceHome& home);
@@ -43,6 +45,7 @@ class DestageScheduler {
   void start_age_passes();
   void send_flush_batches();
   bool start_pressure_pass();
+  void start_dirty_limit_passes();
 
   ShardContext& context_;
   std::deque<HomePointer> queue_;
@@ -54,6 +57,7 @@ class DestageScheduler {
   std::set<std::pair<Timestamp, RoutingKey>> deadlines_;
   bool is_under_pressure_ = false;
   bool should_check_pressure_ = false;
+  bool should_check_dirty_limit_ = false;
 };
 
 }  // namespace symblock

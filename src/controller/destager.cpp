@@ -53,6 +53,15 @@ void Destager::start_oldest_blocks_pass(size_t block_count) {
   start_pass(std::move(blocks));
 }
 
+void Destager::start_data_blocks_pass() {
+  std::vector<BlockAddress> blocks;
+  for (const Slot& slot : home_.cache.get_dirty_slots()) {
+    if (!is_auxiliary_block(slot.address.block_index)) blocks.push_back(slot.address);
+    if (blocks.size() == kBlocksPerExtent) break;
+  }
+  if (!blocks.empty()) start_pass(std::move(blocks));
+}
+
 void Destager::check_deadline() {
   if (age_pass_start_time_) return;
   const Timestamp now = home_.shard.reactor.get_time();

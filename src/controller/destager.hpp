@@ -40,6 +40,8 @@ class Destager {
   // Each replaces the unsent blocks of the slice's pass.
   void start_pass(std::vector<BlockAddress> blocks);
   void start_oldest_blocks_pass(size_t block_count);
+  // One batch of the oldest blocks, without the payloads of intents, which are deleted soon.
+  void start_data_blocks_pass();
   // Destages every dirty block if the slice's deadline has passed. Otherwise it has the scheduler
   // call again at that time.
   void check_deadline();

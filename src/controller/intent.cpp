@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "controller/space_check.hpp"
 #include "map/pool_placement.hpp"
 
 namespace symblock {
@@ -26,13 +27,17 @@ std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& reque
   const IoRequest& header = request.header;
   const IntentId id{header.session_id, header.request_id, header.volume_id, request.first_block,
                     anchor.home.shard.get_map().version};
-  std::unique_ptr<Intent> intent(new Intent(
-      anchor, {id, header.offset, header.length, header.operation == IoOperation::kTrim ? 1U : 0U},
-      Phase::kStoringPayload));
+  const bool is_trim = header.operation == IoOperation::kTrim;
+  const bool needs_check = !is_trim && is_rule_enabled("check_space_of_parts") &&
+                           has_full_replica(anchor.home.shard.pool, request.get_range());
+  std::unique_ptr<Intent> intent(
+      new Intent(anchor, {id, header.offset, header.length, is_trim ? 1U : 0U},
+                 needs_check ? Phase::kCheckingSpace : Phase::kStoringPayload));
   intent->request_ = &request;
   intent->logical_time_ = header.logical_time;
   anchor.locks.append_lock(
-      {id, request.first_block, count_blocks_in_record(anchor.home.slice, request.key)});
+      {id, request.first_block,
+       std::min(request.block_count, count_blocks_in_record(anchor.home.slice, request.key))});
   return intent;
 }
 
@@ -88,6 +93,8 @@ bool Intent::take_step() {
   if (log_.has_uncommitted_record(get_volume_range(value_.id.volume_id), awaited_version_))
     return false;
   switch (phase_) {
+    case Phase::kCheckingSpace:
+      return run_parts(PartOperation::kCheckSpace, value_.length, Phase::kStoringPayload);
     case Phase::kStoringPayload:
       return store_payload();
     case Phase::kAwaitingCommit:
@@ -156,6 +163,13 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
           make_pool_loss_transition(attempt_->key, home_.slice.epoch, value_.id.map_version));
       attempt_->status = std::nullopt;
     }
+    if (operation == PartOperation::kCheckSpace && attempt_->status == IoStatus::kNoSpace) {
+      record_probe("controller.intent_refused");
+      home_.shard.router.finish_request(*take_request(), IoStatus::kNoSpace);
+      enter_phase(Phase::kDeleting);
+      position_ = get_payload_size();  // None of it is stored.
+      return true;
+    }
     if (operation == PartOperation::kLockAndApply && attempt_->status == IoStatus::kDataLost) {
       record_probe("controller.part_skipped");
       has_lost_part_ = true;
@@ -199,6 +213,9 @@ uint32_t Intent::choose_part_length(PartOperation operation, uint64_t max_block_
     end = std::min(end, end_block * kBlockSize);
     // With at most one partly written block, a part can tell which block the pool found damaged.
     if (offset % kBlockSize != 0 && end % kBlockSize < end - offset) end -= end % kBlockSize;
+    if (value_.is_trim != 0 && end > (first_block + 1) * kBlockSize) {
+      end = offset % kBlockSize != 0 ? (first_block + 1) * kBlockSize : end - end % kBlockSize;
+    }
   }
   return static_cast<uint32_t>(end - offset);
 }
@@ -224,7 +241,7 @@ void Intent::send_part(PartOperation operation) {
   if (is_payload_read) {
     header.operation = IoOperation::kRead;
     header.offset = position_;
-  } else if (operation == PartOperation::kUnlock) {
+  } else if (operation != PartOperation::kLockAndApply) {
     header.operation = IoOperation::kTrim;
     header.offset = first_block * kBlockSize;
     header.length = block_count * kBlockSize;

@@ -40,6 +40,7 @@ class Intent {
 
  private:
   enum class Phase : uint8_t {
+    kCheckingSpace,
     kStoringPayload,
     kAwaitingCommit,
     kLoadingPayload,

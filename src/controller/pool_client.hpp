@@ -39,11 +39,19 @@ class PoolClient {
   [[nodiscard]] bool send_read(RoutingKey key, PoolReadRequest request, Callback callback);
   [[nodiscard]] bool send_ping(RoutingKey key, Callback callback);
   [[nodiscard]] bool send_recover(RoutingKey key, Callback callback);
+  // Asks the replicas that are full. Requires is_full(key).
+  [[nodiscard]] bool send_space_check(RoutingKey key, PoolSpaceRequest request, Callback callback);
 
-  // Whether a replica of the key's base slice is nearly full.
+  // Whether a replica of the key's base slice is full.
   [[nodiscard]] bool is_full(RoutingKey key) const {
-    return full_link_count_ > 0 && has_full_replica(key);
+    return full_link_count_ > 0 && !list_full_links(key).empty();
   }
+  // Whether every full replica of the key's base slice can take that many blocks temporarily.
+  [[nodiscard]] bool has_reserve(RoutingKey key, uint32_t block_count) const;
+  // The blocks that the pool can take from this shard's homes, if all of them are new.
+  [[nodiscard]] size_t get_dirty_block_limit() const { return dirty_block_limit_; }
+  // Pings the key's replicas whose free space is unknown. They then report each large change.
+  void request_space_reports(RoutingKey key);
 
   // Fails the operations whose pool epoch has ended, and records the last sequence numbers of
   // evicted nodes, which cover every write that they have acknowledged to this shard.
@@ -57,8 +65,13 @@ class PoolClient {
    public:
     PoolLink(PoolClient& client, ShardId shard) : Link(client.messenger_, shard), client_(client) {}
 
+    using Link::request_probe;
+    void set_full(bool is_now_full);
+
     size_t pending_count = 0;  // Operations that wait for this link.
     bool is_full = false;
+    uint32_t free_block_count = 0;
+    uint32_t dirty_block_limit = 0;  // 0 while it is unknown.
     SequenceNumber sequence_number;  // Of the last reply, until it is recorded.
 
    private:
@@ -66,7 +79,7 @@ class PoolClient {
     void handle_disconnect() override;
     [[nodiscard]] bool is_waiting() const override { return pending_count > 0; }
     void send_probe() override;
-    void set_full(bool is_now_full);
+    void set_dirty_block_limit(uint32_t limit);
 
     PoolClient& client_;
   };
@@ -83,7 +96,8 @@ class PoolClient {
   };
 
   PoolLink& get_link(ShardId shard);
-  [[nodiscard]] bool has_full_replica(RoutingKey key) const;
+  [[nodiscard]] LinkList list_full_links(RoutingKey key) const;
+  void update_dirty_block_limit();
   // Returns an operation on every in-sync and syncing replica, if all of them have a channel.
   std::optional<PoolOperation> address_all_replicas(RoutingKey key);
   uint64_t add_operation(PoolOperation operation, RoutingKey key, Callback callback);
@@ -97,6 +111,7 @@ class PoolClient {
   tsl::robin_map<uint64_t, PoolOperation, IntegerHash> operations_;
   uint64_t next_tag_ = 1;
   size_t full_link_count_ = 0;
+  size_t dirty_block_limit_ = kBlocksPerExtent;  // Until a pool shard has replied.
 };
 
 }  // namespace symblock

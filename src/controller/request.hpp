@@ -3,6 +3,7 @@
 
 #include <boost/intrusive/set.hpp>
 #include <cstdint>
+#include <memory>
 
 #include "base/bytes.hpp"
 #include "base/intrusive_list.hpp"
@@ -27,6 +28,9 @@ struct Fetch {
   ByteVector reply;
 };
 
+// The state of a write's kPoolCheckSpace. After kFailed the home asks again.
+enum class SpaceVerdict : uint8_t { kPending, kFits, kNoSpace, kFailed };
+
 struct Request {
   using AgeHook =
       boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
@@ -46,11 +50,15 @@ struct Request {
   PartHeader part;             // The operation is 0 for a host request.
   ByteVector payload_storage;
   Fetch fetch;
+  std::shared_ptr<SpaceVerdict> space_verdict;  // Shared with the reply's callback.
   AgeHook age_hook;
 
   [[nodiscard]] bool is_queued() const { return queue_hook.is_linked() || age_hook.is_linked(); }
   [[nodiscard]] bool is_part() const { return part.operation != PartOperation{}; }
   [[nodiscard]] bool is_read_only() const { return !is_mutation(header.operation); }
+  [[nodiscard]] bool is_aligned() const {
+    return (header.offset | header.length) % kBlockSize == 0;
+  }
   [[nodiscard]] bool is_fua() const {
     return (header.flags & kIoFua) != 0 && policy != WritePolicy::kBatteryBacked &&
            is_rule_enabled("fua_awaits_pool");

@@ -7,6 +7,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "controller/space_check.hpp"
 #include "map/data_loss.hpp"
 
 namespace symblock {
@@ -31,9 +32,12 @@ bool is_within_slice(const Request& request, const Slice& slice) {
   return request.block_count <= count_blocks_in_slice(slice, request.key);
 }
 
+// A record cannot both write and delete, so a trim needs one for each partly covered block.
 bool needs_intent(const Request& request, const Slice& slice) {
+  const bool has_edge_records = request.header.operation == IoOperation::kTrim &&
+                                !request.is_aligned() && request.block_count > 1;
   return !request.is_read_only() &&
-         request.block_count > count_blocks_in_record(slice, request.key);
+         (request.block_count > count_blocks_in_record(slice, request.key) || has_edge_records);
 }
 
 bool needs_disks(const Request& request) {
@@ -59,7 +63,12 @@ bool has_record_before_recovery(HomeContext& home, const ReplicatedLog& log,
   return log.has_uncommitted_record(request.get_range(), get_first_write_version(version));
 }
 
+// A trim must lie within one block.
 ByteSpan get_fragment(const Request& request, uint32_t index) {
+  static constexpr std::array<std::byte, kBlockSize> kZeros{};
+  if (request.header.operation == IoOperation::kTrim) {
+    return ByteSpan(kZeros).first(request.header.length);
+  }
   return get_block_fragment(request.get_data(), request.header.offset, index);
 }
 
@@ -209,6 +218,10 @@ RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {
   if (request.header.operation == IoOperation::kFlush) return try_flush(request);
   if (request.is_read_only() && request.read_sequence == 0) return confirm_read(request);
   if (request.part.operation == PartOperation::kUnlock) return try_unlock(request);
+  if (request.part.operation == PartOperation::kCheckSpace) {
+    const auto outcome = check_space(request);
+    return outcome ? *outcome : finish_request(request, IoStatus::kOk);
+  }
   if (!locks_.get_locks().empty()) {
     if (const LockValue* lock = locks_.find_foreign_lock(request))
       return wait_for_lock(request, *lock);
@@ -331,8 +344,8 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
     }
     return try_duplicate(request);
   }
-  if (header.operation == IoOperation::kWrite && home_.shard.pool.is_full(request.key)) {
-    return finish_request(request, IoStatus::kNoSpace);
+  if (header.operation == IoOperation::kWrite) {
+    if (const auto outcome = check_space(request)) return *outcome;
   }
   if (const auto first_block = find_unwritable_extent(request)) {
     return wait_in_group(request, needs_disks(request) ? kReplicas : kReplicasOrDirtyMark,
@@ -340,6 +353,30 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   }
   if (needs_intent(request, home_.slice)) return try_start_intent(request);
   return append_request(request);
+}
+
+std::optional<RequestExecutor::Outcome> RequestExecutor::check_space(Request& request) {
+  ShardContext& shard = home_.shard;
+  if (shard.pool.is_full(request.key)) [[unlikely]] {
+    SpaceVerdict verdict = SpaceVerdict::kFits;
+    if (!needs_intent(request, home_.slice) || request.is_part()) {
+      verdict = check_pool_space(home_, request);
+    } else if (!shard.pool.has_reserve(request.key, request.block_count)) {
+      // The intent asks each slice, but its payload may have to go to these replicas.
+      verdict = SpaceVerdict::kNoSpace;
+    }
+    if (verdict == SpaceVerdict::kPending) return Outcome::kNeedsEvent;
+    if (verdict == SpaceVerdict::kNoSpace) return finish_request(request, IoStatus::kNoSpace);
+  }
+  if (shard.count_unstored_blocks() < shard.pool.get_dirty_block_limit() || request.is_part() ||
+      !is_rule_enabled("limit_dirty_blocks")) [[likely]] {
+    return std::nullopt;
+  }
+  // Not kNeedsSpace, which would hold up the parts that intents wait for.
+  record_probe("controller.dirty_limit_reached");
+  if (!home_.is_blocked_on_space()) shard.destage_scheduler.check_pressure();
+  home_.block_on_space();
+  return wait_in_group(request, kDirtyLimit);
 }
 
 // Until its replicas can be written, a request that needs them stays out of the log. There it would
@@ -417,6 +454,14 @@ struct RequestExecutor::EdgeBlocks {  // NOLINT(*-member-init)
     return is_damaged[edge] || request.part.is_damaged != 0 ? ~compute_checksum(block)
                                                             : compute_checksum(block);
   }
+
+  // Whether a trim within one block leaves only zeros in it.
+  [[nodiscard]] bool is_emptied_by(const Request& trim) const {
+    std::array<std::byte, kBlockSize> block;  // NOLINT(*-member-init)
+    fill_block(trim, 0, block);
+    return !is_damaged[0] &&
+           std::ranges::all_of(block, [](std::byte value) { return value == std::byte{0}; });
+  }
 };
 
 // Returns the request's outcome if it has failed or must wait for the pool.
@@ -444,11 +489,12 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   const IoRequest& header = request.header;
   const bool is_trim = header.operation == IoOperation::kTrim;
   if ((is_trim || request.is_part()) && must_yield(request)) return yield_request(request);
-  if (!log_.has_space((is_trim ? 0 : request.block_count) + (request.is_part() ? 1 : 0))) {
+  const bool is_aligned = request.is_aligned();
+  const uint32_t data_block_count = is_trim && is_aligned ? 0 : request.block_count;
+  if (!log_.has_space(data_block_count + (request.is_part() ? 1 : 0))) {
     return Outcome::kNeedsSpace;
   }
   EdgeBlocks edges;
-  const bool is_aligned = (header.offset | header.length) % kBlockSize == 0;
   if (!is_aligned) {
     if (const auto outcome = load_edge_blocks(request, edges)) return *outcome;
   }
@@ -459,7 +505,10 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
     ++home_.shard.metrics.host_operation_count;
   }
   RecordHeader record = make_request_header(request, request.block_count);
-  record.flags = (is_trim ? kRecordDeletes : 0) | (request.is_fua() ? kRecordNeedsPool : 0);
+  // A block that keeps any data was allocated before, so a trim allocates nothing.
+  const bool is_deletion = is_trim && (is_aligned || edges.is_emptied_by(request));
+  record.flags = (is_deletion ? kRecordDeletes : 0) | (needs_disks(request) ? kRecordNeedsPool : 0);
+  home_.admit_blocks(data_block_count);
   log_.append_record(record,
                      [&](uint32_t index, MutableByteSpan block) {
                        return edges.fill_block(request, index, block);
@@ -543,6 +592,7 @@ RequestExecutor::Outcome RequestExecutor::try_start_intent(Request& request) {
   }
   if (must_yield(request)) return yield_request(request);
   if (!log_.has_space(1)) return Outcome::kNeedsSpace;
+  if (header.operation == IoOperation::kWrite) home_.admit_blocks(request.block_count);
   intents_.start_intent(request);
   ++home_.shard.metrics.host_operation_count;
   return Outcome::kHandled;
@@ -560,7 +610,10 @@ RequestExecutor::Outcome RequestExecutor::try_unlock(Request& request) {
 // A coordinator repeats a part only after it has abandoned the previous attempt, which must then
 // not run after the unlock.
 void RequestExecutor::drop_superseded_parts(const Request& request) {
-  if (request.part.operation == PartOperation::kReadPayload) return;
+  if (request.part.operation == PartOperation::kReadPayload ||
+      request.part.operation == PartOperation::kCheckSpace) {
+    return;
+  }
   const auto supersede = [&](Request& other) {
     if (other.part.operation == PartOperation::kLockAndApply &&
         other.get_intent_id() == request.get_intent_id() &&

@@ -48,6 +48,8 @@ class RequestExecutor {
   Outcome try_query(Request& request);
   Outcome try_flush(Request& request);
   Outcome try_write(Request& request);
+  // Returns the outcome of a write that has failed or must wait for lack of pool space.
+  std::optional<Outcome> check_space(Request& request);
   Outcome try_duplicate(Request& request);
   Outcome try_start_intent(Request& request);
   Outcome try_unlock(Request& request);

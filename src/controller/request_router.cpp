@@ -45,8 +45,9 @@ bool is_well_formed(const Request& request) {
   }
   if (!request.is_part() && !is_within_window(header.request_id, header.watermark)) return false;
   if (header.operation == IoOperation::kTrim) {
-    return request.payload.empty() && header.offset % kBlockSize == 0 &&
-           header.length % kBlockSize == 0;
+    // A part is whole blocks or lies within one.
+    return request.payload.empty() &&
+           (!request.is_part() || request.is_aligned() || request.block_count == 1);
   }
   return header.operation == IoOperation::kWrite &&
          request.payload.size() == request.block_count * sizeof(uint32_t) + header.length;
@@ -189,7 +190,7 @@ void RequestRouter::sample_request(Request& request) {
 
 bool RequestRouter::is_space_low(const Request& request) const {
   SliceHome* home = context_.slices.find_home(request.key);
-  // Such a write is forwarded or refused.
+  // Such a write is forwarded, or may be refused.
   if (home == nullptr || context_.pool.is_full(request.key)) return false;
   return context_.is_space_low() ||
          (home->has_mirror() && home->get_log().get_mirror_link().is_space_low());
@@ -276,6 +277,7 @@ IoStatus RequestRouter::validate_request(const Request& request) const {
 void RequestRouter::route_request(Request& request) {
   request.read_sequence = 0;
   request.fetch.state = Fetch::State::kNone;
+  request.space_verdict = nullptr;
   if (SliceHome* home = context_.slices.find_home(request.key)) {
     home->submit_request(request);
   } else if ((request.header.flags & kIoCombine) == 0 ||

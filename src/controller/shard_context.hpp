@@ -61,6 +61,10 @@ struct ShardContext {
     return cache.arena.get_used_count() < cache.arena.get_capacity() * 80 / 100 &&
            cache.can_allocate(block_count) && has_write_version();
   }
+  // An upper bound of the blocks that the homes have accepted and the pool lacks.
+  [[nodiscard]] size_t count_unstored_blocks() const {
+    return dirty_block_count + admitted_block_count;
+  }
   [[nodiscard]] size_t count_free_mirror_slots() const {
     const size_t limit = cache.arena.get_capacity() * 88 / 100;
     return limit - std::min(limit, cache.arena.get_used_count());
@@ -80,7 +84,8 @@ struct ShardContext {
   ControllerOptions options;
   WriteVersion last_write_version = 0;
   uint64_t next_activation_tag = 1;
-  size_t dirty_block_count = 0;  // Of the homes.
+  size_t dirty_block_count = 0;     // Of the homes.
+  size_t admitted_block_count = 0;  // See HomeContext::admit_blocks.
   std::vector<ProposedMerge> proposed_merges;
   bool has_new_space = false;
   bool has_lost_requester = false;

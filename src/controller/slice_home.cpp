@@ -22,6 +22,7 @@ void SliceHome::close(RequestQueue& requests) {
   SYMBLOCK_CHECK(!is_closed());
   state_ = HomeState::kClosed;
   shard.dirty_block_count -= reported_dirty_count_;
+  release_admitted_blocks();
   log_.close();
   flusher_.close();
   intents_.close(requests);
@@ -38,7 +39,7 @@ bool SliceHome::may_apply_revoked_write() const {
 
 bool SliceHome::is_destage_urgent() const {
   return shard.destage_scheduler.is_cache_under_pressure() || log_.needs_destage() ||
-         cleaner_.should_clean();
+         cleaner_.should_clean() || shard.destage_scheduler.is_near_dirty_limit();
 }
 
 void SliceHome::submit_request(Request& request) {
@@ -76,6 +77,7 @@ void SliceHome::handle_tick() {
 
 void SliceHome::handle_sweep() {
   log_.send_progress_if_stale();
+  if (cache.get_dirty_count() != 0) shard.pool.request_space_reports(get_first_key());
   update_shard_state();
 }
 
@@ -87,6 +89,7 @@ void SliceHome::handle_new_space() {
 void SliceHome::update_shard_state() {
   const size_t dirty_count = cache.get_dirty_count();
   shard.dirty_block_count += dirty_count - std::exchange(reported_dirty_count_, dirty_count);
+  if (cache.get_log().empty()) release_admitted_blocks();
   if ((needs_full_run_ || log_.get_syncing_follower().link != nullptr) &&
       !std::exchange(is_ticking_, true)) {
     shard.ticking_homes.emplace_back(this);

@@ -17,6 +17,7 @@ struct WaitReason {
     kLock,                 // The block is locked.
     kAnchor,               // An intent owns the block as its anchor.
     kIntentBudget,         // The volume may start no intent.
+    kDirtyLimit,           // The pool could not take more dirty blocks of this shard.
     kOlderRequest,         // An older request waits that overlaps the range.
     kReplicas,             // The pool replicas of the block's extent cannot be written.
     kReplicasOrDirtyMark,  // The same, for a write that the volume's dirty mark would release.

@@ -67,6 +67,7 @@ struct Node {
   // What this incarnation is known to have reached: one for a cache, or one for each pool shard.
   std::vector<SequenceNumber> sequence_numbers;
   MapVersion rollback_version = 0;  // The last admission that found a lower sequence number.
+  uint64_t shard_capacity = 0;  // The bytes of data that each pool shard can hold, or 0 if unknown.
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;

@@ -72,6 +72,7 @@ constexpr std::array kPoolMetrics = std::to_array<SampledMetric>({
     {"pool_disk_errors_total", &ShardSample::pool_disk_error_count, "Failed disk operations."},
     {"pool_used_bytes", &ShardSample::used_bytes, "Stored data."},
     {"pool_capacity_bytes", &ShardSample::capacity_bytes, "Space for data."},
+    {"pool_full_shards", &ShardSample::pool_full_shard_count, "Shards that refuse new blocks."},
 });
 
 // Adds the name prefix, and the labels `cluster` and `node`. The serializer escapes label values.

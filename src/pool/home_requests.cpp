@@ -1,5 +1,7 @@
 #include "pool/home_requests.hpp"
 
+#include <cerrno>
+
 #include "base/test_hooks.hpp"
 #include "map/data_loss.hpp"
 #include "map/rollback.hpp"
@@ -213,6 +215,39 @@ void HomeRequests::append_marker(const Write& write) {
   context_.store.get_log().append_marker(
       write.base_index, {slice.first_key, slice.last_key, write.request.marker_version,
                          count_active_replicas(context_.get_base(write.base_index))});
+}
+
+bool HomeRequests::handle_space_check(const RequestOrigin& origin, ByteSpan body) {
+  const auto request = consume_value<PoolSpaceRequest>(body);
+  if (!request) return false;
+  const RoutingKey key = get_routing_key(request->volume_id, request->first_block);
+  PoolStatus status = check_home(origin, key);
+  if (status == PoolStatus::kOk && !has_space_for(*request, get_base_index(key))) {
+    status = PoolStatus::kNoSpace;
+  }
+  context_.send_reply(origin, status);
+  return true;
+}
+
+bool HomeRequests::has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const {
+  PoolStore& store = context_.store;
+  // An overwrite needs space in the file system too.
+  if (store.get_log().get_error() == ENOSPC) return false;
+  // A syncing replica cannot tell an overwrite from a new block.
+  if (!store.is_full() || (!is_in_sync(base_index) && store.has_space_for_syncing())) return true;
+  const Replica* replica = context_.find_stored_replica(base_index);
+  const Extent* extent =
+      replica == nullptr
+          ? nullptr
+          : replica->find_extent(get_extent_key({request.volume_id, request.first_block}));
+  const uint32_t first_index = request.first_block % kBlocksPerExtent;
+  for (uint32_t index = first_index; index < kBlocksPerExtent; ++index) {
+    if (request.blocks.test(index - first_index) &&
+        (extent == nullptr || !extent->get_bitmap().test(index))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {

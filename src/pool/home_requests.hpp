@@ -16,6 +16,7 @@ class HomeRequests {
   bool handle_write(const RequestOrigin& origin, ByteSpan body);
   bool handle_read(const RequestOrigin& origin, ByteSpan body);
   bool handle_recover(const RequestOrigin& origin, ByteSpan body);
+  bool handle_space_check(const RequestOrigin& origin, ByteSpan body);
   // Starts the writes for which there is now space, and the reads whose turn has come.
   void start_waiting_requests();
 
@@ -56,6 +57,8 @@ class HomeRequests {
   void append_records(const Write& write, ByteSpan records);
   void append_blocks(uint32_t base_index, const RecordView& record, bool has_damaged_block);
   void append_marker(const Write& write);
+
+  [[nodiscard]] bool has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const;
 
   Task<> read_blocks(RequestOrigin origin, PoolReadRequest request);
   [[nodiscard]] PoolStatus list_read_blocks(const RequestOrigin& origin,

@@ -43,6 +43,10 @@ class PoolShard::Implementation final : public MessageHandler {
                                      message.map_version,
                                      message.type,
                                      context_.scheduler.get_time()};
+    if (message.type != MessageType::kReplicaCompare &&
+        message.type != MessageType::kReplicaFetch) {
+      context_.space_reporter.add_channel(origin.channel_id);
+    }
     switch (message.type) {
       case MessageType::kPoolWrite:
         return home_requests_.handle_write(origin, message.body);
@@ -50,6 +54,8 @@ class PoolShard::Implementation final : public MessageHandler {
         return home_requests_.handle_read(origin, message.body);
       case MessageType::kPoolRecover:
         return home_requests_.handle_recover(origin, message.body);
+      case MessageType::kPoolCheckSpace:
+        return home_requests_.handle_space_check(origin, message.body);
       case MessageType::kPoolPing:
         context_.send_reply(origin, PoolStatus::kOk);
         return true;
@@ -62,7 +68,10 @@ class PoolShard::Implementation final : public MessageHandler {
     }
   }
 
-  void handle_close(Channel& channel, int /*error*/) override { peers_.handle_close(channel); }
+  void handle_close(Channel& channel, int /*error*/) override {
+    peers_.handle_close(channel);
+    context_.space_reporter.remove_channel(channel.get_id());
+  }
 
   void handle_map(const ClusterMap* previous) override {
     const MapPointer& map = messenger_.get_map();
@@ -80,6 +89,7 @@ class PoolShard::Implementation final : public MessageHandler {
     if (map->is_node_up(static_cast<NodeId>(intact_copy_node))) intact_copy_node = 0;
     if (!context_.is_serving) return;
     if (!was_serving) previous = nullptr;
+    context_.space_reporter.handle_map(previous);
     catch_up_.handle_map(previous);
     report_markers(previous);
   }
@@ -111,6 +121,7 @@ class PoolShard::Implementation final : public MessageHandler {
     if (!is_open_) return;
     store_.handle_tick();
     context_.metrics.stored_blocks.try_apply_changes(store_.get_index().get_block_count_changes());
+    context_.space_reporter.handle_tick();
     peers_.handle_tick();
     catch_up_.handle_tick();
     scrubber_.handle_tick();
@@ -122,6 +133,7 @@ class PoolShard::Implementation final : public MessageHandler {
     store_.flush();
     context_.publish_sequence_number();
     resume_waiting_work();  // Sealing a group frees space in the next.
+    context_.space_reporter.announce_changes();
   }
 
   // Tasks go first, so that a saturating stream of writes cannot starve them.

@@ -17,8 +17,10 @@ namespace {
 // Live blocks as a share of the usable slots. The rest keeps garbage collection efficient.
 constexpr uint64_t kAlmostFullPercent = 74;
 constexpr uint64_t kFullPercent = 78;
+constexpr uint64_t kSyncingPercent = 82;
 constexpr uint64_t kDestagePercent = 85;
 constexpr uint64_t kUrgentPercent = 90;
+constexpr uint64_t kMinFreePercent = 2;
 constexpr uint32_t kMaxVictimPercent = 94;
 
 constexpr uint64_t kMinHeadroomSlotCount = 1280;  // Holds any write of kMaxPoolWriteSize.
@@ -170,6 +172,15 @@ bool PoolStore::is_almost_full() const { return is_usage_above(kAlmostFullPercen
 
 bool PoolStore::is_full() const {
   return is_usage_above(kFullPercent, 0) || log_.get_error() == ENOSPC;
+}
+
+bool PoolStore::has_space_for_syncing() const { return !is_usage_above(kSyncingPercent, 0); }
+
+uint64_t PoolStore::count_free_blocks() const {
+  const uint64_t usable_count = get_usable_slot_count();
+  const uint64_t limit = usable_count * kDestagePercent / 100;
+  return std::max(limit - std::min(limit, segments_.get_live_slot_count()),
+                  usable_count * kMinFreePercent / 100);
 }
 
 void PoolStore::raise_state(uint32_t base_index, const StoredReplicaState& minimum) {

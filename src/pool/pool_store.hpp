@@ -45,7 +45,13 @@ class PoolStore {
   // Whether the number of live blocks may grow by `block_count`. Urgent writes have a reserve.
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
   [[nodiscard]] bool is_almost_full() const;
+  // Whether hosts may only overwrite.
   [[nodiscard]] bool is_full() const;
+  // Whether a replica that is being rebuilt may take hosts' writes to blocks that it lacks.
+  [[nodiscard]] bool has_space_for_syncing() const;
+  // The new blocks that destage may still add. If there are few, it includes a part of the reserve
+  // of urgent writes, so that overwrites keep a usable share of the caches.
+  [[nodiscard]] uint64_t count_free_blocks() const;
 
   // The scrubber then repairs the block from another replica.
   void report_damaged_block(const StoredBlock& block) {

@@ -89,8 +89,8 @@ std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus st
         (scheduler.get_time() - origin.arrival_time) / std::chrono::microseconds(1));
   }
   publish_sequence_number();
-  const PoolReply reply{origin.tag, status, is_serving && store.is_full() ? kPoolIsFull : 0,
-                        metrics.log_start_version, metrics.log_sequence};
+  PoolReply reply{origin.tag, status, 0, metrics.log_start_version, metrics.log_sequence};
+  space_reporter.describe_space(reply);
   return store_value(channel->append_frame(MessageType::kPoolReply, sizeof reply + payload_size),
                      reply);
 }

@@ -45,6 +45,7 @@ struct ShardCounters {
   Value pool_repaired_block_count{};
   Value pool_unrepairable_block_count{};
   Value pool_disk_error_count{};
+  Value pool_full_shard_count{};
 
   // Controller shards.
   Value flush_count{};

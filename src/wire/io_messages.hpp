@@ -28,7 +28,7 @@ enum class IoOperation : uint8_t {
   // Up to kMaxRequestSize, sent to the home of its first block. The request is followed by one
   // checksum per touched block, over the request's bytes in that block, and then by the data.
   kWrite = 2,
-  // As kWrite, but without a payload, and aligned to kBlockSize. The range then reads as zeros.
+  // As kWrite, but without a payload. The range then reads as zeros.
   kTrim = 3,
   // As kRead, but the reply is a BlockBitmap. A block whose bit is clear reads as zeros.
   kQueryAllocation = 4,
@@ -37,6 +37,10 @@ enum class IoOperation : uint8_t {
   // Sent to the home of the volume's first block, with an offset and a length of 0. Answered once
   // every write to the volume that was acknowledged before it is on two disks.
   kFlush = 6,
+  // Answered by any shard. The offset is that of an extent, and the length counts extents. The
+  // reply
+  // is an ExtentList (wire/extent_list.hpp), padded to kBlockSize.
+  kListExtents = 7,
 };
 
 // Force unit access: a write or a trim is answered only once it is on two disks.
@@ -129,6 +133,7 @@ constexpr uint32_t count_touched_blocks(uint64_t offset, uint32_t length) {
 // Returns the size of what follows a successful IoReply.
 constexpr size_t get_reply_payload_size(IoOperation operation, uint64_t offset, uint32_t length) {
   if (operation == IoOperation::kQueryAllocation) return sizeof(BlockBitmap);
+  if (operation == IoOperation::kListExtents) return kBlockSize;
   if (operation != IoOperation::kRead) return 0;
   return count_touched_blocks(offset, length) * (sizeof(uint32_t) + kBlockSize);
 }

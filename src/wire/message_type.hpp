@@ -47,6 +47,7 @@ enum class MessageType : uint16_t {
   kPartRequest = 41,
   kVolumeProgress = 42,
   kShardFlush = 43,
+  kShardListExtents = 60,
   kBlockFetch = 44,
 
   // Controller shards to pool shards: wire/pool_messages.hpp.
@@ -55,6 +56,8 @@ enum class MessageType : uint16_t {
   kPoolPing = 66,
   kPoolRecover = 67,
   kPoolReply = 68,
+  kPoolCheckSpace = 69,
+  kPoolListExtents = 70,
 
   // Between pool shards: pool/replica_messages.hpp.
   kReplicaCompare = 80,

@@ -2,11 +2,13 @@
 //
 // Except for kPoolPing, a replica answers kStale unless, in its own map, the sender is the home of
 // the slice and neither the slice's epoch nor the pool epoch is newer than the frame's map version.
+// A shard whose free space has changed much also sends a kPoolReply with tag 0, without a request.
 #pragma once
 
 #include <cstdint>
 
 #include "base/types.hpp"
+#include "wire/io_messages.hpp"
 
 namespace symblock {
 
@@ -58,6 +60,14 @@ struct PoolRecoverRequest {
   RoutingKey slice_key = 0;
 };
 
+// kPoolCheckSpace: answered with kNoSpace if the shard is full and lacks one of the blocks.
+struct PoolSpaceRequest {
+  uint64_t tag = 0;
+  VolumeId volume_id = 0;
+  uint64_t first_block = 0;
+  BlockBitmap blocks;  // From first_block, within its extent.
+};
+
 enum class PoolStatus : uint32_t {
   kOk = 0,
   kStale = 1,
@@ -69,7 +79,7 @@ enum class PoolStatus : uint32_t {
   kChecksumMismatch = 5,
 };
 
-// The shard is nearly full, so homes refuse new writes with ENOSPC until a reply lacks the flag.
+// The shard is full, so homes send kPoolCheckSpace before each write, until a reply lacks the flag.
 inline constexpr uint32_t kPoolIsFull = 1U << 0;
 
 struct PoolReply {
@@ -79,6 +89,9 @@ struct PoolReply {
   // The fields of the durable SequenceNumber of the shard's log.
   uint64_t log_start_version = 0;
   uint64_t log_sequence = 0;
+  uint32_t free_block_count = 0;  // The new blocks that destage may still add.
+  // The shard can store its share of this many blocks from each controller shard. 0 if unknown.
+  uint32_t dirty_block_limit = 0;
 };
 
 }  // namespace symblock

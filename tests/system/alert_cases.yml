@@ -246,6 +246,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: symblock_pool_full_shards{cluster="c",node="p"}
+        values: 0x9 1x5
+    alert_rule_test:
+      - {alertname: SymblockPoolFull, eval_time: 9m}
+      - alertname: SymblockPoolFull
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: p, severity: critical}
+            exp_annotations:
+              summary: "p is full. Writes to unallocated blocks fail."
+
+  - interval: 1m
+    input_series:
       - series: symblock_host_operations_total{cluster="c",node="a"}
         values: 0+600000x60
       - series: symblock_host_operations_total{cluster="c",node="b"}

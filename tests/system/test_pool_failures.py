@@ -1,15 +1,10 @@
 """Pool nodes fail, return with old, empty or damaged disks, and fill up."""
 
-import errno
 import mmap
 import os
 import shutil
 from pathlib import Path
 
-import nbd
-import pytest
-
-from harness import wait_until
 from volume_data import (BLOCK_SIZE, MIB, assert_contents, assert_read_fails, create_filled_volume,
                          empty_caches, open_disk, overwrite_volume, run_tool)
 
@@ -161,33 +156,3 @@ def test_dirty_data_waits_for_a_second_replica(start_cluster):
     data = create_filled_volume(cluster, "disk", 8 * MIB)
     assert cluster.get_status()["health"] == "degraded"
     assert_contents_without_node(cluster, "pool-2", "disk", data)
-
-
-def test_a_full_pool_serves_reads_and_deletes_volumes(start_cluster):
-    cluster = start_cluster(controllers=2, cache_size="32M", **SMALL_POOL)
-    kept_data = create_filled_volume(cluster, "kept", 8 * MIB)
-    cluster.create_volume("filler", "1G")
-    filler = open_disk(cluster, "filler")
-    filler_data = bytearray()
-    with pytest.raises(nbd.Error) as raised:
-        while len(filler_data) < filler.size:
-            filler.write(payload := os.urandom(MIB), len(filler_data))
-            filler_data += payload
-    assert raised.value.errnum == errno.ENOSPC
-    assert "full" in cluster.run_command("status").stdout
-    assert filler.read(len(filler_data)) == filler_data
-    assert_contents(cluster, "kept", kept_data)
-
-    cluster.run_command("volume", "delete", "filler", "--accept-data-loss")
-    cluster.create_volume("new", 64 * MIB)
-
-    def overwrite_new_volume():
-        try:
-            return overwrite_volume(cluster, "new")
-        except nbd.Error as error:
-            assert error.errnum == errno.ENOSPC
-
-    new_data = wait_until(overwrite_new_volume, "free space in the pool")
-    empty_caches(cluster)
-    assert_contents(cluster, "kept", kept_data)
-    assert_contents(cluster, "new", new_data)

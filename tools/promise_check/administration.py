@@ -19,8 +19,6 @@ from harness import wait_until
 
 FILLER_NAME = "filler"
 FILLER_WRITE_SIZE = 4 << 20
-# docs/pool.md: the capacity is 78% of the usable space, and the reserve 12%.
-POOL_RESERVE_RATIO = 12 / 78
 # Longer than a failure's detection, so that a removal finds the node down.
 REMOVAL_SECONDS = 2
 RESUMED_SECONDS = 0.5
@@ -124,14 +122,6 @@ def destroy_and_reseed_etcd(target: Target, names: list[str]) -> Iterator[None]:
     for name in names:
         target.start_node(name, "--bootstrap")
     repeat_command(target, "etcd", "reseed", "--dir", target.directory)
-
-
-def has_pool_reserve(target: Target) -> bool:
-    """Whether a full pool can take every cache's dirty data. Every node must be up."""
-    status = target.get_status()
-    pool_bytes, cache_bytes = (sum(node["capacity_bytes"] for node in status[role])
-                               for role in ("pool_nodes", "controllers"))
-    return bool(pool_bytes * POOL_RESERVE_RATIO > cache_bytes)
 
 
 def fill_pool(target: Target, names: list[str]) -> None:

@@ -17,8 +17,7 @@ from fault_campaign.slice_mover import SliceMover
 from fault_campaign.target import Target
 from harness import wait_until
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS
-from promise_check.administration import (FILLER_NAME, has_pool_reserve, repeat_command,
-                                          stop_and_destroy_caches)
+from promise_check.administration import FILLER_NAME, repeat_command, stop_and_destroy_caches
 from promise_check.checker import Violation, check_history
 from promise_check.connections import Connection, LibraryConnection, NbdConnection
 from promise_check.faults import FAULT_KINDS
@@ -71,7 +70,6 @@ class Run:
         self.lifecycle = VolumeLifecycle(target, random.Random(f"{options.seed} lifecycle"))
         # The start and the end of each period in which the pool may be full.
         self.full_pool_times: list[tuple[float, float]] = []
-        self.has_pool_reserve = has_pool_reserve(target)
 
     def record_history(self) -> None:
         with contextlib.ExitStack() as stack:
@@ -167,11 +165,7 @@ class Run:
         if "cluster_stop_canceled" in plan:
             repeat_command(self.target, "cluster", "resume")
         if "pool_full" in plan:
-            # docs/failures.md: a slice that has lost both controllers waits until it is destaged.
-            all_victims = set(itertools.chain(*plan.values()))
-            controller_count = len(all_victims & set(self.target.get_node_names("controller")))
-            if self.has_pool_reserve or controller_count < 2:
-                self.scan_volumes("read")
+            self.scan_volumes("read")
             self.lifecycle.change_volume(FILLER_NAME, None, "delete", FILLER_NAME,
                                          "--accept-data-loss")
             self.check_recovery()

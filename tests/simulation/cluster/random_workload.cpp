@@ -158,8 +158,7 @@ RandomWorkload::Range RandomWorkload::draw_range(RequestType type, const Volume&
   }
   uint64_t start = first_block * kBlockSize;
   uint64_t end = std::min(volume.size, start + block_count * kBlockSize);
-  // The blocks of an unaligned trim are written as zeros, so it is as limited as a write.
-  if (block_count <= max_block_count_ && random_.draw_chance(unaligned_probability_)) {
+  if (random_.draw_chance(unaligned_probability_)) {
     start += random_.draw_below(kBlockSize / kSectorSize) * kSectorSize;
     end -=
         random_.draw_below(std::min<uint64_t>(kBlockSize, end - start) / kSectorSize) * kSectorSize;

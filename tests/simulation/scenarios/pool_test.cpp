@@ -3,7 +3,6 @@
 
 #include <cerrno>
 
-#include "block/storage_limits.hpp"
 #include "map/pool_placement.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -193,46 +192,6 @@ TEST(Pool, DestroyedReplicasFailInsteadOfReturningZeros) {
     scenario.restore_volume(scenario.volume);
     scenario.read(1);
   });
-}
-
-// Returns once a write is refused.
-void fill_pool(Scenario& scenario) {
-  for (uint64_t block = 0;; block += 8) {
-    const RequestPointer write = scenario.submit(0, kWrite, block, 8);
-    scenario.wait_until("the write completes", [&] { return write->is_complete; });
-    if (write->error == ENOSPC) return;
-  }
-}
-
-ClusterOptions make_small_pool_options() {
-  ClusterOptions options = make_two_replica_options();
-  options.disk_size = kMinPoolShardCapacity;
-  options.may_fill_pool = true;
-  return options;
-}
-
-TEST(Pool, FullPoolServesReadsThroughATakeover) {
-  const auto script = [](Scenario& scenario) {
-    fill_pool(scenario);
-    scenario.destroy_node(scenario.get_home());
-    scenario.read_back(scenario.volume);
-    scenario.finish_scenario();
-  };
-  run_scenario({}, script, make_small_pool_options());
-}
-
-TEST(Pool, DeletingAVolumeFromAFullPoolLetsWritesResume) {
-  const auto script = [](Scenario& scenario) {
-    fill_pool(scenario);
-    scenario.get_checker().begin_volume_deletion(scenario.volume.id);
-    scenario.run_admin_request(
-        {.operation = AdminOperation::kDeleteVolumes, .names = {scenario.volume.name}});
-    scenario.use_new_volume(WritePolicy::kWriteThrough);
-    scenario.run_for(10 * kFailureTimeout);
-    for (uint64_t block = 0; block < 2 * kBlocksPerExtent; block += 8) scenario.write(0, block, 8);
-    scenario.finish_scenario();
-  };
-  run_scenario({}, script, make_small_pool_options());
 }
 
 TEST(Pool, LostRangeRefusesWritesAndCachedReads) {

@@ -282,9 +282,15 @@ void Cluster::apply_mutation(const ReceivedRequest& request) {
   const uint64_t first_block = header.offset / kBlockSize;
   const size_t block_count = count_touched_blocks(header.offset, header.length);
   if (header.operation == IoOperation::kTrim) {
-    SYMBLOCK_CHECK((header.offset | header.length) % kBlockSize == 0);
-    blocks_.erase(blocks_.lower_bound({header.volume_id, first_block}),
-                  blocks_.lower_bound({header.volume_id, first_block + block_count}));
+    const uint64_t end = header.offset + header.length;
+    const auto last = blocks_.lower_bound({header.volume_id, first_block + block_count});
+    for (auto block = blocks_.lower_bound({header.volume_id, first_block}); block != last;) {
+      const auto& [volume_id, block_index] = block->first;
+      const uint64_t start = std::max(header.offset, block_index * kBlockSize);
+      const uint64_t length = std::min(end, (block_index + 1) * kBlockSize) - start;
+      std::fill_n(&block->second[start % kBlockSize], length, std::byte{0});
+      block = length == kBlockSize ? blocks_.erase(block) : std::next(block);
+    }
     return;
   }
   ByteSpan checksums = request.payload;

@@ -90,7 +90,7 @@ TEST_F(RequestTest, ShortTrimIsOneAtomicOperation) {
   ASSERT_EQ(wait_for_completion(submit(kTrim, 512, 2 * kExtentSize)), 0);
   EXPECT_THAT(list_received_ranges(),
               ElementsAre(Range{IoOperation::kTrim, kBlockSize, kMaxRequestSize},
-                          Range{IoOperation::kWrite, 512, 2 * kExtentSize}));
+                          Range{IoOperation::kTrim, 512, 2 * kExtentSize}));
   EXPECT_EQ(cluster.read_bytes(volume.id, 0, 3 * kExtentSize), ByteVector(3 * kExtentSize));
 }
 
@@ -105,11 +105,11 @@ TEST_F(RequestTest, LongTrimIsSplitWithBoundedConcurrencyAndZeroedEdges) {
 
   const std::vector<Range> ranges = list_received_ranges();
   ASSERT_EQ(ranges.size(), 103U);
-  EXPECT_EQ(ranges[0], Range(IoOperation::kWrite, 512, kBlockSize - 512));
+  EXPECT_EQ(ranges[0], Range(IoOperation::kTrim, 512, kBlockSize - 512));
   EXPECT_EQ(ranges[1], Range(IoOperation::kTrim, kBlockSize, kExtentSize - kBlockSize));
   EXPECT_EQ(ranges[100], Range(IoOperation::kTrim, 99 * kExtentSize, kExtentSize));
   EXPECT_EQ(ranges[101], Range(IoOperation::kTrim, 100 * kExtentSize, kBlockSize));
-  EXPECT_EQ(ranges[102], Range(IoOperation::kWrite, kEnd - 1024, 1024));
+  EXPECT_EQ(ranges[102], Range(IoOperation::kTrim, kEnd - 1024, 1024));
 }
 
 TEST_F(RequestTest, QueryMergesTheBitmapsOfSeveralExtents) {

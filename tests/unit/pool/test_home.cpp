@@ -200,6 +200,13 @@ std::vector<TestReply> TestHome::call_all(uint64_t block,
   return {TestReply()};
 }
 
+void TestHome::stop_following_map() {
+  is_following_map_ = false;
+  for (const auto& [node, id] : std::exchange(channels_, {})) {
+    if (Channel* channel = messenger_.find_channel(id)) messenger_.close(*channel);
+  }
+}
+
 PoolStatus TestHome::write_all(uint64_t block, const TestWrite& write) {
   const auto replies = call_all(block, [&](NodeId node) { return send_write(node, block, write); });
   return std::ranges::max(replies, {}, &TestReply::status).status;
@@ -224,6 +231,7 @@ std::vector<RecordHeader> TestHome::recover_all(uint64_t block) {
 bool TestHome::handle_message(Channel& /*channel*/, const Message& message) {
   ByteSpan body = message.body;
   const PoolReply reply = consume_value<PoolReply>(body).value();
+  if (reply.tag == 0) return true;
   SYMBLOCK_CHECK(requests_.erase(reply.tag) == 1);
   replies_[reply.tag] = {reply.status, reply.flags, {body.begin(), body.end()}};
   return true;

@@ -46,7 +46,8 @@ class TestHome final : public MessageHandler {
   // Makes this controller the home of every slice, at a new epoch.
   void take_over();
   // From now on the controller learns of new maps only from replies.
-  void stop_following_map() { is_following_map_ = false; }
+  // Also closes the channels, because a shard's space reports carry its map version.
+  void stop_following_map();
   // The nodes whose replicas of the block take writes, or serve reads.
   [[nodiscard]] std::vector<NodeId> list_active_nodes(uint64_t block) const;
   [[nodiscard]] std::vector<NodeId> list_in_sync_nodes(uint64_t block) const;

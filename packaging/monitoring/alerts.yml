@@ -119,12 +119,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The cache file of {{ $labels.node }} was deleted."
-      - alert: SymblockControllerSlow
+      - alert: SymblockNodeSlow
         expr: symblock_node_draining{reason="slow"} == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} was drained because it is slow."
+      - alert: SymblockSlowNodeNotDrained
+        expr: symblock_undrained_slow_node == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.slow_node }} is slow, and cannot be drained."
 
   - name: symblock-capacity
     rules:

@@ -9,6 +9,7 @@
 #include "cli/etcd_status.hpp"
 #include "cli/output.hpp"
 #include "cli/redundancy_estimate.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
 #include "map/volume_access.hpp"
@@ -171,6 +172,10 @@ void add_node_risks(const ClusterStatus& status, RiskList& risks) {
   for (const NodeMetrics& metrics : status.metrics) {
     const Node& node = *status.map->find_node(metrics.node);
     add_reported_risks(node, metrics, risks);
+    for (const Node* slow_node : list_undrained_nodes(*status.map, metrics.slow_nodes)) {
+      risks.add_node_risk(Health::kOk, slow_node->name, "Slow, and cannot be drained",
+                          "Check their machines, disks and links.");
+    }
     if (metrics.database_error.empty()) continue;
     if (database_error.empty()) database_error = metrics.database_error;
     risks.add_node_risk(

@@ -76,7 +76,7 @@ void add_settings_options(CLI::App& command, LocalSettings& settings) {
   add_duration_option(command, "--destage-age", settings.destage_age,
                       "Age at which a dirty block is destaged (default: 30s)");
   add_duration_option(command, "--failure-timeout", settings.failure_timeout,
-                      "Silence after which a node is evicted (default: 500ms)");
+                      "Silence after which a node is evicted (default: adaptive)");
 }
 
 void add_membership_commands(CLI::App& root, const std::shared_ptr<LocalOptions>& options) {

@@ -104,6 +104,7 @@ ClusterConfig make_local_config(const LocalSettings& settings,
   ClusterConfig config{.cluster_id = generate_identifier()};
   config.max_dirty_age = settings.destage_age.value_or(config.max_dirty_age);
   config.failure_timeout = settings.failure_timeout.value_or(config.failure_timeout);
+  config.is_timeout_adaptive = !settings.failure_timeout;
   config.credential.key = generate_key();
   config.trusts_loopback_nbd = true;
   add_controllers(settings, config);

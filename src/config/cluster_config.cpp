@@ -185,6 +185,7 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
     reader.require_keys({"cluster_id"});
     reader.read_identifier("cluster_id", config.cluster_id);
     reader.read_integer("slices", config.slice_count);
+    config.is_timeout_adaptive = !reader.has_key("failure_timeout");
     reader.read_duration("failure_timeout", config.failure_timeout);
     reader.read_duration("destage_age", config.max_dirty_age);
     reader.read_number("destage_threshold", config.destage_threshold);
@@ -215,9 +216,11 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
   if (auto valid = validate_cluster_config(config); !valid) return valid;
   toml::table table{{"cluster_id", format_identifier(config.cluster_id)},
                     {"slices", int64_t{config.slice_count}},
-                    {"failure_timeout", format_duration(config.failure_timeout)},
                     {"destage_age", format_duration(config.max_dirty_age)},
                     {"destage_threshold", config.destage_threshold}};
+  if (!config.is_timeout_adaptive || config.failure_timeout != ClusterConfig().failure_timeout) {
+    table.insert("failure_timeout", format_duration(config.failure_timeout));
+  }
   insert_entries(table, "etcd", config.etcd_members);
   insert_entries(table, "controller", config.controllers);
   insert_entries(table, "pool", config.pools);

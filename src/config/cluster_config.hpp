@@ -75,6 +75,7 @@ struct ClusterConfig {
   uint64_t cluster_id = 0;      // Random and not 0.
   uint32_t slice_count = 4096;  // Base slices: a power of two, fixed when the cluster is created.
   Duration failure_timeout = std::chrono::milliseconds(500);
+  bool is_timeout_adaptive = true;  // Unless the file sets failure_timeout.
   Duration max_dirty_age = std::chrono::seconds(30);
   double destage_threshold = 0.6;
   std::vector<EtcdConfig> etcd_members;  // 1, 3 or 5.

@@ -141,6 +141,8 @@ struct NodeMetrics {
   // The map version of the last request that failed for each reason, or 0 if none did recently.
   MapVersion no_space_version = 0;
   MapVersion lost_data_version = 0;
+  std::vector<NodeId> slow_nodes;         // Only from the planner. They need not be draining.
+  int64_t pause_timeout_nanoseconds = 0;  // See ControlContext::pause_timeout.
 };
 
 // The body of kAdminReply.

@@ -7,10 +7,16 @@
 
 #include "base/test_hooks.hpp"
 #include "io/endpoint_text.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/node_transitions.hpp"
 
 namespace symblock {
 namespace {
+
+// A controller is readmitted as drained after this many evictions that each followed its
+// readmission within kRelapsePeriod failure timeouts.
+constexpr uint32_t kMinRelapseCount = 2;
+constexpr int kRelapsePeriod = 10;
 
 void log_rollback_evidence(const Node& node) {
   if (node.rollback_version >= node.start_version) {
@@ -165,6 +171,9 @@ void Admission::request_readmission(const ClusterMap& map, const Node& entry) {
   const ControlOptions& options = context_.options;
   const Timestamp now = context_.get_running_time();
   if (!eviction_time_) {
+    const bool is_relapse = readmission_delay_ != Duration() &&
+                            now - admission_time_ < kRelapsePeriod * options.failure_timeout;
+    relapse_count_ = is_relapse ? relapse_count_ + 1 : 0;
     if (now - admission_time_ > 2 * options.max_readmission_delay) readmission_delay_ = {};
     readmission_delay_ = std::clamp(2 * readmission_delay_, options.min_readmission_delay,
                                     options.max_readmission_delay);
@@ -207,7 +216,13 @@ void Admission::propose_admission() {
       raise_sequence_numbers(editor, entry->id, *record);
     }
     context_.node.sequence_numbers = recorder_.read_current_record().numbers;
-    return admit_node(editor, context_.node);
+    return admit_node(editor, context_.node).map([&] {
+      if (relapse_count_ >= kMinRelapseCount && context_.node.role == NodeRole::kController &&
+          is_rule_enabled("control.drain_after_relapses") &&
+          drain_slow_node(editor, context_.get_admitted_id(editor.get_map()), false)) {
+        record_probe("control.readmission_as_drained");
+      }
+    });
   };
   context_.proposer.propose(transition, Urgency::kBatched,
                             [this](const Result<void>&) { is_proposing_ = false; });

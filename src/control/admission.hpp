@@ -60,6 +60,7 @@ class Admission {
   Timestamp admission_time_{};
   std::optional<Timestamp> eviction_time_;
   Duration readmission_delay_{};
+  uint32_t relapse_count_ = 0;  // Consecutive evictions that closely followed a readmission.
 };
 
 }  // namespace symblock

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/drain_transitions.hpp"
+
 namespace symblock {
 namespace {
 
@@ -61,10 +63,13 @@ NodeId ControlContext::get_admitted_id(const ClusterMap& map) const {
 }
 
 NodeId ControlContext::get_planner_id() const {
+  NodeId slow_id = 0;
   for (const auto& [id, entry] : *get_map()->nodes) {
-    if (entry.is_up && entry.role == NodeRole::kController) return id;
+    if (!entry.is_up || entry.role != NodeRole::kController) continue;
+    if (!is_drained_as_slow(&entry)) return id;
+    slow_id = id;
   }
-  return 0;
+  return slow_id;
 }
 
 bool ControlContext::is_planner() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -42,7 +43,8 @@ class ControlContext {
   [[nodiscard]] const MapPointer& get_map() const { return messenger.get_map(); }
   // Returns this process's node ID if `map` lists it as up, and otherwise 0.
   [[nodiscard]] NodeId get_admitted_id(const ClusterMap& map) const;
-  // Returns the controller with the lowest ID that is up, or 0.
+  // Returns the controller with the lowest ID that is up, or 0. One that is drained as slow is the
+  // last choice.
   [[nodiscard]] NodeId get_planner_id() const;
   [[nodiscard]] bool is_planner() const;
   [[nodiscard]] bool is_cluster_large() const {
@@ -65,7 +67,10 @@ class ControlContext {
   const std::span<const ShardMetrics> metrics;
   const ControlOptions options;
   const ControlHooks hooks;
-  DiskState disk;  // Written by DiskWatchdog.
+  DiskState disk;               // Written by DiskWatchdog.
+  std::set<NodeId> slow_nodes;  // Written by the planner's SlowNodeMonitor.
+  // The current silence that evicts a mirror for which a shard waits. Written by PeerMonitor.
+  Duration pause_timeout{};
   Counter damaged_frame_count;
   Messenger messenger;
   MapProposer proposer;

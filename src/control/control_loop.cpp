@@ -14,7 +14,7 @@
 #include "control/node_shutdown.hpp"
 #include "control/peer_monitor.hpp"
 #include "control/report_forwarder.hpp"
-#include "control/slow_controller_detector.hpp"
+#include "control/slow_node_monitor.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -54,6 +54,14 @@ class ControlLoop::Implementation final : private MessageHandler {
     forwarder_.submit_reports(std::move(reports));
   }
   void report_unresponsive(NodeId node) { monitor_.report_unresponsive(node); }
+  void report_wait(NodeId node, Duration duration) {
+    if (is_running() && context_.get_map() != nullptr) monitor_.report_wait(node, duration);
+  }
+  void report_latencies(const LinkLatencies& latencies) {
+    if (context_.get_map() == nullptr) return;
+    monitor_.record_latencies(latencies);
+    slow_monitor_.record_latencies(latencies);
+  }
   void shut_down(std::function<void()> callback) {
     shutdown_.start(
         [this, callback = std::move(callback)] { recorder_.store_final_record(callback); });
@@ -72,7 +80,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     forwarder_.handle_tick();
     if (context_.get_map() == nullptr || !update_admission()) return;
     monitor_.handle_tick();
-    slow_detector_.handle_tick();
+    slow_monitor_.handle_tick();
     load_collector_.handle_tick();
     maintainer_.handle_tick();
     marks_.handle_tick();
@@ -145,9 +153,11 @@ class ControlLoop::Implementation final : private MessageHandler {
             message, [&](const Heartbeat& body) { monitor_.handle_heartbeat(channel, body); });
       case MessageType::kHeartbeatReply:
         return handle_encoded<HeartbeatReply>(message, [&](HeartbeatReply body) {
-          slow_detector_.record_reply(peer, body);
           monitor_.handle_heartbeat_reply(peer, std::move(body));
         });
+      case MessageType::kLatencyReport:
+        return handle_encoded<LatencyReport>(
+            message, [&](const LatencyReport& body) { slow_monitor_.handle_report(peer, body); });
       case MessageType::kMetricsRequest:
         return handle_encoded<MetricsRequest>(
             message, [&](const MetricsRequest& body) { collector_.handle_request(channel, body); });
@@ -213,7 +223,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   MarkMaintainer marks_{context_, collector_};
   PeerMonitor monitor_{context_, maintainer_, recorder_};
   DiskWatchdog disk_watchdog_{context_, collector_, maintainer_, recorder_};
-  SlowControllerDetector slow_detector_{context_};
+  SlowNodeMonitor slow_monitor_{context_};
   ShutdownDestage destage_{context_};
   NodeShutdown shutdown_{context_, maintainer_, destage_};
   AdminService admin_service_{context_, maintainer_, collector_};
@@ -272,6 +282,14 @@ void ControlLoop::report_slices(std::vector<SliceReport> reports) {
 
 void ControlLoop::report_unresponsive(NodeId node) {
   post_call(&Implementation::report_unresponsive, node);
+}
+
+void ControlLoop::report_wait(NodeId node, Duration duration) {
+  post_call(&Implementation::report_wait, node, duration);
+}
+
+void ControlLoop::report_latencies(const LinkLatencies& latencies) {
+  post_call(&Implementation::report_latencies, latencies);
 }
 
 }  // namespace symblock

@@ -72,6 +72,8 @@ class ControlLoop final : public ControlPort {
   void report_slices(std::vector<SliceReport> reports) override;
   void report_written_volumes(const std::vector<VolumeId>& ids) override;
   void report_unresponsive(NodeId node) override;
+  void report_wait(NodeId node, Duration duration) override;
+  void report_latencies(const LinkLatencies& latencies) override;
 
  private:
   class Implementation;

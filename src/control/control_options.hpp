@@ -32,12 +32,12 @@ struct ShutdownOptions {
 };
 
 struct SlowDrainOptions {
-  // A controller is drained once its heartbeats' mean lag has been at least min_lag, and far above
-  // that of the other nodes, in window_count consecutive windows.
-  Duration min_lag = std::chrono::milliseconds(20);
-  Duration window = std::chrono::seconds(1);
-  uint32_t window_count = 10;
-  // It is resumed after this long without a lag. The delay doubles at each drain.
+  // A node is drained once the mean latency of requests to it has been at least min_latency, and
+  // far above that of its peers, in at least window_count recent windows.
+  Duration min_latency = std::chrono::milliseconds(4);
+  Duration window = std::chrono::milliseconds(400);
+  uint32_t window_count = 5;
+  // It is resumed this long after it has recovered. The delay doubles at each drain.
   Duration min_resume_delay = std::chrono::seconds(30);
 };
 
@@ -58,6 +58,9 @@ struct ControlOptions {
   Duration tick_interval = std::chrono::milliseconds(10);
   Duration heartbeat_interval = std::chrono::milliseconds(100);
   Duration failure_timeout = std::chrono::milliseconds(500);
+  // Whether the silence that evicts a node follows the measured delays, from an eighth of
+  // failure_timeout to four times that.
+  bool is_timeout_adaptive = true;
   // A disk is stalled after this long without progress, and works again after this long with it.
   Duration disk_timeout = std::chrono::seconds(5);
   uint32_t monitored_node_count = 8;

@@ -16,13 +16,31 @@ constexpr int kMaxReportGap = 2;
 constexpr int kStallTimeout = 6;
 constexpr int kAmbiguousStallTimeout = 24;
 constexpr int kHistoryPeriod = 24;
+constexpr int kRoundTripPeriod = 60;
+constexpr int kMaxTimeout = 4;
 
+constexpr int kRoundTripFactor = 4;
 constexpr int kLastControllerCost = 2;
 
 }  // namespace
 
+// Follows the median peer, so that one node's delays do not postpone its own eviction.
+void FailureDetector::update_timeout() {
+  timeout_ = options_.failure_timeout;
+  if (options_.is_timeout_adaptive && !neighbors_.empty()) {
+    std::vector<Duration> peaks;
+    peaks.reserve(neighbors_.size());
+    for (const NodeId id : neighbors_) peaks.push_back(peers_.at(id).round_trip.get_peak());
+    std::ranges::sort(peaks);
+    timeout_ = std::clamp(kRoundTripFactor * peaks[(peaks.size() - 1) / 2],
+                          options_.failure_timeout, kMaxTimeout * options_.failure_timeout);
+  }
+  if (is_cluster_stopped_) timeout_ = std::max(timeout_, options_.startup_timeout);
+}
+
 void FailureDetector::set_time(Timestamp running_time) {
   now_ = running_time;
+  update_timeout();
   std::erase_if(peers_, [&](const auto& entry) {
     return !entry.second.is_neighbor && now_ > entry.second.monitoring_end;
   });
@@ -61,8 +79,7 @@ void FailureDetector::set_map(MapPointer map, NodeId self) {
   // The processes of a stopped cluster exit one by one, which must not rebuild any replica.
   is_cluster_stopped_ =
       map_->settings.is_stopping && std::ranges::none_of(map_->get_slices(), &Slice::may_be_dirty);
-  timeout_ = is_cluster_stopped_ ? std::max(options_.failure_timeout, options_.startup_timeout)
-                                 : options_.failure_timeout;
+  update_timeout();
   if (has_same_nodes) return;
   std::erase_if(peers_, [&](const auto& entry) {
     return self == 0 || !map_->is_node_up(entry.first) ||
@@ -99,7 +116,8 @@ FailureDetector::Peer* FailureDetector::monitor_node(NodeId id) {
 FailureDetector::Peer* FailureDetector::monitor_node(NodeId id, Duration period) {
   if (self_ == 0 || id == self_ || !map_->is_node_up(id)) return nullptr;
   const Node& node = *map_->find_node(id);
-  const auto [position, is_new] = peers_.try_emplace(id);
+  const auto [position, is_new] =
+      peers_.try_emplace(id, Peer{.round_trip = {kRoundTripPeriod * options_.failure_timeout, {}}});
   Peer& peer = position->second;
   if (is_new) {
     peer.incarnation = node.incarnation;
@@ -111,12 +129,13 @@ FailureDetector::Peer* FailureDetector::monitor_node(NodeId id, Duration period)
   return &peer;
 }
 
-void FailureDetector::record_reply(NodeId node, HeartbeatReply reply) {
+void FailureDetector::record_reply(NodeId node, HeartbeatReply reply, Duration round_trip) {
   const auto position = peers_.find(node);
   if (position == peers_.end()) return;
   Peer& peer = position->second;
   if (peer.has_replied && is_suspect(peer)) record_late_link(node);
   peer.progress_time = now_ - std::chrono::microseconds(reply.stall_microseconds);
+  peer.round_trip.record_delay(round_trip, now_);
   peer.is_refused = false;
   peer.has_replied = true;
   peer.reply = std::move(reply);

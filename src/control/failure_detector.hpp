@@ -10,6 +10,7 @@
 #include "control/control_options.hpp"
 #include "control/link_history.hpp"
 #include "control/node_messages.hpp"
+#include "control/peak_delay.hpp"
 #include "map/cluster_map.hpp"
 
 namespace symblock {
@@ -32,7 +33,7 @@ class FailureDetector {
   // While this process is out of a local resource, it may be unable to open or accept connections.
   void set_exhausted(bool is_exhausted) { is_exhausted_ = is_exhausted; }
 
-  void record_reply(NodeId node, HeartbeatReply reply);
+  void record_reply(NodeId node, HeartbeatReply reply, Duration round_trip);
   void record_refusal(NodeId node);
   // A shard of this node has waited too long for `node`.
   void record_shard_report(NodeId node);
@@ -40,6 +41,7 @@ class FailureDetector {
   // Monitors `suspects` for a while, and returns what is known of them.
   HeartbeatReply observe_suspects(std::span<const NodeId> suspects);
 
+  [[nodiscard]] Duration get_timeout() const { return timeout_; }
   // Returns whether a shard of this node is waiting too long for `node`.
   [[nodiscard]] bool is_awaited(NodeId node) const;
   [[nodiscard]] const std::vector<NodeId>& get_neighbors() const { return neighbors_; }
@@ -51,6 +53,7 @@ class FailureDetector {
 
  private:
   struct Peer {
+    PeakDelay round_trip;
     uint64_t incarnation = 0;
     bool is_neighbor = false;
     Timestamp monitoring_end{};  // For a peer that is not a neighbor.
@@ -70,6 +73,7 @@ class FailureDetector {
     bool has_failed_locally = false;  // For one in this node's.
   };
 
+  void update_timeout();
   Peer* monitor_node(NodeId id, Duration period);
   Peer* monitor_node(NodeId id);
   void monitor_domains_of_late_neighbors();

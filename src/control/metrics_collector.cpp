@@ -62,6 +62,8 @@ NodeMetrics MetricsCollector::read_counters() const {
                                                                       std::chrono::milliseconds(1)),
                       .is_disk_stalled = context_.disk.is_stalled,
                       .stored_map_version = map_version};
+  metrics.slow_nodes.assign(context_.slow_nodes.begin(), context_.slow_nodes.end());
+  metrics.pause_timeout_nanoseconds = context_.pause_timeout.count();
   metrics.no_space_version = no_space_failure_.map_version;
   metrics.lost_data_version = lost_data_failure_.map_version;
   metrics.resource_shortage = context_.hooks.get_resource_shortage();

@@ -8,14 +8,19 @@
 #include "control/admin_messages.hpp"
 #include "map/rollback.hpp"
 #include "map/slice_report.hpp"
+#include "shard/link_latency.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
 
 struct Heartbeat {
   std::vector<NodeId> suspects;  // The receiver monitors them too, and replies with what it sees.
-  int64_t send_nanoseconds = 0;  // On the sender's clock.
+  int64_t send_nanoseconds = 0;  // The sender's running time.
   bool is_awaited = false;       // A shard of the sender has waited too long for the receiver.
+  // The receiver sends these nodes a heartbeat at once, and replies with those that have left one
+  // unanswered for min_silence_nanoseconds.
+  std::vector<NodeId> late_nodes;
+  int64_t min_silence_nanoseconds = 0;
 };
 
 struct HeartbeatReply {
@@ -29,6 +34,30 @@ struct HeartbeatReply {
   // Those of the suspects and the sender that have run out of a local resource.
   std::vector<NodeId> exhausted_nodes;
   SequenceRecord sequence_record;
+  std::vector<NodeId> silent_nodes;  // Of the late nodes.
+};
+
+// A node's own work, in a unit that depends on its role.
+struct WorkSummary {
+  uint64_t amount = 0;
+  uint64_t nanoseconds = 0;
+
+  WorkSummary& operator+=(const WorkSummary& other) {
+    amount += other.amount;
+    nanoseconds += other.nanoseconds;
+    return *this;
+  }
+  [[nodiscard]] double get_rate() const {
+    return nanoseconds == 0 ? 0 : static_cast<double>(amount) / static_cast<double>(nanoseconds);
+  }
+};
+
+// To the planner, which finds the slow nodes. It covers the time since the sender's last one.
+struct LatencyReport {
+  LinkLatencies latencies;
+  WorkSummary work;
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;
 };
 
 struct MetricsRequest {

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/node_transitions.hpp"
 
 namespace symblock {
@@ -30,14 +31,16 @@ PeerMonitor::PeerMonitor(ControlContext& context, MapMaintainer& maintainer,
 
 void PeerMonitor::handle_tick() {
   detector_.set_time(context_.get_running_time());
+  pause_detector_.set_time(context_.get_running_time());
+  context_.pause_timeout = std::min(pause_detector_.get_timeout(), detector_.get_timeout());
   detector_.set_exhausted(!context_.hooks.get_resource_shortage().empty() &&
                           is_rule_enabled("control.blame_exhausted_node"));
-  const Heartbeat heartbeat{detector_.list_suspects()};
+  const Heartbeat heartbeat = make_heartbeat();
   defer_batches_to_eviction(heartbeat.suspects.size());
   if (context_.get_running_time() >= next_heartbeat_time_) {
     next_heartbeat_time_ = context_.get_running_time() + context_.options.heartbeat_interval;
     send_heartbeats();
-  } else if (!heartbeat.suspects.empty() && !is_proposing_) {
+  } else if ((!heartbeat.suspects.empty() || !heartbeat.late_nodes.empty()) && !is_proposing_) {
     // Keep asking the observers until one of them has seen the failure too.
     for (const NodeId node : detector_.get_neighbors()) {
       if (!unanswered_times_.contains(node) && context_.find_channel(node) != nullptr) {
@@ -57,8 +60,41 @@ void PeerMonitor::handle_map() {
   }
 }
 
+void PeerMonitor::report_wait(NodeId node, Duration duration) {
+  pause_detector_.record_wait(*context_.get_map(), node, duration);
+  probe_nodes(pause_detector_.list_awaited_nodes());
+  propose_evictions();
+}
+
+void PeerMonitor::record_latencies(const LinkLatencies& latencies) {
+  for (const auto& [key, summary] : latencies) {
+    const auto [kind, node] = key;
+    if (kind == LinkRequestKind::kMirror &&
+        !is_drained_as_slow(context_.get_map()->find_node(node))) {
+      pause_detector_.record_latency(
+          duration_cast<Duration>(std::chrono::duration<double>(summary.max_seconds)));
+    }
+  }
+}
+
+Heartbeat PeerMonitor::make_heartbeat() const {
+  return {.suspects = detector_.list_suspects(),
+          .late_nodes = pause_detector_.list_late_nodes(),
+          .min_silence_nanoseconds = pause_detector_.get_min_silence().count()};
+}
+
+void PeerMonitor::probe_nodes(std::span<const NodeId> nodes) {
+  const MapPointer& map = context_.get_map();
+  for (const NodeId node : nodes) {
+    if (map != nullptr && map->is_node_up(node) && node != context_.get_admitted_id(*map) &&
+        !unanswered_times_.contains(node)) {
+      send_heartbeat(node, {detector_.list_suspects()});
+    }
+  }
+}
+
 void PeerMonitor::send_heartbeats() {
-  const Heartbeat heartbeat{detector_.list_suspects()};
+  const Heartbeat heartbeat = make_heartbeat();
   for (const NodeId node : detector_.list_monitored_nodes()) send_heartbeat(node, heartbeat);
 }
 
@@ -66,12 +102,12 @@ void PeerMonitor::send_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   const Timestamp now = context_.get_running_time();
   Channel& channel = context_.get_channel(node);
   const Timestamp unanswered_time = unanswered_times_.try_emplace(node, now).first->second;
-  if (now - unanswered_time > context_.options.failure_timeout) {
+  if (now - unanswered_time > detector_.get_timeout()) {
     // After a partition, a new connection works long before the old one's next retransmission.
     context_.messenger.close(channel);
   } else {
     Heartbeat sent_heartbeat = heartbeat;
-    sent_heartbeat.send_nanoseconds = context_.reactor.get_time().count();
+    sent_heartbeat.send_nanoseconds = now.count();
     sent_heartbeat.is_awaited = detector_.is_awaited(node);
     send_encoded(channel, MessageType::kHeartbeat, sent_heartbeat);
   }
@@ -85,14 +121,22 @@ void PeerMonitor::handle_heartbeat(Channel& channel, const Heartbeat& heartbeat)
   reply.stall_microseconds = static_cast<uint32_t>(std::min<int64_t>(stall.count(), UINT32_MAX));
   reply.send_nanoseconds = heartbeat.send_nanoseconds;
   reply.sequence_record = recorder_.read_current_record();
+  probe_nodes(heartbeat.late_nodes);
+  std::ranges::copy_if(
+      heartbeat.late_nodes, std::back_inserter(reply.silent_nodes), [&](NodeId id) {
+        return pause_detector_.get_silence(id) >= Duration(heartbeat.min_silence_nanoseconds);
+      });
   send_encoded(channel, MessageType::kHeartbeatReply, reply);
 }
 
 void PeerMonitor::handle_heartbeat_reply(NodeId node, HeartbeatReply reply) {
+  const Duration round_trip =
+      context_.get_running_time() - Timestamp(std::max<int64_t>(reply.send_nanoseconds, 0));
   unanswered_times_.erase(node);
   sequence_records_[node] = std::exchange(reply.sequence_record, {});
-  const bool has_observations = !reply.failed_nodes.empty();
-  detector_.record_reply(node, std::move(reply));
+  const bool has_observations = !reply.failed_nodes.empty() || !reply.silent_nodes.empty();
+  pause_detector_.record_reply(node, reply.silent_nodes);
+  detector_.record_reply(node, std::move(reply), round_trip);
   if (has_observations) propose_evictions();
 }
 
@@ -123,11 +167,19 @@ void PeerMonitor::defer_batches_to_eviction(size_t suspect_count) {
   }
 }
 
+std::vector<Eviction> PeerMonitor::list_evictions() const {
+  std::vector<Eviction> evictions = detector_.list_evictions();
+  if (!evictions.empty() || !is_rule_enabled("control.evict_paused_controller")) return evictions;
+  const ClusterMap& map = *context_.get_map();
+  return pause_detector_.list_evictions(map, context_.get_admitted_id(map),
+                                        detector_.get_neighbors());
+}
+
 void PeerMonitor::propose_evictions() {
   const auto is_applicable = [&](const Eviction& eviction) {
     return can_evict(*context_.get_map(), eviction);
   };
-  if (is_proposing_ || std::ranges::none_of(detector_.list_evictions(), is_applicable)) return;
+  if (is_proposing_ || std::ranges::none_of(list_evictions(), is_applicable)) return;
   is_proposing_ = true;
   const auto log_evictions = [this](const Result<void>& result) {
     is_proposing_ = false;
@@ -146,7 +198,7 @@ void PeerMonitor::propose_evictions() {
 // Asks the detector again at each attempt, since a peer may recover while the database is down.
 Result<void> PeerMonitor::evict_failed_nodes(MapEditor& editor) {
   proposed_evictions_.clear();
-  for (const Eviction& eviction : detector_.list_evictions()) {
+  for (const Eviction& eviction : list_evictions()) {
     if (context_.get_admitted_id(editor.get_map()) != 0 && can_evict(editor.get_map(), eviction)) {
       if (is_rule_enabled("control.record_sequence_at_eviction")) {
         raise_sequence_numbers(editor, eviction.node, sequence_records_[eviction.node]);

@@ -6,6 +6,7 @@
 #include "control/control_context.hpp"
 #include "control/failure_detector.hpp"
 #include "control/map_maintainer.hpp"
+#include "control/pause_detector.hpp"
 #include "control/sequence_recorder.hpp"
 
 namespace symblock {
@@ -21,11 +22,17 @@ class PeerMonitor {
   // The outgoing channel to `node` has closed.
   void handle_close(NodeId node, bool was_established, int error);
   void report_unresponsive(NodeId node) { detector_.record_shard_report(node); }
+  void report_wait(NodeId node, Duration duration);
+  void record_latencies(const LinkLatencies& latencies);
 
  private:
+  [[nodiscard]] Heartbeat make_heartbeat() const;
   void send_heartbeats();
+  // Sends a heartbeat to each of `nodes` that is up and has answered the previous one.
+  void probe_nodes(std::span<const NodeId> nodes);
   void send_heartbeat(NodeId node, const Heartbeat& heartbeat);
   void defer_batches_to_eviction(size_t suspect_count);
+  [[nodiscard]] std::vector<Eviction> list_evictions() const;
   void propose_evictions();
   Result<void> evict_failed_nodes(MapEditor& editor);
 
@@ -35,8 +42,8 @@ class PeerMonitor {
   FailureDetector detector_;
   // From each node's last reply. Its eviction stores them in the map.
   std::map<NodeId, SequenceRecord> sequence_records_;
-  // When the oldest heartbeat that a node's channel has not answered was sent.
-  std::map<NodeId, Timestamp> unanswered_times_;
+  UnansweredTimes unanswered_times_;
+  PauseDetector pause_detector_{context_.options, unanswered_times_};
   Timestamp next_heartbeat_time_{};
   // The current or last period in which many nodes were suspects.
   Timestamp first_deferral_time_{};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/link_monitor.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 
@@ -112,6 +113,7 @@ class ControllerShard::Implementation final : public MessageHandler {
         context_.control.report_unresponsive(link.get_shard().node);
       }
     });
+    link_monitor_.handle_tick();
     request_markers();
     tick_homes();
     context_.router.handle_tick();
@@ -230,6 +232,7 @@ class ControllerShard::Implementation final : public MessageHandler {
 
   Messenger messenger_;
   ShardContext context_;
+  LinkMonitor link_monitor_{context_};
   bool is_admitted_ = false;
   size_t sweep_index_ = 0;
   LogLimiter damage_log_limiter_;

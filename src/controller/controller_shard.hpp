@@ -21,6 +21,8 @@ struct ControllerOptions {
   // one request per combining_interval to the home (journal/hot-blocks.md).
   double hot_range_rate = 16000;
   Duration combining_interval = std::chrono::microseconds(500);
+  // A mirror gets an empty request after this long without one, to measure its latency. 0 is never.
+  Duration probe_interval = std::chrono::milliseconds(15);
 };
 
 class ControllerShard {

@@ -24,6 +24,7 @@ Channel* Link::open_channel() {
 
 void Link::handle_close() {
   detach_channel();
+  sampler.cancel_sample();
   record_failure(tick_, [](uint32_t count) { return std::min(count, kMaxBackoffTickCount); });
   handle_disconnect();
 }
@@ -44,6 +45,7 @@ void Link::handle_map(const ClusterMap* previous) {
 bool Link::handle_tick(uint32_t timeout_tick_count) {
   ++tick_;
   if (!std::exchange(was_needed_, false) && !is_waiting() && !needs_probe_) {
+    sampler.cancel_sample();
     record_progress(tick_);
     return false;
   }

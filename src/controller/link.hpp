@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "controller/link_sampler.hpp"
 #include "wire/shard_link.hpp"
 
 namespace symblock {
@@ -31,6 +32,8 @@ class Link : public ShardLink<uint64_t> {
   void handle_map(const ClusterMap* previous);
   // Returns whether the peer has been needed and silent for `timeout_tick_count` ticks.
   bool handle_tick(uint32_t timeout_tick_count);
+
+  LinkSampler sampler;
 
  protected:
   virtual bool handle_reply(const Message& message) = 0;

@@ -45,6 +45,7 @@ void PeerLink::flush_barrier() {
   is_barrier_requested_ = false;
   if (Channel* channel = get_channel()) {
     channel->send(MessageType::kMirrorBarrier, MirrorBarrier{++sent_barrier_number_});
+    sampler.record_request(LinkRequestKind::kMirror, sent_barrier_number_);
   }
 }
 
@@ -84,6 +85,7 @@ bool PeerLink::handle_reply(const Message& message) {
   if (message.type == MessageType::kMirrorAck) {
     const auto ack = consume_value<MirrorAck>(body);
     if (!ack || ack->barrier_number > sent_barrier_number_) return false;
+    sampler.record_replies(1, ack->barrier_number);
     handle_ack(*ack);
     return true;
   }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/rollback.hpp"
 
 namespace symblock {
@@ -18,6 +19,7 @@ bool PoolClient::PoolLink::handle_reply(const Message& message) {
     set_dirty_block_limit(reply->dirty_block_limit);
   }
   sequence_number = {static_cast<MapVersion>(reply->log_start_version), reply->log_sequence};
+  sampler.record_replies(reply->tag, reply->tag);
   client_.handle_reply(*this, *reply, body);
   return true;
 }
@@ -126,6 +128,7 @@ void PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
   if (!is_rule_enabled("two_pool_replicas")) operation->pending_links = {operation->source};
   request.tag = next_tag_;
   for (PoolLink* link : operation->pending_links) {
+    link->sampler.record_request(LinkRequestKind::kPoolWrite, next_tag_);
     write_payload(store_value(
         link->get_channel()->append_frame(MessageType::kPoolWrite, sizeof request + payload_size),
         request));
@@ -134,18 +137,23 @@ void PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
 }
 
 bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback callback) {
+  const auto get_rank = [this](const PoolLink& link) {
+    return std::pair(is_drained_as_slow(messenger_.get_map()->find_node(link.get_shard().node)),
+                     link.pending_count);
+  };
   PoolOperation operation;
   for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
     if (replica.state != ReplicaState::kInSync) continue;
     PoolLink& link = get_link(replica.shard);
     if (link.get_channel() != nullptr &&
-        (operation.source == nullptr || link.pending_count < operation.source->pending_count)) {
+        (operation.source == nullptr || get_rank(link) < get_rank(*operation.source))) {
       operation.source = &link;
     }
   }
   if (operation.source == nullptr) return false;
   Channel& channel = *operation.source->get_channel();
   operation.pending_links = {operation.source};
+  operation.source->sampler.record_request(LinkRequestKind::kPoolRead, next_tag_);
   request.tag = add_operation(std::move(operation), key, std::move(callback));
   channel.send(MessageType::kPoolRead, request);
   return true;
@@ -155,6 +163,7 @@ bool PoolClient::send_ping(RoutingKey key, Callback callback) {
   auto operation = address_all_replicas(key);
   if (!operation) return false;
   for (PoolLink* link : operation->pending_links) {
+    link->sampler.record_request(LinkRequestKind::kPoolRead, next_tag_);
     link->get_channel()->send(MessageType::kPoolPing, PoolPingRequest{next_tag_});
   }
   add_operation(std::move(*operation), key, std::move(callback));

@@ -10,11 +10,7 @@
 namespace symblock {
 namespace {
 
-constexpr size_t kControllersPerSlowDrain = 8;
-
-bool is_drained_as_slow(const Node* node) {
-  return node != nullptr && node->is_draining && node->drain_reason == DrainReason::kSlow;
-}
+constexpr size_t kNodesPerSlowDrain = 8;
 
 template <typename Predicate>
 size_t count_domains(const ClusterMap& map, NodeRole role, Predicate predicate) {
@@ -65,16 +61,33 @@ Result<void> drain_node(MapEditor& editor, std::string_view name) {
   return set_node_draining(editor, name, true);
 }
 
-Result<void> drain_slow_controller(MapEditor& editor, NodeId id, bool is_backoff_reset) {
-  const ClusterMap& map = editor.get_map();
-  const std::vector<const Node*> controllers = map.list_up_nodes(NodeRole::kController);
-  const size_t drained_count = std::ranges::count_if(controllers, is_drained_as_slow);
-  if (!map.is_node_up(id) || map.find_node(id)->is_draining || map.settings.is_stopping ||
-      drained_count >= std::max<size_t>(1, controllers.size() / kControllersPerSlowDrain)) {
-    return make_error(EBUSY, "controller {} is not to be drained now", id);
+bool is_drained_as_slow(const Node* node) {
+  return node != nullptr && node->is_draining && node->drain_reason == DrainReason::kSlow;
+}
+
+std::vector<const Node*> list_undrained_nodes(const ClusterMap& map, std::span<const NodeId> ids) {
+  std::vector<const Node*> nodes;
+  for (const NodeId id : ids) {
+    if (map.is_node_up(id) && !map.find_node(id)->is_draining) nodes.push_back(map.find_node(id));
   }
-  Node node = *map.find_node(id);
-  return check_drain_targets(map, node).map([&] {
+  return nodes;
+}
+
+Result<void> check_slow_drain(const ClusterMap& map, NodeId id) {
+  if (!map.is_node_up(id)) return make_error(ESTALE, "node {} is down", id);
+  const Node& node = *map.find_node(id);
+  const std::vector<const Node*> peers = map.list_up_nodes(node.role);
+  const size_t drained_count = std::ranges::count_if(peers, is_drained_as_slow);
+  if (node.is_draining || map.settings.is_stopping ||
+      drained_count >= std::max<size_t>(1, peers.size() / kNodesPerSlowDrain)) {
+    return make_error(EBUSY, "node {} is not to be drained now", id);
+  }
+  return check_drain_targets(map, node);
+}
+
+Result<void> drain_slow_node(MapEditor& editor, NodeId id, bool is_backoff_reset) {
+  return check_slow_drain(editor.get_map(), id).map([&] {
+    Node node = *editor.get_map().find_node(id);
     node.is_draining = true;
     node.drain_reason = DrainReason::kSlow;
     node.slow_drain_count = is_backoff_reset ? 1 : node.slow_drain_count + 1;
@@ -82,7 +95,7 @@ Result<void> drain_slow_controller(MapEditor& editor, NodeId id, bool is_backoff
   });
 }
 
-Result<void> resume_slow_controller(MapEditor& editor, NodeId id) {
+Result<void> resume_slow_node(MapEditor& editor, NodeId id) {
   const Node* node = editor.get_map().find_node(id);
   if (!is_drained_as_slow(node)) return make_error(ESTALE, "node {} is not drained as slow", id);
   return set_node_draining(editor, node->name, false);

@@ -23,10 +23,16 @@ Result<void> check_drain_targets(const ClusterMap& map, const Node& node);
 // An administrator's drain. Fails if check_drain_targets does.
 Result<void> drain_node(MapEditor& editor, std::string_view name);
 
-// Drains the controller with DrainReason::kSlow. Fails if it is draining, if check_drain_targets
-// fails, or if an eighth of the controllers, or at least one, is drained for that reason.
-Result<void> drain_slow_controller(MapEditor& editor, NodeId id, bool is_backoff_reset);
-// Fails unless the controller is draining with DrainReason::kSlow.
-Result<void> resume_slow_controller(MapEditor& editor, NodeId id);
+// `node` may be null.
+bool is_drained_as_slow(const Node* node);
+// Returns those of `ids` that are up and not draining.
+std::vector<const Node*> list_undrained_nodes(const ClusterMap& map, std::span<const NodeId> ids);
+// Fails if the node is draining, if check_drain_targets fails, or if an eighth of the nodes of its
+// role, and at least one, are drained as slow.
+Result<void> check_slow_drain(const ClusterMap& map, NodeId id);
+// Drains the node with DrainReason::kSlow, unless check_slow_drain fails.
+Result<void> drain_slow_node(MapEditor& editor, NodeId id, bool is_backoff_reset);
+// Fails unless the node is draining with DrainReason::kSlow.
+Result<void> resume_slow_node(MapEditor& editor, NodeId id);
 
 }  // namespace symblock

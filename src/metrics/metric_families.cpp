@@ -211,6 +211,15 @@ void add_shard_metrics(FamilyBuilder& builder, const MetricSources& sources) {
   if (!is_pool) {
     builder.add_value("cache_file_deleted", "Whether the cache would end with the process.",
                       metrics.is_cache_file_deleted);
+    builder.add_value("pause_timeout_seconds", "The silence after which it evicts a mirror.",
+                      static_cast<double>(metrics.pause_timeout_nanoseconds) / 1e9);
+  }
+  if (!metrics.slow_nodes.empty()) {
+    const MapPointer map = sources.store->get_map();
+    for (const Node* node : list_undrained_nodes(*map, metrics.slow_nodes)) {
+      builder.add_value("undrained_slow_node", "A node that is slow, and cannot be drained.", 1,
+                        {{"slow_node", node->name}});
+    }
   }
   for (size_t index = 0; index < metrics.shards.size(); ++index) {
     builder.add_value("shard_busy_seconds_total", "CPU time without idle polling.",

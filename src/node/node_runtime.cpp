@@ -89,7 +89,8 @@ void NodeRuntime::create_control_loop() {
                          .credential = config_.credential,
                          .expected_node_count = static_cast<uint32_t>(config_.controllers.size() +
                                                                       config_.pools.size()),
-                         .failure_timeout = config_.failure_timeout};
+                         .failure_timeout = config_.failure_timeout,
+                         .is_timeout_adaptive = config_.is_timeout_adaptive};
   options.heartbeat_interval = std::min(options.heartbeat_interval, config_.failure_timeout / 10);
   options.mark_idle_timeout = std::max(config_.max_dirty_age, kMinMarkIdleTimeout);
   options.disk_timeout = std::max(options.disk_timeout, 4 * config_.failure_timeout);

@@ -12,6 +12,7 @@
 #include "map/map_editor.hpp"
 #include "map/mark_transitions.hpp"
 #include "map/slice_report.hpp"
+#include "shard/link_latency.hpp"
 #include "shard/request_sampler.hpp"
 #include "shard/shard_counters.hpp"
 #include "shard/stored_block_counts.hpp"
@@ -73,6 +74,11 @@ class ControlPort {
   // A shard has waited for `node` for longer than the failure timeout, or cannot connect to it.
   // Repeated while that lasts.
   virtual void report_unresponsive(NodeId node) = 0;
+  // A shard has had no reply from `node`, a mirror of its slices, for `duration`. Repeated at each
+  // tick while that lasts.
+  virtual void report_wait(NodeId /*node*/, Duration /*duration*/) {}
+  // The samples since the shard's last report.
+  virtual void report_latencies(const LinkLatencies& /*latencies*/) {}
 };
 
 }  // namespace symblock

@@ -73,6 +73,7 @@ enum class MessageType : uint16_t {
   kSessionRenewal = 102,
   kScrubRequest = 103,
   kSliceReports = 104,
+  kLatencyReport = 107,
   kDestageRequest = 110,
   kDestageReply = 111,
   kWriteBarrier = 112,  // control/barrier_message.hpp

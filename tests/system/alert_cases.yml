@@ -205,14 +205,22 @@ tests:
         values: 0x4 1x30
       - series: symblock_node_draining{cluster="c",node="b",reason="administrator"}
         values: 1x30
+      - series: symblock_undrained_slow_node{cluster="c",node="b",slow_node="p"}
+        values: 1x30
     alert_rule_test:
-      - {alertname: SymblockControllerSlow, eval_time: 4m}
-      - alertname: SymblockControllerSlow
+      - {alertname: SymblockNodeSlow, eval_time: 4m}
+      - alertname: SymblockNodeSlow
         eval_time: 10m
         exp_alerts:
           - exp_labels: {cluster: c, node: a, reason: slow, severity: warning}
             exp_annotations:
               summary: "a was drained because it is slow."
+      - alertname: SymblockSlowNodeNotDrained
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: b, slow_node: p, severity: warning}
+            exp_annotations:
+              summary: "p is slow, and cannot be drained."
 
   - interval: 1m
     input_series:

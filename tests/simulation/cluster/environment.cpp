@@ -23,7 +23,8 @@ ControlOptions make_control_options() {
           .shutdown = {.progress_timeout = 10 * kFailureTimeout,
                        .database_timeout = 3 * kFailureTimeout,
                        .min_eviction_delay = 20ms,
-                       .pool_restart_timeout = 3 * kFailureTimeout}};
+                       .pool_restart_timeout = 3 * kFailureTimeout},
+          .slow_drain = {.min_resume_delay = 5 * kFailureTimeout}};
 }
 
 uint32_t ClusterOptions::get_max_write_block_count() const {

@@ -39,7 +39,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   options.map_history_length = random.draw_value<size_t>({8, 1024});
   if (random.draw_chance(0.3)) {
     options.control.slow_drain = {
-        .min_lag = 5ms, .window = 50ms, .window_count = 2, .min_resume_delay = 50ms};
+        .min_latency = 1ms, .window = 100ms, .window_count = 2, .min_resume_delay = 50ms};
   }
   // A balancer that follows the noise, so that it splits, moves and merges all the time.
   if (random.draw_chance(0.4)) {

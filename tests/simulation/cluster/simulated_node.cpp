@@ -54,6 +54,12 @@ class SimulatedNode::Instance final : public ControlPort {
   void report_unresponsive(NodeId node) override {
     if (control_loop_ != nullptr) control_loop_->report_unresponsive(node);
   }
+  void report_wait(NodeId node, Duration duration) override {
+    if (control_loop_ != nullptr) control_loop_->report_wait(node, duration);
+  }
+  void report_latencies(const LinkLatencies& latencies) override {
+    if (control_loop_ != nullptr) control_loop_->report_latencies(latencies);
+  }
 
   void set_proposals_held(bool are_held) {
     are_proposals_held_ = are_held;

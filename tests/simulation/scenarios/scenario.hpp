@@ -21,7 +21,7 @@ inline constexpr uint64_t kNextBlock = kBlock + 1;
 inline constexpr Duration kShortDelay = 15ms;
 
 // Three controllers, three pool nodes, no rebalancing, and no destage until it is needed. UDP is
-// blocked, so that a FrameTrap sees every request.
+// blocked, so that a FrameTrap sees every request, and mirrors get no probes.
 ClusterOptions make_scenario_options();
 
 // Holds each stream from the first frame that matches.

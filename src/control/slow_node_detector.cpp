@@ -1,0 +1,132 @@
+#include "control/slow_node_detector.hpp"
+
+#include <algorithm>
+#include <vector>
+
+#include "map/drain_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr double kMinLatencyRatio = 5;
+constexpr int kDiskLatencyFactor = 5;  // Multiplies min_latency for requests to the pool.
+constexpr double kMaxWorkRatio = 1.5;
+// A verdict needs this many more slow windows for each one of an average peer.
+constexpr size_t kNoiseFactor = 3;
+
+// Returns the other nodes of the same role that are up, and not drained as slow.
+std::vector<const Node*> list_peers(const ClusterMap& map, NodeId node) {
+  std::vector<const Node*> peers = map.list_up_nodes(map.find_node(node)->role);
+  std::erase_if(peers,
+                [&](const Node* peer) { return peer->id == node || is_drained_as_slow(peer); });
+  return peers;
+}
+
+}  // namespace
+
+void SlowNodeDetector::record_report(NodeId sender, const LatencyReport& report) {
+  LatencyReport& sum = reports_[sender];
+  add_latencies(sum.latencies, report.latencies);
+  sum.work += report.work;
+}
+
+std::map<NodeId, Slowness> SlowNodeDetector::finish_window(const ClusterMap& map) {
+  using enum LinkRequestKind;
+  std::map<NodeId, Slowness> slow_nodes;
+  for (const LinkRequestKind kind : {kMirror, kPoolRead, kPoolWrite}) {
+    find_slow_nodes(map, kind, slow_nodes);
+  }
+  reports_.clear();
+  for (auto& [id, windows] : slow_windows_) windows <<= 1;
+  std::erase_if(slow_windows_, [](const auto& entry) { return entry.second.none(); });
+  for (const auto& [id, slowness] : slow_nodes) slow_windows_[id].set(0);
+  std::erase_if(slow_nodes, [&](const auto& entry) { return !has_verdict(map, entry.first); });
+  return slow_nodes;
+}
+
+size_t SlowNodeDetector::count_slow_windows(NodeId node) const {
+  const auto position = slow_windows_.find(node);
+  return position == slow_windows_.end() ? 0 : position->second.count();
+}
+
+SlowNodeDetector::NodeLatencies SlowNodeDetector::sum_latencies(const ClusterMap& map,
+                                                                LinkRequestKind kind,
+                                                                NodeId excluded_sender) const {
+  NodeLatencies sums;
+  for (const auto& [sender, report] : reports_) {
+    if (sender == excluded_sender || is_drained_as_slow(map.find_node(sender))) continue;
+    for (const auto& [key, summary] : report.latencies) {
+      if (key.first == kind && summary.weight_seconds > 0 && summary.weighted_sum >= 0) {
+        sums[key.second] += summary;
+      }
+    }
+  }
+  std::erase_if(sums, [&](const auto& entry) { return !map.is_node_up(entry.first); });
+  return sums;
+}
+
+void SlowNodeDetector::find_slow_nodes(const ClusterMap& map, LinkRequestKind kind,
+                                       std::map<NodeId, Slowness>& slow_nodes) const {
+  const Seconds min_latency =
+      options_.min_latency * (kind == LinkRequestKind::kMirror ? 1 : kDiskLatencyFactor);
+  const auto compare_with_peers = [&](NodeId id, double latency) {
+    const std::optional<double> reference = compute_reference(map, kind, id);
+    if (reference && latency >= kMinLatencyRatio * *reference) {
+      slow_nodes[id] = {kind, latency, *reference};
+    }
+  };
+  // A node with a slow link measures high latencies to its partners, so only the worst one counts.
+  std::pair<double, NodeId> worst;
+  for (const auto& [id, sum] : sum_latencies(map, kind, 0)) {
+    // A few slow requests in an otherwise idle window are weak evidence.
+    const double latency =
+        sum.weighted_sum / std::max(sum.weight_seconds, Seconds(options_.window).count() / 2);
+    if (latency < min_latency.count()) continue;
+    if (is_drained_as_slow(map.find_node(id))) {
+      compare_with_peers(id, latency);
+    } else if (latency > worst.first && !is_overloaded(map, id)) {
+      worst = {latency, id};
+    }
+  }
+  if (worst.second != 0) compare_with_peers(worst.second, worst.first);
+}
+
+// Returns the 75th percentile of the peers' mean latencies, if at least two have had requests.
+std::optional<double> SlowNodeDetector::compute_reference(const ClusterMap& map,
+                                                          LinkRequestKind kind, NodeId node) const {
+  const NodeLatencies sums = sum_latencies(map, kind, node);
+  std::vector<double> latencies;
+  for (const Node* peer : list_peers(map, node)) {
+    const auto sum = sums.find(peer->id);
+    if (sum == sums.end()) continue;
+    latencies.push_back(sum->second.weighted_sum / sum->second.weight_seconds);
+  }
+  if (latencies.size() < 2) return std::nullopt;
+  std::ranges::sort(latencies);
+  return latencies[latencies.size() * 3 / 4];
+}
+
+// A drain would only move a hot spot, or add to the work of a rebuild or a scrub.
+bool SlowNodeDetector::is_overloaded(const ClusterMap& map, NodeId node) const {
+  const auto get_work = [this](NodeId id) {
+    const auto report = reports_.find(id);
+    return report == reports_.end() ? 0.0 : report->second.work.get_rate();
+  };
+  std::vector<double> rates;
+  for (const Node* peer : list_peers(map, node)) rates.push_back(get_work(peer->id));
+  std::ranges::sort(rates);
+  return !rates.empty() && get_work(node) > kMaxWorkRatio * rates[(rates.size() - 1) / 2];
+}
+
+// Where all nodes have occasional delays, as with uniform packet loss, a verdict needs more.
+bool SlowNodeDetector::has_verdict(const ClusterMap& map, NodeId node) const {
+  const std::vector<const Node*> peers = list_peers(map, node);
+  size_t peer_window_count = 0;
+  for (const Node* peer : peers) peer_window_count += count_slow_windows(peer->id);
+  return count_slow_windows(node) * peers.size() >=
+         options_.window_count * peers.size() + kNoiseFactor * peer_window_count;
+}
+
+}  // namespace symblock

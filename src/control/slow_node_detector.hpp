@@ -1,0 +1,52 @@
+// Finds the nodes that answer the controllers' requests far later than their peers do. It does no
+// I/O. journal/slow-nodes.md explains the rules.
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <optional>
+
+#include "control/control_options.hpp"
+#include "control/node_messages.hpp"
+#include "map/cluster_map.hpp"
+
+namespace symblock {
+
+// The evidence of one window.
+struct Slowness {
+  LinkRequestKind kind{};
+  double latency_seconds = 0;
+  double reference_seconds = 0;  // Of the node's peers.
+};
+
+class SlowNodeDetector {
+ public:
+  explicit SlowNodeDetector(const SlowDrainOptions& options) : options_(options) {}
+
+  void record_report(NodeId sender, const LatencyReport& report);
+  // Judges the reports since the last call. Returns the nodes that are slow in this window, and
+  // have been in enough recent ones for a verdict.
+  std::map<NodeId, Slowness> finish_window(const ClusterMap& map);
+  // Returns in how many recent windows the node was slow.
+  [[nodiscard]] size_t count_slow_windows(NodeId node) const;
+
+ private:
+  static constexpr size_t kHistoryWindowCount = 25;
+  using NodeLatencies = std::map<NodeId, LatencySummary>;
+
+  // Leaves out the reports of `excluded_sender`, and of nodes that are drained as slow.
+  [[nodiscard]] NodeLatencies sum_latencies(const ClusterMap& map, LinkRequestKind kind,
+                                            NodeId excluded_sender) const;
+  void find_slow_nodes(const ClusterMap& map, LinkRequestKind kind,
+                       std::map<NodeId, Slowness>& slow_nodes) const;
+  [[nodiscard]] std::optional<double> compute_reference(const ClusterMap& map, LinkRequestKind kind,
+                                                        NodeId node) const;
+  [[nodiscard]] bool is_overloaded(const ClusterMap& map, NodeId node) const;
+  [[nodiscard]] bool has_verdict(const ClusterMap& map, NodeId node) const;
+
+  const SlowDrainOptions& options_;
+  std::map<NodeId, LatencyReport> reports_;  // Of the current window, by sender.
+  std::map<NodeId, std::bitset<kHistoryWindowCount>> slow_windows_;  // Bit 0 is the latest.
+};
+
+}  // namespace symblock

@@ -1,0 +1,160 @@
+#include "control/slow_node_monitor.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr int kReportsPerWindow = 2;
+constexpr uint32_t kMaxBackoffExponent = 7;
+// A node with at most this many recent slow windows has recovered.
+constexpr size_t kMaxRecoveredWindowCount = 1;
+// Of the remaining pool nodes after a drain.
+constexpr double kMaxPoolUtilization = 0.7;
+
+// Operations for a controller, and bytes for a pool node.
+uint64_t get_work(const ShardMetrics& shard) {
+  return shard.host_operation_count + shard.mirrored_record_count + shard.pool_written_bytes +
+         shard.pool_read_bytes + shard.pool_copied_bytes + shard.pool_relocated_bytes +
+         shard.pool_scrubbed_bytes;
+}
+
+std::string_view describe_requests(LinkRequestKind kind) {
+  if (kind == LinkRequestKind::kMirror) return "acknowledgements as a mirror";
+  return kind == LinkRequestKind::kPoolRead ? "reads" : "writes";
+}
+
+}  // namespace
+
+void SlowNodeMonitor::handle_report(NodeId sender, const LatencyReport& report) {
+  if (!detector_) return;
+  detector_->record_report(sender, report);
+  nodes_[sender].used_bytes = report.used_bytes;
+  nodes_[sender].capacity_bytes = report.capacity_bytes;
+}
+
+// Windows do not count running time, because the planner may be the node that pauses.
+void SlowNodeMonitor::handle_tick() {
+  const Timestamp now = context_.reactor.get_time();
+  const SlowDrainOptions& options = context_.options.slow_drain;
+  if (now - report_time_ >= options.window / kReportsPerWindow) send_report();
+  if (!context_.is_planner()) {
+    detector_.reset();
+    nodes_.clear();
+    context_.slow_nodes.clear();
+  } else if (!detector_) {
+    detector_.emplace(options);
+    window_start_time_ = now;
+  } else if (now - window_start_time_ >= options.window) {
+    window_start_time_ = now;
+    finish_window(*detector_);
+  }
+}
+
+void SlowNodeMonitor::send_report() {
+  const Timestamp now = context_.reactor.get_time();
+  LatencyReport report{.latencies = std::exchange(latencies_, {})};
+  uint64_t work = 0;
+  for (const ShardMetrics& shard : context_.metrics) {
+    work += get_work(shard);
+    report.used_bytes += shard.used_bytes;
+    report.capacity_bytes += shard.capacity_bytes;
+  }
+  report.work = {work - std::exchange(reported_work_, work),
+                 static_cast<uint64_t>((now - std::exchange(report_time_, now)).count())};
+  const NodeId self = context_.get_admitted_id(*context_.get_map());
+  const NodeId planner = context_.get_planner_id();
+  if (self == 0 || planner == 0) return;
+  if (self == planner) return handle_report(self, report);
+  send_encoded(context_.get_channel(planner), MessageType::kLatencyReport, report);
+}
+
+void SlowNodeMonitor::finish_window(SlowNodeDetector& detector) {
+  const ClusterMap& map = *context_.get_map();
+  const Timestamp now = context_.get_running_time();
+  const std::map<NodeId, Slowness> verdicts = detector.finish_window(map);
+  const auto has_recovered = [&](NodeId id) {
+    return detector.count_slow_windows(id) <= kMaxRecoveredWindowCount;
+  };
+  std::erase_if(context_.slow_nodes, has_recovered);
+  std::erase_if(nodes_, [&](const auto& entry) { return !map.is_node_up(entry.first); });
+  for (auto& [id, state] : nodes_) {
+    const Node& node = *map.find_node(id);
+    const bool is_new = std::exchange(state.incarnation, node.incarnation) != node.incarnation;
+    if (is_new || node.is_draining) state.last_drain_time = now;
+    if (is_new || !is_drained_as_slow(&node) || !has_recovered(id)) state.recovery_time = now;
+
+    const uint32_t exponent = std::min(node.slow_drain_count - 1, kMaxBackoffExponent);
+    const Duration resume_delay = context_.options.slow_drain.min_resume_delay * (1 << exponent);
+    if (const auto verdict = verdicts.find(id); verdict != verdicts.end()) {
+      context_.slow_nodes.insert(id);
+      if (!node.is_draining && has_space_to_drain(node)) propose_drain(node, verdict->second);
+    } else if (now - state.recovery_time >= resume_delay) {
+      propose_change(
+          node, [id = id](MapEditor& editor) { return resume_slow_node(editor, id); },
+          "control.slow_resume", fmt::format("resuming {}, which is no longer slow", node.name));
+    }
+  }
+}
+
+bool SlowNodeMonitor::has_space_to_drain(const Node& node) const {
+  if (node.role == NodeRole::kController) return true;
+  double used_bytes = 0;
+  double capacity_bytes = 0;
+  for (const auto& [id, state] : nodes_) {
+    const Node& other = *context_.get_map()->find_node(id);
+    if (other.role != NodeRole::kPool) continue;
+    used_bytes += static_cast<double>(state.used_bytes);
+    if (id == node.id || other.is_draining) continue;
+    capacity_bytes += static_cast<double>(state.capacity_bytes);
+  }
+  return used_bytes <= kMaxPoolUtilization * capacity_bytes;
+}
+
+void SlowNodeMonitor::propose_drain(const Node& node, const Slowness& slowness) {
+  if (!check_slow_drain(*context_.get_map(), node.id) ||
+      !is_rule_enabled("control.drain_slow_nodes")) {
+    return;
+  }
+  const bool is_backoff_reset =
+      context_.get_running_time() - nodes_.at(node.id).last_drain_time >=
+      context_.options.slow_drain.min_resume_delay * (1 << kMaxBackoffExponent);
+  propose_change(
+      node,
+      [id = node.id, is_backoff_reset](MapEditor& editor) {
+        return drain_slow_node(editor, id, is_backoff_reset);
+      },
+      "control.slow_drain",
+      fmt::format("draining {}, whose {} take {:.1f} ms, against {:.1f} ms for its peers",
+                  node.name, describe_requests(slowness.kind), slowness.latency_seconds * 1e3,
+                  slowness.reference_seconds * 1e3));
+}
+
+void SlowNodeMonitor::propose_change(const Node& node, Transition transition,
+                                     const char* probe_name, std::string log_message) {
+  if (std::exchange(is_proposing_, true)) return;
+  context_.proposer.propose(
+      [id = node.id, incarnation = node.incarnation,
+       transition = std::move(transition)](MapEditor& editor) -> Result<void> {
+        const Node* current = editor.get_map().find_node(id);
+        if (current == nullptr || current->incarnation != incarnation) {
+          return make_error(ESTALE, "node {} has restarted", id);
+        }
+        return transition(editor);
+      },
+      Urgency::kImmediate,
+      [this, probe_name, log_message = std::move(log_message)](const Result<void>& result) {
+        is_proposing_ = false;
+        if (!result) return;
+        record_probe(probe_name);
+        spdlog::warn("{}", log_message);
+      });
+}
+
+}  // namespace symblock

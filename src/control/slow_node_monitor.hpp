@@ -1,0 +1,48 @@
+// Sends the shards' request latencies to the planner, which drains and resumes slow nodes.
+#pragma once
+
+#include <map>
+
+#include "control/control_context.hpp"
+#include "control/slow_node_detector.hpp"
+
+namespace symblock {
+
+class SlowNodeMonitor {
+ public:
+  explicit SlowNodeMonitor(ControlContext& context) : context_(context) {}
+
+  void record_latencies(const LinkLatencies& latencies) { add_latencies(latencies_, latencies); }
+  void handle_report(NodeId sender, const LatencyReport& report);
+  void handle_tick();
+
+ private:
+  struct NodeState {
+    uint64_t incarnation = 0;
+    Timestamp recovery_time{};    // Since when it has been drained, and not slow.
+    Timestamp last_drain_time{};  // The last time at which it was seen draining, or first seen.
+    uint64_t used_bytes = 0;
+    uint64_t capacity_bytes = 0;
+  };
+
+  void send_report();
+  void finish_window(SlowNodeDetector& detector);
+  [[nodiscard]] bool has_space_to_drain(const Node& node) const;
+  void propose_drain(const Node& node, const Slowness& slowness);
+  void propose_change(const Node& node, Transition transition, const char* probe_name,
+                      std::string log_message);
+
+  ControlContext& context_;
+  // Since the last report.
+  LinkLatencies latencies_;
+  Timestamp report_time_{};
+  uint64_t reported_work_ = 0;
+
+  // Only in the planner.
+  std::optional<SlowNodeDetector> detector_;
+  std::map<NodeId, NodeState> nodes_;
+  Timestamp window_start_time_{};
+  bool is_proposing_ = false;
+};
+
+}  // namespace symblock

@@ -1,0 +1,65 @@
+#include "controller/link_monitor.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "map/drain_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kReportInterval = 10 * kTickInterval;
+constexpr Duration kIdleTimeout = std::chrono::seconds(1);
+constexpr int kIdleProbeIntervalFactor = 10;
+
+}  // namespace
+
+void LinkMonitor::handle_tick() {
+  const Timestamp now = context_.reactor.get_time();
+  const uint64_t operation_count =
+      context_.metrics.host_operation_count + context_.metrics.mirrored_record_count;
+  if (std::exchange(operation_count_, operation_count) != operation_count) {
+    idle_time_ = now + kIdleTimeout;
+  }
+  for (auto& [shard, link] : context_.peer_links) monitor_peer_link(*link);
+  context_.pool.for_each_link([this](Link& link) { collect_sample(link, kTickInterval); });
+  if (latencies_.empty() || now - report_time_ < kReportInterval) return;
+  report_time_ = now;
+  context_.control.report_latencies(std::exchange(latencies_, {}));
+}
+
+Duration LinkMonitor::get_probe_interval() const {
+  const bool is_idle = context_.reactor.get_time() >= idle_time_;
+  return context_.options.probe_interval * (is_idle ? kIdleProbeIntervalFactor : 1);
+}
+
+void LinkMonitor::monitor_peer_link(PeerLink& link) {
+  const Duration probe_interval = get_probe_interval();
+  collect_sample(link, std::max(kTickInterval, probe_interval / 2));
+  const NodeId node = link.get_shard().node;
+  const Duration age = context_.reactor.get_time() - link.sampler.get_start_time();
+  if (link.sampler.is_timing()) {
+    const Duration silence = kTickInterval * static_cast<int64_t>(link.get_silent_tick_count());
+    if (link.is_witness() && silence > kTickInterval) {
+      context_.control.report_wait(node, std::min(age, silence));
+    }
+  } else if (probe_interval != Duration() && age >= probe_interval &&
+             link.find_channel() != nullptr &&
+             (link.is_witness() || is_drained_as_slow(context_.get_map().find_node(node)))) {
+    // Hosts whose requests all wait for the peer send none that would show its delay here.
+    link.request_barrier();
+  }
+}
+
+void LinkMonitor::collect_sample(Link& link, Duration min_weight) {
+  if (const auto sample = link.sampler.take_sample()) {
+    const double latency = Seconds(sample->latency).count();
+    const double weight = std::max(latency, Seconds(min_weight).count());
+    latencies_[{sample->kind, link.get_shard().node}] += {latency * weight, weight, latency};
+  }
+  link.sampler.request_sample(context_.reactor);
+}
+
+}  // namespace symblock

@@ -1,0 +1,81 @@
+"""Measures each second's p99 while one node pauses repeatedly, and counts the cluster's verdicts.
+
+Each pattern runs on a new cluster, and prints one line of JSON. The pattern "none" pauses no node,
+so every verdict is false, and the exit status is then 1. Unknown options go to `symblock bench`.
+
+Usage: PYTHONPATH=tools python3 -m performance.slow_nodes --rate 100000
+"""
+
+import argparse
+import re
+import sys
+import threading
+from pathlib import Path
+from typing import Any
+
+from fault_campaign.target import Target
+from harness.bench import run_observed_bench
+from performance.measurement import (create_parser, format_host_options, print_json, select_fields,
+                                     start_cluster)
+
+DEFAULT_PATTERNS = ["controller-5:50:50", "controller-1:80:20", "controller-5:150:1850",
+                    "pool-2:80:20"]
+
+
+def pause_repeatedly(cluster: Target, pattern: str, stop_event: threading.Event) -> None:
+    name, pause_ms, run_ms = pattern.split(":")
+    while not stop_event.is_set():
+        with cluster.pause_node(name):
+            stop_event.wait(int(pause_ms) / 1000)
+        stop_event.wait(int(run_ms) / 1000)
+
+
+def list_verdicts(cluster: Target) -> list[str]:
+    return sorted(line for node in cluster.get_nodes() if node.role in ("controller", "pool")
+                  for line in Path(node.log_path).read_text().splitlines()
+                  if re.search(r" (evicted|draining|resuming) \S+, wh", line))
+
+
+def measure_pattern(cluster: Target, pattern: str, arguments: argparse.Namespace,
+                    bench_options: list[str]) -> dict[str, Any]:
+    stop_event = threading.Event()
+    thread = threading.Thread(target=pause_repeatedly, args=(cluster, pattern, stop_event))
+    windows = []
+
+    def handle_second(window: Any) -> None:
+        windows.append(window)
+        if len(windows) == arguments.healthy_seconds and pattern != "none":
+            thread.start()
+
+    try:
+        report = run_observed_bench(
+            cluster, ["--workload=vireo", f"--duration={arguments.duration}",
+                      *format_host_options(arguments), *bench_options], handle_second)
+    finally:
+        stop_event.set()
+        if thread.is_alive():
+            thread.join()
+    return {"pattern": pattern, "verdicts": list_verdicts(cluster),
+            **{field: [round(window[field]) for window in windows]
+               for field in ("p99_us", "longest_stall_us")},
+            **select_fields(report, "ops_per_second", "io_errors", "steal_fraction")}
+
+
+def main() -> int:
+    parser = create_parser(__doc__)
+    parser.add_argument("--patterns", nargs="+", default=DEFAULT_PATTERNS,
+                        metavar="NODE:PAUSE_MS:RUN_MS")
+    parser.add_argument("--duration", type=int, default=20, help="per pattern, in seconds")
+    parser.add_argument("--healthy-seconds", type=int, default=8, help="before the first pause")
+    arguments, bench_options = parser.parse_known_args()
+    has_false_verdict = False
+    for pattern in arguments.patterns:
+        with start_cluster(arguments) as cluster:
+            result = measure_pattern(cluster, pattern, arguments, bench_options)
+        print_json(result)
+        has_false_verdict |= pattern == "none" and bool(result["verdicts"])
+    return int(has_false_verdict)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -218,7 +218,6 @@ void Admission::propose_admission() {
     context_.node.sequence_numbers = recorder_.read_current_record().numbers;
     return admit_node(editor, context_.node).map([&] {
       if (relapse_count_ >= kMinRelapseCount && context_.node.role == NodeRole::kController &&
-          is_rule_enabled("control.drain_after_relapses") &&
           drain_slow_node(editor, context_.get_admitted_id(editor.get_map()), false)) {
         record_probe("control.readmission_as_drained");
       }

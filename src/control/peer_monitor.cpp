@@ -169,7 +169,7 @@ void PeerMonitor::defer_batches_to_eviction(size_t suspect_count) {
 
 std::vector<Eviction> PeerMonitor::list_evictions() const {
   std::vector<Eviction> evictions = detector_.list_evictions();
-  if (!evictions.empty() || !is_rule_enabled("control.evict_paused_controller")) return evictions;
+  if (!evictions.empty()) return evictions;
   const ClusterMap& map = *context_.get_map();
   return pause_detector_.list_evictions(map, context_.get_admitted_id(map),
                                         detector_.get_neighbors());

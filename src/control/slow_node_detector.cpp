@@ -86,11 +86,13 @@ void SlowNodeDetector::find_slow_nodes(const ClusterMap& map, LinkRequestKind ki
     if (latency < min_latency.count()) continue;
     if (is_drained_as_slow(map.find_node(id))) {
       compare_with_peers(id, latency);
-    } else if (latency > worst.first && !is_overloaded(map, id)) {
+    } else if (latency > worst.first) {
       worst = {latency, id};
     }
   }
-  if (worst.second != 0) compare_with_peers(worst.second, worst.first);
+  if (worst.second != 0 && !is_overloaded(map, worst.second)) {
+    compare_with_peers(worst.second, worst.first);
+  }
 }
 
 // Returns the 75th percentile of the peers' mean latencies, if at least two have had requests.

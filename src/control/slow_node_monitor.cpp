@@ -118,10 +118,7 @@ bool SlowNodeMonitor::has_space_to_drain(const Node& node) const {
 }
 
 void SlowNodeMonitor::propose_drain(const Node& node, const Slowness& slowness) {
-  if (!check_slow_drain(*context_.get_map(), node.id) ||
-      !is_rule_enabled("control.drain_slow_nodes")) {
-    return;
-  }
+  if (!check_slow_drain(*context_.get_map(), node.id)) return;
   const bool is_backoff_reset =
       context_.get_running_time() - nodes_.at(node.id).last_drain_time >=
       context_.options.slow_drain.min_resume_delay * (1 << kMaxBackoffExponent);

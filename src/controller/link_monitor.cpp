@@ -46,7 +46,6 @@ void LinkMonitor::monitor_peer_link(PeerLink& link) {
       context_.control.report_wait(node, std::min(age, silence));
     }
   } else if (probe_interval != Duration() && age >= probe_interval &&
-             link.find_channel() != nullptr &&
              (link.is_witness() || is_drained_as_slow(context_.get_map().find_node(node)))) {
     // Hosts whose requests all wait for the peer send none that would show its delay here.
     link.request_barrier();

@@ -46,12 +46,18 @@ class TestNode {
   bool has_unfinished_write = false;
   bool has_unstored_volume = false;
   std::vector<NodeId> awaited_nodes;  // The shard reports these nodes as unresponsive.
+  LinkLatencies latencies;            // The shard reports these at each tick.
+  uint64_t operations_per_tick = 10;
 
  private:
   void run_shard() {
     if (is_shard_hung) return;
     ++metrics.progress_count;
     for (const NodeId node : awaited_nodes) loop.report_unresponsive(node);
+    if (!latencies.empty()) {
+      loop.report_latencies(latencies);
+      metrics.host_operation_count += operations_per_tick;
+    }
     const MapPointer map = store.get_map();
     if (map == nullptr) return;
     if (!has_unfinished_write) metrics.fenced_map_version = map->version;

@@ -33,7 +33,19 @@ class DrainTest : public testing::Test, public ControlCluster {
     return world.get_time() - start_time;
   }
 
-  void set_lag(const std::string& name, Duration lag) { network.set_link_speed(name, lag / 2, 0); }
+  // Adds `lag` to the latency that the shards report for requests to and from the node.
+  void set_lag(const std::string& name, Duration lag) {
+    lags[name] = lag;
+    for (const Node* sender : get_map().list_up_nodes(NodeRole::kController)) {
+      for (const auto& [id, node] : *get_map().nodes) {
+        if (id == sender->id) continue;
+        const auto kind =
+            node.role == NodeRole::kPool ? LinkRequestKind::kPoolWrite : LinkRequestKind::kMirror;
+        const double seconds = (100us + lags[sender->name] + lags[node.name]) / 1.0s;
+        nodes[sender->name]->latencies[{kind, id}] = {seconds * 0.02, 0.02, seconds};
+      }
+    }
+  }
 
   [[nodiscard]] std::vector<std::string> list_draining_nodes() const {
     std::vector<std::string> names;
@@ -49,6 +61,7 @@ class DrainTest : public testing::Test, public ControlCluster {
     return world.get_time() - start_time;
   }
 
+  std::map<std::string, Duration> lags;
   Health worst_health = Health::kOk;  // During shut_down_nodes.
 };
 
@@ -153,13 +166,15 @@ TEST_F(DrainTest, SlowControllerIsResumedWithBackoff) {
   start_cluster();
   for (const Duration resume_delay : {30s, 60s}) {
     set_lag("c1", 60ms);
-    EXPECT_GE(measure_until_draining_is("c1", true), 9s);
+    EXPECT_THAT(measure_until_draining_is("c1", true),
+                testing::AllOf(testing::Ge(1500ms), testing::Le(2500ms)));
     world.run_for(40s);
     EXPECT_EQ(count_node_copies(get_map(), get_node("c1")), 0);
     set_lag("c1", 0ms);
     const Duration delay = measure_until_draining_is("c1", false);
-    EXPECT_GE(delay, resume_delay - 1s);
-    EXPECT_LE(delay, resume_delay + 3s);
+    // The slow windows first leave the history of 10 s.
+    EXPECT_GE(delay, resume_delay + 8s);
+    EXPECT_LE(delay, resume_delay + 11s);
   }
   EXPECT_THAT(evicted_names, ElementsAre());
 }
@@ -175,12 +190,47 @@ TEST_F(DrainTest, AtMostAnEighthOfTheControllersIsDrainedAsSlow) {
 TEST_F(DrainTest, NoControllerIsDrainedIfAllNodesLagOrOneLagsBriefly) {
   start_cluster();
   set_lag("c1", 100ms);
-  world.run_for(7s);
+  world.run_for(1s);
   set_lag("c1", 0ms);
   world.run_for(3s);
   for (const auto& [name, node] : nodes) set_lag(name, name == "c1" ? 100ms : 20ms);
   world.run_for(30s);
   EXPECT_THAT(list_draining_nodes(), ElementsAre());
+}
+
+TEST_F(DrainTest, ControllerWithAHotSpotIsNotSlow) {
+  start_cluster();
+  nodes["c2"]->operations_per_tick *= 2;
+  set_lag("c2", 60ms);
+  world.run_for(10s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+}
+
+TEST_F(DrainTest, DelaysThatHitAllControllersAtRandomDrainNone) {
+  start_cluster(8);
+  for (int step = 0; step < 150; ++step) {
+    const std::string name = fmt::format("c{}", world.get_random().draw_between(1U, 8U));
+    set_lag(name, 200ms);
+    world.run_for(100ms);
+    set_lag(name, 0ms);
+    world.run_for(400ms);
+    ASSERT_THAT(list_draining_nodes(), ElementsAre());
+  }
+}
+
+TEST_F(DrainTest, SlowPoolNodeIsOnlyReportedUntilTheOthersHaveSpace) {
+  start_cluster();
+  for (const char* name : {"p1", "p2", "p3"}) {
+    nodes[name]->metrics.capacity_bytes = 1000;
+    nodes[name]->metrics.used_bytes = 500;
+  }
+  set_lag("p2", 60ms);
+  world.run_for(5s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+  const Node& planner = *get_map().list_up_nodes(NodeRole::kController).front();
+  EXPECT_THAT(nodes[planner.name]->loop.read_metrics().slow_nodes, ElementsAre(get_node("p2").id));
+  nodes["p1"]->metrics.used_bytes = 0;
+  EXPECT_LE(measure_until_draining_is("p2", true), 1s);
 }
 
 }  // namespace

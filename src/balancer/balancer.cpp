@@ -4,9 +4,16 @@
 
 #include "balancer/move_planner.hpp"
 #include "balancer/resize_planner.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/move_transitions.hpp"
 
 namespace symblock {
+namespace {
+
+// Raises the limit of moves, because hosts wait for a slow controller until its last copy is gone.
+constexpr uint32_t kSlowDrainFactor = 8;
+
+}  // namespace
 
 void move_clean_homes(SliceLayout& layout) {
   MapEditor& editor = layout.get_editor();
@@ -43,7 +50,9 @@ std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model
 
   const size_t started_count = decisions.size();
   LoadTable table(layout, model != nullptr ? *model : LoadModel());
-  plan_drain_moves(table, max_moves_per_shard, decisions);
+  const bool has_slow_node =
+      std::ranges::any_of(layout.get_shards(), is_drained_as_slow, &ShardUsage::node);
+  plan_drain_moves(table, max_moves_per_shard * (has_slow_node ? kSlowDrainFactor : 1), decisions);
   // Until a drain has been planned in full, every other shard is below its share.
   const bool is_drain_advancing = decisions.size() != started_count;
   if (follows_load && !is_drain_advancing) {

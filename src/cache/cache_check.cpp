@@ -54,9 +54,7 @@ void add_entry_tags(MutableByteSpan region) {
     if (slot.untagged_state != SlotState::kCells) continue;
     // A cell's first byte is its kind, with or without a tag.
     for (Cell& cell : locate_cells(locate_block(region, index))) {
-      const CellKind kind = cell.tag.get_kind();
-      if (kind == CellKind::kFree) continue;
-      cell.visit_contents(kind, [&](const auto& value) { cell.tag.store(kind, value); });
+      if (cell.tag.get_kind() != CellKind::kFree) cell.renew_tag();
     }
   }
 }

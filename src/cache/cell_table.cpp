@@ -79,8 +79,13 @@ void CellTable::add_page(Slot& slot) {
   pages_.push_back(reinterpret_cast<Cell*>(arena_.get_data(slot).data()));
   const auto last_handle = static_cast<Handle>(pages_.size() * kCellsPerPage);
   for (Handle handle = last_handle; handle > last_handle - kCellsPerPage; --handle) {
-    repair_entry(get_cell(handle), arena_.get_damage_counts());
-    if (get_cell(handle).tag.get_kind() == CellKind::kFree) free_cells_.push_back(handle);
+    Cell& cell = get_cell(handle);
+    const bool is_intact = repair_entry(cell, arena_.get_damage_counts());
+    if (cell.tag.get_kind() == CellKind::kFree) {
+      free_cells_.push_back(handle);
+    } else if (is_intact) {
+      cell.renew_tag();  // A kill inside EntryTag::update_field leaves two check values.
+    }
   }
 }
 

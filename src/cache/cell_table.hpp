@@ -41,6 +41,11 @@ struct Cell {
     return kind == CellKind::kSlice ? visit(load_value<SliceCell>(contents))
                                     : visit(load_value<RecordHeader>(contents));
   }
+  // Makes the tag of a cell that is not free match only the current contents.
+  void renew_tag() {
+    const CellKind kind = tag.get_kind();
+    visit_contents(kind, [&](const auto& value) { tag.store(kind, value); });
+  }
   [[nodiscard]] bool is_intact() const {
     return visit_contents(tag.get_kind(),
                           [this](const auto& value) { return tag.is_valid_for(value); });

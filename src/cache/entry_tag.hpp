@@ -57,7 +57,7 @@ class EntryTag {
   void clear() { store_word(0); }
 
   // Sets the entry's `field` to `field_value`, which makes the entry equal to `value`. Meanwhile,
-  // the tag has both the old and the new check value.
+  // the tag has both the old and the new check value. After a kill, call `store` before this.
   void update_field(Kind kind, const auto& value, uint64_t& field, uint64_t field_value) {
     const uint64_t check_value = compute_check_value(static_cast<uint8_t>(kind), value);
     store_word(encode_word(kind, word_ >> 40, check_value));

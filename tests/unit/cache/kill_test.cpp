@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "cache/block_range.hpp"
+#include "cache/cache_check.hpp"
 #include "cache_fixture.hpp"
 
 namespace symblock {
@@ -37,7 +38,7 @@ std::unique_ptr<CachedSlice> recover_slice(ShardCache& cache) {
   if (slices.empty()) return std::make_unique<CachedSlice>(cache, 0, UINT64_MAX);
   CachedSlice& slice = *slices.front();
   slice.truncate_log(slice.get_shared_version());
-  while (!slice.get_log().empty()) slice.commit_front(false);
+  while (!slice.get_log().empty()) slice.commit_record(slice.get_log().front(), false);
   return std::move(slices.front());
 }
 
@@ -48,7 +49,8 @@ std::unique_ptr<CachedSlice> recover_slice(ShardCache& cache) {
     append_write(*slice, make_record(version));
     slice->raise_shared_version(version);
     acknowledged = version;
-    while (version % 3 == 0 && !slice->get_log().empty()) slice->commit_front(false);
+    while (version % 3 == 0 && !slice->get_log().empty())
+      slice->commit_record(slice->get_log().front(), false);
   }
 }
 
@@ -102,6 +104,34 @@ TEST(CacheKillTest, RecoversAWholePrefixThatIncludesEveryAcknowledgedRecord) {
     ASSERT_LE(cache.arena.get_used_count(), kBlockCount + 2) << "slots have leaked";
   }
   munmap(memory, kRegionSize + kBlockSize);
+}
+
+// Exits between the two stores of the tag, because the field that it sets is not writable.
+void exit_inside_update(MutableByteSpan region, WriteVersion shared_version) {
+  ShardCache cache(region);
+  Cell& cell = cache.cells.get_cell(cache.cells.list_cells(CellKind::kSlice).at(0));
+  SliceCell value = cell.slice;
+  value.shared_version = shared_version;
+  void* page = mmap(nullptr, kBlockSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::signal(SIGSEGV, _exit);
+  cell.tag.update_field(CellKind::kSlice, value, *static_cast<uint64_t*>(page), shared_version);
+}
+
+TEST(CacheKillTest, SuccessiveKillsInsideAFieldUpdateLeaveAnIntactCell) {
+  void* memory =
+      mmap(nullptr, kRegionSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(memory, MAP_FAILED);
+  const MutableByteSpan region(static_cast<std::byte*>(memory), kRegionSize);
+  ShardCache(region).cells.store_slice({0, UINT64_MAX, 1});
+  EXPECT_EXIT(exit_inside_update(region, 1000), testing::ExitedWithCode(SIGSEGV), "");
+  EXPECT_EXIT(exit_inside_update(region, 2000), testing::ExitedWithCode(SIGSEGV), "");
+
+  EXPECT_TRUE(check_cache_region(region));
+  {
+    ShardCache cache(region);
+    EXPECT_EQ(recover_slice(cache)->get_shared_version(), 1);
+  }
+  munmap(memory, kRegionSize);
 }
 
 }  // namespace

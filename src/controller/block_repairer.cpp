@@ -74,30 +74,30 @@ void BlockRepairer::start_attempt(const BlockVersion& block, Repair& repair) {
     repair.has_unreachable_copy |= !is_sent;
   };
   const Slice& slice = home_.slice;
-  if (slice.mirror) count_request(ask_cache(block, slice.mirror->shard));
-  if (slice.syncing) count_request(ask_cache(block, slice.syncing->shard));
+  if (slice.mirror) count_request(ask_cache(block, *slice.mirror));
+  if (slice.syncing) count_request(ask_cache(block, *slice.syncing));
   // A retained copy has no record of this epoch.
   if (get_map_version(block.second) < slice.epoch) {
-    for (const CacheCopy& copy : slice.retained) count_request(ask_cache(block, copy.shard));
+    for (const CacheCopy& copy : slice.retained) count_request(ask_cache(block, copy));
   }
   count_request(ask_pool(block));
 }
 
-bool BlockRepairer::ask_cache(const BlockVersion& block, ShardId shard_id) {
+bool BlockRepairer::ask_cache(const BlockVersion& block, const CacheCopy& copy) {
   ShardContext& shard = home_.shard;
-  const auto handle_cache_reply = [this, block](const IoReply& reply, ByteSpan body) {
-    if (reply.status == IoStatus::kDataLost && home_.slice.is_recovering &&
-        is_rule_enabled("keep_shared_records")) {
-      repairs_.at(block).was_shared = true;
-    }
-    handle_reply(block, reply.status != IoStatus::kRetry, body);
+  const Source source =
+      is_copy_distrusted(shard.get_map(), copy) ? Source::kDistrustedCache : Source::kTrustedCache;
+  const auto handle_cache_reply = [this, block, source](const IoReply& reply, ByteSpan body) {
+    handle_report(block, source,
+                  reply.status == IoStatus::kOk ? std::optional(body) : std::nullopt);
   };
   const BlockFetch fetch{block.first, block.second};
-  std::byte* output = shard.get_peer_link(shard_id).send_request(
-      MessageType::kBlockFetch, {}, sizeof fetch, home_.bind_callback(handle_cache_reply));
+  std::byte* output = shard.get_peer_link(copy.shard)
+                          .send_request(MessageType::kBlockFetch, {}, sizeof fetch,
+                                        home_.bind_callback(handle_cache_reply));
   if (output != nullptr) {
     store_value(output, fetch);
-  } else if (const Node& node = *shard.get_map().find_node(shard_id.node); !node.is_up) {
+  } else if (const Node& node = *shard.get_map().find_node(copy.shard.node); !node.is_up) {
     record_probe("controller.repair_awaits_copy");
     shard.log_damaged_block(
         block.first, fmt::format("in this cache, and waits for the copy of controller {:?}: start "
@@ -109,13 +109,9 @@ bool BlockRepairer::ask_cache(const BlockVersion& block, ShardId shard_id) {
 
 bool BlockRepairer::ask_pool(const BlockVersion& block) {
   const auto handle_pool_reply = [this, block](PoolStatus status, ByteSpan body) {
-    ByteSpan copy;
-    if (body.size() == sizeof(BlockBitmap) + kCopySize + sizeof(WriteVersion)) {
-      const auto version = load_value<WriteVersion>(body.last(sizeof(WriteVersion)).data());
-      if (version == block.second) copy = body.subspan(sizeof(BlockBitmap), kCopySize);
-      repairs_.at(block).is_pool_newer = version > block.second;
-    }
-    handle_reply(block, status == PoolStatus::kOk || status == PoolStatus::kCorrupt, copy);
+    consume_value<BlockBitmap>(body);
+    const bool is_answered = status == PoolStatus::kOk || status == PoolStatus::kCorrupt;
+    handle_report(block, Source::kPool, is_answered ? std::optional(body) : std::nullopt);
   };
   const auto [volume_id, block_index] = block.first;
   return home_.shard.pool.send_read(get_routing_key(volume_id, block_index),
@@ -123,11 +119,15 @@ bool BlockRepairer::ask_pool(const BlockVersion& block) {
                                     home_.bind_callback(handle_pool_reply));
 }
 
-void BlockRepairer::handle_reply(const BlockVersion& block, bool is_answered, ByteSpan copy) {
+void BlockRepairer::handle_report(const BlockVersion& block, Source source,
+                                  std::optional<ByteSpan> report) {
   ShardContext& shard = home_.shard;
-  const RecordView view{{.block_count = 1}, copy.data()};
+  const ByteSpan body = report.value_or(ByteSpan());
+  const WriteVersion version =
+      body.size() < sizeof version ? 0 : load_value<WriteVersion>(body.last(sizeof version).data());
+  const RecordView view{{.block_count = 1}, body.data()};
   if (Slot* slot = find_damaged_slot(block);
-      slot != nullptr && copy.size() == kCopySize &&
+      slot != nullptr && version == block.second && body.size() == kCopySize + sizeof version &&
       verify_block(view.get_block(0), view.get_checksum(0)) == BlockIntegrity::kIntact) {
     record_probe("controller.block_repaired");
     store_bytes(shard.cache.arena.get_data(*slot).data(), view.get_block(0));
@@ -136,14 +136,15 @@ void BlockRepairer::handle_reply(const BlockVersion& block, bool is_answered, By
     shard.log_damaged_block(block.first, "in this cache, and was repaired from another copy");
   }
   Repair& repair = repairs_.at(block);
-  repair.has_unreachable_copy |= !is_answered;
-  repair.was_shared |= !copy.empty();
+  repair.has_unreachable_copy |= !report;
+  WriteVersion& reported_version = repair.reported_versions.at(static_cast<size_t>(source));
+  reported_version = std::max(reported_version, version);
   if (--repair.awaited_reply_count == 0) finish_attempt(block);
 }
 
 // The former home drops a version when it commits the next one, which this home may still have to
 // commit. Reads and flushes wait for that inherited record, so the older version is not needed.
-bool BlockRepairer::is_replaced(const BlockVersion& block) const {
+bool BlockRepairer::has_replacing_record(const BlockVersion& block) const {
   const WriteVersion inherited_version = home_.get_home().get_log().get_inherited_version();
   const BlockRange range{block.first.volume_id, block.first.block_index, 1};
   return std::ranges::any_of(home_.cache.get_log(), [&](const LogRecord& record) {
@@ -152,14 +153,26 @@ bool BlockRepairer::is_replaced(const BlockVersion& block) const {
   });
 }
 
-// A restart forgets which records were never shared. But a trusted retained copy ends before such a
-// record, and after each that was acknowledged from the caches.
-bool BlockRepairer::may_withdraw(const LogRecord& record) const {
-  const auto is_trusted = [this](const CacheCopy& copy) {
-    return !is_copy_distrusted(home_.shard.get_map(), copy);
-  };
-  return record.may_withdraw ||
-         (home_.slice.is_recovering && std::ranges::any_of(home_.slice.retained, is_trusted));
+BlockRepairer::Verdict BlockRepairer::choose_verdict(const BlockVersion& block,
+                                                     const LogRecord* record,
+                                                     const Repair& repair) const {
+  // A recovering home only destages, and the pool keeps the higher version.
+  const bool is_recovering = home_.slice.is_recovering;
+  if (has_replacing_record(block) ||
+      (is_recovering && repair.get_version(Source::kPool) > block.second &&
+       is_rule_enabled("ignore_replaced_damage"))) {
+    return Verdict::kReplaced;
+  }
+  const bool is_shared = std::ranges::max(repair.reported_versions) >= block.second &&
+                         is_rule_enabled("keep_shared_records");
+  if (record == nullptr || is_shared || !is_rule_enabled("withdraw_damaged_records")) {
+    return Verdict::kLost;
+  }
+  // A restart forgets which records were never shared. But a trusted retained copy ends after each
+  // record that was acknowledged from the caches, unless it is empty.
+  return record->may_withdraw || (is_recovering && repair.get_version(Source::kTrustedCache) != 0)
+             ? Verdict::kUnshared
+             : Verdict::kLost;
 }
 
 void BlockRepairer::finish_attempt(const BlockVersion& block) {
@@ -171,19 +184,22 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
   if (slot == nullptr) return;
   ShardContext& shard = home_.shard;
   const uint32_t damaged_checksum = ~compute_checksum(shard.cache.arena.get_data(*slot));
-  if (is_replaced(block) || (repair.is_pool_newer && home_.slice.is_recovering &&
-                             is_rule_enabled("ignore_replaced_damage"))) {
+  RecordList& log = home_.cache.get_log();
+  const auto position = std::ranges::find(
+      log, block.second, [](const LogRecord& record) { return record.header.version; });
+  LogRecord* record = position == log.end() ? nullptr : &*position;
+  const Verdict verdict = choose_verdict(block, record, repair);
+  if (verdict == Verdict::kReplaced) {
     record_probe("controller.damaged_block_replaced");
     return shard.cache.arena.set_checksum(*slot, damaged_checksum);
   }
-  for (LogRecord& record : home_.cache.get_log()) {
-    if (record.header.version != block.second) continue;
-    if (may_withdraw(record) && !repair.was_shared && is_rule_enabled("withdraw_damaged_records")) {
-      ++shard.metrics.cache_repaired_block_count;
-      shard.log_damaged_block(block.first, "in an unanswered write, which its sender repeats");
-      return withdraw_records(record);
-    }
-    shard.router.send_reply(std::exchange(record.state.reply, {}), IoStatus::kDataLost);
+  if (verdict == Verdict::kUnshared) {
+    ++shard.metrics.cache_repaired_block_count;
+    shard.log_damaged_block(block.first, "in an unanswered write, which its sender repeats");
+    return withdraw_records(*record);
+  }
+  if (record != nullptr) {
+    shard.router.send_reply(std::exchange(record->state.reply, {}), IoStatus::kDataLost);
   }
   if (is_rule_enabled("flush_reports_damage") && !record_damage(block.first.volume_id, repair)) {
     repairs_.emplace(block, repair);
@@ -215,7 +231,7 @@ void BlockRepairer::withdraw_records(const LogRecord& first_record) {
     LogRecord& record = *position++;
     if (record.header.volume_id != first.volume_id || record.header.version < first.version)
       continue;
-    SYMBLOCK_CHECK(may_withdraw(record));
+    SYMBLOCK_CHECK(record.may_withdraw || home_.slice.is_recovering);
     home_.shard.router.send_reply(record.state.reply, IoStatus::kRetry);
     home_.cache.release_record(record);
   }

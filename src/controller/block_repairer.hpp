@@ -1,9 +1,10 @@
 // Verifies a home's cached blocks before they are used, and replaces damaged ones by intact copies.
 #pragma once
 
+#include <array>
 #include <map>
+#include <optional>
 #include <utility>
-#include <vector>
 
 #include "controller/home_context.hpp"
 #include "wire/io_messages.hpp"
@@ -28,22 +29,38 @@ class BlockRepairer {
  private:
   using BlockVersion = std::pair<BlockAddress, WriteVersion>;
 
-  // One attempt asks every other cached copy and the pool.
+  enum class Source : uint8_t { kTrustedCache, kDistrustedCache, kPool };
+
+  // One attempt asks every other cached copy and the pool. Each reports the newest version of the
+  // block that it has or may have had.
   struct Repair {
     size_t awaited_reply_count = 0;
     bool has_unreachable_copy = false;
-    bool was_shared = false;  // Another copy has the version, or may have had it.
-    bool is_pool_newer = false;
+    std::array<WriteVersion, 3> reported_versions{};  // The highest of each Source, or 0.
     MapVersion loss_version = 0;  // The map version at which an attempt first found no intact copy.
+
+    [[nodiscard]] WriteVersion get_version(Source source) const {
+      return reported_versions.at(static_cast<size_t>(source));
+    }
+  };
+
+  // What becomes of a version that has no intact copy.
+  enum class Verdict : uint8_t {
+    kReplaced,  // Nothing needs it, because a newer version is certain to remain.
+    kUnshared,  // Its record has never left this cache, and so was never acknowledged.
+    kLost,
   };
 
   void start_attempt(const BlockVersion& block, Repair& repair);
-  [[nodiscard]] bool ask_cache(const BlockVersion& block, ShardId shard_id);
+  [[nodiscard]] bool ask_cache(const BlockVersion& block, const CacheCopy& copy);
   [[nodiscard]] bool ask_pool(const BlockVersion& block);
-  // `copy` is a checksum and a block, or is empty if the source has none.
-  void handle_reply(const BlockVersion& block, bool is_answered, ByteSpan copy);
-  [[nodiscard]] bool is_replaced(const BlockVersion& block) const;
-  [[nodiscard]] bool may_withdraw(const LogRecord& record) const;
+  // `report` ends with a version, and starts with that version's checksum and contents if the
+  // source has them. It is empty if the source has nothing, and missing if it was not reached.
+  void handle_report(const BlockVersion& block, Source source, std::optional<ByteSpan> report);
+  // `record` is null if `block` is committed.
+  [[nodiscard]] Verdict choose_verdict(const BlockVersion& block, const LogRecord* record,
+                                       const Repair& repair) const;
+  [[nodiscard]] bool has_replacing_record(const BlockVersion& block) const;
   void finish_attempt(const BlockVersion& block);
   // Returns true once the map makes a flush of the volume fail for the block of `repair`.
   [[nodiscard]] bool record_damage(VolumeId volume_id, Repair& repair);

@@ -153,16 +153,16 @@ bool MirrorServer::handle_block_fetch(Channel& channel, ByteSpan body) {
       get_routing_key(fetch->address.volume_id, fetch->address.block_index));
   const Slot* slot =
       copy != nullptr ? copy->cache->find_slot(fetch->address, fetch->version) : nullptr;
-  if (slot == nullptr) {
-    const bool is_newer = copy == nullptr || copy->cache->get_last_version() < fetch->version;
-    channel.send(MessageType::kIoReply,
-                 IoReply{request->tag, is_newer ? IoStatus::kOutOfRange : IoStatus::kDataLost});
-    return true;
-  }
+  const size_t block_size = slot == nullptr ? 0 : sizeof slot->checksum + kBlockSize;
   std::byte* output = channel.append_frame(MessageType::kIoReply,
-                                           sizeof(IoReply) + sizeof slot->checksum + kBlockSize);
-  output = store_value(store_value(output, IoReply{request->tag}), slot->checksum);
-  store_bytes(output, context_.cache.arena.get_data(*slot));
+                                           sizeof(IoReply) + block_size + sizeof(WriteVersion));
+  output = store_value(output, IoReply{request->tag});
+  WriteVersion version = copy == nullptr ? 0 : copy->cache->get_last_version();
+  if (slot != nullptr) {
+    output = store_bytes(store_value(output, slot->checksum), context_.cache.arena.get_data(*slot));
+    version = slot->version;
+  }
+  store_value(output, version);
   return true;
 }
 

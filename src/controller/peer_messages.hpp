@@ -44,9 +44,9 @@ struct VolumeProgress {
 // kShardFlush is an IoRequest with a volume. A successful kIoReply covers each slice whose home is
 // the receiver and whose epoch, in the reply's map, is not newer than the request's map version.
 
-// kBlockFetch: an IoRequest, of which only the tag is used, and this. Any shard answers it. A
-// successful kIoReply has the checksum and the contents that its cache has for that version.
-// kOutOfRange means that the copy ends before the version, and kDataLost that it may have had it.
+// kBlockFetch: an IoRequest, of which only the tag is used, and this. Any shard answers it. If its
+// cache has that version, the kIoReply has the checksum, the contents and the version. Otherwise it
+// has only the last version of the shard's copy of the slice, which is 0 without one.
 struct BlockFetch {
   BlockAddress address;
   WriteVersion version = 0;

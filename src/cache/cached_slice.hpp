@@ -79,8 +79,8 @@ class CachedSlice {
 
   // Also raises the last version, for a copy that is complete without any record.
   void raise_shared_version(WriteVersion version);
-  // Loads what commit_front needs into the CPU's cache, for the slice that `get_slice` returns for
-  // each element. The slices' misses overlap, because each stage runs on all of them in turn.
+  // Loads what the next commit needs into the CPU's cache, for the slice that `get_slice` returns
+  // for each element. The slices' misses overlap, because each stage runs on all of them in turn.
   static void prefetch_commits(const auto& elements, auto get_slice) {
     for (const auto stage : {&CachedSlice::prefetch_record, &CachedSlice::prefetch_record_parts,
                              &CachedSlice::prefetch_replaced_slot}) {
@@ -92,7 +92,6 @@ class CachedSlice {
   }
   // Commits the oldest record of a volume. Its blocks are clean if the pool has them.
   void commit_record(LogRecord& record, bool is_in_pool);
-  void commit_front(bool is_in_pool) { commit_record(log_.front(), is_in_pool); }
   void truncate_log(WriteVersion last_version);
   // Removes `record` from the log without applying it.
   void release_record(LogRecord& record);

@@ -8,6 +8,7 @@
 #include "block/routing.hpp"
 #include "cache/block_range.hpp"
 #include "cache/control_cell.hpp"
+#include "controller/range_pieces.hpp"
 #include "map/cluster_map.hpp"
 #include "map/data_loss.hpp"
 
@@ -22,12 +23,9 @@ enum class IntentOutcome : uint8_t {
 // The volume of `range` must exist.
 inline bool has_lost_block(const ClusterMap& map, const BlockRange& range) {
   const Volume& volume = *map.find_volume(range.volume_id);
-  for (uint64_t block = range.first_block; block < range.get_end_block();) {
-    const RoutingKey key = get_routing_key(range.volume_id, block);
-    if (is_range_lost(map, key, volume)) return true;
-    block += count_blocks_in_slice(map.get_slice(key), key);
-  }
-  return false;
+  return std::ranges::any_of(list_range_pieces(map, range), [&](const RangePiece& piece) {
+    return is_range_lost(map, piece.key, volume);
+  });
 }
 
 // Returns the outcome of the part of `intent` at `key`.

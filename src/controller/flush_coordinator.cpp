@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.hpp"
+#include "controller/range_pieces.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 #include "map/data_loss.hpp"
@@ -14,12 +15,8 @@ void FlushCoordinator::start_flush(const FlushRequest& request) {
   const auto flush = std::make_shared<PendingFlush>(PendingFlush{request});
   if (const auto& blocks = request.blocks) {
     KeyRanges ranges;
-    for (uint64_t block = blocks->first_block; block < blocks->get_end_block();) {
-      const uint64_t block_count =
-          std::min(blocks->get_end_block() - block, kBlocksPerExtent - block % kBlocksPerExtent);
-      const RoutingKey key = get_routing_key(request.volume_id, block);
-      ranges.emplace_back(key, key + block_count - 1);
-      block += block_count;
+    for (const RangePiece& piece : list_range_pieces(context_.get_map(), *blocks)) {
+      ranges.emplace_back(piece.key, piece.key + piece.block_count - 1);
     }
     return send_requests(flush, group_ranges(ranges, 0));
   }
@@ -65,9 +62,11 @@ void FlushCoordinator::send_requests(const FlushPointer& flush,
       defer_ranges(flush, *ranges);
     }
   }
-  if (flush->awaited_reply_count == 0 && flush->deferred_ranges.empty()) {
-    finish_flush(flush->request);
-  }
+  finish_if_covered(*flush);
+}
+
+void FlushCoordinator::finish_if_covered(const PendingFlush& flush) {
+  if (flush.awaited_reply_count == 0 && flush.deferred_ranges.empty()) finish_flush(flush.request);
 }
 
 // This shard has adopted the reply's map. A slice with the same epoch in it had the same home
@@ -85,7 +84,7 @@ void FlushCoordinator::handle_reply(const FlushPointer& flush, const KeyRanges& 
     record_probe("controller.flush_across_map_versions");
     send_requests(flush, group_ranges(ranges, sent_version));
   } else {
-    send_requests(flush, {});
+    finish_if_covered(*flush);
   }
 }
 
@@ -105,7 +104,8 @@ void FlushCoordinator::retry_flushes() {
     return true;
   });
   for (const FlushPointer& flush : std::exchange(deferred_flushes_, {})) {
-    if (const IoStatus status = check_flush(flush->request); status != IoStatus::kOk) {
+    const Volume* volume = context_.get_map().find_volume(flush->request.volume_id);
+    if (const IoStatus status = check_flush(flush->request, volume); status != IoStatus::kOk) {
       context_.router.send_reply(std::exchange(flush->request.reply, {}), status);
     } else if (context_.router.is_connected(flush->request.reply)) {
       send_requests(flush, group_ranges(std::exchange(flush->deferred_ranges, {}), 0));
@@ -113,11 +113,10 @@ void FlushCoordinator::retry_flushes() {
   }
 }
 
-IoStatus FlushCoordinator::check_flush(const FlushRequest& request) const {
+IoStatus FlushCoordinator::check_flush(const FlushRequest& request, const Volume* volume) const {
   const IoStatus status = context_.router.get_access_table().check_request(
       request.session_id, request.volume_id, false, request.map_version);
   if (status != IoStatus::kOk) return status;
-  const Volume* volume = context_.get_map().find_volume(request.volume_id);
   if (volume == nullptr) return IoStatus::kNoVolume;
   if (volume->damage_version > request.submit_version &&
       is_rule_enabled("retried_flush_reports_damage")) {
@@ -135,7 +134,7 @@ void FlushCoordinator::finish_flush(const FlushRequest& request) {
   ++context_.metrics.flush_count;
   const ClusterMap& map = context_.get_map();
   const Volume* volume = map.find_volume(request.volume_id);
-  const IoStatus status = check_flush(request);
+  const IoStatus status = check_flush(request, volume);
   if (volume == nullptr || !volume->has_unreported_damage || request.blocks ||
       (status != IoStatus::kOk && status != IoStatus::kDataLost)) {
     context_.router.send_reply(request.reply, status);

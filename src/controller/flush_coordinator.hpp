@@ -14,6 +14,7 @@
 namespace symblock {
 
 struct ShardContext;
+struct Volume;
 
 struct FlushRequest {
   ReplyTarget reply;
@@ -54,7 +55,9 @@ class FlushCoordinator {
   void handle_reply(const FlushPointer& flush, const KeyRanges& ranges, MapVersion sent_version,
                     IoStatus status);
   void defer_ranges(const FlushPointer& flush, const KeyRanges& ranges);
-  [[nodiscard]] IoStatus check_flush(const FlushRequest& request) const;
+  void finish_if_covered(const PendingFlush& flush);
+  // `volume` is null if it was deleted.
+  [[nodiscard]] IoStatus check_flush(const FlushRequest& request, const Volume* volume) const;
 
   ShardContext& context_;
   std::vector<FlushPointer> deferred_flushes_;

@@ -24,7 +24,7 @@ void append_record(CachedSlice& slice, RecordHeader header, ByteSpan value = {})
 void commit_record(CachedSlice& slice, const RecordHeader& header, ByteSpan value = {}) {
   append_record(slice, header, value);
   slice.raise_shared_version(header.version);
-  slice.commit_front(false);
+  slice.commit_record(slice.get_log().front(), false);
 }
 
 void write_shard(ShardCache& cache) {

@@ -15,7 +15,7 @@ void drain_slice(ShardCache& cache, CachedSlice& slice) {
     output = ByteVector(record.header.get_encoded_size());
     encode_record(output.data(), cache.arena, record);
   }
-  while (!slice.get_log().empty()) slice.commit_front(false);
+  while (!slice.get_log().empty()) slice.commit_record(slice.get_log().front(), false);
   output.resize(kEncodedSlotSize);
   size_t dirty_count = 0;
   for (const Slot& slot : slice.get_dirty_slots()) {

@@ -42,7 +42,7 @@ Slices fill_cache(ShardCache& cache, uint32_t slice_count) {
     slice.append({.version = version, .volume_id = 1, .first_block = block_index, .block_count = 1},
                  [](uint32_t, MutableByteSpan) { return 0U; });
     slice.raise_shared_version(version);
-    slice.commit_front(false);
+    slice.commit_record(slice.get_log().front(), false);
   }
   return slices;
 }

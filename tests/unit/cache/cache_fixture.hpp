@@ -26,7 +26,7 @@ inline LogRecord& append_write(CachedSlice& slice, RecordHeader header) {
 inline void commit_write(CachedSlice& slice, const RecordHeader& header) {
   append_write(slice, header);
   slice.raise_shared_version(header.version);
-  slice.commit_front(false);
+  slice.commit_record(slice.get_log().front(), false);
 }
 
 // Returns the version that a committed block's data names.

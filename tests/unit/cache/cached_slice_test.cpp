@@ -41,7 +41,7 @@ TEST_F(CachedSliceTest, RecordIsInvisibleUntilItCommits) {
   append_write(get_slice(), {.version = 2, .first_block = 3, .block_count = 2});
   EXPECT_EQ(read_block(*cache, 3), 1);
   EXPECT_EQ(read_block(*cache, 4), std::nullopt);
-  get_slice().commit_front(false);
+  get_slice().commit_record(get_slice().get_log().front(), false);
   EXPECT_EQ(read_block(*cache, 3), 2);
   EXPECT_EQ(read_block(*cache, 4), 2);
   EXPECT_EQ(get_slice().get_dirty_count(), 2);
@@ -165,7 +165,7 @@ TEST_F(CachedSliceTest, RestartKeepsDirtyBlocksLogAndCompletions) {
   EXPECT_TRUE(cache->is_duplicate(5, 2));
   EXPECT_FALSE(cache->is_duplicate(5, 3));
   EXPECT_TRUE(cache->is_duplicate(5, 4));
-  get_slice().commit_front(false);
+  get_slice().commit_record(get_slice().get_log().front(), false);
   EXPECT_EQ(read_block(*cache, 3), 3);
 }
 
@@ -182,7 +182,7 @@ void commit_lock(CachedSlice& slice, WriteVersion version, uint64_t first_block,
                  return compute_checksum(block);
                });
   slice.raise_shared_version(version);
-  slice.commit_front(false);
+  slice.commit_record(slice.get_log().front(), false);
 }
 
 TEST_F(CachedSliceTest, LocksShareSlotsAndSurviveARestart) {
@@ -207,7 +207,7 @@ TEST_F(CachedSliceTest, LocksShareSlotsAndSurviveARestart) {
 
 TEST_F(CachedSliceTest, RestartDropsAnIncompleteCopy) {
   append_write(get_slice(), {.version = 1, .block_count = 8});
-  get_slice().commit_front(false);
+  get_slice().commit_record(get_slice().get_log().front(), false);
   restart();
   EXPECT_TRUE(slices.empty());
   EXPECT_EQ(read_block(*cache, 0), std::nullopt);
@@ -222,7 +222,7 @@ TEST_F(CachedSliceTest, MergeKeepsDirtyBlocksInVersionOrder) {
   commit_write(*upper, {.version = 3, .first_block = 3, .block_count = 1});
   get_slice().merge_next(*upper);
   EXPECT_EQ(get_slice().get_commit_version(), 1);
-  get_slice().commit_front(false);
+  get_slice().commit_record(get_slice().get_log().front(), false);
   EXPECT_THAT(list_dirty_versions(), ElementsAre(1, 1, 2, 3));
   EXPECT_EQ(get_slice().get_last_key(), UINT64_MAX);
 }

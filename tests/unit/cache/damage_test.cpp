@@ -43,7 +43,7 @@ class CacheDamageTest : public testing::Test {
     for (const auto& range : CachedSlice::recover_slices(recovered)) {
       output = store_value(output, SliceCell{range->get_first_key(), range->get_last_key(),
                                              range->get_shared_version()});
-      for (; !range->get_log().empty(); range->commit_front(false)) {
+      for (; !range->get_log().empty(); range->commit_record(range->get_log().front(), false)) {
         output = store_value(output, range->get_log().front().header);
       }
       for (const Slot& slot : range->get_dirty_slots()) {

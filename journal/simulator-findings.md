@@ -138,7 +138,15 @@ the holder has adopted the newer one, or it would not be in sync for that piece.
 
 `cache-damage.md` has four more.
 
-Seed 1928588 fails at d313295 with `lost_write`, and is not fixed. A resumed intent writes a part into a
-lost range before the loss is accepted, and only the caches have it. A second loss then takes it. The write
-was never flushed, so the probable cause is the checker, which assumes that a value that survives a loss of
-caches is on disk. Writing such parts through to the pool would make that true.
+## A part in a lost range
+
+Seed 1928588 at d313295 failed with `lost_write`. A resumed intent wrote a part into a lost range before the
+acceptance, and only the caches had it. Hosts read it after the acceptance, and a second loss took it. The trace has
+successful flushes in between, which first looked like a broken P7, but the volume was `battery-backed`. So no
+promise was broken. The checker is stricter than P7 here: it takes a value that survives a loss of caches to be on disk.
+
+| Option | Result |
+|---|---|
+| Let the checker allow it | Not built. It would miss every other way in which `recover` could bring cached data online. |
+| Skip parts in lost ranges | Not built. The write would be partial in intact ranges before any operator has accepted that. |
+| Write such parts through to the pool | Chosen. Parts are the only writes that a lost range takes. |

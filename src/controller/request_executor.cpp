@@ -5,6 +5,7 @@
 
 #include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
+#include "controller/range_pieces.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 #include "controller/space_check.hpp"
@@ -389,10 +390,9 @@ std::optional<uint64_t> RequestExecutor::find_unwritable_extent(const Request& r
       !is_rule_enabled("admit_only_with_pool")) {
     return std::nullopt;
   }
-  for (uint64_t block = request.first_block; block < request.get_range().get_end_block();
-       block += kBlocksPerExtent - block % kBlocksPerExtent) {
-    if (!home_.shard.pool.can_write(get_routing_key(header.volume_id, block))) {
-      return block - block % kBlocksPerExtent;
+  for (const RangePiece& piece : list_range_pieces(home_.shard.get_map(), request.get_range())) {
+    if (!home_.shard.pool.can_write(piece.key)) {
+      return piece.first_block - piece.first_block % kBlocksPerExtent;
     }
   }
   return std::nullopt;
@@ -485,6 +485,13 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::load_edge_blocks(Reques
                      is_missing[0] && is_missing[1] ? request.block_count : 1);
 }
 
+// Such a part goes to the pool, so that a second loss cannot undo what `recover` brings online.
+bool RequestExecutor::is_part_in_lost_range(const Request& request) const {
+  if (!request.is_part() || !is_rule_enabled("store_parts_in_lost_ranges")) return false;
+  const auto* volume = home_.shard.router.find_volume(request.header.volume_id);
+  return volume != nullptr && is_range_lost(losses_, volume->ignored_losses);
+}
+
 RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   const IoRequest& header = request.header;
   const bool is_trim = header.operation == IoOperation::kTrim;
@@ -507,7 +514,8 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   RecordHeader record = make_request_header(request, request.block_count);
   // A block that keeps any data was allocated before, so a trim allocates nothing.
   const bool is_deletion = is_trim && (is_aligned || edges.is_emptied_by(request));
-  record.flags = (is_deletion ? kRecordDeletes : 0) | (needs_disks(request) ? kRecordNeedsPool : 0);
+  const bool needs_pool = needs_disks(request) || is_part_in_lost_range(request);
+  record.flags = (is_deletion ? kRecordDeletes : 0) | (needs_pool ? kRecordNeedsPool : 0);
   home_.admit_blocks(data_block_count);
   log_.append_record(record,
                      [&](uint32_t index, MutableByteSpan block) {

@@ -59,6 +59,7 @@ class RequestExecutor {
   Outcome yield_request(Request& request);
   Outcome wait_for_lock(Request& request, const LockValue& lock);
   std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
+  [[nodiscard]] bool is_part_in_lost_range(const Request& request) const;
   Outcome append_request(Request& request);
   [[nodiscard]] std::optional<uint64_t> find_unwritable_extent(const Request& request) const;
   [[nodiscard]] bool must_yield(const Request& request) const;

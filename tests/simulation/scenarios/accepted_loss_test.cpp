@@ -25,17 +25,21 @@ uint64_t find_unrelated_block(Scenario& scenario) {
   }
 }
 
-void lose_block_and_accept(Scenario& scenario, uint64_t lost_block) {
+void lose_block(Scenario& scenario, uint64_t lost_block) {
   const Slice lost_slice = scenario.get_slice(lost_block);
   for (const auto& copy : {lost_slice.home, lost_slice.mirror}) {
     scenario.destroy_node(scenario.get_node(copy->shard));
   }
   scenario.start_all();
   scenario.wait_until("every loss is known", [&] {
-    return scenario.get_slice(lost_block).loss_version != 0 &&
+    return scenario.get_slice(lost_block).loss_version != lost_slice.loss_version &&
            std::ranges::all_of(scenario.get_map()->get_slices(),
                                [](const Slice& slice) { return slice.home.has_value(); });
   });
+}
+
+void lose_block_and_accept(Scenario& scenario, uint64_t lost_block) {
+  lose_block(scenario, lost_block);
   scenario.accept_loss(scenario.volume);
 }
 
@@ -93,6 +97,30 @@ TEST(AcceptedLoss, DelayedPartOfAnOlderWriteDoesNotReplaceANewerWrite) {
     scenario.finish_scenario();
   };
   run_scenario("skip_parts_before_loss", script, options);
+}
+
+TEST(AcceptedLoss, PartThatWasWrittenIntoALostRangeSurvivesASecondLoss) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 8;
+  options.control.base_slice_count = 32;
+  const auto script = [](Scenario& scenario) {
+    find_unrelated_block(scenario);
+    scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPartRequest));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_until("a part is trapped", [&] { return !trap.held_streams.empty(); });
+    lose_block(scenario, kNextBlock);
+    scenario.wait_until("the lost slice has a mirror",
+                        [&] { return scenario.get_slice(kNextBlock).mirror.has_value(); });
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(trap);
+    scenario.wait_for(write);
+    scenario.accept_loss(scenario.volume);
+    scenario.read(1, kNextBlock);
+    lose_block_and_accept(scenario, kNextBlock);
+    scenario.finish_scenario();
+  };
+  run_scenario("store_parts_in_lost_ranges", script, options);
 }
 
 }  // namespace

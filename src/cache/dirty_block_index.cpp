@@ -44,6 +44,13 @@ std::vector<BlockAddress> DirtyBlockIndex::list_data_blocks(VolumeId volume_id) 
                      groups_.lower_bound({volume_id, kAuxiliaryFlag}));
 }
 
+std::optional<uint64_t> DirtyBlockIndex::find_extent(VolumeId volume_id,
+                                                     uint64_t first_extent) const {
+  const auto group = groups_.lower_bound({volume_id, first_extent * kBlocksPerExtent});
+  if (group == groups_.end() || group->first.volume_id != volume_id) return std::nullopt;
+  return group->first.block_index / kBlocksPerExtent;
+}
+
 bool DirtyBlockIndex::is_only_group_of_volume(GroupMap::const_iterator group) const {
   const VolumeId volume_id = group->first.volume_id;
   const auto next = std::next(group);

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -25,6 +26,10 @@ class DirtyBlockIndex {
   [[nodiscard]] std::vector<VolumeId> list_volumes() const;
   // In ascending order, without auxiliary blocks.
   [[nodiscard]] std::vector<BlockAddress> list_data_blocks(VolumeId volume_id) const;
+  // Returns the first extent from `first_extent` that has a dirty block. Auxiliary extents come
+  // last.
+  [[nodiscard]] std::optional<uint64_t> find_extent(VolumeId volume_id,
+                                                    uint64_t first_extent) const;
 
   void add_block(const BlockAddress& address);
   void remove_block(const BlockAddress& address);

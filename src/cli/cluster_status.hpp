@@ -27,6 +27,9 @@ struct ClusterStatus {
   [[nodiscard]] Health get_health() const;
   // Returns the sum of `field` over the nodes with `role`.
   [[nodiscard]] uint64_t sum_metric(NodeRole role, uint64_t ShardSample::* field) const;
+  // Returns the data that the pool nodes can store, without those that drain or are named.
+  [[nodiscard]] uint64_t compute_usable_bytes(
+      const std::vector<std::string>& excluded_names = {}) const;
   // Returns the bytes per second with which the nodes with `role` restore or move copies.
   [[nodiscard]] uint64_t get_copy_rate(NodeRole role) const;
   // Returns one text per risk for a terminal, each with the operator's action if any.

@@ -58,15 +58,17 @@ Json write_bundles(const ClusterConfig& config, const std::filesystem::path& dir
   require_success(save_client_config(client, get_client_file_path(directory)));
   require_success(create_private_directory(directory / kBundlesDirectoryName));
   Json rows = Json::array();
-  const auto machine_roles = list_machine_roles(config);
-  for (const auto& [name, roles] : machine_roles) {
+  const auto machine_units = list_machine_units(config);
+  for (const auto& [name, units] : machine_units) {
     const std::filesystem::path bundle = directory / kBundlesDirectoryName / name;
     require_success(create_private_directory(bundle));
     copy_file(get_cluster_file_path(directory), get_cluster_file_path(bundle),
               std::filesystem::copy_options::overwrite_existing);
     std::string unit_names;
-    for (const std::string_view role : roles) {
-      unit_names += fmt::format("symblock-{}@{}.service\n", role, name);
+    std::vector<std::string_view> roles;
+    for (const auto& [role, instance] : units) {
+      unit_names += fmt::format("symblock-{}@{}.service\n", role, instance);
+      roles.push_back(role);
     }
     require_success(replace_file(bundle / kUnitsFileName, unit_names));
     require_success(save_client_config(client, get_client_file_path(bundle)));
@@ -77,7 +79,7 @@ Json write_bundles(const ClusterConfig& config, const std::filesystem::path& dir
                     {"bundle", bundle.string()}});
   }
   for (const std::filesystem::path& bundle : list_bundles(directory)) {
-    if (!machine_roles.contains(bundle.filename())) remove_bundle(config, bundle);
+    if (!machine_units.contains(bundle.filename())) remove_bundle(config, bundle);
   }
   return rows;
 }

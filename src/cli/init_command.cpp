@@ -135,6 +135,15 @@ void add_init_command(CLI::App& root) {
   add_machine_option(command, "--controller", "Machines with a controller",
                      {&request.controller_machines});
   add_machine_option(command, "--pool", "Machines with a pool node", {&request.pool_machines});
+  const auto add_disks = [&disks = request.pool_disks](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts)
+      disks.push_back(require_success<UsageError>(parse_pool_disk(text)));
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--pool-disk", add_disks,
+          "Further disks of the pool machine NAME, each with its own node")
+      ->type_name("NAME=SIZE");
   add_machine_option(command, "--etcd", "Machines with an etcd member (default: 3 of the above)",
                      {&request.etcd_machines});
   add_size_options(command, request,

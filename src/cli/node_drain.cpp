@@ -33,17 +33,11 @@ size_t count_remaining_copies(const ClusterMap& map, const std::vector<std::stri
 
 // A drain that fills the remaining pool nodes would make hosts' writes fail.
 void check_pool_space(const ClusterStatus& status, const std::vector<std::string>& names) {
-  bool is_pool_drained = false;
-  uint64_t remaining_capacity = 0;
-  for (const NodeMetrics& metrics : status.metrics) {
+  const bool is_pool_drained = std::ranges::any_of(status.metrics, [&](const NodeMetrics& metrics) {
     const Node& node = *status.map->find_node(metrics.node);
-    if (node.role != NodeRole::kPool) continue;
-    if (std::ranges::count(names, node.name) != 0) {
-      is_pool_drained = true;
-    } else if (!node.is_draining) {
-      remaining_capacity += metrics.total.capacity_bytes;
-    }
-  }
+    return node.role == NodeRole::kPool && std::ranges::count(names, node.name) != 0;
+  });
+  const uint64_t remaining_capacity = 2 * status.compute_usable_bytes(names);
   const uint64_t used_bytes = status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes);
   if (is_pool_drained && used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
     throw CommandError(

@@ -11,8 +11,6 @@ namespace symblock {
 namespace {
 
 constexpr uint64_t kQueryLength = 256 * uint64_t{kExtentSize};
-// A scan of this size takes about half of kAdminTimeout.
-constexpr uint64_t kMaxScanSize = uint64_t{1} << 40;
 
 class AllocationScanner final : private CompletionHandler {
  public:
@@ -24,8 +22,11 @@ class AllocationScanner final : private CompletionHandler {
 
   // After an error the scanner must not be used again.
   Result<void> check_empty(const Volume& volume) {
-    for (uint64_t offset = 0; offset < volume.size; offset += kQueryLength) {
-      if (const Result<void> result = query_range(volume, offset); !result) {
+    // The first query of each pair skips a hole, and the second examines what follows it.
+    bool is_skipping = true;
+    for (uint64_t offset = 0; offset < volume.size;
+         offset += request_.get_covered_length(), is_skipping = !is_skipping) {
+      if (const Result<void> result = query_range(volume, offset, is_skipping); !result) {
         return make_error(result.error().code, "volume '{}' may hold data ({})", volume.name,
                           result.error().message);
       }
@@ -37,15 +38,16 @@ class AllocationScanner final : private CompletionHandler {
   }
 
  private:
-  Result<void> query_range(const Volume& volume, uint64_t offset) {
+  Result<void> query_range(const Volume& volume, uint64_t offset, bool is_skipping) {
     bitmap_.assign(kQueryLength / kBlockSize / 8, std::byte{});
     error_.reset();
     request_ = {.type = RequestType::kQueryAllocation,
                 .volume = {volume.id, volume.size, volume.recovery_version},
                 .offset = offset,
-                .length = std::min(kQueryLength, volume.size - offset),
+                .length = std::min(is_skipping ? volume.size : kQueryLength, volume.size - offset),
                 .buffer = bitmap_.data(),
-                .handler = this};
+                .handler = this,
+                .max_examined_extent_count = is_skipping ? 0 : UINT32_MAX};
     if (auto submitted = client_.submit(request_); !submitted) return submitted;
     while (!error_) {
       const Duration timeout = deadline_ - reactor_.get_time();
@@ -82,13 +84,6 @@ Result<void> scan_volumes(ClusterConnection& connection, SessionId session_id,
 
 Result<void> check_volumes_empty(ClusterConnection& connection,
                                  const std::vector<const Volume*>& volumes) {
-  uint64_t total_size = 0;
-  for (const Volume* volume : volumes) {
-    total_size += volume->size;
-    if (total_size <= kMaxScanSize) continue;
-    return make_error(E2BIG, "volume '{}' may hold data (only {} in total can be checked)",
-                      volume->name, format_size(kMaxScanSize));
-  }
   const AdminRequest request{.operation = AdminOperation::kOpenSessions,
                              .name = connection.get_config().host_name + "/volume-delete",
                              .count = 1};

@@ -5,7 +5,7 @@
 namespace symblock {
 
 // Fails, naming the volume, unless the cluster confirms within kAdminTimeout that no block of
-// `volumes` is allocated. Fails at once if they exceed 1 TiB in total.
+// `volumes` is allocated.
 Result<void> check_volumes_empty(ClusterConnection& connection,
                                  const std::vector<const Volume*>& volumes);
 

@@ -29,7 +29,8 @@ Result<void> validate_request(const BlockRequest& request, const MapStore& store
     return make_error(EINVAL, "length {} exceeds the maximum of {} bytes", request.length,
                       kMaxRequestSize);
   }
-  if (request.buffer == nullptr && request.type != RequestType::kTrim) {
+  if (request.buffer == nullptr && (has_data || (request.type == RequestType::kQueryAllocation &&
+                                                 request.max_examined_extent_count != 0))) {
     return make_error(EINVAL, "buffer is null");
   }
   if (is_within(request, request.volume.size)) return {};

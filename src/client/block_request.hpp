@@ -61,11 +61,18 @@ struct BlockRequest {
   uint64_t length = 0;
   std::byte* buffer = nullptr;  // Any alignment. A write only reads it.
   CompletionHandler* handler = nullptr;
+  // A query ends early instead of examining more extents that may hold data. With 0 it uses no
+  // buffer.
+  uint32_t max_examined_extent_count = UINT32_MAX;
+
+  // The length that a completed query covers.
+  [[nodiscard]] uint64_t get_covered_length() const { return progress.issued_length; }
 
   // Private to Client.
   struct Progress {
     uint64_t issued_length = 0;
     uint32_t operation_count = 0;
+    uint32_t issued_operation_count = 0;
     int error = 0;
   } progress;
 };

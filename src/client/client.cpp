@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "client/extent_cursor.hpp"
 #include "client/operation.hpp"
 #include "client/request_id_allocator.hpp"
 #include "client/router.hpp"
@@ -25,6 +26,7 @@ class Client::Implementation final : private RouterHandler {
   Implementation(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
                  const ClientOptions& options)
       : store_(store),
+        min_listed_length_(options.min_listed_length),
         request_ids_(options.request_id_window),
         router_(reactor, store, std::move(identity), session_id, options, request_ids_, *this) {}
 
@@ -34,7 +36,7 @@ class Client::Implementation final : private RouterHandler {
       return make_error(ESHUTDOWN, "session {:#x} is closed", router_.get_session_id());
     }
     request.progress = {};
-    issue_operation(request);
+    if (request.type == RequestType::kFlush) issue_operation(request);
     issue_remaining_operations(request);
     return {};
   }
@@ -54,8 +56,33 @@ class Client::Implementation final : private RouterHandler {
   void issue_remaining_operations(BlockRequest& request) {
     while (request.progress.issued_length < request.length &&
            request.progress.operation_count < kMaxOperationsPerRequest) {
+      if (is_listed(request) && !skip_empty_extents(request)) return;
+      if (request.type == RequestType::kQueryAllocation &&
+          request.progress.issued_operation_count == request.max_examined_extent_count) {
+        return;
+      }
+      ++request.progress.issued_operation_count;
       issue_operation(request);
     }
+  }
+
+  [[nodiscard]] bool is_listed(const BlockRequest& request) const {
+    if (request.type == RequestType::kQueryAllocation) {
+      return request.length >= min_listed_length_ || request.max_examined_extent_count == 0;
+    }
+    return request.length > kMaxRequestSize && request.length >= min_listed_length_;
+  }
+
+  // Returns whether `request` has reached an extent that may hold data.
+  bool skip_empty_extents(BlockRequest& request) {
+    ExtentCursor& cursor = cursors_[&request];
+    const ExtentCursor::Step step = cursor.advance_request(request);
+    if (step == ExtentCursor::Step::kListExtents) {
+      ClientOperation& operation = allocate_operation(request);
+      cursor.plan_listing(request, operation);
+      router_.dispatch(operation);
+    }
+    return step == ExtentCursor::Step::kIssueOperation;
   }
 
   void issue_operation(BlockRequest& request) {
@@ -106,6 +133,9 @@ class Client::Implementation final : private RouterHandler {
                     const std::byte* payload) override {
     switch (status) {
       case IoStatus::kOk:
+        if (operation.type == IoOperation::kListExtents) {
+          cursors_.at(operation.request).handle_listing(payload);
+        }
         if (!decode_reply_payload(operation, payload)) return handle_checksum_failure(operation);
         return finish_operation(operation, operation.deferred_error);
       case IoStatus::kRetry:
@@ -198,10 +228,14 @@ class Client::Implementation final : private RouterHandler {
     --progress.operation_count;
     if (progress.error == 0) progress.error = error;
     if (progress.error == 0) issue_remaining_operations(request);
-    if (progress.operation_count == 0) request.handler->handle_completion(request, progress.error);
+    if (progress.operation_count != 0) return;
+    cursors_.erase(&request);
+    request.handler->handle_completion(request, progress.error);
   }
 
   MapStore& store_;
+  uint64_t min_listed_length_;
+  std::map<const BlockRequest*, ExtentCursor> cursors_;
   std::deque<ClientOperation> operations_;  // Grows to the highest concurrency seen.
   OperationList unused_;
   std::map<VolumeId, OperationList> unnumbered_;  // Waiting for a request ID.

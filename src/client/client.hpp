@@ -23,6 +23,8 @@ struct ClientOptions {
   // Lower than the protocol's limits only in tests.
   uint32_t max_credit = kMaxFlowCredit;
   uint64_t request_id_window = kMaxRequestIdWindow;
+  // A query, or a trim that is not atomic, of this length first lists the extents with data.
+  uint64_t min_listed_length = kMaxRequestSize + 1;
   // Of the configured controllers. A stalled client asks them for the map too, since its own map
   // may list none that is still running.
   std::vector<Endpoint> control_endpoints;

@@ -38,10 +38,13 @@ struct ClientOperation : OperationHook {
 
   [[nodiscard]] bool is_mutation() const { return symblock::is_mutation(type); }
   [[nodiscard]] bool has_reply_payload() const {
-    return type == IoOperation::kRead || type == IoOperation::kQueryAllocation;
+    return type == IoOperation::kRead || type == IoOperation::kQueryAllocation ||
+           type == IoOperation::kListExtents;
   }
   [[nodiscard]] uint16_t get_flags() const {
     if (deferred_error != 0) return kIoCancel;
+    // The extents that a trim skips must be empty on two disks.
+    if (type == IoOperation::kListExtents) return request->type == RequestType::kTrim ? kIoFua : 0;
     if (may_be_combined) return kIoCombine;
     return is_mutation() && request->is_fua ? kIoFua : 0;
   }

@@ -70,7 +70,7 @@ void Router::route_operation(ClientOperation& operation) {
 void Router::split_at_slice(ClientOperation& operation, uint32_t block_count) {
   const auto length =
       static_cast<uint32_t>(block_count * kBlockSize - operation.offset % kBlockSize);
-  if (operation.length <= length) return;
+  if (operation.length <= length || operation.type == IoOperation::kListExtents) return;
   record_probe("client.split_at_slice");
   ClientOperation& remainder = handler_.split_operation(operation, length);
   remainder.logical_time = operation.logical_time;

@@ -7,6 +7,8 @@
 #include <set>
 #include <tuple>
 
+#include "base/units.hpp"
+
 namespace symblock {
 namespace {
 
@@ -15,10 +17,14 @@ constexpr uint16_t kControllerPort = 7000;
 constexpr uint16_t kPoolPort = 7300;
 constexpr uint16_t kEtcdClientPort = 7600;
 constexpr uint16_t kEtcdPeerPort = 7601;
+constexpr uint16_t kSecondDiskPort = 7700;
+constexpr uint16_t kPortsPerNode = 300;
 constexpr uint16_t kMetricsPortOffset = 290;
 constexpr uint32_t kDefaultShardCount = 4;
 constexpr uint32_t kDefaultPoolShardCount = 2;
 constexpr size_t kDefaultEtcdMemberCount = 3;
+constexpr uint32_t kMaxDiskCount = 64;  // Per machine. Their ports stay below the ephemeral range.
+constexpr std::string_view kDiskInfix = "-disk";
 constexpr const char* kStateDirectory = "/var/lib/symblock";
 
 std::string make_node_name(std::string_view machine_name, std::string_view role) {
@@ -105,6 +111,37 @@ std::string get_machine_name(std::string_view node_name, std::string_view role) 
   return std::string(node_name);
 }
 
+std::string get_machine_name(const PoolConfig& pool) {
+  const std::string name = get_machine_name(pool.name, "pool");
+  return pool.control_endpoint.port < kSecondDiskPort ? name
+                                                      : name.substr(0, name.rfind(kDiskInfix));
+}
+
+// Each disk has a pool node of its own, so it fails, drains and is replaced by itself.
+Result<void> add_disk(const PoolDisk& disk, std::optional<uint32_t> shard_count,
+                      ClusterConfig& config) {
+  const auto sibling =
+      std::ranges::find(config.pools, disk.machine_name,
+                        [](const PoolConfig& pool) { return get_machine_name(pool); });
+  if (sibling == config.pools.end()) {
+    return make_error(
+        EINVAL, "--pool-disk: machine '{}' has no pool node; list it with --pool or --storage",
+        disk.machine_name);
+  }
+  for (uint32_t number = 2; number <= kMaxDiskCount; ++number) {
+    const Machine instance{fmt::format("{}{}{}", disk.machine_name, kDiskInfix, number),
+                           sibling->control_endpoint.host, sibling->failure_domain};
+    if (find_config(config.pools, make_node_name(instance.name, "pool")) != nullptr) continue;
+    const auto port = static_cast<uint16_t>(kSecondDiskPort + (number - 2) * kPortsPerNode);
+    config.pools.push_back(
+        {make_node_config(instance, "pool", port, shard_count.value_or(sibling->shard_count)),
+         disk.capacity});
+    return {};
+  }
+  return make_error(EINVAL, "--pool-disk: machine '{}' already has {} disks", disk.machine_name,
+                    kMaxDiskCount);
+}
+
 template <typename Entry>
 Result<void> check_node_names(std::string_view role, const std::vector<Entry>& entries) {
   for (const Entry& entry : entries) {
@@ -118,12 +155,13 @@ Result<void> check_node_names(std::string_view role, const std::vector<Entry>& e
 // A machine that is described in two ways could get both copies of a block.
 Result<void> check_machines_agree(const ClusterConfig& config) {
   std::vector<Machine> machines;
-  const auto add_machine = [&machines](const NodeConfig& node, std::string_view role) {
-    machines.push_back(
-        {get_machine_name(node.name, role), node.control_endpoint.host, node.failure_domain});
+  const auto add_machine = [&machines](const NodeConfig& node, const std::string& name) {
+    machines.push_back({name, node.control_endpoint.host, node.failure_domain});
   };
-  for (const ControllerConfig& node : config.controllers) add_machine(node, "controller");
-  for (const PoolConfig& node : config.pools) add_machine(node, "pool");
+  for (const ControllerConfig& node : config.controllers) {
+    add_machine(node, get_machine_name(node.name, "controller"));
+  }
+  for (const PoolConfig& node : config.pools) add_machine(node, get_machine_name(node));
   for (const EtcdConfig& member : config.etcd_members) {
     machines.push_back({get_machine_name(member.name, "etcd"), member.address});
   }
@@ -158,6 +196,15 @@ Result<Machine> parse_machine(std::string_view text) {
       std::string(address_end == std::string_view::npos ? name : location.substr(address_end + 1))};
 }
 
+Result<PoolDisk> parse_pool_disk(std::string_view text) {
+  const size_t name_end = text.find('=');
+  if (name_end == std::string_view::npos)
+    return make_error(EINVAL, "disk '{}': expected NAME=SIZE", text);
+  return parse_size(text.substr(name_end + 1)).map([&](uint64_t capacity) {
+    return PoolDisk{std::string(text.substr(0, name_end)), capacity};
+  });
+}
+
 Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& config) {
   const bool is_new_cluster = config.etcd_members.empty();
   if (!is_new_cluster && !request.etcd_machines.empty()) {
@@ -174,11 +221,14 @@ Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& confi
     return make_error(EINVAL, "--cache-size and --shards apply only to added controllers");
   }
   if (!is_new_cluster && request.pool_machines.empty() &&
-      (request.pool_capacity || request.pool_shard_count)) {
+      (request.pool_capacity || (request.pool_shard_count && request.pool_disks.empty()))) {
     return make_error(EINVAL, "--pool-capacity and --pool-shards apply only to added pool nodes");
   }
   if (auto added = add_controllers(request, config); !added) return added;
   if (auto added = add_pools(request, config); !added) return added;
+  for (const PoolDisk& disk : request.pool_disks) {
+    if (auto added = add_disk(disk, request.pool_shard_count, config); !added) return added;
+  }
   if (is_new_cluster) {
     if (auto added = add_etcd_members(request, config); !added) return added;
     config.slice_count = request.slice_count.value_or(choose_slice_count(config));
@@ -218,16 +268,18 @@ Result<void> check_etcd_change(const std::vector<EtcdConfig>& previous_members,
                     fmt::join(moved_names, ", "));
 }
 
-std::map<std::string, std::vector<std::string_view>> list_machine_roles(
-    const ClusterConfig& config) {
-  std::map<std::string, std::vector<std::string_view>> machines;
+std::map<std::string, std::vector<ServiceUnit>> list_machine_units(const ClusterConfig& config) {
+  std::map<std::string, std::vector<ServiceUnit>> machines;
   const auto add_entries = [&machines](std::string_view role, const auto& entries) {
     for (const auto& entry : entries) {
-      machines[get_machine_name(entry.name, role)].push_back(role);
+      const std::string name = get_machine_name(entry.name, role);
+      machines[name].push_back({role, name});
     }
   };
   add_entries("etcd", config.etcd_members);
-  add_entries("pool", config.pools);
+  for (const PoolConfig& pool : config.pools) {
+    machines[get_machine_name(pool)].push_back({"pool", get_machine_name(pool.name, "pool")});
+  }
   add_entries("controller", config.controllers);
   return machines;
 }

@@ -20,12 +20,22 @@ struct Machine {
 // Parses NAME=ADDRESS[@FAILURE_DOMAIN]. The default failure domain is the name.
 Result<Machine> parse_machine(std::string_view text);
 
+// A further disk of a machine that has a pool node.
+struct PoolDisk {
+  std::string machine_name;
+  uint64_t capacity = 0;
+};
+
+// Parses NAME=SIZE.
+Result<PoolDisk> parse_pool_disk(std::string_view text);
+
 // The arguments of `symblock init`. A setting without a value is taken from the last existing node
 // of its role.
 struct DeploymentRequest : SizeSettings {
   std::vector<Machine> controller_machines;
   std::vector<Machine> pool_machines;
   std::vector<Machine> etcd_machines;
+  std::vector<PoolDisk> pool_disks;
 };
 
 // Appends the requested entries to `config` and validates it. If `config` has no etcd members, it
@@ -36,8 +46,12 @@ Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& confi
 Result<void> check_etcd_change(const std::vector<EtcdConfig>& previous_members,
                                const std::vector<EtcdConfig>& members);
 
-// Returns the roles of each machine. A node's name is MACHINE-ROLE, as the systemd units expect.
-std::map<std::string, std::vector<std::string_view>> list_machine_roles(
-    const ClusterConfig& config);
+// The systemd unit of the node INSTANCE-ROLE.
+struct ServiceUnit {
+  std::string_view role;
+  std::string instance;  // MACHINE, or MACHINE-diskN for a further disk.
+};
+
+std::map<std::string, std::vector<ServiceUnit>> list_machine_units(const ClusterConfig& config);
 
 }  // namespace symblock

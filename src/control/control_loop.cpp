@@ -32,6 +32,9 @@ class ControlLoop::Implementation final : private MessageHandler {
   Result<void> start(NodeStorage storage) {
     context_.node.storage_id = storage.id;
     context_.node.cache_change_times = {storage.external_change_time, storage.external_change_time};
+    if (context_.node.role == NodeRole::kPool && !context_.metrics.empty()) {
+      context_.node.shard_capacity = context_.metrics.front().capacity_bytes;
+    }
     context_.storage = std::move(storage);
     return check_node(context_.node)
         .and_then([&] { return check_base_slice_count(context_.options.base_slice_count); })

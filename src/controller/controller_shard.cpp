@@ -46,6 +46,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     switch (message.type) {
       case MessageType::kPartRequest:
       case MessageType::kShardFlush:
+      case MessageType::kShardListExtents:
         return context_.router.handle_message(channel, message);
       case MessageType::kIoReply:
       case MessageType::kActivateReply:

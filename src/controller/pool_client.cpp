@@ -180,6 +180,19 @@ bool PoolClient::send_recover(RoutingKey key, Callback callback) {
   return true;
 }
 
+bool PoolClient::send_listing(ShardId shard, PoolListRequest request,
+                              std::span<const uint32_t> base_indexes, Callback callback) {
+  PoolLink& link = get_link(shard);
+  Channel* channel = link.get_channel();
+  if (channel == nullptr) return false;
+  const RoutingKey key =
+      get_first_base_key(base_indexes.front(), messenger_.get_map()->base_slices.size());
+  request.tag =
+      add_operation({.pending_links = {&link}, .source = &link}, key, std::move(callback));
+  channel->send(MessageType::kPoolListExtents, request, std::as_bytes(base_indexes));
+  return true;
+}
+
 bool PoolClient::send_space_check(RoutingKey key, PoolSpaceRequest request, Callback callback) {
   PoolOperation operation{.pending_links = list_full_links(key)};
   SYMBLOCK_CHECK(!operation.pending_links.empty());

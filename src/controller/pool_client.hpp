@@ -39,6 +39,8 @@ class PoolClient {
   [[nodiscard]] bool send_read(RoutingKey key, PoolReadRequest request, Callback callback);
   [[nodiscard]] bool send_ping(RoutingKey key, Callback callback);
   [[nodiscard]] bool send_recover(RoutingKey key, Callback callback);
+  [[nodiscard]] bool send_listing(ShardId shard, PoolListRequest request,
+                                  std::span<const uint32_t> base_indexes, Callback callback);
   // Asks the replicas that are full. Requires is_full(key).
   [[nodiscard]] bool send_space_check(RoutingKey key, PoolSpaceRequest request, Callback callback);
 

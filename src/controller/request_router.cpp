@@ -4,6 +4,7 @@
 
 #include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
+#include "controller/extent_listing.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 #include "map/data_loss.hpp"
@@ -119,6 +120,11 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   if (const HostId host_id = channel.get_peer().host_id;
       host_id != 0 && !access_.is_session_of(header->session_id, host_id)) [[unlikely]] {
     send_reply(reply, IoStatus::kSessionClosed);
+    return true;
+  }
+  if (header->operation == IoOperation::kListExtents) [[unlikely]] {
+    const bool is_for_shard = message.type == MessageType::kShardListExtents;
+    (is_for_shard ? list_shard_extents : list_volume_extents)(context_, reply, *header);
     return true;
   }
 

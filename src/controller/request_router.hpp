@@ -30,7 +30,7 @@ class RequestRouter final : public ScheduledRequestHandler {
 
   explicit RequestRouter(ShardContext& context);
 
-  // Handles kIoRequest, kPartRequest and kShardFlush.
+  // Handles kIoRequest, kPartRequest, kShardFlush and kShardListExtents.
   bool handle_message(Channel& channel, const Message& message);
   void handle_close(Channel& channel);
   void handle_map(const ClusterMap* previous);

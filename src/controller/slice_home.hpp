@@ -28,6 +28,7 @@ class SliceHome final : public HomeContext {
   [[nodiscard]] SliceResizer& get_resizer() { return resizer_; }
   [[nodiscard]] MarkerWriter& get_marker_writer() { return marker_writer_; }
 
+  [[nodiscard]] const std::vector<LockValue>& get_locks() const { return locks_.get_locks(); }
   // Returns null once the home is closed.
   [[nodiscard]] const CachedSlice* find_cache() const { return is_closed() ? nullptr : &cache; }
   // Starts loading the components that every request uses into the CPU's cache.

@@ -125,7 +125,9 @@ Result<void> admit_node(MapEditor& editor, Node node) {
   node.is_draining = known != nullptr && known->is_draining &&
                      (is_same_process || known->drain_reason == DrainReason::kAdministrator);
   node.is_shutting_down = is_same_process && known->is_shutting_down;
-  node.is_restarting = !is_storage_new && known->is_restarting && known->is_shutting_down;
+  // It needs only the writes that it has missed, so its replacements stop copying.
+  node.is_restarting = node.role == NodeRole::kPool && !is_storage_new &&
+                       is_rule_enabled("pool.await_returned_node");
   node.slow_drain_count = is_same_process ? known->slow_drain_count : 0;
   node.start_version = is_same_process ? known->start_version : map.version;
   std::vector<uint32_t> rolled_back_indexes;

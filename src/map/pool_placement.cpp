@@ -99,6 +99,22 @@ void check_sole_replica_digest(MapEditor& editor, size_t base_index, const PoolR
   if (is_merging && !replica.was_last_in_sync) declare_pool_loss(editor, base_index);
 }
 
+// Only the target of a move shares a failure domain, with its source. Without the third replica,
+// both copies of a write would be in that domain.
+void cancel_move_within_domain(const ClusterMap& map, BaseSlice& base) {
+  const auto target = std::ranges::find_if(base.pool_replicas, [&](const PoolReplica& replica) {
+    return replica.state == ReplicaState::kSyncing &&
+           std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& source) {
+             return source.state == ReplicaState::kInSync &&
+                    map.find_node(source.shard.node)->failure_domain ==
+                        map.find_node(replica.shard.node)->failure_domain;
+           });
+  });
+  if (target == base.pool_replicas.end()) return;
+  record_probe("pool.move_cancelled");
+  base.pool_replicas.erase(target);
+}
+
 void retain_replica(PoolReplica& replica, MapVersion version) {
   replica.state = ReplicaState::kRetained;
   replica.retained_epoch = version;
@@ -110,7 +126,7 @@ void set_replica_state(const ClusterMap& map, BaseSlice& base, ShardId shard, Re
     if (replica.shard == shard) {
       replica = {.shard = shard, .state = state, .since_epoch = replica.since_epoch};
     } else if (is_active(replica) && map.find_node(replica.shard.node)->failure_domain == domain) {
-      retain_replica(replica, map.version);  // Only after a merge, so it is not in sync.
+      retain_replica(replica, map.version);  // After a merge, or a move within the domain.
     }
   }
 }
@@ -131,6 +147,7 @@ void evict_pool_replicas(MapEditor& editor, NodeId node) {
         (!replica->was_last_in_sync && !is_rule_enabled("pool.retain_replica"))) {
       base.pool_replicas.erase(replica);
     }
+    cancel_move_within_domain(editor.get_map(), base);
     drop_unneeded_retained_replicas(base);
   }
   add_missing_replicas(editor, indexes);
@@ -204,7 +221,9 @@ Result<void> check_pool_replicas(const ClusterMap& map) {
         violation = "has a rolled-back replica that is in use";
       } else if (is_active(replica) && !node->is_up) {
         violation = "is down and has a replica that takes writes";
-      } else if (is_active(replica) && is_domain_in_use(map, checked, *node)) {
+      } else if (is_active(replica) && is_domain_in_use(map, checked, *node) &&
+                 (replica.state == ReplicaState::kInSync ||
+                  count_pool_replicas(checked, ReplicaState::kInSync) < kPoolReplicaCount)) {
         violation = "shares a failure domain with another replica";
       }
       if (violation != nullptr) {

@@ -1,6 +1,7 @@
 #include "map/replica_planner.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <tuple>
 
@@ -11,13 +12,26 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxConcurrentMoves = 64;
+// A replica moves only if its source stays this much fuller than its target.
+constexpr double kMoveThreshold = 1.02;
+constexpr double kDeviationCount = 3;
+
+// The hash gives a shard its mean number of extents, with a deviation of the mean's square root.
+// Returns the mean that leaves space for kDeviationCount of these, so small shards do not fill
+// first.
+double compute_weight(const Node& node) {
+  const double extent_count = std::max(1.0, static_cast<double>(node.shard_capacity) / kExtentSize);
+  const double root =
+      std::sqrt(extent_count + kDeviationCount * kDeviationCount / 4) - kDeviationCount / 2;
+  return root * root;
+}
 
 }  // namespace
 
 ReplicaPlanner::ReplicaPlanner(MapEditor& editor) : editor_(editor), map_(editor.get_map()) {
   for (const Node* node : map_.list_up_nodes(NodeRole::kPool)) {
     for (uint32_t index = 0; index < node->shard_count; ++index) {
-      loads_[{node->id, index}].node = node;
+      loads_[{node->id, index}] = {node, compute_weight(*node)};
     }
   }
   for (const auto& base : map_.base_slices) add_load(*base, 1);
@@ -60,7 +74,6 @@ void ReplicaPlanner::drop_surplus_replicas(BaseSlice& base) {
   add_load(base, 1);
 }
 
-// Other nodes of a failed domain may be down and not evicted yet.
 void ReplicaPlanner::add_load(const BaseSlice& base, int64_t change) {
   for (const PoolReplica& replica : base.pool_replicas) {
     const auto entry = loads_.find(replica.shard);
@@ -69,16 +82,17 @@ void ReplicaPlanner::add_load(const BaseSlice& base, int64_t change) {
 }
 
 // Ties are broken by a hash, so that the partners of a shard, and its rebuild, are spread.
-std::optional<ShardId> ReplicaPlanner::choose_shard(size_t base_index) const {
+std::optional<ShardId> ReplicaPlanner::choose_shard(size_t base_index, const Node* source) const {
   const BaseSlice& base = get_base(base_index);
-  std::optional<std::tuple<int64_t, size_t, ShardId>> best;
+  std::optional<std::tuple<double, size_t, ShardId>> best;
   for (const auto& [shard, load] : loads_) {
     const IntegerHash hash;
-    const std::tuple rank{load.count, hash(hash(hash(base_index + 1) + shard.node) + shard.index),
-                          shard};
+    const std::tuple rank{load.get_utilization(1),
+                          hash(hash(hash(base_index + 1) + shard.node) + shard.index), shard};
     if ((best && rank >= *best) || load.node->is_draining ||
         std::ranges::any_of(base.pool_replicas, make_node_predicate(shard.node)) ||
-        is_domain_in_use(map_, base, *load.node)) {
+        (is_domain_in_use(map_, base, *load.node) &&
+         (source == nullptr || source->failure_domain != load.node->failure_domain))) {
       continue;
     }
     best = rank;
@@ -88,11 +102,17 @@ std::optional<ShardId> ReplicaPlanner::choose_shard(size_t base_index) const {
 
 ShardId ReplicaPlanner::choose_source(const BaseSlice& base) {
   const auto get_rank = [&](const PoolReplica& replica) {
-    if (replica.state != ReplicaState::kInSync) return std::pair{false, INT64_MIN};
     const ShardLoad& load = get_load(replica.shard);
-    return std::pair{load.node->is_draining, load.count};
+    const bool is_replaced = std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& other) {
+      return other.state == ReplicaState::kSyncing &&
+             get_load(other.shard).node->failure_domain == load.node->failure_domain;
+    });
+    return std::tuple{is_replaced, load.node->is_draining, load.get_utilization(0)};
   };
-  return std::ranges::max(base.pool_replicas, {}, get_rank).shard;
+  const auto is_in_sync = [](const PoolReplica& replica) {
+    return replica.state == ReplicaState::kInSync;
+  };
+  return std::ranges::max(base.pool_replicas | std::views::filter(is_in_sync), {}, get_rank).shard;
 }
 
 bool ReplicaPlanner::start_move(size_t base_index) {
@@ -102,18 +122,20 @@ bool ReplicaPlanner::start_move(size_t base_index) {
     return false;
   }
   ShardLoad& source = get_load(choose_source(base));
-  const auto is_overloaded = [&](int64_t other_count) {
-    return source.node->is_draining || source.count > other_count + 2 + source.count / 20;
+  const auto is_overloaded = [&](double target_utilization) {
+    return source.node->is_draining ||
+           source.get_utilization(-1) > target_utilization * kMoveThreshold;
   };
-  if (!min_count_) {
-    min_count_ = INT32_MAX;
+  if (!min_utilization_) {
+    min_utilization_ = HUGE_VAL;
     for (const auto& [shard, load] : loads_) {
-      if (!load.node->is_draining) min_count_ = std::min(*min_count_, load.count);
+      if (load.node->is_draining) continue;
+      min_utilization_ = std::min(*min_utilization_, load.get_utilization(1));
     }
   }
-  if (!is_overloaded(*min_count_)) return false;
-  const auto target = choose_shard(base_index);
-  if (!target || !is_overloaded(get_load(*target).count)) return false;
+  if (!is_overloaded(*min_utilization_)) return false;
+  const auto target = choose_shard(base_index, source.node);
+  if (!target || !is_overloaded(get_load(*target).get_utilization(1))) return false;
   --source.count;
   add_replica(base_index, *target, ReplicaState::kSyncing);
   return true;

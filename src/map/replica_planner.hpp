@@ -1,4 +1,4 @@
-// Chooses pool shards by the number of replicas that they hold.
+// Chooses pool shards by their replicas per capacity.
 #pragma once
 
 #include <cstdint>
@@ -23,13 +23,20 @@ class ReplicaPlanner {
  private:
   struct ShardLoad {
     const Node* node = nullptr;
+    double weight = 1;
     int64_t count = 0;
+
+    [[nodiscard]] double get_utilization(int64_t count_change) const {
+      return static_cast<double>(count + count_change) / weight;
+    }
   };
 
   [[nodiscard]] const BaseSlice& get_base(size_t index) const { return *map_.base_slices[index]; }
   ShardLoad& get_load(ShardId shard) { return loads_.at(shard); }
   void add_load(const BaseSlice& base, int64_t change);
-  [[nodiscard]] std::optional<ShardId> choose_shard(size_t base_index) const;
+  // The shard may be in the failure domain of `source`, the node that the replica moves from.
+  [[nodiscard]] std::optional<ShardId> choose_shard(size_t base_index,
+                                                    const Node* source = nullptr) const;
   // Returns the shard of the in-sync replica that a move should drop.
   ShardId choose_source(const BaseSlice& base);
   bool start_move(size_t base_index);
@@ -37,8 +44,8 @@ class ReplicaPlanner {
 
   MapEditor& editor_;
   const ClusterMap& map_;
-  std::map<ShardId, ShardLoad> loads_;  // Of every pool shard that is up.
-  std::optional<int64_t> min_count_;    // Before the first move.
+  std::map<ShardId, ShardLoad> loads_;     // Of every pool shard that is up.
+  std::optional<double> min_utilization_;  // With one more replica, before the first move.
 };
 
 }  // namespace symblock

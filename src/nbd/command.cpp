@@ -12,8 +12,8 @@ namespace {
 
 // A block status reply may cover less than was asked for. A client that takes only the first
 // descriptor discards the rest of the work, so it gets a shorter query.
-constexpr uint32_t kMaxQueryLength = 256 * kExtentSize;
-constexpr uint32_t kMaxSingleDescriptorQueryLength = 32 * kExtentSize;
+constexpr uint32_t kMaxExaminedExtentCount = 256;
+constexpr uint32_t kMaxSingleDescriptorExtentCount = 32;
 
 std::optional<uint16_t> find_allowed_flags(uint16_t command, const Export& target) {
   switch (command) {
@@ -32,10 +32,29 @@ std::optional<uint16_t> find_allowed_flags(uint16_t command, const Export& targe
   }
 }
 
-uint32_t get_query_length(const RequestHeader& header) {
+uint32_t get_max_examined_extent_count(const RequestHeader& header) {
   const bool is_single = (header.flags & kFlagRequestOne) != 0;
-  return std::min<uint32_t>(header.length,
-                            is_single ? kMaxSingleDescriptorQueryLength : kMaxQueryLength);
+  // An unaligned range of that many extents touches one more.
+  return (is_single ? kMaxSingleDescriptorExtentCount : kMaxExaminedExtentCount) +
+         (header.offset % kExtentSize != 0 ? 1 : 0);
+}
+
+bool is_bit_set(const std::byte* bitmap, uint64_t index) {
+  return ((std::to_integer<int>(bitmap[index / 8]) >> (index % 8)) & 1) != 0;
+}
+
+// Returns the first index after `index` whose bit differs from its own, or `end_index`.
+uint64_t find_run_end(const std::byte* bitmap, uint64_t index, uint64_t end_index) {
+  const bool is_set = is_bit_set(bitmap, index);
+  const uint64_t uniform_word = is_set ? UINT64_MAX : 0;
+  do {
+    ++index;
+    while (index % 64 == 0 && index + 64 <= end_index &&
+           load_value<uint64_t>(bitmap + index / 8) == uniform_word) {
+      index += 64;
+    }
+  } while (index < end_index && is_bit_set(bitmap, index) == is_set);
+  return index;
 }
 
 uint32_t translate_error(uint16_t command, int error) {
@@ -82,18 +101,16 @@ void send_data_chunks(Connection& output, const RequestHeader& header, ByteSpan 
 void send_block_status(Connection& output, const RequestHeader& header,
                        const BlockRequest& request) {
   std::vector<BlockDescriptor> descriptors;
-  uint64_t position = 0;
-  for (size_t index = 0; position < request.length; ++index) {
-    const bool is_allocated = (std::to_integer<int>(request.buffer[index / 8]) >> (index % 8)) & 1;
-    const uint32_t state = is_allocated ? 0 : kStateHoleAndZero;
-    if (descriptors.empty() || descriptors.back().state != state) {
-      if (!descriptors.empty() && (header.flags & kFlagRequestOne) != 0) break;
-      descriptors.push_back({0, state});
-    }
-    const uint64_t length =
-        std::min(request.length - position, kBlockSize - (request.offset + position) % kBlockSize);
-    descriptors.back().length += static_cast<uint32_t>(length);
-    position += length;
+  const uint64_t start = request.offset % kBlockSize;
+  const uint64_t end = start + request.get_covered_length();
+  for (uint64_t position = start; position < end;) {
+    const uint64_t index = position / kBlockSize;
+    const uint64_t run_end = std::min(
+        end, find_run_end(request.buffer, index, (end + kBlockSize - 1) / kBlockSize) * kBlockSize);
+    descriptors.push_back({static_cast<uint32_t>(run_end - position),
+                           is_bit_set(request.buffer, index) ? 0 : kStateHoleAndZero});
+    if ((header.flags & kFlagRequestOne) != 0) break;
+    position = run_end;
   }
   const ByteSpan bytes = std::as_bytes(std::span(descriptors));
   std::byte* payload =
@@ -135,8 +152,11 @@ Result<void> check_command(const RequestHeader& header, const Export& target) {
 uint32_t get_buffer_size(const RequestHeader& header) {
   if (header.command == kCommandRead || header.command == kCommandWrite) return header.length;
   if (header.command != kCommandBlockStatus) return 0;
-  // The bitmap is far smaller. This is the size of the longest reply, which must be accounted for.
-  return count_touched_blocks(header.offset, get_query_length(header)) * sizeof(BlockDescriptor);
+  // The buffer holds the bitmap, but the longest reply must be accounted for too.
+  const uint32_t block_count = count_touched_blocks(header.offset, header.length);
+  const uint32_t descriptor_count =
+      std::min(block_count, get_max_examined_extent_count(header) * (kBlocksPerExtent + 1) + 1);
+  return std::max<uint32_t>(block_count / 8 + 1, descriptor_count * sizeof(BlockDescriptor));
 }
 
 void translate_command(const RequestHeader& header, const Export& target, BlockRequest& request) {
@@ -153,6 +173,7 @@ void translate_command(const RequestHeader& header, const Export& target, BlockR
       break;
     case kCommandBlockStatus:
       request.type = RequestType::kQueryAllocation;
+      request.max_examined_extent_count = get_max_examined_extent_count(header);
       break;
     case kCommandFlush:
       request.type = RequestType::kFlush;
@@ -161,10 +182,6 @@ void translate_command(const RequestHeader& header, const Export& target, BlockR
       request.type = RequestType::kTrim;
       break;
   }
-}
-
-void shorten_query(const RequestHeader& header, BlockRequest& request) {
-  request.length = get_query_length(header);
 }
 
 void send_result(Connection& output, const RequestHeader& header, const Export& target,

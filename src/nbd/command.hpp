@@ -26,8 +26,6 @@ constexpr bool is_mutation(uint16_t command) {
 uint32_t get_buffer_size(const RequestHeader& header);
 // Sets everything in `request` except its buffer and its handler.
 void translate_command(const RequestHeader& header, const Export& target, BlockRequest& request);
-// Limits a valid block status request to the range that one reply covers.
-void shorten_query(const RequestHeader& header, BlockRequest& request);
 void send_result(Connection& output, const RequestHeader& header, const Export& target,
                  const BlockRequest& request);
 

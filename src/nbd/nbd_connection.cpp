@@ -202,8 +202,8 @@ void NbdConnection::start_transmission(MapVersion attach_version, size_t unconsu
   is_export_unconfirmed_ = attach_version == 0;
   negotiation_.accept_export();
   transmission_.emplace(
-      *socket_, target, session.client, context_.pool, context_.store, order, [this] { close(); },
-      context_.reactor, context_.metrics);
+      *socket_, target, session.client, context_.pool, order, [this] { close(); }, context_.reactor,
+      context_.metrics);
   if (target.is_read_only) {
     session.attachments.record_reconnection(attachment_id_);
   } else {

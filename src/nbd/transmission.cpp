@@ -10,14 +10,13 @@
 namespace symblock::nbd {
 
 Transmission::Transmission(Connection& output, const Export& target, Client& client,
-                           RequestPool& pool, MapStore& store, std::shared_ptr<WriteOrder> order,
+                           RequestPool& pool, std::shared_ptr<WriteOrder> order,
                            std::function<void()> handle_session_close, const Reactor& reactor,
                            RequestMetrics& metrics)
     : output_(&output),
       export_(target),
       client_(client),
       pool_(pool),
-      store_(store),
       order_(std::move(order)),
       handle_session_close_(std::move(handle_session_close)),
       reactor_(reactor),
@@ -133,10 +132,6 @@ Result<void> Transmission::submit_request(Request& request) {
   request.handler = this;
   request.start_time = reactor_.get_time();
   translate_command(header_, export_, request);
-  if (header_.command == kCommandBlockStatus) {
-    if (auto validation = validate_request(request, store_); !validation) return validation;
-    shorten_query(header_, request);
-  }
   if (auto submission = client_.submit(request); !submission) return submission;
   started_requests_.push_back(request);
   if (is_mutation(header_.command)) request.write_epoch = order_->start_write();

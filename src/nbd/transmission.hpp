@@ -27,9 +27,8 @@ class Transmission final : private CompletionHandler {
 
   // `handle_session_close` runs when a request fails because the client's session was closed.
   Transmission(Connection& output, const Export& target, Client& client, RequestPool& pool,
-               MapStore& store, std::shared_ptr<WriteOrder> order,
-               std::function<void()> handle_session_close, const Reactor& reactor,
-               RequestMetrics& metrics);
+               std::shared_ptr<WriteOrder> order, std::function<void()> handle_session_close,
+               const Reactor& reactor, RequestMetrics& metrics);
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~Transmission() override;
 
@@ -62,7 +61,6 @@ class Transmission final : private CompletionHandler {
   const Export export_;
   Client& client_;
   RequestPool& pool_;
-  MapStore& store_;
   RequestPool::Account account_{.volume_id = export_.volume.id};
   const std::shared_ptr<WriteOrder> order_;
   RequestList started_requests_;

@@ -1,5 +1,6 @@
 #include "pool/pool_shard.hpp"
 
+#include "pool/extent_listing.hpp"
 #include "pool/home_requests.hpp"
 #include "pool/replica_source.hpp"
 #include "pool/scrubber.hpp"
@@ -56,6 +57,8 @@ class PoolShard::Implementation final : public MessageHandler {
         return home_requests_.handle_recover(origin, message.body);
       case MessageType::kPoolCheckSpace:
         return home_requests_.handle_space_check(origin, message.body);
+      case MessageType::kPoolListExtents:
+        return pool::handle_extent_listing(context_, origin, message.body);
       case MessageType::kPoolPing:
         context_.send_reply(origin, PoolStatus::kOk);
         return true;

@@ -73,6 +73,7 @@ Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index
   log_.open(opened->superblock, opened->end);
   segment_buffers_.emplace(size_t{segments_.get_slots_per_segment()} * kSlotSize);
   checkpointed_slot_count_ = -static_cast<int64_t>(opened->replayed_slot_count);
+  publish_usage();
   co_return opened->superblock.disk_id;
 }
 
@@ -92,6 +93,11 @@ void PoolStore::flush() {
   log_.flush();
 }
 
+void PoolStore::publish_usage() {
+  metrics_.capacity_bytes = get_usable_slot_count() * kFullPercent / 100 * kBlockSize;
+  metrics_.used_bytes = segments_.get_live_slot_count() * kBlockSize;
+}
+
 void PoolStore::handle_tick() {
   log_.handle_tick();
   file_.set_commits_failing(log_.get_error() != 0 && log_.get_error() != ENOSPC);
@@ -103,8 +109,7 @@ void PoolStore::handle_tick() {
     log_.free_idle_memory();
     segment_buffers_->free_idle_memory();
   }
-  metrics_.capacity_bytes = get_usable_slot_count() * kFullPercent / 100 * kBlockSize;
-  metrics_.used_bytes = segments_.get_live_slot_count() * kBlockSize;
+  publish_usage();
   metrics_.pool_disk_error_count += log_.get_failure_count() - counted_failure_count_;
   counted_failure_count_ = log_.get_failure_count();
 }

@@ -72,6 +72,7 @@ class PoolStore {
 
   [[nodiscard]] bool has_background_space() const;
 
+  void publish_usage();
   void start_maintenance();
   Task<> run_checkpoint();
   Task<> run_collection(uint32_t segment);

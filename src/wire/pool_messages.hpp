@@ -68,6 +68,16 @@ struct PoolSpaceRequest {
   BlockBitmap blocks;  // From first_block, within its extent.
 };
 
+// kPoolListExtents: followed by the 4-byte indexes of base slices whose replicas are in sync. The
+// reply is an ExtentList. The home's fence does not apply: the reply's map version shows a change.
+struct PoolListRequest {
+  uint64_t tag = 0;
+  VolumeId volume_id = 0;
+  uint64_t first_extent = 0;
+  uint32_t extent_count = 0;
+  uint32_t reserved = 0;
+};
+
 enum class PoolStatus : uint32_t {
   kOk = 0,
   kStale = 1,

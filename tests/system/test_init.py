@@ -60,7 +60,19 @@ def test_update_keeps_comments_and_the_key(deployment):
         assert (bundle / "cluster.key").read_text() == key
 
 
+def test_each_further_disk_gets_a_pool_node_on_its_machine(deployment):
+    run_init(deployment, *SIZES, *MACHINES, "--pool-disk", "a=2G")
+    run_init(deployment, "--update", "--pool-disk", "a=4G")
+    assert [(node["name"], node["address"], node["failure_domain"], node["capacity"])
+            for node in read_cluster_file(deployment)["pool"][3:]] == [
+        ("a-disk2-pool", "10.0.0.1", "a", "2GiB"), ("a-disk3-pool", "10.0.0.1", "a", "4GiB")]
+    bundles = deployment.directory / "bundles"
+    assert sorted(path.name for path in bundles.iterdir()) == ["a", "b", "c"]
+    assert "symblock-pool@a-disk3.service" in (bundles / "a" / "units").read_text().split()
+
+
 @pytest.mark.parametrize("arguments, message", [
+    ((*SIZES, *MACHINES, "--pool-disk", "d=2G"), "machine 'd' has no pool node"),
     ((*SIZES, *MACHINES, "10.0.0.4"), "machine '10.0.0.4': expected NAME=ADDRESS"),
     ((*SIZES, *MACHINES, "d=storage.example"), "address = storage.example"),
     ((*SIZES, *MACHINES, "d=10.0.0.3"), "'c-controller' already uses it at address 10.0.0.3"),

@@ -1,14 +1,16 @@
 """The pool's space: capacity, a full pool, and trims."""
 
 import errno
+import json
 import os
+import re
 
 import nbd
 import pytest
 
 from harness import wait_until
 from volume_data import (BLOCK_SIZE, MIB, assert_contents, create_filled_volume, empty_caches,
-                         get_pool_used_bytes, open_disk, overwrite_volume)
+                         get_pool_used_bytes, open_disk, overwrite_volume, run_tool)
 
 SMALL_POOL = {"pool_nodes": 2, "pool_capacity": "128M"}
 
@@ -77,3 +79,82 @@ def test_unaligned_trims_keep_only_their_edges(cluster):
     empty_caches(cluster)
     assert_contents(cluster, "disk", data)
     wait_until(lambda: get_pool_used_bytes(cluster) == 2 * (MIB + BLOCK_SIZE), "the freed space")
+
+
+def list_allocated_ranges(cluster, volume_name):
+    entries = json.loads(run_tool("nbdinfo", "--map", "--json",
+                                  cluster.get_volume_uri(volume_name)))
+    return [(entry["offset"], entry["length"]) for entry in entries if entry["type"] == 0]
+
+
+def test_trim_block_status_and_deletion_skip_the_holes_of_a_large_volume(cluster):
+    size = 2 << 40
+    cluster.create_volume("disk", size)
+    disk = open_disk(cluster, "disk")
+    # More extents than one listing holds, some in the pool and the others only in the caches.
+    offsets = [*range(0, 3000 * MIB, 2 * MIB), size // 2 + BLOCK_SIZE, size - BLOCK_SIZE]
+    for index, offset in enumerate(offsets):
+        disk.write(b"x" * BLOCK_SIZE, offset)
+        if index == 1200:
+            disk.handle.flush()
+    assert list_allocated_ranges(cluster, "disk") == [(offset, BLOCK_SIZE) for offset in offsets]
+
+    for offset in range(0, size - MIB, 2 << 30):
+        disk.handle.trim(min(2 << 30, size - MIB - offset), offset)
+    assert list_allocated_ranges(cluster, "disk") == [(offsets[-1], BLOCK_SIZE)]
+    assert "holds data" in cluster.run_command("volume", "delete", "disk", expected_status=1).stderr
+    disk.handle.zero(MIB, size - MIB, nbd.CMD_FLAG_FAST_ZERO)
+    disk.handle.shutdown()
+    wait_until(lambda: cluster.run_command("volume", "delete", "disk",
+                                           expected_status=None).returncode == 0, "the deletion")
+
+
+def start_cluster_with_disks(define_cluster, disks):
+    """Each of `disks` is a machine's name and a capacity."""
+    cluster = define_cluster(controllers=2, pool_nodes=len(disks), pool_capacity=None, slices=1024)
+    cluster.start()
+    cluster.destroy_nodes(*cluster.get_node_names("pool"))
+    path = cluster.directory / "cluster.toml"
+    header, *entries = path.read_text().split("[[pool]]")
+    for index, (machine, capacity) in enumerate(disks):
+        for key, value in ("failure_domain", machine), ("capacity", capacity):
+            entries[index] = re.sub(f"{key} = .*", f'{key} = "{value}"', entries[index], count=1)
+    path.write_text("[[pool]]".join([header, *entries]))
+    for name in cluster.get_node_names("pool"):
+        cluster.start_node(name)
+    wait_for_placement(cluster)
+    return cluster
+
+
+def wait_for_placement(cluster):
+    def is_balanced():
+        nodes = [node for node in cluster.get_status()["pool_nodes"] if node["state"] == "up"]
+        loads = [node["replica_slices"] / node["capacity_bytes"] for node in nodes]
+        return max(loads) < 1.2 * min(loads) and not any(node["syncing_slices"] for node in nodes)
+    cluster.wait_for_health()
+    wait_until(is_balanced, "replicas in proportion to capacity")
+
+
+def test_unequal_disks_store_nine_tenths_of_the_reported_capacity(define_cluster):
+    disks = [(machine, capacity) for machine in "abc" for capacity in ("256M", "1G")]
+    cluster = start_cluster_with_disks(define_cluster, disks)
+    usable_bytes = cluster.get_status()["usable_bytes"]
+    _, filler_data = fill_pool(cluster)
+    print(len(filler_data) / usable_bytes)
+    assert len(filler_data) >= 0.9 * usable_bytes
+
+
+def test_a_machine_keeps_its_replicas_when_one_disk_fails_or_drains(define_cluster):
+    cluster = start_cluster_with_disks(define_cluster, [("a", "512M"), ("a", "1G"), ("b", "1536M")])
+    create_filled_volume(cluster, "disk")
+    cluster.destroy_nodes("pool-1")
+    overwrite_volume(cluster, "disk")
+    cluster.start_node("pool-1")
+    overwrite_volume(cluster, "disk")
+    wait_for_placement(cluster)
+    cluster.run_command("pool", "drain", "pool-2", "--detach")
+    data = overwrite_volume(cluster, "disk")
+    cluster.wait_for_state("pool-2", "drained")
+    empty_caches(cluster)
+    cluster.destroy_nodes("pool-2", "pool-3")
+    assert_contents(cluster, "disk", data)

@@ -80,11 +80,9 @@ def test_deleting_a_volume_with_data_needs_a_flag(cluster):
         assert "'sparse' holds data; to delete it anyway, add --accept-data-loss" in result.stderr
         cluster.stop()
         cluster.start()
-    result = cluster.run_command("volume", "delete", "huge", expected_status=1)
-    assert "'huge' may hold data (only 1 TiB in total" in result.stderr
     assert cluster.get_volume_names() == ["empty", "huge", "sparse"]
-    cluster.run_command("volume", "delete", "empty")
-    cluster.run_command("volume", "delete", "huge", "sparse", "--accept-data-loss")
+    cluster.run_command("volume", "delete", "empty", "huge")
+    cluster.run_command("volume", "delete", "sparse", "--accept-data-loss")
     assert cluster.get_volume_names() == []
 
 

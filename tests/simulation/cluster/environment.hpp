@@ -44,6 +44,7 @@ struct ClusterOptions {
   uint32_t domain_count = 0;  // If not 0, the machines take turns in this many failure domains.
   size_t shard_cache_size = size_t{512} << 10;
   uint64_t disk_size = 8 * kMinPoolShardCapacity;
+  bool has_unequal_disks = false;  // Those of pool-1 have twice that size.
   size_t map_history_length = MapStore::kDefaultHistoryLength;
   // Otherwise ENOSPC, and a second history of the map, are failures.
   bool may_fill_pool = false;

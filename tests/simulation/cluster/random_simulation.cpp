@@ -72,6 +72,8 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
     options.client.request_id_window = random.draw_between(2U, 16U);
   }
   if (random.draw_chance(0.2)) options.domain_count = random.draw_between(2U, 3U);
+  if (seed % 4 < 2) options.client.min_listed_length = 1;
+  options.has_unequal_disks = seed % 7 < 2;
   options.datagrams = draw_datagram_options(random);
   return options;
 }

@@ -205,7 +205,9 @@ SimulatedNode::SimulatedNode(Environment& environment, Node description)
   if (is_controller()) {
     allocate_cache();
   } else {
-    disks_.assign(description_.shard_count, Disk(environment.world, environment.options.disk_size));
+    const bool is_large = environment.options.has_unequal_disks && description_.name == "pool-1";
+    disks_.assign(description_.shard_count,
+                  Disk(environment.world, environment.options.disk_size * (is_large ? 2 : 1)));
   }
 }
 

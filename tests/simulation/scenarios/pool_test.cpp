@@ -61,6 +61,39 @@ TEST(Pool, WriteBehindTheCopyCursorReachesTheNewReplica) {
   });
 }
 
+TEST(Pool, RebuildStopsWhenTheCrashedNodeReturnsWithItsDisk) {
+  const auto script = [](Scenario& scenario) {
+    constexpr uint64_t kExtentCount = 256;
+    constexpr uint64_t kBlockCount = 2;
+    for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+      scenario.write(0, extent * kBlocksPerExtent, kBlockCount);
+    }
+    scenario.flush(0);
+    SimulatedNode& crashed = scenario.get_replica(0);
+    crashed.kill();
+    scenario.wait_for_eviction(crashed);
+    crashed.start();
+    scenario.wait_until("the admission", [&] { return crashed.is_admitted(*scenario.get_map()); });
+    crashed.set_proposals_held(true);  // Its comparison takes longer than the whole rebuild would.
+    scenario.run_for(3s);
+    crashed.set_proposals_held(false);
+    scenario.wait_for_redundancy();
+    uint64_t copied_bytes = 0;
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      copied_bytes += node.get_metrics().front().pool_copied_bytes;
+    }
+    Scenario::require(copied_bytes < kExtentCount * kBlockCount * kBlockSize / 4, "few copies");
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_scenario_options();
+  options.control.base_slice_count = 256;  // Far more than are copied at once.
+  options.control.shutdown.pool_restart_timeout = 5s;
+  options.pool.rebuild_bytes_per_second = 512 << 10;
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "pool.await_returned_node"),
+            "script: expected few copies");
+}
+
 ClusterOptions make_two_replica_options() {
   ClusterOptions options = make_scenario_options();
   options.pool_count = 2;

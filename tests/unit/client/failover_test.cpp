@@ -169,7 +169,7 @@ TEST_F(FailoverTest, SupersededRequestKeepsItsCreditUntilItsReply) {
 }
 
 TEST_F(FailoverTest, ClosedSessionFailsSentWaitingAndNewRequests) {
-  start_client({.max_credit = kBlockSize, .request_id_window = 2});
+  start_client({.max_credit = kBlockSize, .request_id_window = 2, .min_listed_length = UINT64_MAX});
   const TestRequest& sent = submit_held_write();
   const TestRequest& without_credit = submit(kWrite, 0, 512);
   const TestRequest& without_id = submit(kTrim, 0, kVolumeSize);

@@ -8,6 +8,7 @@
 #include "control/barrier_message.hpp"
 #include "control/node_messages.hpp"
 #include "map/map_format.hpp"
+#include "wire/extent_list.hpp"
 
 namespace symblock::fake {
 namespace {
@@ -260,6 +261,15 @@ ByteVector Cluster::execute(const ReceivedRequest& request) {
       --corrupt_read_count;
       reply.back() ^= std::byte{1};
     }
+    return reply;
+  }
+  if (header.operation == IoOperation::kListExtents) {
+    ExtentList extents(header.offset / kExtentSize, header.length);
+    for (const auto& [volume_id, block_index] : std::views::keys(blocks_)) {
+      if (volume_id == header.volume_id) extents.add_extent(block_index / kBlocksPerExtent);
+    }
+    ByteVector reply = extents.encode();
+    reply.resize(kBlockSize);
     return reply;
   }
   if (header.operation == IoOperation::kQueryAllocation) {

@@ -41,7 +41,7 @@ TEST_F(FlushTest, FlushIsSentAgainAfterATakeover) {
 }
 
 TEST_F(FlushTest, FuaCoversEveryOperationOfALongTrimAndItsRetries) {
-  start_client();
+  start_client({.min_listed_length = UINT64_MAX});
   cluster.choose_status = [this](const auto& /*request*/) {
     return cluster.requests.size() == 1 ? IoStatus::kRetry : IoStatus::kOk;
   };

@@ -96,8 +96,16 @@ TEST_F(RequestTest, ShortTrimIsOneAtomicOperation) {
 
 TEST_F(RequestTest, LongTrimIsSplitWithBoundedConcurrencyAndZeroedEdges) {
   constexpr uint64_t kEnd = 100 * kExtentSize + kBlockSize + 1024;
+  for (uint64_t offset = 0; offset < kEnd; offset += kExtentSize) {
+    ASSERT_EQ(wait_for_completion(submit(kWrite, offset, kBlockSize)), 0);
+  }
+  cluster.requests.clear();
   cluster.choose_status = fake::hold_request;
   const TestRequest& trim = submit(kTrim, 512, kEnd - 512);
+  world.run_for(10ms);
+  ASSERT_THAT(list_received_ranges(), ElementsAre(Range{IoOperation::kListExtents, 0, 101}));
+  cluster.answer(cluster.requests.front());
+  cluster.requests.clear();
   world.run_for(100ms);
   EXPECT_EQ(cluster.requests.size(), 64U);
   cluster.answer_all();

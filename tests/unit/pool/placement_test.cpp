@@ -8,6 +8,7 @@ namespace symblock {
 namespace {
 
 constexpr uint32_t kBaseSliceCount = 1024;
+constexpr uint64_t kTebibyte = uint64_t{1} << 40;
 
 class PoolPlacement : public testing::Test {
  public:
@@ -15,7 +16,7 @@ class PoolPlacement : public testing::Test {
     SYMBLOCK_CHECK(store.apply_update(encode_genesis_map(kTestClusterId, kBaseSliceCount).value()));
   }
 
-  void add_node(const std::string& domain) {
+  void add_node(const std::string& domain, uint64_t shard_capacity = kTebibyte) {
     const NodeId id = store.get_map()->settings.next_node_id;
     const std::string name = fmt::format("pool-{}", id);
     ASSERT_TRUE(commit_transition(store, [&](MapEditor& editor) {
@@ -25,7 +26,8 @@ class PoolPlacement : public testing::Test {
                                  .control_endpoint = {name, 7000},
                                  .shard_count = 2,
                                  .incarnation = 1,
-                                 .storage_id = id});
+                                 .storage_id = id,
+                                 .shard_capacity = shard_capacity});
     }));
   }
 
@@ -113,6 +115,33 @@ TEST_F(PoolPlacement, NewNodeGetsItsShareWithFewMoves) {
   while (plan_replicas() && move_count < kBaseSliceCount) move_count += finish_copies();
   EXPECT_LE(move_count, 2 * kBaseSliceCount / 4);
   expect_even_spread(8, 16);
+}
+
+TEST_F(PoolPlacement, ReplicasFollowCapacityAlsoWithinAFailureDomain) {
+  add_node("a");
+  add_node("b", 4 * kTebibyte);
+  plan_replicas();
+  add_node("a", 3 * kTebibyte);
+  size_t move_count = 0;
+  while (plan_replicas() && move_count < kBaseSliceCount) move_count += finish_copies();
+  EXPECT_LE(move_count, kBaseSliceCount * 3 / 4);
+  const auto counts = count_by_shard(ReplicaState::kInSync);
+  EXPECT_EQ(counts.size(), 6);
+  for (const auto& [shard, count] : counts) {
+    const auto size =
+        static_cast<int>(store.get_map()->find_node(shard.node)->shard_capacity / kTebibyte);
+    EXPECT_NEAR(count, size * 128, 6);
+  }
+}
+
+TEST_F(PoolPlacement, MoveWithinAFailureDomainEndsWithTheOtherDomainsReplica) {
+  for (const char* domain : {"a", "b"}) add_node(domain);
+  plan_replicas();
+  add_node("a");
+  plan_replicas();
+  EXPECT_FALSE(count_by_shard(ReplicaState::kSyncing).empty());
+  evict(2);
+  EXPECT_TRUE(count_by_shard(ReplicaState::kSyncing).empty());
 }
 
 TEST_F(PoolPlacement, RemovingTheLastCopyNeedsTheOperatorsConsent) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "controller/link.hpp"
 
 namespace symblock {
 namespace {
@@ -41,6 +42,13 @@ uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connect
   const auto entry = flows_.find(FlowKey(target));
   if (entry == flows_.end()) return kInitialCredit;
   const FlowState& flow = entry->second;
+  // A light volume's request waits for three batches, and behind the mirror link's records.
+  if (flow.is_competing && light_volume_tick_count_ != 0 && is_heavy(target.volume_id) &&
+      is_rule_enabled("limit_heavy_volumes")) {
+    const size_t flow_count =
+        heavy_volumes_.count_hot_keys() * competing_flow_counts_.at(target.volume_id);
+    return std::max(static_cast<uint32_t>(kHeavyVolumeBudget / flow_count), kInitialCredit);
+  }
   // Single large requests take no share from other flows, but all of them may start to compete.
   const auto divisor =
       static_cast<uint32_t>(flow.is_competing ? competing_flow_counts_.size() *
@@ -74,7 +82,9 @@ uint32_t CreditTable::get_connection_credit(uint64_t channel_id, uint32_t connec
 }
 
 void CreditTable::handle_tick() {
+  if (light_volume_tick_count_ != 0) --light_volume_tick_count_;
   if (++tick_ % kBudgetTickCount != 0) return;
+  heavy_volumes_.finish_window(kBudgetTickCount * kTickInterval);
   transit_budget_ =
       std::clamp<uint64_t>(std::exchange(answered_cost_, 0), kShardBudget, kMaxTransitBudget);
   erase_idle_entries();

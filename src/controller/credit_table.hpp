@@ -7,6 +7,7 @@
 
 #include "base/hash.hpp"
 #include "cache/shard_cache.hpp"
+#include "controller/hot_key_detector.hpp"
 #include "wire/io_messages.hpp"
 
 namespace symblock {
@@ -15,12 +16,28 @@ namespace symblock {
 // hosts, and not ahead of its mirroring and heartbeats (journal/scheduler.md).
 class CreditTable {
  public:
+  static constexpr uint32_t kHeavyVolumeRate = 32 * kExtentSize;  // Per second.
+  // For all heavy volumes together, while a light one is active. It bounds the length of a batch.
+  static constexpr uint32_t kHeavyVolumeBudget = 64 * kBlockSize;
+
   static bool exceeds_initial_credit(const IoRequest& header) {
     return (header.flags & kIoNeedsCredit) != 0 || header.outstanding_cost >= kInitialCredit;
   }
   // For a request that exceeds the initial credit. Returns whether it must get a kPending reply.
   // `connection_cost` is the cost of the connection's requests in this shard.
   bool update_flow(const ReplyTarget& target, const IoRequest& header, uint32_t connection_cost);
+
+  // A volume is heavy while its sampled requests cost kHeavyVolumeRate, and otherwise light.
+  void add_volume_load(VolumeId volume_id, uint64_t cost) {
+    heavy_volumes_.add_load(volume_id, cost);
+  }
+  [[nodiscard]] bool is_heavy(VolumeId volume_id) const { return heavy_volumes_.is_hot(volume_id); }
+  // For every request, since a light volume may have no sample.
+  void record_volume(VolumeId volume_id) {
+    if (light_volume_tick_count_ != kLightVolumeTickCount && !is_heavy(volume_id)) {
+      light_volume_tick_count_ = kLightVolumeTickCount;
+    }
+  }
 
   void add_request(uint32_t cost) { held_cost_ += cost; }
   void remove_requests(uint64_t cost) {
@@ -39,6 +56,8 @@ class CreditTable {
   void handle_tick();
 
  private:
+  static constexpr uint32_t kLightVolumeTickCount = 50;
+
   struct FlowKey {
     explicit FlowKey(const ReplyTarget& target)
         : channel_id(target.channel_id), volume_id(target.volume_id), is_write(target.is_write) {}
@@ -73,6 +92,8 @@ class CreditTable {
   uint64_t answered_cost_ = 0;  // Since the last update of transit_budget_.
   uint32_t transit_budget_ = kShardBudget;
   uint32_t tick_ = 0;
+  uint32_t light_volume_tick_count_ = 0;  // Counts down from the last request of a light volume.
+  HotKeyDetector<VolumeId> heavy_volumes_{kHeavyVolumeRate};
   bool is_congested_ = false;
   tsl::robin_map<uint64_t, ConnectionState, IntegerHash> connections_;  // By channel ID.
   tsl::robin_map<FlowKey, FlowState, FlowKeyHash> flows_;

@@ -14,6 +14,8 @@ constexpr size_t kFlushBatchSize = 64;
 constexpr size_t kMinBatchSize = 16;
 // Longer iterations of the event loop hide larger batches, which save the pool syncs.
 constexpr size_t kBatchBlocksPerRequest = 3;
+// Under pressure, an iteration sends one block per request, and at least this many.
+constexpr size_t kMinPressureBlockCount = 32;
 constexpr double kPressureHysteresis = 0.02;
 // A pass under pressure takes 1/16 of the dirty blocks of 1/8 of the homes.
 constexpr size_t kHomeDivisor = 8;
@@ -100,6 +102,8 @@ void DestageScheduler::send_batches() {
   }
 
   bool may_send_background = !is_background_paused();
+  size_t pressure_budget =
+      std::max(kMinPressureBlockCount, background_batch_size_ / kBatchBlocksPerRequest);
   while (context_.scheduler.can_send_destage(DestagePriority::kUrgent)) {
     if (queue_.empty() && should_check_pressure_) start_pressure_pass();
     if (queue_.empty()) break;
@@ -118,9 +122,14 @@ void DestageScheduler::send_batches() {
       std::iter_swap(queue_.begin(), urgent_home);
       continue;
     }
-    // Background batches grow when homes wait for their turn.
-    const size_t batch_size = std::min<size_t>(
-        is_background ? background_batch_size_ * queue_.size() : SIZE_MAX, kBlocksPerExtent);
+    size_t batch_size = kBlocksPerExtent;
+    if (is_background) {
+      // Background batches grow when homes wait for their turn.
+      batch_size = std::min(batch_size, background_batch_size_ * queue_.size());
+    } else if (!home->is_closed() && !home->is_destage_awaited()) {
+      if (pressure_budget == 0) return context_.request_batch();
+      batch_size = std::min(batch_size, pressure_budget);
+    }
     queue_.pop_front();
     const PassPointer& pass = home->get_destager().get_pass();
     // A home that has moved to the front is in the queue twice.
@@ -128,6 +137,7 @@ void DestageScheduler::send_batches() {
     const size_t block_count = home->get_destager().send_batch(pass, batch_size);
     context_.scheduler.add_in_flight(WorkClass::kDestage, block_count);
     may_send_background &= block_count == 0;
+    pressure_budget -= std::min(pressure_budget, block_count);
   }
 }
 
@@ -158,8 +168,9 @@ bool DestageScheduler::start_pressure_pass() {
   const auto get_rank = [](const Candidate& candidate) {
     return std::pair{candidate.first, candidate.second->get_first_key()};
   };
-  const auto chosen =
-      std::span(candidates_).first((candidates_.size() + kHomeDivisor - 1) / kHomeDivisor);
+  // A fraction of the candidates would repeat this search often while few homes are dirty.
+  const size_t home_count = context_.slices.get_homes().size() / kHomeDivisor + 1;
+  const auto chosen = std::span(candidates_).first(std::min(candidates_.size(), home_count));
   std::ranges::partial_sort(candidates_, candidates_.begin() + std::ssize(chosen), {}, get_rank);
   for (const auto& [version, home] : chosen) {
     home->get_destager().start_oldest_blocks_pass(

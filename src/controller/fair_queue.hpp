@@ -12,6 +12,7 @@ namespace symblock {
 class FairQueue {
  public:
   [[nodiscard]] bool empty() const { return finish_times_.empty(); }
+  [[nodiscard]] bool has_volume(VolumeId volume_id) const { return queues_.contains(volume_id); }
   [[nodiscard]] Request& front() const { return finish_times_.begin()->second->front(); }
 
   void push(Request& request) {

@@ -91,7 +91,7 @@ void recycle_buffer(ByteVector& buffer) {
 }  // namespace
 
 RequestRouter::RequestRouter(ShardContext& context)
-    : context_(context), hot_ranges_(context.options.hot_range_rate, context.reactor.get_time()) {}
+    : context_(context), hot_ranges_(context.options.hot_range_rate) {}
 
 bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   ByteSpan body = message.body;
@@ -177,7 +177,7 @@ void RequestRouter::start_request(Request& request) {
   }
   // Not in route_request: a backlog would be counted again at each change of its slice.
   if (context_.metrics.sampler.count_request()) sample_request(request);
-  if (hot_ranges_.has_hot_range() && hot_ranges_.is_hot(get_request_range(request.header))) {
+  if (hot_ranges_.count_hot_keys() != 0 && hot_ranges_.is_hot(get_request_range(request.header))) {
     request.reply.is_range_hot = 1;
   }
   route_request(request);
@@ -188,9 +188,10 @@ void RequestRouter::sample_request(Request& request) {
       make_sample(request, context_.slices.find_home(request.key) == nullptr);
   const uint64_t weight = context_.metrics.sampler.push_sample(sample);
   request.reply.sample_weight = weight;
+  context_.scheduler.get_credits().add_volume_load(sample.volume_id, weight * request.reply.cost);
   const RequestRange range = get_request_range(request.header);
   if (!sample.is_forwarded && !sample.is_part && range.can_combine(request.header.flags)) {
-    hot_ranges_.add_requests(range, weight * (sample.follower_count + uint64_t{1}));
+    hot_ranges_.add_load(range, weight * (sample.follower_count + uint64_t{1}));
   }
 }
 
@@ -236,6 +237,7 @@ bool RequestRouter::charge_credits(Channel& channel, const ReplyTarget& reply,
   requester.cost += reply.cost;
   CreditTable& credits = context_.scheduler.get_credits();
   credits.add_request(reply.cost);
+  credits.record_volume(header.volume_id);
   bool needs_reply = CreditTable::exceeds_initial_credit(header) &&
                      find_volume(header.volume_id) != nullptr &&
                      credits.update_flow(reply, header, requester.cost);
@@ -364,6 +366,10 @@ void RequestRouter::handle_tick() {
       std::ranges::any_of(context_.peer_links, [](const auto& entry) {
         return entry.second->get_unacknowledged_count() > kCongestedBlockCount &&
                entry.second->get_silent_tick_count() < kMaxCongestedTickCount;
+      }));
+  context_.scheduler.set_any_space_low(
+      context_.is_space_low() || std::ranges::any_of(context_.peer_links, [](const auto& entry) {
+        return entry.second->is_space_low();
       }));
   const Timestamp now = context_.reactor.get_time();
   hot_ranges_.handle_tick(now);

@@ -5,11 +5,12 @@
 
 #include "base/object_pool.hpp"
 #include "controller/access_table.hpp"
-#include "controller/hot_range_detector.hpp"
+#include "controller/hot_key_detector.hpp"
 #include "controller/peer_link.hpp"
 #include "controller/request.hpp"
 #include "controller/scheduler.hpp"
 #include "wire/messenger.hpp"
+#include "wire/request_range.hpp"
 
 namespace symblock {
 
@@ -110,7 +111,7 @@ class RequestRouter final : public ScheduledRequestHandler {
   ObjectPool<Request> requests_;
   LogicalTime logical_time_ = 0;
   uint64_t arrival_count_ = 0;
-  HotRangeDetector hot_ranges_;
+  HotKeyDetector<RequestRange> hot_ranges_;
   int64_t cutoff_microseconds_ = 0;
   Timestamp next_stall_check_time_{};
   // Per home. Hosts that time out on a flooded home must not flood it through the forwarders.

@@ -36,6 +36,13 @@ bool is_host_write(const Request& request) { return !request.is_read_only() && !
 
 }  // namespace
 
+// A throttled volume may fall below the rate of a heavy one, and then still has waiting writes.
+bool Scheduler::is_filling_cache(const Request& request) const {
+  const VolumeId volume_id = request.header.volume_id;
+  return (credits_.is_heavy(volume_id) || host_writes_.has_volume(volume_id)) &&
+         needs_write_tokens(request);
+}
+
 bool Scheduler::try_defer_bulk(Request& request) {
   const IoOperation operation = request.header.operation;
   if (operation != IoOperation::kRead && operation != IoOperation::kWrite) return false;

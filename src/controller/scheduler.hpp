@@ -12,7 +12,7 @@
 namespace symblock {
 
 enum class WorkClass : uint8_t {
-  kSmall,   // Starts on arrival. Only the credits limit it.
+  kSmall,   // Starts on arrival, unless it is a write that fills the cache.
   kBulk,    // Reads and writes of more than kMaxSmallBlockCount blocks.
   kRepair,  // Slice copies.
   kDestage,
@@ -50,8 +50,12 @@ class Scheduler {
 
   // Returns false if the caller may start `request` now. Otherwise finish_batch starts it.
   bool try_defer_request(Request& request) {
-    return get_work_class(request.block_count) == WorkClass::kBulk && try_defer_bulk(request);
+    return (get_work_class(request.block_count) == WorkClass::kBulk ||
+            (is_any_space_low_ && is_filling_cache(request))) &&
+           try_defer_bulk(request);
   }
+  // Whether ScheduledRequestHandler::is_space_low can be true for any request.
+  void set_any_space_low(bool is_low) { is_any_space_low_ = is_low; }
   // Calls `visit(Request&)`, which may release that request.
   void for_each_deferred_request(auto&& visit) {
     host_writes_.for_each_request(visit);
@@ -87,6 +91,7 @@ class Scheduler {
   [[nodiscard]] size_t get_in_flight_count(WorkClass work_class) const {
     return in_flight_counts_[static_cast<size_t>(work_class)];
   }
+  [[nodiscard]] bool is_filling_cache(const Request& request) const;
   bool try_defer_bulk(Request& request);
   [[nodiscard]] bool needs_write_tokens(const Request& request) const;
   [[nodiscard]] bool is_throttled(const Request& request) const;
@@ -103,6 +108,7 @@ class Scheduler {
   std::array<size_t, 4> in_flight_counts_{};  // By WorkClass.
   uint32_t batch_block_count_ = 0;
   bool was_last_request_write_ = false;
+  bool is_any_space_low_ = false;
   // In blocks. A request of any size may start while it is positive.
   int64_t write_token_count_ = 0;
   FairQueue host_writes_;

@@ -136,6 +136,43 @@ TEST(Overload, HostsWithManyVolumesQueueTheirBacklog) {
             "script: expected a queue below the failure timeout");
 }
 
+// The home receives 64 MiB/s, so 1,024 writes queue for 64 ms, and the heavy volume's budget for 4.
+TEST(Overload, HeavyVolumeKeepsItsBacklogOutOfALightVolumesPath) {
+  ClusterOptions options = make_overload_options();
+  options.host_count = 2;
+  const auto script = [](Scenario& scenario) {
+    scenario.get_network().get_options().socket_buffer_size = kMaxFlowCredit;
+    const Volume light_volume = scenario.volume;
+    const SimulatedNode& home = scenario.get_home();
+    scenario.write(1);
+    scenario.use_new_volume(WritePolicy::kWriteBack);
+    uint64_t first_block = 0;
+    while (&scenario.get_home(first_block) != &home) first_block += kBlocksPerExtent;
+    scenario.get_network().set_ingress_speed(home.get_host(), 64 << 20);
+    uint64_t write_count = 0;
+    RequestPointer light_request;
+    Duration submission_time{0};
+    for (Duration time{0}; time < 500ms; time += 1ms) {
+      while (scenario.get_host(0).get_pending_requests().size() < 1024) {
+        scenario.submit(0, RequestType::kWrite, first_block + write_count++ % kBlocksPerExtent);
+      }
+      if (!light_request || light_request->is_complete) {
+        light_request =
+            make_request(RequestType::kWrite, light_volume, kBlock * kBlockSize, kBlockSize);
+        scenario.get_host(1).submit(light_request);
+        submission_time = time;
+      }
+      Scenario::require(time < 400ms || time - submission_time < 20ms, "a short latency");
+      scenario.run_for(1ms);
+    }
+    Scenario::require(write_count > 7000, "that the heavy volume keeps its rate");
+    scenario.finish_scenario();
+  };
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "limit_heavy_volumes"),
+            "script: expected a short latency");
+}
+
 // The pool takes 60 MiB/s, which is less than the writer sends.
 TEST(Overload, BulkWriterLeavesCacheSpaceForSmallWrites) {
   ClusterOptions options = make_scenario_options();

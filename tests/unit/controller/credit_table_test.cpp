@@ -57,6 +57,26 @@ TEST_F(CreditTableTest, VolumeWithManyConnectionsGetsOneShare) {
   EXPECT_EQ(table.get_credit(make_target(2, 2), 0), kShardBudget / kHostCount);
 }
 
+TEST_F(CreditTableTest, HeavyVolumeIsLimitedOnlyBesideALightOne) {
+  const ReplyTarget light_flow = make_target(2, 2);
+  const auto run_second = [&](bool has_light_volume) {
+    for (int tick = 0; tick < 100; ++tick) {
+      table.add_volume_load(1, CreditTable::kHeavyVolumeRate / 50);
+      table.record_volume(1);
+      exhaust_credit(flow, kMaxFlowCredit);
+      exhaust_credit(make_target(3, 1), kMaxFlowCredit);
+      if (has_light_volume) table.record_volume(2);
+      table.handle_tick();
+    }
+  };
+  run_second(true);
+  EXPECT_EQ(table.get_credit(flow, kMaxFlowCredit), CreditTable::kHeavyVolumeBudget / 2);
+  exhaust_credit(light_flow, kMaxFlowCredit);
+  EXPECT_EQ(table.get_credit(light_flow, 0), kMaxFlowCredit);
+  run_second(false);
+  EXPECT_EQ(table.get_credit(flow, 0), kMaxFlowCredit);
+}
+
 TEST_F(CreditTableTest, CreditGrowsWithItsUseAndExpires) {
   uint32_t credit = table.get_credit(flow, 0);
   for (const uint32_t expected_kibibytes : {128, 512, 2048, 4096, 4096}) {

@@ -86,6 +86,30 @@ TEST_F(SchedulerTest, ReadsAndWritesAlternate) {
   EXPECT_EQ(started_block_counts[2], 5 * kLimit);
 }
 
+TEST_F(SchedulerTest, LowSpaceLimitsSmallWritesOnlyOfAHeavyVolume) {
+  const auto finish_window = [&] {
+    for (int tick = 0; tick < 10; ++tick) scheduler.get_credits().handle_tick();
+  };
+  scheduler.get_credits().add_volume_load(1, CreditTable::kHeavyVolumeRate);
+  finish_window();
+  submit_requests(1, 1, kWrite, 1);
+  has_low_space = true;
+  scheduler.set_any_space_low(true);
+  submit_requests(10, 1, kWrite, 1);
+  submit_requests(1, 1, kRead, 1);
+  submit_requests(10, 2, kWrite, 1);
+  // The volume is not heavy any more, but still has waiting writes.
+  finish_window();
+  submit_requests(10, 1, kWrite, 1);
+  EXPECT_EQ(started_block_counts[1], 2U);
+  EXPECT_EQ(started_block_counts[2], 10U);
+
+  scheduler.add_in_flight(WorkClass::kDestage, 10);
+  scheduler.remove_in_flight(WorkClass::kDestage, 10);
+  EXPECT_FALSE(scheduler.finish_batch());
+  EXPECT_EQ(started_block_counts[1], 7U);
+}
+
 TEST_F(SchedulerTest, BusyMirrorDelaysOnlyWrites) {
   has_busy_mirror = true;
   submit_requests(1, 1, kWrite, kLimit);

@@ -22,7 +22,8 @@ struct SampledMetric {
 };
 
 constexpr std::array kControllerMetrics = std::to_array<SampledMetric>({
-    {"host_operations_total", &ShardSample::host_operation_count, "Requests executed as home, or combined."},
+    {"host_operations_total", &ShardSample::host_operation_count,
+     "Requests executed as home, or combined."},
     {"mirrored_records_total", &ShardSample::mirrored_record_count, "Records stored as mirror."},
     {"forwarded_requests_total", &ShardSample::forwarded_request_count,
      "Requests passed on to their home."},

@@ -8,7 +8,7 @@ namespace symblock {
 namespace {
 
 constexpr int kMinTimeoutDivisor = 8;  // Of the failure timeout.
-constexpr int kPeakLatencyFactor = 3;
+constexpr int kPeakLatencyFactor = 4;
 constexpr int kPeakPeriod = 5;  // In failure timeouts.
 // A shard repeats its report at each of its ticks.
 constexpr int kReportLifetimeTickCount = 3;
@@ -61,7 +61,8 @@ void PauseDetector::record_reply(NodeId sender, std::span<const NodeId> silent_n
 
 Duration PauseDetector::get_timeout() const {
   if (!options_.is_timeout_adaptive) return Duration::max();
-  return options_.failure_timeout / kMinTimeoutDivisor + kPeakLatencyFactor * latency_.get_peak();
+  return std::max(options_.failure_timeout / kMinTimeoutDivisor,
+                  kPeakLatencyFactor * latency_.get_peak());
 }
 
 Duration PauseDetector::get_silence(NodeId node) const {

@@ -11,7 +11,7 @@ namespace symblock {
 namespace {
 
 // Raises the limit of moves, because hosts wait for a slow controller until its last copy is gone.
-constexpr uint32_t kSlowDrainFactor = 8;
+constexpr uint32_t kSlowDrainFactor = 32;
 
 }  // namespace
 

@@ -11,6 +11,7 @@
 #include "balancer/swap_chain.hpp"
 #include "base/hash.hpp"
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -127,6 +128,8 @@ std::optional<ShardPair> choose_drain_target(const LoadTable& table, const MoveG
     if (selector.best) return selector.best;
   } else if (!shards[kept].partners.empty()) {
     generator.visit_partners(kept, std::ref(selector));
+    // A slow home swaps with its mirror first, and is not the source of a copy.
+    if (is_drained_as_slow(shards[kept == home ? mirror : home].node)) return selector.best;
     // Distant pairs get their part directly, which saves a copy on the draining shard's partners.
     generator.visit_least_loaded([&](ShardPair target) {
       if (table.get_pair_key_share(target) + 2 * slice.key_share <= 1) selector(target);

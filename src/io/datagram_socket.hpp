@@ -38,6 +38,8 @@ class DatagramSocket {
   virtual void request_output() = 0;
   // Returns the bytes that can wait to be received, including the kernel's overhead.
   [[nodiscard]] virtual size_t get_buffer_size() const = 0;
+  // Whether the last batch may have left datagrams in the socket.
+  [[nodiscard]] virtual bool has_backlog() const = 0;
 };
 
 }  // namespace symblock

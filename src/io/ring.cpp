@@ -189,6 +189,7 @@ void Ring::dispatch_completions() {
   next_index_ = 0;
   buffers_->finish_batch(receive_scheduler_.has_starved_targets());
   receive_scheduler_.dispatch_starved();
+  has_unread_datagrams_ = datagram_scheduler_.has_starved_targets();
   datagram_scheduler_.dispatch_starved();
 }
 

@@ -39,6 +39,8 @@ class Ring {
   // Whether collect_completions would find something. Makes no system call.
   [[nodiscard]] bool has_kernel_events() const;
   void dispatch_completions();
+  // Whether a datagram receive of the last dispatch_completions found no free buffer.
+  [[nodiscard]] bool has_unread_datagrams() const { return has_unread_datagrams_; }
   // Returns the bytes that `target` has received in completions that are not dispatched yet.
   size_t count_undispatched_bytes(const CompletionTarget& target);
   // Waits for the only operation of `target` and drops its completion. Others stay collected.
@@ -67,6 +69,7 @@ class Ring {
   io_uring ring_{};
   bool is_initialized_ = false;
   bool is_enabled_ = false;
+  bool has_unread_datagrams_ = false;
   // Copied out of the ring, so that a callback can wait for further completions.
   std::vector<Completion> completions_;
   size_t next_index_ = 0;

@@ -140,6 +140,9 @@ class UringDatagramSocket final : public DatagramSocket {
   }
   void request_output() override { group_->request_output(); }
   [[nodiscard]] size_t get_buffer_size() const override { return buffer_size_; }
+  [[nodiscard]] bool has_backlog() const override {
+    return group_->get_loop().get_ring().has_unread_datagrams();
+  }
 
  private:
   std::unique_ptr<SocketGroup> group_;

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMaxFreeBufferCount = 256;
 // What the kernel charges to a socket buffer for the largest frame. It depends on the driver.
 constexpr size_t kFrameMemorySize = 8192;
-constexpr std::array<std::byte, kMaxDatagramFrameSize> kProbePayload{};
+constexpr std::array<std::byte, kMaxDatagramFrameSize> kZeroFragment{};
 
 }  // namespace
 
@@ -134,8 +134,13 @@ void DatagramEndpoint::send_probe_packet(const DatagramLink& link, DatagramSocke
                             .size_class = size_class,
                             .frame_size = kMaxFragmentSizes[size_class],
                             .credit = credit_};
+  send_zero_packet(link, socket, header);
+}
+
+void DatagramEndpoint::send_zero_packet(const DatagramLink& link, DatagramSocket& socket,
+                                        const PacketHeader& header) const {
   store_packet(socket.append_datagram(link.peer_address, sizeof header + header.frame_size), header,
-               ByteSpan(kProbePayload).first(header.frame_size), get_send_key(link));
+               ByteSpan(kZeroFragment).first(header.frame_size), get_send_key(link));
 }
 
 bool DatagramEndpoint::authenticate_packet(const DatagramLink* link, const Packet& packet) const {

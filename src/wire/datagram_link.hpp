@@ -119,6 +119,9 @@ class DatagramEndpoint {
                                  bool is_retransmission) const;
   void send_probe_packet(const DatagramLink& link, DatagramSocket& socket, uint64_t sequence,
                          uint8_t size_class) const;
+  // Its fragment is header.frame_size zeros.
+  void send_zero_packet(const DatagramLink& link, DatagramSocket& socket,
+                        const PacketHeader& header) const;
   void set_credit(uint8_t credit) { credit_ = credit; }
 
   // Counts the packet as rejected unless `link` is not null and has the packet's key.

@@ -10,7 +10,8 @@ uint64_t compute_header_mac(const PacketHeader& header, const ShortKey& key) {
 }
 
 bool is_well_formed(const PacketHeader& header) {
-  return header.kind >= PacketKind::kRequest && header.kind <= PacketKind::kProbeReply &&
+  return (header.is_from_requester() || header.kind == PacketKind::kReply ||
+          header.kind == PacketKind::kProbeReply || header.kind == PacketKind::kLossReport) &&
          header.slot_index < kDatagramSlotCount && header.size_class < kMaxFragmentSizes.size() &&
          header.frame_size >= sizeof(FrameHeader) && header.frame_size <= kMaxDatagramFrameSize &&
          header.fragment_index < header.get_fragment_count();

@@ -21,12 +21,16 @@ inline constexpr uint8_t kDatagramSlotCount = 7;
 inline constexpr std::array<uint16_t, 3> kMaxFragmentSizes{1056, 1408, 4224};
 inline constexpr size_t kMaxDatagramFrameSize = kMaxFragmentSizes.back();
 inline constexpr size_t kMaxDatagramBodySize = kMaxDatagramFrameSize - sizeof(FrameHeader);
+inline constexpr uint16_t kQuerySize = sizeof(FrameHeader);
 
 enum class PacketKind : uint8_t {
   kRequest = 1,  // A kIoRequest.
   kReply = 2,    // A kIoReply.
   kProbe = 3,    // Instead of a frame, it has as many zeros as its size class allows.
   kProbeReply = 4,
+  // Asks about a late request. Instead of a frame, both kinds have kQuerySize zeros.
+  kQuery = 8,
+  kLossReport = 9,  // The request has not arrived, or was answered before the query arrived.
 };
 
 struct PacketHeader {
@@ -45,7 +49,7 @@ struct PacketHeader {
   uint64_t mac = 0;       // Of the preceding fields.
 
   [[nodiscard]] bool is_from_requester() const {
-    return kind == PacketKind::kRequest || kind == PacketKind::kProbe;
+    return kind == PacketKind::kRequest || kind == PacketKind::kProbe || kind == PacketKind::kQuery;
   }
   [[nodiscard]] uint32_t get_fragment_count() const {
     return (frame_size + kMaxFragmentSizes[size_class] - 1U) / kMaxFragmentSizes[size_class];

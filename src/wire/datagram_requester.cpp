@@ -9,14 +9,17 @@ namespace symblock {
 namespace {
 
 constexpr size_t kSocketBufferSize = size_t{2} << 20;
-// A lower minimum turns each short stall of a busy shard into retransmissions, which prolong the
-// stall (journal/datagram-transport.md).
+// A late request gets queries, at ages that grow by the back-off factor. It is retransmitted only
+// after a loss report or the last timeout, because retransmissions prolong a shard's backlog
+// (journal/datagram-transport.md).
 constexpr Duration kMinTimeout = std::chrono::milliseconds(4);
 constexpr Duration kMaxTimeout = std::chrono::milliseconds(100);
-// While a shard has a backlog, requests on TCP wait in its kernel and share receives and sends.
-// That is cheaper than datagrams from about three requests per connection on.
-constexpr Duration kBacklogLatency = std::chrono::milliseconds(10);
-constexpr uint8_t kBacklogCredit = 2;
+constexpr int kQueryBackoffShift = 2;
+constexpr uint8_t kMaxQueryCount = 2;
+// Requests on TCP wait in the shard's kernel, and share receives and sends. That is cheaper than
+// datagrams beyond this many requests per connection.
+constexpr float kMaxMeanDepth = 3;
+constexpr float kDepthSampleWeight = 0.25;
 // The interval between rounds of probes doubles up to 256 times this.
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(16);
 constexpr uint8_t kMaxProbeDoublingCount = 8;
@@ -31,8 +34,9 @@ DatagramRequester::Link* DatagramRequester::find_link(const ChannelState* channe
   return channel != nullptr ? static_cast<Link*>(channel->requester_link.get()) : nullptr;
 }
 
-Duration DatagramRequester::get_timeout(const Link& link) {
-  return std::clamp(2 * link.peak_latency, kMinTimeout, kMaxTimeout);
+Duration DatagramRequester::get_timeout(const Link& link, uint8_t query_count) {
+  const Duration first_timeout = std::max(2 * link.peak_latency, kMinTimeout);
+  return std::min(first_timeout * (1 << kQueryBackoffShift * query_count), kMaxTimeout);
 }
 
 DatagramSocket* DatagramRequester::get_or_open_socket(bool is_ipv6) {
@@ -130,12 +134,15 @@ std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t b
   }
   if (link.credit == 0) return nullptr;
   request_output(link, *link.socket);
+  const auto depth = static_cast<float>(std::min<size_t>(outstanding_count, kDatagramSlotCount));
+  link.mean_depth += kDepthSampleWeight * (depth - link.mean_depth);
   const auto index = static_cast<uint8_t>(std::countr_one(link.busy_slots.bits));
-  const size_t credit = link.is_backlogged ? std::min(link.credit, kBacklogCredit) : link.credit;
-  if (!is_small || outstanding_count >= credit || index == kDatagramSlotCount) {
+  if (!is_small || outstanding_count >= link.credit ||
+      (outstanding_count != 0 && link.mean_depth > kMaxMeanDepth) || index == kDatagramSlotCount) {
     link.has_stream_output = true;
     return nullptr;
   }
+  link.query_counts[index] = 0;
   link.busy_slots.insert(index);
   link.slots[index].sequence = ++link.last_sequence;
   return append_slot_frame(link, index, body_size);
@@ -154,7 +161,7 @@ void DatagramRequester::produce_output() {
       link.timed_slots.bits |= slots.bits;
       timed_count_ += slots.size();
       get_metrics().sent_request_count += slots.size();
-      advance_alarm(now + get_timeout(link));
+      advance_alarm(now + get_timeout(link, /*query_count=*/0));
     }
     if (std::exchange(link.needs_probe, false)) send_probes(link);
   }
@@ -171,11 +178,19 @@ void DatagramRequester::handle_packet(ChannelState* channel, const Packet& packe
     ++get_metrics().duplicate_count;
     return;
   }
+  if (header.kind == PacketKind::kLossReport) return handle_loss_report(*link, header.slot_index);
   const ByteSpan frame = add_fragment(*link, packet);
   if (frame.empty()) return;
   if (link->credit != 0) link->credit = header.credit;
   finish_request(*link, header.slot_index);
   deliver_frame(*link, frame, /*is_datagram=*/true);
+}
+
+void DatagramRequester::handle_loss_report(Link& link, uint8_t slot_index) {
+  if (!link.timed_slots.contains(slot_index)) return;
+  retransmit_request(link, slot_index);
+  // The time until now says nothing about the shard's latency.
+  link.send_times[slot_index] = reactor_.get_time();
 }
 
 bool DatagramRequester::handle_stream_reply(ChannelState& channel, ByteSpan body) {
@@ -198,7 +213,6 @@ bool DatagramRequester::is_awaited(const Link& link, uint8_t slot_index, uint64_
 void DatagramRequester::finish_request(Link& link, uint8_t slot_index) {
   const Duration latency = std::min(reactor_.get_time() - link.send_times[slot_index], kMaxTimeout);
   link.peak_latency = std::max(latency, link.peak_latency - link.peak_latency / 8);
-  link.is_backlogged = latency > kBacklogLatency;
   link.busy_slots.erase(slot_index);
   release_sent_frame(link, slot_index);
   stop_timing(link, slot_index);
@@ -218,19 +232,33 @@ void DatagramRequester::advance_alarm(Timestamp deadline) {
   alarm_->set_deadline(deadline);
 }
 
-void DatagramRequester::retransmit_late_requests() {
+void DatagramRequester::handle_alarm() {
   alarm_time_ = Timestamp::max();
   for (auto entry = timed_links_.begin(); entry != timed_links_.end();) {
     Link& link = *entry++;
-    link.timed_slots.for_each_index([&](uint8_t index) {
-      const Timestamp deadline = link.send_times[index] + get_timeout(link);
-      if (deadline > reactor_.get_time()) return advance_alarm(deadline);
-      if (is_rule_enabled("datagram.retransmit")) retransmit_request(link, index);
-    });
+    link.timed_slots.for_each_index([&](uint8_t index) { check_request(link, index); });
   }
 }
 
+void DatagramRequester::check_request(Link& link, uint8_t slot_index) {
+  const Duration age = reactor_.get_time() - link.send_times[slot_index];
+  if (age >= get_timeout(link, kMaxQueryCount)) return retransmit_request(link, slot_index);
+  uint8_t& query_count = link.query_counts[slot_index];
+  // With a backlog, the reply may be in this host's own socket.
+  if (age >= get_timeout(link, query_count) && !link.socket->has_backlog()) {
+    send_zero_packet(link, *link.socket,
+                     {.channel_id = link.peer_channel_id,
+                      .sequence = link.slots[slot_index].sequence,
+                      .kind = PacketKind::kQuery,
+                      .slot_index = slot_index,
+                      .frame_size = kQuerySize});
+  }
+  while (age >= get_timeout(link, query_count)) ++query_count;
+  advance_alarm(link.send_times[slot_index] + get_timeout(link, query_count));
+}
+
 void DatagramRequester::retransmit_request(Link& link, uint8_t slot_index) {
+  if (!is_rule_enabled("datagram.retransmit")) return;
   record_probe("datagram.request_retransmitted");
   send_on_stream(link, slot_index, /*is_retransmission=*/true);
   stop_timing(link, slot_index);

@@ -1,5 +1,5 @@
 // The end of a channel that sends requests as datagrams. It probes the path, chooses between
-// datagrams and TCP for each request, and retransmits over TCP.
+// datagrams and TCP for each request, and retransmits lost ones over TCP.
 #pragma once
 
 #include "wire/datagram_link.hpp"
@@ -37,32 +37,36 @@ class DatagramRequester final : private DatagramEndpoint {
     DatagramSocket* socket = nullptr;  // Null if it could not be opened.
     uint64_t last_sequence = 0;
     Timestamp next_probe_time = Timestamp::max();
-    Duration peak_latency{};     // A maximum that decays with each reply.
-    IndexSet timed_slots;        // Sent as datagrams, and neither answered nor retransmitted.
-    uint8_t credit = 0;          // 0 until a probe is answered.
-    bool is_backlogged = false;  // Judged by the latency of the last reply.
+    Duration peak_latency{};  // A maximum that decays with each reply.
+    float mean_depth = 0;     // A moving average of the outstanding requests that a new one finds.
+    IndexSet timed_slots;     // Sent as datagrams, and neither answered nor retransmitted.
+    uint8_t credit = 0;       // 0 until a probe is answered.
     bool needs_probe = false;
     bool is_reported_as_blocked = false;
     uint8_t probe_round_count = 0;  // Since the search for a working size class began.
     uint8_t timeout_count = 0;      // Likewise.
     std::array<Timestamp, kDatagramSlotCount> send_times{};
+    std::array<uint8_t, kDatagramSlotCount> query_counts{};
     uint64_t search_sequence = 0;  // Older probes say nothing about the path.
     Timestamp last_timeout_time{};
   };
 
   static Link* find_link(const ChannelState* channel);
-  static Duration get_timeout(const Link& link);
+  // Returns the request's age at which the next query or the retransmission is due.
+  static Duration get_timeout(const Link& link, uint8_t query_count);
   DatagramSocket* get_or_open_socket(bool is_ipv6);
   void start_path_search(Link& link);
   void request_probes(Link& link);
   void send_probes(Link& link);
   void handle_probe_reply(Link& link, const PacketHeader& header);
+  void handle_loss_report(Link& link, uint8_t slot_index);
   static void report_path(Link& link, bool is_blocked);
   static bool is_awaited(const Link& link, uint8_t slot_index, uint64_t sequence);
   void finish_request(Link& link, uint8_t slot_index);
   void stop_timing(Link& link, uint8_t slot_index);
   void advance_alarm(Timestamp deadline);
-  void retransmit_late_requests();
+  void handle_alarm();
+  void check_request(Link& link, uint8_t slot_index);
   void retransmit_request(Link& link, uint8_t slot_index);
 
   Reactor& reactor_;
@@ -71,7 +75,7 @@ class DatagramRequester final : private DatagramEndpoint {
   size_t timed_count_ = 0;
   size_t max_timed_count_ = 0;  // The replies that a socket's buffer holds.
   Timestamp alarm_time_ = Timestamp::max();
-  std::unique_ptr<Alarm> alarm_ = reactor_.create_alarm([this] { retransmit_late_requests(); });
+  std::unique_ptr<Alarm> alarm_ = reactor_.create_alarm([this] { handle_alarm(); });
   std::array<std::unique_ptr<DatagramSocket>, 2> sockets_;  // IPv4 and IPv6.
 };
 

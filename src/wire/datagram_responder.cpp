@@ -7,8 +7,8 @@
 namespace symblock {
 namespace {
 
-// About 15 ms of the requests that a shard can serve.
-constexpr size_t kSocketBufferSize = size_t{8} << 20;
+// About 30 ms of the requests that a shard can serve.
+constexpr size_t kSocketBufferSize = size_t{16} << 20;
 // Few requesters use their whole credit at once, and an overflow costs only retransmissions.
 constexpr size_t kOvercommitFactor = 4;
 constexpr size_t kMinCredit = 2;
@@ -78,6 +78,7 @@ void DatagramResponder::handle_packet(ChannelState* channel, const Packet& packe
   if (!authenticate_packet(link, packet)) return;
   const PacketHeader& header = packet.header;
   if (header.kind == PacketKind::kProbe) return handle_probe(*link, header, source);
+  if (header.kind == PacketKind::kQuery) return handle_query(*link, header, source);
   if (link->busy_slots.contains(header.slot_index) ||
       (header.sequence <= link->slots[header.slot_index].sequence &&
        is_rule_enabled("datagram.reject_replay"))) {
@@ -108,6 +109,25 @@ void DatagramResponder::handle_probe(Link& link, const PacketHeader& header,
   }
   link.probed_size_classes.insert(header.size_class);
   send_probe_packet(link, *socket_, header.sequence, header.size_class);
+}
+
+// Changes no state, so a replay is harmless.
+void DatagramResponder::handle_query(const Link& link, const PacketHeader& header,
+                                     const DatagramAddress& source) {
+  const uint8_t index = header.slot_index;
+  // Behind a backlog, the query was probably sent before the reply.
+  const bool is_reply_lost = header.sequence == link.slots[index].sequence &&
+                             link.answered_slots.contains(index) &&
+                             !link.unsent_slots.contains(index) && !socket_->has_backlog();
+  const bool is_request_lost = header.sequence > link.slots[index].sequence;
+  if (source != link.peer_address || !(is_request_lost || is_reply_lost)) return;
+  record_probe("datagram.loss_reported");
+  send_zero_packet(link, *socket_,
+                   {.channel_id = link.peer_channel_id,
+                    .sequence = header.sequence,
+                    .kind = PacketKind::kLossReport,
+                    .slot_index = index,
+                    .frame_size = kQuerySize});
 }
 
 void DatagramResponder::release_acknowledged_replies(Link& link, const PacketHeader& header) {

@@ -40,6 +40,7 @@ class DatagramResponder final : private DatagramEndpoint {
   void update_credit();
   void set_blocked(Link& link, bool is_blocked);
   void handle_probe(Link& link, const PacketHeader& header, const DatagramAddress& source);
+  void handle_query(const Link& link, const PacketHeader& header, const DatagramAddress& source);
   void release_acknowledged_replies(Link& link, const PacketHeader& header);
   void release_reply(Link& link, uint8_t slot_index);
   void start_request(Link& link, uint8_t slot_index, uint64_t sequence, ByteSpan frame,

@@ -42,6 +42,7 @@ class DatagramNetwork::SocketHandle final : public DatagramSocket {
     schedule_send();
   }
   [[nodiscard]] size_t get_buffer_size() const override { return socket_->buffer_size; }
+  [[nodiscard]] bool has_backlog() const override { return socket_->input_size != 0; }
 
  private:
   void schedule_send() {

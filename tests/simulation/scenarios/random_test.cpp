@@ -62,6 +62,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "datagram.duplicate_reply",
                                        "datagram.duplicate_request",
                                        "datagram.frame_reassembled",
+                                       "datagram.loss_reported",
                                        "datagram.path_blocked",
                                        "datagram.pending_request_repeated",
                                        "datagram.rejected",

@@ -136,8 +136,10 @@ TEST_F(DatagramTest, TimeoutAdaptsToALongRoundTrip) {
   start();
   world.get_network().set_link_speed("node", 10ms, 0);
   exchange_for(1s);
-  EXPECT_EQ(node.get_metrics().retransmission_count, 1);
+  EXPECT_EQ(node.get_metrics().retransmission_count, 0);
+  sent_datagrams.clear();
   EXPECT_TRUE(exchange_datagrams());
+  EXPECT_THAT(sent_datagrams, SizeIs(2));
 }
 
 TEST_F(DatagramTest, LatencyBeyondTheLongestTimeoutSuspendsDatagrams) {
@@ -150,18 +152,49 @@ TEST_F(DatagramTest, LatencyBeyondTheLongestTimeoutSuspendsDatagrams) {
   EXPECT_TRUE(exchange_datagrams());
 }
 
-TEST_F(DatagramTest, BacklogReducesTheCreditUntilItEnds) {
+TEST_F(DatagramTest, LastingQueueDepthUsesTheConnectionUntilItEnds) {
   start();
-  for (const Duration delay : {20ms, 0ms}) {
-    world.get_network().set_link_speed("node", delay, 0);
-    exchange_for(1s);
-    ASSERT_TRUE(exchange_datagrams());
-    send_request(1, kLargeSize, /*outstanding_count=*/2);
+  const auto exchange_at_depth = [&](size_t outstanding_count) {
+    send_request(1, kLargeSize, outstanding_count);
+    EXPECT_TRUE(receive_body(node, 1));
+    send_reply(1);
+    EXPECT_TRUE(receive_body(host, 1));
+    return node.was_last_message_datagram;
+  };
+  for (const size_t depth : {0, 5, 0}) {
+    for (int count = 0; count < 8; ++count) exchange_at_depth(depth);
+    EXPECT_EQ(exchange_at_depth(5), depth == 0);
+  }
+}
+
+TEST_F(DatagramTest, PausedPeerCausesNoRetransmission) {
+  start();
+  for (DatagramPeer* peer : {&node, &host}) {
+    send_request(1);
+    peer->process.set_paused(true);
+    world.run_for(50ms);
+    peer->process.set_paused(false);
     ASSERT_TRUE(receive_body(node, 1));
-    EXPECT_EQ(node.was_last_message_datagram, delay == 0ms);
+    deliver_messages();
     send_reply(1);
     ASSERT_TRUE(receive_body(host, 1));
   }
+  world.run_for(1s);
+  EXPECT_EQ(node.get_metrics().retransmission_count, 0);
+}
+
+TEST_F(DatagramTest, QueryRepairsALossBeforeTheLongestTimeout) {
+  start();
+  for (const PacketKind lost_kind : {PacketKind::kRequest, PacketKind::kReply}) {
+    datagrams.set_filter([&](const Datagram& datagram) {
+      return load_value<PacketHeader>(datagram.bytes.data()).kind != lost_kind;
+    });
+    const Timestamp start_time = world.get_time();
+    EXPECT_FALSE(exchange_datagrams());
+    EXPECT_LT(world.get_time() - start_time, 20ms);
+    datagrams.set_filter(nullptr);
+  }
+  EXPECT_EQ(node.get_metrics().retransmission_count, 2);
 }
 
 TEST_F(DatagramTest, IdleChannelHasNoEvents) {

@@ -25,6 +25,7 @@ ClusterConfig make_sample_cluster_config() {
   ClusterConfig config{.cluster_id = kSampleClusterId,
                        .slice_count = 64,
                        .failure_timeout = std::chrono::milliseconds(1500),
+                       .is_timeout_adaptive = false,
                        .max_dirty_age = std::chrono::seconds(90),
                        .destage_threshold = 0.25,
                        .key_path = "sample.key",

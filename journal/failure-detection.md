@@ -29,3 +29,23 @@ rule that was kept is a test in `tests/unit/control/failure_detection_test.cpp`.
   [Eviction at scale](eviction-at-scale.md) explains which end is then evicted.
 - **Ring neighbors alone can deadlock.** If all neighbors of the survivors fail together, nobody has
   a second observer. A node that has lost all its neighbors therefore monitors every node.
+
+## Adapting the timeout
+
+With a fixed 500 ms, a pause stalled requests for 700 to 1,100 ms, while 256 separate machines needed 2 s.
+
+- **Shorter heartbeat timeouts alone** were not built. A control loop or a shard can be busy for 100 ms, and
+  an idle cluster would pay for the frequent heartbeats.
+- **Two silent threads.** The short timeout needs a shard's unanswered request, and heartbeats that the
+  control loop leaves unanswered for most observers. Frequent heartbeats start only once a shard waits.
+- **The peak latency, not a mean and a deviation.** A mirror's mean is 0.1 ms, while single requests take
+  20 ms, so TCP's formula would always give the minimum.
+- **A pool node alone keeps the long timeout**, because its eviction starts a rebuild.
+- **The long timeout grows** with the median neighbor's peak round trip. That has run only in the simulator.
+
+`performance.slow_nodes`, with 8 controllers and `vireo`, gave these longest waits during a pause:
+
+| Pause timeout | 100,000 ops/s | 270,000 ops/s |
+|---|---|---|
+| 62 ms plus 3 times the peak | 130, 141, 136 ms | 167 ms, with 3.4% steal time |
+| 4 times the peak, and at least 62 ms (chosen) | Not measured | Not measured |

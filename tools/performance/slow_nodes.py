@@ -49,7 +49,7 @@ def measure_pattern(cluster: Target, pattern: str, arguments: argparse.Namespace
 
     try:
         report = run_observed_bench(
-            cluster, ["--workload=vireo", f"--duration={arguments.duration}",
+            cluster, [f"--workload={arguments.workload}", f"--duration={arguments.duration}",
                       *format_host_options(arguments), *bench_options], handle_second)
     finally:
         stop_event.set()
@@ -65,6 +65,7 @@ def main() -> int:
     parser = create_parser(__doc__)
     parser.add_argument("--patterns", nargs="+", default=DEFAULT_PATTERNS,
                         metavar="NODE:PAUSE_MS:RUN_MS")
+    parser.add_argument("--workload", default="vireo")
     parser.add_argument("--duration", type=int, default=20, help="per pattern, in seconds")
     parser.add_argument("--healthy-seconds", type=int, default=8, help="before the first pause")
     arguments, bench_options = parser.parse_known_args()

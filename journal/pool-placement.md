@@ -12,6 +12,9 @@ With weights in proportion to capacity, the smallest shards would therefore fill
 mean that leaves space for three such deviations. The threshold for a move went from 5% to 2%, because
 it is lost capacity. Balancing by used bytes was not built: it moves data whenever hosts write or trim.
 
+With the sizes above, sequential writes reached 94.2%, 95.4% and 95.5% of `usable_bytes`. A fourth run,
+which did not wait for the end of the first moves, reached 85%.
+
 ## Several disks
 
 | Option | Result |

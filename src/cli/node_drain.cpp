@@ -39,7 +39,9 @@ void check_pool_space(const ClusterStatus& status, const std::vector<std::string
   });
   const uint64_t remaining_capacity = 2 * status.compute_usable_bytes(names);
   const uint64_t used_bytes = status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes);
-  if (is_pool_drained && used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
+  // With fewer than two failure domains left, the drain is refused for that reason.
+  if (is_pool_drained && remaining_capacity != 0 &&
+      used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
     throw CommandError(
         "the pool stores {}, which is more than {}% of the {} that would remain without {}; add a "
         "pool node first",

@@ -146,6 +146,7 @@ bool DestageScheduler::is_near_dirty_limit() const {
          context_.pool.get_dirty_block_limit() * kDirtyLimitPercent;
 }
 
+// NOLINTNEXTLINE(readability-make-member-function-const): the passes modify queue_.
 void DestageScheduler::start_dirty_limit_passes() {
   for (SliceHome* home : context_.slices.get_homes()) {
     if (home->get_destager().can_start_pass()) home->get_destager().start_data_blocks_pass();

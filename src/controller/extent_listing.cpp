@@ -16,10 +16,10 @@ namespace {
 // Merges the answers of its parts, and replies after the last one. Its start counts as a part.
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
-  Listing(ShardContext& context, const ReplyTarget& reply, const IoRequest& request)
-      : context_(context),
-        request_(request),
-        extents_(request.offset / kExtentSize, request.length),
+  Listing(ShardContext& shard_context, const ReplyTarget& reply, const IoRequest& header)
+      : context(shard_context),
+        request(header),
+        extents(header.offset / kExtentSize, header.length),
         reply_(reply) {}
   virtual ~Listing() = default;
 
@@ -35,13 +35,13 @@ class Listing : public std::enable_shared_from_this<Listing> {
     ++pending_part_count_;
     return [self = shared_from_this()]<typename Status>(Status status, ByteSpan body = {}) {
       self->finish_part(status == Status::kOk &&
-                        (body.empty() || self->extents_.merge_encoded(body)));
+                        (body.empty() || self->extents.merge_encoded(body)));
     };
   }
 
-  ShardContext& context_;
-  IoRequest request_;
-  ExtentList extents_;
+  ShardContext& context;
+  IoRequest request;
+  ExtentList extents;
 
  private:
   void finish_part(bool is_successful) {
@@ -49,11 +49,11 @@ class Listing : public std::enable_shared_from_this<Listing> {
     is_finished_ = true;
     if (!is_successful || !complete_list()) {
       record_probe("controller.listing_abandoned");
-      extents_.add_all_extents();
+      extents.add_all_extents();
     }
-    ByteVector body = extents_.encode();
+    ByteVector body = extents.encode();
     body.resize(kBlockSize);
-    if (std::byte* output = context_.router.send_reply(reply_, IoStatus::kOk, body.size())) {
+    if (std::byte* output = context.router.send_reply(reply_, IoStatus::kOk, body.size())) {
       store_bytes(output, body);
     }
   }
@@ -79,15 +79,15 @@ class VolumeListing final : public Listing {
       const auto handle_reply = [callback = add_part()](const IoReply& reply, ByteSpan body) {
         callback(reply.status, body);
       };
-      return context_.get_peer_link(shard).send_request(MessageType::kShardListExtents, request_, 0,
-                                                        handle_reply) != nullptr;
+      return context.get_peer_link(shard).send_request(MessageType::kShardListExtents, request, 0,
+                                                       handle_reply) != nullptr;
     });
   }
 
   // This shard has adopted the maps of all homes, of their witnesses and of the pool shards that
   // answered. If no epoch has changed, those held their roles throughout.
   bool complete_list() override {
-    const ClusterMap& map = context_.get_map();
+    const ClusterMap& map = context.get_map();
     const auto is_unchanged = [&](size_t index) {
       const BaseSlice& base = *map.base_slices[index];
       return std::max(base.pool_epoch, std::ranges::max(base.slices, {}, &Slice::epoch).epoch) <=
@@ -98,16 +98,16 @@ class VolumeListing final : public Listing {
             !is_rule_enabled("listing_checks_epochs"));
   }
 
-  [[nodiscard]] bool is_for_trim() const { return (request_.flags & kIoFua) != 0; }
+  [[nodiscard]] bool is_for_trim() const { return (request.flags & kIoFua) != 0; }
 
   // Otherwise the requests for single extents report the error.
   [[nodiscard]] bool is_permitted() const {
-    const ClusterMap& map = context_.get_map();
-    const Volume* volume = map.find_volume(request_.volume_id);
+    const ClusterMap& map = context.get_map();
+    const Volume* volume = map.find_volume(request.volume_id);
     return volume != nullptr && !has_unaccepted_loss(map, *volume) &&
-           !is_opened_before_recovery(*volume, request_.open_version) &&
-           context_.router.get_access_table().check_request(
-               request_.session_id, volume->id, is_for_trim(), map.version) == IoStatus::kOk;
+           !is_opened_before_recovery(*volume, request.open_version) &&
+           context.router.get_access_table().check_request(
+               request.session_id, volume->id, is_for_trim(), map.version) == IoStatus::kOk;
   }
 
   // A trim may skip an extent only if two disks lack it.
@@ -120,7 +120,7 @@ class VolumeListing final : public Listing {
         base.slices, [](const Slice& slice) { return slice.home && !slice.has_pre_loss_copies; });
   }
 
-  MapPointer map_ = context_.messenger.get_map();
+  MapPointer map_ = context.messenger.get_map();
 };
 
 class ShardListing final : public Listing {
@@ -130,31 +130,31 @@ class ShardListing final : public Listing {
  private:
   bool start_parts() override {
     boost::container::flat_map<ShardId, std::vector<uint32_t>> base_indexes;
-    const ClusterMap& map = context_.get_map();
-    homes_.assign(context_.slices.get_homes().begin(), context_.slices.get_homes().end());
+    const ClusterMap& map = context.get_map();
+    homes_.assign(context.slices.get_homes().begin(), context.slices.get_homes().end());
     for (const HomePointer& home : homes_) {
       const RoutingKey key = home->get_first_key();
       const std::vector<PoolReplica>& replicas = map.get_base_slice(key).pool_replicas;
       const auto replica = std::ranges::find(replicas, ReplicaState::kInSync, &PoolReplica::state);
       if (!home->is_active() || replica == replicas.end() ||
-          (!home->has_mirror() && !context_.pool.send_ping(key, add_part()))) {
+          (!home->has_mirror() && !context.pool.send_ping(key, add_part()))) {
         return false;
       }
       base_indexes[replica->shard].push_back(static_cast<uint32_t>(map.get_base_index(key)));
     }
-    for (const auto& [shard, link] : context_.peer_links) {
+    for (const auto& [shard, link] : context.peer_links) {
       if (!link->is_witness()) continue;
       if (link->get_channel() == nullptr) return false;
       link->await_barrier(add_part());
     }
     // These blocks may be destaged after their replica has answered.
     if (is_rule_enabled("list_cache_before_pool")) add_unstored_extents();
-    const PoolListRequest request{.volume_id = request_.volume_id,
-                                  .first_extent = extents_.get_first_extent(),
-                                  .extent_count = extents_.get_extent_count()};
+    const PoolListRequest pool_request{.volume_id = request.volume_id,
+                                       .first_extent = extents.get_first_extent(),
+                                       .extent_count = extents.get_extent_count()};
     // A process that is not admitted yet has none of the homes that the map lists for it.
     return !homes_.empty() && std::ranges::all_of(base_indexes, [&](const auto& entry) {
-      return context_.pool.send_listing(entry.first, request, entry.second, add_part());
+      return context.pool.send_listing(entry.first, pool_request, entry.second, add_part());
     });
   }
 
@@ -167,24 +167,24 @@ class ShardListing final : public Listing {
 
   void add_unstored_extents() {
     const auto add_range = [this](const BlockRange& range) {
-      if (range.volume_id == request_.volume_id) {
-        extents_.add_extent(range.first_block / kBlocksPerExtent);
+      if (range.volume_id == request.volume_id) {
+        extents.add_extent(range.first_block / kBlocksPerExtent);
       }
     };
     for (const HomePointer& home : homes_) {
       for (const LogRecord& record : home->cache.get_log()) add_range(get_range(record.header));
       for (const LockValue& lock : home->get_locks()) add_range(get_range(lock));
     }
-    const DirtyVolumeIndex& index = context_.cache.dirty_volumes;
-    for (auto entry = index.lower_bound({request_.volume_id, 0});
-         entry != index.end() && entry->first == request_.volume_id; ++entry) {
-      const SliceHome* home = context_.slices.find_home(entry->second);
+    const DirtyVolumeIndex& index = context.cache.dirty_volumes;
+    for (auto entry = index.lower_bound({request.volume_id, 0});
+         entry != index.end() && entry->first == request.volume_id; ++entry) {
+      const SliceHome* home = context.slices.find_home(entry->second);
       if (home == nullptr) continue;
       const DirtyBlockIndex& blocks = home->cache.get_dirty_index();
-      for (auto extent = blocks.find_extent(request_.volume_id, extents_.get_first_extent());
-           extent && *extent < extents_.get_end_extent();
-           extent = blocks.find_extent(request_.volume_id, *extent + 1)) {
-        extents_.add_extent(*extent);
+      for (auto extent = blocks.find_extent(request.volume_id, extents.get_first_extent());
+           extent && *extent < extents.get_end_extent();
+           extent = blocks.find_extent(request.volume_id, *extent + 1)) {
+        extents.add_extent(*extent);
       }
     }
   }

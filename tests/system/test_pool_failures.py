@@ -156,3 +156,16 @@ def test_dirty_data_waits_for_a_second_replica(start_cluster):
     data = create_filled_volume(cluster, "disk", 8 * MIB)
     assert cluster.get_status()["health"] == "degraded"
     assert_contents_without_node(cluster, "pool-2", "disk", data)
+
+
+def test_a_restart_of_all_storage_nodes_evicts_no_running_node(cluster):
+    data = create_filled_volume(cluster, "disk")
+    names = cluster.get_node_names("controller") + cluster.get_node_names("pool")
+    cluster.kill_nodes(*names)
+    for name in names:
+        cluster.start_node(name)
+    assert_contents(cluster, "disk", data)
+    assert_contents(cluster, "disk", overwrite_volume(cluster, "disk"))
+    cluster.wait_for_health()
+    for name in names:
+        assert "has been evicted" not in Path(cluster.get_node(name).log_path).read_text()

@@ -194,6 +194,19 @@ void add_volume_metrics(FamilyBuilder& builder, const ClusterMap& map,
              &ClientLoad::get_mean_latency);
 }
 
+void add_slow_node_metrics(FamilyBuilder& builder, const MetricSources& sources,
+                           std::span<const NodeId> slow_nodes) {
+  // The node's own series keeps the family present while no node is slow.
+  std::map<std::string, bool> values{{sources.node->name, false}};
+  if (const MapPointer map = sources.store->get_map()) {
+    for (const Node* node : list_undrained_nodes(*map, slow_nodes)) values[node->name] = true;
+  }
+  for (const auto& [name, is_slow] : values) {
+    builder.add_value("undrained_slow_node", "Whether the node is slow, and cannot be drained.",
+                      is_slow, {{"slow_node", name}});
+  }
+}
+
 void add_shard_metrics(FamilyBuilder& builder, const MetricSources& sources) {
   const NodeMetrics metrics = sources.read_node_metrics();
   const bool is_pool = sources.node->role == NodeRole::kPool;
@@ -214,13 +227,7 @@ void add_shard_metrics(FamilyBuilder& builder, const MetricSources& sources) {
                       metrics.is_cache_file_deleted);
     builder.add_value("pause_timeout_seconds", "The silence after which it evicts a mirror.",
                       static_cast<double>(metrics.pause_timeout_nanoseconds) / 1e9);
-  }
-  if (!metrics.slow_nodes.empty()) {
-    const MapPointer map = sources.store->get_map();
-    for (const Node* node : list_undrained_nodes(*map, metrics.slow_nodes)) {
-      builder.add_value("undrained_slow_node", "A node that is slow, and cannot be drained.", 1,
-                        {{"slow_node", node->name}});
-    }
+    add_slow_node_metrics(builder, sources, metrics.slow_nodes);
   }
   for (size_t index = 0; index < metrics.shards.size(); ++index) {
     builder.add_value("shard_busy_seconds_total", "CPU time without idle polling.",

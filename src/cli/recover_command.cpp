@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/attached_hosts.hpp"
+#include "cli/cluster_status.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
@@ -9,9 +10,13 @@
 #include "map/attachments.hpp"
 #include "map/data_loss.hpp"
 #include "map/map_health.hpp"
+#include "map/pool_replicas.hpp"
 
 namespace symblock {
 namespace {
+
+// Longer than a recovery waits for another holder (ControlOptions::startup_timeout).
+constexpr Duration kListingTimeout = std::chrono::seconds(3);
 
 struct RecoverOptions {
   std::vector<std::string> volume_names;
@@ -123,6 +128,43 @@ void print_affected_volumes(const Json& volumes) {
       "waiting: the data is on nodes that are down. 'symblock status' names them.\n");
 }
 
+// Counts the slices that may still be declared lost, in the caches or in the pool.
+size_t count_undecided_slices(const ClusterMap& map) {
+  size_t count = 0;
+  for (const auto& base : map.base_slices) {
+    const bool has_replica = count_pool_replicas(*base, ReplicaState::kInSync) != 0;
+    for (const Slice& slice : base->slices) {
+      count += !has_replica || (slice.may_be_dirty && !slice.home);
+    }
+  }
+  return count;
+}
+
+// Waits until the map has every loss. After a restart, it first lists the former processes as up,
+// and then awaits the new ones' reports. Each decided slice restarts `timeout`.
+MapPointer fetch_decided_map(ClusterConnection& connection, Duration timeout) {
+  MapPointer map;
+  bool is_decided = false;
+  size_t min_undecided_count = SIZE_MAX;
+  const auto check_progress = [&] {
+    const ClusterStatus status = require_success(fetch_status(connection));
+    // Without etcd no loss is recorded, so an unconfirmed map would list none after a power loss.
+    map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+    const size_t undecided_count = count_undecided_slices(*map);
+    is_decided = status.list_nodes_in_state("unresponsive").empty() && undecided_count == 0;
+    if (undecided_count == 0 || undecided_count >= min_undecided_count) return is_decided;
+    min_undecided_count = undecided_count;
+    return true;
+  };
+  while (wait_until(check_progress, timeout)) {
+    if (is_decided) return map;
+  }
+  print_message(
+      "symblock: warning: some slices still wait for nodes, and may be lost too; 'symblock "
+      "status' names those nodes");
+  return map;
+}
+
 void recover_volumes(ClusterConnection& connection, const RecoverOptions& options, bool is_json) {
   if (options.accept_data_loss && options.volume_names.empty() && !options.selects_all) {
     throw UsageError("--accept-data-loss requires the names of the volumes, or --all");
@@ -131,17 +173,8 @@ void recover_volumes(ClusterConnection& connection, const RecoverOptions& option
     throw CommandError("the command needs an administrator's client file, not that of host '{}'",
                        host_name);
   }
-  MapPointer map;
-  const auto fetch_decided_map = [&] {
-    // Without etcd no loss is recorded, so an unconfirmed map would list none after a power loss.
-    map = connection.apply_change({.operation = AdminOperation::kFetchMap});
-    return !options.accept_data_loss || !is_loss_undecided(*map);
-  };
-  if (!wait_until(fetch_decided_map, kAdminTimeout)) {
-    print_message(
-        "symblock: warning: some slices still wait for controllers, and may be lost too; 'symblock "
-        "status' names those controllers");
-  }
+  const MapPointer map =
+      fetch_decided_map(connection, options.accept_data_loss ? kAdminTimeout : kListingTimeout);
   std::set<VolumeId> lost_ids;
   std::vector<std::string> lost_names;
   for (const Volume* volume : select_volumes(*map, options)) {

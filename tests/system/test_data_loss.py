@@ -1,6 +1,8 @@
 """Policies, dirty marks, and what a loss of caches means for volumes and their hosts."""
 
 import errno
+import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -60,6 +62,27 @@ def test_recover_names_and_accepts_exactly_the_written_volumes(start_cluster):
     cluster.wait_for_health()
     assert intact_disk.read(4 * MIB) == data
     wait_until(lambda: get_dirty_mark(cluster, "back") == "clear", "the mark to be cleared")
+
+
+def test_recover_waits_for_controllers_that_are_still_starting(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE, failure_timeout="10s")
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    first_name, *other_names = cluster.get_node_names("controller")
+    # Like machines that still boot, these refuse no connection, so the map lists them as up.
+    for name in other_names:
+        cluster.send_signal(name, signal.SIGSTOP)
+    cluster.destroy_nodes(first_name)
+    cluster.start_node(first_name)
+    with ThreadPoolExecutor() as executor:
+        recovery = executor.submit(cluster.run_command, "recover", "--all", "--accept-data-loss")
+        with pytest.raises(TimeoutError):
+            recovery.result(timeout=3)
+        with cluster.pause_node("etcd-1"):
+            cluster.destroy_nodes(*other_names)
+        for name in other_names:
+            cluster.start_node(name)
+        assert "Accepted the loss in disk" in recovery.result().stdout
+    cluster.wait_for_health()
 
 
 @pytest.mark.parametrize("detachment", ["disconnect", "crash"])

@@ -56,8 +56,6 @@ def assert_durable(cluster, expected_contents):
     cluster.destroy_nodes(*cluster.get_node_names("controller"))
     for name in cluster.get_node_names("controller"):
         cluster.start_node(name)
-    wait_until(lambda: all(entry["state"] == "lost" for volume in cluster.run_query("recover")[
-        "volumes"] for entry in volume["ranges"]), "the declaration of the loss")
     cluster.run_command("recover", "--all", "--accept-data-loss")
     assert open_disk(cluster, "unflushed").read(VOLUME_SIZE) != unflushed_data
     for name, expected in expected_contents.items():

@@ -3,12 +3,38 @@
 #include <algorithm>
 #include <map>
 
+#include "io/endpoint_text.hpp"
+#include "map/failure_domains.hpp"
+
 namespace symblock {
 namespace {
 
 std::string_view get_state_name(EtcdMemberState state) {
   if (state == EtcdMemberState::kUp) return "up";
   return state == EtcdMemberState::kNoQuorum ? "no_quorum" : "down";
+}
+
+// A local cluster survives no failure of its machine, so only a single member is a risk there.
+void add_placement_risk(const ClusterMap& map, const std::vector<EtcdMemberStatus>& members,
+                        RiskList& risks) {
+  std::vector<NodeLocation> locations;
+  for (const EtcdMemberStatus& member : members) {
+    const auto endpoint = parse_endpoint(member.url.substr(member.url.rfind('/') + 1));
+    const std::string address = endpoint ? endpoint->host : member.url;
+    locations.push_back({member.name, address, address});
+  }
+  const std::vector<NodeLocation> nodes = list_node_locations(map);
+  const bool is_local = is_local_cluster(nodes);
+  if (members.size() == 1) {
+    risks.add_risk(is_local ? Health::kOk : Health::kDegraded,
+                   "One failure would stop takeovers: etcd has only one member.");
+  } else if (const auto majority = describe_etcd_majority(nodes, locations);
+             majority && !is_local) {
+    risks.add_risk(Health::kDegraded,
+                   fmt::format("One failure would stop takeovers: {}. Move members to other "
+                               "failure domains.",
+                               *majority));
+  }
 }
 
 }  // namespace
@@ -40,6 +66,7 @@ Json describe_etcd_members(const ClusterStatus& status) {
 
 void add_etcd_risks(const ClusterStatus& status, RiskList& risks) {
   const std::vector<EtcdMemberStatus> members = summarize_etcd_members(status);
+  add_placement_risk(*status.map, members, risks);
   const auto up_count = static_cast<size_t>(
       std::ranges::count(members, EtcdMemberState::kUp, &EtcdMemberStatus::state));
   const std::string action =

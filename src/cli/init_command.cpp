@@ -1,4 +1,3 @@
-#include <map>
 #include <set>
 
 #include "base/files.hpp"
@@ -10,6 +9,7 @@
 #include "cli/size_options.hpp"
 #include "config/deployment.hpp"
 #include "config/key_file.hpp"
+#include "map/failure_domains.hpp"
 #include "node/process.hpp"
 
 namespace symblock {
@@ -47,23 +47,18 @@ void warn_about_few_domains(std::string_view description, const std::vector<Entr
       description, domains.size(), kRedundantDomainCount));
 }
 
-// A member's failure domain is that of its machine's other nodes, if it has any.
 void warn_about_etcd_quorum(const ClusterConfig& config, const std::vector<Machine>& machines) {
-  std::map<std::string, std::string> domains_by_address;
+  std::vector<NodeLocation> nodes;
   for (const NodeConfig& node : list_storage_nodes(config)) {
-    domains_by_address[node.control_endpoint.host] = node.failure_domain;
+    nodes.push_back({node.name, node.control_endpoint.host, node.failure_domain});
   }
-  std::map<std::string, size_t> member_counts;
+  std::vector<NodeLocation> members;
+  members.reserve(machines.size());
   for (const Machine& machine : machines) {
-    ++member_counts[domains_by_address.try_emplace(machine.address, machine.failure_domain)
-                        .first->second];
+    members.push_back({machine.name, machine.address, machine.failure_domain});
   }
-  for (const auto& [domain, count] : member_counts) {
-    if (2 * count < machines.size()) continue;
-    print_message(
-        fmt::format("symblock: warning: failure domain {:?} has {} of {} etcd members; its loss "
-                    "stops takeovers",
-                    domain, count, machines.size()));
+  if (const auto majority = describe_etcd_majority(nodes, members)) {
+    print_message(fmt::format("symblock: warning: {}; its loss stops takeovers", *majority));
   }
 }
 

@@ -85,9 +85,34 @@ std::vector<std::string> list_domain_conflicts(const std::vector<NodeLocation>& 
 }
 
 std::vector<std::string> list_domain_conflicts(const ClusterMap& map) {
+  return list_domain_conflicts(list_node_locations(map));
+}
+
+std::vector<NodeLocation> list_node_locations(const ClusterMap& map) {
   std::vector<NodeLocation> locations;
   for (const auto& [id, node] : *map.nodes) locations.push_back(get_location(node));
-  return list_domain_conflicts(locations);
+  return locations;
+}
+
+bool is_local_cluster(const std::vector<NodeLocation>& locations) {
+  return is_local_cluster(group_by_machine(locations));
+}
+
+std::optional<std::string> describe_etcd_majority(const std::vector<NodeLocation>& nodes,
+                                                  const std::vector<NodeLocation>& etcd_members) {
+  MachineTable machines = group_by_machine(nodes);
+  std::map<std::string, size_t> member_counts;
+  for (const NodeLocation& member : etcd_members) {
+    std::vector<NodeLocation>& machine = machines[normalize_address(member.address)];
+    machine.push_back(member);
+    ++member_counts[machine.front().failure_domain];
+  }
+  for (const auto& [domain, count] : member_counts) {
+    if (2 * count < etcd_members.size()) continue;
+    return fmt::format("failure domain {:?} has {} of {} etcd members", domain, count,
+                       etcd_members.size());
+  }
+  return std::nullopt;
 }
 
 Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& node) {

@@ -2,6 +2,7 @@
 // copies of a block. A local cluster, whose nodes all have the same loopback address, is exempt.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,14 @@ bool is_same_address(const std::string& first, const std::string& second);
 // Returns a text for each address whose nodes are in several failure domains, with their names.
 std::vector<std::string> list_domain_conflicts(const std::vector<NodeLocation>& locations);
 std::vector<std::string> list_domain_conflicts(const ClusterMap& map);
+
+std::vector<NodeLocation> list_node_locations(const ClusterMap& map);
+bool is_local_cluster(const std::vector<NodeLocation>& locations);
+
+// Describes the failure domain that has half of `etcd_members` or more, if any. A member is in the
+// domain of the `nodes` at its address, if there are some.
+std::optional<std::string> describe_etcd_majority(const std::vector<NodeLocation>& nodes,
+                                                  const std::vector<NodeLocation>& etcd_members);
 
 // Returns the failure domain in which `node` is admitted, or why it cannot be. A conflict that the
 // map already has refuses no node. A pool node whose move would resolve one stays in its domain for

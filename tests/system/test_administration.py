@@ -71,7 +71,7 @@ def test_used_and_provisioned_bytes(start_cluster):
         wait_until(lambda: expected == {volume["name"]: volume["used_bytes"] for volume in
                                         cluster.run_query("volume", "list")}, str(expected))
 
-    cluster = start_cluster(destage_age="100ms")
+    cluster = start_cluster(destage_age="100ms", etcd_members=3)
     create_filled_volume(cluster, "disk", 16 * MIB)
     assert cluster.get_status()["risks"] == []
     cluster.create_volume("large", "1T")

@@ -50,7 +50,8 @@ def test_status_counts_work_and_names_failed_nodes(cluster):
     cluster.create_volume("disk", "16M")
     overwrite_volume(cluster, "disk")
     status = cluster.get_status()
-    assert (status["health"], status["single_copy_bytes"], status["risks"]) == ("ok", 0, [])
+    assert (status["health"], status["single_copy_bytes"]) == ("ok", 0)
+    assert status["risks"] == ["One failure would stop takeovers: etcd has only one member."]
     assert sum(node["host_ops_total"] for node in status["controllers"]) == 16
     assert all(node["busy_seconds_total"] > 0 for node in status["controllers"])
     assert len(cluster.run_query("slice", "list")) == cluster.options.slices

@@ -159,10 +159,12 @@ def test_an_existing_conflict_is_reported_until_the_node_is_drained(define_deplo
     deployment.cluster_path.write_text(text)
     deployment.start()
     status = deployment.wait_for_status(
-        lambda status: len(status["pool_nodes"]) == 4 and len(status["risks"]) == 1, "one risk")
+        lambda status: len(status["pool_nodes"]) == 4 and len(status["risks"]) == 2, "two risks")
     assert status["health"] == "degraded"
-    assert "more than one failure domain" in status["risks"][0]
-    assert "second-pool" in status["risks"][0]
+    etcd_risk, conflict = status["risks"]
+    assert "etcd has only one member" in etcd_risk
+    assert "more than one failure domain" in conflict
+    assert "second-pool" in conflict
     assert_contents(deployment, "disk", data)
 
     deployment.run_command("pool", "drain", "second-pool")
@@ -171,5 +173,16 @@ def test_an_existing_conflict_is_reported_until_the_node_is_drained(define_deplo
     deployment.wait_for_status(lambda status: get_pool_domains(status)["second-pool"] == "a",
                                "the move to domain a")
     deployment.run_command("pool", "resume", "second-pool")
-    deployment.wait_until_ready()
+    status = deployment.wait_for_status(lambda status: status["risks"] == [etcd_risk], "one risk")
+    assert status["health"] == "degraded"
     assert_contents(deployment, "disk", data)
+
+
+def test_an_etcd_majority_in_one_failure_domain_degrades_health(define_deployment):
+    deployment = define_deployment("--controller", "d={network}.4@a", "--etcd", "a={network}.1",
+                                   "b={network}.2", "d={network}.4")
+    deployment.start()
+    risk = ('One failure would stop takeovers: failure domain "a" has 2 of 3 etcd members. '
+            "Move members to other failure domains.")
+    status = deployment.wait_for_status(lambda status: status["risks"] == [risk], "only that risk")
+    assert status["health"] == "degraded"

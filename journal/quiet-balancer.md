@@ -54,3 +54,15 @@ penalty. With 16 shards the log is also 1.2 shares instead of 0.6, and 6 slices 
 | Dirty marks | The prefill goes through to the pool, and takes 3.3 s against 0.8 s in 0.1.0. Write-through ends 0.4 s into the load. |
 | Page faults | Not a cause: fewer than 150 per second over all controllers. |
 | Connections | Not a cause: all are open before the prefill. |
+
+## Balance and latency with the final policy
+
+Single runs of 20 s with 600 hosts, in which the hot spot's home crashes after 10 s. Ratios are of host operations per second.
+
+| Load | From 5 s on | After the crash | p99 while it balances |
+|---|---|---|---|
+| `log-hot-spot`, 232,000 ops/s | 1.03 | 1.06 | 0.62 ms |
+| `narrow-hot-spot`, 150,000 ops/s | 1.08 | 1.05 | 0.93 ms |
+
+Under `vireo` at 232,000 ops/s, creating and deleting 3,000 volumes, at once or 100 at a time, gave a p99 of at most 0.92 ms per
+second. The first second of each of these loads, before any move, had 2.8 to 9.4 ms.

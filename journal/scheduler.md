@@ -65,7 +65,7 @@ the destage rate from 70% on. A hard stop there would starve them under sustaine
 In the simulator, with a pool of 60 MiB/s, the first two versions still reached 79%. Writes now stay in
 the scheduler until the mirror can take them, which alone was not enough. The minimum rate, 12.5 MiB/s
 per shard, exceeded the other half of the destage rate. With 3 MiB/s the samples stay at 70% or below. The
-latency of another volume was not measured with real processes.
+latency of another volume has [its own entry](heavy-volumes.md).
 
 ## Waiting requests
 

@@ -7,6 +7,7 @@ Usage: PYTHONPATH=tools python3 -m performance.slow_nodes --rate 100000
 """
 
 import argparse
+import datetime
 import re
 import sys
 import threading
@@ -24,6 +25,7 @@ DEFAULT_PATTERNS = ["controller-5:50:50", "controller-1:80:20", "controller-5:15
 
 def pause_repeatedly(cluster: Target, pattern: str, stop_event: threading.Event) -> None:
     name, pause_ms, run_ms = pattern.split(":")
+    print(f"{datetime.datetime.now()} first pause of {name}", file=sys.stderr)
     while not stop_event.is_set():
         with cluster.pause_node(name):
             stop_event.wait(int(pause_ms) / 1000)

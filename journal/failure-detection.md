@@ -48,4 +48,8 @@ With a fixed 500 ms, a pause stalled requests for 700 to 1,100 ms, while 256 sep
 | Pause timeout | 100,000 ops/s | 270,000 ops/s |
 |---|---|---|
 | 62 ms plus 3 times the peak | 130, 141, 136 ms | 167 ms, with 3.4% steal time |
-| 4 times the peak, and at least 62 ms (chosen) | Not measured | Not measured |
+| 4 times the peak, and at least 62 ms (chosen) | Not measured | 174, 197, 187, 190 ms |
+
+The second formula was meant to remove the 167 ms, on the guess that a peak of 20 ms had lengthened that timeout.
+It did not shorten the wait, although the rows also differ in other changes. In the last two runs, the eviction
+was committed 83 and 82 ms after the pause. The other 105 ms follow it, and were not traced.

@@ -80,6 +80,26 @@ Saturated with `uniform` on 4 shards, a fixed credit gave 229,000 ops/s, a credi
 gave 297,000, and TCP alone 306,000. With 1, the return to datagrams is unmeasured, so 2 stays. The much larger gap with
 `vireo` is unexplained. In its profile two shards were the limit, and used almost only TCP.
 
+## Queries instead of retransmissions
+
+At 400,000 ops/s the median was 0.23 ms, but some seconds had 15 to 40% of their requests above 1 ms. A
+trace of every event loop in steps of 50 ms showed a feedback. After a stall of 4 ms, each waiting request
+was sent again over TCP, which cost the shard as much as the request. That raised the latency beyond 10 ms,
+where the credit of 2 moved more requests to TCP, with too few per connection to share a receive. A host with
+a backlog also retransmitted requests whose replies were in its own socket.
+
+`vireo` at 340,000 ops/s, with one controller stopped for 20 ms in each of three seconds:
+
+| | Requests above 1 ms in those seconds | Longest wait |
+|---|---|---|
+| Retransmission after 4 ms; a credit of 2 above 10 ms | 2.6, 7.4, 2.3%; and 9.7, 4.2, 5.4% | 114 and 127 ms |
+| No retransmission before 100 ms, and a fixed credit | 1.4, 1.7, 1.6% | 31 ms |
+| A query after 4 ms; TCP by the mean queue depth | 2.6, 1.6, 2.7% | 30 ms |
+
+The second row would add 100 ms to every loss, so the third was chosen. A query has 52 bytes and waits behind
+its request, so the shard can tell a loss from a delay. A minimum timeout of 12 ms showed no gain in one
+disturbed run.
+
 ## Packet loss
 
 130,000 ops/s of `uniform` on 4 shards, with a share of all TCP and UDP packets dropped for 2 s:

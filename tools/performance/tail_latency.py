@@ -1,41 +1,132 @@
-"""Records p99 and p99.9 per second of `vireo` through an overload, a crash and a rejoin.
+"""Records p99 and p99.9 per second of `vireo` through faults and disturbances.
 
-The offered rate is doubled for 2 s. Then the home of the log is destroyed, and its slices are
-mirrored again. Then it starts with an empty cache, and slices move back to it. Prints one line of
-JSON, for performance.plot.
+Each scenario runs once with each binary, on a new cluster. Prints one line of JSON per run, which
+performance.plot draws, as does --plot.
 
-Usage: PYTHONPATH=tools python3 -m performance.tail_latency --rate 200000
+Usage: PYTHONPATH=tools python3 -m performance.tail_latency --rate 150000 --plot tail-latency.svg \\
+           --binaries RELEASE/bin/symblock build/bin/symblock
 """
 
-from performance.measurement import (create_parser, format_host_options, plan_crash, print_json,
-                                     run_bench, select_fields, start_cluster)
+import argparse
+import contextlib
+import dataclasses
+import os
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Any
 
-OVERLOAD_SECONDS = 2
-EVENT_SECONDS = {"overload": 8, "crash": 20, "rejoin": 35}
-DURATION_SECONDS = 60
+from fault_campaign.faults import crash_and_erase, pause_node
+from fault_campaign.target import Target
+from harness import find_binary
+from performance.measurement import (create_parser, format_host_options, print_json, run_bench,
+                                     select_fields, start_cluster)
+
+START_SECOND = 4
+# A slow node alternately runs and is stopped for this long.
+SLOW_NODE_INTERVAL_SECONDS = 0.05
+
+
+@contextlib.contextmanager
+def slow_down_node(cluster: Target, names: list[str]) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def pause_periodically() -> None:
+        while not stop_event.wait(SLOW_NODE_INTERVAL_SECONDS):
+            with cluster.pause_node(names[0]):
+                time.sleep(SLOW_NODE_INTERVAL_SECONDS)
+
+    thread = threading.Thread(target=pause_periodically)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+@contextlib.contextmanager
+def run_bulk_writer(cluster: Target, names: list[str]) -> Iterator[None]:
+    """One host writes 1 MiB requests at full speed to a volume as large as all caches."""
+    settings = ("min_request_size=1M", "max_request_size=1M", "max_alignment=1M",
+                "write_fraction=1", "data_cache_ratio=1")
+    with cluster.start_command("bench", "--workload=uniform", "--hosts=1", "--volumes=1",
+                               "--threads=1", "--queue-depth=16",
+                               *(f"--set={setting}" for setting in settings)) as process:
+        try:
+            yield
+            if process.poll() is not None:
+                raise RuntimeError(f"the bulk writer exited with status {process.returncode}")
+        finally:
+            process.kill()
+
+
+@dataclasses.dataclass(frozen=True)
+class Scenario:
+    """`inject` gets the name of the log's home. The events are its entry and its exit."""
+
+    inject: Callable[[Target, list[str]], AbstractContextManager[None]]
+    events: dict[str, int]
+    duration_seconds: int
+
+
+SCENARIOS = {
+    "crash": Scenario(crash_and_erase, {"crash": START_SECOND, "rejoin": 12}, 24),
+    "pause": Scenario(pause_node, {"pause": START_SECOND, "resume": 8}, 16),
+    "slow-node": Scenario(slow_down_node, {"slow node": START_SECOND, "end": 16}, 20),
+    "bulk-writer": Scenario(run_bulk_writer, {"bulk writer": START_SECOND, "end": 16}, 20),
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = create_parser(__doc__)
+    parser.add_argument("--rate", type=int, required=True, help="in ops/s")
+    parser.add_argument("--warmup", type=int, default=5, help="in seconds")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--binaries", nargs="+", type=Path, default=[find_binary()],
+                        help="the symblock programs to compare")
+    parser.add_argument("--plot", type=Path, help="an SVG file; needs python3-matplotlib")
+    arguments = parser.parse_args()
+    for binary in arguments.binaries:
+        if not binary.is_file():
+            parser.error(f"--binaries: {binary} is not a file")
+    return arguments
+
+
+def run_scenario(arguments: argparse.Namespace, name: str) -> dict[str, Any]:
+    scenario = SCENARIOS[name]
+    start_second, end_second = scenario.events.values()
+    victims: list[str] = []
+    with start_cluster(arguments) as cluster, contextlib.ExitStack() as stack:
+        version = cluster.run_command("--version").stdout.strip()
+        report = run_bench(
+            cluster, ["--workload=vireo", f"--rate={arguments.rate}",
+                      f"--warmup={arguments.warmup}", f"--duration={scenario.duration_seconds}",
+                      *format_host_options(arguments)],
+            {start_second - 1: lambda: victims.append(cluster.find_log_copies()[0]),
+             start_second: lambda: stack.enter_context(scenario.inject(cluster, victims)),
+             end_second: stack.close})
+    return {"scenario": name, "version": version, "rate": arguments.rate, "events": scenario.events,
+            **select_fields(report, "longest_stall_us", "io_errors", "steal_fraction"),
+            "per_second": {key: [window[key] for window in report["windows"]]
+                           for key in ("p99_us", "p999_us")}}
 
 
 def main() -> None:
-    parser = create_parser(__doc__)
-    parser.add_argument("--rate", type=int, required=True, help="in ops/s")
-    parser.add_argument("--overload-rate", type=int, help="the default is twice --rate")
-    arguments = parser.parse_args()
-    overload_rate = arguments.overload_rate or 2 * arguments.rate
-    options = ["--workload=vireo", f"--duration={DURATION_SECONDS}", f"--rate={arguments.rate}",
-               "--rate-change", EVENT_SECONDS["overload"], overload_rate,
-               "--rate-change", EVENT_SECONDS["overload"] + OVERLOAD_SECONDS, arguments.rate]
-    with start_cluster(arguments) as cluster:
-        victims, actions = plan_crash(cluster, EVENT_SECONDS["crash"])
-        actions[EVENT_SECONDS["rejoin"]] = lambda: cluster.start_node(victims[0])
-        report = run_bench(cluster, [*options, *format_host_options(arguments)], actions)
-    windows = report["windows"]
-    print_json({
-        "rate": arguments.rate, "overload_rate": overload_rate, "events": EVENT_SECONDS,
-        **select_fields(report, "longest_stall_us", "io_errors", "steal_fraction"),
-        "single_copy_seconds": [second for second, window in enumerate(windows)
-                                if window["single_copy_bytes"]],
-        "per_second": {key: [window[key] for window in windows]
-                       for key in ("p50_us", "p99_us", "p999_us")}})
+    arguments = parse_arguments()
+    if arguments.plot:
+        # Only --plot needs matplotlib, whose absence must be reported before the runs.
+        from performance.plot import save_plot
+    results = []
+    for name in arguments.scenarios:
+        for binary in arguments.binaries:
+            os.environ["SYMBLOCK_BINARY"] = str(binary)
+            results.append(run_scenario(arguments, name))
+            print_json(results[-1])
+    if arguments.plot:
+        save_plot(results, arguments.plot)
 
 
 if __name__ == "__main__":

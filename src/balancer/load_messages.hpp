@@ -31,6 +31,7 @@ struct LoadQuery {
   // The report has the requests of each slice with at least these operations or this home_work.
   Load hot_threshold;
   uint32_t max_client_sample_count = 0;  // Bounds the report's volumes and sessions.
+  bool is_from_standby = false;          // Repeats the report that the planner got last.
 };
 
 // The requests that start at one block and have one length.

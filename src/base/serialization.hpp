@@ -53,21 +53,12 @@ auto tie_fields(Value& value) {
 #undef SYMBLOCK_TIE_FIELDS
 }
 
-// The output stream of msgpack::packer.
-struct ByteWriter {
-  ByteVector bytes;
-
-  void write(const char* data, size_t size) {
-    const auto* first = reinterpret_cast<const std::byte*>(data);
-    bytes.insert(bytes.end(), first, first + size);
-  }
-};
-
 template <typename Value>
 ByteVector encode_value(const Value& value) {
-  ByteWriter writer;
-  msgpack::pack(writer, value);
-  return std::move(writer.bytes);
+  msgpack::sbuffer buffer;
+  msgpack::pack(buffer, value);
+  const auto* first = reinterpret_cast<const std::byte*>(buffer.data());
+  return {first, first + buffer.size()};
 }
 
 // Fails with EBADMSG, naming `description`, unless `bytes` is exactly one Value.

@@ -52,19 +52,21 @@ void LoadCollector::handle_tick() {
   const BalancerOptions& options = context_.options.planner.balancer;
   if (context_.get_running_time() - round_time_ < options.round_interval) return;
   round_time_ = context_.get_running_time();
-  if (!context_.is_planner()) {
+  std::vector<NodeId> ids;
+  for (const Node* node : context_.get_map()->list_up_nodes(NodeRole::kController)) {
+    ids.push_back(node->id);
+  }
+  // The planner's successor keeps a model too, which it needs as soon as the planner fails.
+  const bool is_standby = ids.size() > 1 && ids[1] == context_.get_admitted_id(*context_.get_map());
+  if (!context_.is_planner() && !is_standby) {
     model_.reset();
     volumes_.clear();
     sessions_.clear();
     return;
   }
   if (!model_) model_.emplace(options);
-  std::vector<NodeId> ids;
-  for (const Node* node : context_.get_map()->list_up_nodes(NodeRole::kController)) {
-    ids.push_back(node->id);
-  }
   const LoadQuery query{model_->get_hot_threshold(),
-                        static_cast<uint32_t>(kClientSampleCount / ids.size() + 1)};
+                        static_cast<uint32_t>(kClientSampleCount / ids.size() + 1), is_standby};
   collector_.collect_metrics(
       ids, [this](std::vector<NodeMetrics> metrics) { add_round(std::move(metrics)); },
       {.load_query = query});

@@ -30,17 +30,19 @@ void LoadReporter::handle_tick() {
   }
   if (context_.reactor.get_time() - window_start_ >
       kMaxWindowRoundCount * context_.options.planner.balancer.round_interval) {
+    last_report_.reset();
     restart_window();
   }
 }
 
 std::optional<LoadReport> LoadReporter::take_report(const LoadQuery& query) {
+  if (query.is_from_standby) return last_report_;
   const Duration duration = context_.reactor.get_time() - window_start_;
   if (duration < context_.options.planner.balancer.round_interval / 4) return std::nullopt;
   drain_samplers();
-  LoadReport report = window_.build_report(*context_.get_map(), query, duration);
+  last_report_ = window_.build_report(*context_.get_map(), query, duration);
   restart_window();
-  return report;
+  return last_report_;
 }
 
 void LoadReporter::drain_samplers() {

@@ -24,6 +24,7 @@ class LoadReporter {
   ControlContext& context_;
   LoadWindow window_;
   Timestamp window_start_;
+  std::optional<LoadReport> last_report_;
   std::vector<double> recent_request_counts_;  // By shard. Decays at each tick.
 };
 

@@ -38,6 +38,7 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
   const ClusterMap& map = *context_.get_map();
   map_time_ = context_.get_running_time();
   if (previous != nullptr && previous->nodes == map.nodes) return;
+  bool has_takeover = false;
   for (const auto& [id, node] : *map.nodes) {
     // A readmission does not count: a flapping link could otherwise postpone recovery forever.
     const Node* known = previous == nullptr ? nullptr : previous->find_node(id);
@@ -45,8 +46,15 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
                        (!known->is_up && !is_rule_enabled("control.ignore_readmission")))) {
       admission_time_ = map_time_;
     }
+    has_takeover |=
+        node.role == NodeRole::kController && !node.is_up && known != nullptr && known->is_up;
   }
-  if (!context_.is_planner()) renewal_times_.clear();
+  if (!context_.is_planner()) {
+    renewal_times_.clear();
+  } else if (has_takeover && !is_proposing_) {
+    // The failed controller's partners are overloaded until swaps pass their load on.
+    propose_maintenance(Urgency::kImmediate);
+  }
 }
 
 void MapMaintainer::handle_tick() {
@@ -62,9 +70,12 @@ void MapMaintainer::handle_tick() {
     interval = std::min(get_session_timeout(map, options), options.max_map_age) / kChecksPerTimeout;
   }
   if (context_.get_running_time() - planning_time_ < interval) return;
+  propose_maintenance(Urgency::kBatched);
+}
+
+void MapMaintainer::propose_maintenance(Urgency urgency) {
   is_proposing_ = true;
-  context_.proposer.propose([this](MapEditor& editor) { return maintain_map(editor); },
-                            Urgency::kBatched,
+  context_.proposer.propose([this](MapEditor& editor) { return maintain_map(editor); }, urgency,
                             [this](const Result<void>& result) {
                               if (result) loads_.record_decisions(decisions_, planned_version_ + 1);
                               is_proposing_ = false;
@@ -95,9 +106,10 @@ Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
   return {};
 }
 
-void MapMaintainer::repair_placement(MapEditor& editor) const {
+void MapMaintainer::repair_placement(MapEditor& editor, bool should_plan_pool) const {
   // Recovering homes are left to the planner, which knows whether to wait for more reports.
-  plan_placement(editor, context_.options, {.has_recent_admission = true});
+  plan_placement(editor, context_.options,
+                 {.has_recent_admission = true, .should_plan_pool = should_plan_pool});
 }
 
 void MapMaintainer::renew_sessions(std::vector<SessionId> ids) {

@@ -19,11 +19,12 @@ class MapMaintainer {
   void renew_sessions(std::vector<SessionId> ids);
 
   // Adds to an eviction the new homes and syncing copies that it makes necessary.
-  void repair_placement(MapEditor& editor) const;
+  void repair_placement(MapEditor& editor, bool should_plan_pool = true) const;
 
  private:
   [[nodiscard]] bool has_recent_admission() const;
   [[nodiscard]] uint32_t get_load_round_count() const;
+  void propose_maintenance(Urgency urgency);
   Result<void> maintain_map(MapEditor& editor);
   void close_expired_sessions(MapEditor& editor);
 

@@ -154,11 +154,12 @@ void MapProposer::append_batch() {
   append_delta(base->get_head(), editor.encode_delta());
 }
 
-void MapProposer::append_delta(MapHead base, ByteVector delta) {
+void MapProposer::append_delta(MapHead base, const ByteVector& delta) {
   is_appending_ = true;
   batch_head_ = load_value<MapChangeHeader>(delta.data()).get_head();
   auto callback = [this, delta](AppendOutcome outcome) { handle_append(outcome, delta); };
-  database_.append(base, batch_head_, std::move(delta), std::move(callback));
+  database_.append(base, batch_head_, delta, std::move(callback));
+  store_.prepare_delta(delta);
 }
 
 void MapProposer::handle_append(AppendOutcome outcome, const ByteVector& delta) {

@@ -63,7 +63,7 @@ class MapProposer {
   Result<void> apply_history(MapVersion known_version, const MapHistory& history);
   void set_database_error(std::string message);
   void append_batch();
-  void append_delta(MapHead base, ByteVector delta);
+  void append_delta(MapHead base, const ByteVector& delta);
   void handle_append(AppendOutcome outcome, const ByteVector& delta);
   void resolve_append();
   void complete_proposals(size_t count);

@@ -143,7 +143,9 @@ void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callbac
 }
 
 void MetricsCollector::handle_request(Channel& channel, const MetricsRequest& request) {
-  if (request.load_query) context_.record_planner_state(request.is_proposer_stalled);
+  if (request.load_query && !request.load_query->is_from_standby) {
+    context_.record_planner_state(request.is_proposer_stalled);
+  }
   send_encoded(channel, MessageType::kMetricsReply,
                MetricsReply{request.round_id, build_reply(request)});
 }

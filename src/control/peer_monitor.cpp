@@ -208,7 +208,10 @@ Result<void> PeerMonitor::evict_failed_nodes(MapEditor& editor) {
     }
   }
   if (proposed_evictions_.empty()) return make_error(ESTALE, "no node is to be evicted");
-  maintainer_.repair_placement(editor);
+  const auto is_pool_node = [&](const Eviction& eviction) {
+    return editor.get_map().find_node(eviction.node)->role == NodeRole::kPool;
+  };
+  maintainer_.repair_placement(editor, std::ranges::any_of(proposed_evictions_, is_pool_node));
   return {};
 }
 

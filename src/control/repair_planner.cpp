@@ -103,7 +103,7 @@ std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& op
                                      const PlanningConditions& conditions) {
   const ClusterMap& map = editor.get_map();
   if (is_waiting_for_first_nodes(map, options, conditions)) return {};
-  plan_pool_replicas(editor);
+  if (conditions.should_plan_pool) plan_pool_replicas(editor);
 
   SliceLayout layout(editor);
   if (layout.get_shards().empty()) return {};

@@ -83,8 +83,8 @@ std::map<std::string, std::string> get_names_by_peer_url(const ClusterConfig& co
 
 std::chrono::milliseconds get_election_timeout(const ClusterConfig& config) {
   using std::chrono::milliseconds;
-  return std::clamp(duration_cast<milliseconds>(config.failure_timeout), milliseconds(500),
-                    milliseconds(3000));
+  return std::clamp(duration_cast<milliseconds>(config.failure_timeout * 3 / 5), milliseconds(300),
+                    milliseconds(1800));
 }
 
 EtcdGateway::EtcdGateway(const Credential& node_credential, std::stop_token stop_token)

@@ -28,7 +28,7 @@ std::string get_member_name_suffix(const ClusterConfig& config);
 // Returns etcd's names of the members.
 std::map<std::string, std::string> get_names_by_peer_url(const ClusterConfig& config);
 // A network that needs a long failure_timeout delays etcd's messages too. A new leader takes 1 to 2
-// election timeouts, which by default leaves a takeover half of its 2 s.
+// election timeouts, which by default lets a takeover end within 1 s.
 std::chrono::milliseconds get_election_timeout(const ClusterConfig& config);
 
 // Keeps one connection per member alive. For one thread at a time.

@@ -135,7 +135,7 @@ class Transaction {
 EtcdCluster::EtcdCluster(const ClusterConfig& config)
     : key_prefix(fmt::format("/symblock/{:016x}/", config.cluster_id)),
       connections(std::make_unique<MemberConnections>(config)),
-      request_timeout(get_election_timeout(config) * 3 / 5) {}
+      request_timeout(get_election_timeout(config)) {}
 
 EtcdCluster::~EtcdCluster() = default;
 

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(500);
 // Limits each member to 50 probes per second from the whole cluster.
 constexpr Duration kProbeIntervalPerNode = std::chrono::milliseconds(20);
-constexpr int kElectionTimeoutsPerRequest = 4;
+constexpr int kElectionTimeoutsPerRequest = 7;
 
 }  // namespace
 

@@ -17,6 +17,13 @@ bool has_shard(const ClusterMap& map, ShardId shard, NodeRole role) {
   return node != nullptr && node->role == role && shard.index < node->shard_count;
 }
 
+bool has_shards_of(const ClusterMap& map, const ClusterMap& previous) {
+  return map.nodes == previous.nodes ||
+         std::ranges::all_of(std::views::values(*previous.nodes), [&](const Node& node) {
+           return has_shard(map, {node.id, node.shard_count - 1}, node.role);
+         });
+}
+
 // Each find_*_defect function returns the rule that is violated, or null.
 const char* find_structure_defect(const ClusterMap& map, size_t base_index) {
   const BaseSlice* base = map.base_slices[base_index].get();
@@ -170,8 +177,7 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
        map.settings.next_host_id < checked_map->settings.next_host_id)) {
     return make_error(EBADMSG, "map version {} would reuse IDs", map.version);
   }
-  const bool has_same_nodes = checked_map != nullptr && checked_map->nodes == map.nodes;
-  if (!has_same_nodes) {
+  if (checked_map == nullptr || checked_map->nodes != map.nodes) {
     if (auto result = check_entries(*map.nodes, find_table(checked_map, &ClusterMap::nodes),
                                     map.settings.next_node_id, check_node);
         !result) {
@@ -186,7 +192,8 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
       return make_error(EBADMSG, "map version {} has two volumes of one name", map.version);
     }
   }
-  for (const size_t index : map.list_changed_bases(has_same_nodes ? checked_map : nullptr)) {
+  const bool keeps_shards = checked_map != nullptr && has_shards_of(map, *checked_map);
+  for (const size_t index : map.list_changed_bases(keeps_shards ? checked_map : nullptr)) {
     if (const char* defect = find_structure_defect(map, index)) {
       return make_error(EBADMSG, "base slice {} of map version {} is invalid: {}", index,
                         map.version, defect);

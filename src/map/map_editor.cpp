@@ -171,10 +171,10 @@ ByteVector MapEditor::encode_delta() const {
                    .receipts = collect_table_change(map_.receipts, edited_receipts_),
                    .hosts = collect_table_change(map_.hosts, edited_hosts_),
                    .attachments = collect_table_change(map_.attachments, edited_attachments_)};
-  for (uint32_t index = 0; index < map_.base_slices.size(); ++index) {
-    if (map_.base_slices[index] != predecessor_->base_slices[index]) {
-      change.base_slices.push_back({index, *map_.base_slices[index]});
-    }
+  const std::vector<size_t> indexes = map_.list_changed_bases(predecessor_.get());
+  change.base_slices.reserve(indexes.size());
+  for (const size_t index : indexes) {
+    change.base_slices.push_back({static_cast<uint32_t>(index), *map_.base_slices[index]});
   }
   return encode_map_delta(predecessor_->get_head(), change);
 }

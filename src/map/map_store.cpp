@@ -83,8 +83,19 @@ Result<void> MapStore::apply_update(ByteSpan update) {
     result = consume_map_change(update).and_then(
         [this](const EncodedMapChange& change) { return apply_change(change); });
   }
-  if (get_map() != initial_map) notify_subscribers();
+  if (get_map() == initial_map) return result;
+  notify_subscribers();
+  prepared_map_.reset();
   return result;
+}
+
+void MapStore::prepare_delta(ByteSpan delta) {
+  const MapPointer map = get_map();
+  const Result<EncodedMapChange> change = consume_map_change(delta);
+  if (map == nullptr || !change || change->header.get_base_head() != map->get_head()) return;
+  MapPointer successor = apply_map_change(map.get(), *change).value_or(nullptr);
+  const std::scoped_lock lock(update_mutex_);
+  prepared_map_.swap(successor);
 }
 
 Result<void> MapStore::apply_change(const EncodedMapChange& change) {
@@ -97,7 +108,12 @@ Result<void> MapStore::apply_change(const EncodedMapChange& change) {
                       version);
   }
   return check_history(header.get_base_head())
-      .and_then([&] { return apply_map_change(map.get(), change); })
+      .and_then([&]() -> Result<MapPointer> {
+        if (prepared_map_ && prepared_map_->get_head() == header.get_head()) {
+          return std::move(prepared_map_);
+        }
+        return apply_map_change(map.get(), change);
+      })
       .map([&](MapPointer successor) { publish_map(std::move(successor), change); });
 }
 

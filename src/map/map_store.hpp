@@ -32,6 +32,8 @@ class MapStore {
   [[nodiscard]] ByteVector encode_update(MapVersion known_version) const;
   // Skips versions that the store has. Fails if `update` is malformed or from a forked history.
   Result<void> apply_update(ByteSpan update);
+  // Decodes an uncommitted `delta` without publishing it, so that applying it later takes no time.
+  void prepare_delta(ByteSpan delta);
 
   // Returns nothing if `version` is newer than the store's or no longer in its history.
   [[nodiscard]] std::optional<uint64_t> find_hash(MapVersion version) const;
@@ -61,6 +63,7 @@ class MapStore {
 
   const size_t history_length_;
   std::mutex update_mutex_;  // Serializes decoding, which readers of the map do not wait for.
+  MapPointer prepared_map_;
 
   mutable std::mutex snapshot_mutex_;
   mutable ByteVector snapshot_;

@@ -1,6 +1,7 @@
 """Measures the stall and the return of redundancy after faults, at a fraction of saturation.
 
-Prints one line of JSON for the saturation run, one for each fault, and one for the whole load.
+Prints one line of JSON for the saturation run, one for each fault, and one for the whole load, with
+the longest stall of each kind of fault.
 Usage, as root: PYTHONPATH=tools python3 -m performance.failover --dir /var/tmp/failover
 """
 
@@ -67,13 +68,16 @@ def parse_arguments() -> argparse.Namespace:
     add("--controllers", type=int, default=8)
     add("--cache-size", default="4G", help="per controller")
     add("--pool-capacity", default="20G", help="per pool node")
-    add("--saturation-seconds", type=int, default=30)
+    add("--saturation-seconds", type=int, default=30,
+        help="0 omits that run and its data, which fills the caches, and needs --rate")
     add("--load-fraction", type=float, default=0.7, help="of the measured saturation")
-    add("--rate", type=int, help="the offered ops/s; omits the saturation run and its data")
+    add("--rate", type=int, help="the offered ops/s, instead of --load-fraction")
     add("--bench-arguments", type=shlex.split, default="--threads 8", help="added to both runs")
     arguments = parser.parse_args()
     if arguments.dir.exists():
         parser.error(f"--dir {arguments.dir} exists; the benchmark erases its cluster's data")
+    if not arguments.saturation_seconds and not arguments.rate:
+        parser.error("--saturation-seconds 0 needs --rate")
     return arguments
 
 
@@ -204,10 +208,14 @@ def measure_faults(target: Target, arguments: argparse.Namespace, rate: int) -> 
             load.check_running()
         load.interrupt()
         exit_status = load.wait_for_report()
+    max_stalls: dict[str, int] = {}
     for fault in faults:
-        print_json(describe_fault(fault, load))
+        description = describe_fault(fault, load)
+        print_json(description)
+        max_stalls[fault.kind] = max(max_stalls.get(fault.kind, 0), description["stall_ms"])
     fields = ("offered_rate", "ops_per_second", "steal_fraction", "io_errors", "wrong_answers")
-    print_json({"phase": "faults", **{field: load.report[field] for field in fields}})
+    print_json({"phase": "faults", **{field: load.report[field] for field in fields},
+                "max_stall_ms": max_stalls})
     return exit_status
 
 
@@ -220,8 +228,8 @@ def main() -> int:
     needs_network = any(FAULT_KINDS[kind].needs_network for kind in arguments.kinds)
     with Target(arguments.dir, options, Network() if needs_network else None) as target:
         target.identify_nodes()
-        rate = arguments.rate or round(measure_saturation(target, arguments)
-                                       * arguments.load_fraction)
+        saturation = measure_saturation(target, arguments) if arguments.saturation_seconds else 0
+        rate = arguments.rate or round(saturation * arguments.load_fraction)
         return measure_faults(target, arguments, rate) if arguments.faults else 0
 
 

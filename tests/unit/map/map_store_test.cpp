@@ -48,6 +48,35 @@ TEST(MapStoreTest, VersionsShareUnchangedParts) {
   EXPECT_EQ(previous->get_slice(0).epoch, 1);
 }
 
+TEST(MapStoreTest, PreparedDeltaIsPublishedOnlyIfItCommits) {
+  for (const RoutingKey committed_key : {RoutingKey{0}, UINT64_MAX}) {
+    MapBuilder builder;
+    const auto encode_edit = [&](RoutingKey key) {
+      MapEditor editor(builder.store.get_map());
+      editor.edit_slice(key);
+      return editor.encode_delta();
+    };
+    builder.store.prepare_delta(encode_edit(0));
+    EXPECT_EQ(builder.store.get_version(), 1);
+    ASSERT_TRUE(builder.store.apply_update(encode_edit(committed_key)));
+    EXPECT_EQ(builder.store.get_map()->get_slice(committed_key).epoch, 2);
+    EXPECT_EQ(builder.store.get_map()->get_slice(~committed_key).epoch, 1);
+  }
+}
+
+TEST(MapStoreTest, DeltaThatRemovesAShardInUseIsRefused) {
+  MapBuilder builder;
+  builder.admit_cluster(3, 2);
+  builder.converge();
+  MapEditor editor(builder.store.get_map());
+  Node node = *builder.get_map().find_node("c1");
+  node.shard_count = 1;
+  editor.put_node(node);
+  EXPECT_EQ(get_error_code(builder.store.apply_update(editor.encode_delta())), EBADMSG);
+  editor.erase_node(node.id);
+  EXPECT_EQ(get_error_code(builder.store.apply_update(editor.encode_delta())), EBADMSG);
+}
+
 TEST(MapStoreTest, PeerBeyondTheHistoryGetsASnapshot) {
   MapBuilder builder(64, 2);
   MapStore follower;

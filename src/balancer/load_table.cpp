@@ -12,8 +12,6 @@ namespace {
 // The weight of slice counts in a busy cluster, relative to the traffic.
 constexpr float kMinIdleFraction = 0.02F;
 constexpr Load kIdleRequestLoad{1, 1, 1};
-// What a request costs its home while it goes through to the pool, over its usual cost.
-constexpr double kWriteThroughFactor = 1.4;
 constexpr double kBottleneckShare = 2;
 // A controller's operations count further once they exceed its share by this fraction.
 constexpr double kOverloadFraction = 0.15;
@@ -121,8 +119,7 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model)
     const ShardId id = layout.get_shards()[index].id;
     const double penalty = model.get_speeds().get_penalty(id) - total_penalty / serving_count;
     const double work = traffic_factor * model.get_forwarding_work(id) * scale[kWork];
-    const double mean = 1 + write_through_load_ / serving_count;
-    add_load({index, {-share * mean, work + share * (penalty - mean)}});
+    add_load({index, {-share, work + share * (penalty - 1)}});
     for (const size_t dimension : {kOperations, kWork}) {
       shard.deviation[dimension] = std::sqrt(shard.deviation[dimension]) * scale[dimension];
     }
@@ -175,11 +172,6 @@ void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const 
         .is_pinned = is_piece && is_cold};
     add_keys(entry.shards, entry.key_share);
     add_load({home, home_load, entry.is_heavy ? home_load[kOperations] : 0});
-    if (has_traffic && slice.may_be_dirty && !slice.mirror) {
-      const double surplus = (kWriteThroughFactor - 1) * home_load[kWork];
-      add_load({home, {surplus, surplus}});
-      write_through_load_ += surplus;
-    }
     add_load({mirror, {0, entry.mirror_work}});
     shards_[home].deviation[kOperations] += variance.operations;
     shards_[home].deviation[kWork] += variance.home_work;

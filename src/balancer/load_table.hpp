@@ -122,7 +122,6 @@ class LoadTable {
   std::vector<MovableSlice> slices_;
   std::set<std::pair<double, size_t>> ranks_;
   std::map<std::pair<size_t, size_t>, double> pair_key_shares_;  // The lower index is first.
-  double write_through_load_ = 0;  // In shares: what slices without a mirror cost in addition.
   bool is_repairing_ = false;
 };
 

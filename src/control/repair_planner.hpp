@@ -15,10 +15,10 @@ struct PlanningConditions {
   bool has_recent_admission = false;
   // Also advance moves and drains. An eviction only repairs, to keep its map change small.
   bool should_balance = false;
-  bool should_plan_pool = true;
   // If set, also even out this load. Only the planner has one.
   const LoadModel* load_model = nullptr;
   std::span<const Decision> previous_decisions;  // What the previous call returned.
+  bool should_plan_pool = true;
 };
 
 // Gives slices their missing homes, mirrors and pool replicas, and ends a planned stop once every

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/test_hooks.hpp"
 #include "map/move_transitions.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -78,6 +79,24 @@ TEST(Partners, RingClosesAfterACrashAndOpensForTheRejoin) {
     scenario.finish_scenario();
   };
   run_scenario("", script, make_ring_options());
+}
+
+TEST(Partners, SuccessorOfAFailedPlannerSwapsWithinOneLoadRound) {
+  const ClusterOptions options = make_ring_options();
+  const Duration round_interval = options.control.planner.balancer.round_interval;
+  const auto script = [&](Scenario& scenario) {
+    scenario.run_for(options.control.startup_timeout + 5 * round_interval);
+    const NodeId planner_id = scenario.get_map()->list_up_nodes(NodeRole::kController).front()->id;
+    SimulatedNode& planner = scenario.get_node(ShardId{planner_id, 0});
+    test_hooks.probe_counts.erase("balancer.swap_chain");
+    scenario.destroy_node(planner);
+    scenario.wait_for_eviction(planner);
+    scenario.run_for(round_interval);
+    Scenario::require(test_hooks.probe_counts.contains("balancer.swap_chain"),
+                      "a chain of swaps was planned");
+    scenario.finish_scenario();
+  };
+  run_scenario("", script, options);
 }
 
 TEST(Partners, PartnerOfTheVictimCrashesDuringTheSwaps) {

@@ -44,6 +44,7 @@ void PeerLink::request_barrier() {
 void PeerLink::flush_barrier() {
   is_barrier_requested_ = false;
   if (Channel* channel = get_channel()) {
+    channel->enable_segments();
     channel->send(MessageType::kMirrorBarrier, MirrorBarrier{++sent_barrier_number_});
     sampler.record_request(LinkRequestKind::kMirror, sent_barrier_number_);
   }

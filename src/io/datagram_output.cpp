@@ -10,7 +10,7 @@ namespace symblock {
 namespace {
 
 // A send may arrive in one piece, and must then fit into a receive buffer.
-constexpr size_t kMaxSendSize = 32000;
+constexpr size_t kMaxSendSize = 65000;
 constexpr size_t kMaxSegmentCount = 64;  // The kernel's UDP_MAX_SEGMENTS.
 // With UDP_SEGMENT, the kernel keeps even a single datagram in page fragments. Otherwise it rounds
 // the size up to a power of two, which halves what a socket buffer holds. It is below the smallest

@@ -15,7 +15,7 @@ constexpr uint64_t kTagMask = 7;
 constexpr uint16_t kDatagramBufferGroup = 1;
 // Limits a batch to about 1 ms of requests, so that a backlog does not delay mirroring or timers.
 constexpr uint32_t kDatagramBufferCount = 64;
-constexpr uint32_t kDatagramBufferSize = 32 * 1024;
+constexpr uint32_t kDatagramBufferSize = 64 * 1024;  // UDP GRO joins datagrams up to this size.
 
 uint64_t encode_user_data(const CompletionTarget* target, unsigned tag) {
   return reinterpret_cast<uint64_t>(target) | tag;

@@ -7,6 +7,15 @@ std::byte* Channel::append_held_output(size_t size) {
   return held_output_.append(size);
 }
 
+std::byte* Channel::begin_segmented_frame(MessageType type, size_t body_size) {
+  finish_frame();
+  std::byte* frame = segment_link_->try_append_frame(type, get_frame_header_size(type) + body_size);
+  return frame != nullptr ? store_frame_header(frame, type, body_size)
+                          : begin_frame(output_, type, body_size);
+}
+
+size_t Channel::get_unsent_segment_size() const { return segment_link_->get_unsent_size(); }
+
 ChannelState::ChannelState(MessengerCore& owner, ChannelId id, const MapReference& adopted_map,
                            PeerKind own_kind, bool is_outgoing)
     : core(owner) {
@@ -42,6 +51,12 @@ void ChannelState::mark_closed() {
   is_closed_ = true;
   finish_frame();
   output_ = nullptr;
+  segment_link_ = nullptr;
+}
+
+void ChannelState::add_segment_link(SegmentContext& segment_context) {
+  owned_segment_link_ = std::make_unique<SegmentLink>(segment_context, *this);
+  segment_link_ = owned_segment_link_.get();
 }
 
 }  // namespace symblock

@@ -11,6 +11,7 @@
 #include "wire/datagram_link.hpp"
 #include "wire/handshake_messages.hpp"
 #include "wire/messenger.hpp"
+#include "wire/segment_link.hpp"
 
 namespace symblock {
 
@@ -83,6 +84,11 @@ class ChannelState final : public Channel, public StreamHandler {
   void mark_closed();
   // Stops the delivery of frames, when the Messenger is destroyed.
   void cancel_input() { is_closed_ = true; }
+  // Returns null once the channel is closed.
+  [[nodiscard]] SegmentLink* find_segment_link() const {
+    return is_closed_ ? nullptr : segment_link_;
+  }
+  void add_segment_link(SegmentContext& segment_context);
 
   ChannelPhase phase = ChannelPhase::kUnidentified;
   MessageAssembler assembler;
@@ -97,6 +103,8 @@ class ChannelState final : public Channel, public StreamHandler {
 
  private:
   int close_error_ = 0;
+  // Outlives the close, which may happen while it delivers frames.
+  std::unique_ptr<SegmentLink> owned_segment_link_;
 };
 
 }  // namespace symblock

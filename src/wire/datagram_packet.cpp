@@ -1,13 +1,7 @@
 #include "wire/datagram_packet.hpp"
 
-#include "base/checksum.hpp"
-
 namespace symblock {
 namespace {
-
-uint64_t compute_header_mac(const PacketHeader& header, const ShortKey& key) {
-  return compute_short_mac(key, get_value_bytes(header).first(offsetof(PacketHeader, mac)));
-}
 
 bool is_well_formed(const PacketHeader& header) {
   return (header.is_from_requester() || header.kind == PacketKind::kReply ||
@@ -27,18 +21,6 @@ std::optional<Packet> consume_packet(ByteSpan& datagram) {
   const Packet packet{*header, datagram.first(size)};
   datagram = datagram.subspan(size);
   return packet;
-}
-
-bool is_packet_authentic(const Packet& packet, const ShortKey& key) {
-  return packet.header.mac == compute_header_mac(packet.header, key) &&
-         packet.header.checksum == compute_checksum(packet.fragment);
-}
-
-std::byte* store_packet(std::byte* output, PacketHeader header, ByteSpan fragment,
-                        const ShortKey& key) {
-  header.checksum = compute_checksum(fragment);
-  header.mac = compute_header_mac(header, key);
-  return store_bytes(store_value(output, header), fragment);
 }
 
 DatagramKeys derive_datagram_keys(const Secret& connection_secret, const Secret& challenge_nonce,

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/checksum.hpp"
 #include "security/credential.hpp"
 #include "wire/message_type.hpp"
 
@@ -28,6 +29,10 @@ enum class PacketKind : uint8_t {
   kReply = 2,    // A kIoReply.
   kProbe = 3,    // Instead of a frame, it has as many zeros as its size class allows.
   kProbeReply = 4,
+  // These three kinds have a SegmentHeader.
+  kSegment = 5,
+  kSegmentProbe = 6,  // Asks for an acknowledgement at once.
+  kSegmentAck = 7,
   // Asks about a late request. Instead of a frame, both kinds have kQuerySize zeros.
   kQuery = 8,
   kLossReport = 9,  // The request has not arrived, or was answered before the query arrived.
@@ -71,10 +76,26 @@ struct Packet {
 
 // Removes one packet from the front of `datagram`. Returns nothing if it is malformed.
 std::optional<Packet> consume_packet(ByteSpan& datagram);
-bool is_packet_authentic(const Packet& packet, const ShortKey& key);
+
+// The following functions also take the types of segment_packet.hpp.
+
+template <PackedValue Header>
+uint64_t compute_header_mac(const Header& header, const ShortKey& key) {
+  return compute_short_mac(key, get_value_bytes(header).first(offsetof(Header, mac)));
+}
+
+bool is_packet_authentic(const auto& packet, const ShortKey& key) {
+  return packet.header.mac == compute_header_mac(packet.header, key) &&
+         packet.header.checksum == compute_checksum(packet.fragment);
+}
+
 // Adds the checksum and the MAC. Returns the address after the packet.
-std::byte* store_packet(std::byte* output, PacketHeader header, ByteSpan fragment,
-                        const ShortKey& key);
+template <PackedValue Header = PacketHeader>
+std::byte* store_packet(std::byte* output, Header header, ByteSpan fragment, const ShortKey& key) {
+  header.checksum = compute_checksum(fragment);
+  header.mac = compute_header_mac(header, key);
+  return store_bytes(store_value(output, header), fragment);
+}
 
 struct DatagramKeys {
   ShortKey requester_key{};

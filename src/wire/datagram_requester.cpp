@@ -100,6 +100,19 @@ void DatagramRequester::request_probes(Link& link) {
   request_output(link, *link.socket);
 }
 
+void DatagramRequester::request_due_probes(Link& link) {
+  if (link.next_probe_time != Timestamp::max() && reactor_.get_time() >= link.next_probe_time) {
+    request_probes(link);
+  }
+}
+
+std::optional<uint8_t> DatagramRequester::probe_path(ChannelState& channel, bool is_in_doubt) {
+  Link& link = *find_link(&channel);
+  if (is_in_doubt) start_path_search(link);
+  request_due_probes(link);
+  return link.credit != 0 ? std::optional(link.size_class) : std::nullopt;
+}
+
 // In ascending size, and after the requests, so that a probe beyond the MTU is lost alone.
 void DatagramRequester::send_probes(Link& link) {
   ++link.last_sequence;
@@ -129,9 +142,7 @@ void DatagramRequester::report_path(Link& link, bool is_blocked) {
 std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t body_size,
                                                  bool is_small, size_t outstanding_count) {
   Link& link = *find_link(&channel);
-  if (link.next_probe_time != Timestamp::max() && reactor_.get_time() >= link.next_probe_time) {
-    request_probes(link);
-  }
+  request_due_probes(link);
   if (link.credit == 0) return nullptr;
   request_output(link, *link.socket);
   const auto depth = static_cast<float>(std::min<size_t>(outstanding_count, kDatagramSlotCount));

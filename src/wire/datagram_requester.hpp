@@ -23,6 +23,9 @@ class DatagramRequester final : private DatagramEndpoint {
   // connection. `is_small` tells whether the request and its reply fit into kMaxDatagramBodySize.
   std::byte* try_append_request(ChannelState& channel, size_t body_size, bool is_small,
                                 size_t outstanding_count);
+  // Requires a link. Returns the largest size class whose probe was answered, and probes if that is
+  // due. `is_in_doubt` discards the earlier answers.
+  std::optional<uint8_t> probe_path(ChannelState& channel, bool is_in_doubt);
   void produce_output();
 
   // `channel` is null if the packet names none.
@@ -57,6 +60,7 @@ class DatagramRequester final : private DatagramEndpoint {
   DatagramSocket* get_or_open_socket(bool is_ipv6);
   void start_path_search(Link& link);
   void request_probes(Link& link);
+  void request_due_probes(Link& link);
   void send_probes(Link& link);
   void handle_probe_reply(Link& link, const PacketHeader& header);
   void handle_loss_report(Link& link, uint8_t slot_index);

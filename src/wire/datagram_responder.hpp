@@ -13,6 +13,7 @@ class DatagramResponder final : private DatagramEndpoint {
 
   // Without a socket, the responder accepts offers, and their probes fail.
   Result<void> open_socket(Reactor& reactor, const Endpoint& endpoint, DatagramHandler& handler);
+  [[nodiscard]] DatagramSocket* find_socket() const { return socket_.get(); }
   void remove_link(ChannelState& channel);
 
   // Requires a link. Returns the reply's body, or null if the request was not in a slot.

@@ -16,8 +16,9 @@ class FrameReader {
 
   // Calls `handle_frame(header, body)` for each frame that `bytes` completes, until the channel
   // closes. An invalid frame closes it.
-  void consume_input(ChannelState& channel, ByteSpan bytes, const auto& handle_frame) {
-    channel.assembler.consume_input(
+  void consume_input(ChannelState& channel, MessageAssembler& assembler, ByteSpan bytes,
+                     const auto& handle_frame) {
+    assembler.consume_input(
         bytes, [&](ByteSpan prefix) { return get_frame_size(channel, prefix); },
         [&](ByteSpan frame) {
           const auto header = load_value<FrameHeader>(frame.data());

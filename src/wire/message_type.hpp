@@ -29,6 +29,7 @@ enum class MessageType : uint16_t {
   kDatagramReport = 11,
   kSlotRequest = 12,
   kSlotReply = 13,
+  kSegment = 14,  // wire/segment_packet.hpp
 
   // Hosts and forwarding shards to controller shards: wire/io_messages.hpp.
   kIoRequest = 16,

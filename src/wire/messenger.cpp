@@ -58,7 +58,9 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   }
 
   Result<void> listen_for_datagrams(const Endpoint& endpoint) {
-    return responder_.open_socket(reactor_, endpoint, *this);
+    return responder_.open_socket(reactor_, endpoint, *this).map([this] {
+      segment_context_.socket = responder_.find_socket();
+    });
   }
   [[nodiscard]] const DatagramMetrics& get_datagram_metrics() const { return datagram_metrics_; }
 
@@ -69,6 +71,16 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
     if (const Node* node = map ? map->find_node(shard.node) : nullptr) {
       requester_.add_link(channel, node->get_endpoint(shard.index));
     }
+  }
+
+  // Returns null if the channel cannot have one.
+  SegmentLink* get_or_add_segment_link(ChannelState& channel) {
+    if (channel.find_segment_link() == nullptr && segment_context_.socket != nullptr &&
+        channel.is_established() && channel.get_peer().kind == PeerKind::kNode) {
+      offer_datagrams(channel);
+      if (channel.requester_link != nullptr) channel.add_segment_link(segment_context_);
+    }
+    return channel.find_segment_link();
   }
 
   std::byte* append_request(ChannelState& channel, size_t body_size, size_t reply_size,
@@ -94,14 +106,7 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   void handle_input(ChannelState& channel, ByteSpan bytes) {
     if (channel.is_closed()) return;
     const auto reference = shared_from_this();
-    frame_reader_.consume_input(channel, bytes, [&](const FrameHeader& header, ByteSpan body) {
-      if (channel.phase == ChannelPhase::kEstablished && is_handler_message(header.type) &&
-          MapCatchUp::is_frame_current(channel, header)) [[likely]] {
-        deliver_message(channel, header, body);
-      } else {
-        route_frame(channel, header, body);
-      }
-    });
+    consume_frames(channel, channel.assembler, bytes);
     if (channel.limits.host_usage != nullptr && !channel.is_closed()) {
       limits_.limit_host_memory(channel);
     }
@@ -111,8 +116,49 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
  private:
   static bool is_handler_message(MessageType type) { return type >= MessageType::kIoRequest; }
 
+  // `assembler` is that of the connection, or that of the segments.
+  void consume_frames(ChannelState& channel, MessageAssembler& assembler, ByteSpan bytes) {
+    if (channel.is_closed()) return;
+    frame_reader_.consume_input(
+        channel, assembler, bytes, [&](const FrameHeader& header, ByteSpan body) {
+          if (channel.phase == ChannelPhase::kEstablished && is_handler_message(header.type) &&
+              MapCatchUp::is_frame_current(channel, header)) [[likely]] {
+            deliver_message(channel, header, body);
+          } else if (header.type == MessageType::kSegment && &assembler != &channel.assembler) {
+            close_for_invalid_message(channel, header.type);
+          } else {
+            route_frame(channel, header, body);
+          }
+        });
+  }
+
+  void handle_segment_packet(const SegmentPacket& packet) {
+    ChannelState* channel = channels_.find_channel(packet.header.channel_id);
+    const bool is_authentic =
+        channel != nullptr && channel->responder_link != nullptr &&
+        is_packet_authentic(packet, channel->responder_link->keys.requester_key);
+    if (SegmentLink* link = is_authentic ? get_or_add_segment_link(*channel) : nullptr) {
+      link->handle_packet(
+          packet, std::bind_front(&MessengerCore::consume_frames, this, std::ref(*channel)));
+    } else {
+      record_probe("segment.rejected");
+      ++datagram_metrics_.rejected_count;
+    }
+  }
+
+  bool handle_segment_frame(ChannelState& channel, ByteSpan body) {
+    SegmentLink* link = get_or_add_segment_link(channel);
+    return link != nullptr &&
+           link->handle_frame(
+               body, std::bind_front(&MessengerCore::consume_frames, this, std::ref(channel)));
+  }
+
   void handle_datagram(const DatagramAddress& source, ByteSpan bytes) override {
     const auto reference = shared_from_this();
+    if (const std::optional<SegmentPacket> packet = parse_segment_packet(bytes)) {
+      handle_segment_packet(*packet);
+      return finish_event();
+    }
     while (!bytes.empty() && handler_ != nullptr) {
       const std::optional<Packet> packet = consume_packet(bytes);
       if (!packet) {
@@ -130,8 +176,28 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   }
 
   void produce_output() override {
+    for_each_output_link([this](ChannelState& channel, SegmentLink& link) {
+      link.set_size_class(requester_.probe_path(channel, link.claim_path_search()));
+    });
+    // Segments go first, so that a mirror can work while this shard sends its replies.
+    send_segments();
     requester_.produce_output();
     responder_.produce_output();
+    send_segments();  // With the frames that those two have appended.
+  }
+
+  void for_each_output_link(const auto& visit) {
+    for (const ChannelId id : segment_context_.output_channel_ids) {
+      ChannelState* channel = channels_.find_channel(id);
+      if (SegmentLink* link = channel != nullptr ? channel->find_segment_link() : nullptr) {
+        visit(*channel, *link);
+      }
+    }
+  }
+
+  void send_segments() {
+    for_each_output_link([](ChannelState&, SegmentLink& link) { link.produce_output(); });
+    segment_context_.output_channel_ids.clear();
   }
 
   void handle_slot_frame(ChannelState& channel, MessageType type, ByteSpan frame,
@@ -182,6 +248,9 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
         break;
       case MessageType::kSlotReply:
         is_valid = requester_.handle_stream_reply(channel, body);
+        break;
+      case MessageType::kSegment:
+        is_valid = handle_segment_frame(channel, body);
         break;
       default:
         is_valid = channel.phase == ChannelPhase::kEstablished;
@@ -287,6 +356,7 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   DatagramMetrics datagram_metrics_;
   DatagramRequester requester_{reactor_, *this, *this, datagram_metrics_};
   DatagramResponder responder_{*this, datagram_metrics_};
+  SegmentContext segment_context_{reactor_, datagram_metrics_};
   MessengerOptions options_;
   FrameReader frame_reader_;
   HostLimits limits_;
@@ -298,6 +368,11 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
 void Channel::offer_datagrams() {
   auto& channel = static_cast<ChannelState&>(*this);
   channel.core.offer_datagrams(channel);
+}
+
+void Channel::enable_segments() {
+  auto& channel = static_cast<ChannelState&>(*this);
+  channel.core.get_or_add_segment_link(channel);
 }
 
 std::byte* Channel::append_request(size_t body_size, size_t reply_size, size_t outstanding_count) {

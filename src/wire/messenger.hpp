@@ -73,6 +73,8 @@ struct MapReference {
   friend bool operator==(const MapReference&, const MapReference&) = default;
 };
 
+class SegmentLink;
+
 // Valid until its handle_close returns.
 class Channel {
  public:
@@ -88,7 +90,8 @@ class Channel {
   // The version that both ends have agreed on. Valid once established.
   [[nodiscard]] uint32_t get_protocol_version() const { return protocol_version_; }
   [[nodiscard]] size_t get_unsent_size() const {
-    return output_ != nullptr ? output_->get_unsent_size() : held_output_.size();
+    return (output_ != nullptr ? output_->get_unsent_size() : held_output_.size()) +
+           (segment_link_ != nullptr ? get_unsent_segment_size() : 0);
   }
   // See Connection::lower_priority. Has no effect before the handshake.
   void lower_priority() {
@@ -101,8 +104,12 @@ class Channel {
   // caller fills before the next call on this channel.
   std::byte* append_frame(MessageType type, size_t body_size) {
     SYMBLOCK_CHECK(body_size <= kMaxFrameBodySize);
-    return begin_frame(output_, type, body_size);
+    return segment_link_ != nullptr ? begin_segmented_frame(type, body_size)
+                                    : begin_frame(output_, type, body_size);
   }
+  // Lets the ordered frames of both directions travel as datagrams whenever that works. Has no
+  // effect before the handshake, or unless both ends are nodes that listen for datagrams.
+  void enable_segments();
 
   // Starts the probes that datagrams require. The first append_request does so otherwise.
   void offer_datagrams();
@@ -131,13 +138,18 @@ class Channel {
   // Appends to `output`, or to held_output_ if that is null.
   std::byte* begin_frame(Connection* output, MessageType type, size_t body_size) {
     finish_frame();
+    const size_t frame_size = get_frame_header_size(type) + body_size;
+    return store_frame_header(
+        output != nullptr ? output->append_output(frame_size) : append_held_output(frame_size),
+        type, body_size);
+  }
+  std::byte* begin_segmented_frame(MessageType type, size_t body_size);
+  // Returns the body.
+  std::byte* store_frame_header(std::byte* frame, MessageType type, size_t body_size) {
     const size_t header_size = get_frame_header_size(type);
-    const size_t frame_size = header_size + body_size;
-    std::byte* frame =
-        output != nullptr ? output->append_output(frame_size) : append_held_output(frame_size);
     store_value(frame, adopted_map_->make_header(type, body_size));
     if (has_frame_checksums(type)) {
-      unfinished_frame_ = {frame, frame_size};
+      unfinished_frame_ = {frame, header_size + body_size};
       checksum_limit_ = choose_checksum_limit(type, is_host_channel_);
     }
     return frame + header_size;
@@ -148,8 +160,10 @@ class Channel {
     store_frame_checksums(std::exchange(unfinished_frame_, {}), checksum_limit_);
   }
   std::byte* append_held_output(size_t size);
+  [[nodiscard]] size_t get_unsent_segment_size() const;
 
-  Connection* output_ = nullptr;  // Null before the handshake and after the close.
+  Connection* output_ = nullptr;         // Null before the handshake and after the close.
+  SegmentLink* segment_link_ = nullptr;  // Null before enable_segments and after the close.
   const MapReference* adopted_map_ = nullptr;
   MutableByteSpan unfinished_frame_;  // The last frame, until it has its checksums.
   ChannelId id_ = 0;
@@ -220,7 +234,8 @@ struct MessengerOptions {
 struct DatagramMetrics {
   uint64_t sent_request_count = 0;
   uint64_t received_request_count = 0;
-  uint64_t retransmission_count = 0;  // Requests that peers have repeated over TCP.
+  uint64_t retransmission_count = 0;         // Requests that peers have repeated over TCP.
+  uint64_t retransmitted_segment_count = 0;  // By this end, as datagrams.
   // Discarded packets: malformed, damaged, without the key or for no open channel.
   uint64_t rejected_count = 0;
   uint64_t duplicate_count = 0;        // Discarded packets: authentic, but repeated or late.

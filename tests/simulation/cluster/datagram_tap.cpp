@@ -26,7 +26,20 @@ void DatagramTap::handle_stream_frame(const Frame& frame) {
                                                         stream.source, &host};
   } else if (type == MessageType::kSlotRequest || type == MessageType::kSlotReply) {
     report_frame(stream, frame.body.subspan(sizeof(SlotHeader)));
+  } else if (type == MessageType::kSegment) {
+    add_segment(stream, load_value<SegmentFrameHeader>(frame.body.data()).number,
+                frame.body.subspan(sizeof(SegmentFrameHeader)));
   }
+}
+
+void DatagramTap::add_segment(const StreamInfo& stream, uint64_t number, ByteSpan payload) {
+  SegmentStream& segments = segment_streams_[stream.id];
+  segments.receiver.add_segment(number, payload, [&](ByteSpan bytes) {
+    assemble_frames(stream, segments.partial_frame, bytes, [this](const Frame& frame) {
+      observer_(frame);
+      handle_stream_frame(frame);
+    });
+  });
 }
 
 bool DatagramTap::filter_datagram(const Datagram& datagram) {
@@ -34,6 +47,10 @@ bool DatagramTap::filter_datagram(const Datagram& datagram) {
   const StreamInfo stream =
       streams_.at({datagram.sender, network.get_datagrams().get_host(datagram.destination),
                    load_value<PacketHeader>(datagram.bytes.data()).channel_id});
+  if (const auto packet = parse_segment_packet(datagram.bytes);
+      packet && packet->header.kind == PacketKind::kSegment) {
+    add_segment(stream, packet->header.number, packet->fragment);
+  }
   for (ByteSpan bytes = datagram.bytes; const auto packet = consume_packet(bytes);) {
     if (packet->header.kind == PacketKind::kRequest || packet->header.kind == PacketKind::kReply) {
       report_frame(stream, packet->fragment);

@@ -131,15 +131,19 @@ FrameTap::FrameTap(Network& network) {
 }
 
 void FrameTap::handle_bytes(const StreamInfo& stream, ByteSpan bytes) {
-  ByteVector& buffer = partial_frames_[stream.id];
+  assemble_frames(stream, partial_frames_[stream.id], bytes, [this](const Frame& frame) {
+    for (const Observer& observer : observers_) observer(frame);
+  });
+}
+
+void assemble_frames(const StreamInfo& stream, ByteVector& buffer, ByteSpan bytes,
+                     const FrameTap::Observer& observer) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
   ByteSpan remainder = buffer;
   for (ByteSpan input = remainder; const auto header = consume_value<FrameHeader>(input);) {
     const size_t size = get_frame_header_size(header->type) + header->body_size;
     if (remainder.size() < size) break;
-    const Frame frame{stream, *header, remainder.first(size).last(header->body_size),
-                      remainder.size() - size};
-    for (const Observer& observer : observers_) observer(frame);
+    observer({stream, *header, remainder.first(size).last(header->body_size), remainder.size() - size});
     remainder = input = remainder.subspan(size);
   }
   buffer.erase(buffer.begin(), buffer.end() - static_cast<ptrdiff_t>(remainder.size()));

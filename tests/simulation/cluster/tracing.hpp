@@ -30,6 +30,10 @@ struct Frame {
   [[nodiscard]] size_t get_size() const;
 };
 
+// Appends `bytes` to `buffer`, and moves each complete frame from there to `observer`.
+void assemble_frames(const StreamInfo& stream, ByteVector& buffer, ByteSpan bytes,
+                     const std::function<void(const Frame&)>& observer);
+
 // Reassembles the frames of every stream as they are sent. Construct it before any connection.
 class FrameTap {
  public:

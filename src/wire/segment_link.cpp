@@ -1,10 +1,6 @@
 #include "wire/segment_link.hpp"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-
 #include <algorithm>
-#include <cstdlib>
 
 #include "wire/channel_state.hpp"
 
@@ -28,14 +24,6 @@ constexpr Duration kMinBackoff = milliseconds(4);
 constexpr Duration kMaxBackoff = milliseconds(2048);
 constexpr int kBackoffFactor = 4;
 
-// Temporary: a driver changes these values while the cluster runs.
-const volatile long* const kExperiment = [] {
-  static const long kDefaults[4] = {1, 0, 0, 0};
-  const char* path = std::getenv("SYMBLOCK_X_FILE");
-  if (path == nullptr) return kDefaults;
-  return static_cast<const long*>(mmap(nullptr, 4096, PROT_READ, MAP_SHARED, open(path, O_RDONLY), 0));
-}();
-
 }  // namespace
 
 SegmentLink::SegmentLink(SegmentContext& context, ChannelState& channel)
@@ -49,16 +37,10 @@ void SegmentLink::request_output() {
   context_.socket->request_output();
 }
 
-std::byte* SegmentLink::try_append_frame(MessageType type, size_t frame_size) {
-  if (kExperiment[0] == 0) {
-    end_datagram_phase(kBulkTime);
-    return nullptr;
-  }
+std::byte* SegmentLink::try_append_frame(size_t frame_size) {
   request_output();
   if (frame_size > kMaxFrameSize) end_datagram_phase(kBulkTime);
   if (!is_datagram_phase_) return nullptr;
-  has_urgent_frame_ |= type != MessageType::kMirrorRecord && type != MessageType::kMirrorBarrier;
-  has_barrier_ |= type == MessageType::kMirrorBarrier;
   if (sender_.is_idle()) progress_time_ = context_.reactor.get_time();
   return sender_.append_bytes(frame_size);
 }
@@ -101,20 +83,9 @@ void SegmentLink::produce_output() {
   if (now >= ack_time_) {
     send_packet(PacketKind::kSegmentAck, {.stamp = sender_.allocate_stamp(now)});
   }
-  Timestamp deadline = std::min(ack_time_, get_probe_time());
-  if (sender_.get_unsent_size() != 0 && get_hold_end_time() > now) {
-    deadline = std::min(deadline, get_hold_end_time());
-  }
+  const Timestamp deadline = std::min(ack_time_, get_probe_time());
   if (deadline == Timestamp::max() || deadline <= now) return alarm_->cancel();
   alarm_->set_deadline(deadline);
-}
-
-Timestamp SegmentLink::get_hold_end_time() const {
-  if (has_urgent_frame_ || sender_.has_echo_since(last_barrier_time_) ||
-      sender_.get_unsent_size() > 28000) {
-    return {};
-  }
-  return last_barrier_time_ + microseconds(kExperiment[1]);
 }
 
 void SegmentLink::send_segments(Timestamp now) {
@@ -123,10 +94,6 @@ void SegmentLink::send_segments(Timestamp now) {
     ++context_.metrics.retransmitted_segment_count;
     send_packet(PacketKind::kSegment, *segment);
   }
-  if (get_hold_end_time() > now) return;
-  if (sender_.get_unsent_size() != 0 && has_barrier_) last_barrier_time_ = now;
-  has_urgent_frame_ = false;
-  has_barrier_ = false;
   while (const auto segment = sender_.take_new_segment(max_segment_size_, now)) {
     send_packet(PacketKind::kSegment, *segment);
   }
@@ -190,13 +157,12 @@ void SegmentLink::send_packet(PacketKind kind, const SegmentSender::Segment& seg
   const DatagramLink& path = *channel_.requester_link;
   // Only an acknowledgement can precede the peer's kDatagramAccept. The peer then probes.
   if (path.channel == nullptr) return;
-  const SegmentHeader header{
-      .channel_id = path.peer_channel_id,
-      .number = segment.number,
-      .kind = kind,
-      .size = static_cast<uint16_t>(segment.payload.size()),
-      .stamp = segment.stamp,
-      .ack = receiver_.make_ack(echoed_stamp_)};
+  const SegmentHeader header{.channel_id = path.peer_channel_id,
+                             .number = segment.number,
+                             .kind = kind,
+                             .size = static_cast<uint16_t>(segment.payload.size()),
+                             .stamp = segment.stamp,
+                             .ack = receiver_.make_ack(echoed_stamp_)};
   store_packet(context_.socket->append_datagram(path.peer_address, sizeof header + header.size),
                header, segment.payload, path.keys.requester_key);
 }

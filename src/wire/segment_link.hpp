@@ -31,7 +31,7 @@ class SegmentLink {
   SegmentLink(SegmentContext& context, ChannelState& channel);
 
   // Returns the bytes for the next frame, or null if the caller must append it to the connection.
-  std::byte* try_append_frame(MessageType type, size_t frame_size);
+  std::byte* try_append_frame(size_t frame_size);
   [[nodiscard]] size_t get_unsent_size() const { return sender_.get_unsent_size(); }
   // The result of the requester's probes, or nothing while it has none.
   void set_size_class(std::optional<uint8_t> size_class) { size_class_ = size_class; }
@@ -80,22 +80,18 @@ class SegmentLink {
   void send_packet(PacketKind kind, const SegmentSender::Segment& segment);
   void send_on_connection(uint64_t number, ByteSpan payload);
   [[nodiscard]] Timestamp get_probe_time() const;
-  [[nodiscard]] Timestamp get_hold_end_time() const;
 
   SegmentContext& context_;
   ChannelState& channel_;
   bool is_output_requested_ = false;
   bool is_datagram_phase_ = false;
   bool needs_path_search_ = false;
-  bool has_urgent_frame_ = false;
-  bool has_barrier_ = false;
   std::optional<uint8_t> size_class_;
   size_t max_segment_size_ = 0;
 
   SegmentSender sender_;
-  Timestamp progress_time_{};   // Or when the sender ceased to be idle.
-  Timestamp last_send_time_{};  // Of a packet that the peer must acknowledge.
-  Timestamp last_barrier_time_{};
+  Timestamp progress_time_{};                  // Or when the sender ceased to be idle.
+  Timestamp last_send_time_{};                 // Of a packet that the peer must acknowledge.
   Timestamp backlog_time_ = Timestamp::max();  // Since then, bytes have waited for the window.
   Timestamp phase_start_time_{};               // Of the current or the next datagram phase.
   Duration backoff_{};

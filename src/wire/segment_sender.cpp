@@ -49,8 +49,9 @@ SegmentSender::AckResult SegmentSender::handle_ack(const SegmentAck& ack, Timest
 }
 
 std::optional<SegmentSender::Segment> SegmentSender::take_lost_segment(Timestamp now) {
-  const auto segment = std::ranges::find_if(
-      in_flight_, [this](const SentSegment& entry) { return entry.stamp < last_ack_.echoed_stamp; });
+  const auto segment = std::ranges::find_if(in_flight_, [this](const SentSegment& entry) {
+    return entry.stamp < last_ack_.echoed_stamp;
+  });
   if (segment == in_flight_.end()) return std::nullopt;
   scaled_window_ = std::max(scaled_window_ - kWindowScale, kMinWindow * kWindowScale);
   segment->stamp = allocate_stamp(now);

@@ -31,9 +31,6 @@ class SegmentSender {
   [[nodiscard]] bool has_segments_in_flight() const { return !in_flight_.empty(); }
   [[nodiscard]] bool is_idle() const { return in_flight_.empty() && get_unsent_size() == 0; }
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
-  [[nodiscard]] bool has_echo_since(Timestamp time) const {
-    return Timestamp(last_ack_.echoed_stamp) >= time;
-  }
   uint64_t allocate_stamp(Timestamp now);
 
   AckResult handle_ack(const SegmentAck& ack, Timestamp now);

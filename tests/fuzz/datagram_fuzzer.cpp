@@ -1,4 +1,5 @@
 // The input is a list of steps on a channel between a host and a node that use datagrams.
+// If the first step is a kSignedSegment, the host is a second node.
 #include "fuzz/fuzz_target.hpp"
 #include "unit/support/datagram_peers.hpp"
 #include "wire/channel_state.hpp"
@@ -13,14 +14,15 @@ constexpr size_t kMaxStepCount = 64;
 
 enum class StepKind : uint8_t {
   kRawDatagram,
-  kSignedPacket,  // The bytes are a PacketHeader and the start of its fragment.
-  kStreamFrame,   // `argument` is the type.
-  kRequest,       // `argument` is the tag, and the body has `size` bytes after it.
-  kReply,         // Likewise.
-  kWait,          // `argument` is in milliseconds.
+  kSignedPacket,   // The bytes are a PacketHeader and the start of its fragment.
+  kStreamFrame,    // `argument` is the type.
+  kRequest,        // `argument` is the tag, and the body has `size` bytes after it.
+  kReply,          // Likewise.
+  kWait,           // `argument` is in milliseconds.
+  kSignedSegment,  // The bytes are a SegmentHeader and its payload.
 };
 
-// Followed by `size` bytes in the first three kinds.
+// Followed by `size` bytes except in kRequest, kReply and kWait.
 struct Step {
   StepKind kind{};
   uint8_t is_from_host = 0;
@@ -30,13 +32,15 @@ struct Step {
 
 class StepRunner {
  public:
-  StepRunner() {
+  explicit StepRunner(PeerKind host_kind = PeerKind::kHost) : peers_(1, host_kind) {
     peers_.datagrams.set_filter([this](const Datagram& datagram) {
       last_datagrams_[datagram.source_host == "host" ? 1 : 0] = datagram;
       return true;
     });
     peers_.start();
-    keys_ = static_cast<ChannelState*>(peers_.host.channel)->requester_link->keys;
+    const auto& channel = static_cast<const ChannelState&>(*peers_.host.channel);
+    keys_ = channel.requester_link->keys;
+    if (peers_.has_segments) node_keys_ = channel.responder_link->keys;
   }
 
   void run_step(const Step& step, ByteSpan& input) {
@@ -46,6 +50,8 @@ class StepRunner {
         return inject_bytes(step, consume_bytes(input, step.size));
       case StepKind::kSignedPacket:
         return inject_signed_packet(step, consume_bytes(input, step.size));
+      case StepKind::kSignedSegment:
+        return inject_signed_segment(step, consume_bytes(input, step.size));
       case StepKind::kStreamFrame:
         if (const ByteSpan body = consume_bytes(input, step.size); channel != nullptr) {
           store_bytes(channel->append_frame(MessageType{step.argument}, body.size()), body);
@@ -88,9 +94,20 @@ class StepRunner {
     inject_bytes(step, bytes);
   }
 
+  void inject_signed_segment(const Step& step, ByteSpan input) {
+    ByteVector bytes(input.size());
+    auto header = consume_value<SegmentHeader>(input);
+    if (!header) return;
+    header->size = static_cast<uint16_t>(input.size());
+    store_packet(bytes.data(), *header, input,
+                 (step.is_from_host != 0 ? keys_ : node_keys_).requester_key);
+    inject_bytes(step, bytes);
+  }
+
   std::array<Datagram, 2> last_datagrams_;  // From the node, and from the host.
   DatagramPeers peers_;
   DatagramKeys keys_;
+  DatagramKeys node_keys_;  // With the node as the requester.
 };
 
 template <PackedValue... Values>
@@ -98,10 +115,30 @@ ByteVector pack_host_step(StepKind kind, MessageType type, const Values&... valu
   return pack_values(Step{kind, 1, static_cast<uint16_t>(type), (sizeof values + ...)}, values...);
 }
 
+// Segments in reverse order, with a frame each, and then a frame in the other direction.
+ByteVector make_segment_seed() {
+  ByteVector frame = pack_values(ChecksummedHeader{{0, MessageType::kMirrorBarrier}});
+  store_frame_checksums(frame, kNoChecksumLimit);
+  const ChannelId channel_id = StepRunner(PeerKind::kNode).get_node_channel_id();
+  ByteVector steps;
+  for (uint64_t number = 4; number != 0; --number) {
+    const SegmentHeader header{.channel_id = channel_id,
+                               .number = number,
+                               .kind = PacketKind::kSegment,
+                               .stamp = UINT32_MAX - number};
+    append_bytes(steps, pack_host_step(StepKind::kSignedSegment, {}, header,
+                                       load_value<ChecksummedHeader>(frame.data())));
+  }
+  append_bytes(steps, pack_values(Step{StepKind::kReply, 0, 1, 2 * kBlockSize}));
+  return steps;
+}
+
 }  // namespace
 
 bool run_input(ByteSpan input) {
-  StepRunner runner;
+  const bool has_segments =
+      !input.empty() && static_cast<StepKind>(input.front()) == StepKind::kSignedSegment;
+  StepRunner runner(has_segments ? PeerKind::kNode : PeerKind::kHost);
   for (size_t count = 0; count < kMaxStepCount; ++count) {
     const auto step = consume_value<Step>(input);
     if (!step) break;
@@ -123,7 +160,7 @@ std::vector<ByteVector> generate_seeds() {
                                            FrameHeader{kBodySize, MessageType::kIoRequest}));
   }
   append_bytes(fragments, pack_host_step(StepKind::kRawDatagram, {}, header));
-  return {fragments,
+  return {fragments, make_segment_seed(),
           pack_host_step(StepKind::kStreamFrame, MessageType::kSlotRequest, SlotHeader{2, 0, 1},
                          FrameHeader{sizeof(uint64_t), MessageType::kIoRequest}, uint64_t{1}),
           pack_values(Step{StepKind::kRequest, 1, 1, kBlockSize}, Step{StepKind::kWait, 0, 1},

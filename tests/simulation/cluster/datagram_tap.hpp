@@ -1,6 +1,6 @@
-// Makes the frames in a channel's slots and segments appear as frames of its stream. An observer sees them, and
-// holding the stream holds the channel's datagrams too. Requires one shard per machine, and
-// datagrams that are neither fragmented nor damaged.
+// Makes the frames in a channel's slots and segments appear as frames of its stream. An observer
+// sees them, and holding the stream holds the channel's datagrams too. Requires one shard per
+// machine, and datagrams that are neither fragmented nor damaged.
 #pragma once
 
 #include <map>

@@ -143,7 +143,8 @@ void assemble_frames(const StreamInfo& stream, ByteVector& buffer, ByteSpan byte
   for (ByteSpan input = remainder; const auto header = consume_value<FrameHeader>(input);) {
     const size_t size = get_frame_header_size(header->type) + header->body_size;
     if (remainder.size() < size) break;
-    observer({stream, *header, remainder.first(size).last(header->body_size), remainder.size() - size});
+    observer(
+        {stream, *header, remainder.first(size).last(header->body_size), remainder.size() - size});
     remainder = input = remainder.subspan(size);
   }
   buffer.erase(buffer.begin(), buffer.end() - static_cast<ptrdiff_t>(remainder.size()));

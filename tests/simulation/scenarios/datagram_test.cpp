@@ -52,6 +52,21 @@ TEST(Datagrams, LostRequestIsRetransmitted) {
   run_scenario("datagram.retransmit", script, make_datagram_options(), RuleKind::kLiveness);
 }
 
+TEST(Datagrams, MirrorLinkChangesToTheConnectionWithoutAnEviction) {
+  const auto script = [](Scenario& scenario) {
+    require_datagram_path(scenario);
+    const MapVersion epoch = scenario.get_slice().epoch;
+    scenario.get_network().get_datagrams().get_options().max_size = 0;
+    scenario.write(0);
+    scenario.wait_for_probe("segment.repeated_on_connection");
+    Scenario::require(scenario.get_slice().epoch == epoch, "no takeover");
+    scenario.destroy_node(scenario.get_home());
+    scenario.read(1);
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, make_datagram_options());
+}
+
 TEST(Datagrams, RepliesDoNotHideAConnectionThatHasStopped) {
   const auto script = [](Scenario& scenario) {
     require_datagram_path(scenario);

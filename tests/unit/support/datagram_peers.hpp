@@ -54,27 +54,45 @@ struct DatagramPeers {
   static constexpr size_t kSmallSize = 64;
   static constexpr size_t kLargeSize = kBlockSize + 77;
 
-  explicit DatagramPeers(uint64_t seed = 1) : world(seed) {
+  // With PeerKind::kNode, `host` is a second node, and the channel uses segments.
+  explicit DatagramPeers(uint64_t seed = 1, PeerKind host_kind = PeerKind::kHost)
+      : world(seed), has_segments(host_kind == PeerKind::kNode) {
     for (MapStore* store : {&host_store, &node_store}) {
       SYMBLOCK_CHECK(store->apply_update(encode_genesis_map(kClusterId, 2).value()));
       MapEditor editor(store->get_map());
-      editor.put_node({.id = 1,
-                       .name = "node",
-                       .failure_domain = "node",
-                       .control_endpoint = {"node", kPort},
-                       .shard_count = 1,
-                       .incarnation = 1,
-                       .storage_id = 1});
-      editor.edit_settings().next_node_id = 2;
+      add_node(editor, 1, "node");
+      if (has_segments) add_node(editor, 2, "host");
       SYMBLOCK_CHECK(store->apply_update(editor.encode_delta()));
     }
     SYMBLOCK_CHECK(node.messenger.listen({"node", kPort}));
+  }
+
+  static void add_node(MapEditor& editor, NodeId id, const std::string& name) {
+    editor.put_node({.id = id,
+                     .name = name,
+                     .failure_domain = name,
+                     .control_endpoint = {name, kPort},
+                     .shard_count = 1,
+                     .incarnation = 1,
+                     .storage_id = id});
+    editor.edit_settings().next_node_id = id + 1;
+  }
+  static Identity make_node_identity(NodeId id, const std::string& name) {
+    return {kClusterId, PeerKind::kNode, name, {id, kControlShardIndex}, 1};
   }
 
   void start() {
     SYMBLOCK_CHECK(node.messenger.listen_for_datagrams({"node", kPort}));
     deliver_messages();
     connect_host();
+    if (!has_segments) return;
+    SYMBLOCK_CHECK(host.messenger.listen_for_datagrams({"host", kPort}));
+    host.channel->enable_segments();
+    // Each direction changes to datagrams after a frame that follows its probes.
+    for (int count = 0; count < 3; ++count) {
+      for (DatagramPeer* peer : {&host, &node}) peer->messenger.announce_map(*peer->channel);
+      world.run_for(std::chrono::milliseconds(3));
+    }
   }
   // Also completes the first round of probes.
   void connect_host() {
@@ -110,11 +128,13 @@ struct DatagramPeers {
 
   World world;
   DatagramNetwork& datagrams = world.get_network().get_datagrams();
+  bool has_segments;
   MapStore host_store;
   MapStore node_store;
-  DatagramPeer host{world, host_store, {kClusterId, PeerKind::kHost, "host"}};
-  DatagramPeer node{
-      world, node_store, {kClusterId, PeerKind::kNode, "node", {1, kControlShardIndex}, 1}};
+  DatagramPeer host{
+      world, host_store,
+      has_segments ? make_node_identity(2, "host") : Identity{kClusterId, PeerKind::kHost, "host"}};
+  DatagramPeer node{world, node_store, make_node_identity(1, "node")};
   uint64_t last_tag = 1000;
 };
 

@@ -226,6 +226,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     const DatagramMetrics& datagrams = messenger_.get_datagram_metrics();
     metrics.datagram_request_count = datagrams.received_request_count;
     metrics.datagram_retransmission_count = datagrams.retransmission_count;
+    metrics.retransmitted_segment_count = datagrams.retransmitted_segment_count;
     metrics.rejected_datagram_count = datagrams.rejected_count;
     metrics.duplicate_datagram_count = datagrams.duplicate_count;
     metrics.tcp_only_connection_count = datagrams.blocked_channel_count;

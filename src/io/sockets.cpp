@@ -1,5 +1,6 @@
 #include "io/sockets.hpp"
 
+#include <linux/filter.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -148,6 +149,24 @@ Result<FileDescriptor> create_datagram_socket(const DatagramAddress& address, in
     return make_file_error("bind to", fmt::format("UDP port {}", address.port));
   }
   return result;
+}
+
+void steer_datagrams(int socket, uint32_t normal_count, uint32_t priority_count, uint32_t offset,
+                     uint8_t min_value) {
+  auto instructions = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offset),
+      BPF_JUMP(BPF_JMP | BPF_JGE, min_value, 3, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_STMT(BPF_ALU | BPF_MOD, normal_count),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_STMT(BPF_ALU | BPF_MOD, priority_count),
+      BPF_STMT(BPF_ALU | BPF_ADD, normal_count),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  });
+  const sock_fprog program{instructions.size(), instructions.data()};
+  // After a failure, the kernel keeps choosing the socket by the sender's address.
+  setsockopt(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program);
 }
 
 size_t get_receive_buffer_size(const FileDescriptor& socket) {

@@ -33,6 +33,10 @@ Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buf
 
 // Sockets with the same port share its datagrams by sender. The kernel limits `buffer_size`.
 Result<FileDescriptor> create_datagram_socket(const DatagramAddress& address, int buffer_size);
+// `socket` shares its port with others. Of all these, the last `priority_count` get the datagrams
+// whose byte at `offset` is at least `min_value`, and the first `normal_count` get the rest.
+void steer_datagrams(int socket, uint32_t normal_count, uint32_t priority_count, uint32_t offset,
+                     uint8_t min_value);
 size_t get_receive_buffer_size(const FileDescriptor& socket);
 
 // Returns the host "unix" for a Unix socket, and an empty endpoint after a reset.

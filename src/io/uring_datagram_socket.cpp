@@ -14,6 +14,8 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxSocketCount = 32;
+// A fixed port has one more socket, for prioritized datagrams, per this many.
+constexpr size_t kPrioritySocketRatio = 4;
 
 // What a multishot recvmsg puts before the payload.
 struct ReceivePrefix {
@@ -43,6 +45,11 @@ class SocketGroup final : public UringSocket {
   void request_output() {
     is_output_requested_ = true;
     loop_.schedule_socket(*this);
+  }
+
+  void prioritize_datagrams(uint32_t normal_count, uint32_t offset, uint8_t min_value) const {
+    steer_datagrams(send_descriptor_, normal_count, receivers_.size() - normal_count, offset,
+                    min_value);
   }
 
   void produce_output() override {
@@ -127,8 +134,8 @@ class SocketGroup final : public UringSocket {
 
 class UringDatagramSocket final : public DatagramSocket {
  public:
-  UringDatagramSocket(std::unique_ptr<SocketGroup> group, size_t buffer_size)
-      : group_(std::move(group)), buffer_size_(buffer_size) {}
+  UringDatagramSocket(std::unique_ptr<SocketGroup> group, size_t buffer_size, size_t normal_count)
+      : group_(std::move(group)), buffer_size_(buffer_size), normal_count_(normal_count) {}
   ~UringDatagramSocket() override {
     group_->shut_down();
     UringLoop& loop = group_->get_loop();
@@ -139,6 +146,9 @@ class UringDatagramSocket final : public DatagramSocket {
     return group_->append_datagram(destination, size);
   }
   void request_output() override { group_->request_output(); }
+  void prioritize_datagrams(uint32_t offset, uint8_t min_value) override {
+    group_->prioritize_datagrams(normal_count_, offset, min_value);
+  }
   [[nodiscard]] size_t get_buffer_size() const override { return buffer_size_; }
   [[nodiscard]] bool has_backlog() const override {
     return group_->get_loop().get_ring().has_unread_datagrams();
@@ -147,6 +157,7 @@ class UringDatagramSocket final : public DatagramSocket {
  private:
   std::unique_ptr<SocketGroup> group_;
   size_t buffer_size_;
+  size_t normal_count_;  // The kernel sockets that buffer_size_ includes.
 };
 
 }  // namespace
@@ -168,15 +179,20 @@ Result<std::unique_ptr<DatagramSocket>> UringLoop::open_datagram_socket(
   const int requested_size = limit != 0 ? limit : static_cast<int>(buffer_size / 2);
   std::vector<FileDescriptor> sockets;
   size_t total_size = 0;
-  while (sockets.empty() ||
-         (address.port != 0 && total_size < buffer_size && sockets.size() < kMaxSocketCount)) {
+  size_t normal_count = 1;
+  for (size_t socket_count = 1; sockets.size() < socket_count;) {
     auto socket = create_datagram_socket(address, requested_size);
     if (!socket) return tl::unexpected(socket.error());
-    total_size += get_receive_buffer_size(*socket);
+    const size_t size = get_receive_buffer_size(*socket);
+    if (address.port != 0) {
+      normal_count = std::clamp<size_t>((buffer_size + size - 1) / size, 1, kMaxSocketCount);
+      socket_count = normal_count + std::max<size_t>(normal_count / kPrioritySocketRatio, 1);
+    }
+    total_size = normal_count * size;
     sockets.push_back(std::move(*socket));
   }
   return std::make_unique<UringDatagramSocket>(
-      std::make_unique<SocketGroup>(*this, std::move(sockets), handler), total_size);
+      std::make_unique<SocketGroup>(*this, std::move(sockets), handler), total_size, normal_count);
 }
 
 }  // namespace symblock

@@ -31,6 +31,8 @@ constexpr std::array kControllerMetrics = std::to_array<SampledMetric>({
      "Requests that arrived as datagrams."},
     {"datagram_retransmissions_total", &ShardSample::datagram_retransmission_count,
      "Requests repeated over TCP, because a datagram or its reply was lost or late."},
+    {"retransmitted_segments_total", &ShardSample::retransmitted_segment_count,
+     "Datagrams to other controllers that were sent again after a loss or reordering."},
     {"rejected_datagrams_total", &ShardSample::rejected_datagram_count,
      "Datagrams that were malformed, damaged, unauthenticated or of no open connection."},
     {"duplicate_datagrams_total", &ShardSample::duplicate_datagram_count,

@@ -58,6 +58,7 @@ struct ShardCounters {
   // Controller shards: see DatagramMetrics.
   Value datagram_request_count{};
   Value datagram_retransmission_count{};
+  Value retransmitted_segment_count{};
   Value rejected_datagram_count{};
   Value duplicate_datagram_count{};
   Value tcp_only_connection_count{};

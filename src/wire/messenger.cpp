@@ -60,6 +60,8 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   Result<void> listen_for_datagrams(const Endpoint& endpoint) {
     return responder_.open_socket(reactor_, endpoint, *this).map([this] {
       segment_context_.socket = responder_.find_socket();
+      segment_context_.socket->prioritize_datagrams(offsetof(SegmentHeader, kind),
+                                                    static_cast<uint8_t>(PacketKind::kSegment));
     });
   }
   [[nodiscard]] const DatagramMetrics& get_datagram_metrics() const { return datagram_metrics_; }

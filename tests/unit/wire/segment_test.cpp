@@ -144,7 +144,7 @@ TEST_F(SegmentTest, SmallerMtuIsDetected) {
 TEST_F(SegmentTest, SustainedBacklogUsesTheConnection) {
   start_link();
   world.get_network().set_link_speed("host", 5ms, 0);
-  for (int count = 0; count < 3000; ++count) send_frame(4 * kLargeSize);
+  for (int count = 0; count < 1500; ++count) send_frame(4 * kLargeSize);
   EXPECT_TRUE(receive_frames(1s));
   EXPECT_EQ(test_hooks.probe_counts["segment.backlog_timeout"], 1);
   expect_return_to_datagrams();

@@ -70,3 +70,9 @@ or only collected the closed loop's queue, is not established. Latency alone can
 
 - A delay below 4 ms, or 20 ms in the pool, and one between a host and a controller only.
 - A lack of bandwidth, or a slow disk, once the node is empty. It is resumed, and drained again for twice as long.
+
+## Delays that hit every node
+
+A verdict first needed 3 more slow windows for each one of an average peer. With one random controller of 8
+delayed every 500 ms, a test then drained one that had been chosen 9 times of 20. The factor is now 8, and the
+worst peer is left out, so that two slow nodes do not hide each other.

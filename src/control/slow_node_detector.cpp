@@ -14,7 +14,7 @@ constexpr double kMinLatencyRatio = 5;
 constexpr int kDiskLatencyFactor = 5;  // Multiplies min_latency for requests to the pool.
 constexpr double kMaxWorkRatio = 1.5;
 // A verdict needs this many more slow windows for each one of an average peer.
-constexpr size_t kNoiseFactor = 3;
+constexpr size_t kNoiseFactor = 8;
 
 // Returns the other nodes of the same role that are up, and not drained as slow.
 std::vector<const Node*> list_peers(const ClusterMap& map, NodeId node) {
@@ -126,7 +126,13 @@ bool SlowNodeDetector::is_overloaded(const ClusterMap& map, NodeId node) const {
 bool SlowNodeDetector::has_verdict(const ClusterMap& map, NodeId node) const {
   const std::vector<const Node*> peers = list_peers(map, node);
   size_t peer_window_count = 0;
-  for (const Node* peer : peers) peer_window_count += count_slow_windows(peer->id);
+  size_t max_window_count = 0;
+  for (const Node* peer : peers) {
+    peer_window_count += count_slow_windows(peer->id);
+    max_window_count = std::max(max_window_count, count_slow_windows(peer->id));
+  }
+  // The worst peer may be a slow node itself.
+  peer_window_count -= max_window_count;
   return count_slow_windows(node) * peers.size() >=
          options_.window_count * peers.size() + kNoiseFactor * peer_window_count;
 }

@@ -42,6 +42,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
 
   [[nodiscard]] Timestamp get_time() const override;
   [[nodiscard]] Duration get_input_delay() const override { return turn_queue_.get_delay(); }
+  void set_send_offload(bool is_enabled) override { has_send_offload_ = is_enabled; }
   uint64_t generate_random() override { return random_(); }
   [[nodiscard]] std::unique_ptr<Registration> add_timer(Duration interval, Task task) override;
   [[nodiscard]] std::unique_ptr<Registration> add_batch_hook(Task task) override;
@@ -77,6 +78,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   [[nodiscard]] DatagramOutput& get_datagram_output() { return datagram_output_; }
   [[nodiscard]] ChunkPool& get_chunk_pool() { return chunk_pool_; }
   [[nodiscard]] TurnQueue& get_turn_queue() { return turn_queue_; }
+  [[nodiscard]] bool has_send_offload() const { return has_send_offload_; }
   // Marks the batch as one with input, which polling would have received sooner.
   void record_input() { has_input_ = true; }
 
@@ -114,6 +116,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   bool is_running_ = false;
   bool is_stopped_ = false;
   bool has_input_ = false;
+  bool has_send_offload_ = false;
   bool is_event_polled_ = false;
   PollingPolicy polling_policy_;
 

@@ -60,10 +60,8 @@ const char* find_placement_defect(const ClusterMap& map, const Slice& slice) {
   std::set<NodeId> nodes;
   const auto is_repeated = [&](const CacheCopy& copy) {
     const bool is_syncing = slice.syncing && &copy == &*slice.syncing;
-    if (is_syncing && (is_sibling_of_mirror(slice, copy.shard) || is_resyncing(slice))) {
-      return false;
-    }
-    return !nodes.insert(copy.shard.node).second;
+    return !nodes.insert(copy.shard.node).second &&
+           !(is_syncing && is_sibling_of_mirror(slice, copy.shard));
   };
   if (has_copy_if(slice, is_repeated)) return "a node has two copies";
   if (has_copy_if(slice, [&](const CacheCopy& copy) { return copy.since_epoch > slice.epoch; })) {

@@ -18,13 +18,10 @@ SimulatedStore::SimulatedStore(ByteSpan image) {
   }
 }
 
-SimulatedStore::~SimulatedStore() { cut_power(); }
-
-void SimulatedStore::cut_power() {
+SimulatedStore::~SimulatedStore() {
   process_.kill();
   file_.reset();
   scheduler_.destroy_tasks();
-  disk_.cut_power();
 }
 
 Result<uint64_t> SimulatedStore::open(uint64_t cluster_id) {
@@ -45,19 +42,13 @@ void SimulatedStore::start(uint64_t cluster_id) {
   });
 }
 
-bool SimulatedStore::load_index() {
-  for (auto& [base_index, replica] : store_.get_index().get_replicas()) {
-    for (const auto& [key, entry] : replica.get_extents())
-      pins_.pin_extent(*replica.directory, key);
-  }
-  return run_task(store_.get_loader().load_pinned_extents(pins_));
-}
-
 void SimulatedStore::read_blocks(
     const std::function<void(const pool::StoredBlock&, pool::BlockData)>& visit) {
   std::vector<pool::StoredBlock> blocks;
-  for (const pool::CachedExtent* extent : pins_.get_extents()) {
-    pool::list_stored_blocks(extent->directory->base_index, extent->key, extent->contents, blocks);
+  for (const auto& [base_index, replica] : store_.get_index().get_replicas()) {
+    for (const auto& [key, extent] : replica.extents) {
+      pool::list_stored_blocks(base_index, key, extent, blocks);
+    }
   }
   pool::BlockReader reader;
   SYMBLOCK_CHECK(run_task(reader.read_blocks(*file_, blocks)) == 0);

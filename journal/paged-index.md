@@ -1,6 +1,7 @@
 # Paging the pool's index
 
-The design below is built on the branch `engine`. It is not merged: main still has the whole index in memory.
+The commit "Page the pool index from the log, with a bounded cache" has the design below. The next one reverts it
+because of its open defects, so the whole index is still in memory.
 
 ## Problem
 

@@ -23,6 +23,7 @@ uint64_t fill_pool(Scenario& scenario) {
 ClusterOptions make_small_pool_options() {
   ClusterOptions options = make_scenario_options();
   options.pool_count = 2;
+  options.pool.checkpoint_interval_bytes = 64 << 10;
   options.controller.max_dirty_age = 20ms;
   options.disk_size = kMinPoolShardCapacity;
   options.may_fill_pool = true;
@@ -57,6 +58,7 @@ TEST(Pool, DeletingAVolumeFromAFullPoolLetsWritesResume) {
 ClusterOptions make_large_cache_options() {
   ClusterOptions options = make_small_pool_options();
   options.shard_cache_size = 4 * kMinPoolShardCapacity;
+  options.pool = make_scenario_options().pool;
   options.controller.max_dirty_age = make_scenario_options().controller.max_dirty_age;
   return options;
 }

@@ -29,7 +29,6 @@ TraceLevel get_trace_level() {
 ClusterOptions make_scenario_options() {
   ClusterOptions options;
   options.control.planner.max_moves_per_shard = 0;
-  options.control.is_timeout_adaptive = false;
   options.controller.probe_interval = {};
   options.datagrams.max_size = 0;
   return options;

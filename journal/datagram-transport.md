@@ -124,8 +124,8 @@ The prototype, with 4.5 µs of logic and two partners; two runs each.
 | 400,000 ops/s: p99 | 3.1, 1.7 ms | 0.67, 0.65 ms |
 | Saturation | 491,000, 498,000 | 499,000, 459,000 |
 
-Datagrams save no CPU time there, but they did pass 1 ms at a rate where TCP failed. Mirror links stay
-on TCP for now: they need order, loss recovery and congestion control, which the prototype lacks.
+Datagrams save no CPU time there, but they did pass 1 ms at a rate where TCP failed. The product's
+[mirror links](mirror-datagrams.md) add order, loss recovery and congestion control, which the prototype lacks.
 
 ## Congestion control
 

@@ -42,3 +42,11 @@ The first version checked only host requests. An older intent kept applying its 
 
 `recover` cannot tell from the map whether a host is still attached: a crashed host's session stays open for 24 hours.
 Hosts therefore report their open volumes every 500 ms. Only the refusal depends on that clock, not the errors.
+
+## A first write during a pool failure
+
+With two pool nodes, a write to an unmarked volume that is appended just before the home learns of one's eviction
+keeps `kRecordNeedsPool`. It waits for a second replica even after the mark is set, and the volume's later writes
+to that slice wait behind it. `DirtyMarks.UnmarkedVolumeIsWritableWithOnePoolNode` shows this with
+`SYMBLOCK_SEED_COUNT=60`. It is not fixed. Ignoring the flag at the home could lose data, because the mirror
+commits such a record as clean.

@@ -38,6 +38,22 @@ on a day when the VM was a third slower for both. Its first three rounds ran c98
 depths 6 to 24. One more round overlapped a fault test and was discarded: symblock had 550 and Vitastor
 197. Two earlier single rounds of that day had 854 against 198, and 745 against 191.
 
+## 0.2.0 and `baseline`
+
+Deep queues, alternately for 3 s each, with `load_shapes --cases deep-queues` and the tuned configuration. A †
+marks 2 to 3% steal time, which was not recorded for Vitastor.
+
+| | k ops/s | Server CPU per op, µs |
+|---|---|---|
+| Vitastor | 292, 285, 275 | 27.0, 27.6, 28.6 |
+| 0.2.0, with mirror links on datagrams | 881†, 1,025, 904 | 9.8†, 8.3, 9.5 |
+| `baseline` | 972, 1,130, 970† | 8.6, 7.4, 8.5† |
+
+That is 3.0 to 3.6 times Vitastor, against a target of 5, and 7 to 9% below `baseline`. In profiles with mirror links
+on TCP, the busiest shard spent 11% in CRC32C against 2% in 0.1.0, which verified neither reads nor mirrored
+blocks. Part of that is cache misses that `memmove` had before: its share fell from 13% to 4%. The kernel took 40%.
+With 1 MiB reads, CRC32C took 14% of all shards' samples, and a request cost 460 µs instead of 394.
+
 ## What limits symblock
 
 - **Deep queues.** Shards and host threads are both busy, at about 7 µs per operation. The ceiling

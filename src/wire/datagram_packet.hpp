@@ -29,13 +29,14 @@ enum class PacketKind : uint8_t {
   kReply = 2,    // A kIoReply.
   kProbe = 3,    // Instead of a frame, it has as many zeros as its size class allows.
   kProbeReply = 4,
-  // These three kinds have a SegmentHeader.
-  kSegment = 5,
-  kSegmentProbe = 6,  // Asks for an acknowledgement at once.
-  kSegmentAck = 7,
-  // Asks about a late request. Instead of a frame, both kinds have kQuerySize zeros.
-  kQuery = 8,
-  kLossReport = 9,  // The request has not arrived, or was answered before the query arrived.
+  // Asks about a late request, and must queue behind it. Instead of a frame, both kinds have
+  // kQuerySize zeros.
+  kQuery = 5,
+  kLossReport = 6,  // The request has not arrived, or was answered before the query arrived.
+  // The kinds from here on have a SegmentHeader, and bypass a backlog of the others.
+  kSegment = 7,
+  kSegmentProbe = 8,  // Asks for an acknowledgement at once.
+  kSegmentAck = 9,
 };
 
 struct PacketHeader {

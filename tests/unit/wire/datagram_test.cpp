@@ -187,7 +187,9 @@ TEST_F(DatagramTest, QueryRepairsALossBeforeTheLongestTimeout) {
   start();
   for (const PacketKind lost_kind : {PacketKind::kRequest, PacketKind::kReply}) {
     datagrams.set_filter([&](const Datagram& datagram) {
-      return load_value<PacketHeader>(datagram.bytes.data()).kind != lost_kind;
+      const PacketKind kind = load_value<PacketHeader>(datagram.bytes.data()).kind;
+      EXPECT_LT(kind, PacketKind::kSegment) << "a query must not overtake its request";
+      return kind != lost_kind;
     });
     const Timestamp start_time = world.get_time();
     EXPECT_FALSE(exchange_datagrams());

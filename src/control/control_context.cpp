@@ -62,10 +62,10 @@ NodeId ControlContext::get_admitted_id(const ClusterMap& map) const {
   return entry != nullptr && entry->is_up && entry->incarnation == node.incarnation ? entry->id : 0;
 }
 
-NodeId ControlContext::get_planner_id() const {
+NodeId ControlContext::get_planner_id(NodeId excluded_id) const {
   NodeId slow_id = 0;
   for (const auto& [id, entry] : *get_map()->nodes) {
-    if (!entry.is_up || entry.role != NodeRole::kController) continue;
+    if (!entry.is_up || entry.role != NodeRole::kController || id == excluded_id) continue;
     if (!is_drained_as_slow(&entry)) return id;
     slow_id = id;
   }

@@ -44,8 +44,8 @@ class ControlContext {
   // Returns this process's node ID if `map` lists it as up, and otherwise 0.
   [[nodiscard]] NodeId get_admitted_id(const ClusterMap& map) const;
   // Returns the controller with the lowest ID that is up, or 0. One that is drained as slow is the
-  // last choice.
-  [[nodiscard]] NodeId get_planner_id() const;
+  // last choice. With the planner as `excluded_id`, this is its successor.
+  [[nodiscard]] NodeId get_planner_id(NodeId excluded_id = 0) const;
   [[nodiscard]] bool is_planner() const;
   [[nodiscard]] bool is_cluster_large() const {
     return get_map()->nodes->size() > options.max_small_cluster_size;

@@ -52,12 +52,9 @@ void LoadCollector::handle_tick() {
   const BalancerOptions& options = context_.options.planner.balancer;
   if (context_.get_running_time() - round_time_ < options.round_interval) return;
   round_time_ = context_.get_running_time();
-  std::vector<NodeId> ids;
-  for (const Node* node : context_.get_map()->list_up_nodes(NodeRole::kController)) {
-    ids.push_back(node->id);
-  }
   // The planner's successor keeps a model too, which it needs as soon as the planner fails.
-  const bool is_standby = ids.size() > 1 && ids[1] == context_.get_admitted_id(*context_.get_map());
+  const NodeId self = context_.get_admitted_id(*context_.get_map());
+  const bool is_standby = self != 0 && self == context_.get_planner_id(context_.get_planner_id());
   if (!context_.is_planner() && !is_standby) {
     model_.reset();
     volumes_.clear();
@@ -65,6 +62,10 @@ void LoadCollector::handle_tick() {
     return;
   }
   if (!model_) model_.emplace(options);
+  std::vector<NodeId> ids;
+  for (const Node* node : context_.get_map()->list_up_nodes(NodeRole::kController)) {
+    ids.push_back(node->id);
+  }
   const LoadQuery query{model_->get_hot_threshold(),
                         static_cast<uint32_t>(kClientSampleCount / ids.size() + 1), is_standby};
   collector_.collect_metrics(

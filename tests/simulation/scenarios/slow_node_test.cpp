@@ -36,6 +36,10 @@ void write_for(Scenario& scenario, Duration duration) {
   write_until(scenario, [] { return false; }, duration);
 }
 
+SimulatedNode& get_first_controller(Scenario& scenario) {
+  return scenario.get_node(scenario.get_map()->list_up_nodes(NodeRole::kController).front()->name);
+}
+
 bool is_slow(const Scenario& scenario, const SimulatedNode& node) {
   return is_drained_as_slow(scenario.get_map()->find_node(node.get_name()));
 }
@@ -89,10 +93,27 @@ TEST(SlowNode, ControllerWithADelayedLinkIsDrainedUntilItRecovers) {
 
 TEST(SlowNode, PlannerWithShortPausesIsDrained) {
   run_under_load([](Scenario& scenario) {
-    SimulatedNode& node =
-        scenario.get_node(scenario.get_map()->list_up_nodes(NodeRole::kController).front()->name);
+    SimulatedNode& node = get_first_controller(scenario);
     pause_repeatedly(scenario, node, 50ms, 50ms, 40);
     require_sole_drain(scenario, node);
+  });
+}
+
+TEST(SlowNode, SuccessorOfADrainedPlannerGetsCurrentLoadReports) {
+  run_under_load([](Scenario& scenario) {
+    SimulatedNode& node = get_first_controller(scenario);
+    scenario.get_network().set_link_speed(node.get_host(), 5ms, 0);
+    write_for(scenario, 4s);
+    scenario.use_new_volume(WritePolicy::kWriteBack);
+    write_for(scenario, 3s);
+    require_sole_drain(scenario, node);
+    const auto has_volume_load = [&](const NodeMetrics& metrics) {
+      return metrics.balancer && std::ranges::count(metrics.balancer->volumes, scenario.volume.id,
+                                                    &ClientLoad::id) != 0;
+    };
+    const AdminReply reply = scenario.run_admin_request({.operation = AdminOperation::kGetMetrics});
+    Scenario::require(std::ranges::any_of(reply.metrics, has_volume_load), "the new volume's load");
+    scenario.get_network().heal();
   });
 }
 

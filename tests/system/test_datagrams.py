@@ -17,7 +17,11 @@ def sum_values(cluster, name):
 
 
 def get_udp_address(cluster, node_name):
-    return tuple(cluster.find_process(node_name).connections("udp")[0].laddr)
+    """A shard receives at its TCP address. It also has an ephemeral port, for its own probes."""
+    process = cluster.find_process(node_name)
+    (address,) = ({entry.laddr for entry in process.connections("udp")}
+                  & {entry.laddr for entry in process.connections("tcp") if not entry.raddr})
+    return tuple(address)
 
 
 def write_and_verify_until(disk, condition, description):

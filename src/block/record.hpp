@@ -1,6 +1,7 @@
 // The record: the unit of change in mirror streams, slice copies and pool writes.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -9,6 +10,8 @@
 #include "base/types.hpp"
 
 namespace symblock {
+
+inline constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
 
 // The blocks are deleted, and the record has no payload.
 inline constexpr uint32_t kRecordDeletes = 1U << 0;

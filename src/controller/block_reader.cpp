@@ -1,7 +1,6 @@
 #include "controller/block_reader.hpp"
 
 #include <algorithm>
-#include <array>
 
 #include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
@@ -11,8 +10,6 @@
 
 namespace symblock {
 namespace {
-
-constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
 
 uint32_t get_zero_checksum() {
   static const uint32_t checksum = compute_checksum(kZeroBlock);

@@ -29,7 +29,7 @@ std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& reque
                     anchor.home.shard.get_map().version};
   const bool is_trim = header.operation == IoOperation::kTrim;
   const bool needs_check = !is_trim && is_rule_enabled("check_space_of_parts") &&
-                           has_full_replica(anchor.home.shard.pool, request.get_range());
+                           has_full_replica(anchor.home.shard, request.get_range());
   std::unique_ptr<Intent> intent(
       new Intent(anchor, {id, header.offset, header.length, is_trim ? 1U : 0U},
                  needs_check ? Phase::kCheckingSpace : Phase::kStoringPayload));

@@ -66,9 +66,8 @@ bool has_record_before_recovery(HomeContext& home, const ReplicatedLog& log,
 
 // A trim must lie within one block.
 ByteSpan get_fragment(const Request& request, uint32_t index) {
-  static constexpr std::array<std::byte, kBlockSize> kZeros{};
   if (request.header.operation == IoOperation::kTrim) {
-    return ByteSpan(kZeros).first(request.header.length);
+    return ByteSpan(kZeroBlock).first(request.header.length);
   }
   return get_block_fragment(request.get_data(), request.header.offset, index);
 }

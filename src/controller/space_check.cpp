@@ -1,6 +1,7 @@
 #include "controller/space_check.hpp"
 
 #include "base/test_hooks.hpp"
+#include "controller/range_pieces.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 
@@ -36,13 +37,11 @@ SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
   return SpaceVerdict::kPending;
 }
 
-bool has_full_replica(PoolClient& pool, const BlockRange& range) {
+bool has_full_replica(ShardContext& shard, const BlockRange& range) {
   bool is_full = false;
-  for (uint64_t block = range.first_block; block < range.get_end_block();
-       block += kBlocksPerExtent - block % kBlocksPerExtent) {
-    const RoutingKey key = get_routing_key(range.volume_id, block);
-    pool.request_space_reports(key);
-    is_full = is_full || pool.is_full(key);
+  for (const RangePiece& piece : list_range_pieces(shard.get_map(), range)) {
+    shard.pool.request_space_reports(piece.key);
+    is_full = is_full || shard.pool.is_full(piece.key);
   }
   return is_full;
 }

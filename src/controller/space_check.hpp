@@ -13,6 +13,6 @@ namespace symblock {
 SpaceVerdict check_pool_space(HomeContext& home, Request& request);
 
 // Whether the slices of a write that spans slices must be asked before its intent is stored.
-bool has_full_replica(PoolClient& pool, const BlockRange& range);
+bool has_full_replica(ShardContext& shard, const BlockRange& range);
 
 }  // namespace symblock

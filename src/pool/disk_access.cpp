@@ -2,10 +2,9 @@
 
 #include <sys/mman.h>
 
-#include <array>
-
 #include "base/checksum.hpp"
 #include "base/result.hpp"
+#include "block/record.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -91,8 +90,7 @@ uint32_t BlockData::compute_stored_checksum() const {
 }
 
 BlockData get_corrupt_block() {
-  static constexpr std::array<std::byte, kBlockSize> kZeros{};
-  return {.checksum = 0, .bytes = kZeros.data()};  // The CRC32C of a block of zeros is not 0.
+  return {.checksum = 0, .bytes = kZeroBlock.data()};  // The CRC32C of a block of zeros is not 0.
 }
 
 BlockData get_slot_contents(const std::byte* slot_bytes, const StoredBlock& expected) {

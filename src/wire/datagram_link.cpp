@@ -137,6 +137,17 @@ void DatagramEndpoint::send_probe_packet(const DatagramLink& link, DatagramSocke
   send_zero_packet(link, socket, header);
 }
 
+void DatagramEndpoint::send_query_packet(const DatagramLink& link, DatagramSocket& socket,
+                                         PacketKind kind, uint8_t slot_index,
+                                         uint64_t sequence) const {
+  send_zero_packet(link, socket,
+                   {.channel_id = link.peer_channel_id,
+                    .sequence = sequence,
+                    .kind = kind,
+                    .slot_index = slot_index,
+                    .frame_size = kQuerySize});
+}
+
 void DatagramEndpoint::send_zero_packet(const DatagramLink& link, DatagramSocket& socket,
                                         const PacketHeader& header) const {
   store_packet(socket.append_datagram(link.peer_address, sizeof header + header.frame_size), header,

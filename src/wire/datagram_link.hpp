@@ -119,9 +119,9 @@ class DatagramEndpoint {
                                  bool is_retransmission) const;
   void send_probe_packet(const DatagramLink& link, DatagramSocket& socket, uint64_t sequence,
                          uint8_t size_class) const;
-  // Its fragment is header.frame_size zeros.
-  void send_zero_packet(const DatagramLink& link, DatagramSocket& socket,
-                        const PacketHeader& header) const;
+  // `kind` is kQuery or kLossReport.
+  void send_query_packet(const DatagramLink& link, DatagramSocket& socket, PacketKind kind,
+                         uint8_t slot_index, uint64_t sequence) const;
   void set_credit(uint8_t credit) { credit_ = credit; }
 
   // Counts the packet as rejected unless `link` is not null and has the packet's key.
@@ -136,6 +136,9 @@ class DatagramEndpoint {
     return is_requester_ ? link.keys.requester_key : link.keys.responder_key;
   }
   [[nodiscard]] PacketHeader make_header(const DatagramLink& link, uint8_t slot_index) const;
+  // Its fragment is header.frame_size zeros.
+  void send_zero_packet(const DatagramLink& link, DatagramSocket& socket,
+                        const PacketHeader& header) const;
 
   bool is_requester_;
   uint8_t credit_ = 0;

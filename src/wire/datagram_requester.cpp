@@ -257,12 +257,8 @@ void DatagramRequester::check_request(Link& link, uint8_t slot_index) {
   uint8_t& query_count = link.query_counts[slot_index];
   // With a backlog, the reply may be in this host's own socket.
   if (age >= get_timeout(link, query_count) && !link.socket->has_backlog()) {
-    send_zero_packet(link, *link.socket,
-                     {.channel_id = link.peer_channel_id,
-                      .sequence = link.slots[slot_index].sequence,
-                      .kind = PacketKind::kQuery,
-                      .slot_index = slot_index,
-                      .frame_size = kQuerySize});
+    send_query_packet(link, *link.socket, PacketKind::kQuery, slot_index,
+                      link.slots[slot_index].sequence);
   }
   while (age >= get_timeout(link, query_count)) ++query_count;
   advance_alarm(link.send_times[slot_index] + get_timeout(link, query_count));

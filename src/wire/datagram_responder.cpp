@@ -122,12 +122,7 @@ void DatagramResponder::handle_query(const Link& link, const PacketHeader& heade
   const bool is_request_lost = header.sequence > link.slots[index].sequence;
   if (source != link.peer_address || !(is_request_lost || is_reply_lost)) return;
   record_probe("datagram.loss_reported");
-  send_zero_packet(link, *socket_,
-                   {.channel_id = link.peer_channel_id,
-                    .sequence = header.sequence,
-                    .kind = PacketKind::kLossReport,
-                    .slot_index = index,
-                    .frame_size = kQuerySize});
+  send_query_packet(link, *socket_, PacketKind::kLossReport, index, header.sequence);
 }
 
 void DatagramResponder::release_acknowledged_replies(Link& link, const PacketHeader& header) {

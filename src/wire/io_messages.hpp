@@ -38,8 +38,7 @@ enum class IoOperation : uint8_t {
   // every write to the volume that was acknowledged before it is on two disks.
   kFlush = 6,
   // Answered by any shard. The offset is that of an extent, and the length counts extents. The
-  // reply
-  // is an ExtentList (wire/extent_list.hpp), padded to kBlockSize.
+  // reply is an ExtentList (wire/extent_list.hpp), padded to kBlockSize.
   kListExtents = 7,
 };
 

@@ -6,6 +6,7 @@ import itertools
 import json
 import subprocess
 import tempfile
+import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -87,6 +88,26 @@ def plan_crash(cluster: Target, second: int) -> tuple[list[str], dict[int, Calla
     victims: list[str] = []
     return victims, {second - 1: lambda: victims.append(cluster.find_log_copies()[0]),
                      second: lambda: cluster.destroy_nodes(*victims)}
+
+
+@contextlib.contextmanager
+def pause_repeatedly(cluster: Cluster, name: str, pause_seconds: float,
+                     run_seconds: float) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def run_cycles() -> None:
+        while not stop_event.is_set():
+            with cluster.pause_node(name):
+                stop_event.wait(pause_seconds)
+            stop_event.wait(run_seconds)
+
+    thread = threading.Thread(target=run_cycles)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
 
 
 def select_fields(report: Any, *names: str) -> dict[str, Any]:

@@ -7,29 +7,20 @@ Usage: PYTHONPATH=tools python3 -m performance.slow_nodes --rate 100000
 """
 
 import argparse
+import contextlib
 import datetime
 import re
 import sys
-import threading
 from pathlib import Path
 from typing import Any
 
 from fault_campaign.target import Target
 from harness.bench import run_observed_bench
-from performance.measurement import (create_parser, format_host_options, print_json, select_fields,
-                                     start_cluster)
+from performance.measurement import (create_parser, format_host_options, pause_repeatedly,
+                                     print_json, select_fields, start_cluster)
 
 DEFAULT_PATTERNS = ["controller-5:50:50", "controller-1:80:20", "controller-5:150:1850",
                     "pool-2:80:20"]
-
-
-def pause_repeatedly(cluster: Target, pattern: str, stop_event: threading.Event) -> None:
-    name, pause_ms, run_ms = pattern.split(":")
-    print(f"{datetime.datetime.now()} first pause of {name}", file=sys.stderr)
-    while not stop_event.is_set():
-        with cluster.pause_node(name):
-            stop_event.wait(int(pause_ms) / 1000)
-        stop_event.wait(int(run_ms) / 1000)
 
 
 def list_verdicts(cluster: Target) -> list[str]:
@@ -40,23 +31,20 @@ def list_verdicts(cluster: Target) -> list[str]:
 
 def measure_pattern(cluster: Target, pattern: str, arguments: argparse.Namespace,
                     bench_options: list[str]) -> dict[str, Any]:
-    stop_event = threading.Event()
-    thread = threading.Thread(target=pause_repeatedly, args=(cluster, pattern, stop_event))
     windows = []
 
     def handle_second(window: Any) -> None:
         windows.append(window)
         if len(windows) == arguments.healthy_seconds and pattern != "none":
-            thread.start()
+            name, pause_ms, run_ms = pattern.split(":")
+            print(f"{datetime.datetime.now()} first pause of {name}", file=sys.stderr)
+            stack.enter_context(
+                pause_repeatedly(cluster, name, int(pause_ms) / 1000, int(run_ms) / 1000))
 
-    try:
+    with contextlib.ExitStack() as stack:
         report = run_observed_bench(
             cluster, [f"--workload={arguments.workload}", f"--duration={arguments.duration}",
                       *format_host_options(arguments), *bench_options], handle_second)
-    finally:
-        stop_event.set()
-        if thread.is_alive():
-            thread.join()
     return {"pattern": pattern, "verdicts": list_verdicts(cluster),
             **{field: [round(window[field]) for window in windows]
                for field in ("p99_us", "longest_stall_us")},

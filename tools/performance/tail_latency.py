@@ -11,8 +11,6 @@ import argparse
 import contextlib
 import dataclasses
 import os
-import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -21,30 +19,17 @@ from typing import Any
 from fault_campaign.faults import crash_and_erase, pause_node
 from fault_campaign.target import Target
 from harness import find_binary
-from performance.measurement import (create_parser, format_host_options, print_json, run_bench,
-                                     select_fields, start_cluster)
+from performance.measurement import (create_parser, format_host_options, pause_repeatedly,
+                                     print_json, run_bench, select_fields, start_cluster)
 
 START_SECOND = 4
 # A slow node alternately runs and is stopped for this long.
 SLOW_NODE_INTERVAL_SECONDS = 0.05
 
 
-@contextlib.contextmanager
-def slow_down_node(cluster: Target, names: list[str]) -> Iterator[None]:
-    stop_event = threading.Event()
-
-    def pause_periodically() -> None:
-        while not stop_event.wait(SLOW_NODE_INTERVAL_SECONDS):
-            with cluster.pause_node(names[0]):
-                time.sleep(SLOW_NODE_INTERVAL_SECONDS)
-
-    thread = threading.Thread(target=pause_periodically)
-    thread.start()
-    try:
-        yield
-    finally:
-        stop_event.set()
-        thread.join()
+def slow_down_node(cluster: Target, names: list[str]) -> AbstractContextManager[None]:
+    return pause_repeatedly(cluster, names[0], SLOW_NODE_INTERVAL_SECONDS,
+                            SLOW_NODE_INTERVAL_SECONDS)
 
 
 @contextlib.contextmanager

@@ -96,13 +96,19 @@ TEST(HotRange, ReadNeverFollowsALeaderThatWasSentBeforeIt) {
   run_on_both_transports("combine_only_earlier_requests", script, make_hot_range_options(3));
 }
 
+// Returns a write of host 0, and the trap that holds its first attempt.
+std::pair<RequestPointer, FrameTrap&> submit_delayed_write(Scenario& scenario) {
+  FrameTrap& trap =
+      scenario.add_trap(match_frames(MessageType::kIoRequest, scenario.get_host(0).get_name()));
+  const RequestPointer delayed_write = scenario.submit(0, kWrite);
+  scenario.wait_for_trap(trap);
+  return {delayed_write, trap};
+}
+
 TEST(HotRange, DelayedLeaderThatWasAppliedAnswersNoFollower) {
   const auto script = [](Scenario& scenario) {
     make_range_hot(scenario, kWrite);
-    FrameTrap& trap =
-        scenario.add_trap(match_frames(MessageType::kIoRequest, scenario.get_host(0).get_name()));
-    const RequestPointer delayed_write = scenario.submit(0, kWrite);
-    scenario.wait_for_trap(trap);
+    const auto [delayed_write, trap] = submit_delayed_write(scenario);
     scenario.wait_for(delayed_write);
     scenario.write(1);
     const RequestPointer follower = scenario.submit(2, kWrite);
@@ -117,10 +123,7 @@ TEST(HotRange, DelayedLeaderThatWasAppliedAnswersNoFollower) {
 TEST(HotRange, RepeatedWriteGetsACompletionRecord) {
   const auto script = [](Scenario& scenario) {
     make_range_hot(scenario, kWrite);
-    FrameTrap& trap =
-        scenario.add_trap(match_frames(MessageType::kIoRequest, scenario.get_host(0).get_name()));
-    const RequestPointer delayed_write = scenario.submit(0, kWrite);
-    scenario.wait_for_trap(trap);
+    const RequestPointer delayed_write = submit_delayed_write(scenario).first;
     send_leaders_until_complete(scenario, kWrite, delayed_write);
     scenario.wait_for_requests();
     scenario.write(2);

@@ -58,3 +58,24 @@ Commit 2feaf26 has flushes, dirty marks and the cache's checks, and still uses o
 | Longest stall at that rate, ms | 55, 55, 42 | 47, 47, 52 |
 
 The third pair had up to 1.4% steal time, and the others at most 0.1%. The difference is within the variation.
+
+## Mirror links on datagrams
+
+Four storage machines with one shard each and four host machines, all with 4 vCPUs, an MTU of 1,500, a round trip of
+about 2 ms through tunnels, and socket buffer limits of 212,992. Host machines had up to 38% steal time. 600 hosts ran
+`vireo` with 600 volumes, `data_size=64M` and default cluster settings, once per row. Every history passed the checker,
+without an I/O error, wrong answer or eviction. Percentiles are the highest of the four machines'.
+
+| Condition | Served, k ops/s | p50 | p99 | Drains | Retransmitted segments | Mirrored, at 4 KiB per record | TCP between controllers |
+|---|---|---|---|---|---|---|---|
+| 10,000 ops/s for 8 s | 10.0 | 6.8 ms | 21 ms | 0 | 40 | 264 MB | 70 MB |
+| Saturation for 4 s | 42.5 | 35 ms | 262 ms | 1 | 2,036 | 666 MB | 452 MB |
+
+Segments therefore carried about three quarters or more of the mirrored bytes in the first row. The TCP figure covers
+all traffic between the shards, including the drain's in the second row.
+
+The drained controller's acknowledgements took 60 ms, against 7.9 ms for its peers. **Four more drains of two
+controllers followed in 23 idle minutes**, at 13.5 to 14.8 ms against 2.0 to 2.4 ms. Those two machines had the most steal
+time since boot, 14% and 3% against 1%, but the cause is not established.
+
+Not measured: loss, reordering, duplication, blocked UDP, one hot slice, overload, and an MTU of 9,000.

@@ -216,6 +216,18 @@ P5 at 0ea8f82, as the busiest controller's load over the mean:
 
 The worst of the four runs on the two earlier commits was 1.15, with `hot-reads`.
 
+## Fourth check: mirror links over UDP
+
+Two runs of `promise_check` from 0eccebd, with a fixed failure timeout of 500 ms, found no violation.
+
+| Seed | Workload | Faults | Requests | Longest wait |
+|---|---|---|---|---|
+| 15001 | `mixed`, 5 controllers, up to 4 faults at once | 43 | 149,055 | 9.3 s |
+| 15002 | `spanning`, 2 shards, mostly datagram faults and full pools | 29 | 148,422 | 9.3 s |
+
+This check is incomplete. It did not cover combined requests, adaptive failure timeouts, drains of slow
+nodes, P5, the `streaming` workload, the fault campaign, the PostgreSQL check, or later commits.
+
 ## Changes to existing fault tests
 
 | Commit | Change | Verdict |

@@ -40,7 +40,7 @@ backlog of requests. Neither change was measured by itself. Each second of one r
 | 1% | 4.1, 4.1, 4.2, 4.1 | 7.9, 8.3, 8.3, 8.4 |
 
 This is why datagrams are the default. The second with 132 ms is unexplained. Similar seconds occurred without
-loss, as above, and once at 1% with holding. Saturation, large writes and separate machines were not measured.
+loss, as above, and once at 1% with holding.
 
 ## Against 0.1.0
 
@@ -48,3 +48,6 @@ Three alternating runs, together with slow-node detection, heavy-volume limits a
 1 ms was 273, 242 and 257 k ops/s against 181, 166 and 181. Its crash stall was 419, 286 and 327 ms, against 100 to
 174 ms before these changes. Deep queues gave 558, 672 and 766 k against 977, 893 and 889. Which change causes these
 two regressions is unknown. At 260,000 ops/s, 0.1% loss gave a p99 of 0.92 and 0.66 ms, and 1% a p99.9 of 12 and 5.6 ms.
+
+In those runs the hosts' queries also went to the priority sockets, and so overtook their requests. That was the
+first guess for the stall, and it was wrong: after the fix, three crashes stalled for 332, 426 and 380 ms.

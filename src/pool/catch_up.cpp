@@ -93,7 +93,12 @@ Task<> CatchUp::run_worker() {
     auto job = jobs_.find(base_index);
     if (job == jobs_.end() || !std::exchange(job->second.is_queued, false)) continue;
     const Job started = job->second;
-    const PoolStatus status = co_await catch_up_replica(base_index, started.pool_epoch);
+    PoolStatus status = co_await catch_up_replica(base_index, started.pool_epoch);
+    std::optional<uint64_t> digest;
+    if (status == PoolStatus::kOk && context_.get_base(base_index).sole_replica_digest) {
+      digest = co_await context_.compute_swept_digest(base_index);
+      if (!digest) status = PoolStatus::kUnavailable;
+    }
     if (status != PoolStatus::kOk && status != PoolStatus::kStale) {
       co_await context_.scheduler.wait_for_tick();
     }
@@ -103,9 +108,7 @@ Task<> CatchUp::run_worker() {
       continue;
     }
     if (status == PoolStatus::kOk && job->second.repeat_count == started.repeat_count) {
-      const bool needs_digest = context_.get_base(base_index).sole_replica_digest.has_value();
-      caught_up_replicas_.push_back({base_index, started.pool_epoch,
-                                     needs_digest ? context_.compute_swept_digest(base_index) : 0});
+      caught_up_replicas_.push_back({base_index, started.pool_epoch, digest.value_or(0)});
       jobs_.erase(job);
     } else {
       enqueue_job(base_index);

@@ -1,92 +1,166 @@
 #include "pool/checkpoint.hpp"
 
+#include "pool/page_writer.hpp"
+
 namespace symblock::pool {
 namespace {
 
-constexpr uint64_t kStepSlotCount = kSlotsPerStripe;
-// A step ends with an extent, whose blocks and tombstones take at most this many more slots.
-constexpr uint64_t kStepOverrunSlotCount = 8;
+// A step ends at either limit. Inline extents count as snapshots by their size.
+constexpr size_t kStepPageCount = 32;
+constexpr size_t kStepSize = 24 * kMaxOperationsSize;
+constexpr size_t kMinInlineCost = 256;
+constexpr uint32_t kSegmentsPerOperation = 16000;
 
-struct Cursor {
-  uint32_t base_index = 0;
-  ExtentKey key;
-};
-
-void append_extent(LogWriter& log, uint32_t base_index, const ExtentKey& key,
-                   const Extent& extent) {
-  if (const std::vector<BlockEntry> blocks = extent.list_blocks(); !blocks.empty()) {
-    std::array<std::byte, sizeof(BlockBitmap) + sizeof(ExpandedExtent)> payload;
-    const std::byte* end = store_bytes(store_value(payload.data(), extent.get_bitmap()),
-                                       std::as_bytes(std::span(blocks)));
-    log.append_operation({OperationType::kRestoreExtent, base_index, key.get_address(0)},
-                         {payload.data(), end});
-  }
-  for (const BlockRun& run : extent.get_tombstones()) {
-    log.append_operation({OperationType::kDelete, base_index, key.get_address(run.first_index),
-                          run.version, 0, run.block_count});
-  }
+// In the worst case every operation fills just over half of a slot.
+constexpr uint64_t estimate_metadata_slot_count(uint64_t size) {
+  return size * 21 / 10 / kMaxOperationsSize + 16;
 }
 
-// Returns the cursor of the next step, or nothing after the last replica.
-std::optional<Cursor> append_step(PoolIndex& index, LogWriter& log, const Cursor& cursor) {
-  const uint64_t slot_limit = log.get_open_slot_count() + kStepSlotCount;
-  const auto& replicas = index.get_replicas();
-  for (auto entry = replicas.lower_bound(cursor.base_index); entry != replicas.end(); ++entry) {
-    const auto& [base_index, replica] = *entry;
-    if (replica.state.since_epoch == 0) continue;
-    const ExtentKey first_key = base_index == cursor.base_index ? cursor.key : ExtentKey{};
-    if (log.get_open_slot_count() >= slot_limit) return Cursor{base_index, first_key};
-    log.append_state(OperationType::kRaiseState, base_index, replica.state);
-    for (auto extent = replica.extents.lower_bound(first_key); extent != replica.extents.end();
-         ++extent) {
-      if (log.get_open_slot_count() >= slot_limit) return Cursor{base_index, extent->first};
-      append_extent(log, base_index, extent->first, extent->second);
+class CheckpointWriter {
+ public:
+  CheckpointWriter(Scheduler& scheduler, PoolIndex& index, PageLoader& loader, LogWriter& log)
+      : scheduler_(scheduler), index_(index), loader_(loader), log_(log) {}
+
+  // This comes first, so that a later step names only slots that it or the replay finds used.
+  Task<> write_used_segments(const SegmentTable& segments) {
+    for (uint32_t first = 0; first < segments.get_segment_count();) {
+      co_await wait_for_space(kMaxOperationsSize, 0);
+      log_.append_operation({.type = OperationType::kListUsedSegments, .slot = first},
+                            segments.encode_used_segments(first, kSegmentsPerOperation));
+      const int error = co_await log_.commit();
+      if (error == 0) first += kSegmentsPerOperation;
     }
   }
-  return std::nullopt;
-}
 
-void append_last_step(PoolIndex& index, LogWriter& log) {
-  const auto append_completion = [&](const RecordHeader& header) { log.append_completion(header); };
-  index.get_completions().for_each_watermark(append_completion);
-  index.get_completions().for_each_record(0, UINT64_MAX, append_completion);
-  for (const auto& [base_index, replica] : index.get_replicas()) {
-    for (const ShutdownMarker& marker : replica.markers) log.append_marker(base_index, marker);
+  Task<> write_replicas() {
+    for (std::optional<ExtentId> cursor = ExtentId(); cursor;) {
+      co_await wait_for_space(
+          std::min<uint64_t>(kStepSize, index_.get_checkpoint_size()),
+          std::min<uint64_t>(kStepPageCount, index_.get_cache().get_totals().pageable_count));
+      const std::optional<ExtentId> next_cursor = append_step(*cursor);
+      append_snapshots(index_.get_cache(), log_, snapshots_);
+      const int error = co_await log_.commit();
+      if (error == 0) cursor = next_cursor;
+      if (deferred_ids_.empty()) continue;
+      const bool is_loaded = co_await loader_.load_extents(deferred_ids_);
+      if (!is_loaded) co_await scheduler_.wait_for_tick();
+    }
   }
-}
+
+  Task<> write_completions_and_markers() {
+    for (int error = EIO; error != 0;) {
+      while (!has_space(estimate_slot_count(
+          0, index_.get_completion_count() + kOperationsPerMarker * index_.get_marker_count()))) {
+        co_await scheduler_.wait_for_change();
+      }
+      const auto append_completion = std::bind_front(&LogWriter::append_completion, &log_);
+      index_.get_completions().for_each_watermark(append_completion);
+      index_.get_completions().for_each_record(0, UINT64_MAX, append_completion);
+      for (const auto& [base_index, replica] : index_.get_replicas()) {
+        for (const ShutdownMarker& marker : replica.markers) log_.append_marker(base_index, marker);
+      }
+      error = co_await log_.commit();
+    }
+  }
+
+ private:
+  [[nodiscard]] bool has_space(uint64_t slot_count) const {
+    return !log_.has_pending_erasure() && log_.get_free_slot_count() >= slot_count &&
+           log_.get_error() == 0;
+  }
+
+  Task<> wait_for_space(uint64_t size, uint64_t page_count) {
+    max_page_count_ = std::max<uint64_t>(page_count, 1);
+    while (!has_space(estimate_metadata_slot_count(size) + estimate_page_slot_count(page_count))) {
+      co_await scheduler_.wait_for_change();
+    }
+  }
+
+  [[nodiscard]] bool is_step_full() const {
+    return step_size_ >= kStepSize || page_count_ >= max_page_count_;
+  }
+
+  // Fills snapshots_. Returns the cursor of the next step, or nothing after the last replica.
+  std::optional<ExtentId> append_step(const ExtentId& cursor) {
+    step_size_ = page_count_ = 0;
+    snapshots_.clear();
+    deferred_ids_.clear();
+    const auto& replicas = index_.get_replicas();
+    for (auto entry = replicas.lower_bound(cursor.base_index); entry != replicas.end(); ++entry) {
+      const auto& [base_index, replica] = *entry;
+      if (replica.state.since_epoch == 0) continue;
+      const ExtentKey first_key = base_index == cursor.base_index ? cursor.key : ExtentKey{};
+      if (is_step_full()) return ExtentId{base_index, first_key};
+      log_.append_state(OperationType::kRaiseState, base_index, replica.state);
+      step_size_ += sizeof(LogOperation) + sizeof replica.state;
+      if (const auto key = append_extents(*replica.directory, first_key)) {
+        return ExtentId{base_index, *key};
+      }
+    }
+    return std::nullopt;
+  }
+
+  // Returns the key at which the step ends.
+  std::optional<ExtentKey> append_extents(const ExtentDirectory& directory, ExtentKey first_key) {
+    std::vector<PageRecord> records;
+    auto position = directory.entries.lower_bound(first_key);
+    for (; position != directory.entries.end() && !is_step_full(); ++position) {
+      const auto& [key, entry] = *position;
+      CachedExtent* extent = entry.cached.get();
+      if (extent != nullptr && !extent->deferred_operations.empty()) {
+        for (const ExtentKey& deferred_key : directory.deferred_keys) {
+          if (deferred_ids_.size() == kStepPageCount) break;
+          deferred_ids_.push_back({directory.base_index, deferred_key});
+        }
+        break;
+      }
+      if (entry.is_resident() && !index_.get_cache().is_pageable(*extent)) {
+        snapshots_.push_back(extent);
+        step_size_ += kMinInlineCost + extent->contents.get_encoded_size();
+      } else if (entry.is_resident() && extent->is_dirty()) {
+        snapshots_.push_back(extent);
+        ++page_count_;
+      } else {
+        records.push_back(make_page_record(key, entry));
+        step_size_ += sizeof(PageRecord);
+      }
+    }
+    for (std::span rest(records); !rest.empty();) {
+      const auto part = rest.first(std::min(rest.size(), kPageRecordsPerOperation));
+      rest = rest.subspan(part.size());
+      log_.append_snapshot(OperationType::kListPages, directory.base_index, std::as_bytes(part));
+      step_size_ += sizeof(LogOperation);
+    }
+    return position == directory.entries.end() ? std::nullopt : std::optional(position->first);
+  }
+
+  Scheduler& scheduler_;
+  PoolIndex& index_;
+  PageLoader& loader_;
+  LogWriter& log_;
+  // Of the current step.
+  size_t step_size_ = 0;
+  size_t page_count_ = 0;
+  size_t max_page_count_ = 0;
+  std::vector<CachedExtent*> snapshots_;
+  std::vector<ExtentId> deferred_ids_;  // To be loaded before the next step.
+};
 
 }  // namespace
 
-// In the worst case every operation fills just over half of a slot.
-uint64_t estimate_checkpoint_slot_count(uint64_t size) {
-  return size * 21 / 10 / kMaxOperationsSize + 2 * kStepOverrunSlotCount;
+uint64_t estimate_checkpoint_slot_count(const PoolIndex& index, uint64_t page_count) {
+  return estimate_metadata_slot_count(index.get_checkpoint_size()) +
+         page_count / kStepPageCount * estimate_page_slot_count(kStepPageCount) +
+         estimate_page_slot_count(page_count % kStepPageCount);
 }
 
-Task<> write_checkpoint(Scheduler& scheduler, PoolIndex& index, LogWriter& log) {
+Task<> write_checkpoint(Scheduler& scheduler, const SegmentTable& segments, PoolIndex& index,
+                        PageLoader& loader, LogWriter& log) {
   const LogPosition start = log.get_durable_position();
-  std::optional<Cursor> cursor = Cursor{};
-  while (true) {
-    const uint64_t slot_count =
-        cursor ? std::min(kStepSlotCount + kStepOverrunSlotCount,
-                          estimate_checkpoint_slot_count(index.get_checkpoint_size()))
-               : estimate_slot_count(0, index.get_completion_count() +
-                                            kOperationsPerMarker * index.get_marker_count());
-    if (log.has_pending_erasure() || log.get_free_slot_count() < slot_count ||
-        log.get_error() != 0) {
-      co_await scheduler.wait_for_change();
-      continue;
-    }
-    std::optional<Cursor> next_cursor;
-    if (cursor) {
-      next_cursor = append_step(index, log, *cursor);
-    } else {
-      append_last_step(index, log);
-    }
-    const int error = co_await log.commit();
-    if (error != 0) continue;
-    if (!cursor) break;
-    cursor = next_cursor;
-  }
+  CheckpointWriter writer(scheduler, index, loader, log);
+  co_await writer.write_used_segments(segments);
+  co_await writer.write_replicas();
+  co_await writer.write_completions_and_markers();
   co_await log.save_checkpoint(start);
 }
 

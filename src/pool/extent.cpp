@@ -31,6 +31,46 @@ void expand_run(const BlockRun& run, ExpandedExtent& entries) {
   }
 }
 
+uint64_t hash_extent(const BlockAddress& first_address, uint64_t digest) {
+  if (digest == 0) return 0;
+  const std::array<uint64_t, 3> input{first_address.block_index, first_address.volume_id, digest};
+  return XXH3_64bits(input.data(), sizeof input);
+}
+
+// A run of tombstones is a BlockEntry whose slot field has its first index and its block count.
+std::byte* Extent::encode_entries(std::byte* output) const {
+  output = store_value(output, bitmap_);
+  for (size_t position = 0; position < blocks_.size(); ++position) {
+    output = store_value(output, blocks_.get_entry(position));
+  }
+  for (const BlockRun& run : tombstones_) {
+    output = store_value(
+        output, BlockEntry{run.version, run.first_index | uint32_t{run.block_count} << 16});
+  }
+  return output;
+}
+
+std::optional<Extent> Extent::decode_entries(ByteSpan input, uint64_t slot_count) {
+  const auto bitmap = consume_value<BlockBitmap>(input);
+  if (!bitmap) return std::nullopt;
+  ExpandedExtent entries;
+  for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
+    if (!bitmap->test(index)) continue;
+    const auto entry = consume_value<BlockEntry>(input);
+    if (!entry || entry->slot >= slot_count || entry->version == 0) return std::nullopt;
+    entries[index] = *entry;
+  }
+  while (const auto entry = consume_value<BlockEntry>(input)) {
+    const BlockRun run{entry->version, kNoSlot, static_cast<uint16_t>(entry->slot),
+                       static_cast<uint16_t>(entry->slot >> 16)};
+    if (uint32_t{run.first_index} + run.block_count > kBlocksPerExtent) return std::nullopt;
+    expand_run(run, entries);
+  }
+  std::optional<Extent> extent;
+  if (input.empty()) extent.emplace().assign_entries(entries);
+  return extent;
+}
+
 BlockEntry Extent::get_entry(uint32_t index) const {
   if (bitmap_.test(index)) return blocks_.get_entry(bitmap_.count_below(index));
   for (const BlockRun& run : tombstones_) {
@@ -39,12 +79,14 @@ BlockEntry Extent::get_entry(uint32_t index) const {
   return {};
 }
 
-ExpandedExtent Extent::expand_entries() const {
+ExpandedExtent Extent::expand_entries(WriteVersion tombstone_floor) const {
   ExpandedExtent entries;
   for (uint32_t index = 0, position = 0; position < blocks_.size(); ++index) {
     if (bitmap_.test(index)) entries[index] = blocks_.get_entry(position++);
   }
-  for (const BlockRun& run : tombstones_) expand_run(run, entries);
+  for (const BlockRun& run : tombstones_) {
+    if (run.version > tombstone_floor) expand_run(run, entries);
+  }
   return entries;
 }
 

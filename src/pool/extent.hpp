@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "pool/packed_entries.hpp"
@@ -24,10 +25,24 @@ void append_to_runs(std::vector<BlockRun>& runs, uint32_t index, BlockEntry entr
 // `run` lies within the extent.
 void expand_run(const BlockRun& run, ExpandedExtent& entries);
 
+// Returns the extent's term in its replica's digest. `digest` is Extent::get_digest.
+uint64_t hash_extent(const BlockAddress& first_address, uint64_t digest);
+
 class Extent {
  public:
+  static constexpr size_t kMaxEncodedSize = sizeof(BlockBitmap) + sizeof(ExpandedExtent);
+
+  // Returns nothing if `input` is malformed, or has a slot that is not below `slot_count`.
+  static std::optional<Extent> decode_entries(ByteSpan input, uint64_t slot_count);
+  // Returns the end of the output.
+  std::byte* encode_entries(std::byte* output) const;
+  [[nodiscard]] size_t get_encoded_size() const {
+    return sizeof bitmap_ + (blocks_.size() + tombstones_.size()) * sizeof(BlockEntry);
+  }
+
   [[nodiscard]] BlockEntry get_entry(uint32_t index) const;
-  [[nodiscard]] ExpandedExtent expand_entries() const;
+  // Omits the tombstones up to `tombstone_floor`.
+  [[nodiscard]] ExpandedExtent expand_entries(WriteVersion tombstone_floor = 0) const;
   // A hash of the versions of the blocks and tombstones, equal on replicas with equal contents.
   [[nodiscard]] uint64_t get_digest() const { return digest_; }
   [[nodiscard]] bool is_empty() const { return blocks_.size() == 0 && tombstones_.empty(); }

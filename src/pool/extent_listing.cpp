@@ -6,12 +6,13 @@ namespace symblock::pool {
 namespace {
 
 void add_replica_extents(const Replica& replica, VolumeId volume_id, ExtentList& extents) {
-  for (auto entry = replica.extents.lower_bound({extents.get_first_extent() * kBlocksPerExtent, 0});
-       entry != replica.extents.end() &&
+  for (auto entry = replica.get_extents().lower_bound(
+           {extents.get_first_extent() * kBlocksPerExtent, volume_id});
+       entry != replica.get_extents().end() && entry->first.volume_id == volume_id &&
        entry->first.first_block < extents.get_end_extent() * kBlocksPerExtent;
        ++entry) {
     const auto& [key, extent] = *entry;
-    if (key.volume_id == volume_id && extent.get_bitmap().count_below(kBlocksPerExtent) != 0) {
+    if (extent.block_count != 0 || replica.directory->deferred_keys.contains(key)) {
       extents.add_extent(key.first_block / kBlocksPerExtent);
     }
   }

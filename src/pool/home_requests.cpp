@@ -13,6 +13,16 @@ constexpr size_t kMaxWaitingSize = size_t{128} << 20;
 // More would fill the device's queue, where they delay commits and block the submitting thread.
 constexpr size_t kMaxActiveReadCount = 32;
 
+std::vector<ExtentId> list_written_extents(uint32_t base_index, ByteSpan records) {
+  std::vector<ExtentId> ids;
+  while (const auto record = consume_record(records)) {
+    const RecordHeader& header = record->header;
+    if (header.get_data_block_count() == 0) continue;
+    ids.push_back({base_index, get_extent_key({header.volume_id, header.first_block})});
+  }
+  return ids;
+}
+
 }  // namespace
 
 uint32_t HomeRequests::get_base_index(RoutingKey key) const {
@@ -115,14 +125,23 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
     context_.send_reply(write.origin, status);
     return;
   }
+  // The exact count costs a lookup per record, and matters only when the shard is nearly full.
+  const bool needs_exact_count =
+      !store.can_grow(pending_new_block_count_ + write.block_count, false);
+  if (needs_exact_count || write.has_damaged_block) {
+    std::vector<ExtentId> ids = list_written_extents(write.base_index, records);
+    if (!std::ranges::all_of(ids, std::bind_front(&PoolIndex::is_resident, &store.get_index()))) {
+      context_.scheduler.add_task(
+          load_and_start_write({write, {records.begin(), records.end()}}, std::move(ids)));
+      return;
+    }
+  }
   context_.prepare_replica(write.base_index);
   const WriteVersion floor = write.request.version_floor;
   store.raise_state(write.base_index, {.write_floor = floor,
                                        .complete_floor = is_in_sync(write.base_index) ? floor : 0});
-  // The exact count costs a lookup per record, and matters only when the shard is nearly full.
-  const uint64_t new_count = store.can_grow(pending_new_block_count_ + write.block_count, false)
-                                 ? write.block_count
-                                 : count_new_blocks(write.base_index, records);
+  const uint64_t new_count =
+      needs_exact_count ? count_new_blocks(write.base_index, records) : write.block_count;
   if (new_count != 0 && !store.can_grow(pending_new_block_count_ + new_count, write.is_urgent())) {
     record_probe("pool.no_space");
     // The pending count is an upper bound, so the write may fit once those blocks have committed.
@@ -137,6 +156,24 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
     pending_new_block_count_ -= new_count;
     context_.send_reply(origin, get_commit_status(error));
   });
+}
+
+Task<> HomeRequests::load_and_start_write(WaitingWrite waiting, std::vector<ExtentId> ids) {
+  PoolStore& store = context_.store;
+  const Write& write = waiting.write;
+  waiting_size_ += waiting.records.size();
+  ExtentPins pins(store.get_index().get_cache());
+  store.get_loader().pin_extents(ids, pins);
+  const bool is_loaded = co_await store.get_loader().load_pinned_extents(pins);
+  while (is_loaded && !store.has_space(write.slot_count, write.is_urgent())) {
+    co_await context_.scheduler.wait_for_change();
+  }
+  waiting_size_ -= waiting.records.size();
+  if (!is_loaded) {
+    context_.send_reply(write.origin, PoolStatus::kUnavailable);
+  } else if (context_.messenger.find_channel(write.origin.channel_id) != nullptr) {
+    start_write(write, waiting.records);
+  }
 }
 
 uint64_t HomeRequests::count_new_blocks(uint32_t base_index, ByteSpan records) const {
@@ -219,14 +256,19 @@ void HomeRequests::append_marker(const Write& write) {
 
 bool HomeRequests::handle_space_check(const RequestOrigin& origin, ByteSpan body) {
   const auto request = consume_value<PoolSpaceRequest>(body);
-  if (!request) return false;
-  const RoutingKey key = get_routing_key(request->volume_id, request->first_block);
-  PoolStatus status = check_home(origin, key);
-  if (status == PoolStatus::kOk && !has_space_for(*request, get_base_index(key))) {
+  if (request) context_.scheduler.add_task(check_space(origin, *request));
+  return request.has_value();
+}
+
+Task<> HomeRequests::check_space(RequestOrigin origin, PoolSpaceRequest request) {
+  const RoutingKey key = get_routing_key(request.volume_id, request.first_block);
+  const ExtentId id{get_base_index(key), get_extent_key({request.volume_id, request.first_block})};
+  const bool is_loaded = co_await context_.store.get_loader().load_extent(id);
+  PoolStatus status = is_loaded ? check_home(origin, key) : PoolStatus::kUnavailable;
+  if (status == PoolStatus::kOk && !has_space_for(request, id.base_index)) {
     status = PoolStatus::kNoSpace;
   }
   context_.send_reply(origin, status);
-  return true;
 }
 
 bool HomeRequests::has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const {
@@ -291,10 +333,13 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
   free_read_states_.pop_back();
   std::vector<StoredBlock>& blocks = state->blocks;
   VerifiedRead& read = state->read;
+  const ExtentId id{get_base_index(get_routing_key(request.volume_id, request.first_block)),
+                    get_extent_key({request.volume_id, request.first_block})};
   PoolStatus status = PoolStatus::kStale;
   while (status == PoolStatus::kStale) {
     blocks.clear();
-    status = list_read_blocks(origin, request, blocks);
+    const bool is_loaded = co_await context_.store.get_loader().load_extent(id);
+    status = is_loaded ? list_read_blocks(origin, request, blocks) : PoolStatus::kUnavailable;
     if (status != PoolStatus::kOk || !has_data || blocks.empty()) break;
     status = co_await read.read_blocks(blocks);
   }
@@ -347,13 +392,20 @@ Task<> HomeRequests::recover_slice(RequestOrigin origin, RoutingKey slice_key) {
       status = co_await encode_recovered_state(origin, slice_key, output);
     }
   }
-  if (status != PoolStatus::kOk) output.clear();
-  const BaseSlice& base = context_.get_base(base_index);
-  if (status == PoolStatus::kOk && base.pool_epoch <= origin.map_version &&
-      needs_sole_replica_mark(base)) {
-    context_.control.propose(make_sole_replica_transition(
-        {base_index, base.pool_epoch, context_.compute_swept_digest(base_index)}));
+  const auto needs_mark = [&] {
+    const BaseSlice& base = context_.get_base(base_index);
+    return status == PoolStatus::kOk && base.pool_epoch <= origin.map_version &&
+           needs_sole_replica_mark(base);
+  };
+  if (needs_mark()) {
+    const std::optional<uint64_t> digest = co_await context_.compute_swept_digest(base_index);
+    status = digest ? check_home(origin, slice_key) : PoolStatus::kUnavailable;
+    if (digest && needs_mark()) {
+      context_.control.propose(make_sole_replica_transition(
+          {base_index, context_.get_base(base_index).pool_epoch, *digest}));
+    }
   }
+  if (status != PoolStatus::kOk) output.clear();
   context_.send_reply(origin, status, output);
 }
 
@@ -375,6 +427,23 @@ Task<PoolStatus> HomeRequests::reconcile_replica(uint32_t base_index) {
   co_return status;
 }
 
+std::vector<StoredBlock> HomeRequests::list_control_blocks(uint32_t base_index,
+                                                           KeyRange range) const {
+  PoolIndex& index = context_.store.get_index();
+  const Replica& replica = index.get_replica(base_index);
+  std::vector<StoredBlock> blocks;
+  for (auto extent = replica.get_extents().lower_bound({kAuxiliaryFlag, 0});
+       extent != replica.get_extents().end(); ++extent) {
+    const ExtentKey& key = extent->first;
+    const RoutingKey routing_key = get_routing_key(key.volume_id, key.first_block);
+    if (is_control_block(key.first_block) && routing_key >= range.first_key &&
+        routing_key <= range.last_key && !index.is_volume_deleted(key.volume_id)) {
+      list_stored_blocks(base_index, key, *replica.find_extent(key), blocks);
+    }
+  }
+  return blocks;
+}
+
 Task<PoolStatus> HomeRequests::encode_recovered_state(RequestOrigin origin, RoutingKey slice_key,
                                                       ByteVector& output) {
   PoolStatus status = check_home(origin, slice_key);
@@ -382,19 +451,7 @@ Task<PoolStatus> HomeRequests::encode_recovered_state(RequestOrigin origin, Rout
   const uint32_t base_index = get_base_index(slice_key);
   const Slice& slice = context_.get_map().get_slice(slice_key);
   const KeyRange range{slice.first_key, slice.last_key};
-  PoolIndex& index = context_.store.get_index();
-  Replica& replica = index.get_replica(base_index);
-  index.sweep_replica(replica, false);
-  std::vector<StoredBlock> blocks;
-  for (auto extent = replica.extents.lower_bound({kAuxiliaryFlag, 0});
-       extent != replica.extents.end(); ++extent) {
-    const ExtentKey& key = extent->first;
-    const RoutingKey routing_key = get_routing_key(key.volume_id, key.first_block);
-    if (is_control_block(key.first_block) && routing_key >= range.first_key &&
-        routing_key <= range.last_key) {
-      list_stored_blocks(base_index, key, extent->second, blocks);
-    }
-  }
+  const std::vector<StoredBlock> blocks = list_control_blocks(base_index, range);
   VerifiedRead read(context_, resources_.peers);
   status = co_await read.read_blocks(blocks);
   if (status == PoolStatus::kStale) co_return PoolStatus::kUnavailable;

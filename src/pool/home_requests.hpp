@@ -53,11 +53,13 @@ class HomeRequests {
 
   void start_waiting_writes();
   void start_write(const Write& write, ByteSpan records);
+  Task<> load_and_start_write(WaitingWrite waiting, std::vector<ExtentId> ids);
   [[nodiscard]] uint64_t count_new_blocks(uint32_t base_index, ByteSpan records) const;
   void append_records(const Write& write, ByteSpan records);
   void append_blocks(uint32_t base_index, const RecordView& record, bool has_damaged_block);
   void append_marker(const Write& write);
 
+  Task<> check_space(RequestOrigin origin, PoolSpaceRequest request);
   [[nodiscard]] bool has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const;
 
   Task<> read_blocks(RequestOrigin origin, PoolReadRequest request);
@@ -67,6 +69,8 @@ class HomeRequests {
 
   Task<> recover_slice(RequestOrigin origin, RoutingKey slice_key);
   Task<PoolStatus> reconcile_replica(uint32_t base_index);
+  [[nodiscard]] std::vector<StoredBlock> list_control_blocks(uint32_t base_index,
+                                                             KeyRange range) const;
   Task<PoolStatus> encode_recovered_state(RequestOrigin origin, RoutingKey slice_key,
                                           ByteVector& output);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "base/bytes.hpp"
@@ -11,7 +12,7 @@
 namespace symblock::pool {
 
 inline constexpr uint64_t kPoolMagic = 0x4c4f4f504b4c4253;  // "SBLKPOOL"
-inline constexpr uint32_t kPoolFormatVersion = 2;
+inline constexpr uint32_t kPoolFormatVersion = 3;
 inline constexpr uint32_t kOldestPoolFormatVersion = 1;
 inline constexpr uint32_t kSuperblockCount = 2;
 inline constexpr uint64_t kLogOffset = kSuperblockCount * kBlockSize;
@@ -50,7 +51,8 @@ struct Superblock {
   ScrubState scrub;
 };
 
-// A slot is this header and one block. In a metadata slot only the checksum is not 0.
+// A slot is this header and one block. In a metadata slot only the checksum is not 0. An index
+// page also has a version: kPageVersionFlag plus the checksum.
 struct SlotHeader {
   BlockAddress address;
   WriteVersion version = 0;
@@ -58,6 +60,7 @@ struct SlotHeader {
   uint32_t checksum = 0;  // Of the block.
 };
 
+inline constexpr WriteVersion kPageVersionFlag = uint64_t{1} << 32;
 inline constexpr uint32_t kNoSlot = UINT32_MAX;
 inline constexpr uint32_t kSlotSize = sizeof(SlotHeader) + kBlockSize;
 // A stripe is the shortest run of slots that is aligned to kBlockSize.
@@ -96,7 +99,8 @@ enum class OperationType : uint32_t {
   kPut = 1,     // The blocks are in consecutive slots from `slot`.
   kDelete = 2,  // Leaves tombstones.
   kErase = 3,   // Removes blocks and tombstones, and leaves nothing.
-  // Part of a checkpoint. The payload has a BlockBitmap, then a BlockEntry per set bit. It does not
+  // Part of a checkpoint up to format version 2. The payload has a BlockBitmap, then a BlockEntry
+  // per set bit. It does not
   // replace an equal version, which a relocation earlier in the log may have moved.
   kRestoreExtent = 4,
   kRaiseState = 5,        // The payload is a StoredReplicaState.
@@ -105,6 +109,13 @@ enum class OperationType : uint32_t {
   kEraseCompletions = 8,  // The payload is a KeyRange.
   kAddMarker = 9,         // The payload is a ShutdownMarker.
   kEraseMarkers = 10,
+  // The next three are snapshots: they replace extents by their state after the group whose
+  // sequence number is `version`. The operations of later groups apply on top.
+  kStoreExtent = 11,  // The payload is the encoded extent at `address`.
+  kStorePages = 12,   // The payload has PageRecords, whose pages are part of this group.
+  kListPages = 13,    // Likewise, for pages of earlier groups.
+  // The payload is a bitmap of the segments that are not free, from the segment `slot`.
+  kListUsedSegments = 14,
 };
 
 struct LogOperation {
@@ -129,6 +140,32 @@ struct BlockEntry {
   }
 };
 #pragma pack(pop)
+
+// An index page stores one extent. Each copy has a slot, and no two share a disk block.
+inline constexpr size_t kPageCopyCount = 2;
+
+struct PageLocation {
+  std::array<uint32_t, kPageCopyCount> slots{kNoSlot, kNoSlot};
+  uint32_t checksum = 0;
+
+  [[nodiscard]] bool is_valid() const { return slots[0] != kNoSlot; }
+  friend bool operator==(const PageLocation&, const PageLocation&) = default;
+};
+
+// Starts the block of a page, and is followed by the encoded extent.
+struct PageHeader {
+  BlockAddress address;
+  uint32_t base_index = 0;
+  uint32_t payload_size = 0;
+};
+
+struct PageRecord {
+  BlockAddress address;
+  uint64_t digest = 0;
+  PageLocation page;
+  uint16_t block_count = 0;
+  uint16_t has_tombstones = 0;
+};
 
 struct StoredReplicaState {
   MapVersion since_epoch = 0;  // 0 if the shard has no replica of the base slice.

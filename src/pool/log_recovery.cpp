@@ -159,7 +159,15 @@ class LogReplay {
 
   std::vector<StoredBlock> list_blocks(const StoredGroup& group) {
     std::vector<StoredBlock> blocks;
-    for_each_operation(group.operations, [&](const LogOperation& operation, ByteSpan /*payload*/) {
+    for_each_operation(group.operations, [&](const LogOperation& operation, ByteSpan payload) {
+      while (operation.type == OperationType::kStorePages && !payload.empty()) {
+        const auto record = consume_value<PageRecord>(payload);
+        if (!record || std::ranges::max(record->page.slots) >= segments_.get_slot_count())
+          return false;
+        for (size_t index = 0; index < kPageCopyCount; ++index) {
+          blocks.push_back(get_page_block(record->page, index));
+        }
+      }
       if (operation.type != OperationType::kPut) return true;
       for (uint32_t offset = 0; offset < operation.block_count; ++offset) {
         if (uint64_t{operation.slot} + offset >= segments_.get_slot_count()) return false;
@@ -210,12 +218,12 @@ class LogReplay {
     log_.end = group.end;
     log_.replayed_slot_count += group.metadata_slots.size() + 1;
     for (const uint32_t slot : group.metadata_slots) segments_.pin_slot(slot, group.end.sequence);
-    return for_each_operation(group.operations,
-                              [&](const LogOperation& operation, ByteSpan payload) {
-                                if (operation.type == OperationType::kPut)
-                                  log_.replayed_slot_count += operation.block_count;
-                                return index_.apply_operation(operation, payload);
-                              });
+    return for_each_operation(
+        group.operations, [&](const LogOperation& operation, ByteSpan payload) {
+          if (operation.type == OperationType::kPut)
+            log_.replayed_slot_count += operation.block_count;
+          return index_.apply_operation(group.end.sequence, operation, payload);
+        });
   }
 
   File& file_;
@@ -254,7 +262,7 @@ Task<Result<OpenedLog>> open_log(File& file, Superblock initial, SegmentTable& s
   }
   segments.pin_slot(log.end.next_slot, log.end.sequence + 1);
   segments.release_log(log.superblock.checkpoint.sequence);
-  index.discard_pending_states();
+  index.end_replay();
   co_return log;
 }
 

@@ -90,7 +90,20 @@ void LogWriter::append_operation(LogOperation operation, ByteSpan payload) {
                              operation.type == OperationType::kResetReplica ||
                              operation.type == OperationType::kEraseCompletions ||
                              operation.type == OperationType::kEraseMarkers;
+  if (operation.block_count != 0)
+    pin_extent({operation.base_index, get_extent_key(operation.address)});
 }
+
+// An extent that an earlier group adds cannot be evicted before this group is applied.
+void LogWriter::pin_extent(const ExtentId& id) {
+  if (index_.find_entry(id) == nullptr) return;
+  CachedExtent& extent =
+      index_.get_cache().pin_extent(*index_.get_replica(id.base_index).directory, id.key);
+  open_group_.pinned_extents.push_back(&extent);
+  if (!extent.is_resident && !extent.is_loading) scheduler_.add_task(prefetch_extent(id));
+}
+
+Task<> LogWriter::prefetch_extent(ExtentId id) { co_await loader_.load_extent(id); }
 
 void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data) {
   if (head.next_slot == kNoSlot) open_segment(head);
@@ -117,7 +130,14 @@ void LogWriter::append_block(uint32_t base_index, const BlockAddress& address, W
 
 void LogWriter::append_relocation(const StoredBlock& block, BlockData data, bool is_cold) {
   append_put(is_cold ? relocation_head_ : main_head_, block, data);
-  open_group_.has_relocation = true;
+}
+
+uint32_t LogWriter::append_page(BlockData data) {
+  reserve_metadata(0);
+  const uint32_t slot = main_head_.next_slot;
+  const SlotHeader header{.version = kPageVersionFlag | data.checksum, .checksum = data.checksum};
+  store_bytes(store_value(allocate_slot(main_head_), header), data.get_bytes());
+  return slot;
 }
 
 void LogWriter::append_state(OperationType type, uint32_t base_index,
@@ -245,6 +265,10 @@ Task<> LogWriter::write_group() {
     error = co_await sync_file(file_);
     if (error != 0 && !is_rule_enabled("pool.failed_sync")) error = co_await sync_file(file_);
   }
+  // If a page cannot be read, its operations are deferred.
+  for (const CachedExtent* extent : sealed_group_.pinned_extents) {
+    while (extent->is_loading) co_await scheduler_.wait_for_change();
+  }
 
   std::vector<CommitCallback> callbacks;
   if (error == 0) {
@@ -264,8 +288,9 @@ Task<> LogWriter::write_group() {
 
 void LogWriter::apply_group(const LogPosition& end) {
   for (const MetadataSlot& slot : sealed_group_.metadata_slots) {
-    const bool is_valid = for_each_operation({slot.get_operations(), slot.operations_size},
-                                             std::bind_front(&PoolIndex::apply_operation, &index_));
+    const bool is_valid =
+        for_each_operation({slot.get_operations(), slot.operations_size},
+                           std::bind_front(&PoolIndex::apply_operation, &index_, end.sequence));
     SYMBLOCK_CHECK(is_valid);
   }
   durable_position_ = end;
@@ -292,6 +317,7 @@ void LogWriter::abandon_groups(int error) {
 
 void LogWriter::recycle_group(Group& group, std::vector<CommitCallback>& callbacks) {
   for (const Stripe& stripe : group.stripes) stripe_buffers_.release_buffer(stripe.buffer);
+  for (CachedExtent* extent : group.pinned_extents) index_.get_cache().unpin_extent(*extent);
   std::ranges::move(group.callbacks, std::back_inserter(callbacks));
   group = {};
 }

@@ -1,8 +1,8 @@
 // Appends to the log with group commit. One group is written and synced while the next one fills.
 //
 // Everything appended within one callback is in one group, and a group survives a power loss whole
-// or not at all. Operations reach the index only once their group is durable. The caller checks for
-// space before it appends.
+// or not at all. Operations reach the index only once their group is durable. Their pages are read
+// while it is written. The caller checks for space before it appends.
 #pragma once
 
 #include <functional>
@@ -10,7 +10,7 @@
 
 #include "block/record.hpp"
 #include "pool/disk_access.hpp"
-#include "pool/pool_index.hpp"
+#include "pool/page_loader.hpp"
 #include "pool/scheduler.hpp"
 
 namespace symblock::pool {
@@ -23,8 +23,9 @@ class LogWriter {
   // `error` is 0 or an errno value. After an error, none of the operations has been applied.
   using CommitCallback = std::function<void(int error)>;
 
-  LogWriter(File& file, Scheduler& scheduler, SegmentTable& segments, PoolIndex& index)
-      : file_(file), scheduler_(scheduler), segments_(segments), index_(index) {}
+  LogWriter(File& file, Scheduler& scheduler, SegmentTable& segments, PoolIndex& index,
+            PageLoader& loader)
+      : file_(file), scheduler_(scheduler), segments_(segments), index_(index), loader_(loader) {}
 
   void open(const Superblock& superblock, const LogPosition& end);
   // The next group also raises the superblock's start_version to `version`.
@@ -37,6 +38,13 @@ class LogWriter {
   // Stores a block that the index has in a new slot. No erasure may be pending.
   // With `is_cold`, it may take one more segment than get_free_slot_count suggests.
   void append_relocation(const StoredBlock& block, BlockData data, bool is_cold = false);
+  // Returns the slot.
+  uint32_t append_page(BlockData data);
+  // `payload` describes the index as it is now. No erasure may be pending.
+  void append_snapshot(OperationType type, uint32_t base_index, ByteSpan payload,
+                       const BlockAddress& address = {}) {
+    append_operation({type, base_index, address, durable_position_.sequence}, payload);
+  }
   void append_state(OperationType type, uint32_t base_index, const StoredReplicaState& state);
   void append_completion(const RecordHeader& header);
   void append_marker(uint32_t base_index, const ShutdownMarker& marker);
@@ -64,9 +72,6 @@ class LogWriter {
   // An erasure does not commute with operations that repeat what the index holds.
   [[nodiscard]] bool has_pending_erasure() const {
     return open_group_.has_erasure || sealed_group_.has_erasure;
-  }
-  [[nodiscard]] bool has_pending_relocation() const {
-    return open_group_.has_relocation || sealed_group_.has_relocation;
   }
   [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
   // The errno value with which writes are failing, or 0.
@@ -100,13 +105,15 @@ class LogWriter {
     std::vector<MetadataSlot> metadata_slots;
     std::vector<uint32_t> allocated_segments;  // Their first slots.
     std::vector<CommitCallback> callbacks;
+    std::vector<CachedExtent*> pinned_extents;
     std::byte* last_put = nullptr;  // Null unless it is the last operation.
     uint64_t slot_count = 0;
     bool has_erasure = false;
-    bool has_relocation = false;
   };
 
   void append_put(Head& head, const StoredBlock& block, BlockData data);
+  void pin_extent(const ExtentId& id);
+  Task<> prefetch_extent(ExtentId id);
   // Returns the memory of the head's next slot, and advances it.
   std::byte* allocate_slot(Head& head);
   void advance_slot(Head& head);
@@ -125,6 +132,7 @@ class LogWriter {
   Scheduler& scheduler_;
   SegmentTable& segments_;
   PoolIndex& index_;
+  PageLoader& loader_;
 
   LogPosition durable_position_;
   uint64_t open_sequence_ = 0;

@@ -18,8 +18,8 @@ void MonitoredFile::deallocate(uint64_t offset, uint64_t size, Callback callback
   file_.deallocate(offset, size, add_operation(std::move(callback)));
 }
 
-void MonitoredFile::set_commits_failing(bool are_commits_failing) {
-  are_commits_failing_ = are_commits_failing;
+void MonitoredFile::set_store_failing(bool is_store_failing) {
+  is_store_failing_ = is_store_failing;
   update_indicator(false);
 }
 
@@ -43,7 +43,7 @@ void MonitoredFile::complete_operation(uint64_t operation_id, int error) {
 }
 
 void MonitoredFile::update_indicator(bool has_oldest_changed) {
-  const bool was_failing = std::exchange(is_failing_, read_error_ != 0 || are_commits_failing_);
+  const bool was_failing = std::exchange(is_failing_, read_error_ != 0 || is_store_failing_);
   if (is_failing_ == was_failing && (is_failing_ || !has_oldest_changed)) return;
   if (is_failing_ || !operations_.empty()) {
     indicator_.begin_wait();

@@ -21,7 +21,7 @@ class MonitoredFile final : public File {
   void sync(Callback callback) override;
   void deallocate(uint64_t offset, uint64_t size, Callback callback) override;
 
-  void set_commits_failing(bool are_commits_failing);
+  void set_store_failing(bool is_store_failing);
   // Returns the errno value of the last completed read, or 0.
   [[nodiscard]] int get_read_error() const { return read_error_; }
 
@@ -40,7 +40,7 @@ class MonitoredFile final : public File {
   std::deque<PendingOperation> operations_;  // From the oldest in flight on.
   uint64_t first_operation_id_ = 0;
   int read_error_ = 0;
-  bool are_commits_failing_ = false;
+  bool is_store_failing_ = false;
   bool is_failing_ = false;
 };
 

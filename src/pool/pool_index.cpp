@@ -1,36 +1,12 @@
 #include "pool/pool_index.hpp"
 
-#include "base/test_hooks.hpp"
-
 namespace symblock::pool {
-namespace {
-
-uint64_t hash_extent(const ExtentKey& key, const Extent& extent) {
-  if (extent.is_empty()) return 0;
-  const std::array<uint64_t, 3> input{key.first_block, key.volume_id, extent.get_digest()};
-  return XXH3_64bits(input.data(), sizeof input);
-}
-
-uint64_t get_extent_checkpoint_size(const Extent& extent) {
-  const size_t block_count = extent.get_block_count();
-  return (block_count == 0 ? 0 : sizeof(LogOperation) + sizeof(BlockBitmap)) +
-         block_count * sizeof(BlockEntry) + extent.get_tombstones().size() * sizeof(LogOperation);
-}
-
-// An equal version is the same block in a newer slot.
-bool is_replaced_by_put(BlockEntry entry, WriteVersion version) {
-  return entry.version < version || (entry.version == version && entry.has_data());
-}
-
-BlockEntry collect_tombstone(BlockEntry entry, WriteVersion floor) {
-  return entry.has_data() || entry.version > floor ? entry : BlockEntry{};
-}
-
-}  // namespace
 
 const Extent* Replica::find_extent(const ExtentKey& key) const {
-  const auto entry = extents.find(key);
-  return entry == extents.end() ? nullptr : &entry->second;
+  const auto entry = directory->entries.find(key);
+  if (entry == directory->entries.end()) return nullptr;
+  SYMBLOCK_CHECK(entry->second.is_resident());
+  return &entry->second.cached->contents;
 }
 
 BlockEntry Replica::get_entry(const BlockAddress& address) const {
@@ -55,55 +31,48 @@ bool PoolIndex::is_current(const StoredBlock& block) const {
          replica->second.get_entry(block.address) == BlockEntry{block.version, block.slot};
 }
 
-void PoolIndex::edit_extent(Replica& replica, const ExtentKey& key, auto&& edit) {
-  const auto position = replica.extents.try_emplace(key).first;
-  Extent& extent = position->second;
-  replica.digest -= hash_extent(key, extent);
-  extent_checkpoint_size_ -= get_extent_checkpoint_size(extent);
-  const auto previous_count = static_cast<int64_t>(extent.get_block_count());
+Replica& PoolIndex::get_replica(uint32_t base_index) {
+  Replica& replica = replicas_[base_index];
+  if (replica.directory == nullptr)
+    replica.directory = std::make_unique<ExtentDirectory>(base_index);
+  return replica;
+}
+
+const DirectoryEntry* PoolIndex::find_entry(const ExtentId& id) const {
+  const auto replica = replicas_.find(id.base_index);
+  if (replica == replicas_.end()) return nullptr;
+  const auto entry = replica->second.get_extents().find(id.key);
+  return entry == replica->second.get_extents().end() ? nullptr : &entry->second;
+}
+
+bool PoolIndex::is_resident(const ExtentId& id) const {
+  const DirectoryEntry* entry = find_entry(id);
+  return entry == nullptr || entry->is_resident();
+}
+
+void PoolIndex::edit_extent(uint32_t base_index, const BlockAddress& address, auto&& edit) {
+  CachedExtent& extent =
+      cache_.pin_extent(*get_replica(base_index).directory, get_extent_key(address));
   edit(extent);
-  const int64_t change = static_cast<int64_t>(extent.get_block_count()) - previous_count;
-  if (change != 0 && !is_auxiliary_block(key.first_block)) {
-    block_count_changes_[key.volume_id] += change;
-  }
-  replica.digest += hash_extent(key, extent);
-  extent_checkpoint_size_ += get_extent_checkpoint_size(extent);
-  for (const BlockRun& run : extent.get_tombstones()) {
-    replica.min_tombstone_version = std::min(replica.min_tombstone_version, run.version);
-  }
-  if (extent.is_empty()) replica.extents.erase(position);
+  cache_.unpin_extent(extent);
 }
 
-void PoolIndex::transform_entries(Replica& replica, const ExtentKey& key, auto&& get_entry) {
-  edit_extent(replica, key, [&](Extent& extent) {
-    ExpandedExtent entries = extent.expand_entries();
-    for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
-      const BlockEntry next = get_entry(index, entries[index]);
-      replace_slot(entries[index], next);
-      entries[index] = next;
-    }
-    extent.assign_entries(entries);
-  });
-}
-
-void PoolIndex::replace_slot(BlockEntry previous, BlockEntry next) {
-  if (next.has_data()) segments_.add_live_slot(next.slot);
-  if (previous.has_data()) segments_.remove_live_slot(previous.slot);
-}
-
-void PoolIndex::erase_extent(Replica& replica, const ExtentKey& key) {
-  edit_extent(replica, key, [&](Extent& extent) {
-    for (const BlockEntry entry : extent.list_blocks()) segments_.remove_live_slot(entry.slot);
-    extent = {};
-  });
-}
-
-bool PoolIndex::apply_operation(const LogOperation& operation, ByteSpan payload) {
+bool PoolIndex::apply_operation(uint64_t sequence, const LogOperation& operation,
+                                ByteSpan payload) {
   switch (operation.type) {
     case OperationType::kPut:
     case OperationType::kDelete:
     case OperationType::kErase:
-      return apply_block_operation(operation);
+      return apply_block_operation(sequence, operation);
+    case OperationType::kStoreExtent:
+      return apply_inline_extent(operation, payload);
+    case OperationType::kStorePages:
+      return apply_pages(operation, payload);
+    // Outside a replay the index is the source of the next two.
+    case OperationType::kListPages:
+      return !cache_.is_replaying() || apply_pages(operation, payload);
+    case OperationType::kListUsedSegments:
+      return !cache_.is_replaying() || segments_.decode_used_segments(operation.slot, payload);
     case OperationType::kRestoreExtent:
       return restore_extent(operation, payload);
     case OperationType::kRaiseState:
@@ -147,7 +116,7 @@ void PoolIndex::erase_markers(Replica& replica) {
   replica.markers.clear();
 }
 
-bool PoolIndex::apply_block_operation(const LogOperation& operation) {
+bool PoolIndex::apply_block_operation(uint64_t sequence, const LogOperation& operation) {
   const bool is_put = operation.type == OperationType::kPut;
   const uint32_t first_index = operation.address.block_index % kBlocksPerExtent;
   if (first_index + operation.block_count > kBlocksPerExtent || operation.version == 0 ||
@@ -155,46 +124,85 @@ bool PoolIndex::apply_block_operation(const LogOperation& operation) {
     return false;
   }
   if (is_volume_deleted(operation.address.volume_id)) return true;
-  Replica& replica = get_replica(operation.base_index);
-  const ExtentKey key = get_extent_key(operation.address);
-  const auto get_next_entry = [&](uint32_t index, BlockEntry entry) -> BlockEntry {
-    const uint32_t offset = index - first_index;
-    if (offset >= operation.block_count || entry.version > operation.version) return entry;
-    if (operation.type == OperationType::kErase) return {};
-    if (operation.type == OperationType::kDelete) return {operation.version, kNoSlot};
-    if (!is_replaced_by_put(entry, operation.version)) return entry;
-    return {operation.version, operation.slot + offset};
-  };
-  bool is_applied = false;
-  if (is_put) {
-    edit_extent(replica, key, [&](Extent& extent) {
-      is_applied = extent.get_tombstones().empty();
-      for (uint32_t offset = 0; is_applied && offset < operation.block_count; ++offset) {
-        const BlockEntry previous = extent.get_entry(first_index + offset);
-        const BlockEntry next = get_next_entry(first_index + offset, previous);
-        replace_slot(previous, next);
-        extent.set_block(first_index + offset, next);
-      }
-    });
-  }
-  if (!is_applied) transform_entries(replica, key, get_next_entry);
+  if (is_put && cache_.is_replaying()) segments_.mark_used(operation.slot, operation.block_count);
+  const BlockRun run{operation.version, operation.slot, static_cast<uint16_t>(first_index),
+                     operation.block_count};
+  edit_extent(operation.base_index, operation.address, [&](CachedExtent& extent) {
+    cache_.apply_operation(extent, {sequence, run, operation.type});
+  });
   return true;
 }
 
+bool PoolIndex::apply_pages(const LogOperation& operation, ByteSpan payload) {
+  ExtentDirectory& directory = *get_replica(operation.base_index).directory;
+  while (const auto record = consume_value<PageRecord>(payload)) {
+    if (std::ranges::max(record->page.slots) >= get_slot_count() ||
+        is_auxiliary_block(record->address.block_index)) {
+      return false;
+    }
+    if (cache_.is_replaying()) {
+      if (operation.type == OperationType::kStorePages) {
+        for (const uint32_t slot : record->page.slots) segments_.mark_used(slot, 1);
+      }
+      cache_.restore_page(directory, *record, operation.version);
+    } else if (!is_volume_deleted(record->address.volume_id)) {
+      edit_extent(operation.base_index, record->address,
+                  [&](CachedExtent& extent) { cache_.set_page(extent, record->page); });
+    } else {
+      edit_extent(operation.base_index, record->address,
+                  [&](CachedExtent& extent) { cache_.clear_extent(extent); });
+    }
+  }
+  return payload.empty();
+}
+
+bool PoolIndex::apply_inline_extent(const LogOperation& operation, ByteSpan payload) {
+  if (!cache_.is_replaying()) {
+    edit_extent(operation.base_index, operation.address,
+                [&](CachedExtent& extent) { cache_.set_page(extent, {}); });
+    return true;
+  }
+  std::optional<Extent> contents = Extent::decode_entries(payload, get_slot_count());
+  if (!contents) return false;
+  edit_extent(operation.base_index, operation.address, [&](CachedExtent& extent) {
+    cache_.restore_inline(extent, std::move(*contents), operation.version);
+  });
+  return true;
+}
+
+// This operation precedes every snapshot in a log, so the extent has no page.
 bool PoolIndex::restore_extent(const LogOperation& operation, ByteSpan payload) {
-  const auto bitmap = consume_value<BlockBitmap>(payload);
-  if (!bitmap) return false;
-  // Outside a replay the index is the source of the operation.
-  if (map_ != nullptr) return true;
-  bool is_valid = true;
-  transform_entries(get_replica(operation.base_index), get_extent_key(operation.address),
-                    [&](uint32_t index, BlockEntry entry) {
-                      if (!bitmap->test(index)) return entry;
-                      const auto stored = consume_value<BlockEntry>(payload);
-                      is_valid = is_valid && stored && stored->slot < segments_.get_slot_count();
-                      return is_valid && stored->version > entry.version ? *stored : entry;
-                    });
-  return is_valid;
+  const std::optional<Extent> stored = Extent::decode_entries(payload, get_slot_count());
+  if (!stored) return false;
+  edit_extent(operation.base_index, operation.address, [&](CachedExtent& extent) {
+    cache_.install_contents(extent, std::move(extent.contents));
+    ExpandedExtent entries = stored->expand_entries();
+    const ExpandedExtent own_entries = extent.contents.expand_entries();
+    for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
+      if (own_entries[index].version >= entries[index].version) entries[index] = own_entries[index];
+      if (entries[index].has_data()) segments_.mark_used(entries[index].slot, 1);
+    }
+    Extent merged;
+    merged.assign_entries(entries);
+    cache_.restore_inline(extent, std::move(merged), 0);
+  });
+  return true;
+}
+
+void PoolIndex::end_replay() {
+  cache_.end_replay();
+  const auto install_inline_extents = [this](ExtentDirectory& directory) {
+    const std::vector keys(directory.deferred_keys.begin(), directory.deferred_keys.end());
+    for (const ExtentKey& key : keys) {
+      if (directory.entries.at(key).page.is_valid()) continue;
+      CachedExtent& extent = cache_.pin_extent(directory, key);
+      cache_.install_contents(extent, std::move(extent.contents));
+      cache_.unpin_extent(extent);
+    }
+  };
+  for (auto& [base_index, replica] : replicas_) install_inline_extents(*replica.directory);
+  for (const auto& directory : discarded_directories_) install_inline_extents(*directory);
+  discard_pending_states();
 }
 
 bool PoolIndex::apply_state(const LogOperation& operation, ByteSpan payload) {
@@ -202,8 +210,9 @@ bool PoolIndex::apply_state(const LogOperation& operation, ByteSpan payload) {
   if (!state) return false;
   Replica& replica = get_replica(operation.base_index);
   if (operation.type == OperationType::kResetReplica) {
-    while (!replica.extents.empty())
-      erase_extent(replica, ExtentKey(replica.extents.begin()->first));
+    discarded_directories_.push_back(
+        std::exchange(replica.directory, std::make_unique<ExtentDirectory>(operation.base_index)));
+    cache_.discard_directory(*discarded_directories_.back());
     erase_markers(replica);
     replica.state = {};
   }
@@ -224,55 +233,23 @@ void PoolIndex::set_map(MapPointer map) {
   }
 }
 
-size_t PoolIndex::sweep_replica(Replica& replica, bool can_collect_tombstones) {
-  const WriteVersion floor =
-      is_rule_enabled("pool.tombstone_floor") ? replica.state.complete_floor : UINT64_MAX - 1;
-  const bool is_collecting =
-      can_collect_tombstones && replica.pin_count == 0 && replica.min_tombstone_version <= floor;
-  if (!is_collecting && replica.swept_volume_count == deleted_volume_count_) return 0;
-  replica.swept_volume_count = deleted_volume_count_;
-  if (is_collecting) replica.min_tombstone_version = UINT64_MAX;
-  const size_t extent_count = replica.extents.size();
-  std::vector<ExtentKey> keys;
-  for (const auto& [key, extent] : replica.extents) {
-    if (is_volume_deleted(key.volume_id) || (is_collecting && !extent.get_tombstones().empty())) {
-      keys.push_back(key);
-    }
-  }
-  for (const ExtentKey& key : keys) {
-    if (is_volume_deleted(key.volume_id)) {
-      erase_extent(replica, key);
-      continue;
-    }
-    record_probe("pool.collect_tombstones");
-    transform_entries(replica, key, [&](uint32_t /*index*/, BlockEntry entry) {
-      return collect_tombstone(entry, floor);
-    });
-  }
-  return extent_count;
-}
-
-uint64_t PoolIndex::compute_swept_digest(const Replica& replica) const {
-  uint64_t digest = replica.digest;
-  for (const auto& [key, extent] : replica.extents) {
-    if (is_volume_deleted(key.volume_id)) {
-      digest -= hash_extent(key, extent);
-    } else if (!extent.get_tombstones().empty()) {
-      ExpandedExtent entries = extent.expand_entries();
-      for (BlockEntry& entry : entries) {
-        entry = collect_tombstone(entry, replica.state.complete_floor);
-      }
-      Extent swept;
-      swept.assign_entries(entries);
-      digest += hash_extent(key, swept) - hash_extent(key, extent);
-    }
+uint64_t PoolIndex::compute_swept_digest(const Replica& replica) {
+  uint64_t digest = replica.directory->digest;
+  for (const ExtentKey& key : replica.directory->tombstone_keys) {
+    const Extent& extent = *replica.find_extent(key);
+    Extent swept;
+    swept.assign_entries(extent.expand_entries(replica.state.complete_floor));
+    digest += hash_extent(key.get_address(0), swept.get_digest()) -
+              hash_extent(key.get_address(0), extent.get_digest());
   }
   return digest;
 }
 
 uint64_t PoolIndex::get_checkpoint_size() const {
-  return extent_checkpoint_size_ +
-         replicas_.size() * (sizeof(LogOperation) + sizeof(StoredReplicaState)) +
+  const ExtentTotals& totals = cache_.get_totals();
+  return totals.inline_size + totals.pageable_count * sizeof(PageRecord) +
+         segments_.get_segment_count() / CHAR_BIT +
+         replicas_.size() * (2 * sizeof(LogOperation) + sizeof(StoredReplicaState)) +
          marker_count_ * (sizeof(LogOperation) + sizeof(ShutdownMarker)) +
          completion_count_ * (sizeof(LogOperation) + sizeof(StoredCompletion));
 }

@@ -1,7 +1,5 @@
-// The durable state of a pool shard, in memory. Commits and replay apply the same operations to it.
+// The durable state of a pool shard. Commits and replay apply the same operations to it.
 #pragma once
-
-#include <absl/container/btree_map.h>
 
 #include <map>
 
@@ -9,39 +7,32 @@
 #include "map/cluster_map.hpp"
 #include "map/shutdown_markers.hpp"
 #include "pool/disk_access.hpp"
-#include "pool/extent.hpp"
-#include "pool/segment_table.hpp"
-#include "shard/stored_block_counts.hpp"
+#include "pool/extent_cache.hpp"
 
 namespace symblock::pool {
 
-// Ordered by block first, so that auxiliary extents come last.
-struct ExtentKey {
-  uint64_t first_block = 0;
-  VolumeId volume_id = 0;
+constexpr ExtentId get_extent_id(const StoredBlock& block) {
+  return {block.base_index, get_extent_key(block.address)};
+}
 
-  [[nodiscard]] BlockAddress get_address(uint32_t index) const {
-    return {volume_id, first_block + index};
-  }
-  friend auto operator<=>(const ExtentKey&, const ExtentKey&) = default;
-};
-
-constexpr ExtentKey get_extent_key(const BlockAddress& address) {
-  return {address.block_index - address.block_index % kBlocksPerExtent, address.volume_id};
+// Returns what the slot header of one copy of `page` has.
+constexpr StoredBlock get_page_block(const PageLocation& page, size_t copy_index) {
+  return {.version = kPageVersionFlag | page.checksum, .slot = page.slots[copy_index]};
 }
 
 // What a shard stores of one base slice.
 struct Replica {
   StoredReplicaState state;
-  StoredReplicaState pending_state;  // With the operations that are not durable yet.
-  absl::btree_map<ExtentKey, Extent> extents;
+  StoredReplicaState pending_state;            // With the operations that are not durable yet.
+  std::unique_ptr<ExtentDirectory> directory;  // A reset replaces it.
   ShutdownMarkers markers;
-  uint64_t digest = 0;
   // While not 0, a task relies on the tombstones, which are therefore not collected.
   uint32_t pin_count = 0;
-  WriteVersion min_tombstone_version = UINT64_MAX;  // A lower bound.
-  uint64_t swept_volume_count = 0;                  // The deleted volumes that it no longer has.
+  uint64_t swept_volume_count = 0;  // The deleted volumes that it no longer has.
 
+  // The keys are always complete. The summaries are exact after IndexSweeper::update_directory.
+  [[nodiscard]] const ExtentDirectory::Entries& get_extents() const { return directory->entries; }
+  // These require that the extent is absent or that PageLoader has made it resident.
   [[nodiscard]] const Extent* find_extent(const ExtentKey& key) const;
   [[nodiscard]] BlockEntry get_entry(const BlockAddress& address) const;
 };
@@ -53,32 +44,43 @@ void list_stored_blocks(uint32_t base_index, const ExtentKey& key, const Extent&
 
 class PoolIndex : private CompletionTable::Storage {
  public:
-  explicit PoolIndex(SegmentTable& segments) : segments_(segments), completions_(*this) {}
+  PoolIndex(SegmentTable& segments, const PoolOptions& options)
+      : segments_(segments), cache_(segments, options), completions_(*this) {}
 
+  ExtentCache& get_cache() { return cache_; }
+  [[nodiscard]] const ExtentCache& get_cache() const { return cache_; }
+  [[nodiscard]] uint64_t get_slot_count() const { return segments_.get_slot_count(); }
+  [[nodiscard]] uint64_t get_block_count() const { return cache_.get_totals().block_count; }
   // References stay valid for the life of the index.
-  Replica& get_replica(uint32_t base_index) { return replicas_[base_index]; }
+  Replica& get_replica(uint32_t base_index);
   std::map<uint32_t, Replica>& get_replicas() { return replicas_; }
+  auto& get_discarded_directories() { return discarded_directories_; }
   [[nodiscard]] const CompletionTable& get_completions() const { return completions_; }
-  // Whether the index maps the block's address to its version and its slot.
+  [[nodiscard]] const DirectoryEntry* find_entry(const ExtentId& id) const;
+  // Also true if the extent is absent.
+  [[nodiscard]] bool is_resident(const ExtentId& id) const;
+  // Whether the index maps the block's address to its version and its slot. Requires is_resident.
   [[nodiscard]] bool is_current(const StoredBlock& block) const;
 
-  // Returns false if the operation is malformed.
-  bool apply_operation(const LogOperation& operation, ByteSpan payload);
+  // Applies an operation of the group `sequence`. Returns false if it is malformed.
+  bool apply_operation(uint64_t sequence, const LogOperation& operation, ByteSpan payload);
+  void end_replay();
   void discard_pending_states();
 
   // From here on, deleted volumes and closed sessions of `map` are dropped.
   void set_map(MapPointer map);
-  // Removes the extents of deleted volumes and, if allowed, the tombstones at or below the floor.
-  // Returns the number of extents that it visited.
-  size_t sweep_replica(Replica& replica, bool can_collect_tombstones);
-  // Returns the digest that the replica will have once those tombstones are collected.
-  [[nodiscard]] uint64_t compute_swept_digest(const Replica& replica) const;
+  [[nodiscard]] uint64_t get_deleted_volume_count() const { return deleted_volume_count_; }
+  [[nodiscard]] bool is_volume_deleted(VolumeId id) const;
+  [[nodiscard]] bool is_obsolete(const CachedExtent& extent) const {
+    return extent.directory->is_discarded || is_volume_deleted(extent.key.volume_id);
+  }
+  // Returns the digest that the replica will have once the tombstones up to its floor are
+  // collected. Requires IndexSweeper::update_directory with `loads_tombstones`.
+  [[nodiscard]] static uint64_t compute_swept_digest(const Replica& replica);
 
   [[nodiscard]] uint64_t get_completion_count() const { return completion_count_; }
-  // Since the caller last cleared them. Auxiliary blocks do not count.
-  BlockCountChanges& get_block_count_changes() { return block_count_changes_; }
   [[nodiscard]] uint64_t get_marker_count() const { return marker_count_; }
-  // The size of the operations that would rebuild the index.
+  // The size of the operations of a checkpoint, without its pages.
   [[nodiscard]] uint64_t get_checkpoint_size() const;
 
  private:
@@ -88,28 +90,25 @@ class PoolIndex : private CompletionTable::Storage {
   Handle store_completion(const RecordHeader& header) override;
   void release(Handle handle) override;
 
-  bool apply_block_operation(const LogOperation& operation);
+  bool apply_block_operation(uint64_t sequence, const LogOperation& operation);
+  bool apply_pages(const LogOperation& operation, ByteSpan payload);
+  bool apply_inline_extent(const LogOperation& operation, ByteSpan payload);
   bool restore_extent(const LogOperation& operation, ByteSpan payload);
   bool apply_state(const LogOperation& operation, ByteSpan payload);
   void erase_markers(Replica& replica);
-  // Calls `edit(Extent&)`, keeps the totals current, and removes the extent if it is then empty.
-  void edit_extent(Replica& replica, const ExtentKey& key, auto&& edit);
-  // Replaces each entry by `get_entry(index, entry)`.
-  void transform_entries(Replica& replica, const ExtentKey& key, auto&& get_entry);
-  void replace_slot(BlockEntry previous, BlockEntry next);
-  void erase_extent(Replica& replica, const ExtentKey& key);
-  [[nodiscard]] bool is_volume_deleted(VolumeId id) const;
+  // Calls `edit(CachedExtent&)` while the extent of `address` is pinned.
+  void edit_extent(uint32_t base_index, const BlockAddress& address, auto&& edit);
   [[nodiscard]] bool is_session_closed(SessionId id) const;
 
   SegmentTable& segments_;
+  ExtentCache cache_;
   MapPointer map_;
   uint64_t deleted_volume_count_ = 0;
   std::map<uint32_t, Replica> replicas_;
+  std::list<std::unique_ptr<ExtentDirectory>> discarded_directories_;
   CompletionTable completions_;
   uint64_t completion_count_ = 0;  // Including watermarks.
   uint64_t marker_count_ = 0;
-  uint64_t extent_checkpoint_size_ = 0;
-  BlockCountChanges block_count_changes_;
 };
 
 }  // namespace symblock::pool

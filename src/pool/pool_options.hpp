@@ -11,7 +11,7 @@ struct PoolOptions {
   Duration failure_timeout = std::chrono::milliseconds(500);
   // An idle shard writes its superblock this often, which detects a stalled disk.
   Duration disk_probe_interval = std::chrono::seconds(1);
-  // The log written between two checkpoints, which a restart reads. Raised to 16 times the size of
+  // The log written between two checkpoints, which a restart reads. Raised to 8 times the size of
   // a checkpoint, and limited to 1/16 of the capacity.
   uint64_t checkpoint_interval_bytes = uint64_t{256} << 20;
   // Limit this shard's background copying from other replicas, and its scrubbing.
@@ -21,6 +21,10 @@ struct PoolOptions {
   Duration scrub_interval = std::chrono::hours(7 * 24);
   // The number of differing extents that one comparison with another replica lists.
   uint32_t max_compared_extent_count = 256;
+  // The memory for this shard's index pages. About 3 MiB cover 1 GiB of data.
+  uint64_t index_cache_bytes = uint64_t{256} << 20;
+  // An extent with at most this many blocks and runs of tombstones gets no page.
+  uint32_t max_inline_entry_count = 32;
 };
 
 }  // namespace symblock

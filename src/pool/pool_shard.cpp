@@ -123,7 +123,8 @@ class PoolShard::Implementation final : public MessageHandler {
     scheduler_.notify_change();
     if (!is_open_) return;
     store_.handle_tick();
-    context_.metrics.stored_blocks.try_apply_changes(store_.get_index().get_block_count_changes());
+    context_.metrics.stored_blocks.try_apply_changes(
+        store_.get_index().get_cache().get_block_count_changes());
     context_.space_reporter.handle_tick();
     peers_.handle_tick();
     catch_up_.handle_tick();

@@ -9,6 +9,7 @@
 #include "block/storage_limits.hpp"
 #include "pool/checkpoint.hpp"
 #include "pool/log_recovery.hpp"
+#include "pool/page_writer.hpp"
 #include "pool/segment_collection.hpp"
 
 namespace symblock::pool {
@@ -31,8 +32,10 @@ constexpr uint64_t kMaxUrgentGroupSlotCount = 128;
 constexpr Duration kUrgentPeriod = std::chrono::milliseconds(50);
 constexpr uint32_t kMaxCollectionCount = 16;
 constexpr uint32_t kMaxReadingCollectionCount = 2;
-constexpr size_t kSweptExtentsPerTick = 4096;
-constexpr size_t kSweptReplicasPerTick = 128;
+constexpr size_t kWrittenPagesPerStep = 32;
+constexpr size_t kEvictedPagesPerStep = 512;
+// Destage and collection wait while the dirty pages exceed the cache by this many.
+constexpr size_t kMaxExcessPageCount = 64;
 constexpr uint64_t kTicksPerMemoryRelease = 256;
 
 // A small segment is read without delaying other requests much. Only a file of more than 2 TiB
@@ -52,8 +55,10 @@ PoolStore::PoolStore(File& file, Scheduler& scheduler, ShardMetrics& metrics,
       metrics_(metrics),
       options_(options),
       segments_(scheduler),
-      index_(segments_),
-      log_(file_, scheduler, segments_, index_),
+      index_(segments_, options),
+      loader_(file_, scheduler, index_, metrics),
+      sweeper_(scheduler, index_, loader_),
+      log_(file_, scheduler, segments_, index_, loader_),
       next_probe_time_(scheduler.get_time() + options.disk_probe_interval) {}
 
 Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index) {
@@ -79,7 +84,32 @@ Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index
 
 void PoolStore::set_map(MapPointer map) {
   index_.set_map(std::move(map));
-  is_started_ = true;
+  if (!std::exchange(is_started_, true)) scheduler_.add_task(count_live_slots());
+}
+
+Task<> PoolStore::count_live_slots() {
+  co_await sweeper_.visit_extents(std::bind_front(&ExtentCache::count_slots, &index_.get_cache()));
+  co_await segments_.free_unused_segments();
+  is_maintenance_due_ = true;
+  scheduler_.notify_change();
+}
+
+bool PoolStore::can_write_pages() const {
+  return log_.get_free_slot_count() >=
+         get_reserved_slot_count() + estimate_page_slot_count(kWrittenPagesPerStep);
+}
+
+// Only this evicts, so an extent stays resident between its load and the loader's next suspension.
+void PoolStore::shrink_cache() {
+  ExtentCache& cache = index_.get_cache();
+  bool is_done = cache.evict_extents(kEvictedPagesPerStep);
+  const std::vector<CachedExtent*> extents = cache.list_writeback_extents(kWrittenPagesPerStep);
+  if (!extents.empty() && can_write_pages() && !log_.has_pending_erasure() &&
+      log_.get_error() == 0 && log_.get_open_slot_count() < 2 * get_max_group_slot_count()) {
+    append_snapshots(cache, log_, extents);
+    is_done = is_done && extents.size() < kWrittenPagesPerStep;
+  }
+  if (!is_done) scheduler_.request_batch();
 }
 
 void PoolStore::flush() {
@@ -90,20 +120,22 @@ void PoolStore::flush() {
     maintained_slot_count_ = committed_count;
     start_maintenance();
   }
+  shrink_cache();
   log_.flush();
 }
 
 void PoolStore::publish_usage() {
   metrics_.capacity_bytes = get_usable_slot_count() * kFullPercent / 100 * kBlockSize;
-  metrics_.used_bytes = segments_.get_live_slot_count() * kBlockSize;
+  metrics_.used_bytes = index_.get_block_count() * kBlockSize;
 }
 
 void PoolStore::handle_tick() {
   log_.handle_tick();
-  file_.set_commits_failing(log_.get_error() != 0 && log_.get_error() != ENOSPC);
+  file_.set_store_failing((log_.get_error() != 0 && log_.get_error() != ENOSPC) ||
+                          (is_started_ && loader_.has_failed_pages()));
   if (scheduler_.get_time() >= next_probe_time_) scheduler_.add_task(probe_disk());
   is_maintenance_due_ = true;
-  if (is_started_) sweep_replicas();
+  if (is_started_) sweeper_.start_sweep();
   if (!is_deallocating_) scheduler_.add_task(deallocate_idle_segments());
   if (++tick_count_ % kTicksPerMemoryRelease == 0) {
     log_.free_idle_memory();
@@ -115,12 +147,18 @@ void PoolStore::handle_tick() {
 }
 
 uint64_t PoolStore::get_checkpoint_slot_count() const {
-  return estimate_checkpoint_slot_count(index_.get_checkpoint_size());
+  // Any resident page may become dirty, and so may those of the two groups in progress.
+  const ExtentCache& cache = index_.get_cache();
+  return estimate_checkpoint_slot_count(
+      index_, std::min<uint64_t>(cache.get_totals().pageable_count,
+                                 cache.get_capacity() + 4 * kMaxAppendSlotCount));
 }
 
 uint64_t PoolStore::get_checkpoint_interval() const {
+  const uint64_t size = index_.get_checkpoint_size() +
+                        index_.get_cache().get_dirty_count() * kPageCopyCount * kSlotSize;
   const uint64_t interval =
-      std::max(options_.checkpoint_interval_bytes, 16 * index_.get_checkpoint_size()) / kSlotSize;
+      std::max(options_.checkpoint_interval_bytes, kCheckpointIntervalFactor * size) / kSlotSize;
   return std::max(std::min(interval, get_slot_count() / 16), get_checkpoint_slot_count());
 }
 
@@ -137,7 +175,8 @@ uint64_t PoolStore::get_headroom_slot_count() const {
 
 uint64_t PoolStore::get_usable_slot_count() const {
   const uint64_t overhead = get_reserved_slot_count() + get_headroom_slot_count() +
-                            get_checkpoint_slot_count() + 2 * segments_.get_slots_per_segment();
+                            get_checkpoint_slot_count() + 2 * segments_.get_slots_per_segment() +
+                            kPageCopyCount * index_.get_cache().get_totals().pageable_count;
   return get_slot_count() - std::min(overhead, get_slot_count());
 }
 
@@ -145,10 +184,16 @@ uint64_t PoolStore::get_max_append_slot_count() const {
   return std::min(get_headroom_slot_count(), kMaxAppendSlotCount);
 }
 
-bool PoolStore::has_background_space() const {
+uint64_t PoolStore::get_max_group_slot_count() const {
   const bool has_urgent_writes = last_urgent_time_ > scheduler_.get_time() - kUrgentPeriod;
-  return log_.get_open_slot_count() <
-         (has_urgent_writes ? kMaxUrgentGroupSlotCount : kMaxGroupSlotCount);
+  return has_urgent_writes ? kMaxUrgentGroupSlotCount : kMaxGroupSlotCount;
+}
+
+bool PoolStore::has_background_space() const {
+  const ExtentCache& cache = index_.get_cache();
+  return log_.get_open_slot_count() < get_max_group_slot_count() &&
+         (cache.get_dirty_count() <= cache.get_capacity() + kMaxExcessPageCount ||
+          !can_write_pages());
 }
 
 // When garbage collection falls behind, destage waits first, and leaves space for urgent writes.
@@ -165,8 +210,7 @@ Task<> PoolStore::wait_for_space(uint64_t slot_count) {
 }
 
 bool PoolStore::is_usage_above(uint64_t percent, uint64_t added_block_count) const {
-  return (segments_.get_live_slot_count() + added_block_count) * 100 >
-         get_usable_slot_count() * percent;
+  return (index_.get_block_count() + added_block_count) * 100 > get_usable_slot_count() * percent;
 }
 
 bool PoolStore::can_grow(uint64_t block_count, bool is_urgent) const {
@@ -184,7 +228,7 @@ bool PoolStore::has_space_for_syncing() const { return !is_usage_above(kSyncingP
 uint64_t PoolStore::count_free_blocks() const {
   const uint64_t usable_count = get_usable_slot_count();
   const uint64_t limit = usable_count * kDestagePercent / 100;
-  return std::max(limit - std::min(limit, segments_.get_live_slot_count()),
+  return std::max(limit - std::min(limit, index_.get_block_count()),
                   usable_count * kMinFreePercent / 100);
 }
 
@@ -203,7 +247,7 @@ void PoolStore::start_maintenance() {
   // Collecting mostly dead segments early keeps a sparse file near the size of its live data.
   const bool is_mostly_garbage =
       get_slot_count() - free_count >
-      2 * (segments_.get_live_slot_count() + get_checkpoint_interval() + 4 * segment_size);
+      2 * (index_.get_block_count() + get_checkpoint_interval() + 4 * segment_size);
   while ((is_space_short || is_mostly_garbage) && collection_count_ < kMaxCollectionCount &&
          reading_collection_count_ < kMaxReadingCollectionCount) {
     const auto victim = segments_.choose_victim(
@@ -231,7 +275,9 @@ Task<> PoolStore::run_checkpoint() {
   record_probe("pool.checkpoint");
   is_checkpointing_ = true;
   const uint64_t start_slot_count = log_.get_committed_slot_count();
-  co_await write_checkpoint(scheduler_, index_, log_);
+  sweeper_.set_checkpointing(true);
+  co_await write_checkpoint(scheduler_, segments_, index_, loader_, log_);
+  sweeper_.set_checkpointing(false);
   is_checkpointing_ = false;
   // A replay starts where the checkpoint began, so only the next one releases the writes since.
   uint64_t slot_count = log_.get_committed_slot_count();
@@ -241,7 +287,7 @@ Task<> PoolStore::run_checkpoint() {
   checkpointed_slot_count_ = static_cast<int64_t>(slot_count);
   is_maintenance_due_ = true;
   scheduler_.notify_change();
-  sweep_replicas();
+  sweeper_.start_sweep();
 }
 
 Task<> PoolStore::run_collection(uint32_t segment) {
@@ -254,29 +300,54 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   const int error = co_await collection.read_segment(file_);
   --reading_collection_count_;
   is_maintenance_due_ = true;
-  if (error != 0) {
+  bool is_relocated = false;
+  if (error == 0) {
+    is_relocated = co_await relocate_segment(segment, collection);
+  } else {
     ++metrics_.pool_disk_error_count;
-    co_await scheduler_.wait_for_tick();
   }
-  while (error == 0 && segments_.get_live_count(segment) != 0) {
-    const uint64_t slot_count = estimate_slot_count(segments_.get_live_count(segment), 0);
-    if (log_.has_pending_erasure() || log_.get_free_slot_count() < slot_count ||
-        !has_background_space() || log_.get_error() != 0) {
-      co_await scheduler_.wait_for_change();
-      continue;
-    }
-    const bool is_cold = log_.get_free_slot_count() >= slot_count +
-                                                           segments_.get_slots_per_segment() +
-                                                           get_checkpoint_slot_count();
-    metrics_.pool_relocated_bytes += collection.relocate_blocks(log_, is_cold) * kBlockSize;
-    co_await log_.commit();
-  }
+  if (!is_relocated) co_await scheduler_.wait_for_tick();
   for (const StoredBlock& block : collection.get_damaged_blocks()) report_damaged_block(block);
   segment_buffers_->release_buffer(buffer);
-  segments_.end_collection(segment, error != 0);
+  segments_.end_collection(segment, !is_relocated);
   --collection_count_;
   is_maintenance_due_ = true;
   scheduler_.notify_change();
+}
+
+Task<bool> PoolStore::relocate_segment(uint32_t segment, SegmentCollection& collection) {
+  bool has_searched = false;
+  uint64_t slot_count = 0;
+  const auto can_append = [&] {
+    return !log_.has_pending_erasure() && log_.get_free_slot_count() >= slot_count &&
+           has_background_space() && log_.get_error() == 0;
+  };
+  while (segments_.get_live_count(segment) != 0) {
+    if (!can_append()) {
+      co_await scheduler_.wait_for_change();
+      continue;
+    }
+    const bool is_loaded = co_await loader_.load_extents(collection.get_extent_ids());
+    if (!is_loaded) co_return false;
+    slot_count = collection.plan_relocation();
+    if (!can_append() || segments_.get_live_count(segment) == 0) continue;
+    if (slot_count != 0) {
+      const bool is_cold = log_.get_free_slot_count() >= slot_count +
+                                                             segments_.get_slots_per_segment() +
+                                                             get_checkpoint_slot_count();
+      metrics_.pool_relocated_bytes += collection.relocate_slots(log_, is_cold) * kBlockSize;
+      co_await log_.commit();
+      slot_count = 0;
+    } else if (sweeper_.has_obsolete_extents()) {
+      co_await scheduler_.wait_for_tick();
+    } else if (!std::exchange(has_searched, true)) {
+      co_await collection.search_index(sweeper_);
+    } else {
+      record_probe("pool.leaked_slot");
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 Task<> PoolStore::deallocate_idle_segments() {
@@ -306,19 +377,14 @@ Task<> PoolStore::probe_disk() {
     const AlignedBuffer buffer(kBlockSize);
     co_await read_bytes(file_, 0, buffer.get_bytes());
   }
-  next_probe_time_ = scheduler_.get_time() + options_.disk_probe_interval;
-}
-
-void PoolStore::sweep_replicas() {
-  // A replay applies relocations and checkpoints as puts, which only a tombstone can reject.
-  const bool can_collect_tombstones = !is_checkpointing_ && !log_.has_pending_relocation();
-  auto& replicas = index_.get_replicas();
-  auto entry = replicas.lower_bound(next_swept_base_index_);
-  for (size_t count = 0; entry != replicas.end() && count < kSweptExtentsPerTick; ++entry) {
-    count += kSweptExtentsPerTick / kSweptReplicasPerTick +
-             index_.sweep_replica(entry->second, can_collect_tombstones);
+  co_await loader_.retry_failed_pages();
+  if (is_started_ && loader_.has_failed_pages() &&
+      read_error_log_limiter_.try_acquire(scheduler_.get_time())) {
+    spdlog::error(
+        "no copy of a pool index page is readable and intact; if this persists, move this node's "
+        "data directory away to rebuild it from the other replicas");
   }
-  next_swept_base_index_ = entry == replicas.end() ? 0 : entry->first;
+  next_probe_time_ = scheduler_.get_time() + options_.disk_probe_interval;
 }
 
 }  // namespace symblock::pool

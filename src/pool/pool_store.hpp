@@ -6,6 +6,7 @@
 
 #include "base/log_limiter.hpp"
 #include "base/result.hpp"
+#include "pool/index_sweeper.hpp"
 #include "pool/log_writer.hpp"
 #include "pool/monitored_file.hpp"
 #include "pool/pool_options.hpp"
@@ -14,7 +15,9 @@
 namespace symblock::pool {
 
 // Extents, by base index, in which a block failed its checksum or could not be read.
-using SuspectExtents = std::set<std::pair<uint32_t, ExtentKey>>;
+using SuspectExtents = std::set<ExtentId>;
+
+class SegmentCollection;
 
 class PoolStore {
  public:
@@ -30,8 +33,12 @@ class PoolStore {
 
   File& get_file() { return file_; }
   PoolIndex& get_index() { return index_; }
+  PageLoader& get_loader() { return loader_; }
+  IndexSweeper& get_sweeper() { return sweeper_; }
   LogWriter& get_log() { return log_; }
   [[nodiscard]] uint64_t get_slot_count() const { return segments_.get_slot_count(); }
+  // Whether all pages have been read since the restart, which garbage collection waits for.
+  [[nodiscard]] bool are_live_slots_counted() const { return segments_.is_counted(); }
 
   // The largest append for which has_space becomes true.
   [[nodiscard]] uint64_t get_max_append_slot_count() const;
@@ -55,7 +62,7 @@ class PoolStore {
 
   // The scrubber then repairs the block from another replica.
   void report_damaged_block(const StoredBlock& block) {
-    suspect_extents_.emplace(block.base_index, get_extent_key(block.address));
+    suspect_extents_.insert(get_extent_id(block));
   }
   SuspectExtents take_suspect_extents() { return std::exchange(suspect_extents_, {}); }
 
@@ -70,15 +77,20 @@ class PoolStore {
   [[nodiscard]] uint64_t get_usable_slot_count() const;
   [[nodiscard]] bool is_usage_above(uint64_t percent, uint64_t added_block_count) const;
 
+  [[nodiscard]] uint64_t get_max_group_slot_count() const;
   [[nodiscard]] bool has_background_space() const;
+  [[nodiscard]] bool can_write_pages() const;
 
   void publish_usage();
+  void shrink_cache();
+  Task<> count_live_slots();
   void start_maintenance();
   Task<> run_checkpoint();
   Task<> run_collection(uint32_t segment);
+  // Returns false if the segment still has live slots.
+  Task<bool> relocate_segment(uint32_t segment, SegmentCollection& collection);
   Task<> deallocate_idle_segments();
   Task<> probe_disk();
-  void sweep_replicas();
 
   MonitoredFile file_;
   Scheduler& scheduler_;
@@ -86,6 +98,8 @@ class PoolStore {
   const PoolOptions& options_;
   SegmentTable segments_;
   PoolIndex index_;
+  PageLoader loader_;
+  IndexSweeper sweeper_;
   LogWriter log_;
 
   bool is_started_ = false;
@@ -103,7 +117,6 @@ class PoolStore {
   // LogWriter::get_committed_slot_count at the last checkpoint; negative after a replay.
   int64_t checkpointed_slot_count_ = 0;
   uint64_t counted_failure_count_ = 0;
-  uint32_t next_swept_base_index_ = 0;
   Timestamp next_probe_time_;
   LogLimiter read_error_log_limiter_;
   SuspectExtents suspect_extents_;

@@ -131,7 +131,6 @@ class ReplicaPull {
     PoolStatus status =
         co_await context_.synchronize_replica(options_.base_index, options_.pool_epoch);
     if (status != PoolStatus::kOk) co_return status;
-    store_.get_index().sweep_replica(replica_, false);
     Page page;
     status = co_await request_page(std::nullopt, page);
     if (status != PoolStatus::kOk) co_return status;
@@ -164,9 +163,11 @@ class ReplicaPull {
 
   // Compares the extents from `first_key`, or only the digests of the replicas.
   Task<PoolStatus> request_page(std::optional<ExtentKey> first_key, Page& page) {
+    const bool is_updated = co_await store_.get_sweeper().update_directory(options_.base_index);
+    if (!is_updated) co_return PoolStatus::kUnavailable;
     CompareRequest request{.base_index = options_.base_index,
                            .flags = options_.is_reverting ? kCompareListsAbsent : 0,
-                           .digest = replica_.digest};
+                           .digest = replica_.directory->digest};
     std::vector<ExtentDigest> digests;
     if (first_key) {
       request.first_key = *first_key;
@@ -174,11 +175,11 @@ class ReplicaPull {
       const size_t max_count = *first_key == ExtentKey()
                                    ? kMaxExtentDigestCount
                                    : size_t{8} * context_.options.max_compared_extent_count;
-      auto extent = replica_.extents.lower_bound(*first_key);
-      for (; extent != replica_.extents.end() && digests.size() < max_count; ++extent) {
-        digests.push_back({extent->first, extent->second.get_digest()});
+      auto extent = replica_.get_extents().lower_bound(*first_key);
+      for (; extent != replica_.get_extents().end() && digests.size() < max_count; ++extent) {
+        digests.push_back({extent->first, extent->second.digest});
       }
-      if (extent != replica_.extents.end()) request.end_key = extent->first;
+      if (extent != replica_.get_extents().end()) request.end_key = extent->first;
     } else {
       request.flags |= kCompareDigestOnly;
     }
@@ -194,10 +195,14 @@ class ReplicaPull {
     const uint64_t max_slot_count =
         store_.get_max_append_slot_count() - estimate_slot_count(0, kCompletionsPerAppend);
     const WriteVersion floor = page.header.complete_floor;
+    // A whole page is planned at one instant, so it counts no block that another pull has stored.
+    std::vector<ExtentId> ids;
+    ids.reserve(page.groups.size());
+    for (const auto& [key, group] : page.groups) ids.push_back({options_.base_index, key});
+    co_await store_.get_loader().load_extents(std::move(ids));
     for (auto group = page.groups.begin(); is_whole && group != page.groups.end(); ++group) {
-      for (const ListedExtent& extent : list_extents(group->first, group->second)) {
-        plan_extent(extent, floor, changes);
-      }
+      const bool is_planned = co_await plan_group(group->first, group->second, floor, changes);
+      if (!is_planned) co_return PoolStatus::kUnavailable;
       is_whole = changes.count_slots() <= max_slot_count;
       if (!is_whole) changes = Changes();
     }
@@ -205,9 +210,9 @@ class ReplicaPull {
     for (auto group = page.groups.begin(); !is_whole && group != page.groups.end(); ++group) {
       Changes group_changes;
       plan_completions(group->first, group->second, reverted_keys, group_changes);
-      for (const ListedExtent& extent : list_extents(group->first, group->second)) {
-        plan_extent(extent, floor, group_changes);
-      }
+      const bool is_planned =
+          co_await plan_group(group->first, group->second, floor, group_changes);
+      if (!is_planned) co_return PoolStatus::kUnavailable;
       if (!group_changes.blocks.empty() || !group_changes.removals.empty()) is_atomic_ = false;
       const PoolStatus status =
           co_await add_group(std::move(group_changes), max_slot_count, changes);
@@ -271,6 +276,19 @@ class ReplicaPull {
       changes.erased_completion_ranges.push_back({first_key, first_key + kBlocksPerExtent - 1});
     }
     changes.completions = list_missing_completions(group.completions);
+  }
+
+  // Returns false if an index page is unreadable.
+  Task<bool> plan_group(ExtentKey group_key, const ListedGroup& group, WriteVersion source_floor,
+                        Changes& changes) {
+    const std::vector<ListedExtent> extents = list_extents(group_key, group);
+    std::vector<ExtentId> ids;
+    ids.reserve(extents.size());
+    for (const ListedExtent& extent : extents) ids.push_back({options_.base_index, extent.key});
+    const bool is_loaded = co_await store_.get_loader().load_extents(std::move(ids));
+    if (!is_loaded) co_return false;
+    for (const ListedExtent& extent : extents) plan_extent(extent, source_floor, changes);
+    co_return true;
   }
 
   void plan_extent(const ListedExtent& listed, WriteVersion source_floor, Changes& changes) const {
@@ -344,6 +362,8 @@ class ReplicaPull {
         co_return PoolStatus::kOk;
       }
       if (status == PoolStatus::kCorrupt && is_rule_enabled("pool.search_log")) {
+        const bool is_loaded = co_await store_.get_loader().load_block_extents(corrupt_blocks);
+        if (!is_loaded) co_return PoolStatus::kUnavailable;
         // The write that this pull undoes may have overwritten the only intact copy.
         std::erase_if(corrupt_blocks, [&](const StoredBlock& block) {
           return !options_.is_reverting ||

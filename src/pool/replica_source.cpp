@@ -27,17 +27,16 @@ std::set<ExtentKey> list_differing_groups(const Replica& replica, const CompareR
                                           CompareReply& reply) {
   std::set<ExtentKey> group_keys;
   const bool lists_absent = (request.flags & kCompareListsAbsent) != 0 || reply.complete_floor != 0;
-  auto own = replica.extents.lower_bound(request.first_key);
+  auto own = replica.get_extents().lower_bound(request.first_key);
   auto other = digests.begin();
   while (true) {
-    const ExtentKey own_key = own == replica.extents.end() ? kEndExtentKey : own->first;
+    const ExtentKey own_key = own == replica.get_extents().end() ? kEndExtentKey : own->first;
     const ExtentKey other_key = other == digests.end() ? kEndExtentKey : other->key;
     reply.next_key = std::min({own_key, other_key, request.end_key});
     if (reply.next_key == request.end_key) return group_keys;
-    const Extent* extent = own_key == reply.next_key ? &(own++)->second : nullptr;
+    const DirectoryEntry* extent = own_key == reply.next_key ? &(own++)->second : nullptr;
     const ExtentDigest* digest = other_key == reply.next_key ? &*other++ : nullptr;
-    if (extent == nullptr ? !lists_absent
-                          : digest != nullptr && digest->digest == extent->get_digest()) {
+    if (extent == nullptr ? !lists_absent : digest != nullptr && digest->digest == extent->digest) {
       continue;
     }
     const ExtentKey group_key = get_group_key(reply.next_key.get_address(0));
@@ -46,17 +45,18 @@ std::set<ExtentKey> list_differing_groups(const Replica& replica, const CompareR
   }
 }
 
-ByteVector encode_reply(ShardContext& context, const CompareRequest& request,
-                        std::span<const ExtentDigest> digests) {
+// Adds the extents that the reply lists to `ids`, and returns nothing unless all are resident.
+std::optional<ByteVector> encode_reply(ShardContext& context, const CompareRequest& request,
+                                       std::span<const ExtentDigest> digests,
+                                       std::set<ExtentId>& ids) {
   PoolIndex& index = context.store.get_index();
-  Replica& replica = index.get_replica(request.base_index);
-  index.sweep_replica(replica, false);
+  const Replica& replica = index.get_replica(request.base_index);
   CompareReply reply{.complete_floor = replica.state.complete_floor};
   std::set<ExtentKey> group_keys;
   if ((request.flags & kCompareDigestOnly) == 0) {
     group_keys = list_differing_groups(replica, request, digests,
                                        context.options.max_compared_extent_count, reply);
-  } else if (request.digest == replica.digest) {
+  } else if (request.digest == replica.directory->digest) {
     reply.next_key = kEndExtentKey;
   }
   const bool is_last = reply.next_key == kEndExtentKey;
@@ -74,12 +74,16 @@ ByteVector encode_reply(ShardContext& context, const CompareRequest& request,
   ByteVector output(sizeof reply);
   reply.marker_count = replica.markers.size();
   append_bytes(output, std::as_bytes(std::span(replica.markers)));
+  bool are_all_resident = true;
   for (const ExtentKey& group_key : group_keys) {
     for (const ExtentKey& key : list_group_extents(replica, group_key)) {
-      encode_extent(key, replica.find_extent(key), output);
+      ids.insert({request.base_index, key});
+      are_all_resident = are_all_resident && index.is_resident({request.base_index, key});
+      if (are_all_resident) encode_extent(key, replica.find_extent(key), output);
       ++reply.extent_count;
     }
   }
+  if (!are_all_resident) return std::nullopt;
   append_bytes(output, completions);
   store_value(output.data(), reply);
   return output;
@@ -95,7 +99,24 @@ Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareReque
       co_return;
     }
   }
-  context.send_reply(origin, PoolStatus::kOk, encode_reply(context, request, digests));
+  std::set<ExtentId> ids;
+  while (true) {
+    if (const auto reply = encode_reply(context, request, digests, ids)) {
+      context.send_reply(origin, PoolStatus::kOk, *reply);
+      co_return;
+    }
+    ExtentPins pins(context.store.get_index().get_cache());
+    context.store.get_loader().pin_extents(std::vector(ids.begin(), ids.end()), pins);
+    bool is_loaded = co_await context.store.get_loader().load_pinned_extents(pins);
+    if (is_loaded)
+      is_loaded = co_await context.store.get_sweeper().update_directory(request.base_index);
+    const bool is_stale =
+        context.find_own_replica(request.base_index, origin.map_version) == nullptr;
+    if (is_stale || !is_loaded) {
+      context.send_reply(origin, is_stale ? PoolStatus::kStale : PoolStatus::kUnavailable);
+      co_return;
+    }
+  }
 }
 
 FetchOutcome get_failed_outcome(PoolIndex& index, const StoredBlock& block) {
@@ -109,6 +130,8 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
   PoolIndex& index = context.store.get_index();
   // A repair names no slots. Answering it with another repair would never end.
   const bool is_repair = !blocks.empty() && blocks.front().slot == kNoSlot;
+  bool is_loaded = co_await context.store.get_loader().load_block_extents(blocks);
+  if (!is_loaded) co_return context.send_reply(origin, PoolStatus::kUnavailable);
   std::vector<StoredBlock> readable_blocks;
   for (StoredBlock& block : blocks) {
     const BlockEntry entry = index.get_replica(block.base_index).get_entry(block.address);
@@ -118,6 +141,8 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
   BlockReader reader;
   const int error = co_await reader.read_blocks(context.store.get_file(), readable_blocks);
   if (error != 0) ++context.metrics.pool_disk_error_count;
+  is_loaded = co_await context.store.get_loader().load_block_extents(blocks);
+  if (!is_loaded) co_return context.send_reply(origin, PoolStatus::kUnavailable);
   std::byte* output =
       context.append_reply(origin, PoolStatus::kOk, blocks.size() * kFetchedBlockSize);
   if (output == nullptr) co_return;

@@ -42,6 +42,21 @@ class Scheduler {
   }
   Task<> wait_for_tick() { return wait_until(get_time() + tick_interval_); }
 
+  // Resumes in a later batch of events.
+  ChangeAwaiter yield() {
+    request_batch();
+    return {{}, &yielded_waiters_};
+  }
+  // Causes another batch of events.
+  void request_batch() {
+    if (alarm_ == nullptr) {
+      alarm_ = reactor_.create_alarm([this] {
+        for (const auto waiter : std::exchange(yielded_waiters_, {})) waiter.resume();
+      });
+    }
+    alarm_->set_deadline(get_time() + std::chrono::microseconds(1));
+  }
+
   void notify_change() { has_changed_ = true; }
   // Runs in the batch hook.
   void resume_waiters() {
@@ -59,6 +74,8 @@ class Scheduler {
   size_t pruning_threshold_ = 1;
   std::vector<std::coroutine_handle<>> waiters_;
   std::vector<std::coroutine_handle<>> resumed_waiters_;
+  std::vector<std::coroutine_handle<>> yielded_waiters_;
+  std::unique_ptr<Alarm> alarm_;
   bool has_changed_ = false;
 };
 

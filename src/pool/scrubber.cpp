@@ -53,22 +53,33 @@ Task<> Scrubber::run_scrub() {
 Task<> Scrubber::repair_suspect_extents() {
   next_repair_time_ = Timestamp::max();
   const SuspectExtents suspects = context_.store.take_suspect_extents();
-  for (const auto& [base_index, key] : suspects) {
-    const Extent* extent = context_.store.get_index().get_replica(base_index).find_extent(key);
-    if (extent == nullptr) continue;
+  for (const ExtentId& id : suspects) {
     std::vector<StoredBlock> blocks;
-    list_stored_blocks(base_index, key, *extent, blocks);
     VerifiedRead read(context_, peers_);
-    const PoolStatus status = co_await verify_blocks(read, blocks);
+    const PoolStatus status = co_await verify_extents(std::vector(1, id), read, blocks);
     if (status != PoolStatus::kOk && status != PoolStatus::kCorrupt) {
-      context_.store.report_damaged_block(blocks.front());
+      context_.store.report_damaged_block(
+          {.address = id.key.get_address(0), .base_index = id.base_index});
     }
   }
   next_repair_time_ = context_.scheduler.get_time() + context_.options.failure_timeout;
 }
 
-Task<PoolStatus> Scrubber::verify_blocks(VerifiedRead& read, std::span<const StoredBlock> blocks) {
+Task<PoolStatus> Scrubber::verify_extents(std::vector<ExtentId> ids, VerifiedRead& read,
+                                          std::vector<StoredBlock>& blocks) {
+  PageLoader& loader = context_.store.get_loader();
+  const bool is_loaded = co_await loader.load_extents(ids);
+  if (!is_loaded) co_return PoolStatus::kUnavailable;
+  std::vector<Task<>> page_checks;
+  for (const ExtentId& id : ids) {
+    const Extent* extent =
+        context_.store.get_index().get_replica(id.base_index).find_extent(id.key);
+    if (extent == nullptr) continue;
+    list_stored_blocks(id.base_index, id.key, *extent, blocks);
+    page_checks.push_back(loader.verify_page(id));
+  }
   const PoolStatus status = co_await read.read_blocks(blocks);
+  for (Task<>& check : page_checks) co_await check;
   co_await read.store_repairs();
   co_await limiter_.acquire_bytes(blocks.size() * kBlockSize);
   co_return status;
@@ -78,14 +89,17 @@ Task<> Scrubber::scrub_replica(const Replica& replica) {
   ExtentKey next_key = get_extent_key(state_.address);
   for (int attempt_count = 1; next_key != kEndExtentKey; ++attempt_count) {
     state_.address = next_key.get_address(0);
-    std::vector<StoredBlock> blocks;
-    auto extent = replica.extents.lower_bound(next_key);
-    for (; extent != replica.extents.end() && blocks.size() < kBlocksPerExtent; ++extent) {
-      list_stored_blocks(state_.base_index, extent->first, extent->second, blocks);
+    std::vector<ExtentId> ids;
+    auto extent = replica.get_extents().lower_bound(next_key);
+    for (size_t count = 0; extent != replica.get_extents().end() && count < kBlocksPerExtent;
+         ++extent) {
+      ids.push_back({state_.base_index, extent->first});
+      count += std::max<size_t>(extent->second.block_count, 1);
     }
-    const ExtentKey end_key = extent == replica.extents.end() ? kEndExtentKey : extent->first;
+    const ExtentKey end_key = extent == replica.get_extents().end() ? kEndExtentKey : extent->first;
+    std::vector<StoredBlock> blocks;
     VerifiedRead read(context_, peers_);
-    const PoolStatus status = co_await verify_blocks(read, blocks);
+    const PoolStatus status = co_await verify_extents(ids, read, blocks);
     if (status != PoolStatus::kOk && status != PoolStatus::kCorrupt) {
       if (attempt_count < kMaxAttemptCount) {
         co_await context_.scheduler.wait_for_tick();

@@ -20,7 +20,9 @@ class Scrubber {
   // Continues at state_.address.
   Task<> scrub_replica(const Replica& replica);
   Task<> repair_suspect_extents();
-  Task<PoolStatus> verify_blocks(VerifiedRead& read, std::span<const StoredBlock> blocks);
+  // Verifies their pages too, and lists their blocks in `blocks`.
+  Task<PoolStatus> verify_extents(std::vector<ExtentId> ids, VerifiedRead& read,
+                                  std::vector<StoredBlock>& blocks);
 
   ShardContext& context_;
   PeerLinks& peers_;

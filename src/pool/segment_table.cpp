@@ -6,20 +6,53 @@ namespace symblock::pool {
 
 void SegmentTable::set_geometry(uint64_t file_size, uint32_t slots_per_segment) {
   slots_per_segment_ = slots_per_segment;
-  segments_.resize((file_size - kLogOffset) / kSlotSize / slots_per_segment);
+  segments_.resize((file_size - kLogOffset) / kSlotSize / slots_per_segment, {.is_free = true});
 }
 
 uint64_t SegmentTable::get_free_slot_count() const {
   return (freed_segments_.size() + deallocated_segments_.size()) * slots_per_segment_;
 }
 
+void SegmentTable::mark_used(uint32_t first_slot, uint32_t slot_count) {
+  for (uint64_t slot = first_slot; slot < uint64_t{first_slot} + slot_count;
+       slot += slots_per_segment_ - slot % slots_per_segment_) {
+    segments_[slot / slots_per_segment_].is_free = false;
+  }
+}
+
+bool SegmentTable::decode_used_segments(uint32_t first_segment, ByteSpan bitmap) {
+  for (size_t index = 0; index < bitmap.size() * CHAR_BIT; ++index) {
+    if ((bitmap[index / CHAR_BIT] >> index % CHAR_BIT & std::byte{1}) == std::byte{0}) continue;
+    if (first_segment + index >= segments_.size()) return false;
+    segments_[first_segment + index].is_free = false;
+  }
+  return true;
+}
+
+ByteVector SegmentTable::encode_used_segments(uint32_t first_segment, uint32_t max_count) const {
+  const size_t count = std::min<size_t>(max_count, segments_.size() - first_segment);
+  ByteVector bitmap((count + CHAR_BIT - 1) / CHAR_BIT);
+  for (size_t index = 0; index < count; ++index) {
+    if (segments_[first_segment + index].is_free) continue;
+    bitmap[index / CHAR_BIT] |= std::byte{1} << index % CHAR_BIT;
+  }
+  return bitmap;
+}
+
+Task<> SegmentTable::free_unused_segments() {
+  constexpr uint32_t kSegmentsPerStep = 8192;
+  is_counted_ = true;
+  for (uint32_t segment = 0; segment < used_segment_end_;) {
+    free_if_unused(segment);
+    if (++segment % kSegmentsPerStep == 0) co_await scheduler_.yield();
+  }
+}
+
 void SegmentTable::add_live_slot(uint32_t slot) {
-  ++live_slot_count_;
   ++segments_[slot / slots_per_segment_].live_count;
 }
 
 void SegmentTable::remove_live_slot(uint32_t slot) {
-  --live_slot_count_;
   const uint32_t segment = slot / slots_per_segment_;
   if (--segments_[segment].live_count == 0) free_if_unused(segment);
 }
@@ -45,6 +78,7 @@ void SegmentTable::pin_slot(uint32_t slot, uint64_t sequence) {
     pinned_segments_.push_back(slot / slots_per_segment_);
   }
   last_sequence = std::max(last_sequence, sequence);
+  mark_used(slot, 1);
 }
 
 void SegmentTable::abandon_segment(uint32_t first_slot) {
@@ -62,13 +96,14 @@ void SegmentTable::release_log(uint64_t checkpoint_sequence) {
     });
     return;
   }
-  for (auto segment = static_cast<uint32_t>(segments_.size()); segment-- > 0;) {
-    free_if_unused(segment);
-    if (!segments_[segment].is_free) used_segment_end_ = std::max(used_segment_end_, segment + 1);
-  }
   // Those that still hold disk space have the lowest numbers, and are reused first.
-  for (const FreedSegment& freed : freed_segments_) deallocated_segments_.push_back(freed.segment);
-  freed_segments_ = {};
+  for (auto segment = static_cast<uint32_t>(segments_.size()); segment-- > 0;) {
+    if (segments_[segment].is_free) {
+      deallocated_segments_.push_back(segment);
+    } else {
+      used_segment_end_ = std::max(used_segment_end_, segment + 1);
+    }
+  }
 }
 
 // The space gained per block read and written, times the square root of the age, all squared. An
@@ -115,7 +150,7 @@ void SegmentTable::end_collection(uint32_t segment, bool has_read_failed) {
 }
 
 bool SegmentTable::is_collectable(const Segment& segment) const {
-  return !segment.is_free && !segment.is_collecting && checkpoint_sequence_ &&
+  return !segment.is_free && !segment.is_collecting && is_counted_ && checkpoint_sequence_ &&
          segment.last_sequence <= *checkpoint_sequence_;
 }
 

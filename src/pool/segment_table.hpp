@@ -10,20 +10,29 @@
 
 namespace symblock::pool {
 
-// A segment becomes free when it has no live block and a replay would not read it.
+// A segment becomes free when it has no live block and a replay would not read it. Live counts
+// are not stored. After a restart no segment is freed or collected until all pages are counted.
 class SegmentTable {
  public:
-  explicit SegmentTable(const Scheduler& scheduler) : scheduler_(scheduler) {}
+  explicit SegmentTable(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   // No segment is free until the first release_log.
   void set_geometry(uint64_t file_size, uint32_t slots_per_segment);
   [[nodiscard]] uint32_t get_slots_per_segment() const { return slots_per_segment_; }
   [[nodiscard]] uint64_t get_slot_count() const { return segments_.size() * slots_per_segment_; }
   [[nodiscard]] uint64_t get_free_slot_count() const;
-  [[nodiscard]] uint64_t get_live_slot_count() const { return live_slot_count_; }
+  [[nodiscard]] size_t get_segment_count() const { return segments_.size(); }
   [[nodiscard]] uint32_t get_live_count(uint32_t segment) const {
     return segments_[segment].live_count;
   }
+
+  // During the replay, these name the segments that may have live slots. The others are free.
+  void mark_used(uint32_t first_slot, uint32_t slot_count);
+  bool decode_used_segments(uint32_t first_segment, ByteSpan bitmap);
+  [[nodiscard]] ByteVector encode_used_segments(uint32_t first_segment, uint32_t max_count) const;
+  // Call it once the live counts are complete.
+  Task<> free_unused_segments();
+  [[nodiscard]] bool is_counted() const { return is_counted_; }
 
   void add_live_slot(uint32_t slot);
   void remove_live_slot(uint32_t slot);
@@ -64,10 +73,10 @@ class SegmentTable {
   [[nodiscard]] double rate_victim(const Segment& segment) const;
   void free_if_unused(uint32_t segment);
 
-  const Scheduler& scheduler_;
+  Scheduler& scheduler_;
   uint32_t slots_per_segment_ = 0;
   std::vector<Segment> segments_;
-  uint64_t live_slot_count_ = 0;
+  bool is_counted_ = false;
   uint32_t allocation_count_ = 0;
   uint32_t next_candidate_ = 0;
   uint32_t used_segment_end_ = 0;          // All segments from here on are free.

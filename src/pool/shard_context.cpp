@@ -49,12 +49,17 @@ Task<PoolStatus> ShardContext::synchronize_replica(uint32_t base_index,
   co_await store.wait_for_space(estimate_slot_count(0, kStateOperationCount));
   prepare_replica(base_index);
   const int error = co_await store.get_log().commit();
+  bool is_updated = false;
+  if (is_serving) is_updated = co_await store.get_sweeper().update_directory(base_index);
   if (find_own_replica(base_index, map_version) == nullptr) co_return PoolStatus::kStale;
-  co_return get_commit_status(error);
+  co_return is_updated ? get_commit_status(error) : PoolStatus::kUnavailable;
 }
 
-uint64_t ShardContext::compute_swept_digest(uint32_t base_index) const {
-  return store.get_index().compute_swept_digest(store.get_index().get_replica(base_index));
+Task<std::optional<uint64_t>> ShardContext::compute_swept_digest(uint32_t base_index) const {
+  const bool is_updated =
+      co_await store.get_sweeper().update_directory(base_index, /*loads_tombstones=*/true);
+  if (!is_updated) co_return std::nullopt;
+  co_return PoolIndex::compute_swept_digest(store.get_index().get_replica(base_index));
 }
 
 void ShardContext::encode_completions(const KeyRange& range, ByteVector& output) const {

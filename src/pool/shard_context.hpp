@@ -50,12 +50,13 @@ struct ShardContext {
 
   // Appends what makes the stored replica agree with the map, which may discard its contents.
   void prepare_replica(uint32_t base_index) const;
-  // Prepares the replica, and waits until all accepted writes are durable. Returns kStale unless
-  // find_own_replica then succeeds.
+  // Prepares the replica, and waits until all accepted writes are durable and its directory is
+  // exact. Returns kStale unless find_own_replica then succeeds.
   [[nodiscard]] Task<PoolStatus> synchronize_replica(uint32_t base_index,
                                                      MapVersion map_version) const;
-  // Returns the replica's digest without the tombstones that can be collected.
-  [[nodiscard]] uint64_t compute_swept_digest(uint32_t base_index) const;
+  // Returns the replica's digest without the tombstones that can be collected, or nothing if an
+  // index page is unreadable.
+  [[nodiscard]] Task<std::optional<uint64_t>> compute_swept_digest(uint32_t base_index) const;
   // Returns null if the stored replica is a leftover from before the map added this one.
   [[nodiscard]] const Replica* find_stored_replica(uint32_t base_index) const;
   // Appends a RecordHeader for each completion record in `range`.

@@ -103,15 +103,17 @@ Task<PoolStatus> VerifiedRead::read_blocks(std::span<const StoredBlock> blocks) 
   std::vector<size_t> corrupt_indexes;
   for (size_t index = 0; index < blocks.size(); ++index) {
     data_[index] = reader_.get_block(index);
-    if (data_[index].is_intact()) continue;
-    if (!context_.store.get_index().is_current(blocks[index])) {
-      record_probe("pool.read_reused_slot");
-      co_return PoolStatus::kStale;
-    }
-    corrupt_indexes.push_back(index);
+    if (!data_[index].is_intact()) corrupt_indexes.push_back(index);
   }
   if (corrupt_indexes.empty()) co_return PoolStatus::kOk;
 
+  const bool is_loaded = co_await context_.store.get_loader().load_block_extents(blocks);
+  if (!is_loaded) co_return PoolStatus::kUnavailable;
+  for (const size_t index : corrupt_indexes) {
+    if (context_.store.get_index().is_current(blocks[index])) continue;
+    record_probe("pool.read_reused_slot");
+    co_return PoolStatus::kStale;
+  }
   record_probe("pool.read_corrupt_block");
   for (const size_t index : corrupt_indexes) corrupt_blocks_.push_back(blocks[index]);
   copies_ = IntactCopies();
@@ -134,11 +136,13 @@ Task<> VerifiedRead::store_repairs() {
   for (const StoredBlock& block : corrupt_blocks_) {
     const BlockData data = copies_.get_block(block.address);
     if (!data.is_intact()) continue;
-    while (!store.has_space(estimate_slot_count(1, 0), false) ||
-           store.get_log().has_pending_erasure()) {
+    bool is_loaded = co_await store.get_loader().load_extent(get_extent_id(block));
+    while (is_loaded && (!store.has_space(estimate_slot_count(1, 0), false) ||
+                         store.get_log().has_pending_erasure())) {
       co_await context_.scheduler.wait_for_change();
+      is_loaded = co_await store.get_loader().load_extent(get_extent_id(block));
     }
-    if (!store.get_index().is_current(block)) continue;
+    if (!is_loaded || !store.get_index().is_current(block)) continue;
     store.get_log().append_relocation(block, data);
     const int error = co_await store.get_log().commit();
     if (error != 0) continue;

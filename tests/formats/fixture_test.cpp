@@ -73,6 +73,33 @@ TEST_P(FormatFixture, PoolIsReadWhole) {
   EXPECT_THAT(*contents, UnorderedElementsAreArray(list_pool_sample_contents()));
 }
 
+pool::Task<> convert_pool(SimulatedStore& disk) {
+  const Result<uint64_t> opened = co_await disk.get_store().open(kSampleClusterId, 0);
+  EXPECT_TRUE(opened);
+  disk.start(kSampleClusterId);
+  co_await disk.get_store().wait_for_new_checkpoint();
+}
+
+TEST_P(FormatFixture, PoolIsReadWholeAfterAPowerLossDuringItsConversion) {
+  constexpr size_t kUsedSize = size_t{1} << 20;
+  const ByteVector file = load_file("shard-0.pool");
+  bool is_converted = false;
+  for (Duration delay{}; !is_converted; delay += std::chrono::microseconds(150)) {
+    SimulatedStore disk(ByteSpan(file).first(kUsedSize));
+    const pool::Task<> conversion = convert_pool(disk);
+    disk.get_world().run_for(delay);
+    is_converted = conversion.await_ready();
+    EXPECT_TRUE(
+        !is_converted ||
+        disk.get_store().get_index().find_entry({0, {0, kSampleVolumeId}})->page.is_valid());
+    disk.cut_power();
+    const ByteVector image = disk.copy_image();
+    const auto contents = read_pool_sample(ByteSpan(image).first(kUsedSize));
+    ASSERT_TRUE(contents) << contents.error().message;
+    ASSERT_THAT(*contents, UnorderedElementsAreArray(list_pool_sample_contents()));
+  }
+}
+
 TEST_P(FormatFixture, CacheIsReadWhole) {
   ByteVector memory = load_file("cache");
   const auto contents = read_cache_sample(memory);
@@ -114,9 +141,10 @@ TEST_P(FormatFixture, MapIsReadWhole) {
 TEST_P(FormatFixture, ReplicaDigestIsUnchanged) {
   SimulatedStore disk(load_file("shard-0.pool"));
   ASSERT_TRUE(disk.open(kSampleClusterId));
+  ASSERT_TRUE(disk.load_index());
   pool::PoolIndex& index = disk.get_store().get_index();
-  EXPECT_EQ(index.compute_swept_digest(index.get_replica(0)), 0xb3aa8b7b1a1520a9U);
-  EXPECT_EQ(index.compute_swept_digest(index.get_replica(1)), 0xb75f9bfefd1a5ec4U);
+  EXPECT_EQ(pool::PoolIndex::compute_swept_digest(index.get_replica(0)), 0xb3aa8b7b1a1520a9U);
+  EXPECT_EQ(pool::PoolIndex::compute_swept_digest(index.get_replica(1)), 0xb75f9bfefd1a5ec4U);
 }
 
 // This release derives the expected keys, so the keys that hosts already have stay valid.

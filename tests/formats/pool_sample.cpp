@@ -1,6 +1,5 @@
 #include "formats/description.hpp"
 #include "formats/simulated_store.hpp"
-#include "pool/checkpoint.hpp"
 
 namespace symblock::formats {
 namespace {
@@ -60,7 +59,7 @@ ByteVector write_pool_sample() {
   LogWriter& log = disk.get_store().get_log();
   append_checkpointed_operations(log);
   SYMBLOCK_CHECK(disk.run_task(log.commit()) == 0);
-  disk.run_task(pool::write_checkpoint(disk.get_scheduler(), disk.get_store().get_index(), log));
+  disk.run_task(disk.get_store().wait_for_new_checkpoint());
   append_replayed_operations(log);
   SYMBLOCK_CHECK(disk.run_task(log.commit()) == 0);
   return disk.copy_image();
@@ -71,6 +70,7 @@ Result<std::vector<std::string>> read_pool_sample(ByteSpan file) {
   if (const auto opened = disk.open(kSampleClusterId); !opened) {
     return tl::unexpected(opened.error());
   }
+  if (!disk.load_index()) return make_error(EBADMSG, "an index page is corrupt");
   std::vector<std::string> lines;
   pool::PoolIndex& index = disk.get_store().get_index();
   for (const auto& [base_index, replica] : index.get_replicas()) {
@@ -78,8 +78,8 @@ Result<std::vector<std::string>> read_pool_sample(ByteSpan file) {
     lines.push_back(fmt::format("base {} since {} in sync {} write floor {} complete floor {}",
                                 base_index, state.since_epoch, state.in_sync_epoch,
                                 state.write_floor, state.complete_floor));
-    for (const auto& [key, extent] : replica.extents) {
-      for (const pool::BlockRun& run : extent.get_tombstones()) {
+    for (const auto& [key, entry] : replica.get_extents()) {
+      for (const pool::BlockRun& run : replica.find_extent(key)->get_tombstones()) {
         lines.push_back(fmt::format("tombstones {}/{:x}+{} version {}", key.volume_id,
                                     key.first_block + run.first_index, run.block_count,
                                     run.version));

@@ -16,12 +16,16 @@ SimulatedStore::SimulatedStore(ByteSpan image) {
     store_bytes(buffer.get_bytes().data(), image.subspan(offset, kBlockSize));
     SYMBLOCK_CHECK(run_task(pool::write_bytes(*file_, offset, buffer.get_bytes())) == 0);
   }
+  SYMBLOCK_CHECK(run_task(pool::sync_file(*file_)) == 0);
 }
 
-SimulatedStore::~SimulatedStore() {
+SimulatedStore::~SimulatedStore() { cut_power(); }
+
+void SimulatedStore::cut_power() {
   process_.kill();
   file_.reset();
   scheduler_.destroy_tasks();
+  disk_.cut_power();
 }
 
 Result<uint64_t> SimulatedStore::open(uint64_t cluster_id) {
@@ -42,13 +46,19 @@ void SimulatedStore::start(uint64_t cluster_id) {
   });
 }
 
+bool SimulatedStore::load_index() {
+  for (auto& [base_index, replica] : store_.get_index().get_replicas()) {
+    for (const auto& [key, entry] : replica.get_extents())
+      pins_.pin_extent(*replica.directory, key);
+  }
+  return run_task(store_.get_loader().load_pinned_extents(pins_));
+}
+
 void SimulatedStore::read_blocks(
     const std::function<void(const pool::StoredBlock&, pool::BlockData)>& visit) {
   std::vector<pool::StoredBlock> blocks;
-  for (const auto& [base_index, replica] : store_.get_index().get_replicas()) {
-    for (const auto& [key, extent] : replica.extents) {
-      pool::list_stored_blocks(base_index, key, extent, blocks);
-    }
+  for (const pool::CachedExtent* extent : pins_.get_extents()) {
+    pool::list_stored_blocks(extent->directory->base_index, extent->key, extent->contents, blocks);
   }
   pool::BlockReader reader;
   SYMBLOCK_CHECK(run_task(reader.read_blocks(*file_, blocks)) == 0);

@@ -25,8 +25,12 @@ class SimulatedStore {
     SYMBLOCK_CHECK(world_.run_until([&] { return task.await_ready(); }));
     return task.await_resume();
   }
-  // Calls `visit(const StoredBlock&, BlockData)` for every block in the index.
+  // Keeps all extents resident. Returns false if a page is corrupt.
+  bool load_index();
+  // Calls `visit(const StoredBlock&, BlockData)` for every block that load_index found.
   void read_blocks(const std::function<void(const pool::StoredBlock&, pool::BlockData)>& visit);
+  // Afterward only copy_image may be called.
+  void cut_power();
   [[nodiscard]] ByteVector copy_image() const;
 
  private:
@@ -37,8 +41,9 @@ class SimulatedStore {
   std::unique_ptr<File> file_ = disk_.open(reactor_);
   pool::Scheduler scheduler_{reactor_, std::chrono::milliseconds(1)};
   ShardMetrics metrics_;
-  PoolOptions options_;
+  PoolOptions options_{.index_cache_bytes = 0, .max_inline_entry_count = 1};
   pool::PoolStore store_{*file_, scheduler_, metrics_, options_};
+  pool::ExtentPins pins_{store_.get_index().get_cache()};
   std::unique_ptr<Registration> timer_;
   std::unique_ptr<Registration> batch_hook_;
 };

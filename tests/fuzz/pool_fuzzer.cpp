@@ -2,7 +2,6 @@
 #include "formats/samples.hpp"
 #include "formats/simulated_store.hpp"
 #include "fuzz/sparse_image.hpp"
-#include "pool/checkpoint.hpp"
 
 namespace symblock::fuzz {
 namespace {
@@ -14,14 +13,14 @@ constexpr size_t kImageSize = 48 * size_t{kBlockSize};
 // Whatever opens must also be readable and writable, and take a checkpoint.
 bool run_input(ByteSpan input) {
   formats::SimulatedStore disk(decode_sparse_image(input, kImageSize));
-  if (!disk.open(formats::kSampleClusterId)) return false;
+  if (!disk.open(formats::kSampleClusterId) || !disk.load_index()) return false;
   disk.read_blocks([](const pool::StoredBlock& /*block*/, pool::BlockData /*data*/) {});
   disk.start(formats::kSampleClusterId);
   pool::PoolStore& store = disk.get_store();
   if (!store.has_space(pool::estimate_slot_count(1, 0), false)) return true;
   store.get_log().append_block(0, {formats::kSampleVolumeId, 0}, 100, pool::get_corrupt_block());
   SYMBLOCK_CHECK(disk.run_task(store.get_log().commit()) == 0);
-  disk.run_task(pool::write_checkpoint(disk.get_scheduler(), store.get_index(), store.get_log()));
+  disk.run_task(store.wait_for_new_checkpoint());
   disk.get_world().run_for(2 * disk.get_scheduler().get_tick_interval());
   return true;
 }

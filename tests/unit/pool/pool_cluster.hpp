@@ -19,7 +19,7 @@ struct PoolClusterOptions {
   size_t node_count = 2;
   uint32_t base_slice_count = 2;
   uint64_t capacity = kMinPoolShardCapacity;
-  PoolOptions pool{.failure_timeout = std::chrono::milliseconds(50)};
+  PoolOptions pool{.failure_timeout = std::chrono::milliseconds(50), .index_cache_bytes = 0};
 };
 
 // Applies `transition` to the newest map of `store`.

@@ -3,7 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "block/storage_limits.hpp"
-#include "pool/pool_options.hpp"
+#include "pool/index_sweeper.hpp"
+#include "simulation/engine/disk.hpp"
 #include "simulation/engine/process.hpp"
 
 namespace symblock::pool {
@@ -12,12 +13,14 @@ namespace {
 TEST(PoolIndex, SweptDigestKeepsTheTombstoneThatRejectsAPendingRelocation) {
   simulation::World world(1);
   simulation::Process process(world, "pool");
-  const Scheduler scheduler(process.add_reactor(), std::chrono::milliseconds(1));
+  simulation::SimulatedReactor& reactor = process.add_reactor();
+  Scheduler scheduler(reactor, std::chrono::milliseconds(1));
   SegmentTable segments(scheduler);
   segments.set_geometry(kMinPoolShardCapacity, kSlotsPerStripe);
-  PoolIndex index(segments);
+  PoolIndex index(segments, {});
+  index.end_replay();
   const auto apply_operation = [&](OperationType type, uint64_t block_index, WriteVersion version) {
-    ASSERT_TRUE(index.apply_operation({type, 0, {1, block_index}, version, 0, 1}, {}));
+    ASSERT_TRUE(index.apply_operation(1, {type, 0, {1, block_index}, version, 0, 1}, {}));
   };
   apply_operation(OperationType::kDelete, 0, 6);
   apply_operation(OperationType::kPut, 1, 5);
@@ -26,12 +29,17 @@ TEST(PoolIndex, SweptDigestKeepsTheTombstoneThatRejectsAPendingRelocation) {
   Replica& replica = index.get_replica(0);
   replica.state.complete_floor = 7;
 
-  const uint64_t digest = index.compute_swept_digest(replica);
-  EXPECT_NE(digest, replica.digest);
+  const uint64_t digest = PoolIndex::compute_swept_digest(replica);
+  EXPECT_NE(digest, replica.directory->digest);
   apply_operation(OperationType::kPut, 0, 5);
   EXPECT_FALSE(replica.get_entry({1, 0}).has_data());
-  index.sweep_replica(replica, true);
-  EXPECT_EQ(digest, replica.digest);
+  simulation::Disk disk(world, kMinPoolShardCapacity);
+  const std::unique_ptr<File> file = disk.open(reactor);
+  ShardMetrics metrics;
+  PageLoader loader(*file, scheduler, index, metrics);
+  IndexSweeper sweeper(scheduler, index, loader);
+  sweeper.start_sweep();
+  EXPECT_EQ(digest, replica.directory->digest);
 }
 
 }  // namespace

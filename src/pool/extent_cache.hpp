@@ -1,0 +1,110 @@
+// Edits extents, keeps their summaries and the segments' live counts current, and evicts the least
+// recently used. It does no I/O: PageLoader reads pages, and append_snapshots writes them.
+#pragma once
+
+#include "pool/extent_directory.hpp"
+#include "pool/pool_options.hpp"
+#include "pool/segment_table.hpp"
+#include "shard/stored_block_counts.hpp"
+
+namespace symblock::pool {
+
+// Sums over the directory entries.
+struct ExtentTotals {
+  int64_t block_count = 0;  // Without discarded directories.
+  int64_t pageable_count = 0;
+  int64_t inline_size = 0;  // The bytes that the other extents take in a checkpoint.
+};
+
+class ExtentCache {
+ public:
+  ExtentCache(SegmentTable& segments, const PoolOptions& options);
+
+  [[nodiscard]] const ExtentTotals& get_totals() const { return totals_; }
+  // Since the caller last cleared them. Auxiliary blocks do not count.
+  BlockCountChanges& get_block_count_changes() { return block_count_changes_; }
+  // In pages. Pinned extents may exceed it.
+  [[nodiscard]] size_t get_capacity() const { return capacity_; }
+  [[nodiscard]] size_t get_dirty_count() const { return dirty_queue_.size(); }
+  // An extent with few entries stays resident, and is stored inline by checkpoints. So does an
+  // auxiliary one, which is short-lived and which the recovery of a slice lists.
+  [[nodiscard]] bool is_pageable(const CachedExtent& extent) const {
+    return !is_auxiliary_block(extent.key.first_block) &&
+           extent.contents.get_block_count() + extent.contents.get_tombstones().size() >
+               max_inline_entry_count_;
+  }
+
+  // Adds the extent if it is missing. It is neither evicted nor erased until unpin_extent.
+  CachedExtent& pin_extent(ExtentDirectory& directory, const ExtentKey& key);
+  void unpin_extent(CachedExtent& extent);
+
+  // Defers the operation unless the extent is resident.
+  void apply_operation(CachedExtent& extent, const BlockOperation& operation);
+  // Makes the extent resident, and applies its deferred operations.
+  void install_contents(CachedExtent& extent, Extent contents);
+  // Empties the extent and forgets its page. If it is counted and not resident, its blocks' slots
+  // stay counted until a restart.
+  void clear_extent(CachedExtent& extent);
+  void discard_directory(ExtentDirectory& directory) {
+    directory.is_discarded = true;
+    totals_.block_count -= directory.block_count;
+  }
+
+  // These require a resident extent.
+  void assign_entries(CachedExtent& extent, const ExpandedExtent& entries);
+  void set_page(CachedExtent& extent, const PageLocation& page);
+  void count_slots(CachedExtent& extent);
+
+  // During a replay all operations are deferred, since a later snapshot may be their base.
+  // These restore a snapshot that includes the groups up to `sequence`.
+  void restore_page(ExtentDirectory& directory, const PageRecord& record, uint64_t sequence);
+  void restore_inline(CachedExtent& extent, Extent contents, uint64_t sequence);
+  void end_replay() { is_replaying_ = false; }
+  [[nodiscard]] bool is_replaying() const { return is_replaying_; }
+
+  // Returns up to `max_count` extents whose pages should be written now.
+  [[nodiscard]] std::vector<CachedExtent*> list_writeback_extents(size_t max_count) const;
+  // Returns false if it stopped at `max_count` evictions.
+  bool evict_extents(size_t max_count);
+
+ private:
+  // Calls `edit(DirectoryEntry&)`, and then updates the summary from the contents.
+  void edit_extent(CachedExtent& extent, auto&& edit);
+  // `sign` is 1 to add the entry to the sums, and -1 to subtract it.
+  void update_totals(ExtentDirectory& directory, const ExtentKey& key, const DirectoryEntry& entry,
+                     int64_t sign);
+  void replace_slot(const DirectoryEntry& entry, uint32_t previous_slot, uint32_t next_slot);
+  void put_blocks(CachedExtent& extent, const BlockOperation& operation);
+
+  SegmentTable& segments_;
+  size_t capacity_;
+  size_t max_inline_entry_count_;
+  bool is_replaying_ = true;
+  ExtentTotals totals_;
+  BlockCountChanges block_count_changes_;
+  // The resident, pageable and unpinned extents, least recently used first.
+  CachedExtent::Queue clean_queue_;
+  CachedExtent::Queue dirty_queue_;
+};
+
+// Holds pins until it is destroyed.
+class ExtentPins {
+ public:
+  explicit ExtentPins(ExtentCache& cache) : cache_(cache) {}
+  ExtentPins(const ExtentPins&) = delete;
+  ExtentPins& operator=(const ExtentPins&) = delete;
+  ~ExtentPins() {
+    for (CachedExtent* extent : extents_) cache_.unpin_extent(*extent);
+  }
+
+  CachedExtent& pin_extent(ExtentDirectory& directory, const ExtentKey& key) {
+    return *extents_.emplace_back(&cache_.pin_extent(directory, key));
+  }
+  [[nodiscard]] std::span<CachedExtent* const> get_extents() const { return extents_; }
+
+ private:
+  ExtentCache& cache_;
+  std::vector<CachedExtent*> extents_;
+};
+
+}  // namespace symblock::pool

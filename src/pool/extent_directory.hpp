@@ -1,0 +1,99 @@
+// The part of the index that is always in memory: a summary of each extent, and where its page is.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <list>
+#include <tuple>
+
+#include "pool/extent.hpp"
+
+namespace symblock::pool {
+
+// Ordered by volume and block, with all auxiliary extents last.
+struct ExtentKey {
+  uint64_t first_block = 0;
+  VolumeId volume_id = 0;
+
+  [[nodiscard]] BlockAddress get_address(uint32_t index) const {
+    return {volume_id, first_block + index};
+  }
+  friend bool operator==(const ExtentKey&, const ExtentKey&) = default;
+  friend std::strong_ordering operator<=>(const ExtentKey& left, const ExtentKey& right) {
+    if (left.volume_id != right.volume_id &&
+        is_auxiliary_block(left.first_block) == is_auxiliary_block(right.first_block)) {
+      return left.volume_id <=> right.volume_id;
+    }
+    return left.first_block <=> right.first_block;
+  }
+};
+
+constexpr ExtentKey get_extent_key(const BlockAddress& address) {
+  return {address.block_index - address.block_index % kBlocksPerExtent, address.volume_id};
+}
+
+struct ExtentId {
+  uint32_t base_index = 0;
+  ExtentKey key;
+
+  friend auto operator<=>(const ExtentId&, const ExtentId&) = default;
+};
+
+// A kPut, kDelete or kErase of the group `sequence`.
+struct BlockOperation {
+  uint64_t sequence = 0;
+  BlockRun run;
+  OperationType type{};
+};
+
+struct ExtentDirectory;
+
+// An extent that is resident, is being loaded, or has operations that its page lacks.
+struct CachedExtent {
+  using Queue = std::list<CachedExtent*>;
+
+  ExtentDirectory* directory = nullptr;
+  ExtentKey key;
+  Extent contents;                                  // Valid if is_resident.
+  std::vector<BlockOperation> deferred_operations;  // Empty if is_resident.
+  Queue* queue = nullptr;
+  Queue::iterator queue_position;
+  uint32_t change_count = 0;
+  uint32_t stored_change_count = 0;
+  uint32_t pin_count = 0;
+  bool is_resident = false;
+  bool is_loading = false;
+  bool has_damaged_copy = false;
+
+  [[nodiscard]] bool is_dirty() const { return change_count != stored_change_count; }
+};
+
+struct DirectoryEntry {
+  [[nodiscard]] bool is_empty() const { return block_count == 0 && !has_tombstones; }
+  [[nodiscard]] bool is_resident() const { return cached != nullptr && cached->is_resident; }
+
+  std::unique_ptr<CachedExtent> cached;
+  // digest, block_count and has_tombstones exclude the deferred operations.
+  uint64_t digest = 0;
+  PageLocation page;
+  uint16_t block_count = 0;
+  bool has_tombstones = false;
+  bool is_counted = false;  // The segment table includes the slots of its blocks and its page.
+};
+
+// The extents of one replica.
+struct ExtentDirectory {
+  using Entries = absl::btree_map<ExtentKey, DirectoryEntry>;
+
+  uint32_t base_index = 0;
+  bool is_discarded = false;  // By a reset of the replica. It remains until its slots are released.
+  Entries entries;
+  int64_t block_count = 0;
+  uint64_t digest = 0;
+  absl::btree_set<ExtentKey> deferred_keys;         // The extents with deferred operations.
+  absl::btree_set<ExtentKey> tombstone_keys;        // The extents with tombstones.
+  WriteVersion min_tombstone_version = UINT64_MAX;  // A lower bound.
+};
+
+}  // namespace symblock::pool

@@ -1,0 +1,183 @@
+#include "pool/index_sweeper.hpp"
+
+#include "base/test_hooks.hpp"
+
+namespace symblock::pool {
+namespace {
+
+constexpr size_t kExtentsPerStep = 16;
+constexpr size_t kReplicasPerSweep = 128;
+
+WriteVersion get_tombstone_floor(const Replica& replica) {
+  return is_rule_enabled("pool.tombstone_floor") ? replica.state.complete_floor : UINT64_MAX - 1;
+}
+
+bool is_step_full(const ExtentPins& pins) { return pins.get_extents().size() >= kExtentsPerStep; }
+
+// A cleared extent stays in its directory while another task pins it.
+bool is_cleared(const DirectoryEntry& entry) { return entry.is_empty() && !entry.page.is_valid(); }
+
+}  // namespace
+
+Task<> IndexSweeper::limit_step(size_t extent_count) {
+  step_extent_count_ += extent_count;
+  if (step_extent_count_ < kExtentsPerStep) co_return;
+  record_probe("pool.sweep_yields");
+  co_await scheduler_.yield();
+  step_extent_count_ = 0;
+}
+
+Task<> IndexSweeper::visit_extents(std::function<void(CachedExtent&)> visit) {
+  for (auto& [base_index, replica] : index_.get_replicas()) {
+    for (std::optional<ExtentKey> key = ExtentKey(); key;) {
+      ExtentPins pins(index_.get_cache());
+      const auto& entries = replica.get_extents();
+      auto entry = entries.lower_bound(*key);
+      for (; entry != entries.end() && !is_step_full(pins); ++entry) {
+        pins.pin_extent(*replica.directory, entry->first);
+      }
+      const auto next_key = entry == entries.end() ? std::nullopt : std::optional(entry->first);
+      const bool is_loaded = co_await loader_.load_pinned_extents(pins);
+      if (!is_loaded) {
+        co_await scheduler_.wait_for_tick();
+        continue;
+      }
+      for (CachedExtent* extent : pins.get_extents()) visit(*extent);
+      key = next_key;
+      co_await limit_step(pins.get_extents().size());
+    }
+  }
+}
+
+Task<bool> IndexSweeper::update_directory(uint32_t base_index, bool loads_tombstones) {
+  Replica& replica = index_.get_replica(base_index);
+  ExtentPins tombstone_pins(index_.get_cache());
+  while (true) {
+    co_await remove_deleted_volumes(replica);
+    ExtentDirectory& directory = *replica.directory;
+    ExtentPins pins(index_.get_cache());
+    for (const ExtentKey& key : directory.deferred_keys) {
+      if (is_step_full(pins)) break;
+      pins.pin_extent(directory, key);
+    }
+    if (loads_tombstones && directory.deferred_keys.empty()) {
+      for (const ExtentKey& key : directory.tombstone_keys) {
+        if (!tombstone_pins.pin_extent(directory, key).is_resident) pins.pin_extent(directory, key);
+      }
+    }
+    if (pins.get_extents().empty()) co_return true;
+    const bool is_loaded = co_await loader_.load_pinned_extents(pins);
+    if (!is_loaded) co_return false;
+  }
+}
+
+Task<> IndexSweeper::clear_extents(const ExtentPins& pins) {
+  co_await limit_step(pins.get_extents().size());
+  co_await loader_.load_pinned_extents(pins);
+  for (CachedExtent* extent : pins.get_extents()) index_.get_cache().clear_extent(*extent);
+  scheduler_.notify_change();
+}
+
+Task<> IndexSweeper::remove_deleted_volumes(Replica& replica) {
+  while (replica.swept_volume_count != index_.get_deleted_volume_count()) {
+    ExtentPins pins(index_.get_cache());
+    const auto& entries = replica.get_extents();
+    for (auto entry = entries.begin(); entry != entries.end() && !is_step_full(pins);) {
+      const ExtentKey key = entry->first;
+      if (!index_.is_volume_deleted(key.volume_id)) {
+        entry = entries.upper_bound({key.first_block | ~kAuxiliaryFlag, key.volume_id});
+        continue;
+      }
+      if (!is_cleared(entry->second)) pins.pin_extent(*replica.directory, key);
+      ++entry;
+    }
+    if (pins.get_extents().empty()) {
+      replica.swept_volume_count = index_.get_deleted_volume_count();
+    } else {
+      co_await clear_extents(pins);
+    }
+  }
+}
+
+Task<> IndexSweeper::release_discarded_directories() {
+  auto& directories = index_.get_discarded_directories();
+  for (auto directory = directories.begin(); directory != directories.end();) {
+    ExtentPins pins(index_.get_cache());
+    for (const auto& [key, entry] : (*directory)->entries) {
+      if (is_step_full(pins)) break;
+      if (!is_cleared(entry)) pins.pin_extent(**directory, key);
+    }
+    if (!pins.get_extents().empty()) {
+      co_await clear_extents(pins);
+    } else if ((*directory)->entries.empty()) {
+      directory = directories.erase(directory);
+    } else {
+      ++directory;
+    }
+  }
+}
+
+bool IndexSweeper::can_collect_tombstones(const Replica& replica) const {
+  return !is_checkpointing_ && replica.pin_count == 0;
+}
+
+Task<> IndexSweeper::collect_tombstones(Replica& replica) {
+  const WriteVersion floor = get_tombstone_floor(replica);
+  if (!can_collect_tombstones(replica) || replica.directory->min_tombstone_version > floor) {
+    co_return;
+  }
+  replica.directory->min_tombstone_version = UINT64_MAX;  // Each edit lowers it again.
+  for (std::optional<ExtentKey> next_key = ExtentKey(); next_key;) {
+    ExtentPins pins(index_.get_cache());
+    const auto& keys = replica.directory->tombstone_keys;
+    auto key = keys.lower_bound(*next_key);
+    for (; key != keys.end() && !is_step_full(pins); ++key) {
+      pins.pin_extent(*replica.directory, *key);
+    }
+    next_key = key == keys.end() ? std::nullopt : std::optional(*key);
+    co_await limit_step(pins.get_extents().size());
+    const bool is_loaded = co_await loader_.load_pinned_extents(pins);
+    if (!is_loaded || !can_collect_tombstones(replica) || floor > get_tombstone_floor(replica)) {
+      replica.directory->min_tombstone_version = 1;
+      break;
+    }
+    for (CachedExtent* extent : pins.get_extents()) {
+      // A pending relocation or snapshot may have a block that only the tombstone removes.
+      if (extent->pin_count > 1) {
+        replica.directory->min_tombstone_version = 1;
+        continue;
+      }
+      record_probe("pool.collect_tombstones");
+      index_.get_cache().assign_entries(*extent, extent->contents.expand_entries(floor));
+    }
+  }
+}
+
+bool IndexSweeper::has_obsolete_extents() const {
+  return !index_.get_discarded_directories().empty() ||
+         swept_volume_count_ != index_.get_deleted_volume_count();
+}
+
+void IndexSweeper::start_sweep() {
+  if (!is_sweeping_) scheduler_.add_task(sweep_replicas());
+}
+
+Task<> IndexSweeper::sweep_replicas() {
+  is_sweeping_ = true;
+  co_await release_discarded_directories();
+  if (next_base_index_ == 0) sweeping_volume_count_ = index_.get_deleted_volume_count();
+  auto& replicas = index_.get_replicas();
+  auto entry = replicas.lower_bound(next_base_index_);
+  for (size_t count = 0; entry != replicas.end() && count < kReplicasPerSweep; ++entry, ++count) {
+    Replica& replica = entry->second;
+    if (replica.swept_volume_count != index_.get_deleted_volume_count()) {
+      co_await remove_deleted_volumes(replica);
+    }
+    if (!replica.directory->tombstone_keys.empty()) co_await collect_tombstones(replica);
+  }
+  next_base_index_ = entry == replicas.end() ? 0 : entry->first;
+  if (next_base_index_ == 0) swept_volume_count_ = sweeping_volume_count_;
+  is_sweeping_ = false;
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,143 @@
+#include "pool/page_loader.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock::pool {
+namespace {
+
+constexpr size_t kMaxActivePageReadCount = 48;
+
+}  // namespace
+
+void PageLoader::pin_extents(std::span<const ExtentId> ids, ExtentPins& pins) {
+  for (const ExtentId& id : ids) {
+    if (index_.find_entry(id) == nullptr) continue;
+    pins.pin_extent(*index_.get_replica(id.base_index).directory, id.key);
+  }
+}
+
+Task<bool> PageLoader::load_extents(std::vector<ExtentId> ids) {
+  ExtentPins pins(index_.get_cache());
+  // An extent that is absent at first may be written and evicted while the others are read.
+  while (true) {
+    pin_extents(ids, pins);
+    if (std::ranges::all_of(pins.get_extents(), &CachedExtent::is_resident)) co_return true;
+    const bool is_loaded = co_await load_pinned_extents(pins);
+    if (!is_loaded) co_return false;
+  }
+}
+
+Task<bool> PageLoader::load_block_extents(std::span<const StoredBlock> blocks) {
+  std::vector<ExtentId> ids;
+  for (const StoredBlock& block : blocks) {
+    const ExtentId id = get_extent_id(block);
+    if (ids.empty() || ids.back() != id) ids.push_back(id);
+  }
+  return load_extents(std::move(ids));
+}
+
+Task<bool> PageLoader::load_pinned_extents(const ExtentPins& pins) {
+  std::vector<Task<bool>> loads;
+  for (CachedExtent* extent : pins.get_extents()) {
+    if (!extent->is_resident) loads.push_back(load_pinned_extent(*extent));
+  }
+  bool are_all_loaded = true;
+  for (Task<bool>& load : loads) {
+    const bool is_loaded = co_await load;
+    are_all_loaded = are_all_loaded && is_loaded;
+  }
+  co_return are_all_loaded;
+}
+
+Task<bool> PageLoader::load_pinned_extent(CachedExtent& extent) {
+  if (!extent.is_resident && !extent.is_loading) co_await read_page(extent);
+  while (extent.is_loading) co_await scheduler_.wait_for_change();
+  co_return extent.is_resident;
+}
+
+Task<> PageLoader::read_page(CachedExtent& extent) {
+  const ExtentId id{extent.directory->base_index, extent.key};
+  const DirectoryEntry& entry = extent.directory->entries.at(extent.key);
+  const PageLocation page = entry.page;
+  // The page of a volume that was deleted before the restart may have been reused.
+  const bool is_needed = entry.is_counted || !index_.is_obsolete(extent);
+  extent.is_loading = true;
+  for (size_t index = 0; is_needed && index < kPageCopyCount && !extent.is_resident; ++index) {
+    record_probe("pool.read_page");
+    std::optional<Extent> contents = co_await read_copy(id, page, index);
+    if (!contents || extent.is_resident) continue;
+    index_.get_cache().install_contents(extent, std::move(*contents));
+    if (index != 0) schedule_repair(extent);
+  }
+  if (!extent.is_resident && index_.is_obsolete(extent)) index_.get_cache().clear_extent(extent);
+  if (extent.is_resident) {
+    failed_ids_.erase(id);
+  } else {
+    failed_ids_.insert(id);
+  }
+  extent.is_loading = false;
+  if (extent.pin_count > 1) scheduler_.notify_change();
+}
+
+Task<std::optional<Extent>> PageLoader::read_copy(ExtentId id, PageLocation page,
+                                                  size_t copy_index) {
+  if (active_read_count_ == kMaxActivePageReadCount) {
+    Future<bool> turn;
+    waiting_reads_.push_back(&turn);
+    co_await turn;
+  }
+  ++active_read_count_;
+  const StoredBlock block = get_page_block(page, copy_index);
+  BlockReader reader;
+  const int error = co_await reader.read_blocks(file_, std::span(&block, 1));
+  --active_read_count_;
+  if (!waiting_reads_.empty()) {
+    Future<bool>* next = waiting_reads_.front();
+    waiting_reads_.pop_front();
+    next->set_value(true);
+  }
+  if (error != 0) ++metrics_.pool_disk_error_count;
+  const BlockData data = reader.get_block(0);
+  const auto header = load_value<PageHeader>(data.bytes);
+  const ByteSpan payload = data.get_bytes().subspan(sizeof header);
+  if (data.checksum != page.checksum || !data.is_intact() || header.base_index != id.base_index ||
+      header.address != id.key.get_address(0) || header.payload_size > payload.size()) {
+    co_return std::nullopt;
+  }
+  co_return Extent::decode_entries(payload.first(header.payload_size), index_.get_slot_count());
+}
+
+void PageLoader::schedule_repair(CachedExtent& extent) {
+  if (std::exchange(extent.has_damaged_copy, true)) return;
+  record_probe("pool.repair_page");
+  ++extent.change_count;
+  spdlog::warn("repairing the index page of block {} of volume {} from its other copy",
+               extent.key.first_block, extent.key.volume_id);
+}
+
+Task<> PageLoader::verify_page(ExtentId id) {
+  for (size_t index = 0; index < kPageCopyCount; ++index) {
+    const DirectoryEntry* entry = index_.find_entry(id);
+    if (entry == nullptr || !entry->page.is_valid()) break;
+    const PageLocation page = entry->page;
+    ExtentPins pins(index_.get_cache());
+    CachedExtent& extent = pins.pin_extent(*index_.get_replica(id.base_index).directory, id.key);
+    const std::optional<Extent> contents = co_await read_copy(id, page, index);
+    if (contents) continue;
+    const bool is_loaded = co_await load_pinned_extent(extent);
+    if (is_loaded && extent.directory->entries.at(id.key).page == page) schedule_repair(extent);
+  }
+}
+
+Task<> PageLoader::retry_failed_pages() {
+  while (!failed_ids_.empty()) {
+    const ExtentId id = *failed_ids_.begin();
+    const bool is_loaded = co_await load_extent(id);
+    if (!is_loaded) break;
+    failed_ids_.erase(id);
+  }
+}
+
+}  // namespace symblock::pool

@@ -1,0 +1,19 @@
+// Appends snapshots of extents to the log.
+#pragma once
+
+#include "pool/log_writer.hpp"
+
+namespace symblock::pool {
+
+// Returns an upper bound of the slots that one call of append_snapshots takes for pageable extents.
+constexpr uint64_t estimate_page_slot_count(uint64_t page_count) {
+  return page_count == 0 ? 0 : estimate_slot_count(kPageCopyCount * page_count + 1, 0);
+}
+
+// Appends a page, or an inline operation, for each of the resident `extents`. They are clean once
+// the group commits, unless they have changed. No erasure may be pending.
+void append_snapshots(ExtentCache& cache, LogWriter& log, std::span<CachedExtent* const> extents);
+
+PageRecord make_page_record(const ExtentKey& key, const DirectoryEntry& entry);
+
+}  // namespace symblock::pool

@@ -1,0 +1,138 @@
+// The index of a shard whose cache holds no page.
+#include "block/storage_limits.hpp"
+#include "map/catalog_transitions.hpp"
+#include "pool/log_format.hpp"
+#include "pool_fixture.hpp"
+
+namespace symblock {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kBlockCount = 40;
+
+class IndexPaging : public PoolFixture {
+ public:
+  IndexPaging() {
+    write_blocks(0, kBlockCount, 1);
+    run_for(100ms);
+  }
+
+  simulation::Disk& get_disk() { return cluster->get_node(1).disk; }
+
+  // Returns the offsets of the slots of node 1 that have, or had, a page.
+  std::vector<uint64_t> list_page_offsets() {
+    std::vector<uint64_t> offsets;
+    const uint64_t end_offset = get_disk().list_allocated_offsets().back();
+    for (uint64_t offset = pool::kLogOffset; offset < end_offset; offset += pool::kSlotSize) {
+      const ByteSpan block = get_disk().get_block(offset - offset % kBlockSize);
+      const auto header = load_value<pool::SlotHeader>(&block[offset % kBlockSize]);
+      if (header.address == BlockAddress() && header.version != 0) offsets.push_back(offset);
+    }
+    return offsets;
+  }
+
+  // Clears the first bit of the page's bitmap.
+  void corrupt_page(uint64_t offset) {
+    get_disk().corrupt_byte(offset + sizeof(pool::SlotHeader) + sizeof(pool::PageHeader),
+                            std::byte{1});
+  }
+
+  // Makes garbage collection reuse every segment.
+  void overwrite_log() {
+    for (WriteVersion version = 10; version < 90; ++version) {
+      write_blocks(256, 100, version);
+      write_blocks(512 + 4 * version, 4, version);
+    }
+  }
+
+  BlockVersions expected = BlockVersions(kBlockCount, 1);
+};
+
+TEST_F(IndexPaging, EachReadLoadsThePage) {
+  const uint64_t read_count = test_hooks.probe_counts["pool.read_page"];
+  expect_versions(0, expected);
+  EXPECT_EQ(test_hooks.probe_counts["pool.read_page"], read_count + 2);
+}
+
+TEST_F(IndexPaging, ReadRepairsADamagedCopy) {
+  const std::vector<uint64_t> offsets = list_page_offsets();
+  corrupt_page(offsets.front());
+  expect_versions(0, expected);
+  run_for(50ms);
+  corrupt_page(offsets.back());
+  restart_all();
+  expect_versions(0, expected);
+  EXPECT_EQ(test_hooks.probe_counts["pool.repair_page"], 1);
+}
+
+TEST_F(IndexPaging, ScrubRepairsTheCopyThatReadsDoNotUse) {
+  const std::vector<uint64_t> offsets = list_page_offsets();
+  corrupt_page(offsets.back());
+  cluster->get_node(1).shard->start_scrub();
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return get_metrics(1).pool_scrub_count == 1; }));
+  corrupt_page(offsets.front());
+  expect_versions(0, expected);
+}
+
+TEST_F(IndexPaging, NoDiskBlockHoldsBothCopies) {
+  const uint64_t offset = list_page_offsets().front() + pool::kSlotSize - 1;
+  get_disk().get_options().unreadable_offset = offset - offset % kBlockSize;
+  expect_versions(0, expected);
+}
+
+TEST_F(IndexPaging, PageWithoutAnIntactCopyFailsReadsAndReportsTheDisk) {
+  for (const uint64_t offset : list_page_offsets()) corrupt_page(offset);
+  EXPECT_EQ(home->read_from(1, 0, kBlockCount).status, PoolStatus::kUnavailable);
+  EXPECT_EQ(home->read_from(2, 0, kBlockCount).versions, expected);
+  run_for(50ms);
+  const uint64_t wait_id = get_metrics(1).disk_wait.get_wait_id();
+  EXPECT_NE(wait_id, 0);
+  run_for(2s);
+  EXPECT_EQ(get_metrics(1).disk_wait.get_wait_id(), wait_id);
+}
+
+TEST_F(IndexPaging, WritesToAnUnreadablePageApplyOnceItIsReadable) {
+  for (const bool is_restarted : {false, true}) {
+    const WriteVersion version = is_restarted ? 3 : 2;
+    get_disk().get_options().read_error_probability = 1;
+    write_blocks(version, 1, version);
+    ASSERT_EQ(home->write_record(TestHome::make_trim(10 + version, 1, version)), PoolStatus::kOk);
+    expected[version] = version;
+    expected[10 + version] = 0;
+    EXPECT_EQ(home->read_from(1, 10 + version, 1).status, PoolStatus::kUnavailable);
+    get_disk().get_options().read_error_probability = 0;
+    if (is_restarted) restart_all([&] { cluster->get_node(2).disk.erase(); });
+    expect_versions(0, expected);
+    run_for(50ms);
+  }
+}
+
+TEST_F(IndexPaging, CollectionMovesAPageWithACorruptHeader) {
+  get_disk().corrupt_byte(list_page_offsets().back(), std::byte{1});
+  overwrite_log();
+  EXPECT_EQ(test_hooks.probe_counts["pool.leaked_slot"], 0);
+  expect_versions(0, expected);
+}
+
+TEST_F(IndexPaging, RestartKeepsTheSlotsThatOnlyAPageNames) {
+  overwrite_log();
+  restart_all();
+  overwrite_log();
+  expect_versions(0, expected);
+  EXPECT_EQ(test_hooks.probe_counts["pool.read_corrupt_block"], 0);
+}
+
+TEST_F(IndexPaging, VolumeDeletionTakesSeveralSteps) {
+  start_cluster({});
+  for (uint64_t extent = 0; extent < 200; ++extent) write_blocks(extent * kBlocksPerExtent, 1, 1);
+  ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
+    return delete_volumes(editor, std::vector<std::string>{"volume"});
+  }));
+  run_for(50ms);
+  EXPECT_EQ(get_metrics(1).used_bytes, 0);
+  EXPECT_GE(test_hooks.probe_counts["pool.sweep_yields"], 10);
+}
+
+}  // namespace
+}  // namespace symblock

@@ -59,3 +59,5 @@ carries the map version of its first attempt, and fails if the flag has changed 
   next flush for it. A version that an inherited record replaces is not needed.
 - So did a recovering home whose block the pool had in a newer version. The pool's block had been matched
   by its checksum, and now comes with its version.
+- That fix missed trims, for which the pool reported no version: one seed in 550,000 failed a flush. The pool now
+  reports the tombstone's version, or its floor once the tombstone is collected.

@@ -115,7 +115,7 @@ bool BlockRepairer::ask_pool(const BlockVersion& block) {
   };
   const auto [volume_id, block_index] = block.first;
   return home_.shard.pool.send_read(get_routing_key(volume_id, block_index),
-                                    {0, volume_id, block_index, 1, kPoolReadVersions},
+                                    {0, volume_id, block_index, 1, kPoolReadVersion},
                                     home_.bind_callback(handle_pool_reply));
 }
 

@@ -195,16 +195,28 @@ uint64_t HomeRequests::count_new_blocks(uint32_t base_index, ByteSpan records) c
   return count;
 }
 
+WriteVersion HomeRequests::get_write_floor(uint32_t base_index, const Replica& replica) const {
+  const WriteVersion floor = replica.pending_state.write_floor;
+  // After a loss, a replica may lack blocks below its floor, which its new partner would accept.
+  const bool is_void = get_map_version(floor) < context_.get_base(base_index).pool_loss_version;
+  return is_void && is_rule_enabled("pool.void_floor_at_loss") ? 0 : floor;
+}
+
+WriteVersion HomeRequests::get_deletion_version(const BlockAddress& address) const {
+  const uint32_t base_index =
+      get_base_index(get_routing_key(address.volume_id, address.block_index));
+  const Replica* replica = context_.find_stored_replica(base_index);
+  if (replica == nullptr || !is_rule_enabled("pool.report_deletions")) return 0;
+  return std::max(WriteVersion{replica->get_entry(address).version},
+                  get_write_floor(base_index, *replica));
+}
+
 void HomeRequests::append_records(const Write& write, ByteSpan records) {
   const uint32_t base_index = write.base_index;
   const Slice& slice = context_.get_map().get_slice(write.request.slice_key);
   LogWriter& log = context_.store.get_log();
-  WriteVersion floor = context_.store.get_index().get_replica(base_index).pending_state.write_floor;
-  // After a loss, a replica may lack blocks below its floor, which its new partner would accept.
-  if (get_map_version(floor) < context_.get_base(base_index).pool_loss_version &&
-      is_rule_enabled("pool.void_floor_at_loss")) {
-    floor = 0;
-  }
+  const WriteVersion floor =
+      get_write_floor(base_index, context_.store.get_index().get_replica(base_index));
   uint64_t block_count = 0;
   while (const auto record = consume_record(records)) {
     const RecordHeader& header = record->header;
@@ -344,9 +356,9 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
     status = co_await read.read_blocks(blocks);
   }
   const size_t data_count = has_data ? blocks.size() : 0;
-  const size_t version_count = (request.flags & kPoolReadVersions) != 0 ? blocks.size() : 0;
+  const bool has_version = (request.flags & kPoolReadVersion) != 0;
   const size_t size = sizeof(BlockBitmap) + data_count * (sizeof(uint32_t) + kBlockSize) +
-                      version_count * sizeof(WriteVersion);
+                      (has_version ? sizeof(WriteVersion) : 0);
   if (status != PoolStatus::kOk) {
     context_.send_reply(origin, status);
   } else if (std::byte* output = context_.append_reply(origin, status, size)) {
@@ -361,8 +373,10 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
     for (size_t index = 0; index < data_count; ++index) {
       output = store_bytes(output, read.get_block(index).get_bytes());
     }
-    for (size_t index = 0; index < version_count; ++index) {
-      output = store_value(output, blocks[index].version);
+    if (has_version) {
+      store_value(output, blocks.empty()
+                              ? get_deletion_version({request.volume_id, request.first_block})
+                              : blocks.front().version);
     }
     context_.metrics.pool_read_bytes += data_count * kBlockSize;
   }

@@ -33,8 +33,8 @@ struct PoolWriteRequest {
 };
 
 inline constexpr uint32_t kPoolReadBitmapOnly = 1U << 0;
-// The reply ends with the version of each block that exists.
-inline constexpr uint32_t kPoolReadVersions = 1U << 1;
+// For one block. The reply ends with its version, or else the highest version that is deleted.
+inline constexpr uint32_t kPoolReadVersion = 1U << 1;
 
 // kPoolRead: blocks of one extent, from an in-sync replica. The reply has a BlockBitmap of the
 // blocks that exist, then their checksums, then their data.

@@ -170,40 +170,83 @@ TEST(CacheDamage, RecordThatNoOtherCopyHasIsWithdrawnAfterARestart) {
   });
 }
 
+// The mirror replaces the block in the pool, and the former home then recovers the slice.
+void recover_replaced_block(Scenario& scenario, const std::function<void()>& replace_block) {
+  scenario.write(0);
+  SimulatedNode& home = scenario.get_home();
+  SimulatedNode& mirror = scenario.get_mirror();
+  mirror.set_proposals_held(true);
+  home.kill();
+  corrupt_block(scenario, home);
+  replace_block();
+  scenario.destroy_node(mirror);
+  scenario.start_all();
+  scenario.wait_for_redundancy();
+  scenario.flush(0);
+  scenario.finish_scenario();
+}
+
 TEST(CacheDamage, RecoveryReportsNoDamageOfAVersionThatThePoolHasReplaced) {
   run_scenario("ignore_replaced_damage", [](Scenario& scenario) {
-    scenario.write(0);
-    SimulatedNode& home = scenario.get_home();
-    SimulatedNode& mirror = scenario.get_mirror();
-    mirror.set_proposals_held(true);
-    home.kill();
-    corrupt_block(scenario, home);
-    scenario.write(0);
-    scenario.destroy_node(mirror);
-    scenario.start_all();
-    scenario.wait_for_redundancy();
+    recover_replaced_block(scenario, [&] { scenario.write(0); });
+  });
+}
+
+TEST(CacheDamage, RecoveryReportsNoDamageOfAVersionThatThePoolHasDeleted) {
+  // After the longer delay, the pool's version floor has replaced the tombstone.
+  for (const Duration delay : {Duration(0), Duration(3s)}) {
+    run_scenario("pool.report_deletions", [delay](Scenario& scenario) {
+      recover_replaced_block(scenario, [&] {
+        scenario.wait_for(scenario.submit(0, kTrim));
+        scenario.run_for(delay);
+      });
+    });
+  }
+}
+
+// The mirror recovers two acknowledged records that it has not committed. The first is damaged, and
+// `remove_intact_copy` takes that block from the home.
+void recover_damaged_record(Scenario& scenario,
+                            const std::function<void(const BlockAddress&)>& remove_intact_copy) {
+  const BlockAddress address{scenario.volume.id, kBlock - 1};
+  scenario.write(0);
+  SimulatedNode& home = scenario.get_home();
+  SimulatedNode& mirror = scenario.get_mirror();
+  scenario.add_trap(match_frames(MessageType::kSliceProgress, home.get_host(), mirror.get_host()));
+  const RequestPointer first_write = scenario.submit(0, kWrite, address.block_index);
+  scenario.wait_for(scenario.submit(0, kWrite));
+  scenario.wait_for(first_write);
+  home.set_proposals_held(true);
+  mirror.kill();
+  corrupt_cached_block(mirror, address);
+  remove_intact_copy(address);
+  scenario.wait_for_eviction(mirror);
+  home.kill();
+  mirror.start();
+  scenario.wait_for_home(mirror);
+  scenario.start_all();
+  scenario.wait_for_redundancy();
+}
+
+TEST(CacheDamage, RecoveryKeepsTheRecordsAfterADamagedOneThatWasTrimmed) {
+  run_scenario("pool.report_deletions", [](Scenario& scenario) {
+    recover_damaged_record(
+        scenario, [&](const BlockAddress& address) { scenario.trim(0, address.block_index); });
     scenario.flush(0);
     scenario.finish_scenario();
   });
 }
 
-TEST(CacheDamage, RecoveryKeepsTheRecordsAfterADamagedOneThatWasTrimmed) {
+TEST(CacheDamage, RecoveryKeepsTheRecordsAfterOneThatIsDamagedInBothCaches) {
   run_scenario("keep_shared_records", [](Scenario& scenario) {
-    scenario.write(0);
-    SimulatedNode& home = scenario.get_home();
-    SimulatedNode& mirror = scenario.get_mirror();
-    scenario.add_trap(
-        match_frames(MessageType::kSliceProgress, home.get_host(), mirror.get_host()));
-    const RequestPointer first_write = scenario.submit(0, kWrite, kBlock - 1);
-    scenario.wait_for(scenario.submit(0, kWrite));
-    scenario.wait_for(first_write);
-    home.set_proposals_held(true);
-    mirror.kill();
-    corrupt_cached_block(mirror, {scenario.volume.id, kBlock - 1});
-    scenario.trim(0, kBlock - 1);
-    home.kill();
-    mirror.start();
-    scenario.wait_for_home(mirror);
+    recover_damaged_record(scenario, [&](const BlockAddress& address) {
+      scenario.get_checker().allow_block_damage(address);
+      corrupt_cached_block(scenario.get_home(), address);
+    });
+    scenario.read(1);
+    scenario.get_checker().check_history();
+    scenario.wait_for(scenario.submit_flush(1), EIO);
+    scenario.write(1, kBlock - 1);
     scenario.finish_scenario();
   });
 }

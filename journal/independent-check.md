@@ -6,7 +6,7 @@ The simulator, `bench`, the history checker and the fault campaign were written 
 code that they test. They can share its assumptions about which faults occur and what counts as a
 wrong answer. The check was therefore written from the documents, without reading `tools/history`
 or `bench`'s verifier. It reuses only the harness and the campaign's means of injecting faults.
-[docs/promises.md](../docs/promises.md) lists the promises and describes the tool.
+[docs/promises.md](../docs/promises.md) lists the promises, and [docs/testing.md](../docs/testing.md) describes the tool.
 
 ## The checker
 

@@ -96,7 +96,7 @@ to 1.4 GB/s at 200,000 ops/s.
 
 Then the priority of peers' input was removed, and the copy limit was made to depend on the load
 ([the request path](request-path.md#a-crash-at-300000-opss)). Commit 72242a4 had five runs of four
-faults, by the command in [failures](../docs/failures.md#stalls). A sixth was left out for lack of time.
+faults, by the command in [the fault measurements](fault-measurements.md#stalls). A sixth was left out for lack of time.
 
 | Offered ops/s | Steal time | Faults | Stall, ms | Redundancy returns after, s |
 |---|---|---|---|---|

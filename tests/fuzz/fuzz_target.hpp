@@ -1,4 +1,4 @@
-// What each fuzz target defines. docs/fuzzing.md describes the targets.
+// What each fuzz target defines. docs/testing.md describes how to run them.
 #pragma once
 
 #include <algorithm>

@@ -179,7 +179,7 @@ void add_delete_command(CLI::App& noun, CommandOptions& client) {
       add_client_command(noun, "delete", "Delete volumes, all or none", client, delete_volumes);
   command.add_option("NAME", request->names, "The volumes")->required();
   command.add_flag("--accept-data-loss", request->accept_data_loss,
-                   "Delete the volumes even if they hold data");
+                   "Delete the volumes even if they are attached or hold data");
 }
 
 void add_detach_command(CLI::App& noun, CommandOptions& client) {

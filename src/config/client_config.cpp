@@ -10,6 +10,7 @@
 #include "config/key_file.hpp"
 #include "config/toml_file.hpp"
 #include "io/endpoint_text.hpp"
+#include "map/map_check.hpp"
 
 namespace symblock {
 namespace {
@@ -55,6 +56,10 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
     reader.read_string("host_name", config.host_name);
     reader.read_endpoints("controllers", config.controller_endpoints);
     read_role(reader, config.credential);
+    if (config.credential.role == CredentialRole::kHost) {
+      const auto result = check_name(config.host_name, "host");
+      if (!result) reader.reject_value("host_name", result.error().message);
+    }
   });
   if (!key) return tl::unexpected(key.error());
   config.credential.key = *key;

@@ -107,6 +107,16 @@ TEST_F(ConfigTest, SavedFilesLoadUnchanged) {
   EXPECT_EQ(load_client_config(get_path("client.toml")).value(), client);
 }
 
+TEST_F(ConfigTest, RefusesAnInvalidHostName) {
+  ClientConfig client = make_client_config(load_text(kClusterFile).value());
+  client.credential.role = CredentialRole::kHost;
+  client.host_name = "database 7";
+  ASSERT_TRUE(save_client_config(client, get_path("client.toml")));
+  const auto result = load_client_config(get_path("client.toml"));
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr(R"(host name "database 7" is invalid)"));
+}
+
 TEST_F(ConfigTest, AcceptsByteOrderMarkAndCarriageReturns) {
   const std::string text = "\xEF\xBB\xBF" + absl::StrReplaceAll(kClusterFile, {{"\n", "\r\n"}});
   EXPECT_EQ(load_text(text).value(), load_text(kClusterFile).value());

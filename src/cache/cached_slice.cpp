@@ -5,9 +5,13 @@
 #include <utility>
 
 #include "base/checksum.hpp"
+#include "base/non_temporal_copy.hpp"
 
 namespace symblock {
 namespace {
+
+// A mirror does not read the blocks that it appends (journal/direct-transfers.md).
+constexpr uint32_t kMinNonTemporalBlockCount = 4;
 
 RoutingKey get_key(const Slot& slot) {
   return get_routing_key(slot.address.volume_id, slot.address.block_index);
@@ -71,7 +75,11 @@ void CachedSlice::link_record(LogRecord& record, const RecordHeader& header,
 
 LogRecord& CachedSlice::append(const RecordView& record) {
   return append(record.header, [&](uint32_t index, MutableByteSpan block) {
-    store_bytes(block.data(), record.get_block(index));
+    if (record.header.block_count >= kMinNonTemporalBlockCount) {
+      store_non_temporal(block.data(), record.get_block(index));
+    } else {
+      store_bytes(block.data(), record.get_block(index));
+    }
     return record.get_checksum(index);
   });
 }
@@ -310,9 +318,14 @@ void CachedSlice::discard() {
   cache_.cells.release(handle_);
 }
 
-std::byte* encode_record(std::byte* output, const SlotArena& arena, const LogRecord& record) {
+std::byte* encode_record_prefix(std::byte* output, const LogRecord& record) {
   output = store_value(output, record.header);
   for (const Slot& slot : record.slots) output = store_value(output, slot.checksum);
+  return output;
+}
+
+std::byte* encode_record(std::byte* output, const SlotArena& arena, const LogRecord& record) {
+  output = encode_record_prefix(output, record);
   for (const Slot& slot : record.slots) output = store_bytes(output, arena.get_data(slot));
   return output;
 }

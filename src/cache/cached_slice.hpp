@@ -165,6 +165,8 @@ class CachedSlice {
 std::byte* encode_record(std::byte* output, const SlotArena& arena, const LogRecord& record);
 std::byte* encode_slot(std::byte* output, const SlotArena& arena, const Slot& slot);
 std::byte* encode_control_cell(std::byte* output, const ControlCell& cell);
+// As encode_record, without the blocks.
+std::byte* encode_record_prefix(std::byte* output, const LogRecord& record);
 
 inline constexpr size_t kEncodedSlotSize = RecordHeader{.block_count = 1}.get_encoded_size();
 

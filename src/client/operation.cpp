@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/checksum.hpp"
+#include "wire/messenger.hpp"
 
 namespace symblock {
 namespace {
@@ -85,19 +86,17 @@ size_t get_request_payload_size(const ClientOperation& operation) {
          operation.length;
 }
 
-void encode_request_payload(const ClientOperation& operation, std::byte* payload) {
+void encode_request_payload(const ClientOperation& operation, Channel& channel,
+                            std::byte* payload) {
   if (operation.type != IoOperation::kWrite) return;
-  const BlockRequest& request = *operation.request;
-  std::byte* data =
-      payload + count_touched_blocks(operation.offset, operation.length) * sizeof(uint32_t);
-  // Block by block, so that each checksum reads its copy from the first-level cache.
-  for (uint64_t position = 0; position < operation.length;) {
+  const ByteSpan data(operation.request->buffer, operation.length);
+  for (uint64_t position = 0; position < data.size();) {
     const uint64_t size =
-        limit_to_boundary(operation.offset + position, operation.length - position, kBlockSize);
-    std::memcpy(data + position, request.buffer + position, size);
-    payload = store_value(payload, compute_checksum({data + position, size}));
+        limit_to_boundary(operation.offset + position, data.size() - position, kBlockSize);
+    payload = store_value(payload, compute_checksum(data.subspan(position, size)));
     position += size;
   }
+  channel.store_blocks(payload, {&data, 1});
 }
 
 size_t get_reply_payload_size(const ClientOperation& operation) {

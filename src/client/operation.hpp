@@ -11,6 +11,8 @@
 
 namespace symblock {
 
+class Channel;
+
 // An operation that costs more credits uses a second connection to its shard, so that small ones
 // wait neither for its credits nor for its bytes (journal/large-requests.md).
 inline constexpr uint32_t kMaxSmallCost = 16 * kBlockSize;
@@ -67,7 +69,7 @@ void plan_operation(BlockRequest& request, uint64_t position, ClientOperation& o
 
 // The payload that follows the IoRequest.
 size_t get_request_payload_size(const ClientOperation& operation);
-void encode_request_payload(const ClientOperation& operation, std::byte* payload);
+void encode_request_payload(const ClientOperation& operation, Channel& channel, std::byte* payload);
 
 // The payload that follows a successful IoReply.
 size_t get_reply_payload_size(const ClientOperation& operation);

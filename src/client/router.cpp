@@ -162,11 +162,11 @@ void Router::send_operation(Link& link, Flow& flow) {
                          .logical_time = operation.logical_time,
                          .open_version = operation.request->volume.open_version,
                          .outstanding_cost = flow.outstanding_cost};
-  std::byte* body = link.get_or_connect(messenger_)
-                        .append_request(sizeof header + get_request_payload_size(operation),
-                                        sizeof(IoReply) + get_reply_payload_size(operation),
-                                        link.outstanding_count - 1);
-  encode_request_payload(operation, store_value(body, header));
+  Channel& channel = link.get_or_connect(messenger_);
+  std::byte* body = channel.append_request(sizeof header + get_request_payload_size(operation),
+                                           sizeof(IoReply) + get_reply_payload_size(operation),
+                                           link.outstanding_count - 1);
+  encode_request_payload(operation, channel, store_value(body, header));
 }
 
 Router::Attempt& Router::allocate_attempt() {

@@ -1,5 +1,7 @@
 #include "controller/replicated_log.hpp"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
@@ -188,9 +190,13 @@ void ReplicatedLog::replicate_record(LogRecord& record) {
 
 void ReplicatedLog::send_record(const Follower& follower, const LogRecord& record) {
   const MirrorRecordHeader header{home_.get_first_key(), home_.cache.get_commit_version()};
-  std::byte* output = follower.link->get_channel()->append_frame(
-      MessageType::kMirrorRecord, sizeof header + record.header.get_encoded_size());
-  encode_record(store_value(output, header), home_.shard.cache.arena, record);
+  Channel& channel = *follower.link->get_channel();
+  std::byte* output = channel.append_frame(MessageType::kMirrorRecord,
+                                           sizeof header + record.header.get_encoded_size());
+  boost::container::static_vector<ByteSpan, kBlocksPerExtent> blocks;
+  for (const Slot& slot : record.slots) blocks.emplace_back(home_.shard.cache.arena.get_data(slot));
+  channel.store_blocks(encode_record_prefix(store_value(output, header), record),
+                       {blocks.data(), blocks.size()});
   follower.link->add_waiter({.home = &home_.get_home(),
                              .version = record.header.version,
                              .block_count = record.header.get_data_block_count()});

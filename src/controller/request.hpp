@@ -12,6 +12,7 @@
 #include "cache/shard_cache.hpp"
 #include "controller/control_blocks.hpp"
 #include "controller/peer_messages.hpp"
+#include "io/byte_buffer.hpp"
 #include "wire/io_messages.hpp"
 
 namespace symblock {
@@ -48,7 +49,7 @@ struct Request {
   uint64_t read_sequence = 0;  // Orders a slice's reads for confirmation. 0 until it has one.
   ByteSpan payload;            // In the received frame, or in payload_storage.
   PartHeader part;             // The operation is 0 for a host request.
-  ByteVector payload_storage;
+  ByteBuffer payload_storage;
   Fetch fetch;
   std::shared_ptr<SpaceVerdict> space_verdict;  // Shared with the reply's callback.
   AgeHook age_hook;
@@ -83,9 +84,10 @@ struct Request {
 
   // Must be called before the request outlives the frame that carried it.
   void retain_payload() {
-    if (payload.empty() || payload.data() == payload_storage.data()) return;
-    payload_storage.assign(payload.begin(), payload.end());
-    payload = payload_storage;
+    if (payload.empty() || is_within(payload.data(), payload_storage.get_bytes())) return;
+    payload_storage.clear();
+    payload_storage.append(payload);
+    payload = payload_storage.get_bytes();
   }
 };
 

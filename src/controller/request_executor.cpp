@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
@@ -272,7 +273,8 @@ RequestExecutor::Outcome RequestExecutor::start_fetch(Request& request, uint64_t
 }
 
 RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
-  boost::container::small_vector<BlockView, 16> blocks;
+  boost::container::static_vector<uint32_t, kBlocksPerExtent> checksums;
+  boost::container::static_vector<ByteSpan, kBlocksPerExtent> blocks;
   uint32_t first_missing = UINT32_MAX;
   uint32_t last_missing = 0;
   for (uint32_t index = 0; index < request.block_count; ++index) {
@@ -283,7 +285,8 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
       }
       if (block->slot != nullptr && !repairer_.verify_slot(*block->slot))
         return Outcome::kNeedsEvent;
-      blocks.push_back(*block);
+      checksums.push_back(block->checksum);
+      blocks.push_back(block->data);
       continue;
     }
     // The pool may hold a logged record before it commits.
@@ -300,11 +303,8 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
     return start_fetch(request, request.first_block + first_missing,
                        last_missing - first_missing + 1);
   }
-  const size_t size = blocks.size() * (sizeof(uint32_t) + kBlockSize);
-  if (std::byte* output = home_.shard.router.send_reply(request.reply, IoStatus::kOk, size)) {
-    for (const BlockView& block : blocks) output = store_value(output, block.checksum);
-    for (const BlockView& block : blocks) output = store_bytes(output, block.data);
-  }
+  home_.shard.router.send_blocks(request.reply, {checksums.data(), checksums.size()},
+                                 {blocks.data(), blocks.size()});
   if (!request.is_part()) ++home_.shard.metrics.host_operation_count;
   home_.shard.router.release_request(request);
   return Outcome::kHandled;

@@ -84,8 +84,9 @@ RequestSample make_sample(const Request& request, bool is_forwarded) {
           .is_forwarded = is_forwarded};
 }
 
-void recycle_buffer(ByteVector& buffer) {
-  if (buffer.capacity() > kMaxRecycledBufferSize) buffer = ByteVector();
+template <typename Buffer>
+void recycle_buffer(Buffer& buffer) {
+  if (buffer.capacity() > kMaxRecycledBufferSize) buffer = Buffer();
 }
 
 }  // namespace
@@ -140,6 +141,9 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   request.policy = WritePolicy::kWriteBack;
   request.map_version = message.map_version;
   request.payload = body;
+  if (get_work_class(body.size() / kBlockSize) == WorkClass::kBulk) {
+    request.payload_storage = channel.take_message_buffer(body);
+  }
   request.first_block = header->offset / kBlockSize;
   if (part->operation == PartOperation::kReadPayload) {
     request.first_block += make_auxiliary_block(part->anchor_block, kFirstPayloadIndex);
@@ -397,6 +401,15 @@ std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status,
   if (requester.is_host && target.cost != 0) record_host_reply(requester, target, status);
   return store_value(requester.channel->append_reply(target.tag, sizeof(IoReply) + body_size),
                      make_reply(requester, target, status));
+}
+
+void RequestRouter::send_blocks(const ReplyTarget& target, std::span<const uint32_t> checksums,
+                                std::span<const ByteSpan> blocks) {
+  const size_t size = checksums.size_bytes() + blocks.size() * kBlockSize;
+  if (std::byte* output = send_reply(target, IoStatus::kOk, size)) {
+    requesters_.at(target.channel_id)
+        .channel->store_blocks(store_bytes(output, std::as_bytes(checksums)), blocks);
+  }
 }
 
 void RequestRouter::finish_request(Request& request, IoStatus status) {

@@ -50,6 +50,9 @@ class RequestRouter final : public ScheduledRequestHandler {
   // Returns the `body_size` bytes after the IoReply for the caller to fill, or null if the
   // requester is gone.
   std::byte* send_reply(const ReplyTarget& target, IoStatus status, size_t body_size = 0);
+  // Answers a read.
+  void send_blocks(const ReplyTarget& target, std::span<const uint32_t> checksums,
+                   std::span<const ByteSpan> blocks);
   // Answers and releases `request`.
   void finish_request(Request& request, IoStatus status);
   void release_request(Request& request);

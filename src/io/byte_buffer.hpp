@@ -1,11 +1,17 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <utility>
 
 #include "base/bytes.hpp"
 
 namespace symblock {
+
+inline bool is_within(const std::byte* position, ByteSpan bytes) {
+  return reinterpret_cast<uintptr_t>(position) - reinterpret_cast<uintptr_t>(bytes.data()) <
+         bytes.size();
+}
 
 // A growable array of bytes that, unlike ByteVector, does not initialize them.
 class ByteBuffer {
@@ -19,6 +25,7 @@ class ByteBuffer {
   ~ByteBuffer();
 
   [[nodiscard]] ByteSpan get_bytes() const { return {data_, size_}; }
+  [[nodiscard]] MutableByteSpan get_spare_bytes() { return {data_ + size_, capacity_ - size_}; }
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] size_t capacity() const { return capacity_; }
   [[nodiscard]] bool empty() const { return size_ == 0; }
@@ -28,6 +35,7 @@ class ByteBuffer {
     reserve(size_ + size);
     return data_ + std::exchange(size_, size_ + size);
   }
+  // `bytes` may be a prefix of get_spare_bytes.
   void append(ByteSpan bytes) { store_bytes(append(bytes.size()), bytes); }
   void reserve(size_t capacity) {
     if (capacity > capacity_) [[unlikely]] {

@@ -46,6 +46,16 @@ class MessageAssembler {
     return true;
   }
 
+  // Returns the bytes that an incomplete message lacks. The next input may be a prefix of them.
+  [[nodiscard]] MutableByteSpan get_missing_bytes() {
+    if (partial_message_.empty()) return {};
+    return partial_message_.get_spare_bytes().first(message_size_ - partial_message_.size());
+  }
+  // For `handle_message`. Returns the buffer if `position` is in it, and otherwise an empty one.
+  ByteBuffer take_buffer(const std::byte* position) {
+    return is_within(position, partial_message_.get_bytes()) ? std::move(partial_message_)
+                                                             : ByteBuffer();
+  }
   [[nodiscard]] size_t get_buffer_size() const { return partial_message_.capacity(); }
 
  private:
@@ -54,12 +64,14 @@ class MessageAssembler {
   // Returns the number of bytes taken from `input`.
   size_t append_partial(ByteSpan input, size_t message_size) {
     const size_t size = std::min(input.size(), message_size - partial_message_.size());
+    message_size_ = message_size;
     partial_message_.reserve(message_size);
     partial_message_.append(input.first(size));
     return size;
   }
 
   ByteBuffer partial_message_;
+  size_t message_size_ = 0;  // Of the partial message, or of its header while that is incomplete.
 };
 
 }  // namespace symblock

@@ -1,12 +1,13 @@
 #include "io/output_queue.hpp"
 
 #include <algorithm>
+#include <climits>
 
 namespace symblock {
 namespace {
 
 constexpr size_t kMaxFreeBytesPerSize = size_t{32} << 20;
-constexpr size_t kMaxSegmentCount = 32;
+constexpr size_t kMaxChunkCount = 32;  // Per send.
 
 // Returns kChunkSizes.size() for a chunk that is too large to pool.
 size_t get_size_index(size_t size) {
@@ -62,12 +63,20 @@ void OutputQueue::consume(size_t size) {
   }
 }
 
-const msghdr& OutputQueue::prepare_message() {
+const msghdr& OutputQueue::prepare_message(std::span<const ByteSpan> parts, size_t replaced_size) {
   segments_.clear();
-  for (size_t index = 0; index <= full_chunks_.size() && index < kMaxSegmentCount; ++index) {
-    const ByteBuffer& chunk = index < full_chunks_.size() ? full_chunks_[index] : last_chunk_;
-    const ByteSpan bytes = chunk.get_bytes().subspan(index == 0 ? offset_ : 0);
+  const auto add_segment = [this](ByteSpan bytes) {
     segments_.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
+  };
+  for (size_t index = 0; index <= full_chunks_.size() && index < kMaxChunkCount; ++index) {
+    const ByteSpan bytes = index < full_chunks_.size()
+                               ? full_chunks_[index].get_bytes()
+                               : last_chunk_.get_bytes().first(last_chunk_.size() - replaced_size);
+    add_segment(bytes.subspan(index == 0 ? offset_ : 0));
+  }
+  if (full_chunks_.size() < kMaxChunkCount) {
+    std::ranges::for_each(parts.first(std::min(parts.size(), IOV_MAX - segments_.size())),
+                          add_segment);
   }
   message_.msg_iov = segments_.data();
   message_.msg_iovlen = segments_.size();

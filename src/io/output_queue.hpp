@@ -44,8 +44,12 @@ class OutputQueue {
   [[nodiscard]] ByteSpan get_first_bytes() const {
     return (full_chunks_.empty() ? last_chunk_ : full_chunks_.front()).get_bytes().subspan(offset_);
   }
-  // Describes the front of the queue for sendmsg. Valid until the next call.
-  const msghdr& prepare_message();
+  [[nodiscard]] bool is_end(const std::byte* position) const {
+    return position == std::to_address(last_chunk_.get_bytes().end());
+  }
+  // Describes the front of the queue for sendmsg. Valid until the next call. `parts` replace the
+  // last `replaced_size` bytes of the last append.
+  const msghdr& prepare_message(std::span<const ByteSpan> parts = {}, size_t replaced_size = 0);
 
  private:
   void add_chunk(size_t min_size);

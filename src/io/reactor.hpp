@@ -31,6 +31,9 @@ class StreamHandler {
   virtual ~StreamHandler() = default;
   // `bytes` is the next part of the stream, cut anywhere, and is valid during the call.
   virtual void handle_input(ByteSpan bytes) = 0;
+  // Returns the memory to which handle_input would copy the next bytes. The connection may receive
+  // them there, and then calls handle_input with a prefix of it at once.
+  virtual MutableByteSpan get_input_destination() { return {}; }
   // The last callback. `error` is an errno value, such as ECONNREFUSED, or 0 at end of stream.
   virtual void handle_close(int error) = 0;
   // The last chance to change the bytes of the last append_output. Must not call the connection.
@@ -46,6 +49,11 @@ class Connection {
   // Appends `size` uninitialized bytes to the output, which is sent at the end of the batch. The
   // pointer is valid until the next append_output, or until finish_output or handle_close returns.
   virtual std::byte* append_output(size_t size) = 0;
+  // Copies `parts` to `destination`. If they end the output, the connection may instead send all of
+  // it now, without finish_output or handle_drain. That invalidates the pointer of append_output.
+  virtual void store_output(std::byte* destination, std::span<const ByteSpan> parts) {
+    for (const ByteSpan part : parts) destination = store_bytes(destination, part);
+  }
   [[nodiscard]] virtual size_t get_unsent_size() const = 0;
   // Returns the number of bytes that this machine has received and not yet passed to handle_input.
   virtual size_t measure_undelivered_input() = 0;

@@ -22,7 +22,7 @@ class ReceiveBuffers {
 
   [[nodiscard]] io_uring_buf_reg get_registration() const;
   [[nodiscard]] uint32_t get_max_count() const { return max_count_; }
-  [[nodiscard]] ByteSpan get_bytes(uint16_t buffer_id, size_t size) const {
+  [[nodiscard]] MutableByteSpan get_bytes(uint16_t buffer_id, size_t size) const {
     return {get_address(buffer_id), size};
   }
 

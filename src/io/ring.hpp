@@ -47,7 +47,7 @@ class Ring {
   void discard_completion(const CompletionTarget& target);
 
   // `flags` are those of a successful receive.
-  [[nodiscard]] ByteSpan get_received_bytes(uint32_t flags, size_t size) const {
+  [[nodiscard]] MutableByteSpan get_received_bytes(uint32_t flags, size_t size) const {
     return buffers_->get_bytes(flags >> IORING_CQE_BUFFER_SHIFT, size);
   }
   void release_receive_buffer(uint32_t flags) {

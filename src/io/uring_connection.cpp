@@ -1,5 +1,7 @@
 // Stream sockets: one multishot receive, and at most one send in flight, because concurrent sends
-// on a socket may interleave.
+// on a socket may interleave. A large message bypasses the ring and its buffers: it is sent from
+// its source and received at its destination, by calls that do not block
+// (journal/direct-transfers.md).
 #include <poll.h>
 #include <sys/ioctl.h>
 
@@ -16,6 +18,16 @@ namespace {
 
 // A smaller send costs less than waking a kernel worker.
 constexpr size_t kMinOffloadSize = size_t{32} * 1024;
+
+// Copying fewer bytes costs less than the system call that saves the copy.
+constexpr size_t kMinDirectSize = size_t{64} * 1024;
+// A socket's direct receives of a batch end at the first size. They also end when those of all
+// sockets reach the second, or the third if it has low priority.
+constexpr size_t kMaxDirectSocketSize = size_t{2} << 20;
+constexpr size_t kMaxDirectBatchSize = size_t{32} << 20;
+constexpr size_t kMaxLowPriorityBatchSize = size_t{4} << 20;
+// A socket returns to multishot receives after this many inputs without a large message.
+constexpr uint8_t kDirectInputCount = 32;
 
 // An operation that has started on a kernel worker reports its cancellation as EINTR.
 bool is_cancellation(int result) { return result == -ECANCELED || result == -EINTR; }
@@ -37,6 +49,7 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
     loop_.schedule_socket(*this);
     return output_.append(size);
   }
+  void store_output(std::byte* destination, std::span<const ByteSpan> parts);
   [[nodiscard]] size_t get_unsent_size() const { return output_.size(); }
   void set_input_paused(bool is_paused) {
     if (std::exchange(is_input_paused_, is_paused) != is_paused) loop_.schedule_socket(*this);
@@ -72,10 +85,16 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   [[nodiscard]] bool needs_input() const {
     return handler_ != nullptr && (!is_input_paused_ || is_broken_);
   }
+  [[nodiscard]] bool can_send() const {
+    return is_connected_ && !is_sending_ && output_error_ == 0 && !is_corked();
+  }
   void start_receiving();
+  void deliver_input(ByteSpan bytes);
+  void receive_directly(MutableByteSpan spare_buffer);
   void complete_connect(int result);
   void fail_connect(int error);
   void complete_receive(int result, uint32_t flags);
+  void record_send(int result);
   void complete_send(int result);
   void complete_poll(int result, uint32_t flags);
   void report_close(int error);
@@ -84,6 +103,7 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   StreamHandler* handler_ = nullptr;  // Null after the last callback.
   FileDescriptor socket_;
   int output_error_ = 0;
+  uint8_t direct_input_count_ = 0;  // Counts down from the last large message.
   bool is_connected_;
   bool is_input_paused_ = false;
   bool has_low_priority_ = false;
@@ -93,6 +113,7 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   bool is_opening_ = false;
   bool is_connecting_ = false;
   bool is_receiving_ = false;
+  bool is_multishot_ = false;  // Of the last receive.
   bool is_sending_ = false;
   bool is_polling_ = false;
   OutputQueue output_;
@@ -138,16 +159,63 @@ size_t StreamSocket::measure_undelivered_input() {
 
 void StreamSocket::start_receiving() {
   if (!needs_input() || is_waiting() || std::exchange(is_receiving_, true)) return;
-  const bool is_multishot =
-      !has_low_priority_ || has_unread_input_ || !loop_.get_turn_queue().is_backlogged();
-  loop_.get_ring().add_receive(*this, socket_.get(), is_multishot);
+  is_multishot_ = direct_input_count_ == 0 && (!has_low_priority_ || has_unread_input_ ||
+                                               !loop_.get_turn_queue().is_backlogged());
+  loop_.get_ring().add_receive(*this, socket_.get(), is_multishot_);
+}
+
+void StreamSocket::deliver_input(ByteSpan bytes) {
+  if (handler_ != nullptr) handler_->handle_input(bytes);
+  if (direct_input_count_ != 0) --direct_input_count_;
+  if (has_unread_input_ && handler_ != nullptr &&
+      handler_->get_input_destination().size() >= kMinDirectSize) {
+    direct_input_count_ = kDirectInputCount;
+    loop_.schedule_socket(*this);
+  }
+}
+
+// The calls do not block, so the kernel never refers to the handler's memory after a callback.
+void StreamSocket::receive_directly(MutableByteSpan spare_buffer) {
+  size_t& batch_size = loop_.get_direct_input_size();
+  const size_t limit = std::min(batch_size + kMaxDirectSocketSize,
+                                has_low_priority_ ? kMaxLowPriorityBatchSize : kMaxDirectBatchSize);
+  while (has_unread_input_ && needs_input() && batch_size < limit) {
+    MutableByteSpan buffer = handler_->get_input_destination();
+    if (buffer.size() < spare_buffer.size()) buffer = spare_buffer;
+    const ssize_t result = recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    if (result < 0 && errno != EAGAIN) return report_close(errno);
+    has_unread_input_ = std::cmp_equal(result, buffer.size());
+    if (result <= 0) return;  // The next receive finds the end of the stream again.
+    batch_size += result;
+    deliver_input(buffer.first(result));
+  }
+}
+
+void StreamSocket::store_output(std::byte* destination, std::span<const ByteSpan> parts) {
+  size_t size = 0;
+  for (const ByteSpan part : parts) size += part.size();
+  size_t sent_size = 0;  // Of `parts`.
+  if (size >= kMinDirectSize && can_send() && output_.is_end(destination + size)) {
+    const ssize_t result =
+        sendmsg(socket_.get(), &output_.prepare_message(parts, size), MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (result >= 0 || errno != EAGAIN) record_send(result < 0 ? -errno : static_cast<int>(result));
+    sent_size = size - std::min(size, output_.size());
+  }
+  for (const ByteSpan part : parts) {
+    const size_t skipped_size = std::min(sent_size, part.size());
+    sent_size -= skipped_size;
+    destination = store_bytes(destination + skipped_size, part.subspan(skipped_size));
+  }
 }
 
 void StreamSocket::add_operations() {
   if (handler_ != nullptr) handler_->finish_output();
   Ring& ring = loop_.get_ring();
   const bool needs_poll = handler_ != nullptr && !needs_input();
-  if (is_receiving_ && (!needs_input() || is_waiting())) ring.cancel_operation(*this, kReceiveTag);
+  if (is_receiving_ &&
+      (!needs_input() || is_waiting() || (is_multishot_ && direct_input_count_ != 0))) {
+    ring.cancel_operation(*this, kReceiveTag);
+  }
   if (is_polling_ && !needs_poll) ring.cancel_operation(*this, kPollTag);
   if (is_retired_) {
     if (is_connecting_) ring.cancel_operation(*this, kConnectTag);
@@ -166,8 +234,8 @@ void StreamSocket::add_operations() {
     // Multishot, because io_uring also reports a half-close, which must not end the poll.
     io_uring_prep_poll_multishot(ring.add_operation(this, kPollTag), socket_.get(), POLLHUP);
   }
-  if (output_.empty() || output_error_ != 0 || is_corked()) return;
-  if (std::exchange(is_sending_, true)) return;
+  if (output_.empty() || !can_send()) return;
+  is_sending_ = true;
   io_uring_sqe* entry = ring.add_operation(this, kSendTag);
   if (const ByteSpan bytes = output_.get_first_bytes(); bytes.size() == output_.size()) {
     io_uring_prep_send(entry, socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
@@ -211,7 +279,9 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
       loop_.get_turn_queue().record_input(*this, loop_.get_time());
       if (is_waiting()) loop_.schedule_socket(*this);
     }
-    if (handler_ != nullptr) handler_->handle_input(ring.get_received_bytes(flags, result));
+    const MutableByteSpan bytes = ring.get_received_bytes(flags, result);
+    deliver_input(bytes);
+    if (direct_input_count_ != 0 && !is_receiving_) receive_directly(bytes);
   } else if (result == -ENOBUFS) {
     start_receiving();  // At once, which keeps the order that the ReceiveScheduler chose.
   } else if (!is_cancellation(result) && (result < 0 || needs_input())) {
@@ -222,8 +292,7 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
   if ((flags & IORING_CQE_F_BUFFER) != 0) ring.release_receive_buffer(flags);
 }
 
-void StreamSocket::complete_send(int result) {
-  is_sending_ = false;
+void StreamSocket::record_send(int result) {
   if (result >= 0) {
     output_.consume(result);
     congestion_monitor_.record_send(socket_, result, loop_.get_time());
@@ -234,6 +303,11 @@ void StreamSocket::complete_send(int result) {
     output_.consume(output_.size());
     shutdown(socket_.get(), SHUT_RDWR);
   }
+}
+
+void StreamSocket::complete_send(int result) {
+  is_sending_ = false;
+  record_send(result);
   if (!output_.empty() || output_error_ != 0) {
     loop_.schedule_socket(*this);
   } else if (handler_ != nullptr) {
@@ -261,6 +335,9 @@ class UringConnection final : public Connection {
   }
 
   std::byte* append_output(size_t size) override { return socket_->append_output(size); }
+  void store_output(std::byte* destination, std::span<const ByteSpan> parts) override {
+    socket_->store_output(destination, parts);
+  }
   [[nodiscard]] size_t get_unsent_size() const override { return socket_->get_unsent_size(); }
   size_t measure_undelivered_input() override { return socket_->measure_undelivered_input(); }
   void set_input_paused(bool is_paused) override { socket_->set_input_paused(is_paused); }

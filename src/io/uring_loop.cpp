@@ -144,6 +144,7 @@ Timestamp UringLoop::poll_for_events(Timestamp time, Timestamp deadline) {
 
 void UringLoop::handle_batch() {
   batch_time_ = read_clock();
+  direct_input_size_ = 0;
   // Input comes before timers, so that a timeout never fires for a reply that has arrived.
   ring_->dispatch_completions();
   if (posted_tasks_.has_tasks()) {

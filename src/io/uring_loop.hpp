@@ -78,6 +78,8 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   [[nodiscard]] DatagramOutput& get_datagram_output() { return datagram_output_; }
   [[nodiscard]] ChunkPool& get_chunk_pool() { return chunk_pool_; }
   [[nodiscard]] TurnQueue& get_turn_queue() { return turn_queue_; }
+  // The bytes that sockets have received without the ring in this batch.
+  [[nodiscard]] size_t& get_direct_input_size() { return direct_input_size_; }
   [[nodiscard]] bool has_send_offload() const { return has_send_offload_; }
   // Marks the batch as one with input, which polling would have received sooner.
   void record_input() { has_input_ = true; }
@@ -113,6 +115,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   std::mt19937_64 random_;
 
   Timestamp batch_time_{};
+  size_t direct_input_size_ = 0;
   bool is_running_ = false;
   bool is_stopped_ = false;
   bool has_input_ = false;

@@ -94,7 +94,7 @@ void send_data_chunks(Connection& output, const RequestHeader& header, ByteSpan 
     data = data.subspan(part.size());
     std::byte* payload = append_chunk(output, header, kChunkData, sizeof(Uint64) + part.size(),
                                       data.empty() ? kChunkDone : 0);
-    store_bytes(store_value(payload, Uint64(offset)), part);
+    output.store_output(store_value(payload, Uint64(offset)), {&part, 1});
   }
 }
 
@@ -193,7 +193,7 @@ void send_result(Connection& output, const RequestHeader& header, const Export& 
   }
   const ByteSpan data(request.buffer, request.length);
   if (target.has_structured_replies) return send_data_chunks(output, header, data);
-  store_bytes(append_simple_reply(output, header, 0, data.size()), data);
+  output.store_output(append_simple_reply(output, header, 0, data.size()), {&data, 1});
 }
 
 void send_failure(Connection& output, const RequestHeader& header, const Export& target,

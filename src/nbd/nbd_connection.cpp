@@ -37,6 +37,11 @@ void NbdConnection::handle_input(ByteSpan bytes) {
   if (!is_input_paused_) consume_backlog();
 }
 
+MutableByteSpan NbdConnection::get_input_destination() {
+  return transmission_ && backlog_.empty() ? transmission_->get_missing_payload()
+                                           : MutableByteSpan();
+}
+
 void NbdConnection::handle_close(int error) {
   releases_name_ |= error == 0 || error == ECONNRESET || error == EPIPE;
   close();

@@ -50,6 +50,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
 
  private:
   void handle_input(ByteSpan bytes) override;
+  MutableByteSpan get_input_destination() override;
   void handle_close(int error) override;
   void handle_drain() override;
 

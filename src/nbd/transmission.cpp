@@ -98,11 +98,14 @@ Transmission::Step Transmission::admit_request() {
   return Step::kContinue;
 }
 
+MutableByteSpan Transmission::get_missing_payload() const {
+  if (payload_length_ == 0 || !check_result_) return {};
+  return MutableByteSpan(request_->buffer, header_.length).last(payload_length_);
+}
+
 Transmission::Step Transmission::consume_payload(ByteSpan& input) {
   const size_t size = std::min<size_t>(input.size(), payload_length_);
-  if (check_result_) {
-    store_bytes(request_->buffer + (header_.length - payload_length_), input.first(size));
-  }
+  if (check_result_) store_bytes(get_missing_payload().data(), input.first(size));
   input = input.subspan(size);
   input_position_ += size;
   payload_length_ -= size;

@@ -34,6 +34,8 @@ class Transmission final : private CompletionHandler {
 
   // Removes what it has handled from `input`.
   Step consume_input(ByteSpan& input);
+  // Returns the bytes that a write's buffer lacks. The next input may be a prefix of them.
+  [[nodiscard]] MutableByteSpan get_missing_payload() const;
   // Updates the memory that is accounted for unsent replies.
   void measure_output();
   // Sends nothing more. Started requests still run to completion.

@@ -14,6 +14,21 @@ std::byte* Channel::begin_segmented_frame(MessageType type, size_t body_size) {
                           : begin_frame(output_, type, body_size);
 }
 
+void Channel::store_blocks(std::byte* destination, std::span<const ByteSpan> blocks) {
+  if (output_ == nullptr || blocks.empty() || blocks.front().size() < checksum_limit_ ||
+      !is_within(destination, unfinished_frame_)) {
+    for (const ByteSpan block : blocks) destination = store_bytes(destination, block);
+    return;
+  }
+  store_bytes(destination, blocks.front().first(checksum_limit_));
+  finish_frame();
+  output_->store_output(destination, blocks);
+}
+
+ByteBuffer Channel::take_message_buffer(ByteSpan body) {
+  return static_cast<ChannelState&>(*this).assembler.take_buffer(body.data());
+}
+
 size_t Channel::get_unsent_segment_size() const { return segment_link_->get_unsent_size(); }
 
 ChannelState::ChannelState(MessengerCore& owner, ChannelId id, const MapReference& adopted_map,

@@ -62,6 +62,7 @@ class ChannelState final : public Channel, public StreamHandler {
                PeerKind own_kind, bool is_outgoing);
 
   void handle_input(ByteSpan bytes) override;
+  MutableByteSpan get_input_destination() override { return assembler.get_missing_bytes(); }
   void handle_close(int error) override;
   void finish_output() override { finish_frame(); }
 

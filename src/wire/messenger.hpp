@@ -107,6 +107,12 @@ class Channel {
     return segment_link_ != nullptr ? begin_segmented_frame(type, body_size)
                                     : begin_frame(output_, type, body_size);
   }
+  // Completes the last frame's body with `blocks`, from `destination` on. A large frame may be sent
+  // at once, which saves their copy.
+  void store_blocks(std::byte* destination, std::span<const ByteSpan> blocks);
+  // For MessageHandler::handle_message. Returns a buffer that ends with the message's `body` and
+  // keeps it valid, or an empty one if the body has no buffer of its own.
+  ByteBuffer take_message_buffer(ByteSpan body);
   // Lets the ordered frames of both directions travel as datagrams whenever that works. Has no
   // effect before the handshake, or unless both ends are nodes that listen for datagrams.
   void enable_segments();

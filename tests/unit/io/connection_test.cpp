@@ -6,6 +6,7 @@
 #include <fstream>
 #include <optional>
 
+#include "io/message_assembler.hpp"
 #include "io/reactor_thread.hpp"
 #include "io/sockets.hpp"
 #include "unit/io/reactor_fixture.hpp"
@@ -125,6 +126,82 @@ TEST_F(ConnectionTest, BusyConnectionsTakeTurnsWithTheBuffers) {
   ASSERT_TRUE(run_until([&] { return std::ranges::any_of(servers, is_complete); }));
   for (const Stream& server : servers) EXPECT_GT(server.input.size(), 0);
   EXPECT_TRUE(run_until([&] { return std::ranges::all_of(servers, is_complete); }));
+}
+
+// Receives messages of a fixed size.
+struct MessageStream final : StreamHandler {
+  static constexpr size_t kMessageSize = 100'000;
+
+  void handle_input(ByteSpan bytes) override {
+    if (bytes.data() == get_input_destination().data()) direct_size += bytes.size();
+    assembler.consume_input(
+        bytes, [](ByteSpan) { return kMessageSize; },
+        [this](ByteSpan message) {
+          append_bytes(input, message);
+          return true;
+        });
+  }
+  MutableByteSpan get_input_destination() override { return assembler.get_missing_bytes(); }
+  void handle_close(int error) override { close_error = error; }
+
+  MessageAssembler assembler;
+  ByteVector input;
+  size_t direct_size = 0;
+  std::optional<int> close_error;
+};
+
+TEST_F(ConnectionTest, LargeMessagesAreReceivedAtTheirDestination) {
+  connect_pair();
+  MessageStream receiver;
+  servers.front().connection->set_handler(receiver);
+  clients.front().send_bytes(data);
+  ASSERT_TRUE(run_until([&] { return receiver.input.size() == data.size(); }));
+  EXPECT_EQ(receiver.input, data);
+  EXPECT_GT(receiver.direct_size, 0);
+
+  constexpr size_t kPartialSize = 3000;
+  clients.front().send_bytes(ByteSpan(data).first(kPartialSize));
+  ASSERT_TRUE(run_until([&] { return clients.front().connection->get_unsent_size() == 0; }));
+  clients.clear();
+  ASSERT_TRUE(run_until([&] { return receiver.close_error.has_value(); }));
+  EXPECT_EQ(receiver.close_error, 0);
+  EXPECT_EQ(receiver.get_input_destination().size(), MessageStream::kMessageSize - kPartialSize);
+}
+
+TEST_F(ConnectionTest, StoredOutputIsSentAtOnceAndItsRemainderIsCopied) {
+  connect_pair();
+  Connection& connection = *servers.front().connection;
+  ByteVector expected;
+  // More parts than one system call takes, and then a part that no socket buffer has room for.
+  for (const size_t part_size : {size_t{100}, data.size()}) {
+    const ByteSpan header = ByteSpan(data).last(10);
+    ByteVector source = data;
+    std::vector<ByteSpan> parts;
+    for (size_t offset = 0; offset < source.size(); offset += part_size) {
+      parts.push_back(ByteSpan(source).subspan(offset, part_size));
+    }
+    connection.store_output(
+        store_bytes(connection.append_output(header.size() + source.size()), header), parts);
+    std::ranges::fill(source, std::byte{0});
+    append_bytes(expected, header);
+    append_bytes(expected, data);
+    EXPECT_LT(connection.get_unsent_size(), expected.size());
+  }
+  ASSERT_TRUE(run_until([&] { return clients.front().input.size() == expected.size(); }));
+  EXPECT_EQ(clients.front().input, expected);
+}
+
+TEST_F(ConnectionTest, StoringOutputForAClosedPeerReportsTheClose) {
+  ASSERT_TRUE(start_listener(socket_path));
+  FileDescriptor client = connect_socket(socket_path);
+  ASSERT_TRUE(run_until([&] { return servers.size() == 1; }));
+  client = FileDescriptor();
+  const Stream& server = servers.front();
+  const ByteSpan part = data;
+  server.connection->store_output(server.connection->append_output(part.size()), {&part, 1});
+  EXPECT_FALSE(server.close_error);
+  ASSERT_TRUE(run_until([&] { return server.close_error.has_value(); }));
+  EXPECT_EQ(server.close_error, EPIPE);
 }
 
 class LowPriorityTest : public ConnectionTest {

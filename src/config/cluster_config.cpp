@@ -87,6 +87,7 @@ PoolConfig read_pool(TableReader& reader) {
   read_node(reader, pool);
   reader.require_keys({"capacity"});
   reader.read_size("capacity", pool.capacity);
+  reader.read_size("index_cache_size", pool.index_cache_size);
   return pool;
 }
 
@@ -155,6 +156,9 @@ toml::table make_table(const ControllerConfig& controller) {
 toml::table make_table(const PoolConfig& pool) {
   toml::table table = make_node_table(pool);
   table.insert("capacity", format_exact_size(pool.capacity));
+  if (pool.index_cache_size != kDefaultIndexCacheSize) {
+    table.insert("index_cache_size", format_exact_size(pool.index_cache_size));
+  }
   return table;
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/result.hpp"
 #include "base/types.hpp"
+#include "block/storage_limits.hpp"
 #include "config/client_config.hpp"
 #include "io/reactor.hpp"
 
@@ -59,6 +60,7 @@ struct ControllerConfig : NodeConfig {
 
 struct PoolConfig : NodeConfig {
   uint64_t capacity = 0;  // For all shards together. Disk space is used as it is written.
+  uint64_t index_cache_size = kDefaultIndexCacheSize;  // Per shard.
 
   friend bool operator==(const PoolConfig&, const PoolConfig&) = default;
 };

@@ -104,7 +104,8 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
       shards[index] = std::make_unique<PoolShard>(
           reactor, runtime.get_map_store(), runtime.get_control_port(), runtime.get_metrics(index),
           runtime.get_identity(index), std::move(file),
-          PoolOptions{.failure_timeout = config.failure_timeout});
+          PoolOptions{.failure_timeout = config.failure_timeout,
+                      .index_cache_bytes = pool.index_cache_size});
       shards[index]->open([&disk_ids, index](Result<uint64_t> disk_id) {
         disk_ids[index].set_value(std::move(disk_id));
       });

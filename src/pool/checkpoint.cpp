@@ -8,7 +8,9 @@ namespace {
 // A step ends at either limit. Inline extents count as snapshots by their size.
 constexpr size_t kStepPageCount = 32;
 constexpr size_t kStepSize = 24 * kMaxOperationsSize;
-constexpr size_t kMinInlineCost = 256;
+constexpr size_t kMinInlineCost = 1024;
+constexpr Duration kStepCost = int64_t{kStepPageCount} * kExtentCost;
+constexpr uint64_t kMaxUncommittedSlotCount = 2048;
 constexpr uint32_t kSegmentsPerOperation = 16000;
 
 // In the worst case every operation fills just over half of a slot.
@@ -32,18 +34,23 @@ class CheckpointWriter {
     }
   }
 
+  // Writes half as much as the other writers, which bounds the log that a restart replays.
   Task<> write_replicas() {
+    uint64_t quota = 0;
     for (std::optional<ExtentId> cursor = ExtentId(); cursor;) {
-      co_await wait_for_space(
-          std::min<uint64_t>(kStepSize, index_.get_checkpoint_size()),
-          std::min<uint64_t>(kStepPageCount, index_.get_cache().get_totals().pageable_count));
-      const std::optional<ExtentId> next_cursor = append_step(*cursor);
-      append_snapshots(index_.get_cache(), log_, snapshots_);
-      const int error = co_await log_.commit();
-      if (error == 0) cursor = next_cursor;
-      if (deferred_ids_.empty()) continue;
-      const bool is_loaded = co_await loader_.load_extents(deferred_ids_);
-      if (!is_loaded) co_await scheduler_.wait_for_tick();
+      const uint64_t failure_count = log_.get_failure_count();
+      const uint64_t committed_count = log_.get_committed_slot_count();
+      std::optional<ExtentId> next_cursor = cursor;
+      uint64_t slot_count = 0;
+      do {
+        const uint64_t step_slot_count = co_await write_step(next_cursor);
+        slot_count += step_slot_count;
+      } while (next_cursor && slot_count < quota);
+      co_await log_.commit();
+      if (log_.get_failure_count() != failure_count) continue;
+      cursor = next_cursor;
+      quota = std::min((log_.get_committed_slot_count() - committed_count - slot_count) / 2,
+                       kMaxUncommittedSlotCount);
     }
   }
 
@@ -65,7 +72,7 @@ class CheckpointWriter {
 
  private:
   [[nodiscard]] bool has_space(uint64_t slot_count) const {
-    return !log_.has_pending_erasure() && log_.get_free_slot_count() >= slot_count &&
+    return log_.can_copy_index() && log_.get_free_slot_count() >= slot_count &&
            log_.get_error() == 0;
   }
 
@@ -73,6 +80,24 @@ class CheckpointWriter {
     max_page_count_ = std::max<uint64_t>(page_count, 1);
     while (!has_space(estimate_metadata_slot_count(size) + estimate_page_slot_count(page_count))) {
       co_await scheduler_.wait_for_change();
+    }
+  }
+
+  // Advances `cursor`, and returns the number of appended slots.
+  Task<uint64_t> write_step(std::optional<ExtentId>& cursor) {
+    co_await scheduler_.acquire_cpu_time(kStepCost);
+    co_await wait_for_space(
+        std::min<uint64_t>(kStepSize, index_.get_checkpoint_size()),
+        std::min<uint64_t>(kStepPageCount, index_.get_cache().get_totals().pageable_count));
+    const uint64_t previous_count = log_.get_open_slot_count();
+    cursor = append_step(*cursor);
+    append_snapshots(index_.get_cache(), log_, snapshots_);
+    log_.end_transaction();
+    const uint64_t slot_count = log_.get_open_slot_count() - previous_count;
+    while (true) {
+      const bool is_loaded = co_await loader_.load_extents(deferred_ids_);
+      if (is_loaded) co_return slot_count;
+      co_await scheduler_.wait_for_tick();
     }
   }
 

@@ -5,7 +5,7 @@
 namespace symblock::pool {
 namespace {
 
-uint64_t hash_entry(uint32_t index, BlockEntry entry) {
+inline uint64_t hash_entry(uint32_t index, BlockEntry entry) {
   const std::array<uint64_t, 2> input{entry.version, 2 * index + (entry.has_data() ? 1U : 0U)};
   return XXH3_64bits(input.data(), sizeof input);
 }
@@ -40,9 +40,7 @@ uint64_t hash_extent(const BlockAddress& first_address, uint64_t digest) {
 // A run of tombstones is a BlockEntry whose slot field has its first index and its block count.
 std::byte* Extent::encode_entries(std::byte* output) const {
   output = store_value(output, bitmap_);
-  for (size_t position = 0; position < blocks_.size(); ++position) {
-    output = store_value(output, blocks_.get_entry(position));
-  }
+  output = store_bytes(output, std::as_bytes(std::span(blocks_)));
   for (const BlockRun& run : tombstones_) {
     output = store_value(
         output, BlockEntry{run.version, run.first_index | uint32_t{run.block_count} << 16});
@@ -53,26 +51,34 @@ std::byte* Extent::encode_entries(std::byte* output) const {
 std::optional<Extent> Extent::decode_entries(ByteSpan input, uint64_t slot_count) {
   const auto bitmap = consume_value<BlockBitmap>(input);
   if (!bitmap) return std::nullopt;
-  ExpandedExtent entries;
-  for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
+  Extent extent;
+  extent.bitmap_ = *bitmap;
+  extent.blocks_.resize(bitmap->count_below(kBlocksPerExtent));
+  const MutableByteSpan block_bytes = std::as_writable_bytes(std::span(extent.blocks_));
+  if (input.size() < block_bytes.size()) return std::nullopt;
+  store_bytes(block_bytes.data(), input.first(block_bytes.size()));
+  input = input.subspan(block_bytes.size());
+  for (uint32_t index = 0, position = 0; position < extent.blocks_.size(); ++index) {
     if (!bitmap->test(index)) continue;
-    const auto entry = consume_value<BlockEntry>(input);
-    if (!entry || entry->slot >= slot_count || entry->version == 0) return std::nullopt;
-    entries[index] = *entry;
+    const BlockEntry entry = extent.blocks_[position++];
+    if (entry.slot >= slot_count || entry.version == 0) return std::nullopt;
+    extent.digest_ += hash_entry(index, entry);
   }
+  if (input.empty()) return extent;
+  ExpandedExtent entries = extent.expand_entries();
   while (const auto entry = consume_value<BlockEntry>(input)) {
     const BlockRun run{entry->version, kNoSlot, static_cast<uint16_t>(entry->slot),
                        static_cast<uint16_t>(entry->slot >> 16)};
     if (uint32_t{run.first_index} + run.block_count > kBlocksPerExtent) return std::nullopt;
     expand_run(run, entries);
   }
-  std::optional<Extent> extent;
-  if (input.empty()) extent.emplace().assign_entries(entries);
+  if (!input.empty()) return std::nullopt;
+  extent.assign_entries(entries);
   return extent;
 }
 
 BlockEntry Extent::get_entry(uint32_t index) const {
-  if (bitmap_.test(index)) return blocks_.get_entry(bitmap_.count_below(index));
+  if (bitmap_.test(index)) return blocks_[bitmap_.count_below(index)];
   for (const BlockRun& run : tombstones_) {
     if (index - run.first_index < run.block_count) return {run.version, kNoSlot};
   }
@@ -82,7 +88,7 @@ BlockEntry Extent::get_entry(uint32_t index) const {
 ExpandedExtent Extent::expand_entries(WriteVersion tombstone_floor) const {
   ExpandedExtent entries;
   for (uint32_t index = 0, position = 0; position < blocks_.size(); ++index) {
-    if (bitmap_.test(index)) entries[index] = blocks_.get_entry(position++);
+    if (bitmap_.test(index)) entries[index] = blocks_[position++];
   }
   for (const BlockRun& run : tombstones_) {
     if (run.version > tombstone_floor) expand_run(run, entries);
@@ -94,12 +100,16 @@ void Extent::set_block(uint32_t index, BlockEntry entry) {
   const size_t position = bitmap_.count_below(index);
   digest_ += hash_entry(index, entry);
   if (bitmap_.test(index)) {
-    digest_ -= hash_entry(index, blocks_.get_entry(position));
-    blocks_.set_entry(position, entry);
+    digest_ -= hash_entry(index, blocks_[position]);
+    blocks_[position] = entry;
     return;
   }
   bitmap_.set(index);
-  blocks_.insert_entry(position, entry);
+  // Growing by a quarter bounds the unused capacity of a partly written extent.
+  if (blocks_.size() == blocks_.capacity()) {
+    blocks_.reserve(std::min<size_t>(blocks_.size() * 5 / 4 + 2, kBlocksPerExtent));
+  }
+  blocks_.insert(blocks_.begin() + static_cast<ptrdiff_t>(position), entry);
 }
 
 void Extent::assign_entries(const ExpandedExtent& entries) {
@@ -117,7 +127,7 @@ void Extent::assign_entries(const ExpandedExtent& entries) {
       append_to_runs(tombstones_, index, entry);
     }
   }
-  blocks_.assign_entries(std::span(blocks).first(block_count), block_count);
+  blocks_.assign(blocks.data(), blocks.data() + block_count);
 }
 
 }  // namespace symblock::pool

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "pool/packed_entries.hpp"
+#include "pool/log_format.hpp"
 #include "wire/io_messages.hpp"
 
 namespace symblock::pool {
@@ -45,12 +45,12 @@ class Extent {
   [[nodiscard]] ExpandedExtent expand_entries(WriteVersion tombstone_floor = 0) const;
   // A hash of the versions of the blocks and tombstones, equal on replicas with equal contents.
   [[nodiscard]] uint64_t get_digest() const { return digest_; }
-  [[nodiscard]] bool is_empty() const { return blocks_.size() == 0 && tombstones_.empty(); }
+  [[nodiscard]] bool is_empty() const { return blocks_.empty() && tombstones_.empty(); }
 
   [[nodiscard]] const BlockBitmap& get_bitmap() const { return bitmap_; }
   [[nodiscard]] size_t get_block_count() const { return blocks_.size(); }
   // One per set bit.
-  [[nodiscard]] std::vector<BlockEntry> list_blocks() const { return blocks_.list_entries(); }
+  [[nodiscard]] const std::vector<BlockEntry>& get_blocks() const { return blocks_; }
   [[nodiscard]] const std::vector<BlockRun>& get_tombstones() const { return tombstones_; }
 
   // `entry` has data, and the block has no tombstone.
@@ -59,7 +59,7 @@ class Extent {
 
  private:
   BlockBitmap bitmap_;
-  PackedEntries blocks_;  // One per set bit.
+  std::vector<BlockEntry> blocks_;  // One per set bit.
   std::vector<BlockRun> tombstones_;
   uint64_t digest_ = 0;
 };

@@ -5,10 +5,8 @@
 namespace symblock::pool {
 namespace {
 
-// The memory of a full extent with the widest entries, including the allocator's overhead.
+// The memory of a full extent, including the allocator's overhead.
 constexpr size_t kMaxResidentSize = sizeof(ExpandedExtent) + sizeof(CachedExtent) + 80;
-// A longer put is faster if it repacks the extent once.
-constexpr uint32_t kMaxInPlaceBlockCount = 64;
 
 DirectoryEntry& get_entry(const CachedExtent& extent) {
   return extent.directory->entries.find(extent.key)->second;
@@ -138,9 +136,7 @@ void ExtentCache::apply_operation(CachedExtent& extent, const BlockOperation& op
   if (!extent.is_resident) {
     if (extent.deferred_operations.empty()) extent.directory->deferred_keys.insert(extent.key);
     extent.deferred_operations.push_back(operation);
-  } else if (operation.type == OperationType::kPut &&
-             operation.run.block_count <= kMaxInPlaceBlockCount &&
-             extent.contents.get_tombstones().empty()) {
+  } else if (operation.type == OperationType::kPut && extent.contents.get_tombstones().empty()) {
     put_blocks(extent, operation);
   } else {
     ExpandedExtent entries = extent.contents.expand_entries();
@@ -183,7 +179,7 @@ void ExtentCache::set_page(CachedExtent& extent, const PageLocation& page) {
 void ExtentCache::count_slots(CachedExtent& extent) {
   DirectoryEntry& entry = get_entry(extent);
   if (std::exchange(entry.is_counted, true)) return;
-  for (const BlockEntry block : extent.contents.list_blocks()) segments_.add_live_slot(block.slot);
+  for (const BlockEntry block : extent.contents.get_blocks()) segments_.add_live_slot(block.slot);
   for (const uint32_t slot : entry.page.slots) replace_slot(entry, kNoSlot, slot);
 }
 

@@ -6,6 +6,8 @@ namespace symblock::pool {
 namespace {
 
 constexpr size_t kExtentsPerStep = 16;
+// The disk reads the pages of some while another has the CPU.
+constexpr size_t kVisitingWorkerCount = 4;
 constexpr size_t kReplicasPerSweep = 128;
 
 WriteVersion get_tombstone_floor(const Replica& replica) {
@@ -19,16 +21,24 @@ bool is_cleared(const DirectoryEntry& entry) { return entry.is_empty() && !entry
 
 }  // namespace
 
-Task<> IndexSweeper::limit_step(size_t extent_count) {
-  step_extent_count_ += extent_count;
-  if (step_extent_count_ < kExtentsPerStep) co_return;
-  record_probe("pool.sweep_yields");
-  co_await scheduler_.yield();
-  step_extent_count_ = 0;
+Task<bool> IndexSweeper::prepare_step(const ExtentPins& pins) {
+  const bool is_loaded = co_await loader_.load_pinned_extents(pins);
+  co_await scheduler_.acquire_cpu_time(std::ssize(pins.get_extents()) * kExtentCost);
+  co_return is_loaded;
 }
 
-Task<> IndexSweeper::visit_extents(std::function<void(CachedExtent&)> visit) {
-  for (auto& [base_index, replica] : index_.get_replicas()) {
+Task<> IndexSweeper::visit_extents(Visitor visit) {
+  auto next_replica = index_.get_replicas().begin();
+  std::vector<Task<>> workers;
+  std::generate_n(std::back_inserter(workers), kVisitingWorkerCount,
+                  [&] { return visit_replicas(next_replica, visit); });
+  for (Task<>& worker : workers) co_await worker;
+}
+
+Task<> IndexSweeper::visit_replicas(std::map<uint32_t, Replica>::iterator& next_replica,
+                                    const Visitor& visit) {
+  while (next_replica != index_.get_replicas().end()) {
+    const Replica& replica = next_replica++->second;
     for (std::optional<ExtentKey> key = ExtentKey(); key;) {
       ExtentPins pins(index_.get_cache());
       const auto& entries = replica.get_extents();
@@ -37,14 +47,13 @@ Task<> IndexSweeper::visit_extents(std::function<void(CachedExtent&)> visit) {
         pins.pin_extent(*replica.directory, entry->first);
       }
       const auto next_key = entry == entries.end() ? std::nullopt : std::optional(entry->first);
-      const bool is_loaded = co_await loader_.load_pinned_extents(pins);
+      const bool is_loaded = co_await prepare_step(pins);
       if (!is_loaded) {
         co_await scheduler_.wait_for_tick();
         continue;
       }
       for (CachedExtent* extent : pins.get_extents()) visit(*extent);
       key = next_key;
-      co_await limit_step(pins.get_extents().size());
     }
   }
 }
@@ -72,8 +81,7 @@ Task<bool> IndexSweeper::update_directory(uint32_t base_index, bool loads_tombst
 }
 
 Task<> IndexSweeper::clear_extents(const ExtentPins& pins) {
-  co_await limit_step(pins.get_extents().size());
-  co_await loader_.load_pinned_extents(pins);
+  co_await prepare_step(pins);
   for (CachedExtent* extent : pins.get_extents()) index_.get_cache().clear_extent(*extent);
   scheduler_.notify_change();
 }
@@ -135,8 +143,7 @@ Task<> IndexSweeper::collect_tombstones(Replica& replica) {
       pins.pin_extent(*replica.directory, *key);
     }
     next_key = key == keys.end() ? std::nullopt : std::optional(*key);
-    co_await limit_step(pins.get_extents().size());
-    const bool is_loaded = co_await loader_.load_pinned_extents(pins);
+    const bool is_loaded = co_await prepare_step(pins);
     if (!is_loaded || !can_collect_tombstones(replica) || floor > get_tombstone_floor(replica)) {
       replica.directory->min_tombstone_version = 1;
       break;

@@ -9,11 +9,13 @@ namespace symblock::pool {
 
 class IndexSweeper {
  public:
+  using Visitor = std::function<void(CachedExtent&)>;
+
   IndexSweeper(Scheduler& scheduler, PoolIndex& index, PageLoader& loader)
       : scheduler_(scheduler), index_(index), loader_(loader) {}
 
   // Loads and visits every extent that exists throughout the call. Retries pages that fail.
-  Task<> visit_extents(std::function<void(CachedExtent&)> visit);
+  Task<> visit_extents(Visitor visit);
   // Applies the replica's deferred operations and removes its deleted volumes. On success, its
   // directory is exact and, with `loads_tombstones`, its extents with tombstones are resident until
   // the caller next suspends.
@@ -27,21 +29,21 @@ class IndexSweeper {
   [[nodiscard]] bool has_obsolete_extents() const;
 
  private:
+  Task<> visit_replicas(std::map<uint32_t, Replica>::iterator& next_replica, const Visitor& visit);
   Task<> sweep_replicas();
   Task<> release_discarded_directories();
   Task<> clear_extents(const ExtentPins& pins);
   Task<> remove_deleted_volumes(Replica& replica);
   Task<> collect_tombstones(Replica& replica);
   [[nodiscard]] bool can_collect_tombstones(const Replica& replica) const;
-  // Yields once the calls since the last yield add up to a step.
-  Task<> limit_step(size_t extent_count);
+  // Loads the extents, and waits for the CPU time to edit them. Returns false if a page fails.
+  Task<bool> prepare_step(const ExtentPins& pins);
 
   Scheduler& scheduler_;
   PoolIndex& index_;
   PageLoader& loader_;
   bool is_sweeping_ = false;
   bool is_checkpointing_ = false;
-  size_t step_extent_count_ = 0;
   uint32_t next_base_index_ = 0;
   // PoolIndex::get_deleted_volume_count at the start of the current and the last complete pass.
   uint64_t sweeping_volume_count_ = 0;

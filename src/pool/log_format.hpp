@@ -197,16 +197,19 @@ struct KeyRange {
   RoutingKey last_key = 0;
 };
 
-// Calls `visit(const LogOperation&, ByteSpan payload)` for each operation. Returns false if one is
-// truncated or `visit` returns false.
+// Calls `visit(const LogOperation&, ByteSpan payload)` for the first of `operations`, and removes
+// it. Returns false if it is truncated or `visit` returns false.
+bool consume_operation(ByteSpan& operations, auto&& visit) {
+  const auto operation = consume_value<LogOperation>(operations);
+  if (!operation || operation->payload_size > operations.size()) return false;
+  const ByteSpan payload = operations.first(operation->payload_size);
+  operations = operations.subspan(payload.size());
+  return visit(*operation, payload);
+}
+
 bool for_each_operation(ByteSpan operations, auto&& visit) {
   while (!operations.empty()) {
-    const auto operation = consume_value<LogOperation>(operations);
-    if (!operation || operation->payload_size > operations.size() ||
-        !visit(*operation, operations.first(operation->payload_size))) {
-      return false;
-    }
-    operations = operations.subspan(operation->payload_size);
+    if (!consume_operation(operations, visit)) return false;
   }
   return true;
 }

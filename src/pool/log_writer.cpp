@@ -13,6 +13,12 @@ namespace {
 
 constexpr int kTicksPerSuperblock = 10;
 
+Duration estimate_application_cost(const LogOperation& operation) {
+  const bool visits_extent =
+      operation.block_count > (operation.type == OperationType::kPut ? 8 : 0);
+  return visits_extent ? kExtentCost : kLookupCost;
+}
+
 }  // namespace
 
 Task<int> write_superblock(File& file, Superblock superblock) {
@@ -36,7 +42,9 @@ void LogWriter::open(const Superblock& superblock, const LogPosition& end) {
 
 uint64_t LogWriter::get_free_slot_count() const {
   const uint32_t segment_size = segments_.get_slots_per_segment();
-  return segments_.get_free_slot_count() + segment_size - 1 - main_head_.next_slot % segment_size;
+  const uint64_t count =
+      segments_.get_free_slot_count() + segment_size - 1 - main_head_.next_slot % segment_size;
+  return count - std::min(count, claimed_slot_count_);
 }
 
 void LogWriter::open_segment(Head& head) {
@@ -90,8 +98,10 @@ void LogWriter::append_operation(LogOperation operation, ByteSpan payload) {
                              operation.type == OperationType::kResetReplica ||
                              operation.type == OperationType::kEraseCompletions ||
                              operation.type == OperationType::kEraseMarkers;
-  if (operation.block_count != 0)
-    pin_extent({operation.base_index, get_extent_key(operation.address)});
+  ++open_group_.open_transaction.operation_count;
+  open_group_.open_transaction.cost += estimate_application_cost(operation);
+  if (operation.block_count == 0) return;
+  pin_extent({operation.base_index, get_extent_key(operation.address)});
 }
 
 // An extent that an earlier group adds cannot be evicted before this group is applied.
@@ -103,7 +113,9 @@ void LogWriter::pin_extent(const ExtentId& id) {
   if (!extent.is_resident && !extent.is_loading) scheduler_.add_task(prefetch_extent(id));
 }
 
-Task<> LogWriter::prefetch_extent(ExtentId id) { co_await loader_.load_extent(id); }
+Task<> LogWriter::prefetch_extent(ExtentId id) {
+  co_await loader_.load_extents(std::vector(1, id), PagePriority::kCommit);
+}
 
 void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data) {
   if (head.next_slot == kNoSlot) open_segment(head);
@@ -157,7 +169,14 @@ void LogWriter::append_marker(uint32_t base_index, const ShutdownMarker& marker)
                    get_value_bytes(marker));
 }
 
+void LogWriter::end_transaction() {
+  if (open_group_.open_transaction.operation_count == 0) return;
+  open_group_.transactions.push_back(std::exchange(open_group_.open_transaction, {}));
+  open_group_.last_put = nullptr;
+}
+
 void LogWriter::commit(CommitCallback callback) {
+  end_transaction();
   Group& group = open_group_.slot_count != 0 ? open_group_ : sealed_group_;
   if (group.slot_count == 0) {
     callback(0);
@@ -211,6 +230,7 @@ void LogWriter::handle_tick() {
 }
 
 LogPosition LogWriter::seal_group() {
+  end_transaction();
   close_stripe(main_head_);
   close_stripe(relocation_head_);
   const LogPosition end{open_sequence_++, scheduler_.generate_random(), main_head_.next_slot};
@@ -272,9 +292,8 @@ Task<> LogWriter::write_group() {
 
   std::vector<CommitCallback> callbacks;
   if (error == 0) {
+    co_await apply_group(end);
     if (has_superblock) ++superblock_.generation;
-    durable_start_version_ = superblock_.start_version;
-    apply_group(end);
     recycle_group(sealed_group_, callbacks);
   } else {
     abandon_groups(error);
@@ -286,13 +305,23 @@ Task<> LogWriter::write_group() {
   for (const CommitCallback& callback : callbacks) callback(error);
 }
 
-void LogWriter::apply_group(const LogPosition& end) {
-  for (const MetadataSlot& slot : sealed_group_.metadata_slots) {
-    const bool is_valid =
-        for_each_operation({slot.get_operations(), slot.operations_size},
-                           std::bind_front(&PoolIndex::apply_operation, &index_, end.sequence));
-    SYMBLOCK_CHECK(is_valid);
+Task<> LogWriter::apply_group(const LogPosition& end) {
+  is_applying_ = true;
+  auto next_slot = sealed_group_.metadata_slots.begin();
+  ByteSpan operations;
+  for (const Transaction& transaction : sealed_group_.transactions) {
+    co_await scheduler_.acquire_cpu_time(transaction.cost);
+    for (uint32_t count = 0; count < transaction.operation_count; ++count) {
+      for (; operations.empty(); ++next_slot) {
+        operations = {next_slot->get_operations(), next_slot->operations_size};
+      }
+      const bool is_valid = consume_operation(
+          operations, std::bind_front(&PoolIndex::apply_operation, &index_, end.sequence));
+      SYMBLOCK_CHECK(is_valid);
+    }
   }
+  is_applying_ = false;
+  durable_start_version_ = superblock_.start_version;
   durable_position_ = end;
   committed_slot_count_ += sealed_group_.slot_count;
   if (std::exchange(error_, 0) != 0) spdlog::info("pool log writes succeed again");

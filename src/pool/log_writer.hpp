@@ -35,12 +35,12 @@ class LogWriter {
   // Here and in append_relocation, `data` is intact or marked as damaged.
   void append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
                     BlockData data);
-  // Stores a block that the index has in a new slot. No erasure may be pending.
+  // Stores a block that the index has in a new slot. Requires can_copy_index.
   // With `is_cold`, it may take one more segment than get_free_slot_count suggests.
   void append_relocation(const StoredBlock& block, BlockData data, bool is_cold = false);
   // Returns the slot.
   uint32_t append_page(BlockData data);
-  // `payload` describes the index as it is now. No erasure may be pending.
+  // `payload` describes the index as it is now. Requires can_copy_index.
   void append_snapshot(OperationType type, uint32_t base_index, ByteSpan payload,
                        const BlockAddress& address = {}) {
     append_operation({type, base_index, address, durable_position_.sequence}, payload);
@@ -49,11 +49,17 @@ class LogWriter {
   void append_completion(const RecordHeader& header);
   void append_marker(uint32_t base_index, const ShutdownMarker& marker);
 
+  // The operations since the previous call reach the index in one step. Each commit calls this.
+  void end_transaction();
   // Runs `callback`, possibly at once, when everything appended so far is applied or has failed.
   void commit(CommitCallback callback);
   Task<int> commit();
   // Makes `position` the start of the replay, and frees the log before it.
   Task<> save_checkpoint(LogPosition position);
+
+  // Keeps free slots for the caller, who releases them before it appends.
+  void claim_slots(uint64_t slot_count) { claimed_slot_count_ += slot_count; }
+  void release_slots(uint64_t slot_count) { claimed_slot_count_ -= slot_count; }
 
   // A change is stored by the next write of the superblock.
   ScrubState& get_scrub_state() { return superblock_.scrub; }
@@ -66,12 +72,14 @@ class LogWriter {
 
   [[nodiscard]] const LogPosition& get_durable_position() const { return durable_position_; }
   [[nodiscard]] uint64_t get_durable_start_version() const { return durable_start_version_; }
+  // Without the claimed ones.
   [[nodiscard]] uint64_t get_free_slot_count() const;
   [[nodiscard]] uint64_t get_open_slot_count() const { return open_group_.slot_count; }
   [[nodiscard]] uint64_t get_committed_slot_count() const { return committed_slot_count_; }
-  // An erasure does not commute with operations that repeat what the index holds.
-  [[nodiscard]] bool has_pending_erasure() const {
-    return open_group_.has_erasure || sealed_group_.has_erasure;
+  // Whether operations may be appended that repeat what the index holds. They do not commute with
+  // a pending erasure, and a snapshot must not have a part of a group.
+  [[nodiscard]] bool can_copy_index() const {
+    return !open_group_.has_erasure && !sealed_group_.has_erasure && !is_applying_;
   }
   [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
   // The errno value with which writes are failing, or 0.
@@ -100,12 +108,18 @@ class LogWriter {
       return bytes + sizeof(SlotHeader) + sizeof(MetadataHeader);
     }
   };
+  struct Transaction {
+    uint32_t operation_count = 0;
+    Duration cost{};  // Of applying it.
+  };
   struct Group {
     std::vector<Stripe> stripes;
     std::vector<MetadataSlot> metadata_slots;
     std::vector<uint32_t> allocated_segments;  // Their first slots.
     std::vector<CommitCallback> callbacks;
     std::vector<CachedExtent*> pinned_extents;
+    std::vector<Transaction> transactions;
+    Transaction open_transaction;
     std::byte* last_put = nullptr;  // Null unless it is the last operation.
     uint64_t slot_count = 0;
     bool has_erasure = false;
@@ -124,7 +138,7 @@ class LogWriter {
   LogPosition seal_group();
   Task<int> write_stripe(const Stripe& stripe);
   Task<> write_group();
-  void apply_group(const LogPosition& end);
+  Task<> apply_group(const LogPosition& end);
   void abandon_groups(int error);
   void recycle_group(Group& group, std::vector<CommitCallback>& callbacks);
 
@@ -143,8 +157,10 @@ class LogWriter {
   Group open_group_;
   Group sealed_group_;
   bool is_writing_ = false;
+  bool is_applying_ = false;
   BufferPool stripe_buffers_{kStripeSize};
   uint64_t committed_slot_count_ = 0;
+  uint64_t claimed_slot_count_ = 0;
 
   // A failed sync may lose any earlier write, so superblocks are written with the groups.
   Superblock superblock_;

@@ -8,6 +8,8 @@ namespace symblock::pool {
 namespace {
 
 constexpr size_t kMaxActivePageReadCount = 48;
+// Decoding the page, and submitting the next read.
+constexpr Duration kPageReadCost = 2 * kExtentCost;
 
 }  // namespace
 
@@ -18,13 +20,13 @@ void PageLoader::pin_extents(std::span<const ExtentId> ids, ExtentPins& pins) {
   }
 }
 
-Task<bool> PageLoader::load_extents(std::vector<ExtentId> ids) {
+Task<bool> PageLoader::load_extents(std::vector<ExtentId> ids, PagePriority priority) {
   ExtentPins pins(index_.get_cache());
   // An extent that is absent at first may be written and evicted while the others are read.
   while (true) {
     pin_extents(ids, pins);
     if (std::ranges::all_of(pins.get_extents(), &CachedExtent::is_resident)) co_return true;
-    const bool is_loaded = co_await load_pinned_extents(pins);
+    const bool is_loaded = co_await load_pinned_extents(pins, priority);
     if (!is_loaded) co_return false;
   }
 }
@@ -38,10 +40,10 @@ Task<bool> PageLoader::load_block_extents(std::span<const StoredBlock> blocks) {
   return load_extents(std::move(ids));
 }
 
-Task<bool> PageLoader::load_pinned_extents(const ExtentPins& pins) {
+Task<bool> PageLoader::load_pinned_extents(const ExtentPins& pins, PagePriority priority) {
   std::vector<Task<bool>> loads;
   for (CachedExtent* extent : pins.get_extents()) {
-    if (!extent->is_resident) loads.push_back(load_pinned_extent(*extent));
+    if (!extent->is_resident) loads.push_back(load_pinned_extent(*extent, priority));
   }
   bool are_all_loaded = true;
   for (Task<bool>& load : loads) {
@@ -51,13 +53,13 @@ Task<bool> PageLoader::load_pinned_extents(const ExtentPins& pins) {
   co_return are_all_loaded;
 }
 
-Task<bool> PageLoader::load_pinned_extent(CachedExtent& extent) {
-  if (!extent.is_resident && !extent.is_loading) co_await read_page(extent);
+Task<bool> PageLoader::load_pinned_extent(CachedExtent& extent, PagePriority priority) {
+  if (!extent.is_resident && !extent.is_loading) co_await read_page(extent, priority);
   while (extent.is_loading) co_await scheduler_.wait_for_change();
   co_return extent.is_resident;
 }
 
-Task<> PageLoader::read_page(CachedExtent& extent) {
+Task<> PageLoader::read_page(CachedExtent& extent, PagePriority priority) {
   const ExtentId id{extent.directory->base_index, extent.key};
   const DirectoryEntry& entry = extent.directory->entries.at(extent.key);
   const PageLocation page = entry.page;
@@ -66,7 +68,7 @@ Task<> PageLoader::read_page(CachedExtent& extent) {
   extent.is_loading = true;
   for (size_t index = 0; is_needed && index < kPageCopyCount && !extent.is_resident; ++index) {
     record_probe("pool.read_page");
-    std::optional<Extent> contents = co_await read_copy(id, page, index);
+    std::optional<Extent> contents = co_await read_copy(id, page, index, priority);
     if (!contents || extent.is_resident) continue;
     index_.get_cache().install_contents(extent, std::move(*contents));
     if (index != 0) schedule_repair(extent);
@@ -81,22 +83,25 @@ Task<> PageLoader::read_page(CachedExtent& extent) {
   if (extent.pin_count > 1) scheduler_.notify_change();
 }
 
-Task<std::optional<Extent>> PageLoader::read_copy(ExtentId id, PageLocation page,
-                                                  size_t copy_index) {
+Task<std::optional<Extent>> PageLoader::read_copy(ExtentId id, PageLocation page, size_t copy_index,
+                                                  PagePriority priority) {
   if (active_read_count_ == kMaxActivePageReadCount) {
     Future<bool> turn;
-    waiting_reads_.push_back(&turn);
+    waiting_reads_[static_cast<size_t>(priority)].push_back(&turn);
     co_await turn;
   }
   ++active_read_count_;
   const StoredBlock block = get_page_block(page, copy_index);
   BlockReader reader;
   const int error = co_await reader.read_blocks(file_, std::span(&block, 1));
+  co_await scheduler_.acquire_cpu_time(kPageReadCost);
   --active_read_count_;
-  if (!waiting_reads_.empty()) {
-    Future<bool>* next = waiting_reads_.front();
-    waiting_reads_.pop_front();
+  for (auto& queue : waiting_reads_) {
+    if (queue.empty()) continue;
+    Future<bool>* next = queue.front();
+    queue.pop_front();
     next->set_value(true);
+    break;
   }
   if (error != 0) ++metrics_.pool_disk_error_count;
   const BlockData data = reader.get_block(0);
@@ -124,9 +129,10 @@ Task<> PageLoader::verify_page(ExtentId id) {
     const PageLocation page = entry->page;
     ExtentPins pins(index_.get_cache());
     CachedExtent& extent = pins.pin_extent(*index_.get_replica(id.base_index).directory, id.key);
-    const std::optional<Extent> contents = co_await read_copy(id, page, index);
+    const std::optional<Extent> contents =
+        co_await read_copy(id, page, index, PagePriority::kBackground);
     if (contents) continue;
-    const bool is_loaded = co_await load_pinned_extent(extent);
+    const bool is_loaded = co_await load_pinned_extent(extent, PagePriority::kBackground);
     if (is_loaded && extent.directory->entries.at(id.key).page == page) schedule_repair(extent);
   }
 }

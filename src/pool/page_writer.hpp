@@ -11,7 +11,7 @@ constexpr uint64_t estimate_page_slot_count(uint64_t page_count) {
 }
 
 // Appends a page, or an inline operation, for each of the resident `extents`. They are clean once
-// the group commits, unless they have changed. No erasure may be pending.
+// the group commits, unless they have changed. Requires can_copy_index.
 void append_snapshots(ExtentCache& cache, LogWriter& log, std::span<CachedExtent* const> extents);
 
 PageRecord make_page_record(const ExtentKey& key, const DirectoryEntry& entry);

@@ -3,8 +3,15 @@
 #include <cstdint>
 
 #include "base/types.hpp"
+#include "block/storage_limits.hpp"
 
 namespace symblock {
+
+// Work that does not fit into the `budget` of one event loop step continues after `pause`.
+struct StepLimit {
+  Duration budget = std::chrono::microseconds(250);
+  Duration pause = std::chrono::microseconds(1);
+};
 
 struct PoolOptions {
   // Bounds the wait for another replica. Retry intervals are fractions of it.
@@ -20,11 +27,11 @@ struct PoolOptions {
   // The running time between the starts of automatic scrubs, summed over restarts.
   Duration scrub_interval = std::chrono::hours(7 * 24);
   // The number of differing extents that one comparison with another replica lists.
-  uint32_t max_compared_extent_count = 256;
-  // The memory for this shard's index pages. About 3 MiB cover 1 GiB of data.
-  uint64_t index_cache_bytes = uint64_t{256} << 20;
+  uint32_t max_compared_extent_count = 32;
+  uint64_t index_cache_bytes = kDefaultIndexCacheSize;
   // An extent with at most this many blocks and runs of tombstones gets no page.
   uint32_t max_inline_entry_count = 32;
+  StepLimit step_limit;
 };
 
 }  // namespace symblock

@@ -32,8 +32,8 @@ constexpr uint64_t kMaxUrgentGroupSlotCount = 128;
 constexpr Duration kUrgentPeriod = std::chrono::milliseconds(50);
 constexpr uint32_t kMaxCollectionCount = 16;
 constexpr uint32_t kMaxReadingCollectionCount = 2;
-constexpr size_t kWrittenPagesPerStep = 32;
-constexpr size_t kEvictedPagesPerStep = 512;
+constexpr int64_t kWrittenPagesPerStep = 16;
+constexpr size_t kEvictedPagesPerStep = 128;
 // Destage and collection wait while the dirty pages exceed the cache by this many.
 constexpr size_t kMaxExcessPageCount = 64;
 constexpr uint64_t kTicksPerMemoryRelease = 256;
@@ -99,17 +99,28 @@ bool PoolStore::can_write_pages() const {
          get_reserved_slot_count() + estimate_page_slot_count(kWrittenPagesPerStep);
 }
 
+bool PoolStore::should_write_pages() const {
+  return !index_.get_cache().list_writeback_extents(1).empty() && can_write_pages() &&
+         log_.can_copy_index() && log_.get_error() == 0 &&
+         log_.get_open_slot_count() < 2 * get_max_group_slot_count();
+}
+
+Task<> PoolStore::write_pages() {
+  is_writing_pages_ = true;
+  ExtentCache& cache = index_.get_cache();
+  while (should_write_pages()) {
+    co_await scheduler_.acquire_cpu_time(kWrittenPagesPerStep * kExtentCost);
+    if (!should_write_pages()) break;
+    append_snapshots(cache, log_, cache.list_writeback_extents(kWrittenPagesPerStep));
+  }
+  is_writing_pages_ = false;
+  scheduler_.notify_change();
+}
+
 // Only this evicts, so an extent stays resident between its load and the loader's next suspension.
 void PoolStore::shrink_cache() {
-  ExtentCache& cache = index_.get_cache();
-  bool is_done = cache.evict_extents(kEvictedPagesPerStep);
-  const std::vector<CachedExtent*> extents = cache.list_writeback_extents(kWrittenPagesPerStep);
-  if (!extents.empty() && can_write_pages() && !log_.has_pending_erasure() &&
-      log_.get_error() == 0 && log_.get_open_slot_count() < 2 * get_max_group_slot_count()) {
-    append_snapshots(cache, log_, extents);
-    is_done = is_done && extents.size() < kWrittenPagesPerStep;
-  }
-  if (!is_done) scheduler_.request_batch();
+  if (!index_.get_cache().evict_extents(kEvictedPagesPerStep)) scheduler_.request_batch();
+  if (!is_writing_pages_ && should_write_pages()) scheduler_.add_task(write_pages());
 }
 
 void PoolStore::flush() {
@@ -201,12 +212,13 @@ bool PoolStore::has_space(uint64_t slot_count, bool is_urgent) const {
   const uint64_t urgent_count =
       std::min(get_headroom_slot_count() - get_max_append_slot_count(), kMaxAppendSlotCount);
   return (is_urgent ? log_.get_open_slot_count() < kMaxAppendSlotCount : has_background_space()) &&
-         log_.get_free_slot_count() >=
-             slot_count + get_reserved_slot_count() + (is_urgent ? 0 : urgent_count);
+         log_.get_free_slot_count() >= slot_count + get_reserved_slot_count() +
+                                           restart_slot_count_ + (is_urgent ? 0 : urgent_count);
 }
 
-Task<> PoolStore::wait_for_space(uint64_t slot_count) {
-  while (!has_space(slot_count, false)) co_await scheduler_.wait_for_change();
+Task<> PoolStore::wait_for_space(uint64_t slot_count, Duration cost) {
+  return scheduler_.wait_for_condition([this, slot_count] { return has_space(slot_count, false); },
+                                       cost);
 }
 
 bool PoolStore::is_usage_above(uint64_t percent, uint64_t added_block_count) const {
@@ -239,8 +251,20 @@ void PoolStore::raise_state(uint32_t base_index, const StoredReplicaState& minim
   if (state != previous) log_.append_state(OperationType::kRaiseState, base_index, state);
 }
 
+// After a restart, only segments that have stayed free since the checkpoint are known to be free,
+// and they must last until the live slots are counted. The reserve grows back gradually, so that it
+// never stops writes.
+void PoolStore::raise_restart_reserve() {
+  const uint64_t floor = get_reserved_slot_count() + 2 * kMaxAppendSlotCount;
+  const uint64_t free_count =
+      std::min(log_.get_free_slot_count(), get_reserved_slot_count() + get_headroom_slot_count());
+  if (!segments_.is_counted() || free_count < floor) return;
+  restart_slot_count_ = std::max(restart_slot_count_, (free_count - floor) / 2);
+}
+
 void PoolStore::start_maintenance() {
   if (log_.get_error() != 0) return;
+  raise_restart_reserve();
   const uint32_t segment_size = segments_.get_slots_per_segment();
   const uint64_t free_count = log_.get_free_slot_count();
   const bool is_space_short = free_count < get_reserved_slot_count() + get_headroom_slot_count();
@@ -248,16 +272,18 @@ void PoolStore::start_maintenance() {
   const bool is_mostly_garbage =
       get_slot_count() - free_count >
       2 * (index_.get_block_count() + get_checkpoint_interval() + 4 * segment_size);
-  while ((is_space_short || is_mostly_garbage) && collection_count_ < kMaxCollectionCount &&
+  while ((is_space_short || is_mostly_garbage) && segments_.is_counted() &&
+         collection_count_ < kMaxCollectionCount &&
          reading_collection_count_ < kMaxReadingCollectionCount) {
     const auto victim = segments_.choose_victim(
-        is_space_short ? segment_size * kMaxVictimPercent / 100 : segment_size / 3, is_space_short);
+        is_space_short ? segment_size * kMaxVictimPercent / 100 : segment_size / 3);
     if (!victim) break;
     scheduler_.add_task(run_collection(*victim));
   }
   // Without a victim, the garbage is in the part of the log that only a checkpoint releases.
-  const uint64_t interval =
-      is_space_short && collection_count_ == 0 ? segment_size : get_checkpoint_interval();
+  const uint64_t interval = is_space_short && collection_count_ == 0 && segments_.has_no_victim()
+                                ? segment_size
+                                : get_checkpoint_interval();
   if (!is_checkpointing_ && free_count >= get_checkpoint_slot_count() &&
       (is_checkpoint_requested_ ||
        log_.get_committed_slot_count() - checkpointed_slot_count_ >= interval)) {
@@ -295,7 +321,7 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   ++collection_count_;
   segments_.begin_collection(segment);
   const MutableByteSpan buffer = segment_buffers_->acquire_buffer();
-  SegmentCollection collection(segments_, index_, segment, buffer);
+  SegmentCollection collection(scheduler_, segments_, index_, segment, buffer);
   ++reading_collection_count_;
   const int error = co_await collection.read_segment(file_);
   --reading_collection_count_;
@@ -315,29 +341,48 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   scheduler_.notify_change();
 }
 
+// The claim keeps concurrent collections from using up the space before any has freed its segment.
+Task<bool> PoolStore::relocate_parts(SegmentCollection& collection, uint64_t slot_count) {
+  log_.claim_slots(slot_count);
+  const auto can_continue = [this] {
+    return (log_.can_copy_index() && has_background_space()) || log_.get_error() != 0;
+  };
+  bool is_loaded = true;
+  while (collection.has_part()) {
+    co_await scheduler_.acquire_cpu_time(SegmentCollection::kBlocksPerPart * kLookupCost);
+    ExtentPins pins(index_.get_cache());
+    const std::vector<ExtentId> ids = collection.list_part_extents();
+    loader_.pin_extents(ids, pins);
+    is_loaded = co_await loader_.load_pinned_extents(pins);
+    if (!is_loaded) break;
+    co_await scheduler_.wait_for_condition(
+        can_continue, SegmentCollection::kBlocksPerPart * (kLookupCost + kBlockCost));
+    if (log_.get_error() != 0) break;
+    // An extent that was absent may have been written and evicted meanwhile.
+    if (!std::ranges::all_of(ids, std::bind_front(&PoolIndex::is_resident, &index_))) continue;
+    const bool is_cold = log_.get_free_slot_count() >=
+                         segments_.get_slots_per_segment() + get_checkpoint_slot_count();
+    const uint64_t previous_count = log_.get_open_slot_count();
+    metrics_.pool_relocated_bytes += collection.relocate_part(log_, is_cold) * kBlockSize;
+    const uint64_t used_count = std::min(log_.get_open_slot_count() - previous_count, slot_count);
+    log_.release_slots(used_count);
+    slot_count -= used_count;
+  }
+  log_.release_slots(slot_count);
+  scheduler_.notify_change();
+  co_return is_loaded;
+}
+
 Task<bool> PoolStore::relocate_segment(uint32_t segment, SegmentCollection& collection) {
   bool has_searched = false;
-  uint64_t slot_count = 0;
-  const auto can_append = [&] {
-    return !log_.has_pending_erasure() && log_.get_free_slot_count() >= slot_count &&
-           has_background_space() && log_.get_error() == 0;
-  };
-  while (segments_.get_live_count(segment) != 0) {
-    if (!can_append()) {
+  while (const uint32_t live_count = segments_.get_live_count(segment)) {
+    const uint64_t slot_count = collection.start_pass(live_count);
+    if (log_.get_free_slot_count() < slot_count || log_.get_error() != 0) {
       co_await scheduler_.wait_for_change();
-      continue;
-    }
-    const bool is_loaded = co_await loader_.load_extents(collection.get_extent_ids());
-    if (!is_loaded) co_return false;
-    slot_count = collection.plan_relocation();
-    if (!can_append() || segments_.get_live_count(segment) == 0) continue;
-    if (slot_count != 0) {
-      const bool is_cold = log_.get_free_slot_count() >= slot_count +
-                                                             segments_.get_slots_per_segment() +
-                                                             get_checkpoint_slot_count();
-      metrics_.pool_relocated_bytes += collection.relocate_slots(log_, is_cold) * kBlockSize;
+    } else if (slot_count != 0) {
+      const bool is_loaded = co_await relocate_parts(collection, slot_count);
       co_await log_.commit();
-      slot_count = 0;
+      if (!is_loaded) co_return false;
     } else if (sweeper_.has_obsolete_extents()) {
       co_await scheduler_.wait_for_tick();
     } else if (!std::exchange(has_searched, true)) {

@@ -37,14 +37,14 @@ class PoolStore {
   IndexSweeper& get_sweeper() { return sweeper_; }
   LogWriter& get_log() { return log_; }
   [[nodiscard]] uint64_t get_slot_count() const { return segments_.get_slot_count(); }
-  // Whether all pages have been read since the restart, which garbage collection waits for.
-  [[nodiscard]] bool are_live_slots_counted() const { return segments_.is_counted(); }
+  [[nodiscard]] const SegmentTable& get_segments() const { return segments_; }
 
   // The largest append for which has_space becomes true.
   [[nodiscard]] uint64_t get_max_append_slot_count() const;
   // Whether an append can be made now. Otherwise a commit or garbage collection will allow it.
   [[nodiscard]] bool has_space(uint64_t slot_count, bool is_urgent) const;
-  Task<> wait_for_space(uint64_t slot_count);
+  // Also waits for the CPU time of the append.
+  Task<> wait_for_space(uint64_t slot_count, Duration cost = {});
   // Afterward a restart reads no metadata that was written before the call.
   Task<> wait_for_new_checkpoint();
   // Keeps the next groups small, so that further urgent writes commit soon.
@@ -80,13 +80,18 @@ class PoolStore {
   [[nodiscard]] uint64_t get_max_group_slot_count() const;
   [[nodiscard]] bool has_background_space() const;
   [[nodiscard]] bool can_write_pages() const;
+  [[nodiscard]] bool should_write_pages() const;
 
   void publish_usage();
+  Task<> write_pages();
   void shrink_cache();
   Task<> count_live_slots();
+  void raise_restart_reserve();
   void start_maintenance();
   Task<> run_checkpoint();
   Task<> run_collection(uint32_t segment);
+  // Appends one pass of at most `slot_count` slots. Returns false if a page fails.
+  Task<bool> relocate_parts(SegmentCollection& collection, uint64_t slot_count);
   // Returns false if the segment still has live slots.
   Task<bool> relocate_segment(uint32_t segment, SegmentCollection& collection);
   Task<> deallocate_idle_segments();
@@ -106,6 +111,8 @@ class PoolStore {
   bool is_checkpointing_ = false;
   bool is_checkpoint_requested_ = false;
   bool is_deallocating_ = false;
+  bool is_writing_pages_ = false;
+  uint64_t restart_slot_count_ = 0;  // Kept free for the writes after a restart.
   uint32_t collection_count_ = 0;
   uint32_t reading_collection_count_ = 0;
   std::optional<BufferPool> segment_buffers_;  // Once the log is open.

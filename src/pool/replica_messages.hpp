@@ -13,7 +13,9 @@ inline constexpr uint32_t kCompareDigestOnly = 1U << 0;
 inline constexpr uint32_t kCompareListsAbsent = 1U << 1;
 
 inline constexpr ExtentKey kEndExtentKey{UINT64_MAX, UINT64_MAX};
-inline constexpr size_t kMaxExtentDigestCount = 1U << 20;
+inline constexpr size_t kMaxExtentDigestCount = 8192;
+// Of listing that many digests, or of comparing them and listing the extents that differ.
+inline constexpr Duration kComparisonCost = 30 * kExtentCost;
 inline constexpr size_t kMaxFetchedBlockCount = 512;
 
 // kReplicaCompare: followed by an ExtentDigest for each of the sender's extents in [first_key,

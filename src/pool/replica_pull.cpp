@@ -16,6 +16,8 @@ constexpr uint32_t kMaxCopyingCount = 16;
 // Under heavy writes the differences may never fit in one append.
 constexpr int kMaxPassCountForAtomicity = 4;
 constexpr int kMaxPassCount = 10;
+// A batch is appended in one step, and applied in another.
+constexpr Duration kMaxBatchCost = kBlocksPerExtent * kBlockCost;
 constexpr size_t kCompletionsPerAppend = 16384;
 
 // Operations that bring some extents up to date, to be committed together.
@@ -30,6 +32,10 @@ struct Changes {
   [[nodiscard]] uint64_t count_slots() const {
     return estimate_slot_count(
         blocks.size(), removals.size() + erased_completion_ranges.size() + kStateOperationCount);
+  }
+
+  [[nodiscard]] Duration estimate_cost() const {
+    return std::ssize(blocks) * kBlockCost + std::ssize(removals) * kExtentCost;
   }
 
   void append_changes(const Changes& other) {
@@ -163,6 +169,7 @@ class ReplicaPull {
 
   // Compares the extents from `first_key`, or only the digests of the replicas.
   Task<PoolStatus> request_page(std::optional<ExtentKey> first_key, Page& page) {
+    if (first_key) co_await context_.scheduler.acquire_cpu_time(kComparisonCost);
     const bool is_updated = co_await store_.get_sweeper().update_directory(options_.base_index);
     if (!is_updated) co_return PoolStatus::kUnavailable;
     CompareRequest request{.base_index = options_.base_index,
@@ -171,8 +178,8 @@ class ReplicaPull {
     std::vector<ExtentDigest> digests;
     if (first_key) {
       request.first_key = *first_key;
-      // The first page offers everything, so that a small difference is listed at one instant.
-      const size_t max_count = *first_key == ExtentKey()
+      // Where most extents differ, the source uses only the first few digests.
+      const size_t max_count = *first_key == ExtentKey() || *first_key == offered_end_key_
                                    ? kMaxExtentDigestCount
                                    : size_t{8} * context_.options.max_compared_extent_count;
       auto extent = replica_.get_extents().lower_bound(*first_key);
@@ -180,6 +187,7 @@ class ReplicaPull {
         digests.push_back({extent->first, extent->second.digest});
       }
       if (extent != replica_.get_extents().end()) request.end_key = extent->first;
+      offered_end_key_ = request.end_key;
     } else {
       request.flags |= kCompareDigestOnly;
     }
@@ -203,7 +211,7 @@ class ReplicaPull {
     for (auto group = page.groups.begin(); is_whole && group != page.groups.end(); ++group) {
       const bool is_planned = co_await plan_group(group->first, group->second, floor, changes);
       if (!is_planned) co_return PoolStatus::kUnavailable;
-      is_whole = changes.count_slots() <= max_slot_count;
+      is_whole = changes.estimate_cost() <= kMaxBatchCost;
       if (!is_whole) changes = Changes();
     }
     const std::set<ExtentKey> reverted_keys = list_groups_with_reverted_completions();
@@ -237,7 +245,7 @@ class ReplicaPull {
     }
     if (status != PoolStatus::kOk) co_return status;
     changes.append_changes(group);
-    if (!options_.is_throttled || changes.count_slots() < kBlocksPerExtent) co_return status;
+    if (changes.estimate_cost() < kMaxBatchCost / 2) co_return status;
     co_return co_await commit_changes(std::exchange(changes, {}), nullptr);
   }
 
@@ -411,7 +419,8 @@ class ReplicaPull {
       rest = rest.subspan(part.size());
       co_await store_.wait_for_space(
           changes.count_slots() +
-          estimate_slot_count(0, part.size() + kOperationsPerMarker * initial_markers_.size()));
+              estimate_slot_count(0, part.size() + kOperationsPerMarker * initial_markers_.size()),
+          changes.estimate_cost());
       if (!is_current()) co_return PoolStatus::kStale;
       if (is_first) append_changes(changes, data, is_final);
       for (const RecordHeader& header : part) store_.get_log().append_completion(header);
@@ -491,6 +500,7 @@ class ReplicaPull {
   ShardId source_;
   // Of the current pass.
   WriteVersion initial_floor_ = 0;
+  ExtentKey offered_end_key_;
   ShutdownMarkers initial_markers_;  // The pass may miss the blocks of a later one.
   bool is_awaiting_copy_ = false;    // The pass copies the other batches, and the pull then fails.
   bool is_complete_ = true;

@@ -48,7 +48,7 @@ std::set<ExtentKey> list_differing_groups(const Replica& replica, const CompareR
 // Adds the extents that the reply lists to `ids`, and returns nothing unless all are resident.
 std::optional<ByteVector> encode_reply(ShardContext& context, const CompareRequest& request,
                                        std::span<const ExtentDigest> digests,
-                                       std::set<ExtentId>& ids) {
+                                       std::vector<ExtentId>& ids) {
   PoolIndex& index = context.store.get_index();
   const Replica& replica = index.get_replica(request.base_index);
   CompareReply reply{.complete_floor = replica.state.complete_floor};
@@ -77,7 +77,7 @@ std::optional<ByteVector> encode_reply(ShardContext& context, const CompareReque
   bool are_all_resident = true;
   for (const ExtentKey& group_key : group_keys) {
     for (const ExtentKey& key : list_group_extents(replica, group_key)) {
-      ids.insert({request.base_index, key});
+      ids.push_back({request.base_index, key});
       are_all_resident = are_all_resident && index.is_resident({request.base_index, key});
       if (are_all_resident) encode_extent(key, replica.find_extent(key), output);
       ++reply.extent_count;
@@ -99,23 +99,25 @@ Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareReque
       co_return;
     }
   }
-  std::set<ExtentId> ids;
+  ExtentPins pins(context.store.get_index().get_cache());
+  const bool is_digest_only = (request.flags & kCompareDigestOnly) != 0;
   while (true) {
-    if (const auto reply = encode_reply(context, request, digests, ids)) {
-      context.send_reply(origin, PoolStatus::kOk, *reply);
-      co_return;
-    }
-    ExtentPins pins(context.store.get_index().get_cache());
-    context.store.get_loader().pin_extents(std::vector(ids.begin(), ids.end()), pins);
     bool is_loaded = co_await context.store.get_loader().load_pinned_extents(pins);
-    if (is_loaded)
+    co_await context.scheduler.acquire_cpu_time(is_digest_only ? kLookupCost : kComparisonCost);
+    if (is_loaded) {
       is_loaded = co_await context.store.get_sweeper().update_directory(request.base_index);
+    }
     const bool is_stale =
         context.find_own_replica(request.base_index, origin.map_version) == nullptr;
     if (is_stale || !is_loaded) {
-      context.send_reply(origin, is_stale ? PoolStatus::kStale : PoolStatus::kUnavailable);
-      co_return;
+      co_return context.send_reply(origin,
+                                   is_stale ? PoolStatus::kStale : PoolStatus::kUnavailable);
     }
+    std::vector<ExtentId> ids;
+    if (const auto reply = encode_reply(context, request, digests, ids)) {
+      co_return context.send_reply(origin, PoolStatus::kOk, *reply);
+    }
+    context.store.get_loader().pin_extents(ids, pins);
   }
 }
 
@@ -141,6 +143,7 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
   BlockReader reader;
   const int error = co_await reader.read_blocks(context.store.get_file(), readable_blocks);
   if (error != 0) ++context.metrics.pool_disk_error_count;
+  co_await context.scheduler.acquire_cpu_time(std::ssize(blocks) * kBlockCost);
   is_loaded = co_await context.store.get_loader().load_block_extents(blocks);
   if (!is_loaded) co_return context.send_reply(origin, PoolStatus::kUnavailable);
   std::byte* output =

@@ -2,12 +2,19 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <vector>
 
 #include "io/reactor.hpp"
+#include "pool/pool_options.hpp"
 #include "pool/task.hpp"
 
 namespace symblock::pool {
+
+// Estimates of CPU time. Measuring it would make the simulator nondeterministic.
+inline constexpr Duration kBlockCost = std::chrono::microseconds(1);   // A checksum and a copy.
+inline constexpr Duration kLookupCost = std::chrono::microseconds(2);  // In a large directory.
+inline constexpr Duration kExtentCost = std::chrono::microseconds(8);  // Visiting all entries.
 
 class Scheduler {
  public:
@@ -17,9 +24,20 @@ class Scheduler {
     std::vector<std::coroutine_handle<>>* waiters = nullptr;
   };
 
+  struct CpuTimeAwaiter : std::suspend_always {
+    [[nodiscard]] bool await_ready() const { return scheduler->try_charge_step(cost); }
+    void await_suspend(std::coroutine_handle<> handle) const {
+      if (scheduler->postponed_work_.empty()) scheduler->request_batch();
+      scheduler->postponed_work_.emplace_back(handle, cost);
+    }
+
+    Scheduler* scheduler = nullptr;
+    Duration cost{};
+  };
+
   // The owner calls notify_change at least every `tick_interval`.
-  Scheduler(Reactor& reactor, Duration tick_interval)
-      : reactor_(reactor), tick_interval_(tick_interval) {}
+  Scheduler(Reactor& reactor, Duration tick_interval, StepLimit step_limit = {})
+      : reactor_(reactor), tick_interval_(tick_interval), step_limit_(step_limit) {}
 
   [[nodiscard]] Timestamp get_time() const { return reactor_.get_time(); }
   [[nodiscard]] Duration get_tick_interval() const { return tick_interval_; }
@@ -42,20 +60,18 @@ class Scheduler {
   }
   Task<> wait_for_tick() { return wait_until(get_time() + tick_interval_); }
 
-  // Resumes in a later batch of events.
-  ChangeAwaiter yield() {
-    request_batch();
-    return {{}, &yielded_waiters_};
+  // Resumes in the first step of the event loop that has time for work of this `cost`, which may be
+  // the current one.
+  CpuTimeAwaiter acquire_cpu_time(Duration cost) { return {{}, this, cost}; }
+  // Likewise, at a time when `condition()` is true.
+  Task<> wait_for_condition(auto condition, Duration cost) {
+    do {
+      while (!condition()) co_await wait_for_change();
+      co_await acquire_cpu_time(cost);
+    } while (!condition());
   }
   // Causes another batch of events.
-  void request_batch() {
-    if (alarm_ == nullptr) {
-      alarm_ = reactor_.create_alarm([this] {
-        for (const auto waiter : std::exchange(yielded_waiters_, {})) waiter.resume();
-      });
-    }
-    alarm_->set_deadline(get_time() + std::chrono::microseconds(1));
-  }
+  void request_batch();
 
   void notify_change() { has_changed_ = true; }
   // Runs in the batch hook.
@@ -68,14 +84,21 @@ class Scheduler {
   }
 
  private:
+  bool try_charge_step(Duration cost);
+  void resume_postponed_work();
+
   Reactor& reactor_;
   Duration tick_interval_;
+  StepLimit step_limit_;
+  Timestamp step_time_{};
+  Duration step_cost_{};
   std::vector<Task<>> tasks_;
   size_t pruning_threshold_ = 1;
   std::vector<std::coroutine_handle<>> waiters_;
   std::vector<std::coroutine_handle<>> resumed_waiters_;
-  std::vector<std::coroutine_handle<>> yielded_waiters_;
+  std::deque<std::pair<std::coroutine_handle<>, Duration>> postponed_work_;
   std::unique_ptr<Alarm> alarm_;
+  bool is_batch_requested_ = false;
   bool has_changed_ = false;
 };
 

@@ -8,22 +8,27 @@ namespace symblock::pool {
 
 class SegmentCollection {
  public:
+  static constexpr int64_t kBlocksPerPart = 64;
+  static constexpr int64_t kPagesPerPart = 16;
+
   // `buffer` has the size of a segment.
-  SegmentCollection(const SegmentTable& segments, PoolIndex& index, uint32_t segment,
-                    MutableByteSpan buffer);
+  SegmentCollection(Scheduler& scheduler, const SegmentTable& segments, PoolIndex& index,
+                    uint32_t segment, MutableByteSpan buffer);
 
-  // Also lists the extents that the slots name.
+  // Also lists the blocks and pages that may be live.
   Task<int> read_segment(File& file);
-  // Lists the extents of slots with corrupt headers, at the cost of reading the whole index.
+  // Lists those with corrupt slot headers, at the cost of reading the whole index.
   Task<> search_index(IndexSweeper& sweeper);
-  [[nodiscard]] const std::vector<ExtentId>& get_extent_ids() const { return extent_ids_; }
 
-  // Chooses what relocate_slots appends, and returns an upper bound of the slots that it takes, or
-  // 0 if nothing is left. The listed extents are resident.
-  uint64_t plan_relocation();
-  // Includes corrupt blocks. Returns the number of blocks.
-  size_t relocate_slots(LogWriter& log, bool is_cold);
-  // Those that relocate_slots has marked as damaged.
+  // A pass visits the listed blocks and pages in parts, and forgets the dead ones. Returns an upper
+  // bound of the slots that it appends, or 0 if nothing is listed.
+  uint64_t start_pass(uint64_t live_count);
+  [[nodiscard]] bool has_part() const { return !blocks_.empty() || !page_ids_.empty(); }
+  [[nodiscard]] std::vector<ExtentId> list_part_extents() const;
+  // Requires that those extents are resident. Includes corrupt blocks. Returns the number of
+  // blocks.
+  size_t relocate_part(LogWriter& log, bool is_cold);
+  // Those that relocate_part has marked as damaged.
   [[nodiscard]] const std::vector<StoredBlock>& get_damaged_blocks() const {
     return damaged_blocks_;
   }
@@ -32,17 +37,21 @@ class SegmentCollection {
   [[nodiscard]] bool contains_slot(uint32_t slot) const {
     return slot >= first_slot_ && slot < end_slot_;
   }
-  [[nodiscard]] bool contains_page(const CachedExtent& extent) const;
+  [[nodiscard]] bool contains_page(const ExtentId& id) const;
+  void relocate_pages(LogWriter& log);
   [[nodiscard]] const std::byte* get_slot_bytes(uint32_t slot) const;
 
+  Scheduler& scheduler_;
   PoolIndex& index_;
   uint32_t first_slot_;
   uint32_t end_slot_;
   MutableByteSpan buffer_;
-  std::vector<ExtentId> extent_ids_;
-  std::vector<ExtentId> page_ids_;
-  std::vector<StoredBlock> blocks_;  // plan_relocation removes the dead ones.
-  std::vector<CachedExtent*> planned_pages_;
+  // The rest of the pass. Blocks come first.
+  std::deque<StoredBlock> blocks_;
+  std::set<ExtentId> page_ids_;
+  // The next pass visits these again, in case their commit has failed.
+  std::vector<StoredBlock> relocated_blocks_;
+  std::set<ExtentId> relocated_page_ids_;
   std::vector<StoredBlock> damaged_blocks_;
 };
 

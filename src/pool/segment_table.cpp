@@ -40,11 +40,13 @@ ByteVector SegmentTable::encode_used_segments(uint32_t first_segment, uint32_t m
 }
 
 Task<> SegmentTable::free_unused_segments() {
-  constexpr uint32_t kSegmentsPerStep = 8192;
+  constexpr Duration kSegmentCost = std::chrono::nanoseconds(20);
+  constexpr uint32_t kSegmentsPerStep = 4096;
   is_counted_ = true;
   for (uint32_t segment = 0; segment < used_segment_end_;) {
     free_if_unused(segment);
-    if (++segment % kSegmentsPerStep == 0) co_await scheduler_.yield();
+    if (++segment % kSegmentsPerStep != 0) continue;
+    co_await scheduler_.acquire_cpu_time(kSegmentsPerStep * kSegmentCost);
   }
 }
 
@@ -89,6 +91,7 @@ void SegmentTable::abandon_segment(uint32_t first_slot) {
 void SegmentTable::release_log(uint64_t checkpoint_sequence) {
   const bool is_opening = !checkpoint_sequence_;
   checkpoint_sequence_ = checkpoint_sequence;
+  rejected_count_ = 0;
   if (!is_opening) {
     std::erase_if(pinned_segments_, [&](uint32_t segment) {
       free_if_unused(segment);
@@ -116,12 +119,11 @@ double SegmentTable::rate_victim(const Segment& segment) const {
 }
 
 // In a large file, the best of the next few thousand is nearly as good as the best of all.
-std::optional<uint32_t> SegmentTable::choose_victim(uint32_t max_live_count, bool is_exhaustive) {
+std::optional<uint32_t> SegmentTable::choose_victim(uint32_t max_live_count) {
   constexpr uint32_t kWindowSize = 4096;
   std::optional<uint32_t> victim;
   double max_rating = -1;
-  for (uint32_t count = 0; count < used_segment_end_; ++count) {
-    if (count >= kWindowSize && (victim || !is_exhaustive)) break;
+  for (uint32_t count = 0; count < std::min(used_segment_end_, kWindowSize); ++count) {
     if (++next_candidate_ == used_segment_end_) next_candidate_ = 0;
     const Segment& segment = segments_[next_candidate_];
     if (segment.live_count > max_live_count || !is_collectable(segment)) continue;
@@ -130,6 +132,7 @@ std::optional<uint32_t> SegmentTable::choose_victim(uint32_t max_live_count, boo
       victim = next_candidate_;
     }
   }
+  rejected_count_ = victim ? 0 : rejected_count_ + kWindowSize;
   return victim;
 }
 

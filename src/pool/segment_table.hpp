@@ -45,9 +45,11 @@ class SegmentTable {
   void abandon_segment(uint32_t first_slot);
   void release_log(uint64_t checkpoint_sequence);
 
-  // Returns a segment of at most `max_live_count` blocks that is worth much to collect. Without
-  // `is_exhaustive` it may miss one, which a later call finds.
-  std::optional<uint32_t> choose_victim(uint32_t max_live_count, bool is_exhaustive);
+  // Returns a segment of at most `max_live_count` blocks that is worth much to collect. It may
+  // miss one, which a later call finds.
+  std::optional<uint32_t> choose_victim(uint32_t max_live_count);
+  // Whether choose_victim has rejected every segment since its last result and the last checkpoint.
+  [[nodiscard]] bool has_no_victim() const { return rejected_count_ >= used_segment_end_; }
   // Removes and returns a segment that has been free, and has held disk space, since `time`.
   std::optional<uint32_t> take_idle_segment(Timestamp time);
   void return_deallocated_segment(uint32_t segment) { deallocated_segments_.push_back(segment); }
@@ -79,6 +81,7 @@ class SegmentTable {
   bool is_counted_ = false;
   uint32_t allocation_count_ = 0;
   uint32_t next_candidate_ = 0;
+  uint64_t rejected_count_ = 0;
   uint32_t used_segment_end_ = 0;          // All segments from here on are free.
   std::vector<uint32_t> pinned_segments_;  // Includes all that the checkpoint has not passed.
   std::optional<uint64_t> checkpoint_sequence_;

@@ -138,7 +138,7 @@ Task<> VerifiedRead::store_repairs() {
     if (!data.is_intact()) continue;
     bool is_loaded = co_await store.get_loader().load_extent(get_extent_id(block));
     while (is_loaded && (!store.has_space(estimate_slot_count(1, 0), false) ||
-                         store.get_log().has_pending_erasure())) {
+                         !store.get_log().can_copy_index())) {
       co_await context_.scheduler.wait_for_change();
       is_loaded = co_await store.get_loader().load_extent(get_extent_id(block));
     }

@@ -29,8 +29,10 @@ double get_heap_size() {
 }
 
 BenchmarkStore::BenchmarkStore(const std::string& path, uint64_t capacity,
-                               const PoolOptions& options)
-    : file(reactor->open_file(path, capacity).value()), options(options) {
+                               const PoolOptions& options, uint64_t synthetic_extent_count)
+    : file(std::make_unique<SyntheticFile>(reactor->open_file(path, capacity).value(),
+                                           synthetic_extent_count)),
+      options(options) {
   const double heap_size = get_heap_size();
   Task<Result<uint64_t>> opening = store.open(1, 0);
   const double seconds = run_until([&] { return opening.await_ready(); });
@@ -70,11 +72,14 @@ void BenchmarkStore::start_store() {
 double BenchmarkStore::run_until(const std::function<bool()>& is_done) {
   const auto start = Clock::now();
   step_times_.clear();
-  while (!is_done()) {
-    const std::clock_t start_time = get_thread_microseconds();
-    reactor->run_once(std::chrono::milliseconds(1));
-    step_times_.push_back(get_thread_microseconds() - start_time);
-  }
+  std::clock_t step_time = get_thread_microseconds();
+  bool is_stopping = false;
+  const auto hook = reactor->add_batch_hook([&] {
+    const std::clock_t previous_time = std::exchange(step_time, get_thread_microseconds());
+    step_times_.push_back(step_time - previous_time);
+    if (is_done() && !std::exchange(is_stopping, true)) reactor->stop();
+  });
+  reactor->run_until_stopped();
   return get_elapsed_seconds(start);
 }
 
@@ -87,9 +92,11 @@ double BenchmarkStore::run_tasks(uint32_t count, const std::function<Task<>()>& 
 std::string BenchmarkStore::describe_steps() {
   if (step_times_.empty()) return "no step";
   std::ranges::sort(step_times_);
-  return fmt::format("steps p99 {} us, p99.9 {} us, max {} us",
+  return fmt::format("steps p99 {} us, p99.9 {} us, max {} us, {} of {} above 1 ms",
                      step_times_[step_times_.size() * 99 / 100],
-                     step_times_[step_times_.size() * 999 / 1000], step_times_.back());
+                     step_times_[step_times_.size() * 999 / 1000], step_times_.back(),
+                     step_times_.end() - std::ranges::upper_bound(step_times_, 1000),
+                     step_times_.size());
 }
 
 void BenchmarkStore::append_block(uint64_t block) {

@@ -5,11 +5,11 @@
 
 #include "io/uring_reactor.hpp"
 #include "pool/pool_store.hpp"
+#include "synthetic_file.hpp"
 
 namespace symblock::pool {
 
 using Clock = std::chrono::steady_clock;
-inline constexpr uint32_t kBaseSliceCount = 512;
 
 double get_elapsed_seconds(Clock::time_point start);
 double get_heap_size();
@@ -17,7 +17,8 @@ double get_heap_size();
 class BenchmarkStore {
  public:
   // Prints the time and the memory that opening takes, unless the file is empty.
-  BenchmarkStore(const std::string& path, uint64_t capacity, const PoolOptions& options);
+  BenchmarkStore(const std::string& path, uint64_t capacity, const PoolOptions& options,
+                 uint64_t synthetic_extent_count = 0);
   ~BenchmarkStore();
 
   // Starts commits and background work.
@@ -35,22 +36,21 @@ class BenchmarkStore {
   }
 
   std::unique_ptr<UringReactor> reactor = UringReactor::create({.max_poll_time = {}}).value();
-  std::unique_ptr<File> file;
+  std::unique_ptr<SyntheticFile> file;
   Scheduler scheduler{*reactor, std::chrono::milliseconds(20)};
   ShardMetrics metrics;
   PoolOptions options;
   PoolStore store{*file, scheduler, metrics, options};
   MapPointer map;
   std::mt19937_64 random{std::random_device()()};
-  // The index is smaller for low versions, so these are of an old cluster under heavy load.
-  static inline WriteVersion version = get_first_write_version(1'000'000) + 500'000'000;
+  static inline WriteVersion version = kFirstVersion;
 
  private:
   std::unique_ptr<Registration> timer_;
   std::unique_ptr<Registration> hook_;
   std::array<std::byte, kBlockSize> block_{};
   uint32_t checksum_ = 0;
-  std::vector<std::clock_t> step_times_;
+  std::deque<std::clock_t> step_times_;
 };
 
 }  // namespace symblock::pool

@@ -12,22 +12,28 @@ constexpr uint64_t kPermutationPrime = 2'654'435'761;
 class IndexBenchmark : public BenchmarkStore {
  public:
   IndexBenchmark(const std::string& path, uint64_t capacity, uint64_t extent_count,
-                 const PoolOptions& options)
-      : BenchmarkStore(path, capacity, options), extent_count_(extent_count) {}
-
-  void measure_fill() {
-    const double heap_size = get_heap_size();
-    print_result("fill", extent_count_, run_tasks(1, [this] { return fill_extents(); }));
-    fmt::print("memory with the cache: {:.1f} MiB\n", (get_heap_size() - heap_size) / (1 << 20));
+                 const PoolOptions& options, bool is_synthetic)
+      : BenchmarkStore(path, capacity, options, is_synthetic ? extent_count : 0),
+        extent_count_(extent_count) {
+    start_store();
   }
 
-  void measure_writes(uint64_t block_count) {
-    remaining_count_ = static_cast<int64_t>(block_count);
+  void measure_fill() {
+    print_result("fill", extent_count_, run_tasks(1, [this] { return fill_extents(); }));
+  }
+
+  // Ends with a crash just before a checkpoint is complete.
+  void measure_writes() {
+    constexpr int kWriterCount = 16;
     const uint64_t slot_count = store.get_log().get_committed_slot_count();
-    print_result("uniform writes", block_count, run_tasks(16, [this] { return write_blocks(); }));
+    const WriteVersion first_version = version;
+    file->crash_at_checkpoint();
+    for (int count = 0; count < kWriterCount; ++count) scheduler.add_task(write_blocks());
+    const double seconds = run_until([this] { return file->has_crashed(); });
+    print_result("uniform writes", version - first_version, seconds);
     fmt::print("slots per block: {:.2f}\n",
                static_cast<double>(store.get_log().get_committed_slot_count() - slot_count) /
-                   static_cast<double>(block_count));
+                   static_cast<double>(version - first_version));
   }
 
   void measure_lookups(uint64_t lookup_count) {
@@ -43,7 +49,7 @@ class IndexBenchmark : public BenchmarkStore {
 
   void measure_counting() {
     print_result("counting live slots", extent_count_,
-                 run_until([this] { return store.are_live_slots_counted(); }));
+                 run_until([this] { return store.get_segments().is_counted(); }));
   }
 
   void measure_deletion() {
@@ -61,8 +67,8 @@ class IndexBenchmark : public BenchmarkStore {
 
  private:
   void print_result(const char* name, uint64_t count, double seconds) {
-    fmt::print("{}: {:.2f} s, {:.0f} per second, {}\n", name, seconds,
-               static_cast<double>(count) / seconds, describe_steps());
+    fmt::print("{}: {:.2f} s, {:.0f} per second, heap {:.0f} MiB, {}\n", name, seconds,
+               static_cast<double>(count) / seconds, get_heap_size() / (1 << 20), describe_steps());
   }
 
   // The log grows from the other end of the file.
@@ -73,7 +79,8 @@ class IndexBenchmark : public BenchmarkStore {
   Task<> commit_group() {
     const int error = co_await store.get_log().commit();
     SYMBLOCK_CHECK(error == 0);
-    co_await store.wait_for_space(estimate_slot_count(kBatchSize, 0));
+    co_await store.wait_for_space(estimate_slot_count(kBatchSize, 0),
+                                  kBatchSize * (kLookupCost + kBlockCost));
   }
 
   Task<> fill_extents() {
@@ -83,15 +90,30 @@ class IndexBenchmark : public BenchmarkStore {
       store.get_log().append_operation({OperationType::kPut, get_base_index(block),
                                         BlockAddress{1, block}, ++version,
                                         get_unwritten_slot(extent), kBlocksPerExtent});
+      store.get_log().end_transaction();
       if (count % kBatchSize == 0 || count == extent_count_) co_await commit_group();
     }
   }
 
+  // The last four fifths of the file.
+  void list_used_segments() {
+    const uint32_t segment_count = store.get_segments().get_segment_count();
+    for (uint32_t first = segment_count / 5 - 1; first < segment_count;) {
+      const ByteVector bitmap(std::min(segment_count / 64, 2000U), std::byte{0xff});
+      first = std::min<uint32_t>(first, segment_count - bitmap.size() * CHAR_BIT);
+      store.get_log().append_operation({.type = OperationType::kListUsedSegments, .slot = first},
+                                       bitmap);
+      first += bitmap.size() * CHAR_BIT;
+    }
+  }
+
   Task<> list_pages() {
+    list_used_segments();
+    co_await file->write_backing_range();
     std::vector<PageRecord> records;
     for (uint32_t base_index = 0; base_index < kBaseSliceCount; ++base_index) {
       for (uint64_t extent = base_index; extent < extent_count_; extent += kBaseSliceCount) {
-        records.push_back({{1, extent * kBlocksPerExtent}, random(), {{0, 2}}, kBlocksPerExtent});
+        records.push_back(file->make_page_record(extent));
         if (records.size() < kPageRecordsPerOperation && extent + kBaseSliceCount < extent_count_)
           continue;
         store.get_log().append_snapshot(OperationType::kListPages, base_index,
@@ -103,8 +125,7 @@ class IndexBenchmark : public BenchmarkStore {
   }
 
   Task<> write_blocks() {
-    while (remaining_count_ > 0) {
-      remaining_count_ -= kBatchSize;
+    while (true) {
       for (uint32_t count = 0; count < kBatchSize; ++count) {
         append_block(random() % (extent_count_ * kBlocksPerExtent));
       }
@@ -129,29 +150,27 @@ class IndexBenchmark : public BenchmarkStore {
 }  // namespace
 
 void run_index_benchmarks(const std::string& path, uint64_t capacity, uint64_t extent_count,
-                          const PoolOptions& options) {
-  constexpr uint64_t kOperationCount = 100'000;
-  std::optional<IndexBenchmark> benchmark(std::in_place, path, capacity, extent_count, options);
-  benchmark->start_store();
-  benchmark->measure_fill();
-  benchmark->measure_checkpoint();
-  benchmark->measure_lookups(kOperationCount);
-  benchmark->measure_writes(kOperationCount);
-  benchmark.emplace(path, capacity, extent_count, options);
-  benchmark->start_store();
+                          const PoolOptions& options, bool is_synthetic) {
+  constexpr uint64_t kLookupCount = 100'000;
+  std::optional<IndexBenchmark> benchmark;
+  const auto restart_store = [&](const PoolOptions& next_options) {
+    benchmark.emplace(path, capacity, extent_count, next_options, is_synthetic);
+  };
+  if (is_synthetic) {
+    restart_store({.checkpoint_interval_bytes = capacity});
+    benchmark->write_directory();
+  }
+  restart_store(options);
+  if (!is_synthetic) {
+    benchmark->measure_fill();
+    benchmark->measure_checkpoint();
+  }
+  benchmark->measure_writes();
+  restart_store(options);
   benchmark->measure_counting();
+  benchmark->measure_checkpoint();
+  benchmark->measure_lookups(kLookupCount);
   benchmark->measure_deletion();
-}
-
-void run_directory_benchmark(const std::string& path, uint64_t capacity, uint64_t extent_count,
-                             const PoolOptions& options) {
-  std::optional<IndexBenchmark> benchmark(std::in_place, path, capacity, extent_count,
-                                          PoolOptions{.checkpoint_interval_bytes = capacity});
-  benchmark->start_store();
-  benchmark->write_directory();
-  benchmark->measure_writes(kCheckpointIntervalFactor * extent_count * sizeof(PageRecord) /
-                            kSlotSize);
-  benchmark.emplace(path, capacity, extent_count, options);
 }
 
 }  // namespace symblock::pool

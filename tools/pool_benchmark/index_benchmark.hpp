@@ -7,11 +7,8 @@
 
 namespace symblock::pool {
 
-// Writes the pages of `extent_count` full extents, but not their blocks.
+// With `is_synthetic`, the initial index pages are generated instead of stored.
 void run_index_benchmarks(const std::string& path, uint64_t capacity, uint64_t extent_count,
-                          const PoolOptions& options);
-// Omits the pages too, and measures only a restart after the longest checkpoint interval.
-void run_directory_benchmark(const std::string& path, uint64_t capacity, uint64_t extent_count,
-                             const PoolOptions& options);
+                          const PoolOptions& options, bool is_synthetic);
 
 }  // namespace symblock::pool

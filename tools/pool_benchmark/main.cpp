@@ -20,7 +20,7 @@ class StoreBenchmark : public BenchmarkStore {
   void measure_writes(const char* name, uint64_t total_count, uint64_t range_count,
                       bool is_random) {
     remaining_count_ = static_cast<int64_t>(total_count);
-    const uint64_t relocated_size = metrics.pool_relocated_bytes;
+    const uint64_t slot_count = store.get_log().get_committed_slot_count();
     const std::clock_t cpu_time = std::clock();
     const double seconds =
         run_tasks(kWriterCount, [&] { return write_blocks(range_count, is_random); });
@@ -28,7 +28,8 @@ class StoreBenchmark : public BenchmarkStore {
     fmt::print("{}: {:.0f} MB/s, {:.2f} us of CPU per block, write amplification {:.2f}, {}\n",
                name, size / seconds / 1e6,
                static_cast<double>(std::clock() - cpu_time) * 1e6 / CLOCKS_PER_SEC / total_count,
-               1 + (metrics.pool_relocated_bytes - relocated_size) / size, describe_steps());
+               (store.get_log().get_committed_slot_count() - slot_count) * kSlotSize / size,
+               describe_steps());
   }
 
   // Commits single urgent blocks, one after the other, beside `writer_count` saturating writers.
@@ -67,7 +68,8 @@ class StoreBenchmark : public BenchmarkStore {
   Task<> write_blocks(uint64_t range_count, bool is_random) {
     while (remaining_count_ > 0) {
       remaining_count_ -= kDestageBatchSize;
-      co_await store.wait_for_space(estimate_slot_count(kDestageBatchSize, 0));
+      co_await store.wait_for_space(estimate_slot_count(kDestageBatchSize, 0),
+                                    kDestageBatchSize * kBlockCost);
       for (uint32_t count = 0; count < kDestageBatchSize; ++count) {
         append_block(is_random ? draw_block(range_count) : next_block_++ % range_count);
       }
@@ -93,7 +95,7 @@ class StoreBenchmark : public BenchmarkStore {
   }
 
   Task<> delete_extents(uint64_t extent_count) {
-    constexpr uint32_t kCommitSize = 4096;
+    constexpr uint32_t kCommitSize = 1024;
     for (uint64_t extent = 0; extent < extent_count;) {
       co_await store.wait_for_space(estimate_slot_count(0, kCommitSize));
       for (uint32_t count = 0; count < kCommitSize; ++count, ++extent) {
@@ -103,6 +105,7 @@ class StoreBenchmark : public BenchmarkStore {
                                           1,
                                           0,
                                           kBlocksPerExtent});
+        store.get_log().end_transaction();
       }
       const int error = co_await store.get_log().commit();
       SYMBLOCK_CHECK(error == 0);
@@ -144,27 +147,28 @@ int main(int argc, char** argv) {
   app.add_option("file", path, "The file to create")->required()->check(CLI::NonexistentPath);
   app.add_option("--capacity-gib", capacity_gib)->check(CLI::Range(1, 1 << 14));
   app.add_option("--fill-ratio", fill_ratio, "Live data as a share of the capacity")
-      ->check(CLI::Range(0.01, 0.75));
+      ->check(CLI::Range(0.01, 1.0));
   symblock::PoolOptions options;
   app.add_option("--index-cache-size", options.index_cache_bytes)
       ->transform(CLI::AsSizeValue(false));
   std::string mode = "data";
-  app.add_option(
-         "--mode", mode,
-         "index omits the blocks; directory omits the index pages too, and fills the capacity")
-      ->check(CLI::IsMember({"data", "index", "directory"}));
+  app.add_option("--mode", mode,
+                 "index omits the blocks; synthetic also generates the initial index pages")
+      ->check(CLI::IsMember({"data", "index", "synthetic"}));
   CLI11_PARSE(app, argc, argv);
+  if (fill_ratio > 0.75 && mode != "synthetic") {
+    return app.exit(CLI::ValidationError("--fill-ratio", "at most 0.75 without --mode synthetic"));
+  }
   int status = 0;
   try {
     const uint64_t capacity = capacity_gib << 30;
     const uint64_t extent_count = capacity_gib << 10;
     if (mode == "data") {
       symblock::pool::run_benchmarks(path, capacity, fill_ratio, round_count, options);
-    } else if (mode == "index") {
-      symblock::pool::run_index_benchmarks(
-          path, capacity, static_cast<uint64_t>(extent_count * fill_ratio), options);
     } else {
-      symblock::pool::run_directory_benchmark(path, capacity, extent_count, options);
+      symblock::pool::run_index_benchmarks(path, capacity,
+                                           static_cast<uint64_t>(extent_count * fill_ratio),
+                                           options, mode == "synthetic");
     }
   } catch (const tl::bad_expected_access<symblock::Error>& failure) {
     fmt::print(stderr, "{}\n", failure.error().message);

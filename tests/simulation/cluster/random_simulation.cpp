@@ -66,6 +66,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   }
   options.pool.index_cache_bytes = std::array{0U, 8U, 32U, 1024U}[seed / 3 % 4] << 10;
   options.pool.max_inline_entry_count = std::array{0U, 2U, 32U}[seed / 12 % 3];
+  if (seed % 11 < 4) options.pool.step_limit = {.budget = {}, .pause = 10us};
   options.pool.checkpoint_interval_bytes = random.draw_value<uint64_t>({64, 1024}) << 10;
   options.pool.max_compared_extent_count = random.draw_value({1U, 256U});
   options.pool.rebuild_bytes_per_second = random.draw_value<uint64_t>({8, 400}) << 20;

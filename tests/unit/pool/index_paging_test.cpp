@@ -126,12 +126,13 @@ TEST_F(IndexPaging, RestartKeepsTheSlotsThatOnlyAPageNames) {
 TEST_F(IndexPaging, VolumeDeletionTakesSeveralSteps) {
   start_cluster({});
   for (uint64_t extent = 0; extent < 200; ++extent) write_blocks(extent * kBlocksPerExtent, 1, 1);
+  test_hooks = {};
   ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
     return delete_volumes(editor, std::vector<std::string>{"volume"});
   }));
   run_for(50ms);
   EXPECT_EQ(get_metrics(1).used_bytes, 0);
-  EXPECT_GE(test_hooks.probe_counts["pool.sweep_yields"], 10);
+  EXPECT_GE(test_hooks.probe_counts["pool.postponed_work"], 10);
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ PoolClusterOptions draw_options(uint64_t seed) {
   PoolClusterOptions options{.seed = seed, .node_count = random.draw_between<size_t>(2, 4)};
   options.pool.index_cache_bytes = seed % 3 * 8192;
   options.pool.max_inline_entry_count = seed % 4 * 4;
+  if (seed % 5 < 2) options.pool.step_limit = {.budget = {}, .pause = 10us};
   options.pool.checkpoint_interval_bytes = random.draw_logarithmic(16 << 10, 1 << 20);
   options.pool.max_compared_extent_count = random.draw_value({1U, 2U, 256U});
   options.pool.rebuild_bytes_per_second = random.draw_value({20U << 20, 400U << 20});

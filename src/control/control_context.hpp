@@ -47,9 +47,6 @@ class ControlContext {
   // last choice. With the planner as `excluded_id`, this is its successor.
   [[nodiscard]] NodeId get_planner_id(NodeId excluded_id = 0) const;
   [[nodiscard]] bool is_planner() const;
-  [[nodiscard]] bool is_cluster_large() const {
-    return get_map()->nodes->size() > options.max_small_cluster_size;
-  }
   // Whether this node is up, and another one is the planner and is neither stalled nor silent.
   [[nodiscard]] bool can_rely_on_planner() const;
   void record_planner_state(bool is_stalled);

@@ -74,9 +74,6 @@ struct ControlOptions {
 
   // The shards' transitions are batched for this long after each commit of their node.
   Duration batch_interval = std::chrono::milliseconds(25);
-  // With more nodes than this, the planner commits the other controllers' slice reports, and
-  // relays announce new map versions.
-  uint32_t max_small_cluster_size = 48;
   Duration database_poll_interval = std::chrono::seconds(1);
   // How often a node stores the sequence numbers of its storage in the database.
   Duration sequence_record_interval = std::chrono::seconds(1);

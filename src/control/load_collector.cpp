@@ -63,11 +63,14 @@ void LoadCollector::handle_tick() {
   }
   if (!model_) model_.emplace(options);
   std::vector<NodeId> ids;
-  for (const Node* node : context_.get_map()->list_up_nodes(NodeRole::kController)) {
-    ids.push_back(node->id);
-  }
+  const auto add_nodes = [&](NodeRole role) {
+    for (const Node* node : context_.get_map()->list_up_nodes(role)) ids.push_back(node->id);
+  };
+  add_nodes(NodeRole::kController);
   const LoadQuery query{model_->get_hot_threshold(),
                         static_cast<uint32_t>(kClientSampleCount / ids.size() + 1), is_standby};
+  // The request also tells a node whether the planner can commit its reports.
+  if (!is_standby) add_nodes(NodeRole::kPool);
   collector_.collect_metrics(
       ids, [this](std::vector<NodeMetrics> metrics) { add_round(std::move(metrics)); },
       {.load_query = query});

@@ -36,6 +36,7 @@ void LoadReporter::handle_tick() {
 }
 
 std::optional<LoadReport> LoadReporter::take_report(const LoadQuery& query) {
+  if (context_.node.role == NodeRole::kPool) return std::nullopt;
   if (query.is_from_standby) return last_report_;
   const Duration duration = context_.reactor.get_time() - window_start_;
   if (duration < context_.options.planner.balancer.round_interval / 4) return std::nullopt;

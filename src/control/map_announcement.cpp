@@ -1,22 +1,25 @@
 #include "control/map_announcement.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <span>
 
 namespace symblock {
 namespace {
 
-constexpr size_t kGroupSize = 16;
+constexpr size_t kMinGroupSize = 16;
 
 }  // namespace
 
-std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self, bool is_proposer,
-                                              bool has_relays) {
+std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self,
+                                              bool is_proposer) {
   std::vector<NodeId> nodes;
   for (const auto& [id, node] : *map.nodes) {
     if (node.is_up) nodes.push_back(id);
   }
-  const size_t group_size = has_relays ? kGroupSize : nodes.size();
+  // The square root minimizes the targets of the proposer, who is in one group and tells all
+  // others.
+  const size_t group_size = std::max(kMinGroupSize, static_cast<size_t>(std::sqrt(nodes.size())));
   std::vector<NodeId> targets;
   for (size_t first = 0; first < nodes.size(); first += group_size) {
     const auto group = std::span(nodes).subspan(first, std::min(group_size, nodes.size() - first));
@@ -24,7 +27,7 @@ std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self
     const NodeId relay = group[map.version % group.size()];
     if (!std::ranges::binary_search(group, self)) {
       if (is_proposer) targets.push_back(relay);
-    } else if (is_proposer || (has_relays && relay == self)) {
+    } else if (is_proposer || (relay == self && group.size() != nodes.size())) {
       std::ranges::remove_copy(group, std::back_inserter(targets), self);
     }
   }
@@ -35,8 +38,7 @@ void send_map_announcements(ControlContext& context, bool is_proposer) {
   const ClusterMap& map = *context.get_map();
   const NodeId self = context.get_admitted_id(map);
   if (self != 0) {
-    for (const NodeId id :
-         list_announcement_targets(map, self, is_proposer, context.is_cluster_large())) {
+    for (const NodeId id : list_announcement_targets(map, self, is_proposer)) {
       context.messenger.announce_map(context.get_channel(id));
     }
   }

@@ -14,19 +14,13 @@ constexpr int kResendInterval = 2;  // In failure timeouts.
 
 }  // namespace
 
-bool ReportForwarder::should_forward() const {
-  return context_.can_rely_on_planner() && context_.is_cluster_large();
-}
-
 void ReportForwarder::submit_reports(std::vector<SliceReport> reports) {
-  if (should_forward()) return send_reports(std::move(reports));
-  if (context_.get_map() != nullptr && !context_.is_cluster_large()) {
-    return handle_reports(std::move(reports));
-  }
+  if (context_.can_rely_on_planner()) return send_reports(std::move(reports));
   // Proposals that outlast an outage of the database would all compete with the planner's.
   const auto transition =
       [this, apply_reports = make_report_transition(reports)](MapEditor& editor) -> Result<void> {
-    if (should_forward()) return make_error(EAGAIN, "the planner commits the reports");
+    if (context_.can_rely_on_planner())
+      return make_error(EAGAIN, "the planner commits the reports");
     return apply_reports(editor);
   };
   context_.proposer.propose(transition, Urgency::kBatched,
@@ -37,14 +31,15 @@ void ReportForwarder::submit_reports(std::vector<SliceReport> reports) {
 
 void ReportForwarder::send_reports(std::vector<SliceReport> reports) {
   record_probe("control.reports_forwarded");
-  Channel& channel = context_.get_channel(context_.get_planner_id());
+  const NodeId planner = context_.get_planner_id();
+  Channel& channel = context_.get_channel(planner);
   for (auto first = reports.begin(); first != reports.end();) {
     const auto last = std::ranges::next(first, kMaxReportsPerMessage, reports.end());
     send_encoded(channel, MessageType::kSliceReports,
                  SliceReports{{std::exchange(first, last), last}});
   }
   const Duration interval = kResendInterval * context_.options.failure_timeout;
-  forwarded_.push_back({context_.get_running_time() + interval, std::move(reports)});
+  forwarded_.push_back({context_.get_running_time() + interval, planner, std::move(reports)});
 }
 
 void ReportForwarder::handle_reports(std::vector<SliceReport> reports) {
@@ -53,8 +48,11 @@ void ReportForwarder::handle_reports(std::vector<SliceReport> reports) {
 
 void ReportForwarder::handle_tick() {
   std::vector<SliceReport> reports;
-  for (; !forwarded_.empty() && forwarded_.front().resend_time <= context_.get_running_time();
-       forwarded_.pop_front()) {
+  const auto is_due = [this](const ForwardedReports& entry) {
+    return entry.resend_time <= context_.get_running_time() ||
+           entry.planner != context_.get_planner_id();
+  };
+  for (; !forwarded_.empty() && is_due(forwarded_.front()); forwarded_.pop_front()) {
     std::ranges::copy(forwarded_.front().reports, std::back_inserter(reports));
   }
   if (reports.empty() || !is_rule_enabled("control.resubmit_forwarded_reports")) return;

@@ -1,5 +1,5 @@
 // Commits the shards' slice reports. Only one node's proposal wins per round trip to the database,
-// so in a large cluster the planner commits them for all (journal/hot-spot-at-scale.md).
+// so the planner commits them for all (journal/hot-spot-at-scale.md).
 #pragma once
 
 #include <deque>
@@ -18,16 +18,16 @@ class ReportForwarder {
   void submit_reports(std::vector<SliceReport> reports);
   // `reports` are from another node.
   void handle_reports(std::vector<SliceReport> reports);
-  // Submits again the forwarded reports that still apply.
+  // Submits again the forwarded reports that still apply, after a timeout or to a new planner.
   void handle_tick();
 
  private:
   struct ForwardedReports {
     Timestamp resend_time;
+    NodeId planner;
     std::vector<SliceReport> reports;
   };
 
-  [[nodiscard]] bool should_forward() const;
   void send_reports(std::vector<SliceReport> reports);
 
   ControlContext& context_;

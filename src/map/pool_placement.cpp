@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <functional>
 #include <optional>
 
 #include "base/test_hooks.hpp"
@@ -129,6 +130,16 @@ void set_replica_state(const ClusterMap& map, BaseSlice& base, ShardId shard, Re
       retain_replica(replica, map.version);  // After a merge, or a move within the domain.
     }
   }
+}
+
+void drop_surplus_replicas(MapEditor& editor, BaseSlice& base) {
+  if (count_pool_replicas(base, ReplicaState::kInSync) < kPoolReplicaCount) return;
+  drop_unneeded_retained_replicas(base);
+  std::erase_if(base.pool_replicas, std::not_fn(is_complete));
+  // A ReplicaPlanner reads every base slice, so only the end of a move constructs one.
+  if (base.pool_replicas.size() <= kPoolReplicaCount) return;
+  const ShardId source = ReplicaPlanner(editor).choose_source(base);
+  std::erase_if(base.pool_replicas, make_node_predicate(source.node));
 }
 
 }  // namespace
@@ -285,16 +296,16 @@ Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t 
 Transition make_caught_up_transition(ShardId shard, std::vector<ReplicaReport> replicas) {
   return [shard, replicas = std::move(replicas)](MapEditor& editor) -> Result<void> {
     const ClusterMap& map = editor.get_map();
-    ReplicaPlanner planner(editor);
     bool has_edited = false;
     for (const auto& [index, pool_epoch, digest] : replicas) {
-      if (map.base_slices[index]->pool_epoch != pool_epoch) continue;
+      if (index >= map.base_slices.size() || map.base_slices[index]->pool_epoch != pool_epoch)
+        continue;
       const auto state = get_next_state(map, *map.base_slices[index], shard);
       if (!state) continue;
       BaseSlice& base = editor.edit_pool_placement(index);
       check_sole_replica_digest(editor, index, *find_pool_replica(base, shard), digest);
       set_replica_state(map, base, shard, *state);
-      planner.drop_surplus_replicas(base);
+      drop_surplus_replicas(editor, base);
       has_edited = true;
     }
     if (has_edited) return {};

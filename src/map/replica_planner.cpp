@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <tuple>
 
 #include "base/hash.hpp"
@@ -34,7 +33,12 @@ ReplicaPlanner::ReplicaPlanner(MapEditor& editor) : editor_(editor), map_(editor
       loads_[{node->id, index}] = {node, compute_weight(*node)};
     }
   }
-  for (const auto& base : map_.base_slices) add_load(*base, 1);
+  for (const auto& base : map_.base_slices) {
+    for (const PoolReplica& replica : base->pool_replicas) {
+      const auto entry = loads_.find(replica.shard);
+      if (is_active(replica) && entry != loads_.end()) ++entry->second.count;
+    }
+  }
 }
 
 void ReplicaPlanner::add_missing_replicas(size_t base_index) {
@@ -59,25 +63,6 @@ void ReplicaPlanner::start_moves() {
   if (move_count > kMaxConcurrentMoves / 2) return;
   for (size_t index = 0; index < map_.base_slices.size(); ++index) {
     if (start_move(index) && ++move_count == kMaxConcurrentMoves) return;
-  }
-}
-
-void ReplicaPlanner::drop_surplus_replicas(BaseSlice& base) {
-  if (count_pool_replicas(base, ReplicaState::kInSync) < kPoolReplicaCount) return;
-  drop_unneeded_retained_replicas(base);
-  add_load(base, -1);
-  std::erase_if(base.pool_replicas, std::not_fn(is_complete));
-  if (base.pool_replicas.size() > kPoolReplicaCount) {
-    const ShardId source = choose_source(base);
-    std::erase_if(base.pool_replicas, make_node_predicate(source.node));
-  }
-  add_load(base, 1);
-}
-
-void ReplicaPlanner::add_load(const BaseSlice& base, int64_t change) {
-  for (const PoolReplica& replica : base.pool_replicas) {
-    const auto entry = loads_.find(replica.shard);
-    if (is_active(replica) && entry != loads_.end()) entry->second.count += change;
   }
 }
 

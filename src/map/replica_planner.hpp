@@ -16,9 +16,10 @@ class ReplicaPlanner {
 
   // A base slice without replicas has no data to copy, so its new replicas are in sync at once.
   void add_missing_replicas(size_t base_index);
-  // A move adds a third replica. drop_surplus_replicas completes it.
+  // A move adds a third replica. make_caught_up_transition completes it.
   void start_moves();
-  void drop_surplus_replicas(BaseSlice& base);
+  // Returns the shard of the in-sync replica that a move should drop.
+  ShardId choose_source(const BaseSlice& base);
 
  private:
   struct ShardLoad {
@@ -33,12 +34,9 @@ class ReplicaPlanner {
 
   [[nodiscard]] const BaseSlice& get_base(size_t index) const { return *map_.base_slices[index]; }
   ShardLoad& get_load(ShardId shard) { return loads_.at(shard); }
-  void add_load(const BaseSlice& base, int64_t change);
   // The shard may be in the failure domain of `source`, the node that the replica moves from.
   [[nodiscard]] std::optional<ShardId> choose_shard(size_t base_index,
                                                     const Node* source = nullptr) const;
-  // Returns the shard of the in-sync replica that a move should drop.
-  ShardId choose_source(const BaseSlice& base);
   bool start_move(size_t base_index);
   void add_replica(size_t base_index, ShardId shard, ReplicaState state);
 

@@ -8,7 +8,7 @@
 namespace symblock {
 
 bool apply_report(MapEditor& editor, const SliceReport& report) {
-  const auto& [step, first_key, epoch, next_epoch, marker_version] = report;
+  const auto& [step, first_key, epoch, next_epoch, marker_version, pool_shard, replicas] = report;
   switch (step) {
     case SliceStep::kCopy:
       return make_in_sync_transition(first_key, epoch)(editor).has_value();
@@ -20,6 +20,8 @@ bool apply_report(MapEditor& editor, const SliceReport& report) {
       return make_clean_transition(first_key, epoch)(editor).has_value();
     case SliceStep::kResumption:
       return make_resumption_transition(first_key, epoch, marker_version)(editor).has_value();
+    case SliceStep::kCatchUp:
+      return make_caught_up_transition(pool_shard, replicas)(editor).has_value();
   }
   return false;
 }

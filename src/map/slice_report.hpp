@@ -1,15 +1,16 @@
-// The steps that only a slice's home can declare finished. Unlike a Transition, a report can be
-// sent to another node.
+// The steps that only a slice's home or pool replica can declare finished. Unlike a Transition, a
+// report can be sent to another node.
 #pragma once
 
 #include <cstdint>
 #include <vector>
 
 #include "map/map_editor.hpp"
+#include "map/pool_placement.hpp"
 
 namespace symblock {
 
-enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning, kResumption };
+enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning, kResumption, kCatchUp };
 
 struct SliceReport {
   SliceStep step{};
@@ -17,6 +18,9 @@ struct SliceReport {
   MapVersion epoch = 0;
   MapVersion next_epoch = 0;        // Of the next slice, for kMerge.
   WriteVersion marker_version = 0;  // For kResumption: the newest shutdown marker that it voids.
+  // kCatchUp has only these.
+  ShardId pool_shard;
+  std::vector<ReplicaReport> replicas;
 };
 
 // Returns false, without an edit, if the slice no longer has the report's epoch.

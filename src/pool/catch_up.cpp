@@ -34,8 +34,9 @@ void CatchUp::handle_tick() {
   const Timestamp now = context_.scheduler.get_time();
   if (caught_up_replicas_.empty() || (worker_count_ != 0 && now < next_proposal_time_)) return;
   next_proposal_time_ = now + kTicksPerProposal * context_.scheduler.get_tick_interval();
-  context_.control.propose(
-      make_caught_up_transition(context_.get_shard_id(), std::exchange(caught_up_replicas_, {})));
+  context_.control.report_slices({{.step = SliceStep::kCatchUp,
+                                   .pool_shard = context_.get_shard_id(),
+                                   .replicas = std::exchange(caught_up_replicas_, {})}});
 }
 
 bool CatchUp::repeat_comparison(uint32_t base_index) {

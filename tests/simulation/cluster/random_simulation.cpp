@@ -53,7 +53,6 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
         .hot_round_count = random.draw_between(1U, 2U),
         .cold_round_count = random.draw_between(1U, 4U)};
   }
-  if (seed % 3 == 0) options.control.max_small_cluster_size = 0;
   options.control.snapshot_interval = random.draw_value({4U, 64U});
   options.control.monitored_node_count = random.draw_value({3U, 8U});
   options.controller.max_dirty_age = random.draw_value<Duration>({20ms, 200ms, 1s});

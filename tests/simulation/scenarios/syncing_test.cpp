@@ -217,7 +217,6 @@ FrameTrap& trap_copy_report(Scenario& scenario) {
 ClusterOptions make_forwarding_options() {
   ClusterOptions options = make_scenario_options();
   options.controller_count = 6;
-  options.control.max_small_cluster_size = 0;
   return options;
 }
 

@@ -315,8 +315,7 @@ TEST_F(FailureDetectionTest, RelaysAnnounceAnEvictionToALargeCluster) {
   world.run_for(10ms);
   for (const auto& [host, node] : nodes) {
     EXPECT_GE(node->store.get_version(), version) << host;
-    EXPECT_LE(
-        list_announcement_targets(get_map(), get_map().find_node(host)->id, true, true).size(), 19);
+    EXPECT_LE(list_announcement_targets(get_map(), get_map().find_node(host)->id, true).size(), 19);
   }
 }
 

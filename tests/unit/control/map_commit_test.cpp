@@ -12,7 +12,6 @@ class MapCommitTest : public testing::Test, public ControlCluster {
  protected:
   // The planner commits the other controllers' reports, and no slice has a mirror yet.
   void start_stopped_cluster() {
-    options.max_small_cluster_size = 0;
     start_cluster(16);
     ASSERT_TRUE(run_request({.operation = kStopCluster}));
   }

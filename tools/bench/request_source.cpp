@@ -92,8 +92,9 @@ std::optional<RequestPlan> TrafficGenerator::generate_request(Duration elapsed) 
 }
 
 RequestPlan TrafficGenerator::generate_read_or_write(Duration elapsed) {
+  const double log_fraction = elapsed < workload_.log_delay ? 0 : workload_.log_fraction;
   const double target = generate_fraction();
-  if (target < workload_.log_fraction) {
+  if (target < log_fraction) {
     const uint64_t position = position_.log_offset.fetch_add(workload_.log_write_size);
     return RequestPlan{RequestClass::kLogWrite, layout_.data_volume_count,
                        position % workload_.log_size,
@@ -101,12 +102,11 @@ RequestPlan TrafficGenerator::generate_read_or_write(Duration elapsed) {
                        generate_chance(workload_.log_fua_fraction)};
   }
   RequestPlan plan;
-  if (generate_fraction() * (1 - workload_.log_fraction) <
-      workload_.write_fraction - workload_.log_fraction) {
+  if (generate_fraction() * (1 - log_fraction) < workload_.write_fraction - log_fraction) {
     plan.request_class = RequestClass::kWrite;
     plan.is_fua = generate_chance(workload_.fua_fraction);
   }
-  if (target < workload_.log_fraction + workload_.hot_spot_fraction) {
+  if (target < log_fraction + workload_.hot_spot_fraction) {
     const Duration interval = workload_.hot_spot_jump_interval;
     const auto jump_count = static_cast<uint64_t>(interval == Duration{} ? 0 : elapsed / interval);
     plan.volume_index = static_cast<uint32_t>(layout_.volume_sizes.size() - 1);

@@ -125,6 +125,7 @@ void read_keys(TableReader& reader, Workload& workload) {
   keys.read_size("log_size", workload.log_size, uint64_t{1} << 40);
   keys.read_size("log_write_size", workload.log_write_size, kMaxRequestSize);
   keys.read_number("log_fua_fraction", workload.log_fua_fraction);
+  reader.read_duration("log_delay", workload.log_delay);
   keys.read_number("hot_spot_fraction", workload.hot_spot_fraction);
   keys.read_size("hot_spot_size", workload.hot_spot_size, kExtentSize);
   reader.read_duration("hot_spot_jump_interval", workload.hot_spot_jump_interval);

@@ -43,6 +43,7 @@ struct Workload {
   uint64_t log_size = kExtentSize;
   uint64_t log_write_size = kBlockSize;
   double log_fua_fraction = 0;
+  Duration log_delay{};     // From the start of the warm-up. Until then, log_fraction counts as 0.
   uint64_t log_offset = 0;  // Of this part's range in a log volume that several processes share.
 
   double hot_spot_fraction = 0;

@@ -57,6 +57,15 @@ TEST(WorkloadTest, EveryBuiltInWorkloadStaysAlignedAndInRange) {
   }
 }
 
+TEST(WorkloadTest, LogStartsAfterLogDelay) {
+  const auto is_log = [](auto& plan) { return plan.request_class == RequestClass::kLogWrite; };
+  const Traffic early_traffic("vireo", {"log_delay=5s"}, std::chrono::seconds(4));
+  EXPECT_EQ(early_traffic.compute_fraction(is_log), 0);
+  EXPECT_NEAR(early_traffic.compute_fraction(is_read), 0.3, 0.01);
+  const Traffic late_traffic("vireo", {"log_delay=5s"}, std::chrono::seconds(5));
+  EXPECT_NEAR(late_traffic.compute_fraction(is_log), 0.075, 0.005);
+}
+
 TEST(WorkloadTest, VireoHasZipfVolumesAndSequentialLog) {
   const Traffic traffic("vireo");
   EXPECT_EQ(traffic.layout.data_volume_count, 3000);

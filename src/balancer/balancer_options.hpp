@@ -8,6 +8,9 @@ namespace symblock {
 
 inline constexpr double kSamplesPerSecond = 4096;  // Per shard.
 
+// A load report covers at least round_interval divided by this.
+inline constexpr int kMaxReportsPerRound = 4;
+
 // A share is the mean load of a shard. journal/load-balancing.md has the measured alternatives.
 struct BalancerOptions {
   Duration round_interval = std::chrono::seconds(1);
@@ -27,6 +30,8 @@ struct BalancerOptions {
   double piece_share = 1.0 / 16;
   double min_split_rate = 100;
   uint32_t hot_round_count = 3;
+  // A slice above both this rate and one share floods its home, and is split after one round.
+  float min_flood_rate = 6000;
   uint32_t cold_round_count = 15;  // Neighbors merge after this many consecutive cold rounds.
 };
 

@@ -32,6 +32,8 @@ struct LoadQuery {
   Load hot_threshold;
   uint32_t max_client_sample_count = 0;  // Bounds the report's volumes and sessions.
   bool is_from_standby = false;          // Repeats the report that the planner got last.
+  // A shard with this many operations in one base slice reports without waiting for the next query.
+  float flood_rate = 0;
 };
 
 // The requests that start at one block and have one length.

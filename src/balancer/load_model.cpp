@@ -175,7 +175,9 @@ void LoadModel::update_estimate(SliceEstimate& estimate, SliceLoad& observation,
 
   const bool is_hot =
       load.operations >= options_.min_split_rate && count_shares(load) >= options_.split_share;
-  if (is_hot) {
+  if (is_hot && load.operations >= get_flood_rate()) {
+    estimate.hot_round_count = options_.hot_round_count;
+  } else if (is_hot) {
     ++estimate.hot_round_count;
   } else if (count_shares(estimate.mean) < options_.split_share) {
     // The rest of a burst would keep the slice's shards above their shares for several rounds.
@@ -231,6 +233,10 @@ double LoadModel::count_shares(const Load& load) const {
 
 // Slightly lower than the model's own, because the next round's share may be lower.
 Load LoadModel::get_hot_threshold() const { return latest_share_ * (0.75 * options_.split_share); }
+
+float LoadModel::get_flood_rate() const {
+  return std::max(latest_share_.operations, options_.min_flood_rate);
+}
 
 std::vector<HotBlock> LoadModel::list_hot_blocks(const ClusterMap& map) const {
   const auto controller_count = static_cast<float>(map.list_up_nodes(NodeRole::kController).size());

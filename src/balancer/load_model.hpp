@@ -44,6 +44,7 @@ class LoadModel {
   // Returns `load` in shares of the latest round, by operations or by work, whichever is more.
   [[nodiscard]] double count_shares(const Load& load) const;
   [[nodiscard]] Load get_hot_threshold() const;
+  [[nodiscard]] float get_flood_rate() const;
   [[nodiscard]] std::vector<HotBlock> list_hot_blocks(const ClusterMap& map) const;
   [[nodiscard]] const std::vector<SliceEstimate>& get_estimates() const { return estimates_; }
   [[nodiscard]] const BalancerOptions& get_options() const { return options_; }

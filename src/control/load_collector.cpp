@@ -46,17 +46,27 @@ std::vector<ClientLoad> select_busiest_clients(const std::map<Id, ClientLoad>& t
 LoadCollector::LoadCollector(ControlContext& context, MetricsCollector& collector)
     : context_(context), collector_(collector) {
   collector.set_balancer_source([this] { return get_status(); });
+  collector.set_load_handler([this](NodeMetrics metrics, bool is_flooded) {
+    has_flood_report_ |= is_flooded;
+    const NodeId node = metrics.node;
+    pending_metrics_[node] = std::move(metrics);
+  });
 }
 
 void LoadCollector::handle_tick() {
   const BalancerOptions& options = context_.options.planner.balancer;
-  if (context_.get_running_time() - round_time_ < options.round_interval) return;
+  // The other controllers need enough samples for an early round too.
+  const Duration interval =
+      options.round_interval / (has_flood_report_ ? kMaxReportsPerRound - 1 : 1);
+  if (context_.get_running_time() - round_time_ < interval) return;
+  has_flood_report_ = false;
   round_time_ = context_.get_running_time();
   // The planner's successor keeps a model too, which it needs as soon as the planner fails.
   const NodeId self = context_.get_admitted_id(*context_.get_map());
   const bool is_standby = self != 0 && self == context_.get_planner_id(context_.get_planner_id());
   if (!context_.is_planner() && !is_standby) {
     model_.reset();
+    pending_metrics_.clear();
     volumes_.clear();
     sessions_.clear();
     return;
@@ -68,7 +78,8 @@ void LoadCollector::handle_tick() {
   };
   add_nodes(NodeRole::kController);
   const LoadQuery query{model_->get_hot_threshold(),
-                        static_cast<uint32_t>(kClientSampleCount / ids.size() + 1), is_standby};
+                        static_cast<uint32_t>(kClientSampleCount / ids.size() + 1), is_standby,
+                        model_->get_flood_rate()};
   // The request also tells a node whether the planner can commit its reports.
   if (!is_standby) add_nodes(NodeRole::kPool);
   collector_.collect_metrics(
@@ -86,7 +97,10 @@ void LoadCollector::add_round(std::vector<NodeMetrics> metrics) {
   std::vector<LoadReport> reports;
   std::map<ShardId, ShardActivity> activities;
   for (NodeMetrics& entry : metrics) {
-    if (!entry.load) continue;
+    const NodeId node = entry.node;
+    if (entry.load) pending_metrics_[node] = std::move(entry);
+  }
+  for (auto& [node, entry] : std::exchange(pending_metrics_, {})) {
     for (uint32_t index = 0; index < entry.shards.size(); ++index) {
       const ShardSample& sample = entry.shards[index];
       activities[{entry.node, index}] = {sample.busy_nanoseconds, sample.host_operation_count};

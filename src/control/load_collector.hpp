@@ -1,5 +1,6 @@
-// On the planner: collects a round of load reports every second, and keeps the balancer's state.
-// None of it is stored. A controller that becomes the planner has all it needs after three rounds.
+// On the planner: collects a round of load reports every second, or sooner for a flooded home, and
+// keeps the balancer's state. None of it is stored. A controller that becomes the planner has all
+// it needs after three rounds.
 #pragma once
 
 #include <deque>
@@ -37,6 +38,10 @@ class LoadCollector {
   MetricsCollector& collector_;
   std::optional<LoadModel> model_;  // Only on the planner.
   Timestamp round_time_{};
+  // Load reports that were late or not requested. The next round uses them unless it has newer
+  // ones.
+  std::map<NodeId, NodeMetrics> pending_metrics_;
+  bool has_flood_report_ = false;
   ClientTable volumes_;
   ClientTable sessions_;
   BalancerStatus status_;                                 // Without the decisions.

@@ -8,6 +8,8 @@ namespace {
 constexpr double kRateSmoothingTickCount = 8;
 // Bounds the window while no balancer asks.
 constexpr int kMaxWindowRoundCount = 3;
+// A flood that lasts longer cannot be balanced, and must not shorten the rounds forever.
+constexpr uint32_t kMaxFloodReportCount = 16;
 
 }  // namespace
 
@@ -38,12 +40,34 @@ void LoadReporter::handle_tick() {
 std::optional<LoadReport> LoadReporter::take_report(const LoadQuery& query) {
   if (context_.node.role == NodeRole::kPool) return std::nullopt;
   if (query.is_from_standby) return last_report_;
+  last_query_ = query;
   const Duration duration = context_.reactor.get_time() - window_start_;
-  if (duration < context_.options.planner.balancer.round_interval / 4) return std::nullopt;
+  if (duration < context_.options.planner.balancer.round_interval / kMaxReportsPerRound)
+    return std::nullopt;
   drain_samplers();
   last_report_ = window_.build_report(*context_.get_map(), query, duration);
   restart_window();
   return last_report_;
+}
+
+std::optional<LoadReport> LoadReporter::take_flood_report() {
+  const Timestamp now = context_.reactor.get_time();
+  const std::chrono::duration<double> duration = now - flood_check_time_;
+  if (duration < context_.options.planner.balancer.round_interval / kMaxReportsPerRound)
+    return std::nullopt;
+  const bool is_flooded =
+      std::ranges::any_of(std::views::values(request_counts_), [&](uint64_t count) {
+        return static_cast<double>(count) >= last_query_.flood_rate * duration.count();
+      });
+  std::optional<LoadReport> report;
+  if (is_flooded && flood_count_ < kMaxFloodReportCount) {
+    report = take_report(last_query_);
+    if (!report) return report;  // The next tick repeats the check.
+  }
+  flood_count_ = is_flooded ? flood_count_ + 1 : 0;
+  flood_check_time_ = now;
+  request_counts_.clear();
+  return report;
 }
 
 void LoadReporter::drain_samplers() {
@@ -51,6 +75,9 @@ void LoadReporter::drain_samplers() {
     context_.metrics[index].sampler.drain_samples([&](const RequestSample& sample) {
       recent_request_counts_[index] += sample.weight;
       window_.add_sample(index, sample);
+      if (last_query_.flood_rate > 0 && !sample.is_forwarded) {
+        request_counts_[{index, context_.get_map()->get_base_index(sample.key)}] += sample.weight;
+      }
     });
     context_.metrics[index].sampler.drain_latencies(
         [&](const LatencySample& sample) { window_.add_latency(sample); });

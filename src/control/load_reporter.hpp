@@ -1,7 +1,9 @@
 // Drains the samplers of a controller's shards, and answers the balancer's load queries.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "balancer/load_window.hpp"
@@ -16,6 +18,8 @@ class LoadReporter {
   void handle_tick();
   // Covers the time since the previous report, and is empty if that was too short.
   std::optional<LoadReport> take_report(const LoadQuery& query);
+  // Returns a report that is due before the next query, because a base slice floods a shard.
+  std::optional<LoadReport> take_flood_report();
 
  private:
   void drain_samplers();
@@ -25,6 +29,11 @@ class LoadReporter {
   LoadWindow window_;
   Timestamp window_start_;
   std::optional<LoadReport> last_report_;
+  LoadQuery last_query_;  // Of the planner.
+  // By shard index and base slice index, since flood_check_time_.
+  std::map<std::pair<uint32_t, size_t>, uint64_t> request_counts_;
+  Timestamp flood_check_time_{};
+  uint32_t flood_count_ = 0;                   // Consecutive checks that have found a flood.
   std::vector<double> recent_request_counts_;  // By shard. Decays at each tick.
 };
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <utility>
+
 #include "base/serialization.hpp"
+#include "base/test_hooks.hpp"
 
 namespace symblock {
 namespace {
@@ -39,6 +41,7 @@ void MetricsCollector::handle_tick() {
   update_failure_record(no_space_failure_, &ShardMetrics::no_space_request_count);
   update_failure_record(lost_data_failure_, &ShardMetrics::lost_data_request_count);
   load_reporter_.handle_tick();
+  report_flood();
   const Timestamp now = context_.get_running_time();
   if (!copy_samples_.empty() && now - copy_samples_.back().first < kCopySampleInterval) return;
   uint64_t copied_bytes = 0;
@@ -50,6 +53,16 @@ void MetricsCollector::handle_tick() {
          (copy_samples_.size() > 1 && copy_samples_[0].second == copy_samples_[1].second)) {
     copy_samples_.pop_front();
   }
+}
+
+void MetricsCollector::report_flood() {
+  std::optional<LoadReport> report = load_reporter_.take_flood_report();
+  if (!report || context_.get_planner_id() == 0) return;
+  record_probe("control.flood_reported");
+  MetricsReply reply{kFloodRoundId, read_counters()};
+  reply.metrics.load = std::move(report);
+  if (context_.is_planner()) return load_handler_(std::move(reply.metrics), true);
+  send_encoded(context_.get_channel(context_.get_planner_id()), MessageType::kMetricsReply, reply);
 }
 
 NodeMetrics MetricsCollector::read_counters() const {
@@ -151,10 +164,13 @@ void MetricsCollector::handle_request(Channel& channel, const MetricsRequest& re
 }
 
 void MetricsCollector::handle_reply(NodeId node, MetricsReply reply) {
-  const auto round = rounds_.find(reply.round_id);
-  if (round == rounds_.end() || round->second.awaited_nodes.erase(node) == 0) return;
   reply.metrics.node = node;
-  round->second.metrics.push_back(std::move(reply.metrics));
+  const auto round = rounds_.find(reply.round_id);
+  if (round != rounds_.end() && round->second.awaited_nodes.erase(node) != 0) {
+    round->second.metrics.push_back(std::move(reply.metrics));
+  } else if (reply.metrics.load) {
+    load_handler_(std::move(reply.metrics), reply.round_id == kFloodRoundId);
+  }
 }
 
 void MetricsCollector::handle_close(NodeId node) {

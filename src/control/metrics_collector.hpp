@@ -18,6 +18,7 @@ class MetricsCollector {
  public:
   using Callback = std::function<void(std::vector<NodeMetrics>)>;
   using BalancerSource = std::function<std::optional<BalancerStatus>()>;
+  using LoadHandler = std::function<void(NodeMetrics metrics, bool is_flooded)>;
 
   MetricsCollector(ControlContext& context, const SequenceRecorder& recorder)
       : context_(context), recorder_(recorder) {}
@@ -27,6 +28,8 @@ class MetricsCollector {
   void collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
                        MetricsRequest request = {});
   void set_balancer_source(BalancerSource source) { balancer_source_ = std::move(source); }
+  // `handler` gets the load reports that arrive outside a round.
+  void set_load_handler(LoadHandler handler) { load_handler_ = std::move(handler); }
 
   // Includes the balancer's status.
   [[nodiscard]] NodeMetrics read_metrics() const;
@@ -54,6 +57,7 @@ class MetricsCollector {
   };
 
   [[nodiscard]] NodeMetrics read_counters() const;
+  void report_flood();
   void update_failure_record(FailureRecord& record, Counter ShardMetrics::* counter) const;
   [[nodiscard]] NodeMetrics build_reply(const MetricsRequest& request);
 
@@ -61,6 +65,7 @@ class MetricsCollector {
   const SequenceRecorder& recorder_;
   LoadReporter load_reporter_{context_};
   BalancerSource balancer_source_;
+  LoadHandler load_handler_;
   std::map<uint64_t, Round> rounds_;
   uint64_t next_round_id_ = 1;
   FailureRecord no_space_failure_;

@@ -67,6 +67,9 @@ struct MetricsRequest {
   bool needs_volume_usage = false;
 };
 
+// The round_id of a reply that a flooded controller sends to the planner without a request.
+inline constexpr uint64_t kFloodRoundId = 0;
+
 struct MetricsReply {
   uint64_t round_id = 0;
   NodeMetrics metrics;

@@ -16,6 +16,8 @@ constexpr uint64_t kMaxTransitBudget = uint64_t{4} * kShardBudget;
 constexpr uint32_t kHeldBudget = 2 * kShardBudget;
 // Beyond this, only a flow that gets final replies gets more credit.
 constexpr uint64_t kMaxHeldCost = uint64_t{4} * kShardBudget;
+// Bounds the initial credits of heavy volumes that hundreds of hosts use at once.
+constexpr uint32_t kFloodBudget = kShardBudget / 2;
 // All hosts may start to use their unused credit at once, so it follows the used part.
 constexpr uint32_t kGrowthFactor = 4;
 // Longer than the time that an overloaded shard takes to answer its budget.
@@ -47,7 +49,9 @@ uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connect
       is_rule_enabled("limit_heavy_volumes")) {
     const size_t flow_count =
         heavy_volumes_.count_hot_keys() * competing_flow_counts_.at(target.volume_id);
-    return std::max(static_cast<uint32_t>(kHeavyVolumeBudget / flow_count), kInitialCredit);
+    const auto min_credit =
+        std::clamp<size_t>(kFloodBudget / flow_count, kBlockSize, kInitialCredit);
+    return static_cast<uint32_t>(std::max(kHeavyVolumeBudget / flow_count, min_credit));
   }
   // Single large requests take no share from other flows, but all of them may start to compete.
   const auto divisor =

@@ -51,6 +51,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
         .piece_share = random.draw_value({1.0 / 16, 1.0 / 4}),
         .min_split_rate = 1,
         .hot_round_count = random.draw_between(1U, 2U),
+        .min_flood_rate = seed % 3 == 0 ? 1 : BalancerOptions().min_flood_rate,
         .cold_round_count = random.draw_between(1U, 4U)};
   }
   options.control.snapshot_interval = random.draw_value({4U, 64U});

@@ -74,6 +74,28 @@ TEST(Overload, LogThatFloodsItsHomeQueuesInTheHostsAndIsSpread) {
             "script: expected a queue below the failure timeout");
 }
 
+TEST(Overload, FloodedHomeIsRelievedBeforeTheSecondRound) {
+  ClusterOptions options = make_overload_options();
+  options.host_count = 3;
+  const auto script = [](Scenario& scenario) {
+    const Duration round_interval = BalancerOptions().round_interval;
+    // The planner needs three rounds first.
+    scenario.run_for(scenario.get_world().get_random().draw_duration(3 * round_interval, 4 * round_interval));
+    uint64_t log_position = 0;
+    for (Duration time{0}; count_log_homes(scenario) < 4; time += kStepTime) {
+      Scenario::require(time < round_interval * 3 / 2, "that the log has left its home");
+      for (size_t index = 0; index < 80; ++index) {
+        scenario.submit(index % 3, RequestType::kWrite, log_position++ % kBlocksPerExtent);
+      }
+      scenario.run_for(kStepTime);
+    }
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, options);
+  options.control.planner.balancer.min_flood_rate = 10'000;
+  EXPECT_EQ(run_script(script, options, 1), "script: expected that the log has left its home");
+}
+
 TEST(Overload, LogThatFloodsItsMirrorQueuesInTheHosts) {
   const auto script = [](Scenario& scenario) {
     scenario.refresh_host_maps();

@@ -162,7 +162,8 @@ TEST(PolicyTest, PiecesLeaveABottleneckAtOnceAndNothingElseMovesUntilTheyHave) {
     simulation.plan();
     simulation.finish_shard_work();
   }
-  const RoutingKey key = get_routing_key(kHot, 0);
+  RoutingKey key = get_routing_key(kHot, 0);
+  while (simulation.get_map().get_slice(key).last_key == key) ++key;
   const ShardId home = simulation.get_map().get_slice(key).home->shard;
   simulation.commit([&](MapEditor& editor) { ASSERT_TRUE(request_split(editor, key, {key + 1})); });
   size_t move_count = 0;

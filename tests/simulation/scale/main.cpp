@@ -49,6 +49,11 @@ ClusterOptions make_cluster_options(const ScaleOptions& options) {
       .client = {}};
 }
 
+bool is_control_frame(MessageType type) {
+  using enum MessageType;
+  return type == kMapRequest || type == kMapUpdate || type == kMapNotice || type >= kAdminRequest;
+}
+
 class ScaleSimulation {
  public:
   explicit ScaleSimulation(const ScaleOptions& options)
@@ -112,12 +117,13 @@ class ScaleSimulation {
 
   void count_frame(const Frame& frame) {
     if (frame.header.type == MessageType::kHeartbeat) ++heartbeat_count_;
-    if (frame.header.type == MessageType::kMapUpdate) {
-      Traffic& traffic = map_traffic_[frame.stream.source->get_host()];
-      ++traffic.frame_count;
-      traffic.byte_count += frame.body.size();
+    if (is_control_frame(frame.header.type)) {
+      for (const std::string& host :
+           {frame.stream.source->get_host(), *frame.stream.destination_host}) {
+        ++control_traffic_[host].frame_count;
+        control_traffic_[host].byte_count += frame.get_size();
+      }
     }
-    ++frame_count_;
     count_evictions();
   }
 
@@ -136,8 +142,8 @@ class ScaleSimulation {
     const MapVersion start_version = cluster_.get_map() ? cluster_.get_map()->version : 0;
     const MemoryDatabase& database = cluster_.get_environment().database;
     const uint64_t start_appended_bytes = database.get_appended_bytes();
-    frame_count_ = heartbeat_count_ = 0;
-    map_traffic_.clear();
+    heartbeat_count_ = 0;
+    control_traffic_.clear();
     const std::vector<uint64_t> start_counts = list_operation_counts();
     run_phase();
     count_evictions();
@@ -146,11 +152,12 @@ class ScaleSimulation {
         std::chrono::duration<double>(cluster_.get_world().get_time() - start_time).count();
     const auto node_count = static_cast<double>(cluster_.get_nodes().size());
     Traffic total;
-    uint64_t max_byte_count = 0;
-    for (const auto& [machine, traffic] : map_traffic_) {
+    Traffic maximum;
+    for (const auto& [machine, traffic] : control_traffic_) {
       total.frame_count += traffic.frame_count;
       total.byte_count += traffic.byte_count;
-      max_byte_count = std::max(max_byte_count, traffic.byte_count);
+      maximum.frame_count = std::max(maximum.frame_count, traffic.frame_count);
+      maximum.byte_count = std::max(maximum.byte_count, traffic.byte_count);
     }
     const MapPointer map = cluster_.get_map();
     const Json line{{"phase", name},
@@ -160,12 +167,12 @@ class ScaleSimulation {
                     {"proposed_bytes", database.get_appended_bytes() - start_appended_bytes},
                     {"slices", std::ranges::distance(map->get_slices())},
                     {"operations_ratio", compute_operations_ratio(start_counts)},
-                    {"frames", frame_count_},
                     {"heartbeats_per_node_second",
                      std::lround(static_cast<double>(heartbeat_count_) / node_count / seconds)},
-                    {"map_updates", total.frame_count},
-                    {"map_update_bytes", total.byte_count},
-                    {"max_map_update_bytes_per_machine", max_byte_count},
+                    {"control_frames", total.frame_count / 2},
+                    {"control_bytes", total.byte_count / 2},
+                    {"max_control_frames_per_machine", maximum.frame_count},
+                    {"max_control_bytes_per_machine", maximum.byte_count},
                     {"max_connections_per_machine", count_max_connections()},
                     {"evictions", eviction_count_}};
     fmt::print("{}\n", line.dump());
@@ -253,9 +260,8 @@ class ScaleSimulation {
   MapPointer counted_map_;
   uint64_t eviction_count_ = 0;
   // Of the current phase.
-  uint64_t frame_count_ = 0;
   uint64_t heartbeat_count_ = 0;
-  std::map<std::string, Traffic> map_traffic_;  // By the sending machine.
+  std::map<std::string, Traffic> control_traffic_;  // Sent and received, by machine.
   SimulatedCluster cluster_;
 };
 

@@ -58,7 +58,9 @@ Duration ControlContext::get_shard_stall() const {
 }
 
 NodeId ControlContext::get_admitted_id(const ClusterMap& map) const {
-  const Node* entry = map.find_node(node.name);
+  // The search by name takes linear time, and each tick calls this several times.
+  const Node* entry = map.find_node(messenger.get_identity().shard.node);
+  if (entry == nullptr || entry->name != node.name) entry = map.find_node(node.name);
   return entry != nullptr && entry->is_up && entry->incarnation == node.incarnation ? entry->id : 0;
 }
 

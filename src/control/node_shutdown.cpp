@@ -117,9 +117,12 @@ void NodeShutdown::propose_step(NodeId id, ShutdownAction action) {
 
 void NodeShutdown::expire_awaited_restarts() {
   const Timestamp now = context_.get_running_time();
-  if (std::ranges::none_of(std::views::values(*context_.get_map()->nodes), is_restart_awaited)) {
-    restart_wait_start_time_ = now;
+  const ClusterMap& map = *context_.get_map();
+  if (std::exchange(scanned_version_, map.version) != map.version) {
+    is_any_restart_awaited_ =
+        std::ranges::any_of(std::views::values(*map.nodes), is_restart_awaited);
   }
+  if (!is_any_restart_awaited_) restart_wait_start_time_ = now;
   if (now - restart_wait_start_time_ < context_.options.shutdown.pool_restart_timeout ||
       context_.get_admitted_id(*context_.get_map()) != context_.get_planner_id()) {
     return;

@@ -45,6 +45,8 @@ class NodeShutdown {
   uint64_t destaged_bytes_ = 0;
   bool is_proposing_ = false;
   bool is_handover_abandoned_ = false;  // Only the destage is left.
+  MapVersion scanned_version_ = 0;
+  bool is_any_restart_awaited_ = false;  // In scanned_version_.
   Timestamp restart_wait_start_time_{};
 };
 

@@ -40,7 +40,8 @@ class MapStore::Subscription final : public Registration {
   std::shared_ptr<Subscriber> subscriber_;
 };
 
-MapStore::MapStore(size_t history_length) : history_length_(history_length) {}
+MapStore::MapStore(size_t history_length, MapFinder find_map)
+    : history_length_(history_length), find_map_(std::move(find_map)) {}
 
 MapPointer MapStore::get_map() const {
   const std::scoped_lock lock(mutex_);
@@ -112,6 +113,7 @@ Result<void> MapStore::apply_change(const EncodedMapChange& change) {
         if (prepared_map_ && prepared_map_->get_head() == header.get_head()) {
           return std::move(prepared_map_);
         }
+        if (MapPointer found = find_map_ ? find_map_(header.get_head()) : nullptr) return found;
         return apply_map_change(map.get(), change);
       })
       .map([&](MapPointer successor) { publish_map(std::move(successor), change); });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -20,8 +21,11 @@ class MapStore {
  public:
   static constexpr size_t kDefaultHistoryLength = 1024;
 
-  // Keeps at most `history_length` deltas.
-  explicit MapStore(size_t history_length = kDefaultHistoryLength);
+  // Returns a version that another store has decoded, or null.
+  using MapFinder = std::function<MapPointer(MapHead)>;
+
+  // Keeps at most `history_length` deltas. Simulated processes share maps through `find_map`.
+  explicit MapStore(size_t history_length = kDefaultHistoryLength, MapFinder find_map = {});
 
   // Returns null until the first update.
   [[nodiscard]] MapPointer get_map() const;
@@ -62,6 +66,7 @@ class MapStore {
   void notify_subscribers();
 
   const size_t history_length_;
+  const MapFinder find_map_;
   std::mutex update_mutex_;  // Serializes decoding, which readers of the map do not wait for.
   MapPointer prepared_map_;
 

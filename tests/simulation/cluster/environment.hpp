@@ -46,6 +46,7 @@ struct ClusterOptions {
   uint64_t disk_size = 8 * kMinPoolShardCapacity;
   bool has_unequal_disks = false;  // Those of pool-1 have twice that size.
   size_t map_history_length = MapStore::kDefaultHistoryLength;
+  bool has_shared_maps = false;  // Each version is decoded once, instead of in each process.
   // Otherwise ENOSPC, and a second history of the map, are failures.
   bool may_fill_pool = false;
   bool may_fork_map = false;
@@ -81,6 +82,7 @@ struct Environment {
   World world;
   MemoryDatabase database;
   std::vector<Endpoint> controller_endpoints;
+  MapStore::MapFinder find_shared_map;
   std::string failure;
 };
 

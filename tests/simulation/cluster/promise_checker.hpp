@@ -42,6 +42,11 @@ class PromiseChecker {
   // Takes every version, in order. Checks its invariants, and that each loss it declares is real.
   // Adds the losses that it accepts to the history.
   void add_map(const MapPointer& map);
+  // Returns null unless `head` has been committed.
+  [[nodiscard]] MapPointer find_map(MapHead head) const {
+    const MapPointer map = head.version <= maps_.size() ? maps_.at(head.version - 1) : nullptr;
+    return map != nullptr && map->get_head() == head ? map : nullptr;
+  }
   // Returns null before the first version.
   [[nodiscard]] MapPointer get_map() const { return maps_.empty() ? nullptr : maps_.back(); }
 

@@ -19,6 +19,9 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options, TraceLevel tra
       operator_host_(environment_, checker_, "operator") {
   environment_.database.set_commit_observer(
       [this](MapHead head, ByteSpan delta) { handle_commit(head, delta); });
+  if (options.has_shared_maps) {
+    environment_.find_shared_map = [this](MapHead head) { return checker_.find_map(head); };
+  }
   if (trace_level == TraceLevel::kFrames) {
     get_frame_tap().add_observer([](const Frame& frame) { spdlog::info(describe_frame(frame)); });
   }

@@ -27,6 +27,7 @@ class SimulatedHost::Instance final : public CompletionHandler {
   explicit Instance(SimulatedHost& host)
       : process(host.environment_.world, host.name_),
         reactor(process.add_reactor()),
+        store(MapStore::kDefaultHistoryLength, host.environment_.find_shared_map),
         admin_client(reactor, store, make_identity(host),
                      {.endpoints = host.environment_.controller_endpoints,
                       .attempt_timeout = 2 * kFailureTimeout,

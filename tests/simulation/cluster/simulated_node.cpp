@@ -20,7 +20,7 @@ class SimulatedNode::Instance final : public ControlPort {
  public:
   explicit Instance(SimulatedNode& node)
       : process(node.environment_.world, node.get_host(), node.get_name()),
-        store(node.environment_.options.map_history_length),
+        store(node.environment_.options.map_history_length, node.environment_.find_shared_map),
         metrics(node.description_.shard_count),
         node_(node),
         environment_(node.environment_) {

@@ -39,6 +39,7 @@ ClusterOptions make_cluster_options(const ScaleOptions& options) {
       .has_shared_machines = true,
       .domain_count = options.domain_count,
       .shard_cache_size = size_t{options.cache_mebibytes} << 20,
+      .has_shared_maps = true,
       .control = {.cluster_id = kClusterId,
                   .base_slice_count = options.slice_count,
                   .credential = kNodeCredential,

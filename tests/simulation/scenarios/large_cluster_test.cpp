@@ -41,7 +41,8 @@ void run_with_fault(const std::function<void(Scenario&, const ClusterMap&)>& inj
   ClusterOptions options{.controller_count = kMachineCount,
                          .pool_count = kMachineCount,
                          .has_shared_machines = true,
-                         .domain_count = kDomainCount};
+                         .domain_count = kDomainCount,
+                         .has_shared_maps = true};
   options.control.base_slice_count = 128;
   const auto script = [&](Scenario& scenario) {
     run_load(scenario, 3 * kFailureTimeout);
@@ -54,7 +55,7 @@ void run_with_fault(const std::function<void(Scenario&, const ClusterMap&)>& inj
     run_load(scenario, 3 * kFailureTimeout);
     scenario.finish_scenario();
   };
-  run_scenario({}, script, options);
+  EXPECT_EQ(run_script(script, options, 1), "");
 }
 
 TEST(LargeCluster, PlannersDomainIsCutOff) {

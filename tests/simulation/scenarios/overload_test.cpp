@@ -80,7 +80,8 @@ TEST(Overload, FloodedHomeIsRelievedBeforeTheSecondRound) {
   const auto script = [](Scenario& scenario) {
     const Duration round_interval = BalancerOptions().round_interval;
     // The planner needs three rounds first.
-    scenario.run_for(scenario.get_world().get_random().draw_duration(3 * round_interval, 4 * round_interval));
+    scenario.run_for(
+        scenario.get_world().get_random().draw_duration(3 * round_interval, 4 * round_interval));
     uint64_t log_position = 0;
     for (Duration time{0}; count_log_homes(scenario) < 4; time += kStepTime) {
       Scenario::require(time < round_interval * 3 / 2, "that the log has left its home");

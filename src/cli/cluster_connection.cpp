@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 
 #include <cerrno>
-#include <thread>
 
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
@@ -13,8 +12,6 @@ namespace symblock {
 namespace {
 
 constexpr Duration kDatabaseTimeout = std::chrono::seconds(3);
-constexpr int kReservedNameRetryCount = 5;
-constexpr Duration kReservedNameRetryDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -57,16 +54,6 @@ Result<AdminReply> ClusterConnection::send_request(AdminRequest request, Duratio
 }
 
 MapPointer ClusterConnection::apply_change(AdminRequest request) {
-  // A name stays reserved until the server has recorded that its NBD client has disconnected.
-  if (request.operation == AdminOperation::kCreateVolumes ||
-      request.operation == AdminOperation::kRenameVolume) {
-    for (int attempt = 0; attempt < kReservedNameRetryCount; ++attempt) {
-      const Result<AdminReply> reply = send_request(request);
-      if (reply) return get_map();
-      if (reply.error().code != EBUSY) require_success(reply);
-      std::this_thread::sleep_for(kReservedNameRetryDelay * (1 << attempt));
-    }
-  }
   require_success(send_request(std::move(request)));
   return get_map();
 }
@@ -76,9 +63,8 @@ MapPointer ClusterConnection::fetch_map() {
       submit_request({.operation = AdminOperation::kFetchMap}, kAdminTimeout);
   while (!wait_for_reply(reply, kDatabaseTimeout)) {
     if (get_map() == nullptr) continue;
-    print_message(
-        fmt::format("symblock: warning: etcd has not confirmed map version {}, which may be stale",
-                    get_map()->version));
+    print_warning(fmt::format("etcd has not confirmed map version {}, which may be stale",
+                              get_map()->version));
     return get_map();
   }
   require_success(**reply);

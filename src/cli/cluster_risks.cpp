@@ -96,8 +96,7 @@ void add_redundancy_risks(const ClusterStatus& status, const CopyHolders& holder
         *status.map, Health::kDegraded,
         fmt::format(
             "{} slices have no mirror ({} are re-mirroring): {} has a single copy, and new writes "
-            "go "
-            "through to the pool.",
+            "go through to the pool.",
             summary.unmirrored_count, std::min(summary.syncing_count, summary.unmirrored_count),
             format_size(status.sum_metric(NodeRole::kController, &ShardSample::single_copy_bytes))),
         "Out of sync", holders.outdated_caches, risks);

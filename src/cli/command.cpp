@@ -48,11 +48,13 @@ void print_map_version(const ClusterConnection& connection, const CommandOptions
 std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std::string& name,
                                                        const std::string& description,
                                                        CommandOptions& client,
-                                                       AdminOperation operation) {
+                                                       AdminOperation operation,
+                                                       ChangeAction action) {
   const auto request = std::make_shared<AdminRequest>();
   request->operation = operation;
-  const auto apply_change = [request, &client](ClusterConnection& connection) {
-    connection.apply_change(*request);
+  const auto apply_change = [request, &client,
+                             action = std::move(action)](ClusterConnection& connection) {
+    action(connection, *request);
     print_map_version(connection, client);
   };
   return {add_client_command(noun, name, description, client, apply_change), *request};

@@ -38,11 +38,12 @@ CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              const std::string& description, CommandOptions& client,
                              std::function<void(ClusterConnection&)> action);
 
-// Adds a command that sends the returned request, once its options have filled it in.
-std::pair<CLI::App&, AdminRequest&> add_change_command(CLI::App& noun, const std::string& name,
-                                                       const std::string& description,
-                                                       CommandOptions& client,
-                                                       AdminOperation operation);
+using ChangeAction = std::function<void(ClusterConnection&, AdminRequest&)>;
+
+// Adds a command whose `action` applies the returned request, once its options have filled it in.
+std::pair<CLI::App&, AdminRequest&> add_change_command(
+    CLI::App& noun, const std::string& name, const std::string& description, CommandOptions& client,
+    AdminOperation operation, ChangeAction action = &ClusterConnection::apply_change);
 
 // Prints the result of a change, if it was asked for with --json.
 void print_map_version(const ClusterConnection& connection, const CommandOptions& client);

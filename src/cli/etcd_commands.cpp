@@ -39,7 +39,7 @@ void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
   const auto is_running = [&](const auto& node) {
     return std::ranges::binary_search(running_names, node.name);
   };
-  const std::ptrdiff_t quorum = std::ssize(config.etcd_members) / 2 + 1;
+  const auto quorum = static_cast<ptrdiff_t>(get_quorum_size(config.etcd_members.size()));
   if (std::ranges::none_of(config.controllers, is_running) ||
       std::ranges::count_if(config.etcd_members, is_running) < quorum) {
     return;

@@ -40,9 +40,7 @@ void print_hosts(ClusterConnection& connection, bool is_json) {
   for (const auto& [id, host] : *map->hosts) {
     if (own_name.empty() || host.name == own_name) rows.push_back(describe_host(*map, host));
   }
-  std::ranges::sort(
-      rows, [](const Json& left, const Json& right) { return left["name"] < right["name"]; });
-  print_rows(rows,
+  print_rows(sort_by_name(std::move(rows)),
              {{"NAME", "name"},
               {"STATE", "state"},
               {"SESSIONS", "session_count"},

@@ -41,9 +41,8 @@ void warn_about_few_domains(std::string_view description, const std::vector<Entr
   std::set<std::string_view> domains;
   for (const Entry& entry : entries) domains.insert(entry.failure_domain);
   if (domains.size() >= kRedundantDomainCount) return;
-  print_message(fmt::format(
-      "symblock: warning: the {} are in {} failure domains; with fewer than {}, the loss of one "
-      "slows or stops writes",
+  print_warning(fmt::format(
+      "the {} are in {} failure domains; with fewer than {}, the loss of one slows or stops writes",
       description, domains.size(), kRedundantDomainCount));
 }
 
@@ -58,7 +57,7 @@ void warn_about_etcd_quorum(const ClusterConfig& config, const std::vector<Machi
     members.push_back({machine.name, machine.address, machine.failure_domain});
   }
   if (const auto majority = describe_etcd_majority(nodes, members)) {
-    print_message(fmt::format("symblock: warning: {}; its loss stops takeovers", *majority));
+    print_warning(fmt::format("{}; its loss stops takeovers", *majority));
   }
 }
 

@@ -131,24 +131,23 @@ void remove_cache_of_stopped_controller(uint64_t cluster_id, const std::string& 
       name, path.string()));
 }
 
+void apply_node_removal(NodeRole role, ClusterConnection& connection, const AdminRequest& request) {
+  const Node node = require_node(*connection.fetch_map(), request.name, role);
+  if (role == NodeRole::kPool && !request.accept_data_loss) {
+    check_intact_copies(require_success(fetch_status(connection)), node);
+  }
+  connection.apply_change(request);
+  if (role == NodeRole::kController && !node.is_up) {
+    remove_cache_of_stopped_controller(connection.get_map()->settings.cluster_id, node.name);
+  }
+}
+
 void add_remove_command(CLI::App& noun, NodeRole role, CommandOptions& client) {
-  const auto request = std::make_shared<AdminRequest>();
-  request->operation = AdminOperation::kRemoveNode;
-  const auto remove_node = [request, role, &client](ClusterConnection& connection) {
-    const Node node = require_node(*connection.fetch_map(), request->name, role);
-    if (role == NodeRole::kPool && !request->accept_data_loss) {
-      check_intact_copies(require_success(fetch_status(connection)), node);
-    }
-    connection.apply_change(*request);
-    if (role == NodeRole::kController && !node.is_up) {
-      remove_cache_of_stopped_controller(connection.get_map()->settings.cluster_id, node.name);
-    }
-    print_map_version(connection, client);
-  };
-  CLI::App& command = add_client_command(noun, "remove", "Remove a node that is drained or down",
-                                         client, remove_node);
-  command.add_option("NAME", request->name, "The node")->required();
-  command.add_flag("--accept-data-loss", request->accept_data_loss,
+  auto [command, request] =
+      add_change_command(noun, "remove", "Remove a node that is drained or down", client,
+                         AdminOperation::kRemoveNode, std::bind_front(apply_node_removal, role));
+  command.add_option("NAME", request.name, "The node")->required();
+  command.add_flag("--accept-data-loss", request.accept_data_loss,
                    "Remove the node even if it has the only copy of some data");
 }
 

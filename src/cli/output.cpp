@@ -45,6 +45,12 @@ void print_aligned(const std::vector<Cells>& lines) {
 
 }  // namespace
 
+Json::array_t sort_by_name(Json::array_t rows) {
+  std::ranges::sort(
+      rows, [](const Json& left, const Json& right) { return left["name"] < right["name"]; });
+  return rows;
+}
+
 void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
@@ -76,6 +82,10 @@ void print_object(const Json& object, bool is_json) {
 }
 
 void print_message(std::string_view text) { std::cerr << fmt::format("{}\n", text); }
+
+void print_warning(std::string_view text) {
+  print_message(fmt::format("symblock: warning: {}", text));
+}
 
 std::string format_name_list(const std::vector<std::string>& names) {
   const size_t listed_count = std::min(names.size(), kMaxListedNameCount);

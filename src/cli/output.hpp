@@ -17,6 +17,9 @@ struct Column {
   std::string_view key;  // In each row. A key that ends in "_bytes" is shown as a size.
 };
 
+// Each of `rows` is an object with the key "name".
+[[nodiscard]] Json::array_t sort_by_name(Json::array_t rows);
+
 // Prints one line.
 void print_json(const Json& value);
 // `rows` is an array of objects.
@@ -27,6 +30,7 @@ void print_object(const Json& object, bool is_json);
 
 // Ignores write errors, so that a closed stderr cannot interrupt an operation.
 void print_message(std::string_view text);
+void print_warning(std::string_view text);
 
 // Joins the first few names, and counts the others.
 std::string format_name_list(const std::vector<std::string>& names);

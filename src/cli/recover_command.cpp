@@ -101,8 +101,8 @@ void require_detachment(const ClusterMap& map,
   throw CommandError(
       "no loss was accepted, because these hosts have stayed attached since before it:\n{}"
       "Unmount and disconnect the volumes there, or run 'symblock host fence', and repeat the "
-      "command. "
-      "If none of their clients reconnects by itself, you can add --ignore-attached instead.",
+      "command. If none of their clients reconnects by itself, you can add --ignore-attached "
+      "instead.",
       lines);
 }
 
@@ -159,9 +159,9 @@ MapPointer fetch_decided_map(ClusterConnection& connection, Duration timeout) {
   while (wait_until(check_progress, timeout)) {
     if (is_decided) return map;
   }
-  print_message(
-      "symblock: warning: some slices still wait for nodes, and may be lost too; 'symblock "
-      "status' names those nodes");
+  print_warning(
+      "some slices still wait for nodes, and may be lost too; "
+      "'symblock status' names those nodes");
   return map;
 }
 

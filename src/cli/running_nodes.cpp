@@ -21,8 +21,9 @@ std::vector<std::string> list_running_nodes(const ClusterConfig& config) {
   const auto start_probe = [&probes](const std::string& name, const Endpoint& endpoint) {
     probes.emplace(name, std::async(std::launch::async, is_endpoint_listening, endpoint));
   };
-  for (const NodeConfig& node : config.controllers) start_probe(node.name, node.control_endpoint);
-  for (const NodeConfig& node : config.pools) start_probe(node.name, node.control_endpoint);
+  for (const NodeConfig& node : list_storage_nodes(config)) {
+    start_probe(node.name, node.control_endpoint);
+  }
   for (const EtcdConfig& member : config.etcd_members) {
     start_probe(member.name, {member.address, member.client_port});
   }

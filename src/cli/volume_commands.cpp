@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include <thread>
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/polling.hpp"
@@ -15,6 +16,8 @@
 namespace symblock {
 namespace {
 
+constexpr int kReservedNameRetryCount = 5;
+constexpr Duration kReservedNameRetryDelay = std::chrono::milliseconds(50);
 // Indexed by DirtyMark.
 constexpr std::array kMarkNames{"clear", "set", "clearing"};
 
@@ -40,9 +43,7 @@ void print_volumes(ClusterConnection& connection, bool is_json) {
   for (const Volume* volume : VolumeView(*map, connection.get_host_name()).list_volumes()) {
     rows.push_back(describe_volume(*volume, summary, usage));
   }
-  std::ranges::sort(
-      rows, [](const Json& left, const Json& right) { return left["name"] < right["name"]; });
-  print_rows(rows,
+  print_rows(sort_by_name(std::move(rows)),
              {{"NAME", "name"},
               {"ID", "id"},
               {"SIZE", "size_bytes"},
@@ -71,31 +72,42 @@ CLI::Option* add_policy_option(CLI::App& command, AdminRequest& request) {
       ->check(CLI::IsMember(std::vector<std::string>(kPolicyNames.begin(), kPolicyNames.end())));
 }
 
+// A name stays reserved until the server has recorded that its NBD client has disconnected.
+void apply_naming_change(ClusterConnection& connection, const AdminRequest& request) {
+  for (int attempt = 0; attempt < kReservedNameRetryCount; ++attempt) {
+    const Result<AdminReply> reply = connection.send_request(request);
+    if (reply) return;
+    if (reply.error().code != EBUSY) require_success(reply);
+    std::this_thread::sleep_for(kReservedNameRetryDelay * (1 << attempt));
+  }
+  connection.apply_change(request);
+}
+
 void add_create_command(CLI::App& noun, CommandOptions& client) {
-  const auto [command, request] = add_change_command(
-      noun, "create", "Create thin volumes, all or none", client, AdminOperation::kCreateVolumes);
+  const auto [command, request] =
+      add_change_command(noun, "create", "Create thin volumes, all or none", client,
+                         AdminOperation::kCreateVolumes, apply_naming_change);
   command.add_option("NAME", request.names, "The new volumes")->required();
   add_size_option(command, request);
   add_policy_option(command, request);
 }
 
+void apply_policy_change(ClusterConnection& connection, const AdminRequest& request) {
+  // The change has no timeout, because it may destage, so check first that the cluster answers.
+  connection.apply_change({.operation = AdminOperation::kFetchMap});
+  const auto reply = connection.submit_request(request, AdminClient::kNoTimeout);
+  while (!connection.wait_for_reply(reply, kAdminTimeout)) {
+    print_message("Waiting for every slice to apply the policy; see 'symblock status'.");
+  }
+  require_success(**reply);
+}
+
 void add_set_command(CLI::App& noun, CommandOptions& client) {
-  const auto request = std::make_shared<AdminRequest>();
-  request->operation = AdminOperation::kSetVolumePolicy;
-  const auto set_policy = [request, &client](ClusterConnection& connection) {
-    // The change has no timeout, because it may destage, so check first that the cluster answers.
-    connection.apply_change({.operation = AdminOperation::kFetchMap});
-    const auto reply = connection.submit_request(*request, AdminClient::kNoTimeout);
-    while (!connection.wait_for_reply(reply, kAdminTimeout)) {
-      print_message("Waiting for every slice to apply the policy; see 'symblock status'.");
-    }
-    require_success(**reply);
-    print_map_version(connection, client);
-  };
-  CLI::App& command = add_client_command(noun, "set", "Change the policy of volumes, all or none",
-                                         client, set_policy);
-  command.add_option("NAME", request->names, "The volumes")->required();
-  add_policy_option(command, *request)->required();
+  auto [command, request] =
+      add_change_command(noun, "set", "Change the policy of volumes, all or none", client,
+                         AdminOperation::kSetVolumePolicy, apply_policy_change);
+  command.add_option("NAME", request.names, "The volumes")->required();
+  add_policy_option(command, request)->required();
 }
 
 void add_resize_command(CLI::App& noun, CommandOptions& client) {
@@ -107,7 +119,8 @@ void add_resize_command(CLI::App& noun, CommandOptions& client) {
 
 void add_rename_command(CLI::App& noun, CommandOptions& client) {
   const auto [command, request] =
-      add_change_command(noun, "rename", "Rename a volume", client, AdminOperation::kRenameVolume);
+      add_change_command(noun, "rename", "Rename a volume", client, AdminOperation::kRenameVolume,
+                         apply_naming_change);
   command.add_option("NAME", request.name, "The volume")->required();
   command.add_option("NEW_NAME", request.new_name, "Its new name")->required();
 }
@@ -138,8 +151,8 @@ void warn_about_hosts(ClusterConnection& connection, const std::vector<const Vol
           std::pair("granted to", &usage.read_write_hosts),
           std::pair("granted read-only to", &usage.read_only_hosts)}) {
       if (!hosts->contains(volume->id)) continue;
-      print_message(fmt::format("symblock: warning: deleting volume '{}', which is {} {}",
-                                volume->name, relation, fmt::join(hosts->at(volume->id), ", ")));
+      print_warning(fmt::format("deleting volume '{}', which is {} {}", volume->name, relation,
+                                fmt::join(hosts->at(volume->id), ", ")));
     }
   }
 }
@@ -167,18 +180,16 @@ void prepare_deletion(ClusterConnection& connection, AdminRequest& request) {
 }
 
 void add_delete_command(CLI::App& noun, CommandOptions& client) {
-  const auto request = std::make_shared<AdminRequest>();
-  request->operation = AdminOperation::kDeleteVolumes;
-  const auto delete_volumes = [request, &client](ClusterConnection& connection) {
+  const auto delete_volumes = [](ClusterConnection& connection, AdminRequest& deletion) {
     // The cluster refuses a host's request by itself.
-    if (connection.get_host_name().empty()) prepare_deletion(connection, *request);
-    connection.apply_change(*request);
-    print_map_version(connection, client);
+    if (connection.get_host_name().empty()) prepare_deletion(connection, deletion);
+    connection.apply_change(deletion);
   };
-  CLI::App& command =
-      add_client_command(noun, "delete", "Delete volumes, all or none", client, delete_volumes);
-  command.add_option("NAME", request->names, "The volumes")->required();
-  command.add_flag("--accept-data-loss", request->accept_data_loss,
+  auto [command, request] =
+      add_change_command(noun, "delete", "Delete volumes, all or none", client,
+                         AdminOperation::kDeleteVolumes, delete_volumes);
+  command.add_option("NAME", request.names, "The volumes")->required();
+  command.add_flag("--accept-data-loss", request.accept_data_loss,
                    "Delete the volumes even if they are attached or hold data");
 }
 

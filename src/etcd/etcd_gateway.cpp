@@ -143,6 +143,10 @@ Result<Json> EtcdGateway::post_request(const std::string& member_url, std::strin
   return response;
 }
 
+Result<Json> EtcdGateway::probe_quorum(const std::string& member_url, Duration timeout) {
+  return post_request(member_url, "kv/range", make_linearizable_read(), timeout);
+}
+
 Json make_linearizable_read() { return {{"key", encode_base64("/symblock")}}; }
 
 std::string encode_base64(std::string_view bytes) {

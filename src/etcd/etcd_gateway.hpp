@@ -42,6 +42,8 @@ class EtcdGateway {
   // other error the request may take effect.
   Result<Json> post_request(const std::string& member_url, std::string_view method,
                             const Json& request, Duration timeout);
+  // Posts make_linearizable_read().
+  Result<Json> probe_quorum(const std::string& member_url, Duration timeout);
 
  private:
   std::stop_token stop_token_;

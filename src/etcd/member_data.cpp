@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <sstream>
 
+#include <absl/time/time.h>
 #include "base/file_descriptor.hpp"
 #include "base/files.hpp"
 #include "etcd/etcd_gateway.hpp"
@@ -27,7 +28,7 @@ constexpr int kStartRecordFormatVersion = 1;
 constexpr size_t kMaxStartRecordSize = 256;
 
 int64_t get_nanoseconds(const timespec& time) {
-  return (std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)).count();
+  return absl::ToUnixNanos(absl::TimeFromTimespec(time));
 }
 
 bool has_change_time(const fs::path& path, int64_t change_time) {

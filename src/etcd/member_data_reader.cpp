@@ -26,8 +26,7 @@ Result<std::unique_ptr<MemberDataReader>> MemberDataReader::start(
   EtcdGateway gateway(config.credential);
   const auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
-    const auto response = gateway.post_request(get_peer_url(member), "kv/range",
-                                               make_linearizable_read(), kStartTimeout);
+    const auto response = gateway.probe_quorum(get_peer_url(member), kStartTimeout);
     if (response) return reader;
     if (reader->process_->has_exited() || std::chrono::steady_clock::now() > deadline) {
       return make_error(EIO, "etcd cannot read the data of {} ({})", member.name,

@@ -63,15 +63,12 @@ void MemberMonitor::run_probes(size_t member_index, const std::stop_token& stop_
 
 // The read is repeated, because a change of leader or a closed connection fails one.
 EtcdMemberState MemberMonitor::probe_member(EtcdGateway& gateway, const std::string& url) const {
-  const auto can_read = [&] {
-    return gateway.post_request(url, "kv/range", make_linearizable_read(), request_timeout_)
-        .has_value();
-  };
-  if (can_read()) return EtcdMemberState::kUp;
+  if (gateway.probe_quorum(url, request_timeout_)) return EtcdMemberState::kUp;
   if (!gateway.post_request(url, "maintenance/status", Json::object(), request_timeout_)) {
     return EtcdMemberState::kDown;
   }
-  return can_read() ? EtcdMemberState::kUp : EtcdMemberState::kNoQuorum;
+  return gateway.probe_quorum(url, request_timeout_) ? EtcdMemberState::kUp
+                                                     : EtcdMemberState::kNoQuorum;
 }
 
 void MemberMonitor::follow_move(EtcdGateway& gateway, size_t member_index) {

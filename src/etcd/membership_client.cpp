@@ -46,10 +46,17 @@ Result<Json> MembershipClient::post_request(const std::string& url, std::string_
   return gateway_.post_request(url, method, request, request_timeout_);
 }
 
+Result<Json> MembershipClient::post_to_quorum(const Quorum& quorum, std::string_view method,
+                                              const Json& request) {
+  auto response = post_request(get_client_url(quorum.peer), method, request);
+  if (!response) response.error().code = EAGAIN;
+  return response;
+}
+
 // Returns the member list of `peer` if it is part of a quorum of this cluster.
 Result<std::vector<ListedMember>> MembershipClient::list_members(const EtcdConfig& peer) {
   const std::string url = get_client_url(peer);
-  auto response = post_request(url, "kv/range", make_linearizable_read());
+  auto response = gateway_.probe_quorum(url, request_timeout_);
   if (response) response = post_request(url, "cluster/member/list");
   if (!response) return tl::unexpected(response.error());
   std::vector<ListedMember> members = parse_member_list(config_, *response);
@@ -90,8 +97,7 @@ Result<std::string> MembershipClient::find_predecessor(const Quorum& quorum) {
       return peer.name != member_.name &&
              (peer.name == entry.name || get_peer_url(peer) == entry.peer_url);
     };
-    if (!entry.client_url.empty() &&
-        post_request(entry.client_url, "kv/range", make_linearizable_read())) {
+    if (!entry.client_url.empty() && gateway_.probe_quorum(entry.client_url, request_timeout_)) {
       serving_urls.push_back(entry.peer_url);
     } else if (!has_vacancy && std::ranges::none_of(config_.etcd_members, is_listed_peer)) {
       predecessor_id = entry.id;
@@ -115,10 +121,9 @@ Result<std::string> MembershipClient::find_predecessor(const Quorum& quorum) {
 Result<void> MembershipClient::acquire_join_lock(const Quorum& quorum) {
   // With three members, the quorum that one of them joins includes both others.
   if (config_.etcd_members.size() <= 3) return {};
-  const std::string url = get_client_url(quorum.peer);
   const std::string key = encode_base64(fmt::format("/symblock/{:016x}/join", config_.cluster_id));
-  const auto lock = post_request(url, "kv/range", {{"key", key}});
-  if (!lock) return make_error(EAGAIN, "{}", lock.error().message);
+  const auto lock = post_to_quorum(quorum, "kv/range", {{"key", key}});
+  if (!lock) return tl::unexpected(lock.error());
   const std::string holder_url = get_bytes_field(*lock, "/kvs/0/value");
   const std::string revision =
       holder_url.empty() ? "0" : get_string_field(*lock, "/kvs/0/mod_revision");
@@ -126,7 +131,7 @@ Result<void> MembershipClient::acquire_join_lock(const Quorum& quorum) {
   if (std::exchange(join_lock_revision_, revision) != revision)
     join_lock_deadline_ = now + kJoinLockTimeout;
   if (!holder_url.empty() && holder_url != get_client_url(member_) && now < join_lock_deadline_ &&
-      !post_request(holder_url, "kv/range", make_linearizable_read())) {
+      !gateway_.probe_quorum(holder_url, request_timeout_)) {
     return make_error(EAGAIN, "the member at {} joins first", holder_url);
   }
   Json request;
@@ -134,24 +139,21 @@ Result<void> MembershipClient::acquire_join_lock(const Quorum& quorum) {
       {{"key", key}, {"result", "EQUAL"}, {"target", "MOD"}, {"mod_revision", revision}});
   request["success"].push_back(
       {{"request_put", {{"key", key}, {"value", encode_base64(get_client_url(member_))}}}});
-  const auto response = post_request(url, "kv/txn", request);
-  if (!response) return make_error(EAGAIN, "{}", response.error().message);
+  const auto response = post_to_quorum(quorum, "kv/txn", request);
+  if (!response) return tl::unexpected(response.error());
   if (get_field(*response, "/succeeded") != true)
     return make_error(EAGAIN, "another member joins first");
   return {};
 }
 
 Result<void> MembershipClient::remove_member(const Quorum& quorum, const std::string& id) {
-  const auto response =
-      post_request(get_client_url(quorum.peer), "cluster/member/remove", {{"ID", id}});
-  if (!response) return make_error(EAGAIN, "{}", response.error().message);
-  return {};
+  return post_to_quorum(quorum, "cluster/member/remove", {{"ID", id}}).map([](const Json&) {});
 }
 
 Result<std::map<std::string, std::string>> MembershipClient::add_member(const Quorum& quorum) {
-  const auto response = post_request(get_client_url(quorum.peer), "cluster/member/add",
-                                     {{"peerURLs", Json::array({get_peer_url(member_)})}});
-  if (!response) return make_error(EAGAIN, "{}", response.error().message);
+  const auto response = post_to_quorum(quorum, "cluster/member/add",
+                                       {{"peerURLs", Json::array({get_peer_url(member_)})}});
+  if (!response) return tl::unexpected(response.error());
   spdlog::info("{} joins as a new member with ID {}", member_.name,
                get_string_field(*response, "/member/ID"));
 
@@ -163,7 +165,7 @@ Result<std::map<std::string, std::string>> MembershipClient::add_member(const Qu
     // etcd exits if the peer that it asks for the member list has not applied the change. A
     // linearizable read waits for that, and a peer that fails it is down.
     if (entry.client_url.empty()) continue;
-    (void)post_request(entry.client_url, "kv/range", make_linearizable_read());
+    (void)gateway_.probe_quorum(entry.client_url, request_timeout_);
   }
   return names;
 }

@@ -52,6 +52,7 @@ class MembershipClient {
  private:
   Result<Json> post_request(const std::string& url, std::string_view method,
                             const Json& request = Json::object());
+  Result<Json> post_to_quorum(const Quorum& quorum, std::string_view method, const Json& request);
   Result<std::vector<ListedMember>> list_members(const EtcdConfig& peer);
 
   const ClusterConfig& config_;

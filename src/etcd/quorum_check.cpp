@@ -13,13 +13,10 @@ std::vector<std::string> list_members_outside_quorum(const ClusterConfig& config
   EtcdGateway gateway(config.credential);
   std::vector<std::string> names;
   for (const EtcdConfig& member : config.etcd_members) {
-    const auto send_read = [&] {
-      return gateway.post_request(get_client_url(member), "kv/range", make_linearizable_read(),
-                                  kRequestTimeout);
-    };
+    const std::string url = get_client_url(member);
     // A change of leader fails one read.
-    auto response = send_read();
-    if (!response) response = send_read();
+    auto response = gateway.probe_quorum(url, kRequestTimeout);
+    if (!response) response = gateway.probe_quorum(url, kRequestTimeout);
     if (!response) names.push_back(member.name);
   }
   return names;

@@ -12,7 +12,6 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxTimeoutExponent = 8;
-constexpr Duration kReportInterval = std::chrono::seconds(10);
 constexpr Duration kRelayCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -190,8 +189,7 @@ void AdminClient::handle_close(Channel& channel, int error) {
   } else if (!denial_.empty()) {
     deny_unsent_requests();
   } else if (options_.report_failure && !is_channel_ready_ &&
-             reactor_.get_time() >= next_report_time_) {
-    next_report_time_ = reactor_.get_time() + kReportInterval;
+             report_limiter_.try_acquire(reactor_.get_time())) {
     options_.report_failure(fmt::format("no controller is reachable{}", last_failure_));
   }
 }

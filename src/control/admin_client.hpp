@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/log_limiter.hpp"
 #include "control/admin_messages.hpp"
 #include "control/barrier_message.hpp"
 #include "io/reactor.hpp"
@@ -90,7 +91,7 @@ class AdminClient final : private MessageHandler {
   size_t failure_count_ = 0;  // Consecutive attempts without a reply.
   std::string last_failure_;
   bool is_failure_specific_ = false;  // last_failure_ says more than that a controller is down.
-  Timestamp next_report_time_{};
+  LogLimiter report_limiter_;
   std::string denial_;  // The last failure of this round that was a refused key.
   std::unique_ptr<Registration> timeout_timer_;
   std::unique_ptr<Registration> renewal_timer_;

@@ -5,19 +5,11 @@
 
 #include "base/test_hooks.hpp"
 #include "control/admin_transition.hpp"
+#include "control/node_selection.hpp"
 #include "map/data_loss.hpp"
 
 namespace symblock {
 namespace {
-
-template <typename Predicate>
-std::vector<NodeId> select_up_nodes(const ClusterMap& map, Predicate predicate) {
-  std::vector<NodeId> ids;
-  for (const auto& [id, node] : *map.nodes) {
-    if (node.is_up && predicate(node)) ids.push_back(id);
-  }
-  return ids;
-}
 
 // An evicted pool node reports whether its disk is the reason.
 std::vector<NodeId> list_reporting_nodes(const ClusterMap& map) {
@@ -148,15 +140,16 @@ void AdminService::reply_with_volume_usage(ChannelId channel_id, uint64_t token)
     }
     send_reply(channel_id, reply);
   };
-  collector_.collect_metrics(select_up_nodes(*context_.get_map(), [](const Node&) { return true; }),
-                             send_sums, {.needs_volume_usage = true});
+  collector_.collect_metrics(list_up_node_ids(*context_.get_map()), send_sums,
+                             {.needs_volume_usage = true});
 }
 
 void AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelope) {
   const std::string& name = envelope.request.name;
-  const std::vector<NodeId> nodes = select_up_nodes(*context_.get_map(), [&](const Node& node) {
-    return node.role == NodeRole::kPool && (name.empty() || node.name == name);
-  });
+  const ClusterMap& map = *context_.get_map();
+  std::vector<NodeId> nodes = list_up_node_ids(map, NodeRole::kPool);
+  if (!name.empty())
+    std::erase_if(nodes, [&](NodeId id) { return map.find_node(id)->name != name; });
   if (nodes.empty() && !name.empty()) {
     const auto error = make_error(ENOENT, "{:?} is not a pool node that is up", name);
     send_reply(channel_id, {.token = envelope.token, .error = error.value()});
@@ -236,8 +229,7 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
 void AdminService::handle_tick() {
   if (is_collecting_ || awaited_fenced_version_ <= fenced_version_) return;
   is_collecting_ = true;
-  const auto is_controller = [](const Node& node) { return node.role == NodeRole::kController; };
-  collector_.collect_metrics(select_up_nodes(*context_.get_map(), is_controller),
+  collector_.collect_metrics(list_up_node_ids(*context_.get_map(), NodeRole::kController),
                              [this](const std::vector<NodeMetrics>& metrics) {
                                is_collecting_ = false;
                                update_fenced_version(metrics);

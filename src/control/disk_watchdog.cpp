@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "control/node_selection.hpp"
 #include "map/node_transitions.hpp"
 
 namespace symblock {
@@ -74,9 +75,7 @@ bool DiskWatchdog::is_blocking_requests(const ClusterMap& map) const {
 }
 
 void DiskWatchdog::compare_with_peers() {
-  std::vector<NodeId> nodes;
-  for (const Node* node : context_.get_map()->list_up_nodes(NodeRole::kPool))
-    nodes.push_back(node->id);
+  const std::vector<NodeId> nodes = list_up_node_ids(*context_.get_map(), NodeRole::kPool);
   collector_.collect_metrics(nodes, [this](const std::vector<NodeMetrics>& metrics) {
     if (are_most_disks_stalled(metrics, context_.options.disk_timeout)) {
       record_probe("control.most_disks_stalled");

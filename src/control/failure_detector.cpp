@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/hash.hpp"
+#include "control/node_selection.hpp"
 
 namespace symblock {
 namespace {
@@ -90,9 +91,7 @@ void FailureDetector::set_map(MapPointer map, NodeId self) {
   if (self == 0) return;
   if (!startup_end_) startup_end_ = now_ + options_.startup_timeout;
 
-  for (const auto& [id, node] : *map_->nodes) {
-    if (node.is_up) ring_.push_back(id);
-  }
+  ring_ = list_up_node_ids(*map_);
   std::ranges::sort(ring_, {}, [](NodeId id) { return std::pair(IntegerHash()(id), id); });
   std::ranges::rotate(ring_, std::ranges::find(ring_, self_));
   ring_.erase(ring_.begin());

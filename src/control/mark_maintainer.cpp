@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "control/node_messages.hpp"
+#include "control/node_selection.hpp"
 #include "map/mark_transitions.hpp"
 
 namespace symblock {
@@ -92,10 +93,8 @@ void MarkMaintainer::find_idle_volumes() {
 
 void MarkMaintainer::collect_stored_versions() {
   is_collecting_ = true;
-  std::vector<NodeId> controllers;
-  for (const Node* node : context_.get_map()->list_up_nodes(NodeRole::kController)) {
-    controllers.push_back(node->id);
-  }
+  const std::vector<NodeId> controllers =
+      list_up_node_ids(*context_.get_map(), NodeRole::kController);
   collector_.collect_metrics(controllers, [this](const std::vector<NodeMetrics>& metrics) {
     is_collecting_ = false;
     next_collection_time_ = context_.get_running_time() + context_.options.mark_interval;

@@ -19,7 +19,6 @@ void prefault_heap(size_t size) {
 }
 
 void advise_huge_pages(void* memory, size_t size) {
-  constexpr size_t kHugePageSize = size_t{2} << 20;
   if (std::align(kHugePageSize, kHugePageSize, memory, size) == nullptr) return;
   madvise(memory, size - size % kHugePageSize, MADV_HUGEPAGE);
 }

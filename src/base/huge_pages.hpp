@@ -6,6 +6,8 @@
 
 namespace symblock {
 
+inline constexpr size_t kHugePageSize = size_t{2} << 20;
+
 // Leaves `size` bytes of mapped memory, but at most 24 MiB, free in the calling thread's heap.
 void prefault_heap(size_t size);
 

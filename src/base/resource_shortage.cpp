@@ -9,13 +9,13 @@
 #include <mutex>
 #include <new>
 #include <system_error>
+#include "base/log_limiter.hpp"
 
 namespace symblock {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kLogInterval = std::chrono::seconds(10);
 constexpr auto kRetentionTime = std::chrono::seconds(5);
 
 // Returns "" if `code` is not a shortage.
@@ -48,7 +48,7 @@ void write_to_stderr(std::string_view line) {
 struct ShortageState {
   std::mutex mutex;
   void (*logger)(std::string_view) = write_to_stderr;
-  std::map<int, Clock::time_point> next_log_times;  // By errno value.
+  std::map<int, LogLimiter> log_limiters;  // By errno value.
   int last_code = 0;
   Clock::time_point expiry_time;
 };
@@ -92,9 +92,7 @@ void report_resource_shortage(int code, std::string_view operation) {
   const Clock::time_point now = Clock::now();
   state.last_code = code;
   state.expiry_time = now + kRetentionTime;
-  Clock::time_point& next_log_time = state.next_log_times[code];
-  if (now < next_log_time) return;
-  next_log_time = now + kLogInterval;
+  if (!state.log_limiters[code].try_acquire(now.time_since_epoch())) return;
   const auto logger = state.logger;
   lock.unlock();
   logger(fmt::format("cannot {}: {}", operation, format_error(code, get_resource_name(code))));

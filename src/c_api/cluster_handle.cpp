@@ -44,25 +44,24 @@ ClusterHandle::~ClusterHandle() {
 }
 
 Result<MapPointer> ClusterHandle::fetch_map() {
-  return call({.operation = AdminOperation::kFetchMap}).map([this](const AdminReply& /*reply*/) {
-    return store_.get_map();
-  });
+  return send_request({.operation = AdminOperation::kFetchMap})
+      .map([this](const AdminReply& /*reply*/) { return store_.get_map(); });
 }
 
 Result<SessionId> ClusterHandle::open_session() {
   // The process ID keeps the name apart from the host agent's, which closes sessions by name.
-  return call({.operation = AdminOperation::kOpenSessions,
-               .name = fmt::format("{}/{}", identity_.name, getpid()),
-               .count = 1})
+  return send_request({.operation = AdminOperation::kOpenSessions,
+                       .name = fmt::format("{}/{}", identity_.name, getpid()),
+                       .count = 1})
       .map([](const AdminReply& reply) { return reply.first_id; });
 }
 
 Result<void> ClusterHandle::close_session(SessionId id) {
-  return call({.operation = AdminOperation::kCloseSessions, .ids = {id}})
+  return send_request({.operation = AdminOperation::kCloseSessions, .ids = {id}})
       .map([](const AdminReply& /*reply*/) {});
 }
 
-Result<AdminReply> ClusterHandle::call(AdminRequest request) {
+Result<AdminReply> ClusterHandle::send_request(AdminRequest request) {
   const auto promise = std::make_shared<std::promise<Result<AdminReply>>>();
   auto future = promise->get_future();
   thread_->get_reactor().post([this, promise, request = std::move(request)] {

@@ -33,7 +33,7 @@ class ClusterHandle {
   }
 
  private:
-  Result<AdminReply> call(AdminRequest request);
+  Result<AdminReply> send_request(AdminRequest request);
 
   const Identity identity_;
   const std::vector<Endpoint> control_endpoints_;

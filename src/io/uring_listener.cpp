@@ -1,4 +1,4 @@
-// Listening sockets, each with one multishot accept.
+// Listening sockets, each with a bounded number of accepts in flight.
 #include <spdlog/spdlog.h>
 
 #include <cerrno>

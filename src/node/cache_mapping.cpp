@@ -16,7 +16,9 @@
 #include <thread>
 #include <vector>
 
+#include <absl/time/time.h>
 #include "base/files.hpp"
+#include "base/huge_pages.hpp"
 #include "base/machine_resources.hpp"
 #include "base/units.hpp"
 #include "cache/cache_file.hpp"
@@ -25,7 +27,6 @@
 namespace symblock {
 namespace {
 
-constexpr uint64_t kHugePageSize = uint64_t{2} << 20;
 constexpr uint64_t kMinBytesPerThread = uint64_t{128} << 20;
 constexpr uint64_t kMaxPopulationThreadCount = 16;
 
@@ -35,7 +36,7 @@ uint64_t round_up_to_huge_page(uint64_t value) {
 
 // No call can set the change time, and stores to pages that are mapped already do not update it.
 uint64_t get_change_time(const struct stat& status) {
-  return (std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec)).count();
+  return absl::ToUnixNanos(absl::TimeFromTimespec(status.st_ctim));
 }
 
 // A cache on a disk would survive a power loss with only some of its pages written.

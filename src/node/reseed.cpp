@@ -51,11 +51,9 @@ class MapFetcher final : private MessageHandler {
 Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapStore& newest) {
   const auto reactor = UringReactor::create(kControlReactorOptions);
   if (!reactor) return tl::unexpected(reactor.error());
+  const std::vector<NodeConfig> nodes = list_storage_nodes(config);
   std::list<MapFetcher> fetchers;
-  for (const auto& node : config.controllers) {
-    fetchers.emplace_back(**reactor, config, node);
-  }
-  for (const auto& node : config.pools) fetchers.emplace_back(**reactor, config, node);
+  for (const NodeConfig& node : nodes) fetchers.emplace_back(**reactor, config, node);
   const Timestamp deadline = (*reactor)->get_time() + kFetchTimeout;
   while (!std::ranges::all_of(fetchers, &MapFetcher::is_finished) &&
          (*reactor)->get_time() < deadline) {

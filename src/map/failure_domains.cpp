@@ -10,6 +10,7 @@
 #include <set>
 
 #include "map/cluster_map.hpp"
+#include "map/pool_replicas.hpp"
 
 namespace symblock {
 namespace {
@@ -56,12 +57,11 @@ std::string describe_conflict(const std::vector<NodeLocation>& machine) {
 }
 
 bool shares_slice_with_domain(const ClusterMap& map, NodeId id, const std::string& domain) {
-  const auto is_own = [id](const PoolReplica& replica) { return replica.shard.node == id; };
   const auto is_in_domain = [&](const PoolReplica& replica) {
     return map.find_node(replica.shard.node)->failure_domain == domain;
   };
   return std::ranges::any_of(map.base_slices, [&](const auto& base) {
-    return std::ranges::any_of(base->pool_replicas, is_own) &&
+    return std::ranges::any_of(base->pool_replicas, make_node_predicate(id)) &&
            std::ranges::any_of(base->pool_replicas, is_in_domain);
   });
 }

@@ -59,8 +59,7 @@ void exempt_volumes(MapEditor& editor, std::vector<Volume> volumes) {
 void exempt_unaffected_volumes(MapEditor& editor) {
   const ClusterMap& map = editor.get_map();
   LossVersions losses = map.newest_losses;
-  for (size_t index = 0; index < map.base_slices.size(); ++index) {
-    if (map.base_slices[index] == editor.get_predecessor().base_slices[index]) continue;
+  for (const size_t index : map.list_changed_bases(&editor.get_predecessor())) {
     include_losses(losses, *map.base_slices[index]);
   }
   const bool has_new_loss = losses != map.newest_losses;

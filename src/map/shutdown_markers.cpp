@@ -108,13 +108,12 @@ Transition plan_marker_report(
     const ClusterMap& map, const ClusterMap* previous, ShardId shard,
     const std::function<ShutdownMarkers(uint32_t base_index)>& get_markers) {
   std::vector<MarkerReport> reports;
-  for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
-    if (previous != nullptr && previous->base_slices[index] == map.base_slices[index]) continue;
+  for (const size_t index : map.list_changed_bases(previous)) {
     const PoolReplica* replica = find_pool_replica(*map.base_slices[index], shard);
     if (replica == nullptr || replica->state != ReplicaState::kInSync) continue;
     for (const Slice& slice : map.base_slices[index]->slices) {
       if (slice.home || !slice.may_be_dirty || may_have_serving_pair(slice)) continue;
-      ShutdownMarkers markers = get_markers(index);
+      ShutdownMarkers markers = get_markers(static_cast<uint32_t>(index));
       // A retained copy stays the second copy of blocks that only one replica took.
       if (slice.retained.empty() || is_slice_covered(slice, markers, kPoolReplicaCount)) {
         reports.push_back({slice.first_key, std::move(markers)});

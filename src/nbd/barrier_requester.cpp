@@ -101,9 +101,8 @@ void BarrierRequester::close_sessions(MapPointer map, std::vector<SessionId> ids
                           });
 }
 
-// The high half of a session's ID is the map version that opened it.
 bool BarrierRequester::has_close_taken_effect(SessionId id) const {
-  return fenced_map_ != nullptr && id >> 32 <= fenced_map_->version &&
+  return fenced_map_ != nullptr && get_opening_version(id) <= fenced_map_->version &&
          fenced_map_->find_session(id) == nullptr;
 }
 

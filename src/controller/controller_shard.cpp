@@ -7,6 +7,7 @@
 #include "controller/link_monitor.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "controller/tick_timer.hpp"
 
 namespace symblock {
 namespace {
@@ -25,7 +26,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       : messenger_(reactor, store, std::move(identity), *this,
                    {.damaged_frame_count = &metrics.damaged_message_count}),
         context_(reactor, messenger_, control, metrics, cache_region, options),
-        timer_(reactor.add_timer(kTickInterval, [this] { handle_tick(); })),
+        timer_(reactor, options.failure_timeout, [this] { handle_tick(); }),
         batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {
     metrics.capacity_bytes = context_.cache.arena.get_capacity() * kBlockSize;
   }
@@ -39,6 +40,9 @@ class ControllerShard::Implementation final : public MessageHandler {
   }
 
   bool handle_message(Channel& channel, const Message& message) override {
+    if (message.type != MessageType::kMirrorBarrier && message.type != MessageType::kMirrorAck) {
+      timer_.record_activity();
+    }
     if (message.type == MessageType::kIoRequest) {
       return context_.router.handle_message(channel, message);
     }
@@ -59,6 +63,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   }
 
   void handle_close(Channel& channel, int /*error*/) override {
+    timer_.record_activity();
     context_.router.handle_close(channel);
     context_.mirror_server.handle_close(channel);
     if (auto* link = find_link<Link>(channel)) link->handle_close();
@@ -113,6 +118,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       if (link.handle_tick(timeout_tick_count)) {
         context_.control.report_unresponsive(link.get_shard().node);
       }
+      if (link.get_silent_tick_count() != 0) timer_.record_activity();
     });
     link_monitor_.handle_tick();
     request_markers();
@@ -194,6 +200,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     for (PeerLink* link : context_.barrier_links) link->flush_barrier();
     context_.barrier_links.clear();
     if (!context_.runnable_homes.empty()) context_.request_batch();
+    if (!context_.ticking_homes.empty()) timer_.record_activity();
   }
 
   // The slice that has gone longest without a write gets the space first.
@@ -238,7 +245,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   bool is_admitted_ = false;
   size_t sweep_index_ = 0;
   LogLimiter damage_log_limiter_;
-  std::unique_ptr<Registration> timer_;
+  TickTimer timer_;
   std::unique_ptr<Registration> batch_hook_;
 };
 

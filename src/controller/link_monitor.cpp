@@ -11,8 +11,9 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kReportInterval = 10 * kTickInterval;
-constexpr Duration kIdleTimeout = std::chrono::seconds(1);
-constexpr int kIdleProbeIntervalFactor = 10;
+// The probe interval is a fraction of the time since the last operation, up to a limit.
+constexpr int kIdleTimeDivisor = 4;
+constexpr int kMaxProbeIntervalFactor = 10;
 
 }  // namespace
 
@@ -21,7 +22,7 @@ void LinkMonitor::handle_tick() {
   const uint64_t operation_count =
       context_.metrics.host_operation_count + context_.metrics.mirrored_record_count;
   if (std::exchange(operation_count_, operation_count) != operation_count) {
-    idle_time_ = now + kIdleTimeout;
+    operation_time_ = now;
   }
   for (auto& [shard, link] : context_.peer_links) monitor_peer_link(*link);
   context_.pool.for_each_link([this](Link& link) { collect_sample(link, kTickInterval); });
@@ -31,8 +32,9 @@ void LinkMonitor::handle_tick() {
 }
 
 Duration LinkMonitor::get_probe_interval() const {
-  const bool is_idle = context_.reactor.get_time() >= idle_time_;
-  return context_.options.probe_interval * (is_idle ? kIdleProbeIntervalFactor : 1);
+  const Duration min_interval = context_.options.probe_interval;
+  return std::clamp((context_.reactor.get_time() - operation_time_) / kIdleTimeDivisor,
+                    min_interval, kMaxProbeIntervalFactor * min_interval);
 }
 
 void LinkMonitor::monitor_peer_link(PeerLink& link) {

@@ -20,7 +20,7 @@ class LinkMonitor {
   ShardContext& context_;
   LinkLatencies latencies_;
   uint64_t operation_count_ = 0;
-  Timestamp idle_time_{};  // The shard counts as idle from then on.
+  Timestamp operation_time_{};  // Of the last tick that followed an operation.
   Timestamp report_time_{};
 };
 

@@ -29,7 +29,7 @@ struct alignas(uint64_t) DestageCompletion {
 
 // Written by one shard and read by the control loop.
 struct ShardMetrics : ShardCounters<Counter> {
-  Counter progress_count;   // Advances at least every 20 ms while the shard's event loop runs.
+  Counter progress_count;   // Advances at least every 50 ms while the shard's event loop runs.
   RequestMetrics requests;  // Of hosts for a controller shard, and of homes for a pool shard.
   WaitIndicator disk_wait;
   // If not 0, a pool node that is down and may have the only intact copy of a block of this shard.

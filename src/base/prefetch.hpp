@@ -4,17 +4,19 @@
 
 namespace symblock {
 
-// Starts loading the bytes from `begin` to `end`, at least one, into the CPU's cache.
-inline void prefetch_range(const void* begin, const void* end) {
+// Starts loading the bytes from `begin` to `end`, at least one, into the CPU's cache. A
+// `kLocality` of 2 loads them only into its second level, which allows more concurrent misses.
+template <int kLocality = 3>
+void prefetch_range(const void* begin, const void* end) {
   constexpr ptrdiff_t kCacheLineSize = 64;
   const auto* bytes = static_cast<const std::byte*>(begin);
   const ptrdiff_t size = static_cast<const std::byte*>(end) - bytes;
   for (ptrdiff_t offset = 0; offset < size; offset += kCacheLineSize) {
-    __builtin_prefetch(bytes + offset);
+    __builtin_prefetch(bytes + offset, 0, kLocality);
     // GCC may otherwise delete a loop or a function that only prefetches.
     asm volatile("");
   }
-  __builtin_prefetch(bytes + size - 1);
+  __builtin_prefetch(bytes + size - 1, 0, kLocality);
 }
 
 // Starts loading all of `*object`, which may be null.

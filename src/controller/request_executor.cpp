@@ -17,6 +17,16 @@ namespace {
 
 using enum WaitReason::Kind;
 
+// A read loads the block that is this far ahead of the one that it verifies.
+constexpr uint32_t kPrefetchDistance = 2;
+
+void prefetch_block(SlotArena& arena, const BlockAddress& address) {
+  if (const Slot* slot = arena.find(address)) {
+    const std::byte* block = arena.get_data(*slot).data();
+    prefetch_range<2>(block, block + kBlockSize);
+  }
+}
+
 RecordHeader make_request_header(const Request& request, uint32_t block_count) {
   const IoRequest& header = request.header;
   RecordHeader record{.volume_id = header.volume_id,
@@ -278,6 +288,10 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
   uint32_t first_missing = UINT32_MAX;
   uint32_t last_missing = 0;
   for (uint32_t index = 0; index < request.block_count; ++index) {
+    if (index + kPrefetchDistance < request.block_count) {
+      prefetch_block(home_.shard.cache.arena,
+                     {request.header.volume_id, request.first_block + index + kPrefetchDistance});
+    }
     if (const auto block = reader_.find_committed_block(request, request.first_block + index)) {
       // Unlike a data block, a payload block that was never written does not stand for zeros.
       if (request.is_part() && !block->is_stored && is_rule_enabled("require_payload")) {

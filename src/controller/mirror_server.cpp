@@ -184,6 +184,7 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
   ++context_.metrics.mirrored_record_count;
+  context_.scheduler.record_work(record->header.block_count);
   return true;
 }
 

@@ -47,7 +47,7 @@ bool Scheduler::try_defer_bulk(Request& request) {
   const IoOperation operation = request.header.operation;
   if (operation != IoOperation::kRead && operation != IoOperation::kWrite) return false;
   FairQueue& queue = is_host_write(request) ? host_writes_ : reads_and_parts_;
-  if (batch_block_count_ < kBulkBlockLimit && queue.empty() && find_ready_queue() == nullptr &&
+  if (batch_block_count_ < get_bulk_limit() && queue.empty() && find_ready_queue() == nullptr &&
       !is_throttled(request)) {
     charge_request(request);
     return false;
@@ -85,7 +85,7 @@ FairQueue* Scheduler::find_ready_queue() {
 
 bool Scheduler::finish_batch() {
   FairQueue* queue = find_ready_queue();
-  for (; queue != nullptr && batch_block_count_ < kBulkBlockLimit; queue = find_ready_queue()) {
+  for (; queue != nullptr && batch_block_count_ < get_bulk_limit(); queue = find_ready_queue()) {
     Request& request = queue->pop();
     charge_request(request);
     handler_.start_request(request);
@@ -96,6 +96,7 @@ bool Scheduler::finish_batch() {
 
 void Scheduler::handle_tick() {
   credits_.handle_tick();
+  if (small_work_tick_count_ != 0) --small_work_tick_count_;
   add_write_tokens(kWriteTokensPerTick);
 }
 
@@ -109,7 +110,7 @@ void Scheduler::add_write_tokens(int64_t block_count) {
 
 // A link with a short queue is exempt, so that a failed mirror does not stop the others.
 bool Scheduler::can_send_bulk_record(size_t link_block_count) const {
-  return std::min(link_block_count, get_in_flight_count(WorkClass::kBulk)) < kBulkBlockLimit;
+  return std::min(link_block_count, get_in_flight_count(WorkClass::kBulk)) < get_bulk_limit();
 }
 
 bool Scheduler::can_send_copy() const {

@@ -42,6 +42,9 @@ class Scheduler {
  public:
   // Of bulk requests per batch, and of bulk records in flight.
   static constexpr uint32_t kBulkBlockLimit = 256;
+  // The limit after kBulkOnlyTickCount ticks without small work (journal/direct-transfers.md).
+  static constexpr uint32_t kBulkOnlyBlockLimit = 1024;
+  static constexpr uint32_t kBulkOnlyTickCount = 50;
 
   Scheduler(const Reactor& reactor, ScheduledRequestHandler& handler)
       : reactor_(reactor), handler_(handler) {}
@@ -50,9 +53,15 @@ class Scheduler {
 
   // Returns false if the caller may start `request` now. Otherwise finish_batch starts it.
   bool try_defer_request(Request& request) {
+    record_work(request.block_count);
     return (get_work_class(request.block_count) == WorkClass::kBulk ||
             (is_any_space_low_ && is_filling_cache(request))) &&
            try_defer_bulk(request);
+  }
+  // For each request, and each record that this shard mirrors.
+  void record_work(size_t block_count) {
+    if (get_work_class(block_count) == WorkClass::kSmall)
+      small_work_tick_count_ = kBulkOnlyTickCount;
   }
   // Whether ScheduledRequestHandler::is_space_low can be true for any request.
   void set_any_space_low(bool is_low) { is_any_space_low_ = is_low; }
@@ -91,6 +100,9 @@ class Scheduler {
   [[nodiscard]] size_t get_in_flight_count(WorkClass work_class) const {
     return in_flight_counts_[static_cast<size_t>(work_class)];
   }
+  [[nodiscard]] uint32_t get_bulk_limit() const {
+    return small_work_tick_count_ != 0 ? kBulkBlockLimit : kBulkOnlyBlockLimit;
+  }
   [[nodiscard]] bool is_filling_cache(const Request& request) const;
   bool try_defer_bulk(Request& request);
   [[nodiscard]] bool needs_write_tokens(const Request& request) const;
@@ -107,6 +119,7 @@ class Scheduler {
   CreditTable credits_;
   std::array<size_t, 4> in_flight_counts_{};  // By WorkClass.
   uint32_t batch_block_count_ = 0;
+  uint32_t small_work_tick_count_ = kBulkOnlyTickCount;  // Counts down from the last small work.
   bool was_last_request_write_ = false;
   bool is_any_space_low_ = false;
   // In blocks. A request of any size may start while it is positive.

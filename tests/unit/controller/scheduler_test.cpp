@@ -59,6 +59,20 @@ TEST_F(SchedulerTest, BatchLimitsOnlyBulkRequests) {
   }
 }
 
+TEST_F(SchedulerTest, BulkLimitsAreHigherWithoutSmallRequests) {
+  for (uint32_t tick = 0; tick < Scheduler::kBulkOnlyTickCount; ++tick) scheduler.handle_tick();
+  submit_requests(10, 1, kWrite, kLimit);
+  EXPECT_TRUE(scheduler.finish_batch());
+  EXPECT_EQ(started_block_counts[1], Scheduler::kBulkOnlyBlockLimit);
+  scheduler.add_in_flight(WorkClass::kBulk, kLimit);
+  EXPECT_TRUE(scheduler.can_send_bulk_record(kLimit));
+
+  submit_requests(1, 2, kRead, 1);
+  EXPECT_TRUE(scheduler.finish_batch());
+  EXPECT_EQ(started_block_counts[1], Scheduler::kBulkOnlyBlockLimit + kLimit);
+  EXPECT_FALSE(scheduler.can_send_bulk_record(kLimit));
+}
+
 TEST_F(SchedulerTest, VolumesGetEqualBlockCountsWithAnyRequestSize) {
   submit_requests(100, 1, kRead, kLimit);
   submit_requests(800, 2, kRead, kLimit / 8);

@@ -20,7 +20,7 @@ namespace {
 constexpr size_t kMinOffloadSize = size_t{32} * 1024;
 
 // Copying fewer bytes costs less than the system call that saves the copy.
-constexpr size_t kMinDirectSize = size_t{64} * 1024;
+constexpr size_t kMinDirectSize = size_t{32} * 1024;
 // A socket's direct receives of a batch end at the first size. They also end when those of all
 // sockets reach the second, or the third if it has low priority.
 constexpr size_t kMaxDirectSocketSize = size_t{2} << 20;

@@ -115,7 +115,7 @@ ClusterConfig make_local_config(const LocalSettings& settings,
     config.etcd_members.push_back(
         {name, kLoopbackAddress, allocate_ports(1), allocate_ports(1), name});
   }
-  config.agents.push_back({"agent", make_nbd_config(choose_thread_count(8, 4)),
+  config.agents.push_back({"agent", make_nbd_config(choose_thread_count(4, 8)),
                            Endpoint{kLoopbackAddress, allocate_ports(1)}});
   require_success<UsageError>(validate_cluster_config(config));
   return config;

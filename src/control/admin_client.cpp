@@ -172,7 +172,10 @@ void AdminClient::complete_request(std::list<PendingRequest>::iterator request,
 
 void AdminClient::handle_close(Channel& channel, int error) {
   channel_id_ = 0;
-  if (is_channel_ready_) next_ping_time_ = {};
+  if (is_channel_ready_ && relay_timer_ != nullptr) {
+    next_ping_time_ = {};
+    schedule_relay_check();
+  }
   const bool is_denial = error == EACCES || error == EKEYREVOKED;
   const bool is_specific =
       is_denial || error == EPROTO || error == EPROTONOSUPPORT || is_resource_shortage(error);
@@ -205,18 +208,28 @@ void AdminClient::deny_unsent_requests() {
   }
 }
 
-void AdminClient::handle_map(const ClusterMap* /*previous*/) {}
+void AdminClient::handle_map(const ClusterMap* /*previous*/) {
+  if (relay_timer_ != nullptr) check_relay();
+}
 
 void AdminClient::subscribe_to_barriers(SessionId session_id, BarrierHandler handler) {
   barrier_session_id_ = session_id;
   barrier_handler_ = std::move(handler);
-  relay_timer_ = reactor_.add_timer(kRelayCheckInterval, [this] { check_relay(); });
+  schedule_relay_check();
   send_barrier({.source = session_id});
 }
 
 void AdminClient::send_barrier(const BarrierMessage& message) {
   if (!is_connected()) return;
   send_encoded(*messenger_.find_channel(channel_id_), MessageType::kWriteBarrier, message);
+}
+
+void AdminClient::schedule_relay_check() {
+  relay_timer_ = reactor_.add_timer(
+      std::max(next_ping_time_ - reactor_.get_time(), kRelayCheckInterval), [this] {
+        check_relay();
+        schedule_relay_check();
+      });
 }
 
 // An evicted controller relays nothing. A silent one is replaced when a request times out.

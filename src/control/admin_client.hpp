@@ -76,6 +76,7 @@ class AdminClient final : private MessageHandler {
   void handle_reply(AdminReply reply);
   void deny_unsent_requests();
   void renew_sessions();
+  void schedule_relay_check();
   void check_relay();
   [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
 

@@ -81,7 +81,8 @@ void Destager::finish_age_pass() {
   const Duration lateness = (start_time - home_.cache.get_destage_deadline()) % period;
   home_.cache.set_destage_deadline(start_time - lateness + period);
   home_.shard.destage_scheduler.add_deadline(home_.cache);
-  log_.send_progress();
+  // The mirror of a clean slice gets the deadline with the progress that follows the next write.
+  if (home_.cache.get_dirty_count() != 0) log_.send_progress();
 }
 
 void Destager::advance_pass() {

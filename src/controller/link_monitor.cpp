@@ -13,7 +13,9 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kReportInterval = 10 * kTickInterval;
 // The probe interval is a fraction of the time since the last operation, up to a limit.
 constexpr int kIdleTimeDivisor = 4;
-constexpr int kMaxProbeIntervalFactor = 10;
+constexpr int kMaxProbeIntervalFactor = 64;
+// A drained node needs a sample in each window of the SlowNodeDetector.
+constexpr int kMaxDrainedProbeIntervalFactor = 10;
 
 }  // namespace
 
@@ -31,16 +33,18 @@ void LinkMonitor::handle_tick() {
   context_.control.report_latencies(std::exchange(latencies_, {}));
 }
 
-Duration LinkMonitor::get_probe_interval() const {
+Duration LinkMonitor::get_probe_interval(bool is_drained) const {
   const Duration min_interval = context_.options.probe_interval;
-  return std::clamp((context_.reactor.get_time() - operation_time_) / kIdleTimeDivisor,
-                    min_interval, kMaxProbeIntervalFactor * min_interval);
+  return std::clamp(
+      (context_.reactor.get_time() - operation_time_) / kIdleTimeDivisor, min_interval,
+      (is_drained ? kMaxDrainedProbeIntervalFactor : kMaxProbeIntervalFactor) * min_interval);
 }
 
 void LinkMonitor::monitor_peer_link(PeerLink& link) {
-  const Duration probe_interval = get_probe_interval();
-  collect_sample(link, std::max(kTickInterval, probe_interval / 2));
   const NodeId node = link.get_shard().node;
+  const bool is_drained = is_drained_as_slow(context_.get_map().find_node(node));
+  const Duration probe_interval = get_probe_interval(is_drained);
+  collect_sample(link, std::max(kTickInterval, probe_interval / 2));
   const Duration age = context_.reactor.get_time() - link.sampler.get_start_time();
   if (link.sampler.is_timing()) {
     const Duration silence = kTickInterval * static_cast<int64_t>(link.get_silent_tick_count());
@@ -48,7 +52,7 @@ void LinkMonitor::monitor_peer_link(PeerLink& link) {
       context_.control.report_wait(node, std::min(age, silence));
     }
   } else if (probe_interval != Duration() && age >= probe_interval &&
-             (link.is_witness() || is_drained_as_slow(context_.get_map().find_node(node)))) {
+             (link.is_witness() || is_drained)) {
     // Hosts whose requests all wait for the peer send none that would show its delay here.
     link.request_barrier();
   }

@@ -12,7 +12,7 @@ class LinkMonitor {
   void handle_tick();
 
  private:
-  [[nodiscard]] Duration get_probe_interval() const;
+  [[nodiscard]] Duration get_probe_interval(bool is_drained) const;
   void monitor_peer_link(PeerLink& link);
   // A sample stands for at least `min_weight`.
   void collect_sample(Link& link, Duration min_weight);

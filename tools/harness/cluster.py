@@ -161,6 +161,9 @@ class Cluster:
         if process is None:
             raise ProcessLookupError(f"node {name} is not running")
         process.send_signal(signal_number)
+        # The other threads keep serving requests until the main thread has received SIGSTOP.
+        while signal_number == signal.SIGSTOP and process.status() == psutil.STATUS_RUNNING:
+            os.sched_yield()
 
     def kill_nodes(self, *names: str) -> None:
         """Sends SIGKILL to the running nodes among names, and waits until they have exited.

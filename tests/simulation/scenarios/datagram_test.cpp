@@ -57,8 +57,9 @@ TEST(Datagrams, MirrorLinkChangesToTheConnectionWithoutAnEviction) {
     require_datagram_path(scenario);
     const MapVersion epoch = scenario.get_slice().epoch;
     scenario.get_network().get_datagrams().get_options().max_size = 0;
-    scenario.write(0);
+    const RequestPointer write = scenario.submit(0, RequestType::kWrite);
     scenario.wait_for_probe("segment.repeated_on_connection");
+    scenario.wait_for(write);
     Scenario::require(scenario.get_slice().epoch == epoch, "no takeover");
     scenario.destroy_node(scenario.get_home());
     scenario.read(1);

@@ -6,6 +6,7 @@
 
 #include "base/checksum.hpp"
 #include "base/non_temporal_copy.hpp"
+#include "base/test_hooks.hpp"
 
 namespace symblock {
 namespace {
@@ -132,13 +133,29 @@ void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
     return;
   }
   if (!was_dirty) dirty_index_.add_block(slot.address);
-  // A slice copy arrives newest first, and after a merge the two logs commit slightly out of order.
+  insert_dirty_slot(slot);
+}
+
+// A slice copy arrives newest first, and after a merge the two logs commit slightly out of order.
+void CachedSlice::insert_dirty_slot(Slot& slot) {
   auto position = dirty_.end();
   if (!dirty_.empty() && dirty_.back().version > slot.version) {
-    if (slot.version <= dirty_.front().version) position = dirty_.begin();
+    if (slot.version <= dirty_.front().version) {
+      position = dirty_.begin();
+    } else if (Slot* hint = find_dirty_slot(last_inserted_address_);
+               hint != nullptr && hint != &slot && hint->version >= slot.version) {
+      position = dirty_.iterator_to(*hint);
+    }
     while (position != dirty_.begin() && std::prev(position)->version > slot.version) --position;
+    last_inserted_address_ = slot.address;
   }
   dirty_.insert(position, slot);
+}
+
+Slot* CachedSlice::find_dirty_slot(const BlockAddress& address) const {
+  Slot* slot = cache_.arena.find(address);
+  return slot != nullptr && slot->state == SlotState::kDirty && is_in_range(address) ? slot
+                                                                                     : nullptr;
 }
 
 void CachedSlice::add_control_cell(CellTable::Handle handle) {
@@ -208,14 +225,62 @@ void CachedSlice::add_committed(const RecordView& record) {
   release_dropped_slots();
   const RecordHeader& header = record.header;
   for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
-    const BlockAddress address{header.volume_id, header.first_block + index};
-    if (find_version(address) >= header.version) continue;
-    Slot& slot = allocate_slot(address, header.version);
+    Slot& slot = cache_.arena.allocate();
     store_bytes(cache_.arena.get_data(slot).data(), record.get_block(index));
-    slot.checksum = record.get_checksum(index);
-    publish_slot(slot, false);
+    const BlockAddress address{header.volume_id, header.first_block + index};
+    add_committed_slot(slot, {address, header.version, record.get_checksum(index)});
   }
   cache_.completions.add(header);
+}
+
+// The same version is replaced, because keep_listed_blocks may have kept it damaged.
+void CachedSlice::add_committed_slot(Slot& slot, const ListedBlock& block) {
+  release_dropped_slots();
+  if (find_version(block.address) > block.version) return cache_.arena.release(slot);
+  slot.address = block.address;
+  slot.version = block.version;
+  slot.checksum = block.checksum;
+  publish_slot(slot, false);
+}
+
+std::vector<ListedBlock> CachedSlice::list_blocks() const {
+  std::vector<ListedBlock> blocks;
+  blocks.reserve(control_cells_.size() + get_dirty_count());
+  for (const auto& [address, entry] : control_cells_) {
+    blocks.push_back({address, entry.value.version});
+  }
+  for (const Slot& slot : dirty_) {
+    const auto slot_index = static_cast<uint32_t>(&slot - cache_.arena.get_slots().data());
+    blocks.push_back({slot.address, slot.version, slot.checksum, slot_index});
+  }
+  return blocks;
+}
+
+// Dropping a slot changes nothing in the file until it is released.
+void CachedSlice::keep_listed_blocks(std::span<const ListedBlock> blocks) {
+  if (is_rule_enabled("resync.drop_clean_blocks")) dirty_.splice(dirty_.end(), clean_);
+  cache_.arena.drop_slots(get_first_key(), get_last_key(), dirty_, get_dirty_count());
+  dirty_index_.clear();
+  auto unlisted_cells = std::exchange(control_cells_, {});
+  for (const ListedBlock& block : blocks) {
+    if (const auto cell = unlisted_cells.find(block.address);
+        cell != unlisted_cells.end() && cell->second.value.version == block.version) {
+      control_cells_.insert(unlisted_cells.extract(cell));
+    }
+    Slot* slot = find_dirty_slot(block.address);
+    if (slot == nullptr ||
+        (slot->version != block.version && is_rule_enabled("resync.compare_versions"))) {
+      continue;
+    }
+    const size_t previous_count = get_dirty_count();
+    dirty_index_.add_block(block.address);
+    if (get_dirty_count() == previous_count) continue;  // `blocks` has the address twice.
+    cache_.arena.reclaim_slot(*slot);
+    dirty_.push_back(*slot);
+  }
+  if (!is_rule_enabled("resync.drop_control_blocks")) control_cells_.merge(unlisted_cells);
+  for (const auto& [address, entry] : unlisted_cells) cache_.cells.release(entry.handle);
+  release_dropped_slots();
 }
 
 void CachedSlice::add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum) {

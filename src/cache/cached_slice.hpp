@@ -32,6 +32,10 @@ class CachedSlice {
 
   [[nodiscard]] RoutingKey get_first_key() const { return range_.first_key; }
   [[nodiscard]] RoutingKey get_last_key() const { return range_.last_key; }
+  [[nodiscard]] bool is_in_range(const BlockAddress& address) const {
+    const RoutingKey key = get_routing_key(address.volume_id, address.block_index);
+    return key >= range_.first_key && key <= range_.last_key;
+  }
   // The newest record that this copy and a witness both have. 0 while the copy is incomplete.
   [[nodiscard]] WriteVersion get_shared_version() const { return range_.shared_version; }
   [[nodiscard]] WriteVersion get_last_version() const { return last_version_; }
@@ -99,6 +103,13 @@ class CachedSlice {
   // Adds blocks and completions that are already committed elsewhere. Takes constant time per
   // block if they arrive newest first.
   void add_committed(const RecordView& record);
+  // As add_committed, for an allocated slot that has the contents of `block`.
+  void add_committed_slot(Slot& slot, const ListedBlock& block);
+  // Returns the control blocks, and then the dirty blocks, oldest first.
+  [[nodiscard]] std::vector<ListedBlock> list_blocks() const;
+  // Keeps only the dirty and control blocks that another copy's list_blocks has at the same
+  // version, and takes back such blocks of dropped copies. A crash meanwhile loses none of those.
+  void keep_listed_blocks(std::span<const ListedBlock> blocks);
   // Caches a block that is not cached and was read from the pool.
   void add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum);
   // May release `slot`.
@@ -141,6 +152,9 @@ class CachedSlice {
   void prefetch_record_parts() const;
   void prefetch_replaced_slot() const;
   void publish_slot(Slot& slot, bool is_clean);
+  void insert_dirty_slot(Slot& slot);
+  // Returns null for an address outside the range.
+  [[nodiscard]] Slot* find_dirty_slot(const BlockAddress& address) const;
   // Frees the cell of the block's previous version, or `handle` if that is newer.
   void add_control_cell(CellTable::Handle handle);
   void keep_clean_slot(Slot& slot);
@@ -159,6 +173,7 @@ class CachedSlice {
   std::map<BlockAddress, ControlEntry> control_cells_;
   Timestamp destage_deadline_ = kNoDestageDeadline;
   CellTable::Handle handle_;
+  BlockAddress last_inserted_address_{};  // Of the dirty blocks that were not the newest.
 };
 
 // Each writes a record in its wire format and returns the address after it.

@@ -1,6 +1,7 @@
 #include "cache/slot_arena.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <utility>
 
@@ -13,6 +14,21 @@ namespace symblock {
 std::span<StoredSlot> locate_slots(MutableByteSpan region) {
   return {reinterpret_cast<StoredSlot*>(region.data()),
           region.size() / (sizeof(StoredSlot) + kBlockSize)};
+}
+
+// A slot's tag is cleared before the slot is reused, so reading the header last detects a change.
+bool read_dirty_block(MutableByteSpan region, const ListedBlock& block, std::byte* output) {
+  const std::span<StoredSlot> slots = locate_slots(region);
+  if (block.slot_index >= slots.size()) return false;
+  prefetch_object(&slots[block.slot_index]);
+  store_bytes(output,
+              region.last((slots.size() - block.slot_index) * kBlockSize).first(kBlockSize));
+  std::atomic_thread_fence(std::memory_order_acquire);
+  const StoredSlot& stored = slots[block.slot_index];
+  const bool is_dirty = stored.tag.get_kind() == SlotState::kDirty;
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return is_dirty && stored.identity.address == block.address &&
+         stored.identity.version == block.version;
 }
 
 SlotArena::SlotArena(MutableByteSpan region)

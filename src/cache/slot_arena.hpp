@@ -64,6 +64,18 @@ using SlotList = IntrusiveList<Slot, &Slot::list_hook>;
 // The slot headers come first in a region, and the blocks last.
 std::span<StoredSlot> locate_slots(MutableByteSpan region);
 
+// Names one version of a block, and the slot that has it in a home's cache.
+struct ListedBlock {
+  BlockAddress address;
+  WriteVersion version = 0;
+  uint32_t checksum = 0;
+  uint32_t slot_index = 0;
+};
+
+// Copies a block to `output` while another thread may change `region`. Returns false unless the
+// slot still has that version as dirty. The caller verifies the checksum.
+bool read_dirty_block(MutableByteSpan region, const ListedBlock& block, std::byte* output);
+
 class SlotArena {
  public:
   // Keeps the dirty, pending and cell slots of `region`, and indexes the newest dirty ones.
@@ -123,6 +135,11 @@ class SlotArena {
   // Takes over the slots of a dropped copy in constant time. They count as free at once, but stay
   // in the index and in the file until they are released. Nothing may use their range until then.
   void drop_slots(RoutingKey first_key, RoutingKey last_key, SlotList& slots, size_t dirty_count);
+  // Takes back a dirty slot from its dropped range.
+  void reclaim_slot(Slot& slot) {
+    slot.list_hook.unlink();
+    --dropped_dirty_count_;
+  }
   // Releases the dropped slots of every range that overlaps the given one.
   void release_dropped_range(RoutingKey first_key, RoutingKey last_key) {
     if (!dropped_ranges_.empty()) release_overlapping_ranges(first_key, last_key);

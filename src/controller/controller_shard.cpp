@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/copy_worker.hpp"
 #include "controller/link_monitor.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
@@ -22,12 +23,14 @@ constexpr size_t kMaxListedBlockCount = 65536;
 class ControllerShard::Implementation final : public MessageHandler {
  public:
   Implementation(Reactor& reactor, MapStore& store, ControlPort& control, ShardMetrics& metrics,
-                 Identity identity, MutableByteSpan cache_region, const ControllerOptions& options)
+                 Identity identity, MutableByteSpan cache_region, CopyWorker& copy_worker,
+                 const ControllerOptions& options)
       : messenger_(reactor, store, std::move(identity), *this,
                    {.damaged_frame_count = &metrics.damaged_message_count}),
-        context_(reactor, messenger_, control, metrics, cache_region, options),
+        context_(reactor, messenger_, control, metrics, cache_region, copy_worker, options),
         timer_(reactor, options.failure_timeout, [this] { handle_tick(); }),
         batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {
+    messenger_.share_port(copy_worker.get_messenger());
     metrics.capacity_bytes = context_.cache.arena.get_capacity() * kBlockSize;
   }
 
@@ -196,6 +199,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.runnable_homes.clear();
     context_.destage_scheduler.send_batches();
     context_.sync_scheduler.advance_copies();
+    context_.copy_receiver.advance_copies();
     context_.mirror_server.announce_space();
     for (PeerLink* link : context_.barrier_links) link->flush_barrier();
     context_.barrier_links.clear();
@@ -251,9 +255,11 @@ class ControllerShard::Implementation final : public MessageHandler {
 
 ControllerShard::ControllerShard(Reactor& reactor, MapStore& store, ControlPort& control,
                                  ShardMetrics& metrics, Identity identity,
-                                 MutableByteSpan cache_region, const ControllerOptions& options)
-    : implementation_(std::make_unique<Implementation>(
-          reactor, store, control, metrics, std::move(identity), cache_region, options)) {}
+                                 MutableByteSpan cache_region, CopyWorker& copy_worker,
+                                 const ControllerOptions& options)
+    : implementation_(std::make_unique<Implementation>(reactor, store, control, metrics,
+                                                       std::move(identity), cache_region,
+                                                       copy_worker, options)) {}
 
 ControllerShard::~ControllerShard() = default;
 

@@ -25,13 +25,15 @@ struct ControllerOptions {
   Duration probe_interval = std::chrono::milliseconds(15);
 };
 
+class CopyWorker;
+
 class ControllerShard {
  public:
   // Recovers the contents of `cache_region`, which takes time in proportion to its size, so
   // construct every shard before asking for admission. The shard serves once a map admits
   // `identity`. All references outlive it.
   ControllerShard(Reactor& reactor, MapStore& store, ControlPort& control, ShardMetrics& metrics,
-                  Identity identity, MutableByteSpan cache_region,
+                  Identity identity, MutableByteSpan cache_region, CopyWorker& copy_worker,
                   const ControllerOptions& options);
   ~ControllerShard();
 

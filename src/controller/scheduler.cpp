@@ -20,12 +20,8 @@ constexpr int64_t kRepairBlockLimit = 1024;
 // The limit falls to the minimum as the hosts' input delay approaches kMaxInputDelay.
 constexpr int64_t kMinCopyBlockLimit = 32;
 constexpr Duration kMaxInputDelay = std::chrono::milliseconds(70);
-// It stays there after a takeover, while the requests that waited for it catch up, and then rises.
-constexpr Duration kRepairRampTime = std::chrono::milliseconds(200);
-constexpr Duration kRepairDelay = std::chrono::milliseconds(100);
 // Overload must not keep data at one copy for long.
-constexpr Duration kLongRepairTime = std::chrono::seconds(2);
-constexpr uint32_t kMinLongRepairBlockLimit = 128;
+constexpr uint32_t kMinRepairBlockLimit = 128;
 
 // Destaged blocks in flight, by DestagePriority (journal/destage.md). Flushes have the highest
 // limit, so that they never wait for the replies to other destage.
@@ -114,7 +110,7 @@ bool Scheduler::can_send_bulk_record(size_t link_block_count) const {
 }
 
 bool Scheduler::can_send_copy() const {
-  return get_in_flight_count(WorkClass::kRepair) < get_copy_send_limit();
+  return get_in_flight_count(WorkClass::kRepair) < get_copy_limit(is_repairing());
 }
 
 bool Scheduler::can_send_destage(DestagePriority priority) const {
@@ -138,12 +134,13 @@ uint32_t Scheduler::scale_to_load(int64_t limit) const {
 
 uint32_t Scheduler::get_copy_receive_limit() const { return scale_to_load(2 * kRepairBlockLimit); }
 
-uint32_t Scheduler::get_copy_send_limit() const {
-  const auto repair_time = get_repair_time();
-  if (!repair_time) return scale_to_load(kMoveBlockLimit);
-  const Duration ramp_time = std::clamp(*repair_time - kRepairDelay, {}, kRepairRampTime);
-  const uint32_t limit = scale_to_load(kRepairBlockLimit * ramp_time / kRepairRampTime);
-  return *repair_time < kLongRepairTime ? limit : std::max(limit, kMinLongRepairBlockLimit);
+uint32_t Scheduler::get_copy_limit(bool is_repair) const {
+  return is_repair ? std::max(scale_to_load(kRepairBlockLimit), kMinRepairBlockLimit)
+                   : scale_to_load(kMoveBlockLimit);
+}
+
+size_t Scheduler::get_fetch_limit(bool is_repair, size_t source_count) const {
+  return std::min<size_t>(get_copy_limit(is_repair), get_copy_receive_limit() / source_count + 1);
 }
 
 }  // namespace symblock

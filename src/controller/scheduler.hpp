@@ -95,6 +95,8 @@ class Scheduler {
   [[nodiscard]] std::optional<Duration> get_repair_time() const;
   // Returns the number of copied blocks that all other shards together may have in flight to this.
   [[nodiscard]] uint32_t get_copy_receive_limit() const;
+  // Returns the number of blocks that this shard may be fetching from each of its sources.
+  [[nodiscard]] size_t get_fetch_limit(bool is_repair, size_t source_count) const;
 
  private:
   [[nodiscard]] size_t get_in_flight_count(WorkClass work_class) const {
@@ -112,7 +114,7 @@ class Scheduler {
   void record_destage(size_t block_count);
   void add_write_tokens(int64_t block_count);
   [[nodiscard]] uint32_t scale_to_load(int64_t limit) const;
-  [[nodiscard]] uint32_t get_copy_send_limit() const;
+  [[nodiscard]] uint32_t get_copy_limit(bool is_repair) const;
 
   const Reactor& reactor_;
   ScheduledRequestHandler& handler_;

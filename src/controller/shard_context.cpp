@@ -8,13 +8,15 @@ namespace symblock {
 
 ShardContext::ShardContext(Reactor& shard_reactor, Messenger& shard_messenger,
                            ControlPort& control_port, ShardMetrics& shard_metrics,
-                           MutableByteSpan cache_region, const ControllerOptions& shard_options)
+                           MutableByteSpan cache_region, CopyWorker& copy_worker,
+                           const ControllerOptions& shard_options)
     : reactor(shard_reactor),
       messenger(shard_messenger),
       control(control_port),
       metrics(shard_metrics),
       options(shard_options),
-      cache(cache_region) {}
+      cache(cache_region),
+      copy_receiver(*this, copy_worker) {}
 
 ShardContext::~ShardContext() = default;
 

@@ -37,7 +37,7 @@ struct ProposedMerge {
 
 struct ShardContext {
   ShardContext(Reactor& shard_reactor, Messenger& shard_messenger, ControlPort& control_port,
-               ShardMetrics& shard_metrics, MutableByteSpan cache_region,
+               ShardMetrics& shard_metrics, MutableByteSpan cache_region, CopyWorker& copy_worker,
                const ControllerOptions& shard_options);
   ~ShardContext();
 
@@ -111,7 +111,7 @@ struct ShardContext {
   FlushCoordinator flush_coordinator{*this};
   MarkReporter mark_reporter{*this};
   MirrorServer mirror_server{*this};
-  CopyReceiver copy_receiver{*this};
+  CopyReceiver copy_receiver;
   SliceTable slices{*this};
 };
 

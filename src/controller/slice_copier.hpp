@@ -1,7 +1,6 @@
 // Copies a slice to its syncing copy.
 #pragma once
 
-#include <utility>
 #include <vector>
 
 #include "controller/replicated_log.hpp"
@@ -20,6 +19,9 @@ class SliceCopier {
   // Whether there is a syncing copy that has not refused blocks for long.
   [[nodiscard]] bool is_making_progress() const;
 
+  // The listed blocks that the syncing copy may lack.
+  [[nodiscard]] size_t get_remaining_count() const { return blocks_.size(); }
+
   [[nodiscard]] bool can_start_copy() const;
   // Returns false if a logged record must be repaired first.
   bool start_copy();
@@ -32,13 +34,19 @@ class SliceCopier {
  private:
   [[nodiscard]] const Follower& get_follower() const { return log_.get_syncing_follower(); }
   [[nodiscard]] PeerLink& get_link() const { return *get_follower().link; }
+  [[nodiscard]] bool is_awaiting_commits() const;
+  void send_block_list();
+  void handle_comparison(ByteSpan result);
+  void check_resync_progress();
 
   HomeContext& home_;
   ReplicatedLog& log_;
   BlockRepairer& repairer_;
-  // Newest last. A slot may hold another block by now.
-  std::vector<std::pair<Slot*, BlockAddress>> blocks_;
-  WriteVersion start_version_ = 0;
+  std::vector<ListedBlock> blocks_;  // Newest last. A slot may hold another block by now.
+  uint32_t attempt_number_ = 0;
+  bool is_comparing_ = false;         // kSyncCompare is unanswered.
+  WriteVersion aborted_version_ = 0;  // The last one that an aborted attempt has sent.
+  uint32_t resync_wait_tick_count_ = 0;
   WriteVersion end_version_ = 0;
   uint32_t stall_tick_count_ = 0;
   bool is_copy_complete_;

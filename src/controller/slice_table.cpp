@@ -18,12 +18,12 @@ struct ListedCopy {
 std::optional<ListedCopy> find_listed_copy(const Slice& slice, ShardId shard) {
   if (slice.home && slice.home->shard == shard) return {{CopyRole::kHome, &*slice.home}};
   if (slice.mirror && slice.mirror->shard == shard) return {{CopyRole::kMirror, &*slice.mirror}};
-  if (slice.syncing && slice.syncing->shard == shard) {
-    return {{CopyRole::kSyncing, &*slice.syncing}};
-  }
+  const bool is_syncing = slice.syncing && slice.syncing->shard == shard;
   for (const CacheCopy& copy : slice.retained) {
-    if (copy.shard == shard) return {{CopyRole::kRetained, &copy}};
+    if (copy.shard == shard)
+      return {{is_syncing ? CopyRole::kSyncing : CopyRole::kRetained, &copy}};
   }
+  if (is_syncing) return {{CopyRole::kSyncing, &*slice.syncing}};
   return std::nullopt;
 }
 
@@ -98,7 +98,7 @@ void SliceTable::adopt_slice(const Slice& slice, Bucket& old_copies, Bucket& buc
   }
   auto cache = take_range(old_copies, slice, listed->entry->since_epoch, previous_version);
   // The home starts the copy again at every epoch.
-  if (listed->role == CopyRole::kSyncing) cache->clear();
+  if (listed->role == CopyRole::kSyncing && !is_resyncing(slice)) cache->clear();
   if (listed->role != CopyRole::kHome || slice.is_recovering) refuse_logged_requests(*cache);
   if (listed->role == CopyRole::kRetained) report_retained_copy(slice, *listed->entry, *cache);
 

@@ -1,5 +1,7 @@
 #include "controller/sync_scheduler.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -14,6 +16,10 @@ constexpr Duration kMaxHoldTime = std::chrono::milliseconds(100);
 constexpr uint32_t kChunkBlockCount = 16;
 // A copy's metadata and map change cost about as much as this many blocks.
 constexpr size_t kCopyOverheadBlockCount = 64;
+// A target gets further lists until it has both this many copies and this many blocks to fetch, so
+// that it never waits for one.
+constexpr size_t kMinStartedCopyCount = 2;
+constexpr size_t kMinStartedBlockCount = 8192;
 
 // Slices with one copy come before planned moves. Among them, the most requests per copied block
 // come first, which ends the most write-through soonest.
@@ -30,7 +36,7 @@ SyncScheduler::SyncScheduler(ShardContext& context) : context_(context) {}
 SyncScheduler::~SyncScheduler() = default;
 
 void SyncScheduler::enqueue(SliceHome& home) {
-  waiting_homes_.emplace_back(&home);
+  targets_[home.slice.syncing->shard].waiting_homes.emplace_back(&home);
   if (!home.has_mirror()) context_.scheduler.start_repair();
 }
 
@@ -40,53 +46,64 @@ void SyncScheduler::report_copy(const SliceReport& report) {
 }
 
 void SyncScheduler::advance_copies() {
-  if (!waiting_homes_.empty() || !copying_homes_.empty()) send_copies();
+  if (!targets_.empty()) send_copies();
   if (held_reports_.empty()) return;
-  if ((waiting_homes_.empty() && copying_homes_.empty()) ||
-      context_.reactor.get_time() >= report_time_) {
+  if (targets_.empty() || context_.reactor.get_time() >= report_time_) {
     context_.control.report_slices(std::exchange(held_reports_, {}));
   }
 }
 
 void SyncScheduler::send_copies() {
-  std::erase_if(waiting_homes_, [](const HomePointer& home) { return home->is_closed(); });
-  Scheduler& scheduler = context_.scheduler;
-  // While hosts get their replies at once, a planned move adds only one chunk to a batch.
-  const bool is_paced =
-      !scheduler.is_repairing() && context_.reactor.get_input_delay() == Duration::zero();
-  // The oldest copy takes its link's whole window, so a link has one copy at a time.
-  for (size_t index = 0;
-       scheduler.can_send_copy() && (index < copying_homes_.size() || start_next_copy());) {
-    SliceHome& home = *copying_homes_[index];
-    if (home.is_closed() || !home.get_copier().send_copy_chunk(kChunkBlockCount)) {
-      ++index;
-    } else if (is_paced) {
+  bool has_repair = false;
+  for (auto& [shard, target] : targets_) {
+    for (const HomePointer& home : target.copying_homes) {
+      while (!home->is_closed() && context_.scheduler.can_send_copy() &&
+             home->get_copier().send_copy_chunk(kChunkBlockCount)) {
+      }
+    }
+    std::erase_if(target.copying_homes, [](const HomePointer& home) {
+      return home->is_closed() || !home->get_copier().is_copying();
+    });
+    // Planned moves add only one list to a batch.
+    while (start_next_copy(target)) {
+      if (context_.scheduler.is_repairing()) continue;
       context_.request_batch();
       break;
     }
+    has_repair = has_repair || !std::ranges::all_of(target.copying_homes, &SliceHome::has_mirror) ||
+                 !std::ranges::all_of(target.waiting_homes, &SliceHome::has_mirror);
   }
-  std::erase_if(copying_homes_, [](const HomePointer& home) {
-    return home->is_closed() || !home->get_copier().is_copying();
+  std::erase_if(targets_, [](const auto& entry) {
+    return entry.second.waiting_homes.empty() && entry.second.copying_homes.empty();
   });
-  if (scheduler.is_repairing() && std::ranges::all_of(copying_homes_, &SliceHome::has_mirror) &&
-      std::ranges::all_of(waiting_homes_, &SliceHome::has_mirror)) {
-    scheduler.finish_repair();
+  if (const auto repair_time = context_.scheduler.get_repair_time(); repair_time && !has_repair) {
+    spdlog::info("shard {} has no more slices to re-mirror, after {} ms",
+                 context_.get_shard_id().index, *repair_time / std::chrono::milliseconds(1));
+    context_.scheduler.finish_repair();
     report_time_ = context_.reactor.get_time();
   }
-  context_.reactor.set_send_offload(scheduler.is_repairing());
 }
 
-bool SyncScheduler::start_next_copy() {
-  auto best = waiting_homes_.end();
-  for (auto home = waiting_homes_.begin(); home != waiting_homes_.end(); ++home) {
-    if ((*home)->get_copier().can_start_copy() &&
-        (best == waiting_homes_.end() || get_copy_priority(**home) > get_copy_priority(**best))) {
+bool SyncScheduler::start_next_copy(Target& target) {
+  size_t block_count = 0;
+  for (const HomePointer& home : target.copying_homes) {
+    block_count += home->get_copier().get_remaining_count() + kCopyOverheadBlockCount;
+  }
+  if (target.copying_homes.size() >= kMinStartedCopyCount && block_count >= kMinStartedBlockCount) {
+    return false;
+  }
+  std::vector<HomePointer>& homes = target.waiting_homes;
+  std::erase_if(homes, [](const HomePointer& home) { return home->is_closed(); });
+  auto best = homes.end();
+  for (auto home = homes.begin(); home != homes.end(); ++home) {
+    if ((best == homes.end() || get_copy_priority(**home) > get_copy_priority(**best)) &&
+        (*home)->get_copier().can_start_copy()) {
       best = home;
     }
   }
-  if (best == waiting_homes_.end() || !(*best)->get_copier().start_copy()) return false;
-  copying_homes_.push_back(*best);
-  waiting_homes_.erase(best);
+  if (best == homes.end() || !(*best)->get_copier().start_copy()) return false;
+  target.copying_homes.push_back(*best);
+  homes.erase(best);
   return true;
 }
 

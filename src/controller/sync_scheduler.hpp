@@ -1,6 +1,7 @@
 // Decides which homes of a shard copy their slice to a syncing copy.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "controller/peer_link.hpp"
@@ -20,12 +21,16 @@ class SyncScheduler {
   void advance_copies();
 
  private:
+  struct Target {
+    std::vector<HomePointer> waiting_homes;
+    std::vector<HomePointer> copying_homes;
+  };
+
   void send_copies();
-  bool start_next_copy();
+  static bool start_next_copy(Target& target);
 
   ShardContext& context_;
-  std::vector<HomePointer> waiting_homes_;
-  std::vector<HomePointer> copying_homes_;
+  std::map<ShardId, Target> targets_;
   std::vector<SliceReport> held_reports_;
   Timestamp report_time_{};  // Of held_reports_.
 };

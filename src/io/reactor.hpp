@@ -42,9 +42,13 @@ class StreamHandler {
   virtual void handle_drain() {}
 };
 
+class Reactor;
+
 // A byte stream. Destroying it closes the stream and discards unsent output.
 class Connection {
  public:
+  using AcceptCallback = std::function<void(std::unique_ptr<Connection>)>;
+
   virtual ~Connection() = default;
   // Appends `size` uninitialized bytes to the output, which is sent at the end of the batch. The
   // pointer is valid until the next append_output, or until finish_output or handle_close returns.
@@ -65,6 +69,9 @@ class Connection {
   virtual void lower_priority() {}
   // An accepted connection must get its handler inside the accept callback.
   virtual void set_handler(StreamHandler& handler) = 0;
+  // Moves an accepted stream to `target`, which runs `callback` and outlives this reactor. Call it
+  // in handle_input, before any output, while the peer awaits a reply. Then destroy this object.
+  virtual void transfer_to(Reactor& target, AcceptCallback callback) = 0;
   [[nodiscard]] virtual Endpoint get_remote_endpoint() const = 0;
   // Returns the ID of the process that connected to a Unix socket, and otherwise 0.
   [[nodiscard]] virtual uint32_t get_remote_process_id() const { return 0; }
@@ -88,7 +95,7 @@ class Alarm {
 class Reactor {
  public:
   using Task = std::function<void()>;
-  using AcceptCallback = std::function<void(std::unique_ptr<Connection>)>;
+  using AcceptCallback = Connection::AcceptCallback;
 
   virtual ~Reactor() = default;
 
@@ -96,8 +103,6 @@ class Reactor {
   [[nodiscard]] virtual Timestamp get_time() const = 0;
   // Returns how long connections with low priority wait for their turn at present.
   [[nodiscard]] virtual Duration get_input_delay() const { return {}; }
-  // While enabled, large sends may use other cores, at some cost in latency and total CPU time.
-  virtual void set_send_offload(bool /*is_enabled*/) {}
   // Not for secrets.
   virtual uint64_t generate_random() = 0;
 

@@ -16,9 +16,6 @@
 namespace symblock {
 namespace {
 
-// A smaller send costs less than waking a kernel worker.
-constexpr size_t kMinOffloadSize = size_t{32} * 1024;
-
 // Copying fewer bytes costs less than the system call that saves the copy.
 constexpr size_t kMinDirectSize = size_t{32} * 1024;
 // A socket's direct receives of a batch end at the first size. They also end when those of all
@@ -42,6 +39,7 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
 
   void start_connecting(const Endpoint& endpoint);
   void shut_down();
+  void transfer_to(UringLoop& target, Reactor::AcceptCallback callback);
   size_t measure_undelivered_input();
 
   std::byte* append_output(size_t size) {
@@ -79,6 +77,12 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
     SocketAddress address;
   };
 
+  struct Transfer {
+    UringLoop& target;
+    Reactor::AcceptCallback callback;
+    FileDescriptor socket;
+  };
+
   void handle_turn() override { loop_.schedule_socket(*this); }
   void open_socket();
   // On a broken socket, the receive runs to the end of the stream, which reports the close.
@@ -98,6 +102,7 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   void complete_send(int result);
   void complete_poll(int result, uint32_t flags);
   void report_close(int error);
+  void finish_transfer();
 
   UringLoop& loop_;
   StreamHandler* handler_ = nullptr;  // Null after the last callback.
@@ -119,6 +124,7 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   OutputQueue output_;
   CongestionMonitor congestion_monitor_;
   std::unique_ptr<ConnectionAttempt> connection_attempt_;
+  std::shared_ptr<Transfer> transfer_;
 };
 
 void StreamSocket::start_connecting(const Endpoint& endpoint) {
@@ -146,6 +152,20 @@ void StreamSocket::shut_down() {
   leave_queue();
   // The descriptor closes once the operations have ended, but the peer is told now.
   if (socket_.is_open()) shutdown(socket_.get(), SHUT_RDWR);
+}
+
+void StreamSocket::transfer_to(UringLoop& target, Reactor::AcceptCallback callback) {
+  transfer_ = std::make_shared<Transfer>(Transfer{target, std::move(callback), std::move(socket_)});
+  shut_down();
+  if (!is_receiving_) finish_transfer();
+}
+
+// Until its receive has ended, this loop could take input that is meant for the target.
+void StreamSocket::finish_transfer() {
+  UringLoop& target = transfer_->target;
+  target.post([transfer = std::move(transfer_)] {
+    transfer->callback(transfer->target.adopt_socket(std::move(transfer->socket)));
+  });
 }
 
 // Receives are deferred to this thread's calls of io_uring_enter, so no byte moves from the socket
@@ -242,7 +262,6 @@ void StreamSocket::add_operations() {
   } else {
     io_uring_prep_sendmsg(entry, socket_.get(), &output_.prepare_message(), MSG_NOSIGNAL);
   }
-  if (loop_.has_send_offload() && output_.size() >= kMinOffloadSize) entry->flags |= IOSQE_ASYNC;
 }
 
 void StreamSocket::handle_completion(unsigned tag, int result, uint32_t flags) {
@@ -270,6 +289,7 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
   if ((flags & IORING_CQE_F_MORE) == 0) {
     is_receiving_ = false;
     loop_.schedule_socket(*this);
+    if (transfer_) finish_transfer();
   }
   Ring& ring = loop_.get_ring();
   if (result > 0) {
@@ -343,6 +363,9 @@ class UringConnection final : public Connection {
   void set_input_paused(bool is_paused) override { socket_->set_input_paused(is_paused); }
   void lower_priority() override { socket_->lower_priority(); }
   void set_handler(StreamHandler& handler) override { socket_->set_handler(handler); }
+  void transfer_to(Reactor& target, AcceptCallback callback) override {
+    socket_->transfer_to(dynamic_cast<UringLoop&>(target), std::move(callback));
+  }
   [[nodiscard]] Endpoint get_remote_endpoint() const override {
     return socket_->get_remote_endpoint();
   }

@@ -42,7 +42,6 @@ class UringLoop final : public UringReactor, private CompletionTarget {
 
   [[nodiscard]] Timestamp get_time() const override;
   [[nodiscard]] Duration get_input_delay() const override { return turn_queue_.get_delay(); }
-  void set_send_offload(bool is_enabled) override { has_send_offload_ = is_enabled; }
   uint64_t generate_random() override { return random_(); }
   [[nodiscard]] std::unique_ptr<Registration> add_timer(Duration interval, Task task) override;
   [[nodiscard]] std::unique_ptr<Registration> add_batch_hook(Task task) override;
@@ -80,7 +79,6 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   [[nodiscard]] TurnQueue& get_turn_queue() { return turn_queue_; }
   // The bytes that sockets have received without the ring in this batch.
   [[nodiscard]] size_t& get_direct_input_size() { return direct_input_size_; }
-  [[nodiscard]] bool has_send_offload() const { return has_send_offload_; }
   // Marks the batch as one with input, which polling would have received sooner.
   void record_input() { has_input_ = true; }
 
@@ -119,7 +117,6 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   bool is_running_ = false;
   bool is_stopped_ = false;
   bool has_input_ = false;
-  bool has_send_offload_ = false;
   bool is_event_polled_ = false;
   PollingPolicy polling_policy_;
 

@@ -96,7 +96,7 @@ struct Placement {
 };
 
 // A range of routing keys and its cached copies. No node has two copies of one slice, except that
-// the syncing copy may be on another shard of the mirror's node.
+// the syncing copy may be a retained copy, or on another shard of the mirror's node.
 struct Slice {
   RoutingKey first_key = 0;
   RoutingKey last_key = 0;

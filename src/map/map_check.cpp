@@ -60,8 +60,10 @@ const char* find_placement_defect(const ClusterMap& map, const Slice& slice) {
   std::set<NodeId> nodes;
   const auto is_repeated = [&](const CacheCopy& copy) {
     const bool is_syncing = slice.syncing && &copy == &*slice.syncing;
-    return !nodes.insert(copy.shard.node).second &&
-           !(is_syncing && is_sibling_of_mirror(slice, copy.shard));
+    if (is_syncing && (is_sibling_of_mirror(slice, copy.shard) || is_resyncing(slice))) {
+      return false;
+    }
+    return !nodes.insert(copy.shard.node).second;
   };
   if (has_copy_if(slice, is_repeated)) return "a node has two copies";
   if (has_copy_if(slice, [&](const CacheCopy& copy) { return copy.since_epoch > slice.epoch; })) {

@@ -32,7 +32,9 @@ void evict_cached_copy(MapEditor& editor, RoutingKey first_key, NodeId id) {
   const auto is_unreported = [id](const CacheCopy& copy) {
     return copy.shard.node == id && copy.shared_version == 0;
   };
-  if (std::ranges::any_of(current.retained, is_unreported)) return;
+  if (std::ranges::any_of(current.retained, is_unreported) && !is_on_node(current.syncing, id)) {
+    return;
+  }
 
   Slice& slice = editor.edit_slice(first_key);
   if (is_on_node(slice.home, id)) {
@@ -155,6 +157,7 @@ Result<void> admit_node(MapEditor& editor, Node node) {
     // Reports are refused while a node is down, and a new epoch makes its shards repeat them.
     for (const RoutingKey key : select_slices_on_node(editor, node.id)) {
       if (!map.get_slice(key).home) editor.edit_slice(key);
+      resync_retained_copy(editor, key, node);
     }
   }
   return {};

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "map/rollback.hpp"
 
 namespace symblock {
 namespace {
@@ -21,6 +22,12 @@ bool is_current(const Slice& slice, RoutingKey first_key, MapVersion epoch) {
 void drop_retained_copies(Slice& slice) {
   slice.retained.clear();
   slice.has_pre_loss_copies = false;
+}
+
+bool can_mirror_slice(const ClusterMap& map, const Slice& slice, const Node& node) {
+  return !map.settings.is_stopping && slice.home && !slice.is_recovering &&
+         node.role == NodeRole::kController && node.is_up &&
+         node.failure_domain != map.find_node(slice.home->shard.node)->failure_domain;
 }
 
 }  // namespace
@@ -91,9 +98,7 @@ Transition make_retained_report_transition(RoutingKey first_key, ShardId shard,
 }
 
 bool can_add_syncing_copy(const ClusterMap& map, const Slice& slice, const Node& node) {
-  return !map.settings.is_stopping && slice.home && !slice.is_recovering && !slice.syncing &&
-         node.role == NodeRole::kController && node.is_up && !has_copy_on_node(slice, node.id) &&
-         node.failure_domain != map.find_node(slice.home->shard.node)->failure_domain;
+  return !slice.syncing && !has_copy_on_node(slice, node.id) && can_mirror_slice(map, slice, node);
 }
 
 bool is_sibling_of_mirror(const Slice& slice, ShardId shard) {
@@ -112,6 +117,35 @@ Result<void> add_syncing_copy(MapEditor& editor, RoutingKey first_key, ShardId s
   }
   editor.edit_slice(first_key).syncing = CacheCopy{.shard = shard, .since_epoch = map.version};
   return {};
+}
+
+bool is_resyncing(const Slice& slice) {
+  return slice.syncing &&
+         std::ranges::count(slice.retained, slice.syncing->shard, &CacheCopy::shard) != 0;
+}
+
+void resync_retained_copy(MapEditor& editor, RoutingKey first_key, const Node& node) {
+  const ClusterMap& map = editor.get_map();
+  const Slice& slice = map.get_slice(first_key);
+  const auto copy = std::ranges::find(slice.retained, node.id,
+                                      [](const CacheCopy& entry) { return entry.shard.node; });
+  if (copy == slice.retained.end() || is_copy_distrusted(map, *copy) || slice.has_pre_loss_copies ||
+      node.is_draining || !can_mirror_slice(map, slice, node)) {
+    return;
+  }
+  record_probe("map.retained_copy_resyncs");
+  const CacheCopy syncing{.shard = copy->shard, .since_epoch = map.version};
+  editor.edit_slice(first_key).syncing = syncing;
+}
+
+Transition make_copy_cancellation_transition(RoutingKey first_key, MapVersion epoch) {
+  return [=](MapEditor& editor) -> Result<void> {
+    if (!is_current(editor.get_map().get_slice(first_key), first_key, epoch)) {
+      return make_stale_error(first_key);
+    }
+    editor.edit_slice(first_key).syncing.reset();
+    return {};
+  };
 }
 
 Result<void> swap_home_and_mirror(MapEditor& editor, RoutingKey first_key) {

@@ -30,6 +30,13 @@ bool is_sibling_of_mirror(const Slice& slice, ShardId shard);
 // Also accepts a sibling of the mirror, without which two controllers could not even out shards.
 Result<void> add_syncing_copy(MapEditor& editor, RoutingKey first_key, ShardId shard);
 
+// Whether the syncing copy is a retained copy too. It then stays valid as one.
+bool is_resyncing(const Slice& slice);
+// Makes the retained copy on `node` the syncing copy, in place of any other, if it qualifies.
+void resync_retained_copy(MapEditor& editor, RoutingKey first_key, const Node& node);
+// Drops the syncing copy, so that the planner chooses another.
+Transition make_copy_cancellation_transition(RoutingKey first_key, MapVersion epoch);
+
 // The home and the mirror trade roles. Requires a slice with a mirror and no syncing copy.
 Result<void> swap_home_and_mirror(MapEditor& editor, RoutingKey first_key);
 

@@ -66,7 +66,13 @@ Result<void> NodeRuntime::start_threads(NodeRole role) {
             "shard", node_.shard_count,
             role == NodeRole::kPool ? UringOptions{.max_poll_time = {}} : UringOptions{});
       })
-      .map([this](ThreadGroup threads) { shard_threads_ = std::move(threads); });
+      .and_then([&](ThreadGroup threads) {
+        shard_threads_ = std::move(threads);
+        return start_thread_group(
+            "copy", role == NodeRole::kController ? node_.shard_count : 0,
+            {.receive_buffer_count = 16, .receive_buffer_size = 64 * 1024, .max_poll_time = {}});
+      })
+      .map([this](ThreadGroup threads) { copy_threads_ = std::move(threads); });
 }
 
 void NodeRuntime::start_open_timer(const std::filesystem::path& data_directory) {

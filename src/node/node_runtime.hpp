@@ -43,6 +43,8 @@ class NodeRuntime {
 
   [[nodiscard]] ControlPort& get_control_port() { return *control_loop_; }
   [[nodiscard]] const ThreadGroup& get_shard_threads() const { return shard_threads_; }
+  // One per shard of a controller.
+  [[nodiscard]] const ThreadGroup& get_copy_threads() const { return copy_threads_; }
   [[nodiscard]] MapStore& get_map_store() { return store_; }
   [[nodiscard]] ShardMetrics& get_metrics(uint32_t shard_index) { return metrics_[shard_index]; }
   [[nodiscard]] Identity get_identity(uint32_t shard_index) const;
@@ -69,6 +71,7 @@ class NodeRuntime {
   MapWriter map_writer_;
   bool has_served_ = false;
   std::vector<ShardMetrics> metrics_;
+  ThreadGroup copy_threads_;  // They outlive the shards' threads, which post to them.
   ThreadGroup shard_threads_;
   std::unique_ptr<ReactorThread> control_thread_;
   std::unique_ptr<Registration> open_timer_;

@@ -13,6 +13,7 @@
 #include "cache/cache_check.hpp"
 #include "cache/cache_file.hpp"
 #include "controller/controller_shard.hpp"
+#include "controller/copy_worker.hpp"
 #include "etcd/etcd_member.hpp"
 #include "node/cache_mapping.hpp"
 #include "node/nbd_service.hpp"
@@ -59,6 +60,13 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   const ControllerOptions options{.max_dirty_age = config.max_dirty_age,
                                   .destage_threshold = config.destage_threshold,
                                   .failure_timeout = config.failure_timeout};
+  PerThread<CopyWorker> copy_workers(runtime.get_copy_threads());
+  (void)run_on_threads(runtime.get_copy_threads(), [&](UringReactor& reactor, uint32_t index) {
+    copy_workers[index] = std::make_unique<CopyWorker>(
+        reactor, runtime.get_map_store(), runtime.get_identity(index),
+        get_shard_region(memory, controller.shard_count, index), config.failure_timeout);
+    return Result<void>();
+  });
   PerThread<ControllerShard> shards(runtime.get_shard_threads());
   const auto start_shard = [&](UringReactor& reactor, uint32_t index) -> Result<void> {
     const MutableByteSpan region = get_shard_region(memory, controller.shard_count, index);
@@ -68,7 +76,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     }
     shards[index] = std::make_unique<ControllerShard>(
         reactor, runtime.get_map_store(), runtime.get_control_port(), runtime.get_metrics(index),
-        runtime.get_identity(index), region, options);
+        runtime.get_identity(index), region, *copy_workers[index], options);
     prefault_heap(region.size() / 32);
     return shards[index]->listen(runtime.get_endpoint(index));
   };

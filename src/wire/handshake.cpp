@@ -70,12 +70,13 @@ ChannelState& Handshake::open_channel(const Endpoint& endpoint, ShardId target,
   return channel;
 }
 
-void Handshake::accept_connection(std::unique_ptr<Connection> connection) {
-  if (!channels_.can_accept_channel()) return;
+ChannelState* Handshake::accept_connection(std::unique_ptr<Connection> connection) {
+  if (!channels_.can_accept_channel()) return nullptr;
   ChannelState& channel = add_channel(/*is_outgoing=*/false);
   channel.connection = std::move(connection);
   channel.connection->set_handler(channel);
   limits_.add_pending_channel(channel);
+  return &channel;
 }
 
 bool Handshake::handle_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) {

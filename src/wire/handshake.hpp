@@ -28,7 +28,8 @@ class Handshake {
 
   // A `target.node` of 0 accepts any node of the cluster.
   ChannelState& open_channel(const Endpoint& endpoint, ShardId target, uint64_t target_incarnation);
-  void accept_connection(std::unique_ptr<Connection> connection);
+  // Returns null if there are too many channels.
+  ChannelState* accept_connection(std::unique_ptr<Connection> connection);
 
   // Returns false unless the frame is a well-formed handshake frame that the channel expects.
   bool handle_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body);

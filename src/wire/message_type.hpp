@@ -50,6 +50,12 @@ enum class MessageType : uint16_t {
   kShardFlush = 43,
   kShardListExtents = 60,
   kBlockFetch = 44,
+  kSyncList = 48,
+  kSyncCompare = 49,
+
+  // Between the copy workers of controller shards: controller/copy_worker.hpp.
+  kCopyRead = 50,
+  kCopyBlock = 51,
 
   // Controller shards to pool shards: wire/pool_messages.hpp.
   kPoolWrite = 64,

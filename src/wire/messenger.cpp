@@ -57,6 +57,19 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
     return {};
   }
 
+  // Connects to `target` at the port of `shard`.
+  Channel& open_channel(ShardId shard, ShardId target) {
+    const MapPointer& map = adopted_.get_map();
+    const Node* node = map ? map->find_node(shard.node) : nullptr;
+    SYMBLOCK_CHECK(node != nullptr);
+    return handshake_.open_channel(node->get_endpoint(shard.index), target, node->incarnation);
+  }
+
+  void share_port(const std::shared_ptr<MessengerCore>& worker) {
+    worker_ = worker;
+    worker_reactor_ = &worker->reactor_;
+  }
+
   Result<void> listen_for_datagrams(const Endpoint& endpoint) {
     return responder_.open_socket(reactor_, endpoint, *this).map([this] {
       segment_context_.socket = responder_.find_socket();
@@ -220,7 +233,32 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
     }
   }
 
+  // Returns whether the hello is for the worker, which then gets it with its connection.
+  bool transfer_to_worker(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
+    ByteSpan input = body;
+    const auto sender = consume_value<HandshakeHeader>(input);
+    const auto hello = consume_value<HelloRequest>(input);
+    if (worker_reactor_ == nullptr || channel.phase != ChannelPhase::kUnidentified ||
+        channel.is_outgoing() || !sender || !hello ||
+        hello->target != get_worker_id(adopted_.get_identity().shard)) {
+      return false;
+    }
+    ByteVector frame;
+    append_value(frame, header);
+    append_bytes(frame, body);
+    channel.connection->transfer_to(
+        *worker_reactor_, [weak_worker = worker_, frame](std::unique_ptr<Connection> connection) {
+          const auto worker = weak_worker.lock();
+          if (!worker) return;
+          ChannelState* accepted = worker->handshake_.accept_connection(std::move(connection));
+          if (accepted != nullptr) worker->handle_input(*accepted, frame);
+        });
+    channels_.close_channel(channel, 0, "transferred to the worker");
+    return true;
+  }
+
   void route_frame(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
+    if (header.type == MessageType::kHello && transfer_to_worker(channel, header, body)) return;
     bool is_valid = false;
     switch (header.type) {
       case MessageType::kHello:
@@ -365,6 +403,8 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   MapCatchUp catch_up_;
   Handshake handshake_;
   std::vector<std::unique_ptr<Registration>> registrations_;
+  std::weak_ptr<MessengerCore> worker_;  // Locked only on the thread of worker_reactor_.
+  Reactor* worker_reactor_ = nullptr;
 };
 
 void Channel::offer_datagrams() {
@@ -413,11 +453,12 @@ const DatagramMetrics& Messenger::get_datagram_metrics() const {
   return core_->get_datagram_metrics();
 }
 
-Channel& Messenger::connect(ShardId shard) {
-  const Node* node = get_map() ? get_map()->find_node(shard.node) : nullptr;
-  SYMBLOCK_CHECK(node != nullptr);
-  return core_->get_handshake().open_channel(node->get_endpoint(shard.index), shard,
-                                             node->incarnation);
+void Messenger::share_port(const Messenger& worker) { core_->share_port(worker.core_); }
+
+Channel& Messenger::connect(ShardId shard) { return core_->open_channel(shard, shard); }
+
+Channel& Messenger::connect_worker(ShardId shard) {
+  return core_->open_channel(shard, get_worker_id(shard));
 }
 
 Channel& Messenger::connect_shared(ShardId shard) {

@@ -13,7 +13,8 @@
 // - Both ends have proven the connecting side's credential. A host's channel carries only block and
 //   admin requests, and closes when the map revokes its key.
 //
-// A shard has one Messenger with its node's identity. Any other one in the process is a host.
+// A shard and its worker each have one Messenger with their node's identity. Any other one in the
+// process is a host.
 #pragma once
 
 #include <chrono>
@@ -58,6 +59,9 @@ Identity make_client_identity(const auto& config) {
   return {
       .cluster_id = config.cluster_id, .name = config.host_name, .credential = config.credential};
 }
+
+// Returns the ID of a shard's worker, which has its own Messenger on another thread.
+constexpr ShardId get_worker_id(ShardId shard) { return {shard.node, shard.index | 1U << 16}; }
 
 // Never reused by a Messenger. 0 is "no channel".
 using ChannelId = uint64_t;
@@ -263,8 +267,12 @@ class Messenger {
   Result<void> listen(const Endpoint& endpoint);
   // Receives requests on the UDP port of `endpoint` too. At most once per Messenger.
   Result<void> listen_for_datagrams(const Endpoint& endpoint);
+  // Passes the connections for this shard's worker to `worker`, whose reactor outlives this one's.
+  void share_port(const Messenger& worker);
   // `shard.node` must be in the adopted map.
   Channel& connect(ShardId shard);
+  // As connect, to the worker of `shard`.
+  Channel& connect_worker(ShardId shard);
   // As connect, but returns the open channel with `shard` if there is one, whichever end opened it.
   // If both ends connect at once, the channel of the higher shard ID closes with ECONNRESET.
   Channel& connect_shared(ShardId shard);

@@ -6,6 +6,7 @@
 #include "client/client.hpp"
 #include "control/control_loop.hpp"
 #include "controller/controller_shard.hpp"
+#include "controller/copy_worker.hpp"
 #include "pool/pool_shard.hpp"
 #include "simulation/engine/disk.hpp"
 #include "simulation/engine/memory_database.hpp"
@@ -46,7 +47,9 @@ class ControllerComponent final : public ComponentProcess {
 
  private:
   ByteVector cache_ = ByteVector(size_t{48} * kBlockSize);
-  ControllerShard shard_{reactor, store, *this, metrics, identity, cache_, {.max_dirty_age = 40ms}};
+  CopyWorker copy_worker_{reactor, store, identity, cache_, ControllerOptions().failure_timeout};
+  ControllerShard shard_{reactor,  store,  *this,        metrics,
+                         identity, cache_, copy_worker_, {.max_dirty_age = 40ms}};
 };
 
 class PoolComponent final : public ComponentProcess {

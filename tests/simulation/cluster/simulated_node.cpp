@@ -9,6 +9,7 @@
 #include "cache/cache_file.hpp"
 #include "cache/cache_history.hpp"
 #include "control/control_loop.hpp"
+#include "controller/copy_worker.hpp"
 #include "map/map_format.hpp"
 #include "pool/log_format.hpp"
 #include "pool/pool_shard.hpp"
@@ -25,6 +26,7 @@ class SimulatedNode::Instance final : public ControlPort {
         node_(node),
         environment_(node.environment_) {
     for (uint32_t index = 0; index <= metrics.size(); ++index) process.add_reactor();
+    if (node.is_controller()) process.add_reactor();
     database_ = environment_.database.connect(*process.get_reactors().back());
     if (!node.saved_map_.empty()) check_result(store.apply_update(node.saved_map_));
     if (node.is_controller()) {
@@ -108,10 +110,15 @@ class SimulatedNode::Instance final : public ControlPort {
         {kClusterId, environment_.world.get_random().draw_bits(), description.shard_count});
     SYMBLOCK_CHECK(identity.has_value());
     for (uint32_t index = 0; index < description.shard_count; ++index) {
+      const MutableByteSpan region =
+          get_shard_region(node_.get_cache(), description.shard_count, index);
+      const ControllerOptions& options = environment_.options.controller;
+      copy_workers_.push_back(
+          std::make_unique<CopyWorker>(*process.get_reactors()[description.shard_count], store,
+                                       make_identity(index), region, options.failure_timeout));
       controller_shards_.push_back(std::make_unique<ControllerShard>(
           *process.get_reactors()[index], store, *this, metrics[index], make_identity(index),
-          get_shard_region(node_.get_cache(), description.shard_count, index),
-          environment_.options.controller));
+          region, *copy_workers_.back(), options));
       check_result(controller_shards_.back()->listen(description.get_endpoint(index)));
     }
     CacheHistory history(node_.get_cache(), node_.cache_change_time_);
@@ -182,6 +189,7 @@ class SimulatedNode::Instance final : public ControlPort {
   Environment& environment_;
   std::unique_ptr<MapDatabase> database_;
   std::unique_ptr<ControlLoop> control_loop_;
+  std::vector<std::unique_ptr<CopyWorker>> copy_workers_;
   std::vector<std::unique_ptr<ControllerShard>> controller_shards_;
   std::vector<std::unique_ptr<PoolShard>> pool_shards_;
   std::vector<Transition> held_proposals_;

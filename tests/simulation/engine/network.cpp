@@ -70,7 +70,9 @@ class Network::SimulatedConnection final : public Connection {
  public:
   SimulatedConnection(Network& network, SocketPointer socket)
       : network_(network), socket_(std::move(socket)) {}
-  ~SimulatedConnection() override { network_.close_socket(socket_); }
+  ~SimulatedConnection() override {
+    if (socket_ != nullptr) network_.close_socket(socket_);
+  }
 
   std::byte* append_output(size_t size) override {
     ByteVector& output = socket_->output;
@@ -95,6 +97,13 @@ class Network::SimulatedConnection final : public Connection {
     network_.schedule_delivery(socket_);
   }
   void set_handler(StreamHandler& handler) override { socket_->handler = &handler; }
+  void transfer_to(Reactor& target, AcceptCallback callback) override {
+    socket_->reactor = dynamic_cast<SimulatedReactor&>(target).shared_from_this();
+    socket_->handler = nullptr;
+    target.post([&network = network_, socket = std::move(socket_), callback = std::move(callback)] {
+      callback(std::make_unique<SimulatedConnection>(network, socket));
+    });
+  }
   [[nodiscard]] Endpoint get_remote_endpoint() const override { return socket_->peer->endpoint; }
 
  private:

@@ -1,6 +1,7 @@
 // Copying a slice to a new mirror.
 #include <gtest/gtest.h>
 
+#include "simulation/cluster/cache_damage.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -23,15 +24,19 @@ void promote_copy(Scenario& scenario, const SimulatedNode& target) {
 }
 
 // Resets the connection once `target` has the whole copy. Returns the trap of the next connection.
-FrameTrap& break_copy_stream(Scenario& scenario, SimulatedNode& target) {
+// `extend_stream` runs while the end of the copy is in transit.
+FrameTrap& break_copy_stream(
+    Scenario& scenario, SimulatedNode& target, const std::function<void()>& extend_stream = [] {}) {
   const std::string home = scenario.get_home().get_host();
   FrameTrap& copy_end = scenario.add_trap(match_frames(MessageType::kSyncEnd));
   scenario.start_copy(target);
   scenario.wait_for_trap(copy_end);
+  extend_stream();
   FrameTrap& acknowledgement =
       scenario.add_trap(match_frames(MessageType::kMirrorAck, target.get_host(), home));
   scenario.release_trap(copy_end);
   scenario.wait_for_trap(acknowledgement);
+  scenario.run_for(2ms);
   FrameTrap& reconnection =
       scenario.add_trap(match_frames(MessageType::kHello, home, target.get_host()));
   scenario.get_network().reset_connection(*acknowledgement.held_streams.begin());
@@ -75,6 +80,57 @@ TEST(Syncing, DelayedCopyOfABlockDoesNotHideItsSuccessor) {
   });
 }
 
+// Trims kBlock and writes other blocks while its copy's frame of `held_type` is in transit.
+void change_block_during_fetch(Scenario& scenario, MessageType held_type) {
+  scenario.write(0);
+  SimulatedNode& target = scenario.get_spare_node();
+  FrameTrap& trap = scenario.add_trap(match_frames(held_type));
+  scenario.start_copy(target);
+  scenario.wait_for_trap(trap);
+  scenario.trim(0);
+  scenario.write(0, 0, 8);
+  scenario.write(0, 0, 8);
+  scenario.release_trap(trap);
+  promote_copy(scenario, target);
+  scenario.read(1);
+  scenario.finish_scenario();
+}
+
+TEST(Syncing, FetchedBlockDoesNotUndoATrimThatOvertookIt) {
+  run_scenario("skip_changed_blocks", [](Scenario& scenario) {
+    change_block_during_fetch(scenario, MessageType::kCopyBlock);
+  });
+}
+
+TEST(Syncing, SlotIsReusedBeforeItIsFetched) {
+  run_scenario(
+      {}, [](Scenario& scenario) { change_block_during_fetch(scenario, MessageType::kCopyRead); });
+}
+
+TEST(Syncing, HomeRepairsADamagedBlockInsteadOfItsFetch) {
+  run_scenario("verify_fetched_blocks", [](Scenario& scenario) {
+    scenario.write(0);
+    corrupt_cached_block(scenario.get_home(), {scenario.volume.id, kBlock});
+    SimulatedNode& target = scenario.get_spare_node();
+    scenario.start_copy(target);
+    promote_copy(scenario, target);
+    scenario.finish_scenario();
+  });
+}
+
+TEST(Syncing, HomeSendsTheBlocksWhoseFetchTimesOut) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& target = scenario.get_spare_node();
+    const FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kCopyBlock));
+    scenario.start_copy(target);
+    promote_copy(scenario, target);
+    Scenario::require(!trap.held_streams.empty(), "a held fetch");
+    scenario.read(1);
+    scenario.finish_scenario();
+  });
+}
+
 TEST(Syncing, RestartedCopyDropsWhatTheBrokenStreamDelivered) {
   run_scenario("clear_at_sync_begin", [](Scenario& scenario) {
     scenario.write(0);
@@ -94,9 +150,12 @@ TEST(Syncing, RecordsOfABrokenStreamDoNotKeepTheCopyFromRestarting) {
   const auto script = [](Scenario& scenario) {
     // The last write takes the cache from below the limit of a home to above that of a mirror.
     for (uint64_t block = 0; block < 88; block += 8) scenario.write(0, block, 8);
-    scenario.write(0, 88, 22);
+    const auto write_last_blocks = [&] {
+      scenario.submit(0, kWrite, 88, 22);
+      scenario.run_for(kShortDelay);
+    };
     SimulatedNode& target = scenario.get_spare_node();
-    scenario.release_trap(break_copy_stream(scenario, target));
+    scenario.release_trap(break_copy_stream(scenario, target, write_last_blocks));
     promote_copy(scenario, target);
     scenario.finish_scenario();
   };

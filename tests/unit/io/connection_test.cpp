@@ -265,16 +265,23 @@ TEST_F(ConnectionTest, KeepsConcurrentStreamsIntactWhenReceiveBuffersRunOut) {
   for (const Stream& client : clients) EXPECT_EQ(client.drain_count, 1);
 }
 
-TEST_F(ConnectionTest, OffloadedSendsStayInOrderAndCanBeCancelled) {
-  reactor->set_send_offload(true);
-  ASSERT_TRUE(start_listener(endpoint));
-  expect_transfer(endpoint);
-  servers[0].connection->set_input_paused(true);
-  clients[0].send_bytes(data);
-  run_for(5ms);
-  clients[0].connection.reset();
-  servers[0].connection->set_input_paused(false);
-  EXPECT_TRUE(run_until([&] { return servers[0].close_error.has_value(); }));
+TEST_F(ConnectionTest, TransferredConnectionGetsAllLaterInput) {
+  connect_pair();
+  Stream& transferred = servers.emplace_back();
+  const ByteSpan one_byte = ByteSpan(data).first(1);
+  servers[0].input_callback = [&] {
+    servers[0].connection->transfer_to(*reactor, [&](std::unique_ptr<Connection> connection) {
+      transferred.connection = std::move(connection);
+      transferred.connection->set_handler(transferred);
+      transferred.send_bytes(one_byte);
+    });
+    servers[0].connection.reset();
+  };
+  clients[0].input_callback = [&] { clients[0].send_bytes(data); };
+  clients[0].send_bytes(one_byte);
+  ASSERT_TRUE(run_until([&] { return transferred.input.size() >= data.size(); }));
+  EXPECT_EQ(transferred.input, data);
+  EXPECT_EQ(servers[0].input.size(), 1);
 }
 
 TEST_F(ConnectionTest, PausedInputHoldsBackTheSender) {

@@ -5,13 +5,13 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <map>
 #include <utility>
 #include <vector>
 
 #include "base/hash.hpp"
 #include "base/prefetch_entry.hpp"
 #include "base/types.hpp"
+#include "block/completion_index.hpp"
 #include "block/record.hpp"
 #include "block/request_id.hpp"
 #include "block/routing.hpp"
@@ -31,7 +31,7 @@ class CompletionTable {
     uint64_t request_id = 0;
     BlockAddress address;
     Handle handle = 0;
-    bool is_indexed = false;
+    CompletionIndex::EntryId entry_id = 0;
   };
 
   // Mirrors the table's facts in other storage. The default keeps none.
@@ -71,23 +71,26 @@ class CompletionTable {
     if (header.request_id == 0 || header.request_id < window.watermark) return;
     const auto position = find_position(window, header.request_id);
     if (position != window.completions.end() && position->request_id == header.request_id) return;
-    window.completions.insert(position, {header.request_id,
-                                         {header.volume_id, get_anchor_block(header.first_block)},
-                                         get_storage().store_completion(header)});
-    scan_cost_ -= std::min(scan_cost_, kIndexCost);
-    if (!std::exchange(window.has_unindexed_completions, true)) {
-      unindexed_windows_.push_back(key);
-    }
-    window.was_written = true;
-    if (++added_count_ % kAddsPerClockStep == 0) index_next_idle_window();
+    const BlockAddress address{header.volume_id, get_anchor_block(header.first_block)};
+    const CompletionIndex::Entry entry{get_routing_key(address.volume_id, address.block_index),
+                                       header.session_id, header.request_id};
+    window.completions.insert(position,
+                              {header.request_id, address, get_storage().store_completion(header),
+                               index_.add_entry(entry)});
   }
 
   // Calls `visit(const RecordHeader&)` for each completion record whose routing key lies in
-  // [first_key, last_key]. The header also has its window's watermark. The amortized time is
-  // proportional to the number of those records.
+  // [first_key, last_key]. The header also has its window's watermark.
   void for_each_record(RoutingKey first_key, RoutingKey last_key, auto&& visit) const {
-    for (const auto& [key, address] : find_records(first_key, last_key))
-      visit(make_header(key, address));
+    for (const auto& [key, session_id, request_id] : index_.find_entries(first_key, last_key)) {
+      const WindowState& window = windows_.at({session_id, get_window_index(request_id)});
+      const BlockAddress address = find_position(window, request_id)->address;
+      visit(RecordHeader{.volume_id = address.volume_id,
+                         .first_block = address.block_index,
+                         .session_id = session_id,
+                         .request_id = request_id,
+                         .watermark = window.watermark});
+    }
   }
 
   // Calls `visit(const RecordHeader&)` with the watermark of each window.
@@ -105,23 +108,21 @@ class CompletionTable {
         continue;
       }
       for (const Completion& completion : entry->second.completions) {
-        release_completion(entry->first.session_id, completion);
+        release_completion(completion);
       }
       if (entry->second.watermark_handle != 0) {
         get_storage().release(entry->second.watermark_handle);
       }
       entry = windows_.erase(entry);
     }
-    std::erase_if(unindexed_windows_,
-                  [this](const WindowKey& key) { return !windows_.contains(key); });
   }
 
   // Drops each completion record whose routing key lies in [first_key, last_key].
   void erase_completions(RoutingKey first_key, RoutingKey last_key) {
-    for (const auto& [key, address] : find_records(first_key, last_key)) {
-      WindowState& window = windows_.at(key.get_window_key());
-      const auto position = find_position(window, key.request_id);
-      release_completion(key.session_id, *position);
+    for (const auto& [key, session_id, request_id] : index_.find_entries(first_key, last_key)) {
+      WindowState& window = windows_.at({session_id, get_window_index(request_id)});
+      const auto position = find_position(window, request_id);
+      release_completion(*position);
       window.completions.erase(position);
     }
   }
@@ -143,87 +144,12 @@ class CompletionTable {
   struct WindowState {
     uint64_t watermark = 0;
     Handle watermark_handle = 0;
-    bool has_unindexed_completions = false;
-    bool was_written = false;             // Since the clock hand passed it.
     std::vector<Completion> completions;  // Ordered by request ID.
   };
 
-  struct IndexKey {
-    RoutingKey routing_key = 0;
-    SessionId session_id = 0;
-    uint64_t request_id = 0;
-
-    [[nodiscard]] WindowKey get_window_key() const {
-      return {session_id, get_window_index(request_id)};
-    }
-    friend auto operator<=>(const IndexKey&, const IndexKey&) = default;
-  };
-
-  using KeyIndex = std::map<IndexKey, BlockAddress>;
-
-  // Adding a record to the index and removing it takes as long as this many steps of a scan.
-  static constexpr size_t kIndexCost = 32;
-  static constexpr size_t kAddsPerClockStep = 16;
-
-  static IndexKey make_index_key(SessionId session_id, const Completion& completion) {
-    return {get_routing_key(completion.address.volume_id, completion.address.block_index),
-            session_id, completion.request_id};
-  }
-
-  [[nodiscard]] RecordHeader make_header(const IndexKey& key, const BlockAddress& address) const {
-    return {.volume_id = address.volume_id,
-            .first_block = address.block_index,
-            .session_id = key.session_id,
-            .request_id = key.request_id,
-            .watermark = windows_.at(key.get_window_key()).watermark};
-  }
-
-  // Most records are dropped by their window's next write. So queries scan the new ones, and index
-  // them only once the scans have cost more than indexing each record when it was added.
-  [[nodiscard]] KeyIndex find_records(RoutingKey first_key, RoutingKey last_key) const {
-    if (scan_cost_ > kIndexCost * unindexed_windows_.size()) update_index();
-    KeyIndex records(key_index_.lower_bound({first_key}),
-                     key_index_.upper_bound({last_key, UINT64_MAX, UINT64_MAX}));
-    for (const WindowKey& key : unindexed_windows_) prefetch_entry(windows_, key);
-    for (const WindowKey& window_key : unindexed_windows_) {
-      ++scan_cost_;
-      for (const Completion& completion : windows_.at(window_key).completions) {
-        ++scan_cost_;
-        const IndexKey key = make_index_key(window_key.session_id, completion);
-        if (key.routing_key >= first_key && key.routing_key <= last_key) {
-          records.emplace(key, completion.address);
-        }
-      }
-    }
-    return records;
-  }
-
-  void update_index() const {
-    scan_cost_ = 0;
-    for (const WindowKey& key : std::exchange(unindexed_windows_, {})) index_window(key);
-  }
-
-  void index_window(const WindowKey& key) const {
-    WindowState& window = windows_.at(key);
-    window.has_unindexed_completions = false;
-    for (Completion& completion : window.completions) {
-      if (std::exchange(completion.is_indexed, true)) continue;
-      key_index_.emplace(make_index_key(key.session_id, completion), completion.address);
-    }
-  }
-
-  // A burst leaves many windows that are not written again, and which no query should scan.
-  void index_next_idle_window() {
-    clock_hand_ = (clock_hand_ + 1) % unindexed_windows_.size();
-    WindowKey& key = unindexed_windows_[clock_hand_];
-    if (std::exchange(windows_.at(key).was_written, false)) return;
-    index_window(std::exchange(key, unindexed_windows_.back()));
-    unindexed_windows_.pop_back();
-  }
-
-  void release_completion(SessionId session_id, const Completion& completion) {
+  void release_completion(const Completion& completion) {
     get_storage().release(completion.handle);
-    if (completion.is_indexed) key_index_.erase(make_index_key(session_id, completion));
+    index_.remove_entry(completion.entry_id);
   }
 
   static std::vector<Completion>::const_iterator find_position(const WindowState& window,
@@ -237,9 +163,8 @@ class CompletionTable {
     window.watermark = header.watermark;
     window.watermark_handle = get_storage().store_watermark(window.watermark_handle, header);
     const auto end = find_position(window, window.watermark);
-    std::for_each(window.completions.cbegin(), end, [&](const Completion& completion) {
-      release_completion(header.session_id, completion);
-    });
+    std::for_each(window.completions.cbegin(), end,
+                  [&](const Completion& completion) { release_completion(completion); });
     window.completions.erase(window.completions.cbegin(), end);
   }
 
@@ -247,13 +172,8 @@ class CompletionTable {
 
   Storage no_storage_;
   Storage* storage_ = nullptr;
-  // A query changes the index, and the flags that say what it contains.
-  mutable tsl::robin_map<WindowKey, WindowState, WindowKeyHash> windows_;
-  mutable std::vector<WindowKey> unindexed_windows_;
-  mutable KeyIndex key_index_;
-  mutable size_t scan_cost_ = 0;
-  size_t added_count_ = 0;
-  size_t clock_hand_ = 0;  // In unindexed_windows_.
+  tsl::robin_map<WindowKey, WindowState, WindowKeyHash> windows_;
+  CompletionIndex index_;
 };
 
 }  // namespace symblock

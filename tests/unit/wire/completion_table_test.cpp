@@ -48,10 +48,6 @@ TEST(CompletionTable, RangeQueriesMatchAModelThroughRandomChanges) {
     const auto is_in_range = [&](const auto& entry) {
       return entry.second >= first_key && entry.second <= last_key;
     };
-    // Only a series of queries makes the table index its records.
-    for (int count = step % 50 == 0 ? 100 : 0; count > 0; --count) {
-      table.for_each_record(0, 0, [](const RecordHeader&) { ADD_FAILURE(); });
-    }
     const uint64_t action = random() % 100;
     if (action < 88) {
       const uint64_t watermark = watermarks[session_id] += random() % 2;

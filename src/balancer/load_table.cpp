@@ -101,10 +101,12 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model)
     shards_.push_back(
         {.controller_index = controllers_.size() - 1, .is_draining = shard.node->is_draining});
     serving_count += shard.node->is_draining ? 0 : 1;
+    partner_count_ += shard.node->is_draining ? 0 : static_cast<double>(shard.partners.size());
     forwarding_work += traffic_factor * model.get_forwarding_work(shard.id);
     total_penalty += shard.node->is_draining ? 0 : model.get_speeds().get_penalty(shard.id);
   }
   serving_count = std::max(serving_count, 1.0F);
+  partner_count_ /= serving_count;
 
   // Synthetic requests, spread over all keys, even out the slice counts of an idle cluster.
   const Load idle_load =
@@ -202,7 +204,7 @@ void LoadTable::add_load(const LoadChange& change) {
 
 void LoadTable::add_keys(ShardPair shards, double key_share) {
   for (const size_t index : {shards.home, shards.mirror}) shards_[index].key_share += key_share;
-  pair_key_shares_[std::minmax(shards.home, shards.mirror)] += 2 * key_share;
+  pair_key_shares_[std::minmax(shards.home, shards.mirror)] += partner_count_ * key_share;
 }
 
 std::pair<double, size_t> LoadTable::get_rank(size_t index) const {
@@ -264,7 +266,7 @@ double LoadTable::get_pair_key_share(ShardPair shards) const {
 }
 
 double LoadTable::compute_pair_gain(const MovableSlice& slice, ShardPair target) const {
-  const double change = 2 * slice.key_share;
+  const double change = partner_count_ * slice.key_share;
   return 2 * change * (get_pair_key_share(slice.shards) - get_pair_key_share(target) - change);
 }
 

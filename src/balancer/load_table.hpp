@@ -94,10 +94,10 @@ class LoadTable {
   // by `margin` plus `noise_factor` standard deviations.
   [[nodiscard]] double compute_false_gain(const LoadChanges& changes, double margin,
                                           double noise_factor) const;
-  // Returns the keys that two shards have in common, over the mean of a ring of partners.
+  // Returns the keys that two shards have in common, over the mean of all pairs of partners.
   [[nodiscard]] double get_pair_key_share(ShardPair shards) const;
   // Returns how much a move to another pair would lower the sum of the pairs' squared key shares.
-  // With equal pairs, the two partners of a failed shard take over equal parts.
+  // With equal pairs, the partners of a failed shard take over equal parts.
   [[nodiscard]] double compute_pair_gain(const MovableSlice& slice, ShardPair target) const;
   // Pins all slices but the pieces whose home is one of `bottlenecks`, unless that set is empty.
   void focus_on_bottlenecks(const std::set<ShardId>& bottlenecks);
@@ -122,6 +122,7 @@ class LoadTable {
   std::vector<MovableSlice> slices_;
   std::set<std::pair<double, size_t>> ranks_;
   std::map<std::pair<size_t, size_t>, double> pair_key_shares_;  // The lower index is first.
+  double partner_count_ = 0;  // The mean of the shards that are not draining.
   bool is_repairing_ = false;
 };
 

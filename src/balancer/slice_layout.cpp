@@ -30,13 +30,14 @@ void SliceLayout::link_partners() {
   for (const size_t step : {size_t{1}, ring.size() - 1}) {
     for (size_t position = 0; position < ring.size(); ++position) {
       const Node& node = *shards_[ring[position]].node;
+      size_t count = 0;
       for (size_t distance = 1; distance < ring.size(); ++distance) {
         const size_t neighbor = ring[(position + distance * step) % ring.size()];
         const Node& other = *shards_[neighbor].node;
         if (other.is_draining || other.failure_domain == node.failure_domain) continue;
         add_partner(ring[position], neighbor);
         if (!node.is_draining) add_partner(neighbor, ring[position]);
-        break;
+        if (++count == kPartnerCount / 2) break;
       }
     }
   }

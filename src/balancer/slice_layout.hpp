@@ -22,7 +22,7 @@ struct ShardUsage {
   uint32_t home_count = 0;
   uint32_t copy_count = 0;  // Homes and mirrors, once the syncing copies have replaced mirrors.
   uint32_t syncing_count = 0;
-  // The nearest shard in each direction of the ring that is in another failure domain and is not
+  // The nearest shards in each direction of the ring that are in other failure domains and are not
   // draining. Between shards that are not draining, the relation is symmetric.
   std::vector<Partner> partners;
 };

@@ -10,7 +10,7 @@
 namespace symblock {
 namespace {
 
-// Bounds the time that planned moves add to one batch of the event loop.
+// Bounds the time that copies add to one batch of the event loop.
 constexpr size_t kMaxBatchBlockCount = 128;
 
 // Leaves what a recovery from this copy would.
@@ -147,13 +147,9 @@ void CopyReceiver::advance_copies() {
     }
     const bool is_repair = !context_.get_map().get_slice(comparison->first_key).mirror;
     const size_t limit = context_.scheduler.get_fetch_limit(is_repair, in_flight_counts.size());
-    const size_t batch_limit =
-        is_repair
-            ? std::max<size_t>(context_.scheduler.get_copy_receive_limit(), kMaxBatchBlockCount)
-            : kMaxBatchBlockCount;
     size_t& in_flight_count = in_flight_counts[comparison->source];
     while (comparison->unvisited_count != 0 && in_flight_count < limit &&
-           visited_count < batch_limit) {
+           visited_count < kMaxBatchBlockCount) {
       in_flight_count -= comparison->in_flight_count;
       visited_count += fetch_blocks(comparison, *cache);
       in_flight_count += comparison->in_flight_count;

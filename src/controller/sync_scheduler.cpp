@@ -55,6 +55,7 @@ void SyncScheduler::advance_copies() {
 
 void SyncScheduler::send_copies() {
   bool has_repair = false;
+  bool has_started = false;
   for (auto& [shard, target] : targets_) {
     for (const HomePointer& home : target.copying_homes) {
       while (!home->is_closed() && context_.scheduler.can_send_copy() &&
@@ -64,15 +65,12 @@ void SyncScheduler::send_copies() {
     std::erase_if(target.copying_homes, [](const HomePointer& home) {
       return home->is_closed() || !home->get_copier().is_copying();
     });
-    // Planned moves add only one list to a batch.
-    while (start_next_copy(target)) {
-      if (context_.scheduler.is_repairing()) continue;
-      context_.request_batch();
-      break;
-    }
+    // Listing a slice takes about as long as a batch of requests, so a batch lists only one.
+    has_started = has_started || start_next_copy(target);
     has_repair = has_repair || !std::ranges::all_of(target.copying_homes, &SliceHome::has_mirror) ||
                  !std::ranges::all_of(target.waiting_homes, &SliceHome::has_mirror);
   }
+  if (has_started) context_.request_batch();
   std::erase_if(targets_, [](const auto& entry) {
     return entry.second.waiting_homes.empty() && entry.second.copying_homes.empty();
   });

@@ -166,9 +166,9 @@ def run_fault(target: Target, fault: Fault) -> None:
 
 
 def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
-    def get_stall_ms(start_ns: int, end_ns: int) -> int:
+    def get_max_ms(start_ns: int, end_ns: int, field: str = "longest_stall_us") -> int:
         windows = load.get_windows(start_ns, end_ns)
-        return round(float(max(window["longest_stall_us"] for window in windows)) / 1000)
+        return round(float(max(window[field] for window in windows)) / 1000)
 
     def get_throughput(start_ns: int, end_ns: int) -> float:
         windows = load.get_windows(start_ns, end_ns)
@@ -177,9 +177,9 @@ def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
     baseline = (fault.injection_ns - (BASELINE_SECONDS - 1) * 10**9, fault.injection_ns - 10**9)
     description: dict[str, Any] = {
         "kind": fault.kind, "log_role": fault.log_role, "dirty_mib": fault.used_bytes >> 20,
-        "baseline_stall_ms": get_stall_ms(*baseline),
-        "stall_ms": get_stall_ms(fault.injection_ns, fault.repair_ns - 10**9),
-        "rejoin_stall_ms": get_stall_ms(fault.repair_ns, fault.end_ns),
+        "baseline_stall_ms": get_max_ms(*baseline),
+        "stall_ms": get_max_ms(fault.injection_ns, fault.repair_ns - 10**9),
+        "rejoin_stall_ms": get_max_ms(fault.repair_ns, fault.end_ns),
         "evictions": fault.eviction_count, "steal_fraction": round(fault.steal_fraction, 3),
         "disk_write_ms": round(fault.disk_write_ms, 1)}
     if fault.redundancy_ns:
@@ -187,6 +187,7 @@ def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
         throughput = get_throughput(fault.injection_ns, fault.redundancy_ns)
         description.update(redundancy_seconds=round(duration_ns / 1e9, 2),
                            remirror_gb_per_second=round(fault.synced_bytes / duration_ns, 2),
+                           p99_ms=get_max_ms(fault.injection_ns, fault.redundancy_ns, "p99_us"),
                            throughput_ratio=round(throughput / get_throughput(*baseline), 2))
     return description
 

@@ -8,6 +8,7 @@ namespace symblock {
 inline constexpr unsigned kReceiveTag = 7;
 // Likewise for Ring::add_datagram_receive, whose completions are reported with kReceiveTag.
 inline constexpr unsigned kDatagramReceiveTag = 6;
+inline constexpr unsigned kPriorityReceiveTag = 5;
 
 // Stays alive until all of its operations have completed or the ring has been destroyed.
 class CompletionTarget {

@@ -3,6 +3,7 @@
 
 #include <liburing.h>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -21,14 +22,16 @@ class Ring {
   Ring& operator=(const Ring&) = delete;
   ~Ring();
 
-  // Returns an entry for an io_uring_prep_* call. `tag` is below kDatagramReceiveTag. With a null
+  // Returns an entry for an io_uring_prep_* call. `tag` is below kPriorityReceiveTag. With a null
   // `target`, the completion is dropped.
   io_uring_sqe* add_operation(CompletionTarget* target, unsigned tag = 0);
   void add_receive(CompletionTarget& target, int descriptor, bool is_multishot);
-  // Must precede add_datagram_receive. Has no effect the second time.
-  Result<void> create_datagram_buffers();
+  // Must precede add_datagram_receive with `tag`, which is kDatagramReceiveTag or
+  // kPriorityReceiveTag. Has no effect the second time.
+  Result<void> create_datagram_buffers(unsigned tag);
   // Multishot. `layout` has the sizes of the address and of the control data.
-  void add_datagram_receive(CompletionTarget& target, int descriptor, const msghdr& layout);
+  void add_datagram_receive(CompletionTarget& target, unsigned tag, int descriptor,
+                            const msghdr& layout);
   void cancel_operation(CompletionTarget& target, unsigned tag);
 
   // Submits the added operations.
@@ -53,7 +56,9 @@ class Ring {
   void release_receive_buffer(uint32_t flags) {
     buffers_->release_buffer(flags >> IORING_CQE_BUFFER_SHIFT);
   }
-  [[nodiscard]] ReceiveBuffers& get_datagram_buffers() const { return *datagram_buffers_; }
+  [[nodiscard]] ReceiveBuffers& get_datagram_buffers(unsigned tag) const {
+    return *datagram_buffers_[tag];
+  }
 
  private:
   struct Completion {
@@ -76,7 +81,9 @@ class Ring {
   ReceiveScheduler receive_scheduler_;
   std::unique_ptr<ReceiveBuffers> buffers_;
   ReceiveScheduler datagram_scheduler_;
-  std::unique_ptr<ReceiveBuffers> datagram_buffers_;
+  // By tag, which is also the ID of the buffer group. With shared buffers, a backlog of requests
+  // would delay prioritized datagrams by many batches (journal/takeover-overload.md).
+  std::array<std::unique_ptr<ReceiveBuffers>, kReceiveTag> datagram_buffers_;
 };
 
 }  // namespace symblock

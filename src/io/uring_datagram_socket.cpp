@@ -30,10 +30,16 @@ constexpr msghdr kReceiveLayout{
 
 class SocketGroup final : public UringSocket {
  public:
-  SocketGroup(UringLoop& loop, std::vector<FileDescriptor> sockets, DatagramHandler& handler)
+  // The sockets after the first `normal_count` are for prioritized datagrams.
+  SocketGroup(UringLoop& loop, std::vector<FileDescriptor> sockets, size_t normal_count,
+              DatagramHandler& handler)
       : loop_(loop), handler_(&handler), send_descriptor_(sockets.front().get()) {
     receivers_.reserve(sockets.size());
-    for (FileDescriptor& socket : sockets) receivers_.emplace_back(*this, std::move(socket));
+    for (FileDescriptor& socket : sockets) {
+      receivers_.emplace_back(
+          *this, std::move(socket),
+          receivers_.size() < normal_count ? kDatagramReceiveTag : kPriorityReceiveTag);
+    }
     loop_.schedule_socket(*this);
   }
 
@@ -64,7 +70,7 @@ class SocketGroup final : public UringSocket {
       if (handler_ != nullptr) {
         start_receiving(receiver);
       } else if (receiver.is_receiving) {
-        loop_.get_ring().cancel_operation(receiver, kDatagramReceiveTag);
+        loop_.get_ring().cancel_operation(receiver, receiver.receive_tag);
       }
     }
   }
@@ -73,21 +79,23 @@ class SocketGroup final : public UringSocket {
 
  private:
   struct Receiver final : CompletionTarget {
-    Receiver(SocketGroup& owner, FileDescriptor descriptor)
-        : group(&owner), socket(std::move(descriptor)) {}
+    Receiver(SocketGroup& owner, FileDescriptor descriptor, unsigned tag)
+        : group(&owner), socket(std::move(descriptor)), receive_tag(tag) {}
     void handle_completion(unsigned /*tag*/, int result, uint32_t flags) override {
       group->complete_receive(*this, result, flags);
     }
 
     SocketGroup* group;
     FileDescriptor socket;
+    unsigned receive_tag;
     bool is_receiving = false;
   };
 
   void start_receiving(Receiver& receiver) {
     if (std::exchange(receiver.is_receiving, true)) return;
     ++receiving_count_;
-    loop_.get_ring().add_datagram_receive(receiver, receiver.socket.get(), kReceiveLayout);
+    loop_.get_ring().add_datagram_receive(receiver, receiver.receive_tag, receiver.socket.get(),
+                                          kReceiveLayout);
   }
 
   void complete_receive(Receiver& receiver, int result, uint32_t flags) {
@@ -99,7 +107,7 @@ class SocketGroup final : public UringSocket {
     // At once, which keeps the order that the ReceiveScheduler chose.
     if (result == -ENOBUFS && handler_ != nullptr) start_receiving(receiver);
     if ((flags & IORING_CQE_F_BUFFER) == 0) return;
-    ReceiveBuffers& buffers = loop_.get_ring().get_datagram_buffers();
+    ReceiveBuffers& buffers = loop_.get_ring().get_datagram_buffers(receiver.receive_tag);
     const uint16_t buffer_id = flags >> IORING_CQE_BUFFER_SHIFT;
     if (std::cmp_greater(result, sizeof(ReceivePrefix))) {
       const ByteSpan bytes = buffers.get_bytes(buffer_id, result);
@@ -172,8 +180,9 @@ Result<DatagramAddress> UringLoop::make_datagram_address(const Endpoint& endpoin
 
 Result<std::unique_ptr<DatagramSocket>> UringLoop::open_datagram_socket(
     const DatagramAddress& address, size_t buffer_size, DatagramHandler& handler) {
-  if (auto result = ring_->create_datagram_buffers(); !result)
-    return tl::unexpected(result.error());
+  Result<void> result = ring_->create_datagram_buffers(kDatagramReceiveTag);
+  if (result && address.port != 0) result = ring_->create_datagram_buffers(kPriorityReceiveTag);
+  if (!result) return tl::unexpected(result.error());
   const int limit = options_.socket_buffer_size;
   // The kernel doubles the requested size.
   const int requested_size = limit != 0 ? limit : static_cast<int>(buffer_size / 2);
@@ -192,7 +201,8 @@ Result<std::unique_ptr<DatagramSocket>> UringLoop::open_datagram_socket(
     sockets.push_back(std::move(*socket));
   }
   return std::make_unique<UringDatagramSocket>(
-      std::make_unique<SocketGroup>(*this, std::move(sockets), handler), total_size, normal_count);
+      std::make_unique<SocketGroup>(*this, std::move(sockets), normal_count, handler), total_size,
+      normal_count);
 }
 
 }  // namespace symblock

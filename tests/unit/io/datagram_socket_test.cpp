@@ -66,6 +66,25 @@ TEST_F(DatagramSocketTest, DatagramsOfOneBatchKeepTheirBoundariesInBothDirection
   EXPECT_EQ(client.last_source, address);
 }
 
+TEST_F(DatagramSocketTest, PrioritizedDatagramsBypassABacklog) {
+  const ByteVector prioritized{std::byte{0}, std::byte{1}};
+  server.socket->prioritize_datagrams(1, 1);
+  reactor->run_once({});
+  // The refused datagram keeps the others from sharing a send, and so a buffer.
+  const auto send_separately = [&](ByteSpan bytes) {
+    client.send_datagram(address, bytes);
+    client.send_datagram(address, ByteVector(70000));
+  };
+  for (uint8_t count = 0; count < 6; ++count) {
+    for (uint8_t flow = 0; flow < 100; ++flow)
+      send_separately(ByteVector{std::byte{flow}, std::byte{0}});
+  }
+  for (int count = 0; count < 100; ++count) send_separately(prioritized);
+  ASSERT_TRUE(wait_for_datagrams(server, 700));
+  // Three batches have up to 320 other datagrams.
+  EXPECT_EQ(std::ranges::count(std::span(server.datagrams).first(420), prioritized), 100);
+}
+
 TEST_F(DatagramSocketTest, RefusedDatagramDoesNotStopTheBatch) {
   client.send_datagram(address, ByteVector(1));
   client.send_datagram(address, ByteVector(70000));
@@ -83,7 +102,7 @@ TEST_F(DatagramSocketTest, BurstBeyondOneKernelBufferArrivesInBoundedBatches) {
   }
   size_t previous_count = 0;
   const auto hook = reactor->add_batch_hook([&] {
-    EXPECT_LE(server.datagrams.size() - previous_count, 64);
+    EXPECT_LE(server.datagrams.size() - previous_count, 128);
     previous_count = server.datagrams.size();
   });
   EXPECT_TRUE(wait_for_datagrams(server, senders.size()));

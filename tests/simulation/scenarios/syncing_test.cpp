@@ -111,9 +111,12 @@ TEST(Syncing, HomeRepairsADamagedBlockInsteadOfItsFetch) {
   run_scenario("verify_fetched_blocks", [](Scenario& scenario) {
     scenario.write(0);
     corrupt_cached_block(scenario.get_home(), {scenario.volume.id, kBlock});
+    SimulatedNode& former_mirror = scenario.get_mirror();
     SimulatedNode& target = scenario.get_spare_node();
     scenario.start_copy(target);
     promote_copy(scenario, target);
+    // Its dropped copy could otherwise repair the new home's.
+    corrupt_cached_block(former_mirror, {scenario.volume.id, kBlock});
     scenario.finish_scenario();
   });
 }

@@ -10,7 +10,7 @@ constexpr size_t kStepPageCount = 32;
 constexpr size_t kStepSize = 24 * kMaxOperationsSize;
 constexpr size_t kMinInlineCost = 1024;
 constexpr Duration kStepCost = int64_t{kStepPageCount} * kExtentCost;
-constexpr uint64_t kMaxUncommittedSlotCount = 2048;
+constexpr uint64_t kMaxUncommittedSlotCount = 4096;
 constexpr uint32_t kSegmentsPerOperation = 16000;
 
 // In the worst case every operation fills just over half of a slot.
@@ -34,7 +34,7 @@ class CheckpointWriter {
     }
   }
 
-  // Writes half as much as the other writers, which bounds the log that a restart replays.
+  // Writes as much as the other writers, which bounds the log that a restart replays.
   Task<> write_replicas() {
     uint64_t quota = 0;
     for (std::optional<ExtentId> cursor = ExtentId(); cursor;) {
@@ -49,7 +49,7 @@ class CheckpointWriter {
       co_await log_.commit();
       if (log_.get_failure_count() != failure_count) continue;
       cursor = next_cursor;
-      quota = std::min((log_.get_committed_slot_count() - committed_count - slot_count) / 2,
+      quota = std::min(log_.get_committed_slot_count() - committed_count - slot_count,
                        kMaxUncommittedSlotCount);
     }
   }

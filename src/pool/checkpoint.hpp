@@ -8,8 +8,6 @@ namespace symblock::pool {
 
 inline constexpr size_t kPageRecordsPerOperation =
     (kMaxOperationsSize - sizeof(LogOperation)) / sizeof(PageRecord);
-// The log between two checkpoints is at least this many times the size of one.
-inline constexpr uint64_t kCheckpointIntervalFactor = 8;
 
 // Returns an upper bound of the slots that a checkpoint with `page_count` dirty pages takes.
 uint64_t estimate_checkpoint_slot_count(const PoolIndex& index, uint64_t page_count);

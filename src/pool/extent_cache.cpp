@@ -134,7 +134,7 @@ void ExtentCache::put_blocks(CachedExtent& extent, const BlockOperation& operati
 void ExtentCache::apply_operation(CachedExtent& extent, const BlockOperation& operation) {
   ++extent.change_count;
   if (!extent.is_resident) {
-    if (extent.deferred_operations.empty()) extent.directory->deferred_keys.insert(extent.key);
+    if (!is_replaying_) extent.directory->deferred_keys.insert(extent.key);
     extent.deferred_operations.push_back(operation);
   } else if (operation.type == OperationType::kPut && extent.contents.get_tombstones().empty()) {
     put_blocks(extent, operation);
@@ -183,23 +183,23 @@ void ExtentCache::count_slots(CachedExtent& extent) {
   for (const uint32_t slot : entry.page.slots) replace_slot(entry, kNoSlot, slot);
 }
 
-void ExtentCache::restore_page(ExtentDirectory& directory, const PageRecord& record,
-                               uint64_t sequence) {
-  const ExtentKey key = get_extent_key(record.address);
-  DirectoryEntry& entry = directory.entries.try_emplace(directory.entries.end(), key)->second;
-  update_totals(directory, key, entry, -1);
-  entry.digest = record.digest;
-  entry.page = record.page;
-  entry.block_count = record.block_count;
-  set_has_tombstones(directory, key, entry, record.has_tombstones != 0);
-  if (entry.has_tombstones) directory.min_tombstone_version = 1;
-  update_totals(directory, key, entry, 1);
+void ExtentCache::restore_page(ExtentDirectory& directory, DirectoryEntry& entry,
+                               const PageRecord& record, uint64_t sequence) {
+  // A later checkpoint lists most pages again.
+  if (entry.page != record.page) {
+    const ExtentKey key = get_extent_key(record.address);
+    update_totals(directory, key, entry, -1);
+    entry.digest = record.digest;
+    entry.page = record.page;
+    entry.block_count = record.block_count;
+    set_has_tombstones(directory, key, entry, record.has_tombstones != 0);
+    if (entry.has_tombstones) directory.min_tombstone_version = 1;
+    update_totals(directory, key, entry, 1);
+  }
   if (entry.cached == nullptr) return;
   entry.cached->contents = {};
   erase_deferred_operations(*entry.cached, sequence);
-  if (!entry.cached->deferred_operations.empty()) return;
-  entry.cached.reset();
-  directory.deferred_keys.erase(key);
+  if (entry.cached->deferred_operations.empty()) entry.cached.reset();
 }
 
 // The contents are installed when the replay ends.
@@ -210,7 +210,6 @@ void ExtentCache::restore_inline(CachedExtent& extent, Extent contents, uint64_t
     entry.page = {};
   });
   erase_deferred_operations(extent, sequence);
-  extent.directory->deferred_keys.insert(extent.key);
   ++extent.change_count;
 }
 

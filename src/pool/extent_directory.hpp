@@ -91,8 +91,8 @@ struct ExtentDirectory {
   Entries entries;
   int64_t block_count = 0;
   uint64_t digest = 0;
-  absl::btree_set<ExtentKey> deferred_keys;         // The extents with deferred operations.
-  absl::btree_set<ExtentKey> tombstone_keys;        // The extents with tombstones.
+  absl::btree_set<ExtentKey> deferred_keys;   // Those with deferred operations, after the replay.
+  absl::btree_set<ExtentKey> tombstone_keys;  // The extents with tombstones.
   WriteVersion min_tombstone_version = UINT64_MAX;  // A lower bound.
 };
 

@@ -23,7 +23,11 @@ struct LogPosition {
   uint64_t group_id = 0;
   uint32_t next_slot = 0;  // The first metadata slot of the next group.
   uint32_t reserved = 0;
+
+  friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
 };
+
+inline constexpr size_t kReplayHintCount = 160;
 
 // All zeros in a file that has never been scrubbed.
 struct ScrubState {
@@ -49,6 +53,8 @@ struct Superblock {
   LogPosition checkpoint;         // Replaying from here rebuilds the whole index.
   uint64_t start_version = 0;     // The Node::start_version of the last process that appended.
   ScrubState scrub;
+  // The ends of some durable groups, in any order. A replay reads ahead from each.
+  std::array<LogPosition, kReplayHintCount> replay_hints;
 };
 
 // A slot is this header and one block. In a metadata slot only the checksum is not 0. An index

@@ -5,13 +5,12 @@
 
 #include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
+#include "pool/group_reader.hpp"
 #include "pool/log_writer.hpp"
 
 namespace symblock::pool {
 namespace {
 
-// Groups that start this close to their predecessor are read a stripe at a time.
-constexpr uint32_t kMaxReadAheadDistance = 32;
 constexpr size_t kVerifiedBlockCount = 512;
 
 tl::unexpected<Error> make_io_error(int error) {
@@ -79,16 +78,11 @@ Result<Superblock> choose_superblock(ByteSpan bytes, const Superblock& initial) 
   return *newest;
 }
 
-struct StoredGroup {
-  LogPosition end;
-  std::vector<uint32_t> metadata_slots;
-  ByteVector operations;
-};
-
 class LogReplay {
  public:
-  LogReplay(File& file, SegmentTable& segments, PoolIndex& index, OpenedLog& log)
-      : file_(file), segments_(segments), index_(index), log_(log) {}
+  LogReplay(File& file, SegmentTable& segments, PoolIndex& index, OpenedLog& log,
+            GroupPrefetcher& prefetcher)
+      : file_(file), segments_(segments), index_(index), log_(log), prefetcher_(prefetcher) {}
 
   // A group is written only after its predecessor is durable, so only the last one can be torn.
   Task<Result<void>> replay_groups() {
@@ -116,45 +110,12 @@ class LogReplay {
   }
 
  private:
-  // Returns null after a read error.
-  Task<const std::byte*> read_slot(uint32_t slot) {
-    if (slot < first_buffered_slot_ || slot >= end_buffered_slot_) {
-      const bool is_near = slot - previous_slot_ <= kMaxReadAheadDistance;
-      first_buffered_slot_ = slot;
-      end_buffered_slot_ = is_near ? (slot / kSlotsPerStripe + 1) * kSlotsPerStripe : slot + 1;
-      const SlotRange range(first_buffered_slot_, end_buffered_slot_);
-      error_ = co_await read_bytes(file_, range.offset, buffer_.get_bytes().first(range.size));
-      if (error_ != 0) co_return nullptr;
-    }
-    previous_slot_ = slot;
-    const uint64_t buffer_offset = SlotRange(first_buffered_slot_, end_buffered_slot_).offset;
-    co_return buffer_.get_bytes().data() + (get_slot_offset(slot) - buffer_offset);
-  }
-
-  // Returns the successor of `previous`, if all its metadata slots are valid.
   Task<std::optional<StoredGroup>> read_group(LogPosition previous) {
-    StoredGroup group;
-    group.end = previous;
-    while (group.end.next_slot < segments_.get_slot_count() &&
-           group.metadata_slots.size() < segments_.get_slot_count()) {
-      const std::byte* slot_bytes = co_await read_slot(group.end.next_slot);
-      if (slot_bytes == nullptr) break;
-      const BlockData block = get_slot_contents(slot_bytes, {});
-      const auto header = load_value<MetadataHeader>(block.bytes);
-      if (!block.is_intact() || header.sequence != previous.sequence + 1 ||
-          header.previous_group_id != previous.group_id ||
-          header.operations_size > kMaxOperationsSize ||
-          (!group.metadata_slots.empty() && header.group_id != group.end.group_id)) {
-        break;
-      }
-      group.metadata_slots.push_back(group.end.next_slot);
-      const std::byte* operations = block.bytes + sizeof header;
-      group.operations.insert(group.operations.end(), operations,
-                              operations + header.operations_size);
-      group.end = {header.sequence, header.group_id, header.next_slot};
-      if (header.is_last != 0) co_return group;
-    }
-    co_return std::nullopt;
+    std::optional<StoredGroup> group = co_await prefetcher_.take_group(previous);
+    if (group) co_return group;
+    group = co_await reader_.read_group(previous);
+    error_ = reader_.get_error();
+    co_return group;
   }
 
   std::vector<StoredBlock> list_blocks(const StoredGroup& group) {
@@ -230,10 +191,9 @@ class LogReplay {
   SegmentTable& segments_;
   PoolIndex& index_;
   OpenedLog& log_;
+  GroupPrefetcher& prefetcher_;
+  GroupReader reader_{file_, segments_.get_slot_count()};
   AlignedBuffer buffer_{kStripeSize};
-  uint32_t first_buffered_slot_ = 0;
-  uint32_t end_buffered_slot_ = 0;
-  uint32_t previous_slot_ = 0;
   int error_ = 0;
 };
 
@@ -249,12 +209,17 @@ Task<Result<OpenedLog>> open_log(File& file, Superblock initial, SegmentTable& s
   segments.set_geometry(superblock->file_size, superblock->slots_per_segment);
 
   OpenedLog log{.superblock = *superblock, .end = superblock->checkpoint};
-  LogReplay replay(file, segments, index, log);
+  GroupPrefetcher prefetcher(file, segments.get_slot_count(), *superblock);
+  LogReplay replay(file, segments, index, log, prefetcher);
   const Result<void> result = co_await replay.replay_groups();
+  co_await prefetcher.wait_for_reads();
   if (!result) co_return tl::unexpected(result.error());
 
   log.superblock.format_version = kPoolFormatVersion;
   log.superblock.durable_sequence = log.end.sequence;
+  for (LogPosition& hint : log.superblock.replay_hints) {
+    if (hint.sequence > log.end.sequence) hint = {};
+  }
   for (uint32_t count = 0; count < kSuperblockCount; ++count, ++log.superblock.generation) {
     error = co_await write_superblock(file, log.superblock);
     if (error == 0) error = co_await sync_file(file);

@@ -12,6 +12,8 @@ namespace symblock::pool {
 namespace {
 
 constexpr int kTicksPerSuperblock = 10;
+// The replay hints cover this much of the log, or an eighth of the file. Few replays are longer.
+constexpr uint64_t kMaxHintedSlotCount = (uint64_t{10} << 30) / kSlotSize;
 
 Duration estimate_application_cost(const LogOperation& operation) {
   const bool visits_extent =
@@ -324,6 +326,12 @@ Task<> LogWriter::apply_group(const LogPosition& end) {
   durable_start_version_ = superblock_.start_version;
   durable_position_ = end;
   committed_slot_count_ += sealed_group_.slot_count;
+  if (committed_slot_count_ > next_hint_slot_count_) {
+    *std::ranges::min_element(superblock_.replay_hints) = end;
+    next_hint_slot_count_ =
+        committed_slot_count_ +
+        std::min(segments_.get_slot_count() / 8, kMaxHintedSlotCount) / kReplayHintCount;
+  }
   if (std::exchange(error_, 0) != 0) spdlog::info("pool log writes succeed again");
 }
 

@@ -161,6 +161,7 @@ class LogWriter {
   BufferPool stripe_buffers_{kStripeSize};
   uint64_t committed_slot_count_ = 0;
   uint64_t claimed_slot_count_ = 0;
+  uint64_t next_hint_slot_count_ = 0;
 
   // A failed sync may lose any earlier write, so superblocks are written with the groups.
   Superblock superblock_;

@@ -135,6 +135,7 @@ bool PoolIndex::apply_block_operation(uint64_t sequence, const LogOperation& ope
 
 bool PoolIndex::apply_pages(const LogOperation& operation, ByteSpan payload) {
   ExtentDirectory& directory = *get_replica(operation.base_index).directory;
+  auto position = directory.entries.end();  // A checkpoint's records are consecutive.
   while (const auto record = consume_value<PageRecord>(payload)) {
     if (std::ranges::max(record->page.slots) >= get_slot_count() ||
         is_auxiliary_block(record->address.block_index)) {
@@ -144,7 +145,8 @@ bool PoolIndex::apply_pages(const LogOperation& operation, ByteSpan payload) {
       if (operation.type == OperationType::kStorePages) {
         for (const uint32_t slot : record->page.slots) segments_.mark_used(slot, 1);
       }
-      cache_.restore_page(directory, *record, operation.version);
+      position = directory.entries.try_emplace(position, get_extent_key(record->address));
+      cache_.restore_page(directory, position++->second, *record, operation.version);
     } else if (!is_volume_deleted(record->address.volume_id)) {
       edit_extent(operation.base_index, record->address,
                   [&](CachedExtent& extent) { cache_.set_page(extent, record->page); });
@@ -192,9 +194,15 @@ bool PoolIndex::restore_extent(const LogOperation& operation, ByteSpan payload) 
 void PoolIndex::end_replay() {
   cache_.end_replay();
   const auto install_inline_extents = [this](ExtentDirectory& directory) {
-    const std::vector keys(directory.deferred_keys.begin(), directory.deferred_keys.end());
-    for (const ExtentKey& key : keys) {
-      if (directory.entries.at(key).page.is_valid()) continue;
+    std::vector<ExtentKey> inline_keys;
+    for (const auto& [key, entry] : directory.entries) {
+      if (!entry.page.is_valid()) {
+        inline_keys.push_back(key);
+      } else if (entry.cached != nullptr) {
+        directory.deferred_keys.insert(key);
+      }
+    }
+    for (const ExtentKey& key : inline_keys) {
       CachedExtent& extent = cache_.pin_extent(directory, key);
       cache_.install_contents(extent, std::move(extent.contents));
       cache_.unpin_extent(extent);

@@ -19,7 +19,7 @@ struct PoolOptions {
   // An idle shard writes its superblock this often, which detects a stalled disk.
   Duration disk_probe_interval = std::chrono::seconds(1);
   // The log written between two checkpoints, which a restart reads. Raised to 8 times the size of
-  // a checkpoint, and limited to 1/16 of the capacity.
+  // a checkpoint but not above 3 GiB, and limited to 1/16 of the capacity.
   uint64_t checkpoint_interval_bytes = uint64_t{256} << 20;
   // Limit this shard's background copying from other replicas, and its scrubbing.
   uint64_t rebuild_bytes_per_second = uint64_t{400} << 20;

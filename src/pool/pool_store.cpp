@@ -30,6 +30,10 @@ constexpr uint64_t kMaxAppendSlotCount = 8192;
 constexpr uint64_t kMaxGroupSlotCount = 2048;
 constexpr uint64_t kMaxUrgentGroupSlotCount = 128;
 constexpr Duration kUrgentPeriod = std::chrono::milliseconds(50);
+// The log between two checkpoints is this many times the size of one, up to a limit that bounds the
+// restart time.
+constexpr uint64_t kCheckpointIntervalFactor = 8;
+constexpr uint64_t kMaxScaledCheckpointInterval = uint64_t{3} << 30;
 constexpr uint32_t kMaxCollectionCount = 16;
 constexpr uint32_t kMaxReadingCollectionCount = 2;
 constexpr int64_t kWrittenPagesPerStep = 16;
@@ -169,7 +173,9 @@ uint64_t PoolStore::get_checkpoint_interval() const {
   const uint64_t size = index_.get_checkpoint_size() +
                         index_.get_cache().get_dirty_count() * kPageCopyCount * kSlotSize;
   const uint64_t interval =
-      std::max(options_.checkpoint_interval_bytes, kCheckpointIntervalFactor * size) / kSlotSize;
+      std::max(options_.checkpoint_interval_bytes,
+               std::min(kCheckpointIntervalFactor * size, kMaxScaledCheckpointInterval)) /
+      kSlotSize;
   return std::max(std::min(interval, get_slot_count() / 16), get_checkpoint_slot_count());
 }
 

@@ -22,12 +22,12 @@ class IndexBenchmark : public BenchmarkStore {
     print_result("fill", extent_count_, run_tasks(1, [this] { return fill_extents(); }));
   }
 
-  // Ends with a crash just before a checkpoint is complete.
+  // Ends with a crash just before the second checkpoint is complete.
   void measure_writes() {
     constexpr int kWriterCount = 16;
     const uint64_t slot_count = store.get_log().get_committed_slot_count();
     const WriteVersion first_version = version;
-    file->crash_at_checkpoint();
+    scheduler.add_task(crash_at_second_checkpoint());
     for (int count = 0; count < kWriterCount; ++count) scheduler.add_task(write_blocks());
     const double seconds = run_until([this] { return file->has_crashed(); });
     print_result("uniform writes", version - first_version, seconds);
@@ -124,6 +124,11 @@ class IndexBenchmark : public BenchmarkStore {
     }
   }
 
+  Task<> crash_at_second_checkpoint() {
+    co_await store.wait_for_new_checkpoint();
+    file->crash_at_checkpoint();
+  }
+
   Task<> write_blocks() {
     while (true) {
       for (uint32_t count = 0; count < kBatchSize; ++count) {
@@ -161,10 +166,7 @@ void run_index_benchmarks(const std::string& path, uint64_t capacity, uint64_t e
     benchmark->write_directory();
   }
   restart_store(options);
-  if (!is_synthetic) {
-    benchmark->measure_fill();
-    benchmark->measure_checkpoint();
-  }
+  if (!is_synthetic) benchmark->measure_fill();
   benchmark->measure_writes();
   restart_store(options);
   benchmark->measure_counting();

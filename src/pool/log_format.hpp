@@ -53,6 +53,7 @@ struct Superblock {
   LogPosition checkpoint;         // Replaying from here rebuilds the whole index.
   uint64_t start_version = 0;     // The Node::start_version of the last process that appended.
   ScrubState scrub;
+  uint64_t checkpoint_end_sequence = 0;  // The pages that later groups list are already known.
   // The ends of some durable groups, in any order. A replay reads ahead from each.
   std::array<LogPosition, kReplayHintCount> replay_hints;
 };

@@ -179,8 +179,11 @@ class LogReplay {
     log_.end = group.end;
     log_.replayed_slot_count += group.metadata_slots.size() + 1;
     for (const uint32_t slot : group.metadata_slots) segments_.pin_slot(slot, group.end.sequence);
+    const uint64_t checkpoint_end = log_.superblock.checkpoint_end_sequence;
+    const bool follows_checkpoint = checkpoint_end != 0 && group.end.sequence > checkpoint_end;
     return for_each_operation(
         group.operations, [&](const LogOperation& operation, ByteSpan payload) {
+          if (operation.type == OperationType::kListPages && follows_checkpoint) return true;
           if (operation.type == OperationType::kPut)
             log_.replayed_slot_count += operation.block_count;
           return index_.apply_operation(group.end.sequence, operation, payload);

@@ -198,6 +198,7 @@ Task<> LogWriter::save_checkpoint(LogPosition position) {
     co_await scheduler_.wait_for_change();
   }
   superblock_.checkpoint = position;
+  superblock_.checkpoint_end_sequence = durable_position_.sequence;
   superblock_.durable_sequence = durable_position_.sequence;
   const uint64_t generation = superblock_.generation + kSuperblockCount;
   target_generation_ = generation;

@@ -8,7 +8,7 @@
 
 namespace symblock::formats {
 
-SimulatedStore::SimulatedStore(ByteSpan image) {
+SimulatedStore::SimulatedStore(ByteSpan image, uint64_t capacity) : disk_(world_, capacity) {
   static constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
   const pool::AlignedBuffer buffer(kBlockSize);
   for (size_t offset = 0; offset + kBlockSize <= image.size(); offset += kBlockSize) {

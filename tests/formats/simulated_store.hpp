@@ -9,8 +9,8 @@ namespace symblock::formats {
 
 class SimulatedStore {
  public:
-  // `image` has the first bytes of a disk of kMinPoolShardCapacity.
-  explicit SimulatedStore(ByteSpan image = {});
+  // `image` has the first bytes of the disk.
+  explicit SimulatedStore(ByteSpan image = {}, uint64_t capacity = kMinPoolShardCapacity);
   ~SimulatedStore();
 
   Result<uint64_t> open(uint64_t cluster_id);
@@ -35,7 +35,7 @@ class SimulatedStore {
 
  private:
   simulation::World world_;
-  simulation::Disk disk_{world_, kMinPoolShardCapacity};
+  simulation::Disk disk_;
   simulation::Process process_{world_, "pool"};
   simulation::SimulatedReactor& reactor_ = process_.add_reactor();
   std::unique_ptr<File> file_ = disk_.open(reactor_);

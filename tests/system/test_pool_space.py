@@ -9,7 +9,9 @@ import time
 import nbd
 import pytest
 
+from fault_campaign.load import LoadOptions
 from harness import wait_until
+from verified_load import LOAD_FAILURE_TIMEOUT, run_verified_loads
 from volume_data import (BLOCK_SIZE, MIB, assert_contents, create_filled_volume, empty_caches,
                          get_pool_used_bytes, open_disk, overwrite_volume, run_tool)
 
@@ -110,9 +112,10 @@ def test_trim_block_status_and_deletion_skip_the_holes_of_a_large_volume(cluster
                                            expected_status=None).returncode == 0, "the deletion")
 
 
-def start_cluster_with_disks(define_cluster, disks):
-    """Each of `disks` is a machine's name and a capacity."""
-    cluster = define_cluster(controllers=2, pool_nodes=len(disks), pool_capacity=None, slices=1024)
+def start_cluster_with_disks(define_cluster, disks, **options):
+    """Each of `disks` is a machine's name and a capacity. The index caches hold 20 pages."""
+    cluster = define_cluster(controllers=2, pool_nodes=len(disks), pool_capacity=None, slices=1024,
+                             **options)
     cluster.start()
     cluster.destroy_nodes(*cluster.get_node_names("pool"))
     path = cluster.directory / "cluster.toml"
@@ -120,7 +123,7 @@ def start_cluster_with_disks(define_cluster, disks):
     for index, (machine, capacity) in enumerate(disks):
         for key, value in ("failure_domain", machine), ("capacity", capacity):
             entries[index] = re.sub(f"{key} = .*", f'{key} = "{value}"', entries[index], count=1)
-    path.write_text("[[pool]]".join([header, *entries]))
+    path.write_text('[[pool]]\nindex_cache_size = "64K"'.join([header, *entries]))
     for name in cluster.get_node_names("pool"):
         cluster.start_node(name)
     wait_for_placement(cluster)
@@ -167,4 +170,27 @@ def test_a_machine_keeps_its_replicas_when_one_disk_fails_or_drains(define_clust
     cluster.wait_for_state("pool-2", "drained")
     empty_caches(cluster)
     cluster.destroy_nodes("pool-2", "pool-3")
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_disk_is_drained_removed_added_and_replaced_under_load(define_cluster):
+    cluster = start_cluster_with_disks(define_cluster, [("a", "2G"), ("a", "3G"), ("b", "4G")],
+                                       failure_timeout=LOAD_FAILURE_TIMEOUT)
+    data = create_filled_volume(cluster, "disk", 64 * MIB, "write-through")
+
+    def start_empty_disk(name):
+        cluster.destroy_nodes(name)
+        cluster.start_node(name)
+        wait_until(lambda: any(node["name"] == name and node["used_bytes"] > 0
+                               for node in cluster.get_status()["pool_nodes"]), f"data on {name}")
+        wait_for_placement(cluster)
+
+    with run_verified_loads(cluster, [LoadOptions("vireo-durable", "library", 500)],
+                            ["--threads=1", "--hosts=20"]):
+        cluster.run_command("pool", "drain", "pool-1")
+        cluster.run_command("pool", "remove", "pool-1")
+        start_empty_disk("pool-1")
+        start_empty_disk("pool-2")
+    empty_caches(cluster)
+    cluster.destroy_nodes("pool-3")
     assert_contents(cluster, "disk", data)

@@ -107,6 +107,17 @@ TEST_F(ConfigTest, SavedFilesLoadUnchanged) {
   EXPECT_EQ(load_client_config(get_path("client.toml")).value(), client);
 }
 
+TEST_F(ConfigTest, IndexCacheSizeIsOptionalAndSaved) {
+  const ClusterConfig config =
+      load_text(
+          absl::StrReplaceAll(kClusterFile, {{"\"10 GiB\"", "'10G'\nindex_cache_size = '1G'"}}))
+          .value();
+  EXPECT_EQ(config.pools.at(0).index_cache_size, uint64_t{1} << 30);
+  EXPECT_EQ(config.pools.at(1).index_cache_size, uint64_t{256} << 20);
+  ASSERT_TRUE(save_cluster_config(config, get_path("saved.toml")));
+  EXPECT_EQ(load_cluster_config(get_path("saved.toml")).value(), config);
+}
+
 TEST_F(ConfigTest, RefusesAnInvalidHostName) {
   ClientConfig client = make_client_config(load_text(kClusterFile).value());
   client.credential.role = CredentialRole::kHost;

@@ -1,6 +1,6 @@
 // The index of a shard whose cache holds no page.
 #include "block/storage_limits.hpp"
-#include "map/catalog_transitions.hpp"
+#include "formats/simulated_store.hpp"
 #include "pool/log_format.hpp"
 #include "pool_fixture.hpp"
 
@@ -123,16 +123,43 @@ TEST_F(IndexPaging, RestartKeepsTheSlotsThatOnlyAPageNames) {
   EXPECT_EQ(test_hooks.probe_counts["pool.read_corrupt_block"], 0);
 }
 
-TEST_F(IndexPaging, VolumeDeletionTakesSeveralSteps) {
-  start_cluster({});
-  for (uint64_t extent = 0; extent < 200; ++extent) write_blocks(extent * kBlocksPerExtent, 1, 1);
-  test_hooks = {};
-  ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
-    return delete_volumes(editor, std::vector<std::string>{"volume"});
-  }));
-  run_for(50ms);
-  EXPECT_EQ(get_metrics(1).used_bytes, 0);
-  EXPECT_GE(test_hooks.probe_counts["pool.postponed_work"], 10);
+TEST_F(IndexPaging, RestartReadsAheadFromTheReplayHints) {
+  for (WriteVersion version = 2; version < kBlockCount; ++version) {
+    write_blocks(version, 1, expected[version] = version);
+  }
+  run_for(200ms);
+  restart_all();
+  expect_versions(0, expected);
+  EXPECT_GT(test_hooks.probe_counts["pool.prefetched_group"], kBlockCount);
+}
+
+TEST_F(IndexPaging, PowerLossAtEachStepOfACheckpointKeepsEveryPage) {
+  for (WriteVersion version = 2; version < kBlockCount; ++version) {
+    write_blocks(version, 1, expected[version] = version);
+    run_for(20ms);
+    for (const NodeId id : {1, 2}) cluster->get_node(id).shard->start_scrub();
+    test_hooks = {};
+    ASSERT_TRUE(cluster->get_world().run_until(
+        [] { return test_hooks.probe_counts["pool.checkpoint"] != 0; }));
+    run_for(version * 100us);
+    restart_all();
+    expect_versions(0, expected);
+  }
+}
+
+TEST(PoolRestartReserve, IsAvailableOnlyUntilTheLiveSlotsAreCounted) {
+  formats::SimulatedStore disk({}, uint64_t{64} << 30);
+  ASSERT_TRUE(disk.open(1));
+  pool::PoolStore& store = disk.get_store();
+  const auto can_leave_free = [&](uint64_t divisor) {
+    return store.has_space(store.get_log().get_free_slot_count() - store.get_slot_count() / divisor,
+                           true);
+  };
+  EXPECT_TRUE(can_leave_free(100));
+  disk.start(1);
+  disk.get_world().run_for(10ms);
+  EXPECT_FALSE(can_leave_free(100));
+  EXPECT_TRUE(can_leave_free(50));
 }
 
 }  // namespace

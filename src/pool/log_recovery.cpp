@@ -24,6 +24,10 @@ tl::unexpected<Error> make_corruption_error(std::string_view detail) {
                     detail);
 }
 
+tl::unexpected<Error> make_malformed_group_error(uint64_t sequence) {
+  return make_corruption_error(fmt::format("group {} is malformed", sequence));
+}
+
 tl::unexpected<Error> make_version_error(uint32_t version) {
   return make_error(
       EPROTONOSUPPORT,
@@ -94,7 +98,7 @@ class LogReplay {
         if (!is_complete) break;
       }
       if (!apply_group(*group)) {
-        co_return make_corruption_error(fmt::format("group {} is malformed", group->end.sequence));
+        co_return make_malformed_group_error(group->end.sequence);
       }
       group = std::move(successor);
     }
@@ -106,7 +110,7 @@ class LogReplay {
           "it ends with group {} at offset {}, but group {} was durable", log_.end.sequence,
           get_slot_offset(log_.end.next_slot), log_.superblock.durable_sequence));
     }
-    co_return Result<void>();
+    co_return apply_postponed_operations();
   }
 
  private:
@@ -179,15 +183,38 @@ class LogReplay {
     log_.end = group.end;
     log_.replayed_slot_count += group.metadata_slots.size() + 1;
     for (const uint32_t slot : group.metadata_slots) segments_.pin_slot(slot, group.end.sequence);
-    const uint64_t checkpoint_end = log_.superblock.checkpoint_end_sequence;
-    const bool follows_checkpoint = checkpoint_end != 0 && group.end.sequence > checkpoint_end;
     return for_each_operation(
-        group.operations, [&](const LogOperation& operation, ByteSpan payload) {
-          if (operation.type == OperationType::kListPages && follows_checkpoint) return true;
-          if (operation.type == OperationType::kPut)
-            log_.replayed_slot_count += operation.block_count;
-          return index_.apply_operation(group.end.sequence, operation, payload);
-        });
+        group.operations, std::bind_front(&LogReplay::replay_operation, this, group.end.sequence));
+  }
+
+  // A listed page is either older than the replay or stored by one of its groups, so the lists may
+  // go first, which builds each directory in key order. The other operations then follow one
+  // replica at a time, whose directory fits into the CPU's cache.
+  bool replay_operation(uint64_t sequence, const LogOperation& operation, ByteSpan payload) {
+    if (operation.type == OperationType::kPut) log_.replayed_slot_count += operation.block_count;
+    const uint64_t checkpoint_end = log_.superblock.checkpoint_end_sequence;
+    if (checkpoint_end == 0) return index_.apply_operation(sequence, operation, payload);
+    if (operation.type == OperationType::kListPages) {
+      return sequence > checkpoint_end || index_.apply_operation(sequence, operation, payload);
+    }
+    ByteVector& operations = postponed_operations_[operation.base_index];
+    append_value(operations, sequence);
+    append_value(operations, operation);
+    append_bytes(operations, payload);
+    return true;
+  }
+
+  Result<void> apply_postponed_operations() {
+    for (const auto& [base_index, operations] : postponed_operations_) {
+      ByteSpan rest = operations;
+      while (const auto sequence = consume_value<uint64_t>(rest)) {
+        if (!consume_operation(rest,
+                               std::bind_front(&PoolIndex::apply_operation, &index_, *sequence))) {
+          return make_malformed_group_error(*sequence);
+        }
+      }
+    }
+    return {};
   }
 
   File& file_;
@@ -197,6 +224,8 @@ class LogReplay {
   GroupPrefetcher& prefetcher_;
   GroupReader reader_{file_, segments_.get_slot_count()};
   AlignedBuffer buffer_{kStripeSize};
+  // By base index. Each operation follows its group's sequence number.
+  std::map<uint32_t, ByteVector> postponed_operations_;
   int error_ = 0;
 };
 

@@ -5,8 +5,8 @@
 namespace symblock::pool {
 namespace {
 
-// Metadata slots that are this close to their predecessor are read a stripe at a time.
-constexpr uint32_t kMaxReadAheadDistance = 16;
+// Reads grow up to a stripe while metadata slots are this close to their predecessors.
+constexpr uint32_t kMaxReadAheadDistance = 8;
 constexpr size_t kMaxRangeCount = 12;
 
 }  // namespace
@@ -14,8 +14,11 @@ constexpr size_t kMaxRangeCount = 12;
 Task<const std::byte*> GroupReader::read_slot(uint32_t slot) {
   if (slot < first_buffered_slot_ || slot >= end_buffered_slot_) {
     const bool is_near = slot - previous_slot_ <= kMaxReadAheadDistance;
+    read_slot_count_ =
+        is_near ? std::clamp(2 * read_slot_count_, kMaxReadAheadDistance, kSlotsPerStripe) : 1;
     first_buffered_slot_ = slot;
-    end_buffered_slot_ = is_near ? (slot / kSlotsPerStripe + 1) * kSlotsPerStripe : slot + 1;
+    end_buffered_slot_ =
+        slot + std::min(read_slot_count_, kSlotsPerStripe - slot % kSlotsPerStripe);
     const SlotRange range(first_buffered_slot_, end_buffered_slot_);
     error_ = co_await read_bytes(file_, range.offset, buffer_.get_bytes().first(range.size));
     if (error_ != 0) co_return nullptr;

@@ -32,6 +32,7 @@ class GroupReader {
   uint32_t first_buffered_slot_ = 0;
   uint32_t end_buffered_slot_ = 0;
   uint32_t previous_slot_ = 0;
+  uint32_t read_slot_count_ = 0;
   int error_ = 0;
 };
 

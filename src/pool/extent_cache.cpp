@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMaxResidentSize = sizeof(ExpandedExtent) + sizeof(CachedExtent) + 80;
 
 DirectoryEntry& get_entry(const CachedExtent& extent) {
-  return extent.directory->entries.at(extent.key);
+  return extent.directory->entries.find(extent.key)->second;
 }
 
 BlockEntry compute_next_entry(const BlockOperation& operation, uint32_t offset, BlockEntry entry) {
@@ -47,7 +47,8 @@ ExtentCache::ExtentCache(SegmentTable& segments, const PoolOptions& options)
 
 // NOLINTNEXTLINE(readability-make-member-function-const): it edits a queue through the extent.
 CachedExtent& ExtentCache::pin_extent(ExtentDirectory& directory, const ExtentKey& key) {
-  const auto [entry, is_new] = directory.entries.try_emplace(key);
+  const auto [position, is_new] = directory.entries.try_emplace(key);
+  DirectoryEntry& entry = position->second;
   if (entry.cached == nullptr) entry.cached = std::make_unique<CachedExtent>(&directory, key);
   CachedExtent& extent = *entry.cached;
   if (is_new && !is_replaying_) extent.is_resident = entry.is_counted = true;
@@ -182,10 +183,9 @@ void ExtentCache::count_slots(CachedExtent& extent) {
   for (const uint32_t slot : entry.page.slots) replace_slot(entry, kNoSlot, slot);
 }
 
-void ExtentCache::restore_page(ExtentDirectory& directory, const PageRecord& record,
-                               uint64_t sequence) {
+void ExtentCache::restore_page(ExtentDirectory& directory, DirectoryEntry& entry,
+                               const PageRecord& record, uint64_t sequence) {
   const ExtentKey key = get_extent_key(record.address);
-  DirectoryEntry& entry = directory.entries.try_emplace(key).first;
   update_totals(directory, key, entry, -1);
   entry.digest = record.digest;
   entry.page = record.page;

@@ -57,7 +57,8 @@ class ExtentCache {
 
   // During a replay all operations are deferred, since a later snapshot may be their base.
   // These restore a snapshot that includes the groups up to `sequence`.
-  void restore_page(ExtentDirectory& directory, const PageRecord& record, uint64_t sequence);
+  void restore_page(ExtentDirectory& directory, DirectoryEntry& entry, const PageRecord& record,
+                    uint64_t sequence);
   void restore_inline(CachedExtent& extent, Extent contents, uint64_t sequence);
   void end_replay() { is_replaying_ = false; }
   [[nodiscard]] bool is_replaying() const { return is_replaying_; }

@@ -1,12 +1,12 @@
 // The part of the index that is always in memory: a summary of each extent, and where its page is.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <list>
 #include <tuple>
 
-#include "pool/chunked_map.hpp"
 #include "pool/extent.hpp"
 
 namespace symblock::pool {
@@ -84,7 +84,7 @@ struct DirectoryEntry {
 
 // The extents of one replica.
 struct ExtentDirectory {
-  using Entries = ChunkedMap<ExtentKey, DirectoryEntry>;
+  using Entries = absl::btree_map<ExtentKey, DirectoryEntry>;
 
   uint32_t base_index = 0;
   bool is_discarded = false;  // By a reset of the replica. It remains until its slots are released.

@@ -93,7 +93,7 @@ Task<> IndexSweeper::remove_deleted_volumes(Replica& replica) {
     for (auto entry = entries.begin(); entry != entries.end() && !is_step_full(pins);) {
       const ExtentKey key = entry->first;
       if (!index_.is_volume_deleted(key.volume_id)) {
-        entry = entries.lower_bound({key.first_block | ~kAuxiliaryFlag, key.volume_id});
+        entry = entries.upper_bound({key.first_block | ~kAuxiliaryFlag, key.volume_id});
         continue;
       }
       if (!is_cleared(entry->second)) pins.pin_extent(*replica.directory, key);

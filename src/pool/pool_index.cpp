@@ -3,10 +3,10 @@
 namespace symblock::pool {
 
 const Extent* Replica::find_extent(const ExtentKey& key) const {
-  const DirectoryEntry* entry = get_extents().find_value(key);
-  if (entry == nullptr) return nullptr;
-  SYMBLOCK_CHECK(entry->is_resident());
-  return &entry->cached->contents;
+  const auto entry = directory->entries.find(key);
+  if (entry == directory->entries.end()) return nullptr;
+  SYMBLOCK_CHECK(entry->second.is_resident());
+  return &entry->second.cached->contents;
 }
 
 BlockEntry Replica::get_entry(const BlockAddress& address) const {
@@ -40,7 +40,9 @@ Replica& PoolIndex::get_replica(uint32_t base_index) {
 
 const DirectoryEntry* PoolIndex::find_entry(const ExtentId& id) const {
   const auto replica = replicas_.find(id.base_index);
-  return replica == replicas_.end() ? nullptr : replica->second.get_extents().find_value(id.key);
+  if (replica == replicas_.end()) return nullptr;
+  const auto entry = replica->second.get_extents().find(id.key);
+  return entry == replica->second.get_extents().end() ? nullptr : &entry->second;
 }
 
 bool PoolIndex::is_resident(const ExtentId& id) const {
@@ -133,6 +135,7 @@ bool PoolIndex::apply_block_operation(uint64_t sequence, const LogOperation& ope
 
 bool PoolIndex::apply_pages(const LogOperation& operation, ByteSpan payload) {
   ExtentDirectory& directory = *get_replica(operation.base_index).directory;
+  auto position = directory.entries.end();  // A checkpoint's records are consecutive.
   while (const auto record = consume_value<PageRecord>(payload)) {
     if (std::ranges::max(record->page.slots) >= get_slot_count() ||
         is_auxiliary_block(record->address.block_index)) {
@@ -142,7 +145,8 @@ bool PoolIndex::apply_pages(const LogOperation& operation, ByteSpan payload) {
       if (operation.type == OperationType::kStorePages) {
         for (const uint32_t slot : record->page.slots) segments_.mark_used(slot, 1);
       }
-      cache_.restore_page(directory, *record, operation.version);
+      position = directory.entries.try_emplace(position, get_extent_key(record->address));
+      cache_.restore_page(directory, position++->second, *record, operation.version);
     } else if (!is_volume_deleted(record->address.volume_id)) {
       edit_extent(operation.base_index, record->address,
                   [&](CachedExtent& extent) { cache_.set_page(extent, record->page); });

@@ -39,7 +39,8 @@ void ReportForwarder::send_reports(std::vector<SliceReport> reports) {
                  SliceReports{{std::exchange(first, last), last}});
   }
   const Duration interval = kResendInterval * context_.options.failure_timeout;
-  forwarded_.push_back({context_.get_running_time() + interval, planner, std::move(reports)});
+  forwarded_.push_back(
+      {context_.get_running_time() + interval, planner, channel.get_id(), std::move(reports)});
 }
 
 void ReportForwarder::handle_reports(std::vector<SliceReport> reports) {
@@ -50,7 +51,8 @@ void ReportForwarder::handle_tick() {
   std::vector<SliceReport> reports;
   const auto is_due = [this](const ForwardedReports& entry) {
     return entry.resend_time <= context_.get_running_time() ||
-           entry.planner != context_.get_planner_id();
+           entry.planner != context_.get_planner_id() ||
+           context_.messenger.find_channel(entry.channel_id) == nullptr;
   };
   for (; !forwarded_.empty() && is_due(forwarded_.front()); forwarded_.pop_front()) {
     std::ranges::copy(forwarded_.front().reports, std::back_inserter(reports));

@@ -18,13 +18,15 @@ class ReportForwarder {
   void submit_reports(std::vector<SliceReport> reports);
   // `reports` are from another node.
   void handle_reports(std::vector<SliceReport> reports);
-  // Submits again the forwarded reports that still apply, after a timeout or to a new planner.
+  // Submits again the forwarded reports that still apply, after a timeout, a closed channel or a
+  // change of the planner.
   void handle_tick();
 
  private:
   struct ForwardedReports {
     Timestamp resend_time;
     NodeId planner;
+    ChannelId channel_id;
     std::vector<SliceReport> reports;
   };
 

@@ -69,7 +69,9 @@ uint32_t SegmentTable::allocate_segment() {
     segment = freed_segments_.back().segment;
     freed_segments_.pop_back();
   }
-  segments_[segment] = {.allocation_number = ++allocation_count_};
+  // A replay may restore a deleted volume's extent, whose slots count until it is swept again.
+  segments_[segment] = {.allocation_number = ++allocation_count_,
+                        .live_count = segments_[segment].live_count};
   used_segment_end_ = std::max(used_segment_end_, segment + 1);
   return segment * slots_per_segment_;
 }

@@ -42,5 +42,19 @@ TEST(PoolIndex, SweptDigestKeepsTheTombstoneThatRejectsAPendingRelocation) {
   EXPECT_EQ(digest, replica.directory->digest);
 }
 
+TEST(PoolSegments, RemovingAStaleSlotKeepsTheCountOfAReusedSegment) {
+  simulation::World world(1);
+  simulation::Process process(world, "pool");
+  Scheduler scheduler(process.add_reactor(), std::chrono::milliseconds(1));
+  SegmentTable segments(scheduler);
+  segments.set_geometry(kMinPoolShardCapacity, kSlotsPerStripe);
+  segments.release_log(0);
+  segments.add_live_slot(1);
+  ASSERT_EQ(segments.allocate_segment(), 0);
+  segments.add_live_slot(2);
+  segments.remove_live_slot(1);
+  EXPECT_EQ(segments.get_live_count(0), 1);
+}
+
 }  // namespace
 }  // namespace symblock::pool

@@ -11,14 +11,16 @@ constexpr double kSmoothingFactor = 0.3;
 // these two (journal/load-balancing.md).
 constexpr double kMaxBusyRatio = 1.12;
 constexpr double kMinBusyRatio = 1.03;
+// A rising penalty stops at this ratio, so that noise does not raise it again later.
+constexpr double kTargetBusyRatio = 1.10;
 constexpr double kPenaltyStep = 0.04;
 // More would give the other shards too many requests.
 constexpr double kMaxPenalty = 0.4;
 // A shard whose busy ratio is within this of its operations ratio only has too many requests.
 constexpr double kMinUnexplainedRatio = 0.08;
 // Busy time varies by 15% between rounds on shared cores, and each step of a penalty causes moves.
-// So below kUrgentBusyRatio, a shard must have been slow in each of this many rounds.
-constexpr uint32_t kMinSlowRoundCount = 5;
+// So below kUrgentBusyRatio, a shard must have been slow, or fast, in each of this many rounds.
+constexpr uint32_t kMinRoundCount = 5;
 constexpr double kUrgentBusyRatio = 1.2;
 // Per shard and round. Below it, busy time is mostly that of timers.
 constexpr double kMinOperationCount = 500;
@@ -28,12 +30,13 @@ constexpr double kMinOperationCount = 500;
 void SpeedModel::Estimate::update(double latest_busy_ratio, double latest_operations_ratio) {
   busy_ratio += kSmoothingFactor * (latest_busy_ratio - busy_ratio);
   operations_ratio += kSmoothingFactor * (latest_operations_ratio - operations_ratio);
-  slow_round_count = latest_busy_ratio > kMaxBusyRatio ? slow_round_count + 1 : 0;
-  const double max_ratio =
-      slow_round_count >= kMinSlowRoundCount ? kMaxBusyRatio : kUrgentBusyRatio;
+  const double limit = slow_round_count >= kMinRoundCount ? kTargetBusyRatio : kMaxBusyRatio;
+  slow_round_count = latest_busy_ratio > limit ? slow_round_count + 1 : 0;
+  fast_round_count = latest_busy_ratio < kMinBusyRatio ? fast_round_count + 1 : 0;
+  const double max_ratio = slow_round_count >= kMinRoundCount ? limit : kUrgentBusyRatio;
   if (busy_ratio > std::max(max_ratio, operations_ratio + kMinUnexplainedRatio)) {
     penalty = std::min(penalty + kPenaltyStep, kMaxPenalty);
-  } else if (busy_ratio < kMinBusyRatio) {
+  } else if (busy_ratio < kMinBusyRatio && fast_round_count >= kMinRoundCount) {
     penalty = std::max(penalty - kPenaltyStep / 2, 0.0);
   }
 }

@@ -31,6 +31,7 @@ class SpeedModel {
     double operations_ratio = 1;
     double penalty = 0;
     uint32_t slow_round_count = 0;  // Consecutive, up to the latest round.
+    uint32_t fast_round_count = 0;
 
     void update(double latest_busy_ratio, double latest_operations_ratio);
   };

@@ -8,8 +8,8 @@
 namespace symblock {
 
 // Half of them are in each direction. They divide a failed shard's load, and fewer would let more
-// records share a message (journal/partner-count.md).
-inline constexpr size_t kPartnerCount = 2;
+// records share a message (journal/takeover-overload.md).
+inline constexpr size_t kPartnerCount = 4;
 
 // Returns the shards of all controllers in `map`, whether or not they are up, so a failure or a
 // drain does not change the order. A new controller only adds its shards. As far as possible,

@@ -12,8 +12,8 @@
 namespace symblock::simulation {
 namespace {
 
-constexpr uint32_t kControllerCount = 6;
-constexpr uint32_t kSliceCount = 128;
+constexpr uint32_t kControllerCount = 12;
+constexpr uint32_t kSliceCount = 512;
 constexpr uint64_t kExtentCount = 32;
 
 ClusterOptions make_ring_options() {
@@ -23,7 +23,7 @@ ClusterOptions make_ring_options() {
   return options;
 }
 
-// Whether `shard_count` shards have two peers each and at most 1.1 times the mean home count.
+// Whether `shard_count` shards have four peers each and at most 1.1 times the mean home count.
 bool is_balanced_ring(const ClusterMap& map, size_t shard_count) {
   std::map<ShardId, std::set<ShardId>> peers;
   std::map<ShardId, size_t> home_counts;
@@ -34,7 +34,7 @@ bool is_balanced_ring(const ClusterMap& map, size_t shard_count) {
     ++home_counts[slice.home->shard];
   }
   return peers.size() == shard_count && std::ranges::all_of(peers, [&](const auto& entry) {
-           return entry.second.size() == 2 &&
+           return entry.second.size() == 4 &&
                   home_counts[entry.first] * shard_count <= kSliceCount * 11 / 10;
          });
 }

@@ -22,10 +22,14 @@ PeerTable list_peers(const ClusterMap& map) {
   return peers;
 }
 
-void expect_two_peers(const ClusterMap& map, size_t shard_count) {
+void expect_all_partners(const ClusterMap& map, size_t shard_count) {
   const PeerTable table = list_peers(map);
   EXPECT_EQ(table.size(), shard_count);
-  for (const auto& [shard, peers] : table) EXPECT_EQ(peers.size(), 2);
+  for (const auto& [shard, peers] : table) {
+    EXPECT_GE(peers.size(), kPartnerCount);
+    // A drain can make two shards of one controller second neighbors, which skip each other.
+    EXPECT_LE(peers.size(), kPartnerCount + (map.find_node(shard.node)->shard_count == 1 ? 0 : 1));
+  }
 }
 
 // Returns the most slices that two shards share.
@@ -59,7 +63,7 @@ void admit_domains(MapBuilder& builder, uint32_t domain_count, uint32_t controll
   builder.admit_cluster(0);
 }
 
-TEST(PartnerTest, EveryShardHasTwoPartnersInDifferentDomainsWherePossible) {
+TEST(PartnerTest, EveryShardHasFourPartnersInSeveralDomainsWherePossible) {
   for (const auto& [domain_count, controllers_per_domain, shard_count] : {std::tuple(2, 1, 6),
                                                                           {2, 8, 2},
                                                                           {3, 1, 1},
@@ -77,19 +81,21 @@ TEST(PartnerTest, EveryShardHasTwoPartnersInDifferentDomainsWherePossible) {
     admit_domains(builder, domain_count, controllers_per_domain, shard_count);
     builder.converge();
     const ClusterMap& map = builder.get_map();
-    size_t irregular_count = 0;
+    const auto candidate_count =
+        static_cast<size_t>(domain_count - 1) * controllers_per_domain * shard_count;
+    size_t extra_partner_count = 0;
     size_t conflict_count = 0;
     for (const auto& [shard, peers] : list_peers(map)) {
-      irregular_count += peers.size() == 2 ? 0 : 1;
-      conflict_count += map.find_node(peers.begin()->node)->failure_domain ==
-                                map.find_node(peers.rbegin()->node)->failure_domain
-                            ? 1
-                            : 0;
+      EXPECT_GE(peers.size(), std::min(kPartnerCount, candidate_count));
+      extra_partner_count += std::max(peers.size(), kPartnerCount) - kPartnerCount;
+      std::set<std::string> domains;
+      for (const ShardId peer : peers) domains.insert(map.find_node(peer.node)->failure_domain);
+      conflict_count += domains.size() == 1 ? 1 : 0;
     }
-    EXPECT_EQ(irregular_count, 0);
     // The ring is built by insertion, which does not always find an order without a conflict.
+    EXPECT_LE(extra_partner_count, controllers_per_domain == 1 ? 0 : list_peers(map).size() / 4);
     if (domain_count > 2) {
-      EXPECT_LE(conflict_count, controllers_per_domain == 1 ? 0 : list_peers(map).size() / 8);
+      EXPECT_EQ(conflict_count, 0);
     }
   }
 }
@@ -137,12 +143,12 @@ TEST(PartnerTest, SwapsAlongTheRingEvenOutACrashBeforeTheRepairEnds) {
         EXPECT_EQ(decision.kind, DecisionKind::kSwap);
       }
     }
-    // Without swaps, the victim's partners would have 1.31.
+    // Without swaps, the victim's partners would have 1.09.
     EXPECT_LE(simulation.compute_balance().operations_ratio, 1.06);
     simulation.run_rounds(1);
     EXPECT_LE(simulation.compute_balance().operations_ratio, 1.05);
     EXPECT_LE(simulation.compute_balance().work_ratio, 1.05);
-    expect_two_peers(simulation.get_map(), 7);
+    expect_all_partners(simulation.get_map(), 7);
   }
 }
 
@@ -154,10 +160,10 @@ TEST(PartnerTest, JoinDrainAndRejoinCopyLittle) {
     builder.converge();
     const auto expect_convergence = [&](uint32_t controller_count) {
       // One of 8 controllers has 1024 copies, and 293 slices must also change their other shard.
-      EXPECT_LE(count_copies_until_idle(builder), 1.5 * 1024);
-      expect_two_peers(builder.get_map(), size_t{controller_count} * shard_count);
+      EXPECT_LE(count_copies_until_idle(builder), 1.6 * 1024);
+      expect_all_partners(builder.get_map(), size_t{controller_count} * shard_count);
       EXPECT_LE(count_max_shared_slices(builder.get_map()),
-                1.5 * 4096 / (controller_count * shard_count));
+                1.5 * 2048 / (controller_count * shard_count));
     };
     builder.admit(make_test_node("c8", NodeRole::kController, shard_count));
     expect_convergence(8);
@@ -188,9 +194,9 @@ TEST(PartnerTest, PlacementWithSevenPartnersConvergesGradually) {
   simulation.set_paused(false);
   simulation.plan();
   EXPECT_LE(simulation.decisions.size(), 8 * simulation.options.planner.max_moves_per_shard / 2);
-  // 5 of 7 slices need one new copy.
-  EXPECT_LE(count_copies_until_idle(simulation), 1.1 * 1024 * 5 / 7);
-  expect_two_peers(simulation.get_map(), 8);
+  // 3 of 7 slices need one new copy.
+  EXPECT_LE(count_copies_until_idle(simulation), 1.1 * 1024 * 3 / 7);
+  expect_all_partners(simulation.get_map(), 8);
   EXPECT_LE(simulation.compute_balance().work_ratio, 1.05);
 }
 

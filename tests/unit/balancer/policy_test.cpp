@@ -150,7 +150,7 @@ TEST(PolicyTest, HotSpotSpreadsBeyondItsPartnersWithinThePartnerBound) {
     partners[slice.home->shard].insert(slice.mirror->shard);
     partners[slice.mirror->shard].insert(slice.home->shard);
   }
-  for (const auto& [shard, shards] : partners) EXPECT_EQ(shards.size(), 2);
+  for (const auto& [shard, shards] : partners) EXPECT_EQ(shards.size(), 4);
 }
 
 TEST(PolicyTest, PiecesLeaveABottleneckAtOnceAndNothingElseMovesUntilTheyHave) {

@@ -54,7 +54,7 @@ TEST(PlannerTest, FirstPlacementIsEvenAfterTwoVersions) {
   EXPECT_EQ(builder.converge(), 2);
   expect_even_layout(builder.get_map(), 0.02);
   for (const auto& [shard, count] : count_slices(builder.get_map())) {
-    EXPECT_EQ(count.partners.size(), 2);
+    EXPECT_EQ(count.partners.size(), 4);
   }
 }
 
@@ -74,6 +74,7 @@ TEST(PlannerTest, TakeoverNeedsOneVersionAndThenSpreadsOverAllSurvivors) {
   for (const auto& [shard, count] : count_slices(builder.get_map())) {
     EXPECT_LE(count.home_count, 1.05 * 4096 / 14);
   }
+  builder.load_model.add_round(builder.get_map(), {});
   builder.converge();
   expect_even_layout(builder.get_map(), builder.options.planner.balancer.tolerance);
 }
@@ -98,7 +99,7 @@ TEST(PlannerTest, RejoinedControllerGetsItsShareWithoutASingleCopy) {
   EXPECT_LT(copy_count, 1.1 * (1024 + 293));
 }
 
-TEST(PlannerTest, ControllersThatRejoinInTurnShareEquallyWithBothPartners) {
+TEST(PlannerTest, ControllersThatRejoinInTurnShareEquallyWithTheirPartners) {
   MapBuilder builder(1024);
   builder.admit_cluster(8);
   builder.converge();
@@ -109,13 +110,13 @@ TEST(PlannerTest, ControllersThatRejoinInTurnShareEquallyWithBothPartners) {
     builder.converge();
   }
   for (const auto& [shard, count] : count_slices(builder.get_map())) {
-    ASSERT_EQ(count.partners.size(), 2);
+    ASSERT_EQ(count.partners.size(), 4);
     const auto is_shared = [&](const Slice& slice) {
       return has_copy_on_node(slice, shard.node) &&
              has_copy_on_node(slice, count.partners.begin()->node);
     };
-    // Each of the 8 pairs has 128 slices on average.
-    EXPECT_NEAR(std::ranges::count_if(builder.get_map().get_slices(), is_shared), 128, 25);
+    // Each of the 16 pairs has 64 slices on average.
+    EXPECT_NEAR(std::ranges::count_if(builder.get_map().get_slices(), is_shared), 64, 13);
   }
 }
 
@@ -180,7 +181,7 @@ TEST(PlannerTest, LargeClusterKeepsFewPartners) {
   builder.converge();
   expect_even_layout(builder.get_map(), 0.15);
   for (const auto& [shard, count] : count_slices(builder.get_map())) {
-    EXPECT_EQ(count.partners.size(), 2);
+    EXPECT_EQ(count.partners.size(), 4);
   }
 }
 

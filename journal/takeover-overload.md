@@ -1,0 +1,49 @@
+# Why a crash stalled requests for 400 ms
+
+## Problem
+
+At 280,000 ops/s of `vireo`, a crash stalled requests for 330 to 430 ms, although the map took about 20 ms. Before
+[mirror links used datagrams](mirror-datagrams.md) the stall was 100 to 174 ms. The target is 25 ms.
+
+## Trace
+
+Temporary counters in every event loop, per 10 ms, on an idle 32-vCPU VM with 8 controllers and 600 hosts. The home
+of the log was killed. This run had 7 partners, [copy threads](slice-copies.md), 1 GiB caches and the pool on tmpfs, so
+neither the ring nor the disk explains it. Times are the longest of all shards, in ms.
+
+| From the crash | Request | Pool operations per ms | Requests in datagrams | Batch | Mirror's round trip |
+|---|---|---|---|---|---|
+| 40 to 60 | 51 | 59 | 98% | 3 | 8 |
+| 100 to 150 | 48 | 43 | 96% | 3 | 9 |
+| 200 to 300 | 158 | 5 | 84% | 5 | 98 |
+| 400 to 600 | 396 | 1 | 63% | 18 | 219 |
+
+The longest requests came after re-mirroring had nearly ended. Segments had their own kernel socket, but shared a batch's
+64 receive buffers with the hosts' sockets. So a shard with a backlog read its partners' segments too slowly, and delayed
+all requests that it witnessed. Their hosts then had deep queues and changed to TCP, which lengthened the batches and left
+the segments even fewer buffers per second. The same happened without a fault from 340,000 ops/s on.
+
+The wrong guesses were the credits of heavy volumes, the dirty-block limit and the cost of copying. With copies postponed for
+300 ms, the backlog still grew.
+
+## Changes
+
+| Change | Effect by itself |
+|---|---|
+| Segments have up to 256 buffers of their own, and requests up to 128 | On a busy machine, a mirror's round trip fell from 10 to 20 times the longest batch to mostly 2 to 4. |
+| Completion records are indexed in 64 flat arrays | Each slice copy scanned all recently written ID windows, which a backlog multiplies. That took 4 to 18% of a shard's time, and is no longer among a profile's first 20 functions. |
+| Copy threads, with one list and 128 blocks per batch | The stall stayed at 443 ms with two partners. Copies peaked at 0.7 GB/s with two partners, 1.4 with four and 2.1 with seven. |
+| Four partners | Below. |
+
+## Partners
+
+Two runs each without a fault, before the first change. Cells are the median of three seconds, as p50 / p99 in µs.
+
+| Partners | 300,000 ops/s, first run | Second run | 340,000, second run | 380,000, second run |
+|---|---|---|---|---|
+| 2 | 373 / 1,311 | 183 / 738 | 295 / 1,311 | 463 / 3,998 |
+| 4 (chosen) | 549 / 2,081 | 218 / 934 | 271 / 1,213 | 418 / 2,786 |
+| 7 | 549 / 1,999 | 373 / 3,408 | 521 / 3,998 | 574 / 3,277 |
+
+A crash gives each partner 1.5, 1.25 or 1.14 times its requests. Four partners cost some latency at 300,000 ops/s, and seven
+never reached a p99 of 1 ms there. With four, a join of 4 shards makes up to 1,608 copies instead of at most 1,536.

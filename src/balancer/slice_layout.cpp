@@ -27,18 +27,21 @@ void SliceLayout::link_partners() {
   const auto add_partner = [&](size_t first, size_t second) {
     if (!has_partner(first, second)) shards_[first].partners.push_back({second});
   };
-  for (const size_t step : {size_t{1}, ring.size() - 1}) {
-    for (size_t position = 0; position < ring.size(); ++position) {
-      const Node& node = *shards_[ring[position]].node;
-      size_t count = 0;
-      for (size_t distance = 1; distance < ring.size(); ++distance) {
-        const size_t neighbor = ring[(position + distance * step) % ring.size()];
-        const Node& other = *shards_[neighbor].node;
-        if (other.is_draining || other.failure_domain == node.failure_domain) continue;
-        add_partner(ring[position], neighbor);
-        if (!node.is_draining) add_partner(neighbor, ring[position]);
-        if (++count == kPartnerCount / 2) break;
-      }
+  const auto link_neighbors = [&](size_t position, size_t step, size_t count) {
+    const Node& node = *shards_[ring[position]].node;
+    for (size_t distance = 1; distance < ring.size() && count != 0; ++distance) {
+      const size_t neighbor = ring[(position + distance * step) % ring.size()];
+      const Node& other = *shards_[neighbor].node;
+      if (other.is_draining || other.failure_domain == node.failure_domain) continue;
+      add_partner(ring[position], neighbor);
+      if (!node.is_draining) add_partner(neighbor, ring[position]);
+      --count;
+    }
+  };
+  // The nearest partners are listed first.
+  for (size_t count = 1; count <= kPartnerCount / 2; ++count) {
+    for (const size_t step : {size_t{1}, ring.size() - 1}) {
+      for (size_t index = 0; index < ring.size(); ++index) link_neighbors(index, step, count);
     }
   }
 }

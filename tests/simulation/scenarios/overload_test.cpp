@@ -196,6 +196,11 @@ TEST(Overload, HeavyVolumeKeepsItsBacklogOutOfALightVolumesPath) {
             "script: expected a short latency");
 }
 
+void require_free_space(SimulatedNode& controller) {
+  const ShardMetrics& metrics = controller.get_metrics()[0];
+  Scenario::require(metrics.used_bytes < metrics.capacity_bytes * 79 / 100, "free cache space");
+}
+
 // The pool takes 60 MiB/s, which is less than the writer sends.
 TEST(Overload, BulkWriterLeavesCacheSpaceForSmallWrites) {
   ClusterOptions options = make_scenario_options();
@@ -211,8 +216,12 @@ TEST(Overload, BulkWriterLeavesCacheSpaceForSmallWrites) {
       scenario.submit(0, RequestType::kWrite, extent * kBlocksPerExtent, 64);
       scenario.wait_until("a write completes",
                           [&] { return scenario.get_host(0).get_pending_requests().size() < 32; });
-      const ShardMetrics& metrics = scenario.get_home().get_metrics()[0];
-      Scenario::require(metrics.used_bytes < metrics.capacity_bytes * 79 / 100, "free cache space");
+      require_free_space(scenario.get_home());
+      // The first burst may fill the fullest cache within one tick, before the throttle starts.
+      if (extent < 300) continue;
+      for (const char* name : {"controller-1", "controller-2", "controller-3"}) {
+        require_free_space(scenario.get_node(name));
+      }
     }
     scenario.end_faults();
   };

@@ -1,8 +1,10 @@
 #include "controller/destage_scheduler.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
+#include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 
@@ -20,6 +22,10 @@ constexpr double kPressureHysteresis = 0.02;
 // A pass under pressure takes 1/16 of the dirty blocks of 1/8 of the homes.
 constexpr size_t kHomeDivisor = 8;
 constexpr size_t kBlockDivisor = 16;
+// While the caches have space, those passes follow the writes, because a burst would delay read
+// misses (journal/disk-pacing.md). Without writes, they take a fraction of the cache per tick.
+constexpr double kPressureCreditPerDirtiedBlock = 1.25;
+constexpr double kPressureCacheFractionPerTick = 1.0 / 16384;
 constexpr size_t kDirtyLimitPercent = 75;
 // A repair postpones background destage by at most this fraction of max_dirty_age.
 constexpr int kRepairPauseDivisor = 10;
@@ -46,7 +52,13 @@ void DestageScheduler::handle_batch_end(size_t block_count) {
   check_pressure();
 }
 
+void DestageScheduler::record_dirtied_blocks(size_t block_count) {
+  pressure_credit_ += kPressureCreditPerDirtiedBlock * static_cast<double>(block_count);
+}
+
 void DestageScheduler::handle_tick() {
+  pressure_credit_ += std::max(1.0, kPressureCacheFractionPerTick *
+                                        static_cast<double>(context_.cache.arena.get_capacity()));
   const uint64_t operation_count = context_.metrics.host_operation_count;
   const size_t request_count = operation_count - std::exchange(operation_count_, operation_count);
   background_batch_size_ = std::max(
@@ -105,7 +117,7 @@ void DestageScheduler::send_batches() {
   size_t pressure_budget =
       std::max(kMinPressureBlockCount, background_batch_size_ / kBatchBlocksPerRequest);
   while (context_.scheduler.can_send_destage(DestagePriority::kUrgent)) {
-    if (queue_.empty() && should_check_pressure_) start_pressure_pass();
+    if (queue_.empty() && should_check_pressure_) start_pressure_passes();
     if (queue_.empty()) break;
     const HomePointer home = queue_.front();
     const bool is_background = !home->is_closed() && !home->is_destage_urgent();
@@ -116,7 +128,7 @@ void DestageScheduler::send_batches() {
         return other->is_closed() || other->is_destage_urgent();
       });
       if (urgent_home == queue_.end()) {
-        if (should_check_pressure_ && start_pressure_pass()) continue;
+        if (should_check_pressure_ && start_pressure_passes()) continue;
         break;
       }
       std::iter_swap(queue_.begin(), urgent_home);
@@ -153,13 +165,37 @@ void DestageScheduler::start_dirty_limit_passes() {
   }
 }
 
+bool DestageScheduler::start_pressure_passes() {
+  const auto links = std::views::values(context_.peer_links);
+  const bool has_pressure =
+      is_under_pressure_ || std::ranges::any_of(links, &PeerLink::needs_destage);
+  const bool is_paced = !context_.is_space_low() && context_.blocked_homes.empty() &&
+                        std::ranges::none_of(links, &PeerLink::is_space_low) &&
+                        is_rule_enabled("pace_destage");
+  const auto has_credit = [&] { return !is_paced || pressure_credit_ > 0; };
+  if (!has_pressure) {
+    pressure_homes_.clear();
+  } else if (!has_credit()) {
+    return false;
+  } else if (pressure_homes_.empty()) {
+    choose_pressure_homes();
+  }
+  should_check_pressure_ = !pressure_homes_.empty();
+  for (; !pressure_homes_.empty() && has_credit(); pressure_homes_.pop_front()) {
+    SliceHome& home = *pressure_homes_.front();
+    if (home.is_closed() || !home.get_destager().can_start_pass()) continue;
+    const size_t block_count =
+        std::min<size_t>(home.cache.get_dirty_count() / kBlockDivisor + 1, kBlocksPerExtent);
+    home.get_destager().start_oldest_blocks_pass(block_count);
+    pressure_credit_ -= static_cast<double>(block_count);
+  }
+  if (!is_paced || !should_check_pressure_) pressure_credit_ = 0;
+  return should_check_pressure_;
+}
+
 // Approximates least recently written across the shard, so blocks that are being rewritten stay in
 // the cache: the homes with the oldest dirty blocks each destage their oldest ones.
-bool DestageScheduler::start_pressure_pass() {
-  const auto needs_destage = [](const auto& entry) { return entry.second->needs_destage(); };
-  should_check_pressure_ =
-      is_under_pressure_ || std::ranges::any_of(context_.peer_links, needs_destage);
-  if (!should_check_pressure_) return false;
+void DestageScheduler::choose_pressure_homes() {
   candidates_.clear();
   for (SliceHome* home : context_.slices.get_homes()) {
     if (home->get_destager().can_start_pass() && home->is_destage_urgent()) {
@@ -173,12 +209,7 @@ bool DestageScheduler::start_pressure_pass() {
   const size_t home_count = context_.slices.get_homes().size() / kHomeDivisor + 1;
   const auto chosen = std::span(candidates_).first(std::min(candidates_.size(), home_count));
   std::ranges::partial_sort(candidates_, candidates_.begin() + std::ssize(chosen), {}, get_rank);
-  for (const auto& [version, home] : chosen) {
-    home->get_destager().start_oldest_blocks_pass(
-        std::min<size_t>(home->cache.get_dirty_count() / kBlockDivisor + 1, kBlocksPerExtent));
-  }
-  should_check_pressure_ = !chosen.empty();
-  return should_check_pressure_;
+  for (const auto& [version, home] : chosen) pressure_homes_.emplace_back(home);
 }
 
 }  // namespace symblock

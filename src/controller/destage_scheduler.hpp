@@ -34,6 +34,7 @@ class DestageScheduler {
   // Has the home of `slice` check its destage deadline at that time.
   void add_deadline(const CachedSlice& slice);
   void handle_batch_end(size_t block_count);
+  void record_dirtied_blocks(size_t block_count);
 
   void handle_tick();
   void send_batches();
@@ -44,13 +45,17 @@ class DestageScheduler {
   [[nodiscard]] bool is_background_paused() const;
   void start_age_passes();
   void send_flush_batches();
-  bool start_pressure_pass();
+  // Returns false if no home is left, or its pass has to wait.
+  bool start_pressure_passes();
+  void choose_pressure_homes();
   void start_dirty_limit_passes();
 
   ShardContext& context_;
   std::deque<HomePointer> queue_;
   std::deque<std::pair<HomePointer, std::weak_ptr<DestagePass>>> flush_queue_;
-  std::vector<Candidate> candidates_;  // Only to reuse its memory.
+  std::vector<Candidate> candidates_;       // Only to reuse its memory.
+  std::deque<HomePointer> pressure_homes_;  // Chosen for a pass under pressure, in order.
+  double pressure_credit_ = 0;              // The blocks that those passes may take now.
   size_t background_batch_size_;
   size_t run_count_ = 0;          // Since the last tick.
   uint64_t operation_count_ = 0;  // At the last tick.

@@ -88,6 +88,9 @@ void SliceHome::handle_new_space() {
 
 void SliceHome::update_shard_state() {
   const size_t dirty_count = cache.get_dirty_count();
+  if (dirty_count > reported_dirty_count_) {
+    shard.destage_scheduler.record_dirtied_blocks(dirty_count - reported_dirty_count_);
+  }
   shard.dirty_block_count += dirty_count - std::exchange(reported_dirty_count_, dirty_count);
   if (cache.get_log().empty()) release_admitted_blocks();
   if ((needs_full_run_ || log_.get_syncing_follower().link != nullptr) &&

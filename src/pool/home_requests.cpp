@@ -79,7 +79,7 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
     operation_count += (header.is_deletion() ? 1 : 0) + (header.session_id != 0 ? 1 : 0);
   }
   write.slot_count = estimate_slot_count(write.block_count, operation_count);
-  if (write.is_urgent()) context_.store.record_urgent_write();
+  if (write.is_urgent()) context_.store.get_host_activity().record_urgent_write();
 
   auto& queue = write.is_urgent() ? waiting_urgent_writes_ : waiting_destage_writes_;
   if (queue.empty() && waiting_urgent_writes_.empty() &&
@@ -310,6 +310,7 @@ bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {
       request->first_block % kBlocksPerExtent + request->block_count > kBlocksPerExtent) {
     return false;
   }
+  context_.store.get_host_activity().record_read();
   waiting_reads_.push_back({origin, *request});
   return true;
 }
@@ -353,7 +354,7 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
     const bool is_loaded = co_await context_.store.get_loader().load_extent(id);
     status = is_loaded ? list_read_blocks(origin, request, blocks) : PoolStatus::kUnavailable;
     if (status != PoolStatus::kOk || !has_data || blocks.empty()) break;
-    status = co_await read.read_blocks(blocks);
+    status = co_await read.read_blocks(context_.store.get_file(), blocks);
   }
   const size_t data_count = has_data ? blocks.size() : 0;
   const bool has_version = (request.flags & kPoolReadVersion) != 0;
@@ -467,7 +468,7 @@ Task<PoolStatus> HomeRequests::encode_recovered_state(RequestOrigin origin, Rout
   const KeyRange range{slice.first_key, slice.last_key};
   const std::vector<StoredBlock> blocks = list_control_blocks(base_index, range);
   VerifiedRead read(context_, resources_.peers);
-  status = co_await read.read_blocks(blocks);
+  status = co_await read.read_blocks(context_.store.get_file(), blocks);
   if (status == PoolStatus::kStale) co_return PoolStatus::kUnavailable;
   if (status == PoolStatus::kOk || status == PoolStatus::kCorrupt)
     status = check_home(origin, slice_key);

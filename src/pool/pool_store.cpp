@@ -29,7 +29,6 @@ constexpr uint64_t kMaxAppendSlotCount = 8192;
 // Limit the destage and the relocations in a group, for which an urgent write has to wait.
 constexpr uint64_t kMaxGroupSlotCount = 2048;
 constexpr uint64_t kMaxUrgentGroupSlotCount = 128;
-constexpr Duration kUrgentPeriod = std::chrono::milliseconds(50);
 // The log between two checkpoints is this many times the size of one, up to a limit that bounds the
 // restart time.
 constexpr uint64_t kCheckpointIntervalFactor = 8;
@@ -62,7 +61,7 @@ PoolStore::PoolStore(File& file, Scheduler& scheduler, ShardMetrics& metrics,
       index_(segments_, options),
       loader_(file_, scheduler, index_, metrics),
       sweeper_(scheduler, index_, loader_),
-      log_(file_, scheduler, segments_, index_, loader_),
+      log_(log_file_, scheduler, segments_, index_, loader_),
       next_probe_time_(scheduler.get_time() + options.disk_probe_interval) {}
 
 Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index) {
@@ -202,8 +201,7 @@ uint64_t PoolStore::get_max_append_slot_count() const {
 }
 
 uint64_t PoolStore::get_max_group_slot_count() const {
-  const bool has_urgent_writes = last_urgent_time_ > scheduler_.get_time() - kUrgentPeriod;
-  return has_urgent_writes ? kMaxUrgentGroupSlotCount : kMaxGroupSlotCount;
+  return host_activity_.has_urgent_writes() ? kMaxUrgentGroupSlotCount : kMaxGroupSlotCount;
 }
 
 bool PoolStore::has_background_space() const {
@@ -329,7 +327,7 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   const MutableByteSpan buffer = segment_buffers_->acquire_buffer();
   SegmentCollection collection(scheduler_, segments_, index_, segment, buffer);
   ++reading_collection_count_;
-  const int error = co_await collection.read_segment(file_);
+  const int error = co_await collection.read_segment(background_file_);
   --reading_collection_count_;
   is_maintenance_due_ = true;
   bool is_relocated = false;

@@ -6,9 +6,11 @@
 
 #include "base/log_limiter.hpp"
 #include "base/result.hpp"
+#include "pool/host_activity.hpp"
 #include "pool/index_sweeper.hpp"
 #include "pool/log_writer.hpp"
 #include "pool/monitored_file.hpp"
+#include "pool/paced_file.hpp"
 #include "pool/pool_options.hpp"
 #include "shard/control_port.hpp"
 
@@ -32,6 +34,9 @@ class PoolStore {
   void handle_tick();
 
   File& get_file() { return file_; }
+  // For transfers that no host waits for.
+  File& get_background_file() { return background_file_; }
+  HostActivity& get_host_activity() { return host_activity_; }
   PoolIndex& get_index() { return index_; }
   PageLoader& get_loader() { return loader_; }
   IndexSweeper& get_sweeper() { return sweeper_; }
@@ -47,8 +52,6 @@ class PoolStore {
   Task<> wait_for_space(uint64_t slot_count, Duration cost = {});
   // Afterward a restart reads no metadata that was written before the call.
   Task<> wait_for_new_checkpoint();
-  // Keeps the next groups small, so that further urgent writes commit soon.
-  void record_urgent_write() { last_urgent_time_ = scheduler_.get_time(); }
   // Whether the number of live blocks may grow by `block_count`. Urgent writes have a reserve.
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
   [[nodiscard]] bool is_almost_full() const;
@@ -101,6 +104,11 @@ class PoolStore {
   Scheduler& scheduler_;
   ShardMetrics& metrics_;
   const PoolOptions& options_;
+  HostActivity host_activity_{scheduler_};
+  PacedFile background_file_{file_, [this] { return host_activity_.has_requests(); }};
+  // An urgent write waits for its whole group, so groups are then kept small instead.
+  PacedFile log_file_{
+      file_, [this] { return host_activity_.has_reads() && !host_activity_.has_urgent_writes(); }};
   SegmentTable segments_;
   PoolIndex index_;
   PageLoader loader_;
@@ -116,7 +124,6 @@ class PoolStore {
   uint32_t collection_count_ = 0;
   uint32_t reading_collection_count_ = 0;
   std::optional<BufferPool> segment_buffers_;  // Once the log is open.
-  Timestamp last_urgent_time_ = Timestamp::min();
   uint64_t tick_count_ = 0;
   // Victims are chosen only after a commit or a tick, because that scans many segments.
   bool is_maintenance_due_ = false;

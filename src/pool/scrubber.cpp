@@ -78,7 +78,7 @@ Task<PoolStatus> Scrubber::verify_extents(std::vector<ExtentId> ids, VerifiedRea
     list_stored_blocks(id.base_index, id.key, *extent, blocks);
     page_checks.push_back(loader.verify_page(id));
   }
-  const PoolStatus status = co_await read.read_blocks(blocks);
+  const PoolStatus status = co_await read.read_blocks(context_.store.get_background_file(), blocks);
   for (Task<>& check : page_checks) co_await check;
   co_await read.store_repairs();
   co_await limiter_.acquire_bytes(blocks.size() * kBlockSize);

@@ -71,8 +71,8 @@ Task<> IntactCopies::search_log(ShardContext& context, std::vector<StoredBlock> 
   const AlignedBuffer buffer(kStripeSize);
   for (uint64_t slot = 0; slot < context.store.get_slot_count() && !missing_blocks.empty();
        slot += kSlotsPerStripe) {
-    const int error =
-        co_await read_bytes(context.store.get_file(), get_slot_offset(slot), buffer.get_bytes());
+    const int error = co_await read_bytes(context.store.get_background_file(),
+                                          get_slot_offset(slot), buffer.get_bytes());
     if (error != 0) {
       ++context.metrics.pool_disk_error_count;
       continue;
@@ -95,8 +95,8 @@ BlockData IntactCopies::get_block(const BlockAddress& address) const {
   return entry == blocks_.end() ? get_corrupt_block() : entry->second;
 }
 
-Task<PoolStatus> VerifiedRead::read_blocks(std::span<const StoredBlock> blocks) {
-  const int error = co_await reader_.read_blocks(context_.store.get_file(), blocks);
+Task<PoolStatus> VerifiedRead::read_blocks(File& file, std::span<const StoredBlock> blocks) {
+  const int error = co_await reader_.read_blocks(file, blocks);
   if (error != 0) ++context_.metrics.pool_disk_error_count;
   data_.resize(blocks.size());
   corrupt_blocks_.clear();

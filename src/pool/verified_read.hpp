@@ -29,7 +29,7 @@ class VerifiedRead {
 
   // `blocks` are from the index, belong to one base slice, and outlive this object. Returns kStale
   // if the index has changed meanwhile, in which case the caller lists them again.
-  Task<PoolStatus> read_blocks(std::span<const StoredBlock> blocks);
+  Task<PoolStatus> read_blocks(File& file, std::span<const StoredBlock> blocks);
   [[nodiscard]] BlockData get_block(size_t index) const { return data_[index]; }
   // Replaces the local blocks that were corrupt by the copies that read_blocks found.
   Task<> store_repairs();

@@ -82,7 +82,7 @@ class StoreBenchmark : public BenchmarkStore {
     constexpr double kSeconds = 2;
     for (const auto first_start = Clock::now(); get_elapsed_seconds(first_start) < kSeconds;) {
       const auto start = Clock::now();
-      store.record_urgent_write();
+      store.get_host_activity().record_urgent_write();
       while (!store.has_space(estimate_slot_count(1, 0), true)) {
         co_await scheduler.wait_for_change();
       }

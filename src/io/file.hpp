@@ -24,6 +24,13 @@ class File {
   virtual void write(uint64_t offset, ByteSpan buffer, Callback callback) = 0;
   // Makes the writes that completed before this call durable.
   virtual void sync(Callback callback) = 0;
+  // Makes this write durable, and possibly no other.
+  virtual void write_durably(uint64_t offset, ByteSpan buffer, Callback callback) {
+    write(offset, buffer, [this, callback = std::move(callback)](int error) {
+      if (error != 0) return callback(error);
+      sync(callback);
+    });
+  }
   // Returns the range's disk space to the file system. Its contents become unspecified.
   virtual void deallocate(uint64_t offset, uint64_t size, Callback callback) = 0;
 };

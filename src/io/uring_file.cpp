@@ -1,6 +1,8 @@
 // Direct file I/O through the reactor's ring.
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/vfs.h>
 
 #include <cerrno>
 #include <climits>
@@ -17,6 +19,12 @@ int translate_result(int result, int expected_result) {
   if (result == -EDQUOT || result == -EFBIG) return ENOSPC;
   if (result < 0) return -result;
   return result == expected_result ? 0 : EIO;
+}
+
+// FUSE passes RWF_DSYNC only as a flag of the write, which a server may ignore.
+bool supports_durable_writes(int descriptor) {
+  struct statfs status{};
+  return fstatfs(descriptor, &status) == 0 && status.f_type != FUSE_SUPER_MAGIC;
 }
 
 class UringFile final : public File {
@@ -40,6 +48,12 @@ class UringFile final : public File {
   void sync(Callback callback) override {
     io_uring_prep_fsync(add_entry(create_operation(0, std::move(callback))), file_.get(),
                         IORING_FSYNC_DATASYNC);
+  }
+  void write_durably(uint64_t offset, ByteSpan buffer, Callback callback) override {
+    if (!has_durable_writes_) return File::write_durably(offset, buffer, std::move(callback));
+    FileOperation& operation = create_operation(buffer.size(), std::move(callback));
+    operation.write_flags = RWF_DSYNC;
+    submit_write(operation, offset, buffer);
   }
   void deallocate(uint64_t offset, uint64_t size, Callback callback) override {
     io_uring_prep_fallocate(add_entry(create_operation(0, std::move(callback))), file_.get(),
@@ -66,6 +80,7 @@ class UringFile final : public File {
     Callback callback;
     int expected_result = 0;
     bool is_in_flight = false;
+    int write_flags = 0;
     uint64_t write_offset = 0;
     ByteSpan write_buffer;  // Empty unless this is a write.
   };
@@ -79,6 +94,7 @@ class UringFile final : public File {
     operation.callback = std::move(callback);
     operation.expected_result = static_cast<int>(transfer_size);
     operation.is_in_flight = true;
+    operation.write_flags = 0;
     operation.write_buffer = {};
     return operation;
   }
@@ -91,12 +107,15 @@ class UringFile final : public File {
     operation.expected_result = static_cast<int>(buffer.size());
     operation.write_offset = offset;
     operation.write_buffer = buffer;
-    io_uring_prep_write(add_entry(operation), file_.get(), buffer.data(), buffer.size(), offset);
+    io_uring_sqe* entry = add_entry(operation);
+    io_uring_prep_write(entry, file_.get(), buffer.data(), buffer.size(), offset);
+    entry->rw_flags = operation.write_flags;
   }
 
   UringLoop& loop_;
   FileDescriptor file_;
   uint64_t size_;
+  bool has_durable_writes_ = supports_durable_writes(file_.get());
   std::deque<FileOperation> operations_;
   std::vector<FileOperation*> free_operations_;
 };

@@ -66,6 +66,12 @@ Task<int> write_bytes(File& file, uint64_t offset, ByteSpan buffer) {
   co_return co_await error;
 }
 
+Task<int> write_bytes_durably(File& file, uint64_t offset, ByteSpan buffer) {
+  Future<int> error;
+  file.write_durably(offset, buffer, error.get_callback());
+  co_return co_await error;
+}
+
 Task<int> sync_file(File& file) {
   Future<int> error;
   file.sync(error.get_callback());

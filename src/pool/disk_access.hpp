@@ -50,6 +50,7 @@ class BufferPool {
 // Each returns 0 or an errno value.
 Task<int> read_bytes(File& file, uint64_t offset, MutableByteSpan buffer);
 Task<int> write_bytes(File& file, uint64_t offset, ByteSpan buffer);
+Task<int> write_bytes_durably(File& file, uint64_t offset, ByteSpan buffer);
 Task<int> sync_file(File& file);
 // Waits for all `tasks`, and returns the error of one that failed.
 Task<int> wait_for_all(std::vector<Task<int>>& tasks);

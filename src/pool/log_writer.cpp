@@ -259,14 +259,14 @@ LogPosition LogWriter::seal_group() {
   return end;
 }
 
-Task<int> LogWriter::write_stripe(const Stripe& stripe) {
+Task<int> LogWriter::write_stripe(const Stripe& stripe, bool should_sync) {
   const uint64_t stripe_offset =
       get_slot_offset(stripe.first_slot / kSlotsPerStripe * kSlotsPerStripe);
   const SlotRange range(stripe.first_slot, stripe.end_slot);
   const MutableByteSpan bytes = stripe.buffer.subspan(range.offset - stripe_offset, range.size);
   std::ranges::fill(bytes.first(get_slot_offset(stripe.first_slot) - range.offset), std::byte{0});
   std::ranges::fill(bytes.subspan(get_slot_offset(stripe.end_slot) - range.offset), std::byte{0});
-  return write_bytes(file_, range.offset, bytes);
+  return (should_sync ? write_bytes_durably : write_bytes)(file_, range.offset, bytes);
 }
 
 Task<> LogWriter::write_group() {
@@ -279,15 +279,17 @@ Task<> LogWriter::write_group() {
   }
   const bool has_superblock = superblock_.generation < target_generation_;
   const LogPosition end = has_group ? seal_group() : durable_position_;
+  // A write that includes its sync saves two thread wakeups (journal/durable-latency.md).
+  const bool is_single_write = sealed_group_.stripes.size() == 1 && !has_superblock;
   std::vector<Task<int>> writes;
   writes.reserve(sealed_group_.stripes.size() + 1);
-  for (const Stripe& stripe : sealed_group_.stripes) writes.push_back(write_stripe(stripe));
+  for (const Stripe& stripe : sealed_group_.stripes) {
+    writes.push_back(write_stripe(stripe, is_single_write));
+  }
   if (has_superblock) writes.push_back(write_superblock(file_, superblock_));
   int error = co_await wait_for_all(writes);
-  if (error == 0) {
-    error = co_await sync_file(file_);
-    if (error != 0 && !is_rule_enabled("pool.failed_sync")) error = co_await sync_file(file_);
-  }
+  if (error == 0 && !is_single_write) error = co_await sync_file(file_);
+  if (error != 0 && !is_rule_enabled("pool.failed_sync")) error = co_await sync_file(file_);
   // If a page cannot be read, its operations are deferred.
   for (const CachedExtent* extent : sealed_group_.pinned_extents) {
     while (extent->is_loading) co_await scheduler_.wait_for_change();

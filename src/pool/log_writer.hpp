@@ -136,7 +136,7 @@ class LogWriter {
   // Ensures that the open group's last metadata slot has `size` free bytes.
   void reserve_metadata(size_t size);
   LogPosition seal_group();
-  Task<int> write_stripe(const Stripe& stripe);
+  Task<int> write_stripe(const Stripe& stripe, bool should_sync);
   Task<> write_group();
   Task<> apply_group(const LogPosition& end);
   void abandon_groups(int error);

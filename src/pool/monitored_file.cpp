@@ -14,6 +14,10 @@ void MonitoredFile::write(uint64_t offset, ByteSpan buffer, Callback callback) {
 
 void MonitoredFile::sync(Callback callback) { file_.sync(add_operation(std::move(callback))); }
 
+void MonitoredFile::write_durably(uint64_t offset, ByteSpan buffer, Callback callback) {
+  file_.write_durably(offset, buffer, add_operation(std::move(callback)));
+}
+
 void MonitoredFile::deallocate(uint64_t offset, uint64_t size, Callback callback) {
   file_.deallocate(offset, size, add_operation(std::move(callback)));
 }

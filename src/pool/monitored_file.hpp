@@ -19,6 +19,7 @@ class MonitoredFile final : public File {
   void read(uint64_t offset, MutableByteSpan buffer, Callback callback) override;
   void write(uint64_t offset, ByteSpan buffer, Callback callback) override;
   void sync(Callback callback) override;
+  void write_durably(uint64_t offset, ByteSpan buffer, Callback callback) override;
   void deallocate(uint64_t offset, uint64_t size, Callback callback) override;
 
   void set_store_failing(bool is_store_failing);

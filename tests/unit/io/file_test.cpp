@@ -65,6 +65,12 @@ TEST_P(FileTest, IsSparseAndKeepsItsDataAndSize) {
   EXPECT_EQ(read_block(0).bytes, Block().bytes);
 }
 
+TEST_P(FileTest, WritesDurably) {
+  file->write_durably(kBlockSize, written_block.bytes, record_result());
+  ASSERT_EQ(wait_for_result(), 0);
+  EXPECT_EQ(read_block(kBlockSize).bytes, written_block.bytes);
+}
+
 TEST_P(FileTest, DeallocatesOnlyTheGivenRange) {
   constexpr uint64_t kOffset = uint64_t{5} << 30;
   constexpr int kBlockCount = 200;  // More than the submission queue holds.

@@ -91,6 +91,15 @@ TEST_F(PacedFileTest, StartsTheRestOncePacingEnds) {
   EXPECT_EQ(device.transfers.size(), 1);
 }
 
+TEST_F(PacedFileTest, SyncsADurableWriteAfterItsLastPart) {
+  file.write_durably(0, data, record_result());
+  while (device.in_flight_size != 0) device.complete_transfer();
+  EXPECT_TRUE(std::ranges::equal(ByteSpan(device.contents).first(data.size()), data));
+  ASSERT_EQ(device.transfers.size(), 1);
+  device.complete_transfer(EIO);
+  EXPECT_EQ(results, std::vector({EIO}));
+}
+
 TEST_F(PacedFileTest, ReportsTheErrorOfAnyPartOnce) {
   file.write(0, data, record_result());
   device.complete_transfer(EIO);

@@ -16,6 +16,7 @@ void DurableWriter::send_records(bool is_urgent, size_t size,
   const PoolWriteRequest request{.slice_key = home_.get_first_key(),
                                  .version_floor = get_version_floor(),
                                  .flags = is_urgent ? kPoolWriteIsUrgent : 0};
+  if (is_urgent) home_.shard.reactor.expect_input();
   home_.shard.pool.send_write(request, size, write_records, std::move(callback));
 }
 

@@ -24,6 +24,9 @@ class PollingPolicy {
     }
   }
 
+  // Polls from `time` on, whatever the recent events and the polling time are.
+  void expect_input(Timestamp time) { expected_input_deadline_ = time + kExpectedInputTime; }
+
   // Another thread held the core for `lost_time` while this one was polling. A sleeping thread
   // would have preempted it, so polling stops for a multiple of that time. The allowance covers
   // the short and rare interruptions that any core has.
@@ -34,8 +37,9 @@ class PollingPolicy {
 
   // Returns the time until which to poll. It is not after `time` if the loop should sleep.
   [[nodiscard]] Timestamp get_poll_deadline(Timestamp time) const {
-    return score_ >= kMinScore && time >= resume_time_ ? last_activity_time_ + max_poll_time_
-                                                       : time;
+    if (time < resume_time_) return time;
+    return std::max(expected_input_deadline_,
+                    score_ >= kMinScore ? last_activity_time_ + max_poll_time_ : time);
   }
 
  private:
@@ -44,12 +48,14 @@ class PollingPolicy {
   static constexpr int kMissPenalty = 4;
   static constexpr int kResetFactor = 10;
   static constexpr int kSuspensionFactor = 50;
+  static constexpr Duration kExpectedInputTime = std::chrono::milliseconds(1);
   static constexpr Duration kAllowance = std::chrono::milliseconds(50);
   static constexpr Duration kMaxSuspension = std::chrono::milliseconds(250);
 
   Duration max_poll_time_;
   Timestamp last_activity_time_{};
   Timestamp resume_time_{};
+  Timestamp expected_input_deadline_{};
   int score_ = 0;
 };
 

@@ -103,6 +103,8 @@ class Reactor {
   [[nodiscard]] virtual Timestamp get_time() const = 0;
   // Returns how long connections with low priority wait for their turn at present.
   [[nodiscard]] virtual Duration get_input_delay() const { return {}; }
+  // Polls for a short time instead of sleeping, because a host waits for the next event.
+  virtual void expect_input() {}
   // Not for secrets.
   virtual uint64_t generate_random() = 0;
 

@@ -19,7 +19,7 @@ struct UringOptions {
   uint32_t receive_buffer_count = 1024;
   uint32_t receive_buffer_size = 32 * 1024;
   // While events keep arriving within this time, the thread polls instead of sleeping. It stops
-  // polling when other threads compete for its core. 0 always sleeps.
+  // polling when other threads compete for its core. 0 polls only after expect_input.
   Duration max_poll_time = std::chrono::milliseconds(1);
   // SO_SNDBUF and SO_RCVBUF. 0 keeps the kernel's automatic sizing.
   int socket_buffer_size = 0;

@@ -7,10 +7,13 @@ namespace symblock::pool {
 
 class HostActivity {
  public:
-  explicit HostActivity(const Scheduler& scheduler) : scheduler_(scheduler) {}
+  explicit HostActivity(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void record_read() { last_read_time_ = scheduler_.get_time(); }
-  void record_urgent_write() { last_urgent_write_time_ = scheduler_.get_time(); }
+  void record_urgent_write() {
+    last_urgent_write_time_ = scheduler_.get_time();
+    scheduler_.expect_input();
+  }
 
   [[nodiscard]] bool has_reads() const { return is_recent(last_read_time_); }
   [[nodiscard]] bool has_urgent_writes() const { return is_recent(last_urgent_write_time_); }
@@ -23,7 +26,7 @@ class HostActivity {
     return time > scheduler_.get_time() - kPeriod;
   }
 
-  const Scheduler& scheduler_;
+  Scheduler& scheduler_;
   Timestamp last_read_time_ = Timestamp::min();
   Timestamp last_urgent_write_time_ = Timestamp::min();
 };

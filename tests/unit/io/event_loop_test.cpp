@@ -110,6 +110,17 @@ TEST_F(PollingPolicyTest, DoesNotPollForBurstsOfHeartbeats) {
   }
 }
 
+TEST_F(PollingPolicyTest, PollsForExpectedInputUnlessTheCoreIsContended) {
+  record_events(1, 50ms);
+  policy.expect_input(time);
+  EXPECT_EQ(policy.get_poll_deadline(time), time + 1ms);
+  record_events(1, 2ms);
+  EXPECT_FALSE(is_polling());
+  policy.record_contention(time, 5ms);
+  policy.expect_input(time);
+  EXPECT_FALSE(is_polling());
+}
+
 TEST_F(PollingPolicyTest, SuspendsPollingAfterRepeatedContention) {
   record_events(100, 100us);
   policy.record_contention(time, 500us);

@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kMinWindowSize = size_t{128} << 10;
 // The window grows with the backlog, so that pacing does not limit the throughput.
-constexpr size_t kBacklogDivisor = 8;
+constexpr size_t kBacklogDivisor = 16;
 
 }  // namespace
 

@@ -150,7 +150,7 @@ void PoolStore::handle_tick() {
   if (scheduler_.get_time() >= next_probe_time_) scheduler_.add_task(probe_disk());
   is_maintenance_due_ = true;
   if (is_started_) sweeper_.start_sweep();
-  if (!is_deallocating_) scheduler_.add_task(deallocate_idle_segments());
+  allocator_.handle_tick(get_reserved_slot_count());
   if (++tick_count_ % kTicksPerMemoryRelease == 0) {
     log_.free_idle_memory();
     segment_buffers_->free_idle_memory();
@@ -202,6 +202,13 @@ uint64_t PoolStore::get_max_append_slot_count() const {
 
 uint64_t PoolStore::get_max_group_slot_count() const {
   return host_activity_.has_urgent_writes() ? kMaxUrgentGroupSlotCount : kMaxGroupSlotCount;
+}
+
+// Hosts would wait longer for a collection that has fallen behind.
+bool PoolStore::should_pace_background() const {
+  return host_activity_.has_requests() &&
+         log_.get_free_slot_count() >=
+             get_reserved_slot_count() + get_headroom_slot_count() * 2 / 3;
 }
 
 bool PoolStore::has_background_space() const {
@@ -397,22 +404,6 @@ Task<bool> PoolStore::relocate_segment(uint32_t segment, SegmentCollection& coll
     }
   }
   co_return true;
-}
-
-Task<> PoolStore::deallocate_idle_segments() {
-  is_deallocating_ = true;
-  const uint32_t segment_size = segments_.get_slots_per_segment();
-  const Timestamp free_time = scheduler_.get_time() - 10 * options_.failure_timeout;
-  while (log_.get_free_slot_count() >= get_reserved_slot_count() + 2 * segment_size) {
-    const std::optional<uint32_t> segment = segments_.take_idle_segment(free_time);
-    if (!segment) break;
-    Future<int> error;  // A failure only leaves the space allocated.
-    file_.deallocate(get_slot_offset(*segment * segment_size), uint64_t{segment_size} * kSlotSize,
-                     error.get_callback());
-    co_await error;
-    segments_.return_deallocated_segment(*segment);
-  }
-  is_deallocating_ = false;
 }
 
 Task<> PoolStore::probe_disk() {

@@ -6,6 +6,7 @@
 
 #include "base/log_limiter.hpp"
 #include "base/result.hpp"
+#include "pool/file_allocator.hpp"
 #include "pool/host_activity.hpp"
 #include "pool/index_sweeper.hpp"
 #include "pool/log_writer.hpp"
@@ -81,6 +82,7 @@ class PoolStore {
   [[nodiscard]] bool is_usage_above(uint64_t percent, uint64_t added_block_count) const;
 
   [[nodiscard]] uint64_t get_max_group_slot_count() const;
+  [[nodiscard]] bool should_pace_background() const;
   [[nodiscard]] bool has_background_space() const;
   [[nodiscard]] bool can_write_pages() const;
   [[nodiscard]] bool should_write_pages() const;
@@ -97,7 +99,6 @@ class PoolStore {
   Task<bool> relocate_parts(SegmentCollection& collection, uint64_t slot_count);
   // Returns false if the segment still has live slots.
   Task<bool> relocate_segment(uint32_t segment, SegmentCollection& collection);
-  Task<> deallocate_idle_segments();
   Task<> probe_disk();
 
   MonitoredFile file_;
@@ -105,7 +106,7 @@ class PoolStore {
   ShardMetrics& metrics_;
   const PoolOptions& options_;
   HostActivity host_activity_{scheduler_};
-  PacedFile background_file_{file_, [this] { return host_activity_.has_requests(); }};
+  PacedFile background_file_{file_, [this] { return should_pace_background(); }};
   // An urgent write waits for its whole group, so groups are then kept small instead.
   PacedFile log_file_{
       file_, [this] { return host_activity_.has_reads() && !host_activity_.has_urgent_writes(); }};
@@ -114,11 +115,12 @@ class PoolStore {
   PageLoader loader_;
   IndexSweeper sweeper_;
   LogWriter log_;
+  FileAllocator allocator_{
+      background_file_, scheduler_, segments_, log_, host_activity_, 10 * options_.failure_timeout};
 
   bool is_started_ = false;
   bool is_checkpointing_ = false;
   bool is_checkpoint_requested_ = false;
-  bool is_deallocating_ = false;
   bool is_writing_pages_ = false;
   uint64_t restart_slot_count_ = 0;  // Kept free for the writes after a restart.
   uint32_t collection_count_ = 0;

@@ -145,6 +145,13 @@ std::optional<uint32_t> SegmentTable::take_idle_segment(Timestamp time) {
   return segment;
 }
 
+std::optional<uint32_t> SegmentTable::take_deallocated_segment() {
+  if (deallocated_segments_.empty()) return std::nullopt;
+  const uint32_t segment = deallocated_segments_.back();
+  deallocated_segments_.pop_back();
+  return segment;
+}
+
 void SegmentTable::end_collection(uint32_t segment, bool has_read_failed) {
   segments_[segment].is_collecting = false;
   constexpr uint32_t kMaxReadFailureCount = 63;
@@ -162,7 +169,7 @@ bool SegmentTable::is_collectable(const Segment& segment) const {
 void SegmentTable::free_if_unused(uint32_t segment) {
   if (segments_[segment].live_count != 0 || !is_collectable(segments_[segment])) return;
   segments_[segment].is_free = true;
-  freed_segments_.push_back({segment, scheduler_.get_time()});
+  return_allocated_segment(segment);
 }
 
 }  // namespace symblock::pool

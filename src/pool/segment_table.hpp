@@ -50,9 +50,15 @@ class SegmentTable {
   std::optional<uint32_t> choose_victim(uint32_t max_live_count);
   // Whether choose_victim has rejected every segment since its last result and the last checkpoint.
   [[nodiscard]] bool has_no_victim() const { return rejected_count_ >= used_segment_end_; }
+  // Of the free segments that hold disk space.
+  [[nodiscard]] size_t get_allocated_free_count() const { return freed_segments_.size(); }
   // Removes and returns a segment that has been free, and has held disk space, since `time`.
   std::optional<uint32_t> take_idle_segment(Timestamp time);
   void return_deallocated_segment(uint32_t segment) { deallocated_segments_.push_back(segment); }
+  std::optional<uint32_t> take_deallocated_segment();
+  void return_allocated_segment(uint32_t segment) {
+    freed_segments_.push_back({segment, scheduler_.get_time()});
+  }
   // A segment is neither freed nor chosen while it is being collected.
   void begin_collection(uint32_t segment) { segments_[segment].is_collecting = true; }
   void end_collection(uint32_t segment, bool has_read_failed);

@@ -78,9 +78,9 @@ TEST_F(PacedFileTest, KeepsOneWindowInFlight) {
 }
 
 TEST_F(PacedFileTest, EnlargesTheWindowForABacklog) {
-  for (int index = 0; index < 32; ++index) file.write(0, data, record_result());
+  for (int index = 0; index < 64; ++index) file.write(0, data, record_result());
   EXPECT_EQ(device.complete_all_transfers() / data.size(), 3);
-  EXPECT_EQ(results.size(), 32);
+  EXPECT_EQ(results.size(), 64);
 }
 
 TEST_F(PacedFileTest, StartsTheRestOncePacingEnds) {

@@ -83,6 +83,13 @@ def run_ceiling(arguments: argparse.Namespace, rate: int, is_polling: bool) -> A
     return json.loads(subprocess.check_output([str(word) for word in command]))
 
 
+def run_disk_job(directory: Path, direction: str, *options: str) -> Any:
+    """Returns fio's result for direction, "read" or "write", with direct I/O in directory."""
+    command = ["fio", "--name=disk", "--filename=fio", "--direct=1", "--group_reporting",
+               "--output-format=json", *options]
+    return json.loads(subprocess.check_output(command, cwd=directory))["jobs"][0][direction]
+
+
 def plan_crash(cluster: Target, second: int) -> tuple[list[str], dict[int, Callable[[], object]]]:
     """Returns a list that will name the home of the log, and the actions that destroy that node."""
     victims: list[str] = []

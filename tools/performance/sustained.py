@@ -8,7 +8,6 @@ Unknown options go to `symblock bench`.
 
 import argparse
 import json
-import subprocess
 import tempfile
 import time
 from collections import Counter
@@ -17,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster, ClusterOptions
-from performance.measurement import run_bench
+from performance.measurement import run_bench, run_disk_job
 
 BLOCK_SIZE = 4096
 
@@ -100,16 +99,14 @@ def summarize_run(report: Any, counters: Counter[str]) -> dict[str, Any]:
         },
         "rebuilt_bytes": counters["copied_bytes_total"],
         "per_second": {key: [round(window[key] or 0) for window in report["windows"]]
-                       for key in ("ops_per_second", "p99_us", "p999_us")},
+                       for key in ("ops_per_second", "count_above_1ms", "p99_us", "p999_us")},
     }
 
 
 def measure_disk(directory: Path) -> dict[str, float]:
     """Returns the blocks per second of sequential writes and reads, and of random reads."""
     def run_fio(direction: str, *options: str) -> Any:
-        command = ["fio", "--name=disk", "--filename=fio", "--size=4G", "--direct=1",
-                   "--ioengine=io_uring", "--group_reporting", "--output-format=json", *options]
-        return json.loads(subprocess.check_output(command, cwd=directory))["jobs"][0][direction]
+        return run_disk_job(directory, direction, "--size=4G", "--ioengine=io_uring", *options)
 
     sequential = ["--bs=512k", "--iodepth=16"]
     timed = ["--runtime=3", "--time_based"]

@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness import find_binary, wait_until
@@ -23,9 +23,19 @@ class Attachment:
             process.wait()
 
 
+def attach_volume(config_path: Path, volume_name: str,
+                  log_path: Path) -> contextlib.AbstractContextManager[Attachment]:
+    return attach_export([find_binary(), "run", "agent", "--config", config_path, "--socket"],
+                         volume_name, log_path)
+
+
 @contextlib.contextmanager
-def attach_volume(config_path: Path, volume_name: str, log_path: Path) -> Iterator[Attachment]:
-    """Every attachment has new processes and a new device, so it starts with no cached page."""
+def attach_export(server_command: Sequence[object], export_name: str,
+                  log_path: Path) -> Iterator[Attachment]:
+    """Appends the path of a Unix socket to server_command.
+
+    Every attachment has new processes and a new device, so it starts with no cached page.
+    """
     processes: list[subprocess.Popen[bytes]] = []
 
     def start_server(ready_path: Path, *arguments: object) -> None:
@@ -41,10 +51,9 @@ def attach_volume(config_path: Path, volume_name: str, log_path: Path) -> Iterat
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="symblock-nbd-")))
         socket_path, file_path = directory / "socket", directory / "fuse" / "disk"
         file_path.parent.mkdir()
-        start_server(socket_path, find_binary(), "run", "agent", "--config", config_path,
-                     "--socket", socket_path)
+        start_server(socket_path, *server_command, socket_path)
         start_server(file_path, "nbdfuse", file_path,
-                     f"nbd+unix:///{volume_name}?socket={socket_path}")
+                     f"nbd+unix:///{export_name}?socket={socket_path}")
         stack.callback(run_program, "umount", "--lazy", file_path.parent)
         device_path = Path(run_program("losetup", "--find", "--show", "--direct-io=on", file_path))
         stack.callback(run_program, "losetup", "--detach", device_path)

@@ -5,7 +5,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,8 +16,8 @@ from postgres_check.programs import (MAX_QUOTED_OUTPUT_LENGTH, CheckFailure, run
 
 PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 # Small buffers and frequent checkpoints put table pages on the volume too, not only WAL.
-SERVER_OPTIONS = ("--listen_addresses=", "--shared_buffers=2MB", "--min_wal_size=4MB",
-                  "--max_wal_size=8MB", "--restart_after_crash=off")
+SERVER_OPTIONS = ("--shared_buffers=2MB", "--min_wal_size=4MB", "--max_wal_size=8MB",
+                  "--restart_after_crash=off")
 
 
 class Database:
@@ -35,18 +35,21 @@ class Database:
     def run_query(self, query: str) -> str:
         return self.run_program("psql", "--no-align", "--tuples-only", "-c", query)
 
-    def create_tables(self) -> None:
-        """Creates the data directory, and pgbench's tables with an ID for each transaction."""
+    def create_data_directory(self, *initdb_options: str) -> None:
         self.data_directory.mkdir()
         shutil.chown(self.data_directory, "postgres")
-        self.run_program("initdb", "--data-checksums", "--wal-segsize=1", "--no-sync")
+        self.run_program("initdb", "--data-checksums", "--no-sync", *initdb_options)
+
+    def create_tables(self) -> None:
+        """Creates the data directory, and pgbench's tables with an ID for each transaction."""
+        self.create_data_directory("--wal-segsize=1")
         with self.run_server():
             self.run_program("pgbench", "--initialize", "--scale=2")
             self.run_query("ALTER TABLE pgbench_history ADD id uuid PRIMARY KEY "
                            "DEFAULT gen_random_uuid(); CREATE EXTENSION amcheck")
 
     @contextlib.contextmanager
-    def start_server(self) -> Iterator[None]:
+    def start_server(self, options: Sequence[str] = SERVER_OPTIONS) -> Iterator[None]:
         """Ends the server without a checkpoint."""
         def is_ready() -> bool:
             if server.poll() is not None:
@@ -56,8 +59,8 @@ class Database:
                                   **self.process_options).returncode == 0
 
         with self.log_path.open("ab") as log, start_program(
-                PROGRAM_DIRECTORY / "postgres", "-k", self.socket_directory, *SERVER_OPTIONS,
-                stop_signal=signal.SIGQUIT, stdout=log, stderr=log,
+                PROGRAM_DIRECTORY / "postgres", "-k", self.socket_directory, "--listen_addresses=",
+                *options, stop_signal=signal.SIGQUIT, stdout=log, stderr=log,
                 **self.process_options) as server:
             wait_until(is_ready, "PostgreSQL to accept connections")
             yield

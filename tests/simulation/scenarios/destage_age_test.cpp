@@ -1,4 +1,5 @@
-// The destage age bounds how long a block stays dirty, wherever its slice goes.
+// The destage age bounds how long a block stays dirty, wherever its slice goes. Before that age,
+// a cache above its threshold destages at the rate of the writes.
 #include <gtest/gtest.h>
 
 #include "simulation/scenarios/scenario.hpp"
@@ -42,6 +43,30 @@ TEST(DestageAge, HoldsThroughSwaps) {
 TEST(DestageAge, HoldsThroughMoves) {
   run_destage_age_scenario(
       [](Scenario& scenario) { scenario.move_slice(scenario.get_spare_node()); });
+}
+
+TEST(DestagePressure, FollowsTheWrites) {
+  constexpr uint64_t kSlotCount = 4096;
+  constexpr uint64_t kStepBlockCount = 8;
+  constexpr uint64_t kMaxBurstBlockCount = 48;
+  ClusterOptions options = make_scenario_options();
+  options.shard_cache_size = kSlotCount * kBlockSize;
+  options.disk_size = 16 * options.shard_cache_size;
+  options.control.base_slice_count = 64;
+  const auto script = [](Scenario& scenario) {
+    uint64_t destaged_size = 0;
+    for (uint64_t step = 0; step < 3 * kSlotCount / 2 / kStepBlockCount; ++step) {
+      scenario.write(0, step * kBlocksPerExtent, kStepBlockCount);
+      const uint64_t previous_size = std::exchange(destaged_size, count_destaged_bytes(scenario));
+      Scenario::require(destaged_size - previous_size <= kMaxBurstBlockCount * kBlockSize,
+                        "no burst of destage");
+    }
+    // Three caches hold two copies of each block, and stay below 65%.
+    Scenario::require(destaged_size > kSlotCount * kBlockSize * 21 / 40, "that destage keeps up");
+    scenario.finish_scenario();
+  };
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "pace_destage"), "script: expected no burst of destage");
 }
 
 }  // namespace

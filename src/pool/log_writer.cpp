@@ -210,10 +210,10 @@ void LogWriter::request_superblock_write() {
   target_generation_ = std::max(target_generation_, superblock_.generation + 1);
 }
 
-void LogWriter::flush() {
+void LogWriter::flush(bool is_urgent) {
   const bool is_superblock_due = superblock_.generation < target_generation_ && error_ == 0;
   if (is_writing_ || (open_group_.slot_count == 0 && !is_superblock_due)) return;
-  scheduler_.add_task(write_group());
+  scheduler_.add_task(write_group(is_urgent));
 }
 
 void LogWriter::handle_tick() {
@@ -269,7 +269,7 @@ Task<int> LogWriter::write_stripe(const Stripe& stripe, bool should_sync) {
   return (should_sync ? write_bytes_durably : write_bytes)(file_, range.offset, bytes);
 }
 
-Task<> LogWriter::write_group() {
+Task<> LogWriter::write_group(bool is_urgent) {
   is_writing_ = true;
   const bool has_group = open_group_.slot_count != 0;
   if (has_group && superblock_.start_version < next_start_version_ &&
@@ -280,15 +280,15 @@ Task<> LogWriter::write_group() {
   const bool has_superblock = superblock_.generation < target_generation_;
   const LogPosition end = has_group ? seal_group() : durable_position_;
   // A write that includes its sync saves two thread wakeups (journal/durable-latency.md).
-  const bool is_single_write = sealed_group_.stripes.size() == 1 && !has_superblock;
+  const bool is_write_durable = is_urgent && sealed_group_.stripes.size() == 1 && !has_superblock;
   std::vector<Task<int>> writes;
   writes.reserve(sealed_group_.stripes.size() + 1);
   for (const Stripe& stripe : sealed_group_.stripes) {
-    writes.push_back(write_stripe(stripe, is_single_write));
+    writes.push_back(write_stripe(stripe, is_write_durable));
   }
   if (has_superblock) writes.push_back(write_superblock(file_, superblock_));
   int error = co_await wait_for_all(writes);
-  if (error == 0 && !is_single_write) error = co_await sync_file(file_);
+  if (error == 0 && !is_write_durable) error = co_await sync_file(file_);
   if (error != 0 && !is_rule_enabled("pool.failed_sync")) error = co_await sync_file(file_);
   // If a page cannot be read, its operations are deferred.
   for (const CachedExtent* extent : sealed_group_.pinned_extents) {

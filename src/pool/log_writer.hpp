@@ -65,8 +65,9 @@ class LogWriter {
   ScrubState& get_scrub_state() { return superblock_.scrub; }
   void request_superblock_write();
 
-  // Starts writing the open group, unless another is being written.
-  void flush();
+  // Starts writing the open group, unless another is being written. `is_urgent` means that a host
+  // may wait for it.
+  void flush(bool is_urgent);
   void handle_tick();
   void free_idle_memory() { stripe_buffers_.free_idle_memory(); }
 
@@ -137,7 +138,7 @@ class LogWriter {
   void reserve_metadata(size_t size);
   LogPosition seal_group();
   Task<int> write_stripe(const Stripe& stripe, bool should_sync);
-  Task<> write_group();
+  Task<> write_group(bool is_urgent);
   Task<> apply_group(const LogPosition& end);
   void abandon_groups(int error);
   void recycle_group(Group& group, std::vector<CommitCallback>& callbacks);

@@ -26,14 +26,6 @@ void PacedFile::write(uint64_t offset, ByteSpan buffer, Callback callback) {
   add_transfer({write_part, std::move(callback), buffer.size()});
 }
 
-void PacedFile::write_durably(uint64_t offset, ByteSpan buffer, Callback callback) {
-  if (buffer.size() > kMinWindowSize && should_pace_()) {
-    File::write_durably(offset, buffer, std::move(callback));
-  } else {
-    file_.write_durably(offset, buffer, std::move(callback));
-  }
-}
-
 void PacedFile::add_transfer(Transfer transfer) {
   queued_size_ += transfer.size;
   queue_.push_back(std::make_shared<Transfer>(std::move(transfer)));

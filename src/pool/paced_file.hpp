@@ -19,7 +19,10 @@ class PacedFile final : public File {
   void read(uint64_t offset, MutableByteSpan buffer, Callback callback) override;
   void write(uint64_t offset, ByteSpan buffer, Callback callback) override;
   void sync(Callback callback) override { file_.sync(std::move(callback)); }
-  void write_durably(uint64_t offset, ByteSpan buffer, Callback callback) override;
+  // Not paced, because a host waits for it.
+  void write_durably(uint64_t offset, ByteSpan buffer, Callback callback) override {
+    file_.write_durably(offset, buffer, std::move(callback));
+  }
   void deallocate(uint64_t offset, uint64_t size, Callback callback) override {
     file_.deallocate(offset, size, std::move(callback));
   }

@@ -135,7 +135,7 @@ void PoolStore::flush() {
     start_maintenance();
   }
   shrink_cache();
-  log_.flush();
+  log_.flush(host_activity_.has_urgent_writes());
 }
 
 void PoolStore::publish_usage() {

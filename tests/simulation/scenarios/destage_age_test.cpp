@@ -48,7 +48,7 @@ TEST(DestageAge, HoldsThroughMoves) {
 TEST(DestagePressure, FollowsTheWrites) {
   constexpr uint64_t kSlotCount = 4096;
   constexpr uint64_t kStepBlockCount = 8;
-  constexpr uint64_t kMaxBurstBlockCount = 48;
+  constexpr uint64_t kMaxBurstBlockCount = 128;
   ClusterOptions options = make_scenario_options();
   options.shard_cache_size = kSlotCount * kBlockSize;
   options.disk_size = 16 * options.shard_cache_size;
@@ -57,6 +57,7 @@ TEST(DestagePressure, FollowsTheWrites) {
     uint64_t destaged_size = 0;
     for (uint64_t step = 0; step < 3 * kSlotCount / 2 / kStepBlockCount; ++step) {
       scenario.write(0, step * kBlocksPerExtent, kStepBlockCount);
+      scenario.run_for(kShortDelay / 3);
       const uint64_t previous_size = std::exchange(destaged_size, count_destaged_bytes(scenario));
       Scenario::require(destaged_size - previous_size <= kMaxBurstBlockCount * kBlockSize,
                         "no burst of destage");

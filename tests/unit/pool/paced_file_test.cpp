@@ -91,9 +91,10 @@ TEST_F(PacedFileTest, StartsTheRestOncePacingEnds) {
   EXPECT_EQ(device.transfers.size(), 1);
 }
 
-TEST_F(PacedFileTest, SyncsADurableWriteAfterItsLastPart) {
+TEST_F(PacedFileTest, PassesADurableWriteOnWhole) {
   file.write_durably(0, data, record_result());
-  while (device.in_flight_size != 0) device.complete_transfer();
+  EXPECT_EQ(device.in_flight_size, data.size());
+  device.complete_transfer();
   EXPECT_TRUE(std::ranges::equal(ByteSpan(device.contents).first(data.size()), data));
   ASSERT_EQ(device.transfers.size(), 1);
   device.complete_transfer(EIO);

@@ -45,8 +45,8 @@ Hosts therefore report their open volumes every 500 ms. Only the refusal depends
 
 ## A first write during a pool failure
 
-With two pool nodes, a write to an unmarked volume that is appended just before the home learns of one's eviction
-keeps `kRecordNeedsPool`. It waits for a second replica even after the mark is set, and the volume's later writes
-to that slice wait behind it. `DirtyMarks.UnmarkedVolumeIsWritableWithOnePoolNode` shows this with
-`SYMBLOCK_SEED_COUNT=60`. It is not fixed. Ignoring the flag at the home could lose data, because the mirror
-commits such a record as clean.
+With two pool nodes, a write to an unmarked volume that was appended just before the home learned of one's eviction
+had `kRecordNeedsPool`. It waited for a second replica even after the mark was set, and the volume's later writes
+to that slice waited behind it. Ignoring that flag at the home could lose data, because the mirror commits such a
+record as clean. These records now have `kRecordNeedsMark`: the mirror commits them as dirty, and a home that cannot
+write the pool commits them once the mark is set.

@@ -17,6 +17,8 @@ inline constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
 inline constexpr uint32_t kRecordDeletes = 1U << 0;
 // The record commits only once the pool has it, even if the slice has a mirror.
 inline constexpr uint32_t kRecordNeedsPool = 1U << 1;
+// Likewise, unless the pool cannot be written and the volume's dirty mark has been set meanwhile.
+inline constexpr uint32_t kRecordNeedsMark = 1U << 2;
 
 // Sets or deletes `block_count` consecutive blocks that share `first_block / kBlocksPerExtent`.
 // Unless it deletes, one checksum per block follows, and then the blocks.

@@ -18,7 +18,7 @@ bool is_self_contained(const LogRecord* record) {
 // For a deletion of auxiliary blocks, the answer is exact only once the volume's earlier records
 // have committed.
 bool RecordCommitter::needs_pool(const RecordHeader& header) const {
-  if ((header.flags & kRecordNeedsPool) != 0) return true;
+  if ((header.flags & (kRecordNeedsPool | kRecordNeedsMark)) != 0) return true;
   if (!home_.has_mirror()) return is_rule_enabled("write_through_without_mirror");
   if (home_.is_caching_stopped() && is_rule_enabled("write_through_with_marker")) return true;
   for (uint32_t index = 0; header.is_deletion() && index < header.block_count; ++index) {
@@ -27,6 +27,13 @@ bool RecordCommitter::needs_pool(const RecordHeader& header) const {
     }
   }
   return false;
+}
+
+bool RecordCommitter::may_commit_cached(RecordHeader header) const {
+  const auto* volume = home_.shard.router.find_volume(header.volume_id);
+  if (volume != nullptr && volume->may_cache_writes && is_rule_enabled("commit_once_marked"))
+    header.flags &= ~kRecordNeedsMark;
+  return !needs_pool(header);
 }
 
 void RecordCommitter::commit_records() {
@@ -53,7 +60,25 @@ void RecordCommitter::commit_records() {
     }
   }
   if (!is_waiting_for_pool() || home_.is_pool_backing_off()) return;
-  for (auto& [volume_id, queue] : queues_) write_through(volume_id, queue);
+  for (auto entry = queues_.begin(); entry != queues_.end();) {
+    auto& [volume_id, queue] = *entry;
+    write_through(volume_id, queue);
+    if (queue.in_flight_count == 0) commit_queue(queue);
+    entry = queue.records.empty() ? queues_.erase(entry) : std::next(entry);
+  }
+}
+
+void RecordCommitter::commit_queue(VolumeQueue& queue) {
+  for (; !queue.records.empty(); queue.records.pop_front()) {
+    LogRecord& record = *queue.records.front();
+    if (!record.state.is_in_pool && needs_pool(record.header) &&
+        (queue.in_flight_count != 0 || writer_.can_send() || !may_commit_cached(record.header))) {
+      return;
+    }
+    if (queue.sent_count != 0) --queue.sent_count;
+    commit_record(record);
+  }
+  SYMBLOCK_CHECK(queue.in_flight_count == 0);
 }
 
 void RecordCommitter::commit_record(LogRecord& record) {
@@ -160,14 +185,8 @@ void RecordCommitter::finish_write(VolumeId volume_id, uint64_t attempt_id,
   --queue.in_flight_count;
   for (LogRecord* record : records) record->state.is_in_pool = true;
   home_.shard.metrics.write_through_count += records.size();
-  for (; !queue.records.empty(); queue.records.pop_front()) {
-    LogRecord& record = *queue.records.front();
-    if (!record.state.is_in_pool && needs_pool(record.header)) return;
-    if (queue.sent_count != 0) --queue.sent_count;
-    commit_record(record);
-  }
-  SYMBLOCK_CHECK(queue.in_flight_count == 0);
-  queues_.erase(entry);
+  commit_queue(queue);
+  if (queue.records.empty()) queues_.erase(entry);
 }
 
 }  // namespace symblock

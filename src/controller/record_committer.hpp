@@ -34,6 +34,9 @@ class RecordCommitter {
   };
 
   [[nodiscard]] bool needs_pool(const RecordHeader& header) const;
+  [[nodiscard]] bool may_commit_cached(RecordHeader header) const;
+  // Commits the leading records that are in the pool, or can do without it.
+  void commit_queue(VolumeQueue& queue);
   void commit_record(LogRecord& record);
   void write_through(VolumeId volume_id, VolumeQueue& queue);
   // Returns the records of the next pool write, and advances `end` past them in the queue.

@@ -161,8 +161,10 @@ void ReplicatedLog::prepare_header(RecordHeader& header) {
   SYMBLOCK_CHECK(home_.is_active());
   header.version = home_.shard.allocate_write_version();
   const auto* volume = home_.shard.router.find_volume(header.volume_id);
-  if ((volume != nullptr && !volume->may_cache_writes && is_rule_enabled("write_through_policy")) ||
-      (header.is_deletion() && !is_auxiliary_block(header.first_block))) {
+  if (volume != nullptr && !volume->may_cache_writes && is_rule_enabled("write_through_policy")) {
+    header.flags |= volume->needs_mark ? kRecordNeedsMark : kRecordNeedsPool;
+  }
+  if (header.is_deletion() && !is_auxiliary_block(header.first_block)) {
     header.flags |= kRecordNeedsPool;
   }
 }

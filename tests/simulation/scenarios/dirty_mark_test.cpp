@@ -103,6 +103,27 @@ TEST(DirtyMarks, UnmarkedVolumeIsWritableWithOnePoolNode) {
       options);
 }
 
+TEST(DirtyMarks, FirstWriteSurvivesTheFailureOfOneOfTwoPoolNodes) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  const auto script = [](Scenario& scenario) {
+    scenario.volume = scenario.create_volume("unmarked", kExtentSize, WritePolicy::kWriteBack);
+    scenario.open_volume(scenario.get_host(0), scenario.volume);
+    SimulatedNode& home = scenario.get_home();
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPoolWrite, home.get_host()));
+    const RequestPointer request = scenario.submit(0, kWrite);
+    scenario.wait_for_trap(trap);
+    scenario.get_replica(0).kill();
+    scenario.wait_for(request);
+    // No replica has the write, so the mirror must have kept it dirty.
+    scenario.destroy_node(home);
+    scenario.finish_scenario();
+    scenario.empty_caches();
+    scenario.read(0);
+  };
+  run_scenario("commit_once_marked", script, options, RuleKind::kLiveness);
+}
+
 // The mirror reports while it is not the home, and then inherits the dirty block.
 void change_home_during_clearing(Scenario& scenario, const std::function<void()>& change_home) {
   scenario.write(0);

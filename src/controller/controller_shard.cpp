@@ -198,7 +198,6 @@ class ControllerShard::Implementation final : public MessageHandler {
     }
     context_.runnable_homes.clear();
     context_.destage_scheduler.send_batches();
-    context_.pool.hedge_reads(context_.reactor.get_time());
     context_.sync_scheduler.advance_copies();
     context_.copy_receiver.advance_copies();
     context_.mirror_server.announce_space();

@@ -1,7 +1,6 @@
 #include "controller/pool_client.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -157,32 +156,7 @@ bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback cal
   operation.source->sampler.record_request(LinkRequestKind::kPoolRead, next_tag_);
   request.tag = add_operation(std::move(operation), key, std::move(callback));
   channel.send(MessageType::kPoolRead, request);
-  unhedged_reads_.emplace_back(Timestamp::max(), request);
   return true;
-}
-
-void PoolClient::hedge_reads(Timestamp time) {
-  for (auto& [deadline, request] : unhedged_reads_ | std::views::reverse) {
-    if (deadline != Timestamp::max()) break;
-    deadline = time + std::chrono::microseconds(400);
-  }
-  for (; !unhedged_reads_.empty() && unhedged_reads_.front().first <= time;
-       unhedged_reads_.pop_front()) {
-    const PoolReadRequest& request = unhedged_reads_.front().second;
-    const auto entry = operations_.find(request.tag);
-    if (entry == operations_.end()) continue;
-    PoolOperation& operation = entry.value();
-    const BaseSlice& base = messenger_.get_map()->get_base_slice(operation.key);
-    for (const PoolReplica& replica : base.pool_replicas) {
-      if (replica.state != ReplicaState::kInSync) continue;
-      PoolLink& link = get_link(replica.shard);
-      if (&link == operation.source || link.get_channel() == nullptr) continue;
-      operation.is_hedged = true;
-      operation.pending_links.push_back(&link);
-      ++link.pending_count;
-      link.get_channel()->send(MessageType::kPoolRead, request);
-    }
-  }
 }
 
 bool PoolClient::send_ping(RoutingKey key, Callback callback) {
@@ -241,8 +215,6 @@ void PoolClient::handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan b
   --link.pending_count;
   if (reply.status != PoolStatus::kOk) {
     finish_operation(reply.tag, reply.status, {});
-  } else if (operation.is_hedged) {
-    finish_operation(reply.tag, PoolStatus::kOk, body);
   } else if (operation.pending_links.empty()) {
     const ByteVector earlier_body = std::move(operation.body);
     finish_operation(reply.tag, PoolStatus::kOk, &link == operation.source ? body : earlier_body);

@@ -4,7 +4,6 @@
 #include <tsl/robin_map.h>
 
 #include <boost/container/small_vector.hpp>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -59,8 +58,6 @@ class PoolClient {
   // Fails the operations whose pool epoch has ended, and records the last sequence numbers of
   // evicted nodes, which cover every write that they have acknowledged to this shard.
   void handle_map(ControlPort& control);
-  // Also asks the other replica for the reads that have waited too long.
-  void hedge_reads(Timestamp time);
   void for_each_link(auto&& visit) {
     for (auto& [shard, link] : links_) visit(*link);
   }
@@ -97,7 +94,6 @@ class PoolClient {
     RoutingKey key = 0;
     MapVersion pool_epoch = 0;
     PoolLink* source = nullptr;  // The in-sync replica whose reply body counts.
-    bool is_hedged = false;      // The first reply ends it.
     ByteVector body;             // The source's reply, while other replicas have not answered.
   };
 
@@ -115,7 +111,6 @@ class PoolClient {
   Messenger& messenger_;
   std::map<ShardId, std::unique_ptr<PoolLink>> links_;
   tsl::robin_map<uint64_t, PoolOperation, IntegerHash> operations_;
-  std::deque<std::pair<Timestamp, PoolReadRequest>> unhedged_reads_;  // By deadline.
   uint64_t next_tag_ = 1;
   size_t full_link_count_ = 0;
   size_t dirty_block_limit_ = kBlocksPerExtent;  // Until a pool shard has replied.

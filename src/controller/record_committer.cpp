@@ -93,11 +93,6 @@ void RecordCommitter::commit_record(LogRecord& record) {
   }
   home_.cache.raise_shared_version(header.version);
   home_.cache.commit_record(record, state.is_in_pool);
-  if (!state.is_in_pool && !is_auxiliary_block(header.first_block)) {
-    for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
-      cached_blocks_.push_back({header.volume_id, header.first_block + index});
-    }
-  }
   if (state.flush_block_count != 0) [[unlikely]] {
     home_.shard.flush_coordinator.start_flush(
         {state.reply, header.session_id, header.volume_id, get_map_version(header.version),

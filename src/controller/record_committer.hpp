@@ -22,8 +22,6 @@ class RecordCommitter {
   void announce_early_commits();
   // Sends the waiting records again. Call it when some need the pool that did not before.
   void restart_pool_writes();
-  // Returns the blocks that have committed without the pool since the last call.
-  std::vector<BlockAddress> take_cached_blocks() { return std::exchange(cached_blocks_, {}); }
 
  private:
   // A volume's replicated records, from the first that waits for the pool.
@@ -53,7 +51,6 @@ class RecordCommitter {
   LogRecord* newest_waiting_record_ = nullptr;
   DurableWriter& writer_;
   BlockRepairer& repairer_;
-  std::vector<BlockAddress> cached_blocks_;
   uint64_t last_attempt_id_ = 0;
   std::map<VolumeId, VolumeQueue> queues_;
   std::map<VolumeId, WriteVersion> early_commits_;  // Since they were last announced.

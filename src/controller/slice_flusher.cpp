@@ -6,22 +6,6 @@
 
 namespace symblock {
 
-namespace {
-
-bool is_answered(const PassPointer& pass) { return pass->in_flight_count == 0; }
-
-}  // namespace
-
-// Blocks that are not sent, or whose write fails, stay dirty for a flush or for destage.
-void SliceFlusher::journal_blocks(std::vector<BlockAddress> blocks) {
-  if (blocks.empty() || !home_.shard.scheduler.can_send_destage(DestagePriority::kUrgent)) return;
-  std::erase_if(journal_passes_, is_answered);
-  const PassPointer& pass = journal_passes_.emplace_back(
-      std::make_shared<DestagePass>(DestagePass{.blocks = std::move(blocks), .is_urgent = true}));
-  home_.shard.scheduler.add_in_flight(WorkClass::kDestage,
-                                      destager_.send_batch(pass, kBlocksPerExtent));
-}
-
 void SliceFlusher::start_flush(const RoundPointer& round) {
   if (!flushes_.empty() && flushes_.back().round == round) return;
   ++round->pending_part_count;
@@ -44,11 +28,9 @@ bool SliceFlusher::advance_flush(SliceFlush& flush) {
     flush.pass = std::make_shared<DestagePass>(
         DestagePass{.blocks = home_.cache.get_dirty_index().list_data_blocks(round.volume_id),
                     .is_urgent = true});
-    flush.journal_passes = journal_passes_;
     if (!is_rule_enabled("flush_destages")) flush.pass->blocks.clear();
     if (is_rule_enabled("confirm_flushes")) flush.read_sequence = log_.allocate_read_sequence();
   }
-  if (!std::ranges::all_of(flush.journal_passes, is_answered)) return false;
   if (flush.pass->was_pool_full) {
     home_.shard.flusher.finish_part(round, IoStatus::kNoSpace);
     return true;

@@ -16,8 +16,6 @@ class SliceFlusher {
   // Finishes a part of `round` once every write of its volume that this slice has acknowledged is
   // in the pool, and the witnesses have confirmed that no other home has acknowledged any.
   void start_flush(const RoundPointer& round);
-  // Sends committed blocks to the pool at once, so that a flush only waits for the replies.
-  void journal_blocks(std::vector<BlockAddress> blocks);
   void advance_flushes();
   void close();
   [[nodiscard]] bool is_idle() const { return flushes_.empty(); }
@@ -27,7 +25,6 @@ class SliceFlusher {
     RoundPointer round;
     PassPointer pass;  // Null until the volume's inherited records have committed.
     uint64_t read_sequence = 0;
-    std::vector<PassPointer> journal_passes;  // Those that were in flight at the start.
   };
 
   // Returns true once the flush has ended.
@@ -37,7 +34,6 @@ class SliceFlusher {
   ReplicatedLog& log_;
   Destager& destager_;
   std::vector<SliceFlush> flushes_;
-  std::vector<PassPointer> journal_passes_;
 };
 
 }  // namespace symblock

@@ -104,7 +104,6 @@ void SliceHome::run_components() {
   const bool is_full_run = std::exchange(needs_full_run_, false);
   if (!is_active()) advance_activation();
   committer_.commit_records();
-  flusher_.journal_blocks(committer_.take_cached_blocks());
   if (is_full_run) {
     if (is_active()) {
       intents_.advance_intents();

@@ -3,8 +3,8 @@
 ## Problem
 
 The simulator replaces etcd, the kernel and the disks with models, so it cannot find a wrong
-assumption about them. The code was therefore read against these sources, most recently at
-commit `17c203c`.
+assumption about them. The code was therefore read against these sources at commit `17c203c`.
+A [second check](#second-check) covers later code.
 
 | Subject | Source |
 |---|---|
@@ -130,3 +130,32 @@ once from the homes and the first replicas, and once from the mirrors and the se
   of the completion queue, a multishot accept could return an invalid descriptor (1062; the stable
   kernels have had a fix for that overflow since February 2024). A multishot receive on a Unix socket
   can miss the end of the stream (1549), and its cancellation can miss it (1375).
+
+## Second check
+
+This covers the datagram transport, direct transfers, durable writes, and the changes to NBD's commands and
+negotiation. The sources are Debian 12's `udp(7)`, `socket(7)`, `arp(7)`, `ipv6(7)`, `sendmmsg(2)`,
+`pwritev2(2)` and `io_uring_recvmsg_out(3)`, and excerpts of Linux's `net/ipv4/udp.c` and
+`fs/iomap/direct-io.c`. The NBD changes were compared with the list above, not with the specification again.
+No assumption that loses data or returns a wrong answer was found.
+
+| Subject | Why it holds |
+|---|---|
+| `UDP_SEGMENT` | The kernel refuses a segment above the MTU and, in the versions read, a route with IPsec or without checksum offload. Every probe uses the option, so such a path gets a smaller size class or TCP. |
+| `UDP_GRO` | The segment size comes from the only control message. A truncated packet fails its length check and counts as lost. |
+| Send errors | `sendmmsg` drops the error of any message but the first, so the loop resumes there and skips a message only after its own failure. |
+| ICMP | `udp(7)` says that unconnected sockets get asynchronous errors. Under Linux 7.3 a closed port caused none. One would cost a send or restart a receive. |
+| Steering | Closing a socket renumbers its `SO_REUSEPORT` group. Every socket accepts every kind of packet, so that changes only priorities. |
+| Source addresses | A shard binds its own address, and replies to the source of the newest probe. A packet's MAC identifies its channel. |
+| Direct transfers | `sendmsg` and `recv` copy before they return, so the kernel never refers to a cache slot or a request's buffer. Each runs only while the ring has no operation in that direction. |
+| `RWF_DSYNC` | It covers only its own range, and only a group of one write without a superblock uses it. The kernel omits the sync only for an overwrite without uncommitted metadata, so the zeros that precede it need none. |
+
+Two differences remain. Both end in TCP.
+
+- Datagrams that wait for address resolution count against their socket's send buffer, which all
+  destinations share. In a network namespace under Linux 7.3, with `SO_SNDBUF` at the stock limit of
+  212,992, sends to three unresolved addresses made those to a reachable one fail with `EAGAIN` for 3.1 s.
+  That was one run of a standalone program, and was not reproduced with a cluster.
+- A datagram address has no IPv6 scope ID, so a shard cannot bind a link-local address.
+
+None of this code was run under Linux 6.1 for this check.

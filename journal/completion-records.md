@@ -28,7 +28,7 @@ version, so after a swap it passed the new home's check. That was found by readi
 The argument requires that only a home ends a write. A host used to report `EIO` after three checksum
 failures, and a delayed intact attempt could then be applied a second time. It now repeats the write.
 
-Records are indexed by routing key only when a query needs them, since most are dropped by their
+Records were, until [flat arrays](takeover-overload.md#changes) replaced this, indexed by routing key only when a query needed them, since most are dropped by their
 session's next write. A second index by volume, for clearing dirty marks, was written and removed: it
 added an insertion per record to save a scan of 0.12 ms at 2,400 sessions. Adding a record took 18 to
 32 ns both before and after, in four runs each.

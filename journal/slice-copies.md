@@ -1,7 +1,7 @@
 # Slice copies by list, on other threads
 
-The commit "Copy only the blocks that a cache lacks, and on other threads" has this design, and the next one reverts it:
-its p99 was worse, and it has not run under the sanitizers or the system tests.
+This design was first reverted, because its p99 was worse. It was restored once that tail had
+[another cause](takeover-overload.md), with the limits per batch of the table's second row.
 
 ## Problem
 
@@ -28,7 +28,7 @@ steal time. The caches were not full, and the builds differ in unrelated changes
 |---|---|---|---|---|---|
 | The shards push on the mirror link | 4 GiB | 415 MiB | About 0.7 s | 0.6 | 40 to 67 ms |
 | Copy threads, one list and 128 blocks per batch | 4 GiB | 417 MiB | 0.65 s | 0.7 | 50 to 111 ms |
-| Copy threads, those limits only for planned moves (chosen) | 2 GiB | At least 297 MiB | 0.23 s | At least 1.4 | 67 to 110 ms |
+| Copy threads, those limits only for planned moves | 2 GiB | At least 297 MiB | 0.23 s | At least 1.4 | 67 to 110 ms |
 
 Both targets are missed, and the peak p99 was higher with the threads. The wrong guess was that copying
 caused the tail: it stayed when the payload left the shards. The probable cause is the two survivors'
@@ -43,4 +43,12 @@ worst 19 ms.
 While a slice has a retained copy, all its writes go through to the pool. The home's dirty blocks are
 then normally a subset of that copy's, so it only drops blocks. After re-mirroring has ended, the same
 comparison reuses a dropped copy's slots, if the balancer happens to return the slice before they are
-released. The balancer does not prefer such slices, and the saving was tested only in the simulator.
+released. The balancer does not prefer such slices.
+
+One of 4 controllers, with 1,150 MiB dirty, was paused until its eviction, under 1,000 writes/s of 256 KiB to 1 MiB. These
+are single runs on an overloaded machine, so the times say little.
+
+| It resumes | Copied until it has its share again | Health is `ok` after |
+|---|---|---|
+| After re-mirroring | 1,592 MiB | 2.6 s |
+| At once | 56 MiB | 3.4 s |

@@ -137,8 +137,10 @@ def run_fault(target: Target, fault: Fault) -> None:
 
     def get_redundant_status() -> Any:
         status = target.try_get_status()
-        is_evicted = status and any(node["state"] == "down" for node in status["controllers"])
-        return status if is_evicted and status["health"] == "ok" else None
+        if not status or all(node["state"] != "down" for node in status["controllers"]):
+            return None
+        slices = status["slices"]
+        return None if slices["unmirrored"] or slices["without_home"] else status
 
     print(f"{datetime.datetime.now()} {fault.kind} of {', '.join(fault.victims)}", file=sys.stderr)
     eviction_count = count_evictions(target)

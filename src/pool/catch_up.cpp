@@ -8,7 +8,7 @@ namespace {
 
 // Fewer than the pulls that may copy at once, so that a kPoolRecover never waits for a rebuild.
 constexpr uint32_t kMaxWorkerCount = 12;
-constexpr size_t kPreparedReplicasPerCommit = 1024;
+constexpr uint32_t kPreparedReplicasPerCommit = 128;
 constexpr int kTicksPerProposal = 5;
 
 }  // namespace
@@ -72,7 +72,8 @@ Task<> CatchUp::prepare_replicas() {
   is_preparing_ = true;
   while (!unprepared_indexes_.empty()) {
     co_await context_.store.wait_for_space(
-        estimate_slot_count(0, kPreparedReplicasPerCommit * kStateOperationCount));
+        estimate_slot_count(0, uint64_t{kPreparedReplicasPerCommit} * kStateOperationCount),
+        kPreparedReplicasPerCommit * kLookupCost);
     std::vector<uint32_t> indexes;
     while (!unprepared_indexes_.empty() && indexes.size() < kPreparedReplicasPerCommit) {
       indexes.push_back(unprepared_indexes_.extract(unprepared_indexes_.begin()).value());

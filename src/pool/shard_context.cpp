@@ -46,7 +46,7 @@ void ShardContext::prepare_replica(uint32_t base_index) const {
 
 Task<PoolStatus> ShardContext::synchronize_replica(uint32_t base_index,
                                                    MapVersion map_version) const {
-  co_await store.wait_for_space(estimate_slot_count(0, kStateOperationCount));
+  co_await store.wait_for_space(estimate_slot_count(0, kStateOperationCount), kLookupCost);
   prepare_replica(base_index);
   const int error = co_await store.get_log().commit();
   bool is_updated = false;

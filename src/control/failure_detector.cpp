@@ -49,13 +49,15 @@ void FailureDetector::set_time(Timestamp running_time) {
   const auto is_live_neighbor = [&](const Peer& peer) {
     return peer.is_neighbor && !has_failed(peer, timeout_);
   };
-  if (self_ != 0 && std::ranges::none_of(std::views::values(peers_), is_live_neighbor)) {
+  has_live_neighbor_ = std::ranges::any_of(std::views::values(peers_), is_live_neighbor);
+  if (self_ != 0 && !has_live_neighbor_) {
     for (const auto& [id, node] : *map_->nodes) monitor_node(id);
   }
   monitor_domains_of_late_neighbors();
   history_.erase_before(now_ - kHistoryPeriod * timeout_);
   for (const NodeId id : list_suspects()) {
-    if (count_observations(id).responsive_count != 0) record_late_link(id);
+    if (is_link_in_use(peers_.at(id)) && count_observations(id).responsive_count != 0)
+      record_late_link(id);
   }
 }
 
@@ -66,7 +68,11 @@ void FailureDetector::monitor_domains_of_late_neighbors() {
   for (const NodeId id : neighbors_) {
     if (has_failed(peers_.at(id), min_silence)) domains.insert(map_->find_node(id)->failure_domain);
   }
-  if (domains.empty()) return;
+  for (const auto& [id, peer] : peers_) {
+    if (domains.empty()) return;
+    if (peer.has_replied && !has_failed(peer, min_silence))
+      domains.erase(map_->find_node(id)->failure_domain);
+  }
   for (const auto& [id, node] : *map_->nodes) {
     if (domains.contains(node.failure_domain)) monitor_node(id, timeout_);
   }
@@ -113,6 +119,12 @@ FailureDetector::Peer* FailureDetector::monitor_node(NodeId id) {
 }
 
 FailureDetector::Peer* FailureDetector::monitor_node(NodeId id, Duration period) {
+  Peer* peer = observe_node(id, period);
+  if (peer != nullptr) peer->suspicion_end = std::max(peer->suspicion_end, now_ + period);
+  return peer;
+}
+
+FailureDetector::Peer* FailureDetector::observe_node(NodeId id, Duration period) {
   if (self_ == 0 || id == self_ || !map_->is_node_up(id)) return nullptr;
   const Node& node = *map_->find_node(id);
   const auto [position, is_new] =
@@ -159,8 +171,11 @@ void FailureDetector::record_shard_report(NodeId node) {
 
 HeartbeatReply FailureDetector::observe_suspects(std::span<const NodeId> suspects) {
   HeartbeatReply reply;
+  // A sender that suspects most nodes was probably cut off itself.
+  const bool is_plausible = 2 * suspects.size() <= ring_.size();
   for (const NodeId id : suspects) {
-    const Peer* peer = monitor_node(id);
+    if (!is_plausible && !peers_.contains(id)) continue;
+    const Peer* peer = observe_node(id, kMonitoringPeriod * timeout_);
     if (peer == nullptr) continue;
     if (is_suspect(*peer)) {
       // Without a connection, the silence may be due to this process alone.
@@ -211,6 +226,10 @@ FailureDetector::Observations FailureDetector::count_observations(NodeId node) c
   return observations;
 }
 
+bool FailureDetector::is_observer(NodeId node) const {
+  return !has_live_neighbor_ || std::ranges::count(neighbors_, node) != 0;
+}
+
 std::vector<NodeId> FailureDetector::list_monitored_nodes() const {
   const auto ids = std::views::keys(peers_);
   return {ids.begin(), ids.end()};
@@ -219,7 +238,8 @@ std::vector<NodeId> FailureDetector::list_monitored_nodes() const {
 std::vector<NodeId> FailureDetector::list_suspects() const {
   std::vector<NodeId> suspects;
   for (const auto& [id, peer] : peers_) {
-    if (is_suspect(peer)) suspects.push_back(id);
+    if (is_suspect(peer) && (peer.is_neighbor || now_ <= peer.suspicion_end))
+      suspects.push_back(id);
   }
   return suspects;
 }
@@ -358,7 +378,8 @@ std::vector<Eviction> FailureDetector::list_evictions() const {
       } else {
         corroborated_nodes.push_back(id);
       }
-    } else if (observations.responsive_count != 0 && get_silence(peer) >= timeout_ * 3 / 2) {
+    } else if (observations.responsive_count != 0 && get_silence(peer) >= timeout_ * 3 / 2 &&
+               is_link_in_use(peer)) {
       unreachable_node = unreachable_node.value_or(id);
     }
   }

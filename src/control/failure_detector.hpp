@@ -45,8 +45,11 @@ class FailureDetector {
   // Returns whether a shard of this node is waiting too long for `node`.
   [[nodiscard]] bool is_awaited(NodeId node) const;
   [[nodiscard]] const std::vector<NodeId>& get_neighbors() const { return neighbors_; }
+  // Returns whether `node` is asked to observe the suspects.
+  [[nodiscard]] bool is_observer(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> list_monitored_nodes() const;
-  // Returns the nodes that this one has lost, whatever other observers say.
+  // Returns the nodes that this one has lost, whatever other observers say. A node that it monitors
+  // only for another's sake is not listed, or suspicions would spread through the whole cluster.
   [[nodiscard]] std::vector<NodeId> list_suspects() const;
   // May include the last controller, which the caller must not evict.
   [[nodiscard]] std::vector<Eviction> list_evictions() const;
@@ -57,6 +60,7 @@ class FailureDetector {
     uint64_t incarnation = 0;
     bool is_neighbor = false;
     Timestamp monitoring_end{};  // For a peer that is not a neighbor.
+    Timestamp suspicion_end{};   // From then on, it is monitored only for other nodes.
     Timestamp progress_time{};   // In the future while the peer may still be starting.
     bool is_refused = false;
     bool has_replied = false;
@@ -74,6 +78,7 @@ class FailureDetector {
   };
 
   void update_timeout();
+  Peer* observe_node(NodeId id, Duration period);
   Peer* monitor_node(NodeId id, Duration period);
   Peer* monitor_node(NodeId id);
   void monitor_domains_of_late_neighbors();
@@ -81,6 +86,9 @@ class FailureDetector {
   [[nodiscard]] Duration get_silence(const Peer& peer) const { return now_ - peer.progress_time; }
   [[nodiscard]] bool has_failed(const Peer& peer, Duration timeout) const;
   [[nodiscard]] bool is_responsive(const Peer& peer) const;
+  static bool is_link_in_use(const Peer& peer) {
+    return peer.is_neighbor || peer.first_report_time;
+  }
   [[nodiscard]] bool is_suspect(const Peer& peer) const;
   [[nodiscard]] Observations count_observations(NodeId node) const;
   [[nodiscard]] bool is_in_minority(std::span<const NodeId> suspects) const;
@@ -101,6 +109,7 @@ class FailureDetector {
   std::optional<Timestamp> startup_end_;
   bool is_cluster_stopped_ = false;
   bool is_exhausted_ = false;
+  bool has_live_neighbor_ = true;
   Duration timeout_{};
   std::vector<NodeId> ring_;  // The other nodes that are up, in hash order, from this one on.
   std::vector<NodeId> neighbors_;

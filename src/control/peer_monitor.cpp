@@ -107,6 +107,7 @@ void PeerMonitor::send_heartbeat(NodeId node, const Heartbeat& heartbeat) {
     context_.messenger.close(channel);
   } else {
     Heartbeat sent_heartbeat = heartbeat;
+    if (!detector_.is_observer(node)) sent_heartbeat.suspects.clear();
     sent_heartbeat.send_nanoseconds = now.count();
     sent_heartbeat.is_awaited = detector_.is_awaited(node);
     send_encoded(channel, MessageType::kHeartbeat, sent_heartbeat);

@@ -307,6 +307,19 @@ TEST_F(FailureDetectionTest, LargeClusterDetectsFailuresWithFewNeighbors) {
   EXPECT_THAT(evicted_names, ElementsAre("c7", "c20"));
 }
 
+TEST_F(FailureDetectionTest, SuspicionsOfACutOffNodeDoNotSpread) {
+  start_cluster(64);
+  const size_t initial_stream_count = network.list_streams().size();
+  network.set_isolated("c7", true);
+  world.run_for(4s);
+  network.set_isolated("c7", false);
+  ASSERT_TRUE(wait_until_healthy());
+  world.run_for(1s);
+  // Heartbeats between all pairs would add about 100 streams per node.
+  EXPECT_LT(network.list_streams().size(), initial_stream_count + 20 * nodes.size());
+  EXPECT_THAT(evicted_names, ElementsAre("c7"));
+}
+
 TEST_F(FailureDetectionTest, RelaysAnnounceAnEvictionToALargeCluster) {
   start_cluster(64);
   kill_node("c7");

@@ -34,6 +34,8 @@ struct LoadQuery {
   bool is_from_standby = false;          // Repeats the report that the planner got last.
   // A shard with this many operations in one base slice reports without waiting for the next query.
   float flood_rate = 0;
+  // A home cannot measure the demand for a slice whose hosts have a backlog, and assumes this one.
+  float assumed_flood_demand = 0;
 };
 
 // The requests that start at one block and have one length.

@@ -14,6 +14,8 @@ constexpr uint32_t kMinRoundCount = 3;
 constexpr size_t kClientSampleCount = 16384;
 constexpr double kClientSmoothingFactor = 0.4;
 constexpr float kMinClientRate = 0.05F;
+// Of all operations. Too much only spreads a slice further than necessary.
+constexpr float kAssumedFloodFraction = 1.0F / 16;
 constexpr size_t kMaxListedCount = 32;
 constexpr size_t kMaxDecisionCount = 128;
 
@@ -79,7 +81,8 @@ void LoadCollector::handle_tick() {
   add_nodes(NodeRole::kController);
   const LoadQuery query{model_->get_hot_threshold(),
                         static_cast<uint32_t>(kClientSampleCount / ids.size() + 1), is_standby,
-                        model_->get_flood_rate()};
+                        model_->get_flood_rate(),
+                        kAssumedFloodFraction * model_->get_mean_total().operations};
   // The request also tells a node whether the planner can commit its reports.
   if (!is_standby) add_nodes(NodeRole::kPool);
   collector_.collect_metrics(

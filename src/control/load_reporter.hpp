@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -22,6 +23,12 @@ class LoadReporter {
   std::optional<LoadReport> take_flood_report();
 
  private:
+  struct RequestCounts {
+    double total = 0;
+    double with_backlog = 0;
+  };
+
+  void raise_to_assumed_demand(LoadReport& report, size_t base_index) const;
   void drain_samplers();
   void restart_window();
 
@@ -31,7 +38,8 @@ class LoadReporter {
   std::optional<LoadReport> last_report_;
   LoadQuery last_query_;  // Of the planner.
   // By shard index and base slice index, since flood_check_time_.
-  std::map<std::pair<uint32_t, size_t>, uint64_t> request_counts_;
+  std::map<std::pair<uint32_t, size_t>, RequestCounts> request_counts_;
+  std::set<size_t> backlogged_base_indexes_;  // At the last check.
   Timestamp flood_check_time_{};
   uint32_t flood_count_ = 0;                   // Consecutive checks that have found a flood.
   std::vector<double> recent_request_counts_;  // By shard. Decays at each tick.

@@ -16,8 +16,8 @@ constexpr uint64_t kMaxTransitBudget = uint64_t{4} * kShardBudget;
 constexpr uint32_t kHeldBudget = 2 * kShardBudget;
 // Beyond this, only a flow that gets final replies gets more credit.
 constexpr uint64_t kMaxHeldCost = uint64_t{4} * kShardBudget;
-// Bounds the initial credits of heavy volumes that hundreds of hosts use at once.
-constexpr uint32_t kFloodBudget = kShardBudget / 2;
+// This many competing flows of one volume keep a shard busy with one block in transit each.
+constexpr uint32_t kMinFloodFlowCount = 256;
 // All hosts may start to use their unused credit at once, so it follows the used part.
 constexpr uint32_t kGrowthFactor = 4;
 // Longer than the time that an overloaded shard takes to answer its budget.
@@ -44,22 +44,22 @@ uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connect
   const auto entry = flows_.find(FlowKey(target));
   if (entry == flows_.end()) return kInitialCredit;
   const FlowState& flow = entry->second;
+  const uint32_t competitor_count =
+      flow.is_competing ? competing_flow_counts_.at(target.volume_id) : 0;
+  const bool is_flood = competitor_count >= kMinFloodFlowCount;
   // A light volume's request waits for three batches, and behind the mirror link's records.
-  if (flow.is_competing && light_volume_tick_count_ != 0 && is_heavy(target.volume_id) &&
-      is_rule_enabled("limit_heavy_volumes")) {
-    const size_t flow_count =
-        heavy_volumes_.count_hot_keys() * competing_flow_counts_.at(target.volume_id);
-    const auto min_credit =
-        std::clamp<size_t>(kFloodBudget / flow_count, kBlockSize, kInitialCredit);
-    return static_cast<uint32_t>(std::max(kHeavyVolumeBudget / flow_count, min_credit));
+  if (flow.is_competing && !is_flood && light_volume_tick_count_ != 0 &&
+      is_heavy(target.volume_id) && is_rule_enabled("limit_heavy_volumes")) {
+    const size_t flow_count = heavy_volumes_.count_hot_keys() * competitor_count;
+    return std::max(static_cast<uint32_t>(kHeavyVolumeBudget / flow_count), kInitialCredit);
   }
   // Single large requests take no share from other flows, but all of them may start to compete.
-  const auto divisor =
-      static_cast<uint32_t>(flow.is_competing ? competing_flow_counts_.size() *
-                                                    competing_flow_counts_.at(target.volume_id)
-                                              : flows_.size());
-  const uint32_t transit_credit = std::min(
-      transit_budget_ / divisor, kGrowthFactor * std::max(flow.outstanding_cost, kInitialCredit));
+  const auto divisor = static_cast<uint32_t>(
+      flow.is_competing ? competing_flow_counts_.size() * competitor_count : flows_.size());
+  const uint32_t transit_credit =
+      is_flood ? kBlockSize
+               : std::min(transit_budget_ / divisor,
+                          kGrowthFactor * std::max(flow.outstanding_cost, kInitialCredit));
   const uint32_t held_credit =
       std::min({kHeldBudget / divisor, flow.outstanding_cost, connection_cost});
   return std::min(transit_credit + held_credit, kMaxFlowCredit);

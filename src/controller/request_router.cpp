@@ -81,7 +81,8 @@ RequestSample make_sample(const Request& request, bool is_forwarded) {
           .follower_count = (header.flags & kIoLeader) != 0 ? header.outstanding_cost : 0,
           .is_write = !request.is_read_only(),
           .is_part = request.is_part(),
-          .is_forwarded = is_forwarded};
+          .is_forwarded = is_forwarded,
+          .has_backlog = (request.header.flags & kIoHasBacklog) != 0};
 }
 
 template <typename Buffer>

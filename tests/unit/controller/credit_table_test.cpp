@@ -57,6 +57,12 @@ TEST_F(CreditTableTest, VolumeWithManyConnectionsGetsOneShare) {
   EXPECT_EQ(table.get_credit(make_target(2, 2), 0), kShardBudget / kHostCount);
 }
 
+TEST_F(CreditTableTest, VolumeThatHundredsOfHostsFloodGetsOneBlockPerFlow) {
+  for (uint64_t id = 1; id <= kHostCount; ++id) exhaust_credit(make_target(id, 1), kInitialCredit);
+  EXPECT_EQ(table.get_credit(flow, 0), kBlockSize);
+  EXPECT_EQ(table.get_credit(make_target(1, 2), 0), kInitialCredit);
+}
+
 TEST_F(CreditTableTest, HeavyVolumeIsLimitedOnlyBesideALightOne) {
   const ReplyTarget light_flow = make_target(2, 2);
   const auto run_second = [&](bool has_light_volume) {

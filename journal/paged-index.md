@@ -1,11 +1,8 @@
 # Paging the pool's index
 
-The commit "Page the pool index from the log, with a bounded cache" has the design below. The next one reverts it
-because of its open defects, so the whole index is still in memory.
-
 ## Problem
 
-The index takes 2.4 GiB of RAM per TiB written, and deleting a volume sweeps a replica in one step. The
+The index took 2.4 GiB of RAM per TiB written, and deleting a volume swept a replica in one step. The
 targets are 100 MiB per TiB plus a cache, a restart within 5 s with 16 TiB, and no step above 1 ms.
 
 ## Roofline
@@ -41,30 +38,61 @@ key per block writes far less.
 - An extent with at most 32 entries stays in memory, so sparse data takes more memory than before.
 - An old file is replayed as before, and its first checkpoint converts it.
 
-## Results
+## Steps
 
-`pool_benchmark --mode index --fill-ratio 0.5 --index-cache-size 32M`, which omits the blocks. One run
-each, on the overloaded machine. A step is the thread's CPU time for one event loop iteration.
+The first version limited each kind of work by itself, and applied a group of up to 2,048 blocks at once. Now all
+of it asks the scheduler for estimated CPU time, 250 µs per step. Estimates keep the simulator deterministic. A group
+is applied a request at a time, a segment is relocated 64 blocks at a time, and a pull commits about one extent.
 
-| | 100 GiB | 1,000 GiB |
+| `pool_benchmark`, 2 GiB, one run | Separate limits | One budget |
 |---|---|---|
-| Memory with the cache, without the segment table | 34 MiB | 99 MiB |
-| Restart | 0.44 s | 1.4 s |
-| Reading all pages afterward, and the longest step | 4.0 s, 1.6 ms | 40 s, 2.0 ms |
-| Checkpoint | 0.21 s, 0.6 ms | 1.0 s, 0.7 ms |
-| Volume deletion | 3.7 s, 1.8 ms | 42 s, 1.2 ms |
-| Uniform writes | 28,000/s, 11 ms | 17,000/s, 16 ms |
+| Fill: rate, and p99 of a step | 1,112 MB/s, 2.9 ms | 1,222 MB/s, 0.34 ms |
+| Skewed overwrites | 659 MB/s, 4.8 ms | 789 MB/s, 0.31 ms |
 
-Memory grows by 73 MiB per TiB. The second run had 16 extents per step instead of 32, and the p99 of a
-deletion's steps was 0.5 ms instead of 1.1 ms.
+The benchmark's writers use the budget too, and a node's received writes do not, so the fill overstates the gain.
+
+The target of no step above 1 ms is missed. Up to 0.4% of a phase's steps exceed it. Those of about 9 ms occur in
+the first round of overwrites and not in the second, which suggests the first access to a huge page. That was not traced.
+With a timer around each batch of every thread of a real node, on an overloaded machine, filling 6,000 MiB had 400 steps
+above 1 ms, a rebuild 107, and a scrub at most one. The longest, 82 ms, was in a rebuild and did not depend on the size.
+Preparing replicas was then added to the budget, and that was not measured again.
+
+A comparison now offers 8,192 digests at a time instead of all. For a replica of 256 GiB whose digest differs, that
+is 32 round trips per pass instead of one. Its cost for a takeover was not measured.
+
+## Restart
+
+The directory of 16 TiB is 640 MB, which the disk reads in about 0.5 s. In the worst case the replay also has an
+unfinished checkpoint, and all writes since the start of the last complete one. The rows are cumulative.
+
+| Change | Worst restart with 16 TiB |
+|---|---|
+| None: 1.15 million writes to replay | 37 s, on an overloaded machine and without huge pages |
+| Checkpoints at most 3 GiB apart, and as fast as the other writers: 0.63 million | 11.4 s |
+| Twelve readers, which start at hints in the superblock | 8.8 and 10.2 s |
+| The page lists first, then one replica at a time; no lists of the unfinished checkpoint | 5.4 and 5.8 s; 7.9 s without the hints |
+| Read-ahead that doubles instead of reading whole stripes, and the node's `mmap` threshold | 4.4 s twice |
+
+Lookups in the directory were a third of the profile, and a node of `absl::btree_map` holds only four entries. So
+"Keep the pool's extent directory in sorted chunks" replaced it. That was a wrong guess: 7.7 to 8.2 s against 8.4 s.
+Replayed writes had added later keys, so the lists inserted into the middle of either container. After the reordering,
+the chunks took 4.2 to 5.7 s and 13% less memory, and the B-tree was restored.
+
+Entries were packed to 9.6 bytes, which took 15% of the CPU when most lookups missed the cache. They are now plain arrays.
+
+## Defects found
+
+- A reset replica's blocks counted as used until its pages were read, and a pull's plan could be outdated by its page reads.
+- Pages for auxiliary extents reserved so much of a 16 MiB shard that it reported being full (seed 112). They get none now.
+- Until all pages were read, a shard that was short of space found no victim and wrote one checkpoint after another.
+- After a restart, segments that were freed since the checkpoint count as used, so no space might be left. The restart
+  reserve lasts for 600 MB/s of writes, if 38,000 pages are read a second.
+- A replay can restore a deleted volume's extent with a slot in a free segment. Reusing that segment reset its live count,
+  and the sweep then left it one too low. This was found by reading the code.
 
 ## What is left
 
-- A restart with the directory of 16 TiB and the longest log after it, 1.3 million writes, took 7.1 and
-  9.0 s on an idle machine (`--mode directory`). About 70% of the profile's samples are in B-trees.
-  Sorting the replayed operations by extent was not tried.
-- A group of up to 2,048 blocks is applied in one step, which probably causes the longest ones.
-- Pages share segments with blocks, and a relocation dirties a page. Collection with a small cache was
-  not measured. Delta records would write less than whole pages.
-- A reset replica's blocks first counted as used until its pages were read, and a pull's plan could be
-  outdated by its page reads. A recovery in the random fault test failed until both were changed.
+- Memory is per extent, so sparse data exceeds 100 MiB per TiB written: one block per extent takes about 64 GiB.
+- A relocation rewrites a whole page. With 6% of the index cached, collection halves the write rate. Delta records would write less.
+- A checkpoint writes all completion records in one step, and a sole replica's digest visits all its extents with tombstones.
+- A file has at most 16 TiB, and so 12 TiB of data. The synthetic 16 TiB share slots. Their rebuild and scrub were not measured.

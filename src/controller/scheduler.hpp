@@ -43,7 +43,7 @@ class Scheduler {
   // Of bulk requests per batch, and of bulk records in flight.
   static constexpr uint32_t kBulkBlockLimit = 256;
   // The limit after kBulkOnlyTickCount ticks without small work (journal/direct-transfers.md).
-  static constexpr uint32_t kBulkOnlyBlockLimit = 1024;
+  static constexpr uint32_t kBulkOnlyBlockLimit = 4096;
   static constexpr uint32_t kBulkOnlyTickCount = 50;
 
   Scheduler(const Reactor& reactor, ScheduledRequestHandler& handler)

@@ -61,7 +61,7 @@ TEST_F(SchedulerTest, BatchLimitsOnlyBulkRequests) {
 
 TEST_F(SchedulerTest, BulkLimitsAreHigherWithoutSmallRequests) {
   for (uint32_t tick = 0; tick < Scheduler::kBulkOnlyTickCount; ++tick) scheduler.handle_tick();
-  submit_requests(10, 1, kWrite, kLimit);
+  submit_requests(20, 1, kWrite, kLimit);
   EXPECT_TRUE(scheduler.finish_batch());
   EXPECT_EQ(started_block_counts[1], Scheduler::kBulkOnlyBlockLimit);
   scheduler.add_in_flight(WorkClass::kBulk, kLimit);

@@ -6,7 +6,6 @@
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 
-namespace { [[maybe_unused]] int xenv(const char* n, int d = 0) { const char* v = getenv(n); return v ? atoi(v) : d; } }
 namespace symblock {
 
 PeerLink::PeerLink(ShardContext& context, ShardId shard)
@@ -45,7 +44,7 @@ void PeerLink::request_barrier() {
 void PeerLink::flush_barrier() {
   is_barrier_requested_ = false;
   if (Channel* channel = get_channel()) {
-    static const int on = xenv("SEG", 1); if (on) channel->enable_segments();
+    channel->enable_segments();
     channel->send(MessageType::kMirrorBarrier, MirrorBarrier{++sent_barrier_number_});
     sampler.record_request(LinkRequestKind::kMirror, sent_barrier_number_);
   }

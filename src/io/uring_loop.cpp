@@ -11,7 +11,6 @@
 
 #include "base/files.hpp"
 
-namespace { [[maybe_unused]] int xenv(const char* n, int d = 0) { const char* v = getenv(n); return v ? atoi(v) : d; } }
 namespace symblock {
 namespace {
 
@@ -117,8 +116,6 @@ bool UringLoop::has_pending_work() const {
 
 void UringLoop::wait_for_events(Duration timeout) {
   Timestamp time = read_clock();
-  thread_local const int hold = [] { char n[16]; pthread_getname_np(pthread_self(), n, 16); return n[0] == 'n' ? xenv("HOLD") : 0; }();
-  if (hold != 0) { ring_->submit_operations(); while (time < batch_time_ + std::chrono::microseconds(hold)) time = read_clock(); }
   const Timestamp deadline = std::min(time + timeout, timers_.get_next_deadline());
   const auto is_ready = [&] { return has_pending_work() || time >= deadline; };
   const Timestamp poll_deadline = std::min(deadline, polling_policy_.get_poll_deadline(time));
@@ -133,10 +130,7 @@ void UringLoop::wait_for_events(Duration timeout) {
 Timestamp UringLoop::poll_for_events(Timestamp time, Timestamp deadline) {
   const long preemption_count = count_preemptions();
   while (time < deadline && !ring_->has_kernel_events() && !posted_tasks_.has_tasks()) {
-    static const int xp = getenv("X_P") ? atoi(getenv("X_P")) : 0;
-    int n = 0;
-    for (; n < xp && !ring_->has_kernel_events() && !posted_tasks_.has_tasks(); ++n) { for (int k = 0; k < 4; ++k) __builtin_ia32_pause(); }
-    if (n == xp) sched_yield();
+    sched_yield();
     const Timestamp previous_time = std::exchange(time, read_clock());
     // Time that an interrupt or the hypervisor took would be lost to a sleeping thread as well.
     if (time - previous_time > kMaxYieldTime && count_preemptions() != preemption_count) {

@@ -135,8 +135,6 @@ Result<void> Transmission::submit_request(Request& request) {
   request.handler = this;
   request.start_time = reactor_.get_time();
   translate_command(header_, export_, request);
-  static const bool is_null = getenv("NULL") != nullptr;
-  if (is_null) { send_result(*output_, request.header, export_, request); pool_.release_request(account_, request); return {}; }
   if (auto submission = client_.submit(request); !submission) return submission;
   started_requests_.push_back(request);
   if (is_mutation(header_.command)) request.write_epoch = order_->start_write();

@@ -5,7 +5,6 @@
 #include "base/test_hooks.hpp"
 #include "wire/channel_state.hpp"
 
-namespace { [[maybe_unused]] int xenv(const char* n, int d = 0) { const char* v = getenv(n); return v ? atoi(v) : d; } }
 namespace symblock {
 namespace {
 
@@ -19,7 +18,7 @@ constexpr int kQueryBackoffShift = 2;
 constexpr uint8_t kMaxQueryCount = 2;
 // Requests on TCP wait in the shard's kernel, and share receives and sends. That is cheaper than
 // datagrams beyond this many requests per connection.
-const float kMaxMeanDepth = xenv("UDP", 3);
+constexpr float kMaxMeanDepth = 3;
 constexpr float kDepthSampleWeight = 0.25;
 // The interval between rounds of probes doubles up to 256 times this.
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(16);
@@ -149,7 +148,7 @@ std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t b
   const auto depth = static_cast<float>(std::min<size_t>(outstanding_count, kDatagramSlotCount));
   link.mean_depth += kDepthSampleWeight * (depth - link.mean_depth);
   const auto index = static_cast<uint8_t>(std::countr_one(link.busy_slots.bits));
-  if (!is_small || kMaxMeanDepth == 0 || outstanding_count >= link.credit ||
+  if (!is_small || outstanding_count >= link.credit ||
       (outstanding_count != 0 && link.mean_depth > kMaxMeanDepth) || index == kDatagramSlotCount) {
     link.has_stream_output = true;
     return nullptr;

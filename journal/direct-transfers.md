@@ -107,3 +107,5 @@ One run per path of `request_sizes --duration 1 --set=data_size=512M`, and of `s
 The worst gap had been the agent at 256 KiB, with 47% of the library's rate. It now has 86%. Two regressions remain in this
 table. The p99 at 64 KiB was 46 to 73 ms with 0.1.0. Such requests count as small, so no bulk limit applies, and the cause
 was not profiled. The library had reached 975,000 ops/s at 4 KiB before [mirror links used datagrams](mirror-datagrams.md).
+
+With four partners, three runs on a busy VM gave a p99 of 149, 56 and 117 ms at 256 KiB, and of 226, 344 and 82 ms at 64 KiB.

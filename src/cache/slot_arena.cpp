@@ -73,18 +73,34 @@ Slot& SlotArena::allocate() {
 
 // Blocks that were used only once go first, so a scan displaces at most 1/32 of the cache. The
 // others are evicted by a clock that decays their use counts. journal/destage.md compares policies.
+// Blocks of a volume below its fair share bypass probation, and age slowly
+// (journal/heavy-volumes.md).
 void SlotArena::evict_slot() {
-  SYMBLOCK_CHECK(clean_count_ > 0);
+  constexpr size_t kProtectedAgingPeriod = 16;  // In revolutions of the clock.
+  constexpr size_t kMaxProtectedCount = 512;    // Bounds the time of one call.
+  SYMBLOCK_CHECK(clean_counts_.get_total() > 0);
+  size_t protected_count = 0;
+  const auto try_protect = [&](const Slot& slot) {
+    return clean_counts_.is_below_fair_share(slot.address.volume_id) &&
+           ++protected_count <= kMaxProtectedCount;
+  };
   while (probation_count_ > slots_.size() / 32) {
     Slot& slot = *std::exchange(first_on_probation_, first_on_probation_->next_on_probation);
     --probation_count_;
     slot.is_on_probation = false;
-    if (slot.state == SlotState::kClean && slot.use_count == 0) return release(slot);
+    if (slot.state != SlotState::kClean || slot.use_count != 0) continue;
+    if (!try_protect(slot)) return release(slot);
+    slot.record_use();
   }
   for (;;) {
     Slot& slot = slots_[clock_hand_];
-    if (++clock_hand_ == slots_.size()) clock_hand_ = 0;
+    if (++clock_hand_ == slots_.size()) {
+      clock_hand_ = 0;
+      ++clock_revolution_count_;
+    }
     if (slot.state != SlotState::kClean) continue;
+    const bool is_aging_due = (clock_hand_ + clock_revolution_count_) % kProtectedAgingPeriod == 0;
+    if (!is_aging_due && try_protect(slot)) continue;
     if (slot.use_count == 0) return release(slot);
     --slot.use_count;
   }
@@ -153,12 +169,12 @@ SlotState SlotArena::publish(Slot& slot, SlotState state) {
 void SlotArena::mark_clean(Slot& slot) {
   slot.state = SlotState::kClean;
   get_stored_slot(slot).tag.clear();
-  ++clean_count_;
+  clean_counts_.add_block(slot.address.volume_id);
   if (slot.use_count == 0) add_to_probation(slot);
 }
 
 void SlotArena::release(Slot& slot) {
-  if (slot.state == SlotState::kClean) --clean_count_;
+  if (slot.state == SlotState::kClean) clean_counts_.remove_block(slot.address.volume_id);
   if (slot.state == SlotState::kClean || slot.state == SlotState::kDirty) {
     find_link(slot.address) = slot.next_in_bucket;
   }

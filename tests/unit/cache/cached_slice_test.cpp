@@ -252,6 +252,43 @@ TEST(SlotArena, ScanDoesNotEvictBlocksThatWereUsedAgain) {
   }
 }
 
+class FairEvictionTest : public testing::Test {
+ protected:
+  // Reads the volume's first `block_count` blocks, each `repeat_count` times in a row.
+  uint64_t count_read_misses(VolumeId volume_id, uint64_t block_count, uint64_t repeat_count = 1) {
+    const ByteVector block(kBlockSize);
+    uint64_t miss_count = 0;
+    for (uint64_t index = 0; index < block_count * repeat_count; ++index) {
+      const BlockAddress address{volume_id, index / repeat_count};
+      if (Slot* slot = cache.arena.find(address)) {
+        slot->record_use();
+      } else {
+        slice.add_clean(address, block, 0);
+        ++miss_count;
+      }
+    }
+    return miss_count;
+  }
+
+  ByteVector region = ByteVector(size_t{1024} * kBlockSize);
+  ShardCache cache{region};
+  CachedSlice slice{cache, 0, UINT64_MAX};
+};
+
+TEST_F(FairEvictionTest, LargeVolumeDoesNotEvictASmallOne) {
+  EXPECT_EQ(count_read_misses(kVolume, 100), 100);
+  for (const uint64_t repeat_count : {1, 2}) {
+    count_read_misses(kVolume + 1, 5000, repeat_count);
+    EXPECT_EQ(count_read_misses(kVolume, 100), 0) << repeat_count;
+  }
+}
+
+TEST_F(FairEvictionTest, IdleSmallVolumeLosesItsBlocks) {
+  count_read_misses(kVolume, 100);
+  count_read_misses(kVolume + 1, 30'000, 2);
+  EXPECT_EQ(count_read_misses(kVolume, 100), 100);
+}
+
 TEST_F(CachedSliceTest, SplitDropsARecordThatCrossesItsKey) {
   append_write(get_slice(), {.version = 10, .first_block = 1, .block_count = 2});
   append_write(get_slice(), {.version = 11, .first_block = 0, .block_count = 2});

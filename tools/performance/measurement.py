@@ -64,6 +64,14 @@ def format_host_options(arguments: argparse.Namespace) -> list[str]:
     return [f"--hosts={arguments.hosts}", f"--threads={arguments.threads}"]
 
 
+def format_single_volume_options(request_size: str, write_fraction: float) -> list[str]:
+    """For one host that sends aligned requests to one volume."""
+    return ["--workload=uniform", "--hosts=1", "--volumes=1", "--threads=1",
+            f"--set=write_fraction={write_fraction}",
+            *(f"--set={key}={request_size}"
+              for key in ("min_request_size", "max_request_size", "max_alignment"))]
+
+
 def run_bench(cluster: Cluster, options: Sequence[object],
               actions: Mapping[int, Callable[[], object]] | None = None) -> Any:
     """Returns the report. Calls actions[N] once N seconds have been measured."""

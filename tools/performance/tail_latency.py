@@ -19,12 +19,14 @@ from typing import Any
 from fault_campaign.faults import crash_and_erase, pause_node
 from fault_campaign.target import Target
 from harness import find_binary
-from performance.measurement import (create_parser, format_host_options, pause_repeatedly,
-                                     print_json, run_bench, select_fields, start_cluster)
+from performance.measurement import (create_parser, format_host_options,
+                                     format_single_volume_options, pause_repeatedly, print_json,
+                                     run_bench, select_fields, start_cluster)
 
 START_SECOND = 4
 # A slow node alternately runs and is stopped for this long.
 SLOW_NODE_INTERVAL_SECONDS = 0.05
+ADDED_VOLUME_COUNT = 3000
 
 
 def slow_down_node(cluster: Target, names: list[str]) -> AbstractContextManager[None]:
@@ -35,17 +37,22 @@ def slow_down_node(cluster: Target, names: list[str]) -> AbstractContextManager[
 @contextlib.contextmanager
 def run_bulk_writer(cluster: Target, names: list[str]) -> Iterator[None]:
     """One host writes 1 MiB requests at full speed to a volume as large as all caches."""
-    settings = ("min_request_size=1M", "max_request_size=1M", "max_alignment=1M",
-                "write_fraction=1", "data_cache_ratio=1")
-    with cluster.start_command("bench", "--workload=uniform", "--hosts=1", "--volumes=1",
-                               "--threads=1", "--queue-depth=16",
-                               *(f"--set={setting}" for setting in settings)) as process:
+    with cluster.start_command("bench", *format_single_volume_options("1M", 1), "--queue-depth=16",
+                               "--set=data_cache_ratio=1") as process:
         try:
             yield
             if process.poll() is not None:
                 raise RuntimeError(f"the bulk writer exited with status {process.returncode}")
         finally:
             process.kill()
+
+
+@contextlib.contextmanager
+def add_volumes(cluster: Target, names: list[str]) -> Iterator[None]:
+    volume_names = [f"added-{index}" for index in range(ADDED_VOLUME_COUNT)]
+    cluster.run_command("volume", "create", *volume_names, "--size=340G")
+    yield
+    cluster.run_command("volume", "delete", *volume_names, "--accept-data-loss")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -62,6 +69,7 @@ SCENARIOS = {
     "pause": Scenario(pause_node, {"pause": START_SECOND, "resume": 8}, 16),
     "slow-node": Scenario(slow_down_node, {"slow node": START_SECOND, "end": 16}, 20),
     "bulk-writer": Scenario(run_bulk_writer, {"bulk writer": START_SECOND, "end": 16}, 20),
+    "volumes": Scenario(add_volumes, {"create volumes": START_SECOND, "delete": 7}, 10),
 }
 
 
@@ -96,7 +104,7 @@ def run_scenario(arguments: argparse.Namespace, name: str) -> dict[str, Any]:
     return {"scenario": name, "version": version, "rate": arguments.rate, "events": scenario.events,
             **select_fields(report, "longest_stall_us", "io_errors", "steal_fraction"),
             "per_second": {key: [window[key] for window in report["windows"]]
-                           for key in ("p99_us", "p999_us")}}
+                           for key in ("p99_us", "p999_us", "count_above_1ms")}}
 
 
 def main() -> None:

@@ -58,6 +58,8 @@ struct LatencyReport {
   WorkSummary work;
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
+  uint64_t host_operation_count = 0;
+  uint64_t retransmission_count = 0;  // Of datagram requests to the sender.
 };
 
 struct MetricsRequest {

@@ -10,8 +10,13 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr double kMinLatencyRatio = 5;
-constexpr int kDiskLatencyFactor = 5;  // Multiplies min_latency for requests to the pool.
+constexpr double kMinOutlierRatio = 5;
+constexpr double kMinRetransmissionFraction = 0.005;
+constexpr uint64_t kMinRetransmissionCount = 3;  // Per window.
+constexpr int kDiskLatencyFactor = 5;            // Multiplies min_latency for requests to the pool.
+// Multiplies min_latency in an idle cluster, whose few probes include the wake-up of a sleeping
+// CPU.
+constexpr int kIdleLatencyFactor = 10;
 constexpr double kMaxWorkRatio = 1.5;
 // A verdict needs this many more slow windows for each one of an average peer.
 constexpr size_t kNoiseFactor = 8;
@@ -24,6 +29,18 @@ std::vector<const Node*> list_peers(const ClusterMap& map, NodeId node) {
   return peers;
 }
 
+std::string_view describe_requests(LinkRequestKind kind) {
+  if (kind == LinkRequestKind::kMirror) return "acknowledgements as a mirror";
+  return kind == LinkRequestKind::kPoolRead ? "reads" : "writes";
+}
+
+// Returns nothing for fewer than two values.
+std::optional<double> compute_upper_quartile(std::vector<double> values) {
+  if (values.size() < 2) return std::nullopt;
+  std::ranges::sort(values);
+  return values[values.size() * 3 / 4];
+}
+
 }  // namespace
 
 void SlowNodeDetector::record_report(NodeId sender, const LatencyReport& report) {
@@ -32,12 +49,13 @@ void SlowNodeDetector::record_report(NodeId sender, const LatencyReport& report)
   sum.work += report.work;
 }
 
-std::map<NodeId, Slowness> SlowNodeDetector::finish_window(const ClusterMap& map) {
+SlowNodes SlowNodeDetector::finish_window(const ClusterMap& map) {
   using enum LinkRequestKind;
-  std::map<NodeId, Slowness> slow_nodes;
+  SlowNodes slow_nodes;
   for (const LinkRequestKind kind : {kMirror, kPoolRead, kPoolWrite}) {
     find_slow_nodes(map, kind, slow_nodes);
   }
+  find_lossy_controller(map, slow_nodes);
   reports_.clear();
   for (auto& [id, windows] : slow_windows_) windows <<= 1;
   std::erase_if(slow_windows_, [](const auto& entry) { return entry.second.none(); });
@@ -68,13 +86,14 @@ SlowNodeDetector::NodeLatencies SlowNodeDetector::sum_latencies(const ClusterMap
 }
 
 void SlowNodeDetector::find_slow_nodes(const ClusterMap& map, LinkRequestKind kind,
-                                       std::map<NodeId, Slowness>& slow_nodes) const {
+                                       SlowNodes& slow_nodes) const {
   const Seconds min_latency =
       options_.min_latency * (kind == LinkRequestKind::kMirror ? 1 : kDiskLatencyFactor);
   const auto compare_with_peers = [&](NodeId id, double latency) {
     const std::optional<double> reference = compute_reference(map, kind, id);
-    if (reference && latency >= kMinLatencyRatio * *reference) {
-      slow_nodes[id] = {kind, latency, *reference};
+    if (reference && latency >= kMinOutlierRatio * *reference) {
+      slow_nodes[id] = fmt::format("{} take {:.1f} ms, against {:.1f} ms for its peers",
+                                   describe_requests(kind), latency * 1e3, *reference * 1e3);
     }
   };
   // A node with a slow link measures high latencies to its partners, so only the worst one counts.
@@ -90,8 +109,32 @@ void SlowNodeDetector::find_slow_nodes(const ClusterMap& map, LinkRequestKind ki
       worst = {latency, id};
     }
   }
+  if (worst.first < kIdleLatencyFactor * min_latency.count() && !has_host_requests(map)) return;
   if (worst.second != 0 && !is_overloaded(map, worst.second)) {
     compare_with_peers(worst.second, worst.first);
+  }
+}
+
+// Packet loss raises the hosts' p99 long before it raises the mean latency.
+void SlowNodeDetector::find_lossy_controller(const ClusterMap& map, SlowNodes& slow_nodes) const {
+  std::vector<double> fractions;
+  std::pair<double, NodeId> worst;
+  for (const auto& [id, report] : reports_) {
+    if (report.host_operation_count == 0 || !map.is_node_up(id)) continue;
+    fractions.push_back(static_cast<double>(report.retransmission_count) /
+                        static_cast<double>(report.host_operation_count));
+    if (report.retransmission_count >= kMinRetransmissionCount) {
+      worst = std::max(worst, {fractions.back(), id});
+    }
+  }
+  const auto [fraction, id] = worst;
+  if (fraction < kMinRetransmissionFraction || is_overloaded(map, id)) return;
+  fractions.erase(std::ranges::find(fractions, fraction));
+  const std::optional<double> reference = compute_upper_quartile(std::move(fractions));
+  if (reference && fraction >= kMinOutlierRatio * *reference) {
+    slow_nodes.emplace(
+        id, fmt::format("hosts retransmit {:.1f}% of their requests, against {:.1f}% for its peers",
+                        fraction * 100, *reference * 100));
   }
 }
 
@@ -105,9 +148,15 @@ std::optional<double> SlowNodeDetector::compute_reference(const ClusterMap& map,
     if (sum == sums.end()) continue;
     latencies.push_back(sum->second.weighted_sum / sum->second.weight_seconds);
   }
-  if (latencies.size() < 2) return std::nullopt;
-  std::ranges::sort(latencies);
-  return latencies[latencies.size() * 3 / 4];
+  return compute_upper_quartile(std::move(latencies));
+}
+
+bool SlowNodeDetector::has_host_requests(const ClusterMap& map) const {
+  return std::ranges::any_of(reports_, [&](const auto& entry) {
+    const Node* sender = map.find_node(entry.first);
+    return sender != nullptr && sender->role == NodeRole::kController &&
+           entry.second.work.get_rate() > 0;
+  });
 }
 
 // A drain would only move a hot spot, or add to the work of a rebuild or a scrub.

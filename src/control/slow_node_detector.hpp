@@ -1,10 +1,11 @@
-// Finds the nodes that answer the controllers' requests far later than their peers do. It does no
+// Finds the nodes that answer far later than their peers do, or lose far more packets. It does no
 // I/O. journal/slow-nodes.md explains the rules.
 #pragma once
 
 #include <bitset>
 #include <map>
 #include <optional>
+#include <string>
 
 #include "control/control_options.hpp"
 #include "control/node_messages.hpp"
@@ -12,12 +13,8 @@
 
 namespace symblock {
 
-// The evidence of one window.
-struct Slowness {
-  LinkRequestKind kind{};
-  double latency_seconds = 0;
-  double reference_seconds = 0;  // Of the node's peers.
-};
+// Each value has one window's evidence, as a clause that follows "whose".
+using SlowNodes = std::map<NodeId, std::string>;
 
 class SlowNodeDetector {
  public:
@@ -26,7 +23,7 @@ class SlowNodeDetector {
   void record_report(NodeId sender, const LatencyReport& report);
   // Judges the reports since the last call. Returns the nodes that are slow in this window, and
   // have been in enough recent ones for a verdict.
-  std::map<NodeId, Slowness> finish_window(const ClusterMap& map);
+  SlowNodes finish_window(const ClusterMap& map);
   // Returns in how many recent windows the node was slow.
   [[nodiscard]] size_t count_slow_windows(NodeId node) const;
 
@@ -37,10 +34,11 @@ class SlowNodeDetector {
   // Leaves out the reports of `excluded_sender`, and of nodes that are drained as slow.
   [[nodiscard]] NodeLatencies sum_latencies(const ClusterMap& map, LinkRequestKind kind,
                                             NodeId excluded_sender) const;
-  void find_slow_nodes(const ClusterMap& map, LinkRequestKind kind,
-                       std::map<NodeId, Slowness>& slow_nodes) const;
+  void find_slow_nodes(const ClusterMap& map, LinkRequestKind kind, SlowNodes& slow_nodes) const;
+  void find_lossy_controller(const ClusterMap& map, SlowNodes& slow_nodes) const;
   [[nodiscard]] std::optional<double> compute_reference(const ClusterMap& map, LinkRequestKind kind,
                                                         NodeId node) const;
+  [[nodiscard]] bool has_host_requests(const ClusterMap& map) const;
   [[nodiscard]] bool is_overloaded(const ClusterMap& map, NodeId node) const;
   [[nodiscard]] bool has_verdict(const ClusterMap& map, NodeId node) const;
 

@@ -13,6 +13,8 @@ namespace {
 
 constexpr int kReportsPerWindow = 2;
 constexpr uint32_t kMaxBackoffExponent = 7;
+// Divides the resume delay while another slow node of the same role cannot be drained.
+constexpr int kContendedResumeDivisor = 16;
 // A node with at most this many recent slow windows has recovered.
 constexpr size_t kMaxRecoveredWindowCount = 1;
 // Of the remaining pool nodes after a drain.
@@ -23,11 +25,6 @@ uint64_t get_work(const ShardMetrics& shard) {
   return shard.host_operation_count + shard.mirrored_record_count + shard.pool_written_bytes +
          shard.pool_read_bytes + shard.pool_copied_bytes + shard.pool_relocated_bytes +
          shard.pool_scrubbed_bytes;
-}
-
-std::string_view describe_requests(LinkRequestKind kind) {
-  if (kind == LinkRequestKind::kMirror) return "acknowledgements as a mirror";
-  return kind == LinkRequestKind::kPoolRead ? "reads" : "writes";
 }
 
 }  // namespace
@@ -60,13 +57,18 @@ void SlowNodeMonitor::handle_tick() {
 void SlowNodeMonitor::send_report() {
   const Timestamp now = context_.reactor.get_time();
   LatencyReport report{.latencies = std::exchange(latencies_, {})};
-  uint64_t work = 0;
+  Totals totals;
   for (const ShardMetrics& shard : context_.metrics) {
-    work += get_work(shard);
+    totals.work += get_work(shard);
+    totals.host_operation_count += shard.host_operation_count;
+    totals.retransmission_count += shard.datagram_retransmission_count;
     report.used_bytes += shard.used_bytes;
     report.capacity_bytes += shard.capacity_bytes;
   }
-  report.work = {work - std::exchange(reported_work_, work),
+  const Totals previous = std::exchange(reported_totals_, totals);
+  report.host_operation_count = totals.host_operation_count - previous.host_operation_count;
+  report.retransmission_count = totals.retransmission_count - previous.retransmission_count;
+  report.work = {totals.work - previous.work,
                  static_cast<uint64_t>((now - std::exchange(report_time_, now)).count())};
   const NodeId self = context_.get_admitted_id(*context_.get_map());
   const NodeId planner = context_.get_planner_id();
@@ -78,7 +80,7 @@ void SlowNodeMonitor::send_report() {
 void SlowNodeMonitor::finish_window(SlowNodeDetector& detector) {
   const ClusterMap& map = *context_.get_map();
   const Timestamp now = context_.get_running_time();
-  const std::map<NodeId, Slowness> verdicts = detector.finish_window(map);
+  const SlowNodes verdicts = detector.finish_window(map);
   const auto has_recovered = [&](NodeId id) {
     return detector.count_slow_windows(id) <= kMaxRecoveredWindowCount;
   };
@@ -90,17 +92,25 @@ void SlowNodeMonitor::finish_window(SlowNodeDetector& detector) {
     if (is_new || node.is_draining) state.last_drain_time = now;
     if (is_new || !is_drained_as_slow(&node) || !has_recovered(id)) state.recovery_time = now;
 
-    const uint32_t exponent = std::min(node.slow_drain_count - 1, kMaxBackoffExponent);
-    const Duration resume_delay = context_.options.slow_drain.min_resume_delay * (1 << exponent);
     if (const auto verdict = verdicts.find(id); verdict != verdicts.end()) {
       context_.slow_nodes.insert(id);
       if (!node.is_draining && has_space_to_drain(node)) propose_drain(node, verdict->second);
-    } else if (now - state.recovery_time >= resume_delay) {
+    } else if (now - state.recovery_time >= get_resume_delay(node)) {
       propose_change(
           node, [id = id](MapEditor& editor) { return resume_slow_node(editor, id); },
           "control.slow_resume", fmt::format("resuming {}, which is no longer slow", node.name));
     }
   }
+}
+
+Duration SlowNodeMonitor::get_resume_delay(const Node& node) const {
+  const bool is_contended = std::ranges::any_of(context_.slow_nodes, [&](NodeId id) {
+    const Node* other = context_.get_map()->find_node(id);
+    return other != nullptr && other->is_up && other->role == node.role && !other->is_draining;
+  });
+  const uint32_t exponent = std::min(node.slow_drain_count - 1, kMaxBackoffExponent);
+  return context_.options.slow_drain.min_resume_delay * (1 << exponent) /
+         (is_contended ? kContendedResumeDivisor : 1);
 }
 
 bool SlowNodeMonitor::has_space_to_drain(const Node& node) const {
@@ -117,7 +127,7 @@ bool SlowNodeMonitor::has_space_to_drain(const Node& node) const {
   return used_bytes <= kMaxPoolUtilization * capacity_bytes;
 }
 
-void SlowNodeMonitor::propose_drain(const Node& node, const Slowness& slowness) {
+void SlowNodeMonitor::propose_drain(const Node& node, std::string_view evidence) {
   if (!check_slow_drain(*context_.get_map(), node.id)) return;
   const bool is_backoff_reset =
       context_.get_running_time() - nodes_.at(node.id).last_drain_time >=
@@ -127,10 +137,7 @@ void SlowNodeMonitor::propose_drain(const Node& node, const Slowness& slowness) 
       [id = node.id, is_backoff_reset](MapEditor& editor) {
         return drain_slow_node(editor, id, is_backoff_reset);
       },
-      "control.slow_drain",
-      fmt::format("draining {}, whose {} take {:.1f} ms, against {:.1f} ms for its peers",
-                  node.name, describe_requests(slowness.kind), slowness.latency_seconds * 1e3,
-                  slowness.reference_seconds * 1e3));
+      "control.slow_drain", fmt::format("draining {}, whose {}", node.name, evidence));
 }
 
 void SlowNodeMonitor::propose_change(const Node& node, Transition transition,

@@ -25,10 +25,18 @@ class SlowNodeMonitor {
     uint64_t capacity_bytes = 0;
   };
 
+  // Of the shards' counters.
+  struct Totals {
+    uint64_t work = 0;
+    uint64_t host_operation_count = 0;
+    uint64_t retransmission_count = 0;
+  };
+
   void send_report();
   void finish_window(SlowNodeDetector& detector);
+  [[nodiscard]] Duration get_resume_delay(const Node& node) const;
   [[nodiscard]] bool has_space_to_drain(const Node& node) const;
-  void propose_drain(const Node& node, const Slowness& slowness);
+  void propose_drain(const Node& node, std::string_view evidence);
   void propose_change(const Node& node, Transition transition, const char* probe_name,
                       std::string log_message);
 
@@ -36,7 +44,7 @@ class SlowNodeMonitor {
   // Since the last report.
   LinkLatencies latencies_;
   Timestamp report_time_{};
-  uint64_t reported_work_ = 0;
+  Totals reported_totals_;
 
   // Only in the planner.
   std::optional<SlowNodeDetector> detector_;

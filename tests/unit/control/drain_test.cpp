@@ -187,6 +187,17 @@ TEST_F(DrainTest, AtMostAnEighthOfTheControllersIsDrainedAsSlow) {
   EXPECT_EQ(list_draining_nodes().size(), 1);
 }
 
+TEST_F(DrainTest, RecoveredControllerIsResumedEarlyForAnotherSlowOne) {
+  start_cluster(8);
+  set_lag("c3", 60ms);
+  measure_until_draining_is("c3", true);
+  set_lag("c3", 0ms);
+  world.run_for(12s);
+  set_lag("c6", 60ms);
+  EXPECT_LE(measure_until_draining_is("c6", true), 3500ms);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre("c6"));
+}
+
 TEST_F(DrainTest, NoControllerIsDrainedIfAllNodesLagOrOneLagsBriefly) {
   start_cluster();
   set_lag("c1", 100ms);
@@ -204,6 +215,17 @@ TEST_F(DrainTest, ControllerWithAHotSpotIsNotSlow) {
   set_lag("c2", 60ms);
   world.run_for(10s);
   EXPECT_THAT(list_draining_nodes(), ElementsAre());
+}
+
+TEST_F(DrainTest, ModerateLagIsIgnoredUntilHostsSendRequests) {
+  start_cluster();
+  const auto operations_per_tick = nodes["c2"]->operations_per_tick;
+  for (const auto& [name, node] : nodes) node->operations_per_tick = 0;
+  set_lag("c2", 15ms);
+  world.run_for(30s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+  for (const auto& [name, node] : nodes) node->operations_per_tick = operations_per_tick;
+  EXPECT_LE(measure_until_draining_is("c2", true), 2500ms);
 }
 
 TEST_F(DrainTest, DelaysThatHitAllControllersAtRandomDrainNone) {

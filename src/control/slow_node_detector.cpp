@@ -47,6 +47,8 @@ void SlowNodeDetector::record_report(NodeId sender, const LatencyReport& report)
   LatencyReport& sum = reports_[sender];
   add_latencies(sum.latencies, report.latencies);
   sum.work += report.work;
+  sum.host_operation_count += report.host_operation_count;
+  sum.retransmission_count += report.retransmission_count;
 }
 
 SlowNodes SlowNodeDetector::finish_window(const ClusterMap& map) {

@@ -13,13 +13,13 @@ from performance.measurement import (count_evictions, create_parser, format_host
 RANDOM_RANGE = 1_000_000
 
 
-def set_packet_loss(percent: float, protocols: list[str]) -> None:
-    """Drops packets on arrival, so that no sender is told."""
+def set_packet_loss(percent: float, match: str) -> None:
+    """Drops packets that meet the nftables expression `match` on arrival, so that no sender is told."""
     run_nft(f"""flush ruleset
         table inet loss {{
             chain input {{
                 type filter hook input priority 0
-                meta l4proto {{ {", ".join(protocols)} }} \
+                {match} \
                     numgen random mod {RANDOM_RANGE} < {round(percent / 100 * RANDOM_RANGE)} drop
             }}
         }}""")
@@ -34,7 +34,7 @@ def main() -> None:
     arguments, bench_options = parser.parse_known_args()
     enter_network_namespace()
     for percent in arguments.percents:
-        set_packet_loss(percent, arguments.protocols)
+        set_packet_loss(percent, f"meta l4proto {{ {', '.join(arguments.protocols)} }}")
         with start_cluster(arguments) as cluster:
             report = run_bench(cluster, [
                 "--workload=vireo", f"--rate={arguments.rate}", f"--duration={arguments.duration}",

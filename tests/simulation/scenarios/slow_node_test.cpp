@@ -91,6 +91,26 @@ TEST(SlowNode, ControllerWithADelayedLinkIsDrainedUntilItRecovers) {
   });
 }
 
+TEST(SlowNode, ControllerThatLosesDatagramsToHostsIsDrained) {
+  run_under_load([](Scenario& scenario) {
+    SimulatedNode& node = scenario.get_home();
+    DatagramNetwork& network = scenario.get_network().get_datagrams();
+    network.set_filter([&](const Datagram& datagram) {
+      return datagram.source_host != node.get_host() ||
+             std::ranges::count(scenario.get_nodes(), network.get_host(datagram.destination),
+                                &SimulatedNode::get_host) != 0 ||
+             !scenario.get_world().get_random().draw_chance(0.05);
+    });
+    for (uint64_t step = 0; step < 4000; ++step) {
+      scenario.submit(step % 3, RequestType::kRead,
+                      step * kBlocksPerExtent % (scenario.volume.size / kBlockSize));
+      scenario.run_for(1ms);
+    }
+    network.set_filter({});
+    require_sole_drain(scenario, node);
+  });
+}
+
 TEST(SlowNode, PlannerWithShortPausesIsDrained) {
   run_under_load([](Scenario& scenario) {
     SimulatedNode& node = get_first_controller(scenario);

@@ -48,6 +48,7 @@ class TestNode {
   std::vector<NodeId> awaited_nodes;  // The shard reports these nodes as unresponsive.
   LinkLatencies latencies;            // The shard reports these at each tick.
   uint64_t operations_per_tick = 10;
+  uint64_t retransmissions_per_tick = 0;
 
  private:
   void run_shard() {
@@ -57,6 +58,7 @@ class TestNode {
     if (!latencies.empty()) {
       loop.report_latencies(latencies);
       metrics.host_operation_count += operations_per_tick;
+      metrics.datagram_retransmission_count += retransmissions_per_tick;
     }
     const MapPointer map = store.get_map();
     if (map == nullptr) return;

@@ -44,7 +44,8 @@ std::optional<ShardId> HotRangeTable::choose_combiner(const RequestRange& range,
     entry.combiners = list_combiners(range, map, home);
   }
   if (entry.combiners.empty()) return std::nullopt;
-  return entry.combiners[entry.request_count++ % entry.combiners.size()];
+  // A run of requests to one shard lets a single deep queue fill that shard's group.
+  return entry.combiners[entry.request_count++ / kFullGroupSize % entry.combiners.size()];
 }
 
 }  // namespace symblock

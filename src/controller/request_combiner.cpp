@@ -10,8 +10,6 @@ namespace {
 
 // Each batch visits every group.
 constexpr size_t kMaxGroupCount = 64;
-// A group of this size does not wait for ControllerOptions::combining_interval.
-constexpr uint32_t kFullGroupSize = 16;
 
 }  // namespace
 

@@ -8,6 +8,9 @@
 
 namespace symblock {
 
+// A shard forwards a group of this many equal requests without waiting for more.
+inline constexpr uint32_t kFullGroupSize = 16;
+
 struct RequestRange {
   static constexpr uint32_t kMaxLength = 16 * kBlockSize;
 

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/test_hooks.hpp"
+#include "wire/request_range.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -78,7 +79,7 @@ TEST_P(HotRangeLoad, SurvivesACrashOfTheHomeOrOfACombiningShard) {
 
 INSTANTIATE_TEST_SUITE_P(HotRange, HotRangeLoad, testing::Values(kRead, kWrite));
 
-// A host uses the two combining shards in turn.
+// A host uses the two combining shards in turn, each for kFullGroupSize requests.
 TEST(HotRange, ReadNeverFollowsALeaderThatWasSentBeforeIt) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);
@@ -86,10 +87,10 @@ TEST(HotRange, ReadNeverFollowsALeaderThatWasSentBeforeIt) {
     FrameTrap& trap =
         scenario.add_trap(match_frames(MessageType::kIoReply, scenario.get_home().get_host(),
                                        scenario.get_spare_node().get_host()));
-    for (int count = 0; count < 2; ++count) scenario.submit(0, kRead);
+    for (uint32_t count = 0; count <= kFullGroupSize; ++count) scenario.submit(0, kRead);
     scenario.wait_for_trap(trap);
     scenario.write(1);
-    for (int count = 0; count < 2; ++count) scenario.submit(2, kRead);
+    for (uint32_t count = 0; count <= kFullGroupSize; ++count) scenario.submit(2, kRead);
     scenario.run_for(2ms);
     scenario.finish_scenario();
   };

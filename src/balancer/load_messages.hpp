@@ -110,12 +110,13 @@ struct Decision {
   float age_seconds = 0;
 };
 
-// A block that alone gets more operations than a controller's mean.
+// Blocks whose requests keep their home above a controller's mean, wherever they are placed.
 struct HotBlock {
   VolumeId volume_id = 0;
   uint64_t block_index = 0;
   float operations = 0;
   float share = 0;  // Over a controller's mean.
+  uint64_t block_count = 1;
 };
 
 struct BalancerStatus {

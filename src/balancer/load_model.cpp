@@ -14,6 +14,9 @@ constexpr double kRateChangeFactor = 1.5;
 // Fractions of BalancerOptions::idle_rate, at which a cluster becomes busy and idle.
 constexpr double kBusyFraction = 1.0 / 4;
 constexpr double kIdleFraction = 1.0 / 8;
+constexpr double kPromisedRatio = 1.25;  // P5.
+// More rounds than a split and the moves of its pieces take.
+constexpr uint32_t kMinOverloadedRoundCount = 10;
 
 Load square_load(const Load& load) {
   return {load.operations * load.operations, load.home_work * load.home_work,
@@ -61,6 +64,21 @@ SliceEstimate start_estimate(const Slice& slice, std::span<const SliceEstimate> 
   return {.first_key = slice.first_key,
           .last_key = slice.last_key,
           .hot_round_count = parent == old_estimates.end() ? 0 : parent->hot_round_count};
+}
+
+// Sums the slice's ranges that start in the same aligned group of `block_count` blocks.
+std::vector<HotBlock> sum_ranges(const SliceEstimate& estimate, uint64_t block_count) {
+  std::vector<HotBlock> sums;
+  RoutingKey group = 0;
+  for (const RangeLoad& range : estimate.ranges) {
+    if (sums.empty() || range.key / block_count != group) {
+      sums.push_back({range.volume_id, range.block_index});
+    }
+    group = range.key / block_count;
+    sums.back().operations += range.operations;
+    sums.back().block_count = range.block_index - sums.back().block_index + 1;
+  }
+  return sums;
 }
 
 }  // namespace
@@ -122,6 +140,7 @@ void LoadModel::add_round(const ClusterMap& map, std::span<const LoadReport> rep
   const bool is_waiting = std::ranges::any_of(
       estimates_, [this](const SliceEstimate& estimate) { return is_becoming_hot(estimate); });
   waiting_round_count_ = is_waiting ? waiting_round_count_ + 1 : 0;
+  overloaded_round_count_ = list_overloaded_homes(map).empty() ? 0 : overloaded_round_count_ + 1;
 
   std::map<ShardId, float> forwarding_work;
   for (const LoadReport& report : reports) {
@@ -238,22 +257,46 @@ float LoadModel::get_flood_rate() const {
   return std::max(latest_share_.operations, options_.min_flood_rate);
 }
 
+float LoadModel::count_controller_shares(const ClusterMap& map, float operations) const {
+  return operations * static_cast<float>(map.list_up_nodes(NodeRole::kController).size()) /
+         std::max(latest_total_.operations + latest_combined_operations_, 1.0F);
+}
+
+std::set<NodeId> LoadModel::list_overloaded_homes(const ClusterMap& map) const {
+  std::map<NodeId, float> hot_operations;
+  std::set<NodeId> nodes;
+  for (const SliceEstimate& estimate : estimates_) {
+    if (estimate.ranges.empty()) continue;
+    const auto& home = map.get_slice(estimate.first_key).home;
+    if (!home) continue;
+    const float operations = hot_operations[home->shard.node] += estimate.latest.operations;
+    if (count_controller_shares(map, operations) > kPromisedRatio) nodes.insert(home->shard.node);
+  }
+  return nodes;
+}
+
 std::vector<HotBlock> LoadModel::list_hot_blocks(const ClusterMap& map) const {
-  const auto controller_count = static_cast<float>(map.list_up_nodes(NodeRole::kController).size());
+  const std::set<NodeId> overloaded_homes = overloaded_round_count_ >= kMinOverloadedRoundCount
+                                                ? list_overloaded_homes(map)
+                                                : std::set<NodeId>();
   std::vector<HotBlock> blocks;
   for (const SliceEstimate& estimate : estimates_) {
-    if (estimate.hot_round_count < options_.hot_round_count) continue;
-    for (auto range = estimate.ranges.begin(); range != estimate.ranges.end();) {
-      HotBlock block{range->volume_id, range->block_index};
-      for (const RoutingKey key = range->key;
-           range != estimate.ranges.end() && range->key == key;) {
-        block.operations += range++->operations;
-      }
-      block.share = block.operations * controller_count /
-                    (latest_total_.operations + latest_combined_operations_);
-      if (block.share > 1 + options_.tolerance) blocks.push_back(block);
+    if (estimate.ranges.empty()) continue;
+    const size_t previous_count = blocks.size();
+    if (estimate.hot_round_count >= options_.hot_round_count) {
+      std::ranges::copy_if(
+          sum_ranges(estimate, 1), std::back_inserter(blocks), [&](const HotBlock& block) {
+            return count_controller_shares(map, block.operations) > 1 + options_.tolerance;
+          });
+    }
+    // Several blocks that share a home, or a stream that moves on before its slice is split.
+    const auto& home = map.get_slice(estimate.first_key).home;
+    if (blocks.size() == previous_count && home && overloaded_homes.contains(home->shard.node)) {
+      blocks.push_back(
+          std::ranges::max(sum_ranges(estimate, kBlocksPerExtent), {}, &HotBlock::operations));
     }
   }
+  for (HotBlock& block : blocks) block.share = count_controller_shares(map, block.operations);
   return blocks;
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -71,6 +72,9 @@ class LoadModel {
                        const RoundScales& scales) const;
   [[nodiscard]] bool is_becoming_hot(const SliceEstimate& estimate) const;
   void count_cold_rounds(std::span<SliceEstimate> siblings) const;
+  [[nodiscard]] float count_controller_shares(const ClusterMap& map, float operations) const;
+  // Returns the controllers whose hot slices alone exceeded P5's limit in the latest round.
+  [[nodiscard]] std::set<NodeId> list_overloaded_homes(const ClusterMap& map) const;
 
   BalancerOptions options_;
   std::vector<SliceEstimate> estimates_;  // Ordered by key.
@@ -85,7 +89,8 @@ class LoadModel {
   int rate_change_sign_ = 0;  // Of the latest round's total, if it was far from the mean.
   Load latest_share_{options_.idle_rate, options_.idle_rate, 0};
   uint32_t round_count_ = 0;
-  uint32_t waiting_round_count_ = 0;  // Consecutive rounds in which some slice was becoming hot.
+  uint32_t waiting_round_count_ = 0;     // Consecutive rounds in which some slice was becoming hot.
+  uint32_t overloaded_round_count_ = 0;  // Consecutive rounds with an overloaded home.
 };
 
 }  // namespace symblock

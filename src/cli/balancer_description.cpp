@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/units.hpp"
 #include "map/move_transitions.hpp"
 
 namespace symblock {
@@ -86,6 +87,7 @@ Json describe_hot_blocks(const ClusterStatus& status) {
     rows.push_back({{"volume", volume->name},
                     {"home", status.map->find_node(slice.home->shard.node)->name},
                     {"offset", block.block_index * kBlockSize},
+                    {"length", block.block_count * kBlockSize},
                     {"ops_per_second", std::lround(block.operations)},
                     {"controller_shares", round_ratio(block.share)}});
   }
@@ -119,12 +121,12 @@ std::vector<std::string> list_balance_risks(const ClusterStatus& status) {
   std::vector<std::string> risks;
   for (const Json& block : describe_hot_blocks(status)) {
     if (risks.size() == kMaxHotBlockRiskCount) break;
-    risks.push_back(fmt::format(
-        "The block at offset {} of volume {} gets {} requests per second, {:.1f} times a "
-        "controller's mean, on {}. One block cannot be balanced.",
-        block["offset"].get<uint64_t>(), block["volume"].get<std::string>(),
-        block["ops_per_second"].get<int64_t>(), block["controller_shares"].get<double>(),
-        block["home"].get<std::string>()));
+    risks.push_back(
+        fmt::format("The {} at offset {} of volume {} get {} requests per second, {:.1f} times a "
+                    "controller's mean, on {}. They cannot be balanced.",
+                    format_size(block["length"].get<uint64_t>()), block["offset"].get<uint64_t>(),
+                    block["volume"].get<std::string>(), block["ops_per_second"].get<int64_t>(),
+                    block["controller_shares"].get<double>(), block["home"].get<std::string>()));
   }
   return risks;
 }

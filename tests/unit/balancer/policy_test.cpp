@@ -229,6 +229,30 @@ TEST(PolicyTest, UnalignedWritesGetFewerPieces) {
   expect_balance(simulation);
 }
 
+TEST(PolicyTest, StreamThatOutrunsSplitsIsNamed) {
+  TrafficSimulation simulation(8, 1, 256);
+  for (VolumeId step = 0; step <= 6; ++step) {
+    simulation.set_traffic({{.volume_id = kHot + step, .fraction = 0.9}});
+    simulation.run_rounds(2);
+  }
+  const auto blocks = simulation.load_model.list_hot_blocks(simulation.get_map());
+  ASSERT_EQ(blocks.size(), 1);
+  EXPECT_EQ(blocks[0].volume_id, kHot + 6);
+  EXPECT_EQ(blocks[0].block_count, kBlocksPerExtent);
+  EXPECT_NEAR(blocks[0].share, 7.2, 0.3);
+  simulation.run_rounds(10);
+  EXPECT_TRUE(simulation.load_model.list_hot_blocks(simulation.get_map()).empty());
+}
+
+TEST(PolicyTest, HotBlocksThatMustShareAHomeAreNamed) {
+  TrafficSimulation simulation(6, 1, 256);
+  simulation.set_traffic({{.volume_id = kHot, .fraction = 0.9, .region_block_count = 7}});
+  simulation.run_rounds(30);
+  const auto blocks = simulation.load_model.list_hot_blocks(simulation.get_map());
+  ASSERT_EQ(blocks.size(), 2);
+  EXPECT_NEAR(blocks[0].share + blocks[1].share, 1.54, 0.1);
+}
+
 TEST(PolicyTest, OneHotBlockIsNamedAndCausesNoFurtherMoves) {
   TrafficSimulation simulation(8, 1, 256);
   simulation.set_traffic({{.volume_id = kHot, .fraction = 0.3, .region_block_count = 1}});

@@ -216,13 +216,8 @@ void Admission::propose_admission() {
       raise_sequence_numbers(editor, entry->id, *record);
     }
     context_.node.sequence_numbers = recorder_.read_current_record().numbers;
-    // A link that works again at once was congested rather than broken.
-    const bool is_congested = is_listed && entry->unreachable_peer != 0 && eviction_time_ &&
-                              context_.get_running_time() - *eviction_time_ <
-                                  readmission_delay_ + 2 * context_.options.failure_timeout;
     return admit_node(editor, context_.node).map([&] {
-      if ((is_congested || relapse_count_ >= kMinRelapseCount) &&
-          context_.node.role == NodeRole::kController &&
+      if (relapse_count_ >= kMinRelapseCount && context_.node.role == NodeRole::kController &&
           drain_slow_node(editor, context_.get_admitted_id(editor.get_map()), false)) {
         record_probe("control.readmission_as_drained");
       }

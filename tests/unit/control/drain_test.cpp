@@ -223,20 +223,6 @@ TEST_F(DrainTest, ControllerIsDrainedIfOnlyItsHostsRetransmit) {
   EXPECT_THAT(list_draining_nodes(), ElementsAre("c2"));
 }
 
-TEST_F(DrainTest, ControllerReturnsDrainedOnlyIfItsEvictionRepairedItsLink) {
-  start_cluster();
-  for (const Duration repair_delay : {10s, 0s}) {
-    network.block("p1", "c3");
-    ASSERT_TRUE(wait_until([&] { return !is_up("c3"); }));
-    world.run_for(repair_delay);
-    network.heal();
-    ASSERT_TRUE(wait_until([&] { return is_up("c3"); }));
-    EXPECT_EQ(is_drained_as_slow(&get_node("c3")), repair_delay == 0s);
-    world.run_for(70s);
-    EXPECT_THAT(list_draining_nodes(), ElementsAre());
-  }
-}
-
 TEST_F(DrainTest, ControllerWithAHotSpotIsNotSlow) {
   start_cluster();
   nodes["c2"]->operations_per_tick *= 2;

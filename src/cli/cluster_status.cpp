@@ -5,6 +5,8 @@
 #include "cli/cluster_risks.hpp"
 #include "map/drain_transitions.hpp"
 
+#include "map/failure_domains.hpp"
+
 namespace symblock {
 
 const NodeMetrics* ClusterStatus::find_metrics(NodeId id) const {
@@ -47,20 +49,15 @@ uint64_t ClusterStatus::sum_metric(NodeRole role, uint64_t ShardSample::* field)
 
 uint64_t ClusterStatus::compute_usable_bytes(const std::vector<std::string>& excluded_names) const {
   std::map<std::string_view, uint64_t> domain_bytes;
-  uint64_t total_bytes = 0;
-  uint64_t max_domain_bytes = 0;
   for (const NodeMetrics& entry : metrics) {
     const Node* node = map->find_node(entry.node);
     if (node == nullptr || node->role != NodeRole::kPool || node->is_draining ||
         std::ranges::count(excluded_names, node->name) != 0) {
       continue;
     }
-    total_bytes += entry.total.capacity_bytes;
-    max_domain_bytes = std::max(max_domain_bytes,
-                                domain_bytes[node->failure_domain] += entry.total.capacity_bytes);
+    domain_bytes[node->failure_domain] += entry.total.capacity_bytes;
   }
-  // Every block has two replicas, of which at least one is outside the largest failure domain.
-  return std::min(total_bytes / 2, total_bytes - max_domain_bytes);
+  return compute_replicated_capacity(domain_bytes);
 }
 
 uint64_t ClusterStatus::get_copy_rate(NodeRole role) const {

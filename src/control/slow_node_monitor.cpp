@@ -7,6 +7,8 @@
 
 #include "base/test_hooks.hpp"
 #include "map/drain_transitions.hpp"
+#include "map/failure_domains.hpp"
+#include "map/pool_replicas.hpp"
 
 namespace symblock {
 namespace {
@@ -116,15 +118,16 @@ Duration SlowNodeMonitor::get_resume_delay(const Node& node) const {
 bool SlowNodeMonitor::has_space_to_drain(const Node& node) const {
   if (node.role == NodeRole::kController) return true;
   double used_bytes = 0;
-  double capacity_bytes = 0;
+  std::map<std::string_view, uint64_t> domain_capacities;
   for (const auto& [id, state] : nodes_) {
     const Node& other = *context_.get_map()->find_node(id);
     if (other.role != NodeRole::kPool) continue;
     used_bytes += static_cast<double>(state.used_bytes);
     if (id == node.id || other.is_draining) continue;
-    capacity_bytes += static_cast<double>(state.capacity_bytes);
+    domain_capacities[other.failure_domain] += state.capacity_bytes;
   }
-  return used_bytes <= kMaxPoolUtilization * capacity_bytes;
+  return used_bytes / kPoolReplicaCount <=
+         kMaxPoolUtilization * static_cast<double>(compute_replicated_capacity(domain_capacities));
 }
 
 void SlowNodeMonitor::propose_drain(const Node& node, std::string_view evidence) {

@@ -115,6 +115,18 @@ std::optional<std::string> describe_etcd_majority(const std::vector<NodeLocation
   return std::nullopt;
 }
 
+uint64_t compute_replicated_capacity(
+    const std::map<std::string_view, uint64_t>& domain_capacities) {
+  uint64_t total_bytes = 0;
+  uint64_t max_domain_bytes = 0;
+  for (const auto& [domain, bytes] : domain_capacities) {
+    total_bytes += bytes;
+    max_domain_bytes = std::max(max_domain_bytes, bytes);
+  }
+  // At least one replica of each block is outside the largest failure domain.
+  return std::min(total_bytes / 2, total_bytes - max_domain_bytes);
+}
+
 Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& node) {
   const std::string& address = node.control_endpoint.host;
   std::vector<NodeLocation> locations{get_location(node)};

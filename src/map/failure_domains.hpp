@@ -2,6 +2,8 @@
 // copies of a block. A local cluster, whose nodes all have the same loopback address, is exempt.
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -33,6 +35,9 @@ bool is_local_cluster(const std::vector<NodeLocation>& locations);
 // domain of the `nodes` at its address, if there are some.
 std::optional<std::string> describe_etcd_majority(const std::vector<NodeLocation>& nodes,
                                                   const std::vector<NodeLocation>& etcd_members);
+
+// Returns how many bytes fit with two replicas, given the pool capacity of each failure domain.
+uint64_t compute_replicated_capacity(const std::map<std::string_view, uint64_t>& domain_capacities);
 
 // Returns the failure domain in which `node` is admitted, or why it cannot be. A conflict that the
 // map already has refuses no node. A pool node whose move would resolve one stays in its domain for

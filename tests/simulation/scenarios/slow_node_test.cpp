@@ -101,7 +101,7 @@ TEST(SlowNode, ControllerThatLosesDatagramsToHostsIsDrained) {
                                 &SimulatedNode::get_host) != 0 ||
              !scenario.get_world().get_random().draw_chance(0.05);
     });
-    for (uint64_t step = 0; step < 4000; ++step) {
+    for (uint64_t step = 0; step < 5000; ++step) {
       scenario.submit(step % 3, RequestType::kRead,
                       step * kBlocksPerExtent % (scenario.volume.size / kBlockSize));
       scenario.run_for(1ms);

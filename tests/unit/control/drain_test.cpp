@@ -254,6 +254,18 @@ TEST_F(DrainTest, DelaysThatHitAllControllersAtRandomDrainNone) {
   }
 }
 
+TEST_F(DrainTest, SlowPoolNodeIsNotDrainedIntoASmallFailureDomain) {
+  start_cluster();
+  for (const char* name : {"p1", "p2", "p3"}) {
+    nodes[name]->metrics.capacity_bytes = 1000;
+    nodes[name]->metrics.used_bytes = 500;
+  }
+  nodes["p1"]->metrics.capacity_bytes = 100'000;
+  set_lag("p2", 60ms);
+  world.run_for(5s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+}
+
 TEST_F(DrainTest, SlowPoolNodeIsOnlyReportedUntilTheOthersHaveSpace) {
   start_cluster();
   for (const char* name : {"p1", "p2", "p3"}) {

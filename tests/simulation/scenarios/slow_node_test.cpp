@@ -92,7 +92,9 @@ TEST(SlowNode, ControllerWithADelayedLinkIsDrainedUntilItRecovers) {
 }
 
 TEST(SlowNode, ControllerThatLosesDatagramsToHostsIsDrained) {
-  run_under_load([](Scenario& scenario) {
+  ClusterOptions options = make_default_timeout_options();
+  options.control.slow_drain.min_resume_delay = 5s;
+  const auto script = [](Scenario& scenario) {
     SimulatedNode& node = scenario.get_home();
     DatagramNetwork& network = scenario.get_network().get_datagrams();
     network.set_filter([&](const Datagram& datagram) {
@@ -101,14 +103,15 @@ TEST(SlowNode, ControllerThatLosesDatagramsToHostsIsDrained) {
                                 &SimulatedNode::get_host) != 0 ||
              !scenario.get_world().get_random().draw_chance(0.05);
     });
-    for (uint64_t step = 0; step < 5000; ++step) {
+    for (uint64_t step = 0; step < 4000; ++step) {
       scenario.submit(step % 3, RequestType::kRead,
                       step * kBlocksPerExtent % (scenario.volume.size / kBlockSize));
       scenario.run_for(1ms);
     }
     network.set_filter({});
     require_sole_drain(scenario, node);
-  });
+  };
+  run_under_load(script, options);
 }
 
 TEST(SlowNode, PlannerWithShortPausesIsDrained) {

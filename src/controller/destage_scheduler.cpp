@@ -197,9 +197,11 @@ bool DestageScheduler::start_pressure_passes() {
 // the cache: the homes with the oldest dirty blocks each destage their oldest ones.
 void DestageScheduler::choose_pressure_homes() {
   candidates_.clear();
-  for (SliceHome* home : context_.slices.get_homes()) {
-    if (home->get_destager().can_start_pass() && home->is_destage_urgent()) {
-      candidates_.emplace_back(home->cache.get_clean_version(), home);
+  if (!context_.bulk_writes.start_passes()) {
+    for (SliceHome* home : context_.slices.get_homes()) {
+      if (home->get_destager().can_start_pass() && home->is_destage_urgent()) {
+        candidates_.emplace_back(home->cache.get_clean_version(), home);
+      }
     }
   }
   const auto get_rank = [](const Candidate& candidate) {

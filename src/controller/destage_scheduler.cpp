@@ -197,11 +197,9 @@ bool DestageScheduler::start_pressure_passes() {
 // the cache: the homes with the oldest dirty blocks each destage their oldest ones.
 void DestageScheduler::choose_pressure_homes() {
   candidates_.clear();
-  if (!context_.bulk_writes.start_passes()) {
-    for (SliceHome* home : context_.slices.get_homes()) {
-      if (home->get_destager().can_start_pass() && home->is_destage_urgent()) {
-        candidates_.emplace_back(home->cache.get_clean_version(), home);
-      }
+  for (SliceHome* home : context_.slices.get_homes()) {
+    if (home->get_destager().can_start_pass() && home->is_destage_urgent()) {
+      candidates_.emplace_back(home->cache.get_clean_version(), home);
     }
   }
   const auto get_rank = [](const Candidate& candidate) {

@@ -93,9 +93,6 @@ void RecordCommitter::commit_record(LogRecord& record) {
   }
   home_.cache.raise_shared_version(header.version);
   home_.cache.commit_record(record, state.is_in_pool);
-  if (header.get_data_block_count() > kMaxSmallBlockCount && !state.is_in_pool) {
-    home_.shard.bulk_writes.add_record(header);
-  }
   if (state.flush_block_count != 0) [[unlikely]] {
     home_.shard.flush_coordinator.start_flush(
         {state.reply, header.session_id, header.volume_id, get_map_version(header.version),

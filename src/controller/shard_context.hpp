@@ -9,7 +9,6 @@
 
 #include "base/log_limiter.hpp"
 #include "cache/shard_cache.hpp"
-#include "controller/bulk_write_queue.hpp"
 #include "controller/controller_shard.hpp"
 #include "controller/copy_receiver.hpp"
 #include "controller/destage_scheduler.hpp"
@@ -107,7 +106,6 @@ struct ShardContext {
   // unmirrored or have inherited records.
   std::vector<HomePointer> ticking_homes;
   DestageScheduler destage_scheduler{*this};
-  BulkWriteQueue bulk_writes{*this};
   SyncScheduler sync_scheduler{*this};
   ShardFlusher flusher{*this};
   FlushCoordinator flush_coordinator{*this};

@@ -230,22 +230,5 @@ TEST(Overload, BulkWriterLeavesCacheSpaceForSmallWrites) {
             "script: expected free cache space");
 }
 
-TEST(Overload, BulkWriterDisplacesNoOlderSmallWrite) {
-  ClusterOptions options = make_scenario_options();
-  options.shard_cache_size = size_t{32} << 20;
-  options.disk_size = uint64_t{512} << 20;
-  const auto script = [](Scenario& scenario) {
-    scenario.write(1, 100);
-    for (uint64_t extent = 0; extent < 400; ++extent) {
-      scenario.write(0, extent * kBlocksPerExtent, 64);
-    }
-    scenario.read(1, 100);
-    Scenario::require(scenario.get_home(100).get_metrics()[0].read_miss_count == 0, "a cache hit");
-    scenario.end_faults();
-  };
-  EXPECT_EQ(run_script(script, options, 1), "");
-  EXPECT_EQ(run_script(script, options, 1, "destage_bulk_first"), "script: expected a cache hit");
-}
-
 }  // namespace
 }  // namespace symblock::simulation

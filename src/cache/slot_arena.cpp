@@ -78,10 +78,10 @@ Slot& SlotArena::allocate() {
 void SlotArena::evict_slot() {
   constexpr size_t kProtectedAgingPeriod = 16;  // In revolutions of the clock.
   constexpr size_t kMaxProtectedCount = 512;    // Bounds the time of one call.
-  SYMBLOCK_CHECK(clean_counts_.get_total() > 0);
+  SYMBLOCK_CHECK(clean_count_ > 0);
   size_t protected_count = 0;
   const auto try_protect = [&](const Slot& slot) {
-    return clean_counts_.is_below_fair_share(slot.address.volume_id) &&
+    return volume_counts_.is_below_fair_share(slot.address.volume_id) &&
            ++protected_count <= kMaxProtectedCount;
   };
   while (probation_count_ > slots_.size() / 32) {
@@ -162,6 +162,7 @@ SlotState SlotArena::publish(Slot& slot, SlotState state) {
     release(*previous);
   }
   slot.next_in_bucket = std::exchange(link, &slot);
+  volume_counts_.add_block(slot.address.volume_id);
   if (state == SlotState::kClean) mark_clean(slot);
   return previous_state;
 }
@@ -169,14 +170,15 @@ SlotState SlotArena::publish(Slot& slot, SlotState state) {
 void SlotArena::mark_clean(Slot& slot) {
   slot.state = SlotState::kClean;
   get_stored_slot(slot).tag.clear();
-  clean_counts_.add_block(slot.address.volume_id);
+  ++clean_count_;
   if (slot.use_count == 0) add_to_probation(slot);
 }
 
 void SlotArena::release(Slot& slot) {
-  if (slot.state == SlotState::kClean) clean_counts_.remove_block(slot.address.volume_id);
+  if (slot.state == SlotState::kClean) --clean_count_;
   if (slot.state == SlotState::kClean || slot.state == SlotState::kDirty) {
     find_link(slot.address) = slot.next_in_bucket;
+    volume_counts_.remove_block(slot.address.volume_id);
   }
   slot.list_hook.unlink();
   if (slot.state != SlotState::kClean) get_stored_slot(slot).tag.clear();

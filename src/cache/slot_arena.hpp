@@ -11,8 +11,8 @@
 #include "base/intrusive_list.hpp"
 #include "base/prefetch.hpp"
 #include "block/routing.hpp"
-#include "cache/clean_block_counts.hpp"
 #include "cache/entry_tag.hpp"
+#include "cache/volume_block_counts.hpp"
 
 namespace symblock {
 
@@ -89,7 +89,7 @@ class SlotArena {
   [[nodiscard]] size_t get_capacity() const { return slots_.size(); }
   // Slots that are neither free nor evictable.
   [[nodiscard]] size_t get_used_count() const {
-    return slots_.size() - free_slots_.size() - clean_counts_.get_total() - dropped_dirty_count_;
+    return slots_.size() - free_slots_.size() - clean_count_ - dropped_dirty_count_;
   }
 
   // Returns the committed version of a block, or null.
@@ -193,6 +193,7 @@ class SlotArena {
   std::byte* data_;
   std::vector<Slot*> buckets_;  // The index: a power of two of chains.
   std::vector<Slot*> free_slots_;
+  size_t clean_count_ = 0;
   std::vector<DroppedRange> dropped_ranges_;
   size_t dropped_dirty_count_ = 0;
   size_t clock_hand_ = 0;
@@ -204,7 +205,7 @@ class SlotArena {
   Slot* first_on_probation_ = nullptr;
   Slot* last_on_probation_ = nullptr;
   size_t probation_count_ = 0;
-  CleanBlockCounts clean_counts_;
+  VolumeBlockCounts volume_counts_;
 };
 
 }  // namespace symblock

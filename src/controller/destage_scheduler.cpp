@@ -49,6 +49,7 @@ void DestageScheduler::enqueue_flush(SliceHome& home, const PassPointer& pass) {
 
 void DestageScheduler::handle_batch_end(size_t block_count) {
   context_.scheduler.remove_in_flight(WorkClass::kDestage, block_count);
+  context_.scheduler.record_destage(block_count, context_.is_space_critical());
   check_pressure();
 }
 

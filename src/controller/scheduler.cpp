@@ -11,6 +11,8 @@ namespace {
 // While space is low, bulk writes get this fraction of the destage rate, and a minimum rate. The
 // rest of the cache then stays free for small writes.
 constexpr size_t kDestagedBlocksPerToken = 2;
+// Applies if the cache still fills, because small writes need more than the other part.
+constexpr size_t kCriticalBlocksPerToken = 16;
 constexpr int64_t kWriteTokensPerTick = 8;
 constexpr int64_t kMaxWriteTokenCount = 256;
 
@@ -96,8 +98,9 @@ void Scheduler::handle_tick() {
   add_write_tokens(kWriteTokensPerTick);
 }
 
-void Scheduler::record_destage(size_t block_count) {
-  add_write_tokens(static_cast<int64_t>(block_count / kDestagedBlocksPerToken));
+void Scheduler::record_destage(size_t block_count, bool is_space_critical) {
+  const size_t divisor = is_space_critical ? kCriticalBlocksPerToken : kDestagedBlocksPerToken;
+  add_write_tokens(static_cast<int64_t>(block_count / divisor));
 }
 
 void Scheduler::add_write_tokens(int64_t block_count) {

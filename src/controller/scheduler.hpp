@@ -80,8 +80,9 @@ class Scheduler {
   }
   void remove_in_flight(WorkClass work_class, size_t block_count) {
     in_flight_counts_[static_cast<size_t>(work_class)] -= block_count;
-    if (work_class == WorkClass::kDestage) record_destage(block_count);
   }
+  // Throttled writes get a part of the space that destage has freed.
+  void record_destage(size_t block_count, bool is_space_critical);
 
   // `link_block_count` is the number of unacknowledged blocks on the record's link.
   [[nodiscard]] bool can_send_bulk_record(size_t link_block_count) const;
@@ -111,7 +112,6 @@ class Scheduler {
   [[nodiscard]] bool is_throttled(const Request& request) const;
   void charge_request(const Request& request);
   FairQueue* find_ready_queue();
-  void record_destage(size_t block_count);
   void add_write_tokens(int64_t block_count);
   [[nodiscard]] uint32_t scale_to_load(int64_t limit) const;
   [[nodiscard]] uint32_t get_copy_limit(bool is_repair) const;

@@ -55,6 +55,9 @@ struct ShardContext {
     return destage_scheduler.is_cache_under_pressure() &&
            cache.arena.get_used_count() >= cache.arena.get_capacity() * 70 / 100;
   }
+  [[nodiscard]] bool is_space_critical() const {
+    return is_space_low() && cache.arena.get_used_count() >= cache.arena.get_capacity() * 73 / 100;
+  }
   // Homes stop at 80% of the cache and mirrors' windows close at 88%. The rest absorbs the records
   // in flight, and keeps space for reads.
   [[nodiscard]] bool has_home_space(size_t block_count) const {

@@ -14,7 +14,7 @@ RANDOM_RANGE = 1_000_000
 
 
 def set_packet_loss(percent: float, match: str) -> None:
-    """Drops packets that meet the nftables expression `match` on arrival, so that no sender is told."""
+    """Drops packets on arrival, so that no sender is told. `match` is an nftables expression."""
     run_nft(f"""flush ruleset
         table inet loss {{
             chain input {{

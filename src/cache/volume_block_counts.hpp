@@ -1,4 +1,4 @@
-// Counts a cache's clean blocks by volume, so that eviction can share the clean space fairly.
+// Counts a cache's clean and dirty blocks by volume, so that eviction can share the space fairly.
 #pragma once
 
 #include <array>
@@ -8,7 +8,7 @@
 
 namespace symblock {
 
-class CleanBlockCounts {
+class VolumeBlockCounts {
  public:
   void add_block(VolumeId volume_id) {
     ++total_;
@@ -19,10 +19,8 @@ class CleanBlockCounts {
     sum_of_squares_ -= 2 * uint64_t{--counts_[volume_id % kCounterCount]} + 1;
   }
 
-  [[nodiscard]] uint64_t get_total() const { return total_; }
-
-  // Whether a few volumes hold much of the clean space, and this one has less than half of what
-  // they have each. Requires get_total() > 0.
+  // Whether a few volumes hold much of the cache, and this one has less than half of what
+  // they have each. Requires at least one block.
   [[nodiscard]] bool is_below_fair_share(VolumeId volume_id) const {
     const uint64_t typical_count = sum_of_squares_ / total_;  // Of a random block's volume.
     return typical_count * kMaxDominantVolumeCount > total_ &&

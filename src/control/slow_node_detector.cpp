@@ -17,6 +17,8 @@ constexpr int kDiskLatencyFactor = 5;            // Multiplies min_latency for r
 // Multiplies min_latency in an idle cluster, whose few probes include the wake-up of a sleeping
 // CPU.
 constexpr int kIdleLatencyFactor = 10;
+// Likewise for a cache that is more than half dirty, whose drain makes writes wait for space.
+constexpr int kFullCacheLatencyFactor = 5;
 constexpr double kMaxWorkRatio = 1.5;
 // A verdict needs this many more slow windows for each one of an average peer.
 constexpr size_t kNoiseFactor = 8;
@@ -47,6 +49,8 @@ void SlowNodeDetector::record_report(NodeId sender, const LatencyReport& report)
   LatencyReport& sum = reports_[sender];
   add_latencies(sum.latencies, report.latencies);
   sum.work += report.work;
+  sum.used_bytes = report.used_bytes;
+  sum.capacity_bytes = report.capacity_bytes;
   sum.host_operation_count += report.host_operation_count;
   sum.retransmission_count += report.retransmission_count;
 }
@@ -111,8 +115,8 @@ void SlowNodeDetector::find_slow_nodes(const ClusterMap& map, LinkRequestKind ki
       worst = {latency, id};
     }
   }
-  if (worst.first < kIdleLatencyFactor * min_latency.count() && !has_host_requests(map)) return;
-  if (worst.second != 0 && !is_overloaded(map, worst.second)) {
+  if (worst.second != 0 && !is_overloaded(map, worst.second) &&
+      worst.first >= get_latency_factor(map, worst.second) * min_latency.count()) {
     compare_with_peers(worst.second, worst.first);
   }
 }
@@ -153,12 +157,18 @@ std::optional<double> SlowNodeDetector::compute_reference(const ClusterMap& map,
   return compute_upper_quartile(std::move(latencies));
 }
 
-bool SlowNodeDetector::has_host_requests(const ClusterMap& map) const {
-  return std::ranges::any_of(reports_, [&](const auto& entry) {
+int SlowNodeDetector::get_latency_factor(const ClusterMap& map, NodeId node) const {
+  const bool is_idle = std::ranges::none_of(reports_, [&](const auto& entry) {
     const Node* sender = map.find_node(entry.first);
     return sender != nullptr && sender->role == NodeRole::kController &&
            entry.second.work.get_rate() > 0;
   });
+  if (is_idle) return kIdleLatencyFactor;
+  const auto report = reports_.find(node);
+  const bool is_cache_full = map.find_node(node)->role == NodeRole::kController &&
+                             report != reports_.end() &&
+                             2 * report->second.used_bytes > report->second.capacity_bytes;
+  return is_cache_full ? kFullCacheLatencyFactor : 1;
 }
 
 // A drain would only move a hot spot, or add to the work of a rebuild or a scrub.

@@ -38,7 +38,8 @@ class SlowNodeDetector {
   void find_lossy_controller(const ClusterMap& map, SlowNodes& slow_nodes) const;
   [[nodiscard]] std::optional<double> compute_reference(const ClusterMap& map, LinkRequestKind kind,
                                                         NodeId node) const;
-  [[nodiscard]] bool has_host_requests(const ClusterMap& map) const;
+  // Returns by how much the minimum latency for a drain of `node` is raised.
+  [[nodiscard]] int get_latency_factor(const ClusterMap& map, NodeId node) const;
   [[nodiscard]] bool is_overloaded(const ClusterMap& map, NodeId node) const;
   [[nodiscard]] bool has_verdict(const ClusterMap& map, NodeId node) const;
 

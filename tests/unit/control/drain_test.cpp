@@ -242,6 +242,17 @@ TEST_F(DrainTest, ModerateLagIsIgnoredUntilHostsSendRequests) {
   EXPECT_LE(measure_until_draining_is("c2", true), 2500ms);
 }
 
+TEST_F(DrainTest, ControllerWithAFullCacheIsDrainedOnlyForALongLag) {
+  start_cluster();
+  nodes["c2"]->metrics.capacity_bytes = 1000;
+  nodes["c2"]->metrics.used_bytes = 600;
+  set_lag("c2", 8ms);
+  world.run_for(10s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+  set_lag("c2", 30ms);
+  EXPECT_LE(measure_until_draining_is("c2", true), 2500ms);
+}
+
 TEST_F(DrainTest, DelaysThatHitAllControllersAtRandomDrainNone) {
   start_cluster(8);
   for (int step = 0; step < 150; ++step) {

@@ -17,8 +17,10 @@ constexpr int kDiskLatencyFactor = 5;            // Multiplies min_latency for r
 // Multiplies min_latency in an idle cluster, whose few probes include the wake-up of a sleeping
 // CPU.
 constexpr int kIdleLatencyFactor = 10;
-// Likewise for a cache that is more than half dirty, whose drain makes writes wait for space.
+// Likewise for a cache that is more than half dirty while the peers' latency shows a high load.
+// Its drain would make writes wait for space.
 constexpr int kFullCacheLatencyFactor = 5;
+constexpr Seconds kLoadedPeerLatency = std::chrono::microseconds(400);
 constexpr double kMaxWorkRatio = 1.5;
 // A verdict needs this many more slow windows for each one of an average peer.
 constexpr size_t kNoiseFactor = 8;
@@ -168,7 +170,9 @@ int SlowNodeDetector::get_latency_factor(const ClusterMap& map, NodeId node) con
   const bool is_cache_full = map.find_node(node)->role == NodeRole::kController &&
                              report != reports_.end() &&
                              2 * report->second.used_bytes > report->second.capacity_bytes;
-  return is_cache_full ? kFullCacheLatencyFactor : 1;
+  const bool are_peers_loaded =
+      compute_reference(map, LinkRequestKind::kMirror, node) >= kLoadedPeerLatency.count();
+  return is_cache_full && are_peers_loaded ? kFullCacheLatencyFactor : 1;
 }
 
 // A drain would only move a hot spot, or add to the work of a rebuild or a scrub.

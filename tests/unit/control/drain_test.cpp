@@ -246,7 +246,7 @@ TEST_F(DrainTest, ControllerWithAFullCacheIsDrainedOnlyForALongLag) {
   start_cluster();
   nodes["c2"]->metrics.capacity_bytes = 1000;
   nodes["c2"]->metrics.used_bytes = 600;
-  set_lag("c2", 8ms);
+  for (const auto& [name, node] : nodes) set_lag(name, name == "c2" ? 8ms : 250us);
   world.run_for(10s);
   EXPECT_THAT(list_draining_nodes(), ElementsAre());
   set_lag("c2", 30ms);

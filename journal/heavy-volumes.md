@@ -48,11 +48,52 @@ Read and write p99 in ms.
 
 The uncached 4 KiB writer fell from 220,000 to 137,000 ops/s on 3 controllers.
 
+## Sharing clean space
+
+A neighbor's scan passes through the probation queue in milliseconds, so a light volume's blocks never had a second use.
+
+| Option | Result |
+|---|---|
+| An equal share per volume | Not built. It gives the coldest of 3,000 Zipf volumes as much as the hottest. |
+| No eviction below a fixed size | Not built. It has a cliff at that size, and idle volumes keep their blocks forever. |
+| Protect a volume with less than half the blocks of a random block's volume, while that one has 1/16 of the cache | Chosen. A sum of squares gives it in constant time. Protected blocks bypass probation, and age 16 times more slowly. |
+
+On 3 controllers, misses among the light volume's 2,500 reads fell from 2,039 to 0 beside 1 MiB writes, and from 1,665 to 0
+beside 4 KiB writes. `performance.neighbors --cache-size 256M --duration 3`, on 8 controllers of an idle 32-vCPU VM, one run,
+before the pool let misses overtake destage:
+
+| Neighbor | Read p99, ms | Write p99, ms | Its ops/s |
+|---|---|---|---|
+| None | 0.80 | 0.72 | |
+| 4 KiB writes on 64 MiB | 0.49 | 0.48 | 383,000 |
+| 1 MiB writes on 64 MiB | 1.3 | 1.4 | 2,275 |
+| 4 KiB writes on 2 GiB | 3.3 | 3.2 | 179,000 |
+| 1 MiB writes on 2 GiB | 3.5 | 3.1 | 513 |
+| 4 KiB reads on 3 GiB | 10.5 | 0.90 | 111,000 |
+
+Beside the writers, reads and writes are now equally slow, which points to the shards' time and not to misses. The last
+row's reads were not traced.
+
+## `vireo` beside a bulk writer
+
+`performance.tail_latency --rate 150000 --scenarios bulk-writer` had a p99 of 1 to 5 ms for 5 s, and then of 60 ms to 3.8 s.
+Release 0.1.0 reached 277 ms. These are single runs on a shared machine, at 80,000 ops/s with 512 MiB caches unless noted.
+
+| Design | Misses per second | Longest write |
+|---|---|---|
+| Only clean blocks count for a volume's share, two runs | 1,300 to 2,900 | 14 and 16 ms |
+| Also "Destage large writes first under pressure" (reverted) | 1,200 to 1,900 | 366 ms |
+| Dirty blocks count too, and from 73% of the cache bulk writes get 1/16 of the destage rate; 150,000 ops/s, 1 GiB | 8 to 157 | 3.4 s |
+| The same, with [a higher minimum for a drain](slow-nodes.md#noisy-machines-packet-loss-and-full-caches) | Not measured | |
+
+The first guess was that destage in the order of age displaces the small volumes. But the writer's blocks are mostly
+dirty, so it did not count as dominant, and the others' clean blocks were evicted. The long waits followed a wrong drain.
+The lower rate for bulk writes was not measured by itself.
+
 ## What remains
 
 - A 1 MiB write is one step on its home and one on its mirror, which alone gives 1.4 to 2 ms.
-- Clean cache space is not divided among volumes. A neighbor evicts blocks that were used only once, and the last column
-  suggests that the slow reads are their misses, behind the neighbor's destage in the pool.
+- Dirty space and destage are not divided among volumes, and a moved slice loses its clean blocks.
 - A heavy volume with hundreds of hosts has 32 KiB for each.
 - The limit is fixed. With a round trip of 2 ms, it would allow a heavy volume 64 MiB/s per shard while a light one is active.
   That was not measured.

@@ -37,6 +37,20 @@ including the first second.
 A closed loop pays for the hop and the wait with throughput. Its depth also bounds the groups: 32 requests on 7 shards
 are 4.6 per leader, and a ratio of 1.25 needs 6.4.
 
+## Runs of requests
+
+That bound came from sending each request to the next shard. A host now sends 16 in a row to one shard, which fills its
+group. `performance.hot_blocks --cache-size 256M --duration 3`, one fio job, one run each:
+
+| Case | ops/s | Ratio | `status` |
+|---|---|---|---|
+| Reads of one block, depth 32 | 55,000, against 69,000 on another VM | 1.00, against 1.60 | |
+| Zipf 1.2 with 70% writes, depth 32 | 76,000 | 1.58 | Names the block. Its 14,500 requests per second are below the threshold. |
+| 512-byte appends, for 9 s on a busy machine | 1,000 | 1.81 | Names the current range |
+
+The appends leave a slice after 2 s, so none was ever hot for three rounds, and `status` was silent. It also missed two
+blocks with one home. It now names the hot slices of any controller above 1.25, once some controller has been for 10 rounds.
+
 ## Rejected without building
 
 - **Caching replies** needs leases, and so a clock, or an invalidation round in every write.

@@ -66,3 +66,20 @@ Single runs of 20 s with 600 hosts, in which the hot spot's home crashes after 1
 
 Under `vireo` at 232,000 ops/s, creating and deleting 3,000 volumes, at once or 100 at a time, gave a p99 of at most 0.92 ms per
 second. The first second of each of these loads, before any move, had 2.8 to 9.4 ms.
+
+## At 220,000 ops/s
+
+Single runs on an idle 32-vCPU VM, with two partners per shard: `performance.tail_latency --rate 220000`, and
+`performance.balance --rate 220000 --hosts 600 --threads 8 --cases log narrow-1m --duration 10 --windows`.
+
+| Period | Requests above 1 ms | p99 | Ratio from 5 s on |
+|---|---|---|---|
+| The first 4 s of `vireo` | 1.0% | 2.0 ms in the first second, then at most 0.92 ms | |
+| The first 10 s of `log-hot-spot` | | 0.59 ms | 1.03 |
+| The first 10 s of `narrow-hot-spot` | | 193 ms | 1.08 |
+| 6 s from a rejoin with an empty cache | 2.6% | Up to 1.7 ms per second | |
+| 2 s from the creation of 3,000 volumes | 1.8% | 2.9 and 1.1 ms | |
+| The second of their deletion | 0.7% | 0.75 ms | |
+
+The narrow hot spot offers one shard 85,000 ops/s until its pieces have moved. The two seconds before the volumes' creation
+also had 1.2% above 1 ms. At 150,000 ops/s the rejoin stays within 0.84 ms. The rejoin and the creation were not traced.

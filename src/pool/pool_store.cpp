@@ -204,6 +204,12 @@ uint64_t PoolStore::get_max_group_slot_count() const {
   return host_activity_.has_urgent_writes() ? kMaxUrgentGroupSlotCount : kMaxGroupSlotCount;
 }
 
+// An urgent write waits for its whole group, and a large one means that destage has fallen behind.
+bool PoolStore::should_pace_log() const {
+  return host_activity_.has_reads() && !host_activity_.has_urgent_writes() &&
+         log_.get_open_slot_count() < kMaxGroupSlotCount / 2;
+}
+
 // Hosts would wait longer for a collection that has fallen behind.
 bool PoolStore::should_pace_background() const {
   return host_activity_.has_requests() &&

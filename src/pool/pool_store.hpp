@@ -82,6 +82,7 @@ class PoolStore {
   [[nodiscard]] bool is_usage_above(uint64_t percent, uint64_t added_block_count) const;
 
   [[nodiscard]] uint64_t get_max_group_slot_count() const;
+  [[nodiscard]] bool should_pace_log() const;
   [[nodiscard]] bool should_pace_background() const;
   [[nodiscard]] bool has_background_space() const;
   [[nodiscard]] bool can_write_pages() const;
@@ -107,9 +108,7 @@ class PoolStore {
   const PoolOptions& options_;
   HostActivity host_activity_{scheduler_};
   PacedFile background_file_{file_, [this] { return should_pace_background(); }};
-  // An urgent write waits for its whole group, so groups are then kept small instead.
-  PacedFile log_file_{
-      file_, [this] { return host_activity_.has_reads() && !host_activity_.has_urgent_writes(); }};
+  PacedFile log_file_{file_, [this] { return should_pace_log(); }};
   SegmentTable segments_;
   PoolIndex index_;
   PageLoader loader_;

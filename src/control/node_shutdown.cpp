@@ -31,6 +31,10 @@ bool NodeShutdown::advance_shutdown() {
     const auto stopping_count =
         std::ranges::count_if(std::views::values(*map->nodes), &Node::is_shutting_down);
     has_another_begun = std::exchange(stopping_count_, stopping_count) < stopping_count;
+    // The planner's moves would win most versions, and keep the remaining nodes from beginning.
+    if (has_another_begun && stopping_count > 1) {
+      context_.proposer.defer_batches(context_.options.shutdown.min_eviction_delay);
+    }
   }
   record_progress(step_, has_another_begun);
   const Timestamp now = context_.get_running_time();

@@ -9,7 +9,7 @@ std::byte* Channel::append_held_output(size_t size) {
 
 std::byte* Channel::begin_segmented_frame(MessageType type, size_t body_size) {
   finish_frame();
-  std::byte* frame = segment_link_->try_append_frame(get_frame_header_size(type) + body_size);
+  std::byte* frame = segment_link_->try_append_frame(type, get_frame_header_size(type) + body_size);
   return frame != nullptr ? store_frame_header(frame, type, body_size)
                           : begin_frame(output_, type, body_size);
 }

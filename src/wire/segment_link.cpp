@@ -13,9 +13,12 @@ using std::chrono::milliseconds;
 // An acknowledgement waits this long, or for this many segments, for a packet that it can join.
 constexpr Duration kMaxAckDelay = microseconds(500);
 constexpr size_t kMaxUnacknowledgedCount = 8;
-// TCP is cheaper for a larger frame, and the following ones use it too for kBulkTime.
-constexpr size_t kMaxFrameSize = size_t{20} << 10;
+// TCP is cheaper for a larger frame or mean batch. The following frames use it too for kBulkTime.
+constexpr size_t kMinBulkSize = size_t{20} << 10;
 constexpr Duration kBulkTime = milliseconds(5);
+// The few large batches after a stall leave the mean below kMinBulkSize.
+constexpr size_t kMeanBatchCount = 16;
+constexpr size_t kMaxBatchSample = 4 * kMinBulkSize;
 // A datagram phase fails if, for this long and four round trips, no segment arrives or the window
 // is full.
 constexpr Duration kPhaseTimeout = milliseconds(40);
@@ -37,9 +40,16 @@ void SegmentLink::request_output() {
   context_.socket->request_output();
 }
 
-std::byte* SegmentLink::try_append_frame(size_t frame_size) {
+std::byte* SegmentLink::try_append_frame(MessageType type, size_t frame_size) {
   request_output();
-  if (frame_size > kMaxFrameSize) end_datagram_phase(kBulkTime);
+  batch_size_ += frame_size;
+  if (type == MessageType::kMirrorBarrier) {
+    mean_batch_size_ -= mean_batch_size_ / kMeanBatchCount;
+    mean_batch_size_ += std::min(std::exchange(batch_size_, 0), kMaxBatchSample) / kMeanBatchCount;
+  }
+  const size_t size =
+      type == MessageType::kMirrorRecord ? std::max(frame_size, mean_batch_size_) : frame_size;
+  if (size > kMinBulkSize) end_datagram_phase(kBulkTime);
   if (!is_datagram_phase_) return nullptr;
   if (sender_.is_idle()) progress_time_ = context_.reactor.get_time();
   return sender_.append_bytes(frame_size);

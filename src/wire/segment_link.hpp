@@ -31,7 +31,7 @@ class SegmentLink {
   SegmentLink(SegmentContext& context, ChannelState& channel);
 
   // Returns the bytes for the next frame, or null if the caller must append it to the connection.
-  std::byte* try_append_frame(size_t frame_size);
+  std::byte* try_append_frame(MessageType type, size_t frame_size);
   [[nodiscard]] size_t get_unsent_size() const { return sender_.get_unsent_size(); }
   // The result of the requester's probes, or nothing while it has none.
   void set_size_class(std::optional<uint8_t> size_class) { size_class_ = size_class; }
@@ -95,6 +95,8 @@ class SegmentLink {
   Timestamp backlog_time_ = Timestamp::max();  // Since then, bytes have waited for the window.
   Timestamp phase_start_time_{};               // Of the current or the next datagram phase.
   Duration backoff_{};
+  size_t batch_size_ = 0;       // The bytes since the last kMirrorBarrier.
+  size_t mean_batch_size_ = 0;  // A moving average.
 
   SegmentReceiver receiver_;
   MessageAssembler assembler_;

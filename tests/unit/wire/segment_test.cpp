@@ -37,9 +37,15 @@ class SegmentTest : public testing::Test, protected DatagramPeers {
     sent_packets.clear();
     connection_byte_count = 0;
   }
-  void send_frame(size_t size = kLargeSize) {
+  void send_frame(size_t size = kLargeSize, MessageType type = MessageType::kSyncRecords) {
     sent_bodies.push_back(make_tagged_body(++last_tag, size));
-    store_bytes(host.channel->append_frame(MessageType::kSyncRecords, size), sent_bodies.back());
+    store_bytes(host.channel->append_frame(type, size), sent_bodies.back());
+  }
+  void send_batch(size_t record_count) {
+    for (size_t count = 0; count < record_count; ++count) {
+      send_frame(kBlockSize / 2, MessageType::kMirrorRecord);
+    }
+    send_frame(kSmallSize, MessageType::kMirrorBarrier);
   }
   // Returns whether exactly the sent frames arrive, in order and within `timeout`.
   bool receive_frames(Duration timeout) {
@@ -118,6 +124,21 @@ TEST_F(SegmentTest, BulkFrameDoesNotOvertakeALostSegment) {
   send_frame();
   send_frame(kBulkSize);
   EXPECT_TRUE(receive_frames(5ms));
+}
+
+TEST_F(SegmentTest, OnlySustainedLargeBatchesUseTheConnection) {
+  start_link();
+  const auto count_connection_bytes = [&](int batch_count, size_t record_count) {
+    for (int count = 0; count < batch_count; ++count) {
+      connection_byte_count = 0;
+      send_batch(record_count);
+      EXPECT_TRUE(receive_frames(4ms));
+    }
+    return connection_byte_count;
+  };
+  EXPECT_EQ(count_connection_bytes(3, 40), 0);
+  EXPECT_GT(count_connection_bytes(10, 40), 20 * kBlockSize);
+  EXPECT_EQ(count_connection_bytes(30, 1), 0);
 }
 
 TEST_F(SegmentTest, BlockedPathUsesTheConnectionUntilItWorksAgain) {

@@ -19,6 +19,9 @@ constexpr Duration kBulkTime = milliseconds(5);
 // The few large batches after a stall leave the mean below kMinBulkSize.
 constexpr size_t kMeanBatchCount = 16;
 constexpr size_t kMaxBatchSample = 4 * kMinBulkSize;
+// Records wait up to this time and size for the previous barrier to arrive, and so share a send.
+constexpr Duration kMaxHoldTime = microseconds(200);
+constexpr size_t kMaxHeldSize = size_t{56} << 10;
 // A datagram phase fails if, for this long and four round trips, no segment arrives or the window
 // is full.
 constexpr Duration kPhaseTimeout = milliseconds(40);
@@ -26,6 +29,11 @@ constexpr Duration kPhaseTimeout = milliseconds(40);
 constexpr Duration kMinBackoff = milliseconds(4);
 constexpr Duration kMaxBackoff = milliseconds(2048);
 constexpr int kBackoffFactor = 4;
+
+bool may_hold_frame(MessageType type) {
+  return type == MessageType::kMirrorRecord || type == MessageType::kMirrorBarrier ||
+         type == MessageType::kSliceProgress;
+}
 
 }  // namespace
 
@@ -52,6 +60,8 @@ std::byte* SegmentLink::try_append_frame(MessageType type, size_t frame_size) {
   if (size > kMinBulkSize) end_datagram_phase(kBulkTime);
   if (!is_datagram_phase_) return nullptr;
   if (sender_.is_idle()) progress_time_ = context_.reactor.get_time();
+  has_unsent_barrier_ |= type == MessageType::kMirrorBarrier;
+  has_urgent_frame_ |= !may_hold_frame(type);
   return sender_.append_bytes(frame_size);
 }
 
@@ -93,9 +103,16 @@ void SegmentLink::produce_output() {
   if (now >= ack_time_) {
     send_packet(PacketKind::kSegmentAck, {.stamp = sender_.allocate_stamp(now)});
   }
-  const Timestamp deadline = std::min(ack_time_, get_probe_time());
+  const Timestamp deadline =
+      std::min({ack_time_, get_probe_time(), is_holding(now) ? hold_end_time_ : Timestamp::max()});
   if (deadline == Timestamp::max() || deadline <= now) return alarm_->cancel();
   alarm_->set_deadline(deadline);
+}
+
+bool SegmentLink::is_holding(Timestamp now) const {
+  const size_t size = sender_.get_unsent_size();
+  return size != 0 && size < kMaxHeldSize && !has_urgent_frame_ &&
+         now < std::min(hold_end_time_, ack_time_) && !sender_.has_arrived(barrier_segment_number_);
 }
 
 void SegmentLink::send_segments(Timestamp now) {
@@ -104,8 +121,14 @@ void SegmentLink::send_segments(Timestamp now) {
     ++context_.metrics.retransmitted_segment_count;
     send_packet(PacketKind::kSegment, *segment);
   }
+  if (is_holding(now)) return record_probe("segment.held");
   while (const auto segment = sender_.take_new_segment(max_segment_size_, now)) {
     send_packet(PacketKind::kSegment, *segment);
+    if (sender_.get_unsent_size() != 0) continue;
+    has_urgent_frame_ = false;
+    if (!std::exchange(has_unsent_barrier_, false)) continue;
+    barrier_segment_number_ = segment->number;
+    hold_end_time_ = now + kMaxHoldTime;
   }
   // Without segments in flight, the peer waits for the connection, and not for the window.
   const bool is_limited = sender_.get_unsent_size() != 0 && sender_.has_segments_in_flight();

@@ -80,6 +80,8 @@ class SegmentLink {
   void send_packet(PacketKind kind, const SegmentSender::Segment& segment);
   void send_on_connection(uint64_t number, ByteSpan payload);
   [[nodiscard]] Timestamp get_probe_time() const;
+  // Whether the unsent frames wait for the peer's next packet, as in Nagle's algorithm.
+  [[nodiscard]] bool is_holding(Timestamp now) const;
 
   SegmentContext& context_;
   ChannelState& channel_;
@@ -97,6 +99,10 @@ class SegmentLink {
   Duration backoff_{};
   size_t batch_size_ = 0;       // The bytes since the last kMirrorBarrier.
   size_t mean_batch_size_ = 0;  // A moving average.
+  bool has_unsent_barrier_ = false;
+  bool has_urgent_frame_ = false;        // Among the unsent ones.
+  uint64_t barrier_segment_number_ = 0;  // Ends the last sent barrier's batch.
+  Timestamp hold_end_time_{};
 
   SegmentReceiver receiver_;
   MessageAssembler assembler_;

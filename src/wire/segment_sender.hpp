@@ -29,6 +29,7 @@ class SegmentSender {
   std::byte* append_bytes(size_t size);
   [[nodiscard]] size_t get_unsent_size() const { return get_end_offset() - unsent_offset_; }
   [[nodiscard]] bool has_segments_in_flight() const { return !in_flight_.empty(); }
+  [[nodiscard]] bool has_arrived(uint64_t number) const { return last_ack_.has_segment(number); }
   [[nodiscard]] bool is_idle() const { return in_flight_.empty() && get_unsent_size() == 0; }
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   uint64_t allocate_stamp(Timestamp now);

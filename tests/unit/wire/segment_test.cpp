@@ -141,6 +141,31 @@ TEST_F(SegmentTest, OnlySustainedLargeBatchesUseTheConnection) {
   EXPECT_EQ(count_connection_bytes(30, 1), 0);
 }
 
+TEST_F(SegmentTest, RecordsBehindAnUnacknowledgedBarrierWaitForALimitedTime) {
+  start_link();
+  drop_count = SIZE_MAX;
+  for (const size_t record_count : {1, 1, 0}) {
+    send_batch(record_count);
+    world.run_for(50us);
+    EXPECT_EQ(sent_packets.size(), 1);
+  }
+  world.run_for(150us);
+  EXPECT_EQ(sent_packets.size(), 2);
+  drop_count = 0;
+  EXPECT_TRUE(receive_frames(6ms));
+}
+
+TEST_F(SegmentTest, MirrorAckDoesNotWaitBehindABarrier) {
+  start_link();
+  drop_count = SIZE_MAX;
+  send_batch(1);
+  world.run_for(50us);
+  send_batch(1);
+  send_frame(kSmallSize, MessageType::kMirrorAck);
+  world.run_for(50us);
+  EXPECT_EQ(sent_packets.size(), 2);
+}
+
 TEST_F(SegmentTest, BlockedPathUsesTheConnectionUntilItWorksAgain) {
   start_link();
   datagrams.get_options().max_size = 0;

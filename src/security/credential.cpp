@@ -8,6 +8,7 @@
 #include <openssl/rand.h>
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 
 #include "base/byte_string.hpp"
@@ -18,26 +19,57 @@ namespace {
 
 using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
 
-MacContext create_mac_context(const char* algorithm_name, const OSSL_PARAM& parameter) {
-  EVP_MAC* algorithm = EVP_MAC_fetch(nullptr, algorithm_name, nullptr);
+MacContext create_hmac_context() {
+  EVP_MAC* algorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
   SYMBLOCK_CHECK(algorithm != nullptr);
   MacContext context(EVP_MAC_CTX_new(algorithm), EVP_MAC_CTX_free);
   EVP_MAC_free(algorithm);
-  const std::array parameters{parameter, OSSL_PARAM_construct_end()};
+  std::string digest = "SHA256";
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
+      OSSL_PARAM_construct_end()};
   SYMBLOCK_CHECK(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
   return context;
 }
 
-MacContext create_hmac_context() {
-  std::string digest = "SHA256";
-  return create_mac_context(
-      "HMAC", OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0));
-}
+// OpenSSL's version looks up its parameters by name in each call (journal/request-cpu.md).
+class SipHash {
+ public:
+  SipHash(uint64_t low_key, uint64_t high_key)
+      : v0_(low_key ^ 0x736f6d6570736575),
+        v1_(high_key ^ 0x646f72616e646f6d),
+        v2_(low_key ^ 0x6c7967656e657261),
+        v3_(high_key ^ 0x7465646279746573) {}
 
-MacContext create_siphash_context() {
-  size_t size = sizeof(uint64_t);
-  return create_mac_context("SIPHASH", OSSL_PARAM_construct_size_t(OSSL_MAC_PARAM_SIZE, &size));
-}
+  void add_word(uint64_t word) {
+    v3_ ^= word;
+    run_rounds(2);
+    v0_ ^= word;
+  }
+
+  uint64_t finish_hash() {
+    v2_ ^= 0xff;
+    run_rounds(4);
+    return v0_ ^ v1_ ^ v2_ ^ v3_;
+  }
+
+ private:
+  void run_rounds(int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      v0_ += v1_;
+      v2_ += v3_;
+      v1_ = std::rotl(v1_, 13) ^ v0_;
+      v3_ = std::rotl(v3_, 16) ^ v2_;
+      v0_ = std::rotl(v0_, 32) + v3_;
+      v2_ += v1_;
+      v1_ = std::rotl(v1_, 17) ^ v2_;
+      v3_ = std::rotl(v3_, 21) ^ v0_;
+      v2_ = std::rotl(v2_, 32);
+    }
+  }
+
+  uint64_t v0_, v1_, v2_, v3_;
+};
 
 const unsigned char* get_characters(ByteSpan bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
@@ -70,14 +102,12 @@ Secret compute_mac(const Secret& key, std::string_view label,
 }
 
 uint64_t compute_short_mac(const ShortKey& key, ByteSpan bytes) {
-  thread_local const MacContext context = create_siphash_context();
-  uint64_t mac = 0;
-  size_t size = 0;
-  SYMBLOCK_CHECK(EVP_MAC_init(context.get(), get_characters(key), key.size(), nullptr) == 1);
-  SYMBLOCK_CHECK(EVP_MAC_update(context.get(), get_characters(bytes), bytes.size()) == 1);
-  SYMBLOCK_CHECK(
-      EVP_MAC_final(context.get(), reinterpret_cast<unsigned char*>(&mac), &size, sizeof mac) == 1);
-  return mac;
+  SipHash hash(load_value<uint64_t>(key.data()), load_value<uint64_t>(key.data() + 8));
+  uint64_t last_word = uint64_t{bytes.size()} << 56;
+  while (const auto word = consume_value<uint64_t>(bytes)) hash.add_word(*word);
+  store_bytes(reinterpret_cast<std::byte*>(&last_word), bytes);
+  hash.add_word(last_word);
+  return hash.finish_hash();
 }
 
 bool are_secrets_equal(const Secret& left, const Secret& right) {

@@ -1,8 +1,15 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace symblock {
+
+// A batch runs each stage on all of its messages in turn, so that their cache misses overlap.
+enum class PrefetchStage : uint8_t {
+  kEntries,  // Loads what the message's fields address directly.
+  kObjects,  // Loads what those entries point to.
+};
 
 // Starts loading the bytes from `begin` to `end`, at least one, into the CPU's cache. A
 // `kLocality` of 2 loads them only into its second level, which allows more concurrent misses.

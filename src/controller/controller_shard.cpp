@@ -65,6 +65,12 @@ class ControllerShard::Implementation final : public MessageHandler {
     }
   }
 
+  void prefetch_request(ChannelId channel_id, ByteSpan body, PrefetchStage stage) override {
+    if (const auto header = consume_value<IoRequest>(body)) {
+      context_.router.prefetch_request(channel_id, *header, stage);
+    }
+  }
+
   void handle_close(Channel& channel, int /*error*/) override {
     timer_.record_activity();
     context_.router.handle_close(channel);

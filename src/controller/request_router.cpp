@@ -101,6 +101,10 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   const auto part =
       message.type == MessageType::kPartRequest ? consume_value<PartHeader>(body) : PartHeader{};
   if (!header || !part) return false;
+  if (!message.is_datagram) {
+    prefetch_request(channel.get_id(), *header, PrefetchStage::kEntries);
+    prefetch_request(channel.get_id(), *header, PrefetchStage::kObjects);
+  }
   const bool is_ping = header->operation == IoOperation::kPing;
   const bool is_write = is_mutation(header->operation) || header->operation == IoOperation::kFlush;
   const ReplyTarget reply{.channel_id = channel.get_id(),
@@ -155,23 +159,30 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   return true;
 }
 
-// These cache misses overlap with each other and with the checksum.
-void RequestRouter::prefetch_request(const Request& request) {
-  const IoRequest& header = request.header;
-  context_.cache.arena.prefetch_bucket({header.volume_id, request.first_block});
-  access_.prefetch_session(header.session_id);
-  prefetch_entry(volumes_, header.volume_id);
-  if (!request.is_read_only())
-    context_.cache.prefetch_request(header.session_id, header.request_id);
-  if (const LocalCopy* copy = context_.slices.find_copy(request.key)) {
+void RequestRouter::prefetch_request(ChannelId channel_id, const IoRequest& header,
+                                     PrefetchStage stage) {
+  const BlockAddress address{header.volume_id, header.offset / kBlockSize};
+  const RoutingKey key = get_routing_key(address.volume_id, address.block_index);
+  const bool is_write = is_mutation(header.operation);
+  if (stage == PrefetchStage::kEntries) {
+    prefetch_entry(requesters_, channel_id);
+    prefetch_entry(volumes_, header.volume_id);
+    access_.prefetch_session(header.session_id);
+    context_.slices.prefetch_bucket(key);
+    context_.cache.arena.prefetch_bucket(address);
+    if (is_write) context_.cache.prefetch_request(header.session_id, header.request_id);
+    return;
+  }
+  if (const LocalCopy* copy = context_.slices.find_copy(key)) {
     if (copy->home) copy->home->prefetch_request_path();
     prefetch_object(copy->cache.get());
   }
-  if (!request.is_read_only()) context_.cache.arena.prefetch_free_slot();
+  if (!is_write) context_.cache.arena.prefetch_slot(address);
 }
 
 void RequestRouter::start_request(Request& request) {
-  prefetch_request(request);
+  // These cache misses overlap with the checksum.
+  if (!request.is_read_only()) context_.cache.arena.prefetch_free_slot();
   if (const IoStatus status = validate_request(request); status != IoStatus::kOk) {
     if (status == IoStatus::kChecksumMismatch) {
       ++context_.metrics.damaged_message_count;

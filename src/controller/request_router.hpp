@@ -32,6 +32,7 @@ class RequestRouter final : public ScheduledRequestHandler {
   explicit RequestRouter(ShardContext& context);
 
   // Handles kIoRequest, kPartRequest, kShardFlush and kShardListExtents.
+  void prefetch_request(ChannelId channel_id, const IoRequest& header, PrefetchStage stage);
   bool handle_message(Channel& channel, const Message& message);
   void handle_close(Channel& channel);
   void handle_map(const ClusterMap* previous);
@@ -101,7 +102,6 @@ class RequestRouter final : public ScheduledRequestHandler {
   bool charge_credits(Channel& channel, const ReplyTarget& reply, const IoRequest& header);
   IoReply make_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
   void record_host_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
-  void prefetch_request(const Request& request);
   void start_request(Request& request) override;
   [[nodiscard]] bool is_space_low(const Request& request) const override;
   [[nodiscard]] bool is_mirror_busy(const Request& request) const override;

@@ -38,6 +38,9 @@ class SliceTable {
     }
     return nullptr;
   }
+  void prefetch_bucket(RoutingKey key) const {
+    if (!buckets_.empty()) prefetch_object(&buckets_[key >> key_shift_]);
+  }
   SliceHome* find_home(RoutingKey key) {
     const LocalCopy* copy = find_copy(key);
     return copy == nullptr ? nullptr : copy->home.get();

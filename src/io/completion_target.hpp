@@ -2,6 +2,9 @@
 
 #include <cstdint>
 
+#include "base/bytes.hpp"
+#include "base/prefetch.hpp"
+
 namespace symblock {
 
 // The tag of Ring::add_receive's completions. No other operation may use it.
@@ -16,6 +19,8 @@ class CompletionTarget {
   virtual ~CompletionTarget() = default;
   // `tag` is the value given to Ring::add_operation. `result` and `flags` are the CQE's.
   virtual void handle_completion(unsigned tag, int result, uint32_t flags) = 0;
+  // Precedes the batch's calls of handle_completion, for each received datagram buffer.
+  virtual void prefetch_datagram(ByteSpan /*buffer*/, PrefetchStage /*stage*/) {}
 
  private:
   friend class ReceiveScheduler;

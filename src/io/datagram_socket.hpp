@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/bytes.hpp"
+#include "base/prefetch.hpp"
 
 namespace symblock {
 
@@ -23,6 +24,8 @@ class DatagramHandler {
   virtual ~DatagramHandler() = default;
   // `bytes` is valid during the call.
   virtual void handle_datagram(const DatagramAddress& source, ByteSpan bytes) = 0;
+  // A hint that the batch has a datagram that starts with `bytes`. It must change no state.
+  virtual void prefetch_datagram(ByteSpan /*bytes*/, PrefetchStage /*stage*/) {}
   // Follows the batch hooks, once per batch with a request_output. It may only append output to
   // sockets and connections, and set alarms.
   virtual void produce_output() = 0;

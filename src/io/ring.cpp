@@ -177,7 +177,23 @@ void Ring::copy_completions() {
   io_uring_cq_advance(&ring_, count);
 }
 
+void Ring::prefetch_datagrams(PrefetchStage stage) {
+  for (const Completion& completion : completions_) {
+    if ((completion.user_data & kTagMask) != kDatagramReceiveTag ||
+        (completion.flags & IORING_CQE_F_BUFFER) == 0 || completion.result < 0) {
+      continue;
+    }
+    const uint16_t buffer_id = completion.flags >> IORING_CQE_BUFFER_SHIFT;
+    decode_target(completion.user_data)
+        ->prefetch_datagram(
+            get_datagram_buffers(kDatagramReceiveTag).get_bytes(buffer_id, completion.result),
+            stage);
+  }
+}
+
 void Ring::dispatch_completions() {
+  prefetch_datagrams(PrefetchStage::kEntries);
+  prefetch_datagrams(PrefetchStage::kObjects);
   while (next_index_ < completions_.size()) {
     const Completion completion = completions_[next_index_++];
     CompletionTarget* target = decode_target(completion.user_data);

@@ -70,6 +70,7 @@ class Ring {
   explicit Ring(std::unique_ptr<ReceiveBuffers> buffers) : buffers_(std::move(buffers)) {}
   void enable_ring();
   void copy_completions();
+  void prefetch_datagrams(PrefetchStage stage);
 
   io_uring ring_{};
   bool is_initialized_ = false;

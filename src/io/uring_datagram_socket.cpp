@@ -84,6 +84,10 @@ class SocketGroup final : public UringSocket {
     void handle_completion(unsigned /*tag*/, int result, uint32_t flags) override {
       group->complete_receive(*this, result, flags);
     }
+    void prefetch_datagram(ByteSpan buffer, PrefetchStage stage) override {
+      if (group->handler_ == nullptr || buffer.size() <= sizeof(ReceivePrefix)) return;
+      group->handler_->prefetch_datagram(buffer.subspan(sizeof(ReceivePrefix)), stage);
+    }
 
     SocketGroup* group;
     FileDescriptor socket;

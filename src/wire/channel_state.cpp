@@ -1,5 +1,8 @@
 #include "wire/channel_state.hpp"
 
+#include "wire/datagram_requester.hpp"
+#include "wire/datagram_responder.hpp"
+
 namespace symblock {
 
 std::byte* Channel::append_held_output(size_t size) {
@@ -42,6 +45,15 @@ ChannelState::ChannelState(MessengerCore& owner, ChannelId id, const MapReferenc
 
 std::byte* ChannelState::append_internal_frame(MessageType type, size_t body_size) {
   return begin_frame(is_closed_ ? nullptr : connection.get(), type, body_size);
+}
+
+void ChannelState::prefetch_state(PrefetchStage stage) const {
+  if (stage == PrefetchStage::kEntries) return prefetch_range(this, &limits.pending_address);
+  DatagramRequester::prefetch_link(*this);
+  DatagramResponder::prefetch_link(*this);
+  __builtin_prefetch(limits.host_usage);
+  __builtin_prefetch(output_);
+  __builtin_prefetch(context);
 }
 
 void ChannelState::mark_established() {

@@ -68,7 +68,7 @@ class ChannelState final : public Channel, public StreamHandler {
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] int get_close_error() const { return close_error_; }
-  void prefetch_request_path() const { prefetch_range(this, &limits.pending_address); }
+  void prefetch_state(PrefetchStage stage) const;
   [[nodiscard]] FrameHeader make_header(MessageType type, size_t body_size) const {
     return adopted_map_->make_header(type, body_size);
   }

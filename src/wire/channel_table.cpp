@@ -35,9 +35,12 @@ ChannelState& ChannelTable::add_channel(bool is_outgoing) {
 ChannelState* ChannelTable::find_channel(ChannelId id) const {
   const size_t index = id % kMaxChannelCount;
   ChannelState* channel = index < channels_.size() ? channels_[index].get() : nullptr;
-  if (channel == nullptr) return nullptr;
-  channel->prefetch_request_path();
-  return channel->get_id() == id ? channel : nullptr;
+  return channel != nullptr && channel->get_id() == id ? channel : nullptr;
+}
+
+void ChannelTable::prefetch_channel(ChannelId id, PrefetchStage stage) const {
+  const size_t index = id % kMaxChannelCount;
+  if (index < channels_.size() && channels_[index]) channels_[index]->prefetch_state(stage);
 }
 
 void ChannelTable::for_each_channel(const ChannelCallback& visit) const {

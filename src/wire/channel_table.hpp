@@ -29,6 +29,7 @@ class ChannelTable {
   [[nodiscard]] bool can_accept_channel() const;
   ChannelState& add_channel(bool is_outgoing);
   [[nodiscard]] ChannelState* find_channel(ChannelId id) const;
+  void prefetch_channel(ChannelId id, PrefetchStage stage) const;
   // Includes closed channels. `visit` may add and close channels.
   void for_each_channel(const ChannelCallback& visit) const;
 

@@ -62,6 +62,10 @@ void DatagramRequester::add_link(ChannelState& channel, const Endpoint& endpoint
   channel.requester_link = std::move(link);
 }
 
+void DatagramRequester::prefetch_link(const ChannelState& channel) {
+  prefetch_object(find_link(&channel));
+}
+
 void DatagramRequester::remove_link(ChannelState& channel) {
   if (Link* link = find_link(&channel)) {
     link->timed_slots.for_each_index([&](uint8_t index) { stop_timing(*link, index); });
@@ -180,7 +184,6 @@ void DatagramRequester::produce_output() {
 
 void DatagramRequester::handle_packet(ChannelState* channel, const Packet& packet) {
   Link* link = find_link(channel);
-  prefetch_object(link);
   if (!authenticate_packet(link, packet)) return;
   const PacketHeader& header = packet.header;
   if (header.kind == PacketKind::kProbeReply) return handle_probe_reply(*link, header);

@@ -18,6 +18,7 @@ class DatagramRequester final : private DatagramEndpoint {
   // Offers datagrams on `channel`, whose peer listens at `endpoint`.
   void add_link(ChannelState& channel, const Endpoint& endpoint);
   void remove_link(ChannelState& channel);
+  static void prefetch_link(const ChannelState& channel);
 
   // Requires a link. Returns the request's body, or null if the caller must append it to the
   // connection. `is_small` tells whether the request and its reply fit into kMaxDatagramBodySize.

@@ -49,6 +49,10 @@ bool DatagramResponder::handle_offer(ChannelState& channel, ByteSpan body) {
   return true;
 }
 
+void DatagramResponder::prefetch_link(const ChannelState& channel) {
+  prefetch_object(find_link(&channel));
+}
+
 void DatagramResponder::remove_link(ChannelState& channel) {
   Link* link = find_link(&channel);
   if (link == nullptr) return;
@@ -74,7 +78,6 @@ void DatagramResponder::set_blocked(Link& link, bool is_blocked) {
 void DatagramResponder::handle_packet(ChannelState* channel, const Packet& packet,
                                       const DatagramAddress& source) {
   Link* link = socket_ != nullptr ? find_link(channel) : nullptr;
-  prefetch_object(link);
   if (!authenticate_packet(link, packet)) return;
   const PacketHeader& header = packet.header;
   if (header.kind == PacketKind::kProbe) return handle_probe(*link, header, source);

@@ -15,6 +15,7 @@ class DatagramResponder final : private DatagramEndpoint {
   Result<void> open_socket(Reactor& reactor, const Endpoint& endpoint, DatagramHandler& handler);
   [[nodiscard]] DatagramSocket* find_socket() const { return socket_.get(); }
   void remove_link(ChannelState& channel);
+  static void prefetch_link(const ChannelState& channel);
 
   // Requires a link. Returns the reply's body, or null if the request was not in a slot.
   std::byte* try_append_reply(ChannelState& channel, uint64_t tag, size_t body_size);

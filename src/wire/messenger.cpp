@@ -168,6 +168,16 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
                body, std::bind_front(&MessengerCore::consume_frames, this, std::ref(channel)));
   }
 
+  void prefetch_datagram(ByteSpan bytes, PrefetchStage stage) override {
+    const auto header = consume_value<PacketHeader>(bytes);
+    if (!header || handler_ == nullptr) return;
+    channels_.prefetch_channel(header->channel_id, stage);
+    if (header->kind == PacketKind::kRequest && header->fragment_index == 0 &&
+        consume_value<FrameHeader>(bytes)) {
+      handler_->prefetch_request(header->channel_id, bytes, stage);
+    }
+  }
+
   void handle_datagram(const DatagramAddress& source, ByteSpan bytes) override {
     const auto reference = shared_from_this();
     if (const std::optional<SegmentPacket> packet = parse_segment_packet(bytes)) {

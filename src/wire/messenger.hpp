@@ -25,6 +25,7 @@
 
 #include "base/bytes.hpp"
 #include "base/counter.hpp"
+#include "base/prefetch.hpp"
 #include "base/result.hpp"
 #include "io/byte_buffer.hpp"
 #include "io/reactor.hpp"
@@ -215,6 +216,9 @@ class MessageHandler {
   // Messenger::get_map has changed, possibly by several versions. `previous` is null at first.
   // Never runs inside another callback or a Messenger call.
   virtual void handle_map(const ClusterMap* previous) = 0;
+  // A hint that a kIoRequest follows. `body` may be incomplete, and neither argument is authentic.
+  virtual void prefetch_request(ChannelId /*channel_id*/, ByteSpan /*body*/,
+                                PrefetchStage /*stage*/) {}
   // Returns the memory of the channel's unanswered requests and of their future replies.
   [[nodiscard]] virtual size_t get_held_bytes(const Channel& /*channel*/) const { return 0; }
   // Whether `message` may be handled before its map version is adopted, and before deferred frames.

@@ -1,5 +1,6 @@
 #include "wire/datagram_link.hpp"
 
+#include "base/prefetch.hpp"
 #include "base/test_hooks.hpp"
 #include "wire/channel_state.hpp"
 
@@ -7,25 +8,29 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxFreeBufferCount = 256;
+constexpr size_t kPrefetchedFrameSize = 64;  // Covers the reply to a write.
 // What the kernel charges to a socket buffer for the largest frame. It depends on the driver.
 constexpr size_t kFrameMemorySize = 8192;
 constexpr std::array<std::byte, kMaxDatagramFrameSize> kZeroFragment{};
 
+thread_local std::vector<std::unique_ptr<FrameBuffer>> free_buffers;
+
 }  // namespace
 
-std::unique_ptr<FrameBuffer> FramePool::acquire_buffer(uint64_t sequence, size_t size) {
-  if (free_buffers_.empty()) free_buffers_.push_back(std::make_unique<FrameBuffer>());
-  std::unique_ptr<FrameBuffer> buffer = std::move(free_buffers_.back());
-  free_buffers_.pop_back();
+std::unique_ptr<FrameBuffer> acquire_frame_buffer(uint64_t sequence, size_t size) {
+  if (free_buffers.empty()) free_buffers.push_back(std::make_unique<FrameBuffer>());
+  std::unique_ptr<FrameBuffer> buffer = std::move(free_buffers.back());
+  free_buffers.pop_back();
   buffer->sequence = sequence;
   buffer->size = static_cast<uint16_t>(size);
   buffer->received_fragments = {};
   return buffer;
 }
 
-void FramePool::release_buffer(std::unique_ptr<FrameBuffer>& buffer) {
-  if (buffer && free_buffers_.size() < kMaxFreeBufferCount) {
-    free_buffers_.push_back(std::move(buffer));
+void release_frame_buffer(std::unique_ptr<FrameBuffer>& buffer) {
+  if (buffer && free_buffers.size() < kMaxFreeBufferCount) {
+    prefetch_range(buffer.get(), buffer->bytes.data() + kPrefetchedFrameSize);
+    free_buffers.push_back(std::move(buffer));
   }
   buffer = nullptr;
 }
@@ -43,10 +48,10 @@ void DatagramEndpoint::initialize_link(DatagramLink& link, ChannelState& channel
 }
 
 std::byte* DatagramEndpoint::append_slot_frame(DatagramLink& link, uint8_t slot_index,
-                                               size_t body_size) {
+                                               size_t body_size) const {
   DatagramLink::Slot& slot = link.slots[slot_index];
   SYMBLOCK_CHECK(slot.sent == nullptr && body_size <= kMaxDatagramBodySize);
-  slot.sent = pool_.acquire_buffer(slot.sequence, sizeof(FrameHeader) + body_size);
+  slot.sent = acquire_frame_buffer(slot.sequence, sizeof(FrameHeader) + body_size);
   link.unsent_slots.insert(slot_index);
   const MessageType type = is_requester_ ? MessageType::kIoRequest : MessageType::kIoReply;
   return store_value(slot.sent->bytes.data(), link.channel->make_header(type, body_size));
@@ -170,9 +175,9 @@ ByteSpan DatagramEndpoint::add_fragment(DatagramLink& link, const Packet& packet
   const PacketHeader& header = packet.header;
   if (packet.fragment.size() == header.frame_size) return packet.fragment;
   std::unique_ptr<FrameBuffer>& buffer = link.partial_frames[header.slot_index];
-  if (buffer && buffer->sequence < header.sequence) pool_.release_buffer(buffer);
+  if (buffer && buffer->sequence < header.sequence) release_frame_buffer(buffer);
   if (!buffer) {
-    buffer = pool_.acquire_buffer(header.sequence, header.frame_size);
+    buffer = acquire_frame_buffer(header.sequence, header.frame_size);
     buffer->size_class = header.size_class;
   }
   if (buffer->sequence != header.sequence || buffer->size != header.frame_size ||
@@ -185,7 +190,7 @@ ByteSpan DatagramEndpoint::add_fragment(DatagramLink& link, const Packet& packet
   buffer->received_fragments.insert(header.fragment_index);
   if (buffer->received_fragments.size() < header.get_fragment_count()) return {};
   record_probe("datagram.frame_reassembled");
-  pool_.release_buffer(completed_frame_);
+  release_frame_buffer(completed_frame_);
   completed_frame_ = std::move(buffer);
   return completed_frame_->get_frame();
 }

@@ -46,15 +46,10 @@ struct FrameBuffer {
   [[nodiscard]] ByteSpan get_frame() const { return {bytes.data(), size}; }
 };
 
-class FramePool {
- public:
-  std::unique_ptr<FrameBuffer> acquire_buffer(uint64_t sequence, size_t size);
-  // Sets `buffer` to null, which it may be already.
-  void release_buffer(std::unique_ptr<FrameBuffer>& buffer);
-
- private:
-  std::vector<std::unique_ptr<FrameBuffer>> free_buffers_;
-};
+// The links of a thread share their free buffers, so that the next one is in the CPU's cache.
+std::unique_ptr<FrameBuffer> acquire_frame_buffer(uint64_t sequence, size_t size);
+// Sets `buffer` to null, which it may be already.
+void release_frame_buffer(std::unique_ptr<FrameBuffer>& buffer);
 
 struct DatagramLink {
   struct Slot {
@@ -103,9 +98,9 @@ class DatagramEndpoint {
   [[nodiscard]] DatagramMetrics& get_metrics() const { return metrics_; }
 
   // Makes a new frame the slot's `sent` frame, and returns its body.
-  std::byte* append_slot_frame(DatagramLink& link, uint8_t slot_index, size_t body_size);
+  std::byte* append_slot_frame(DatagramLink& link, uint8_t slot_index, size_t body_size) const;
   void release_sent_frame(DatagramLink& link, uint8_t slot_index) {
-    pool_.release_buffer(link.slots[slot_index].sent);
+    release_frame_buffer(link.slots[slot_index].sent);
   }
   void request_output(DatagramLink& link, DatagramSocket& socket);
   // Returns the next link that had a request_output, or null.
@@ -144,7 +139,6 @@ class DatagramEndpoint {
   uint8_t credit_ = 0;
   DatagramFrameHandler& handler_;
   DatagramMetrics& metrics_;
-  FramePool pool_;
   IntrusiveList<DatagramLink, &DatagramLink::output_hook> output_links_;
   std::unique_ptr<FrameBuffer> completed_frame_;
 };

@@ -18,6 +18,11 @@ namespace {
 constexpr uint32_t kMaxOperationsPerRequest = 64;
 constexpr uint8_t kMaxChecksumFailures = 3;
 
+// A write that waits keeps this many completion records of other volumes from being dropped.
+uint64_t get_shared_window_size(const ClientOptions& options) {
+  return std::min<uint64_t>(options.request_id_window / 8, 512);
+}
+
 }  // namespace
 
 // Cuts requests into operations, numbers the writes, and interprets the replies.
@@ -27,7 +32,7 @@ class Client::Implementation final : private RouterHandler {
                  const ClientOptions& options)
       : store_(store),
         min_listed_length_(options.min_listed_length),
-        request_ids_(options.request_id_window),
+        request_ids_(options.request_id_window, get_shared_window_size(options)),
         router_(reactor, store, std::move(identity), session_id, options, request_ids_, *this) {}
 
   Result<void> submit(BlockRequest& request) {

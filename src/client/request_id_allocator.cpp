@@ -6,7 +6,13 @@
 
 namespace symblock {
 
+RequestIdAllocator::RequestIdAllocator(uint64_t max_window_size, uint64_t shared_window_size)
+    : max_window_size_(max_window_size), has_shared_window_(shared_window_size != 0) {
+  if (has_shared_window_) windows_.push_back({{0, shared_window_size}});
+}
+
 uint64_t RequestIdAllocator::try_allocate_id(VolumeId volume_id) {
+  if (has_shared_window_ && !windows_[0].ids.is_full()) return windows_[0].ids.allocate_id();
   if (!is_rule_enabled("request_ids_per_volume")) volume_id = 0;
   uint32_t current_index = kMaxRequestIdWindow;
   if (const auto entry = window_indexes_.find(volume_id); entry != window_indexes_.end()) {
@@ -31,6 +37,7 @@ bool RequestIdAllocator::mark_answered(uint64_t request_id) {
   const uint32_t index = get_window_index(request_id);
   Window& window = windows_[index];
   window.ids.mark_answered(request_id);
+  if (has_shared_window_ && index == 0) return !window.ids.is_full();
   if (!window.ids.is_empty()) return false;
   const auto entry = window_indexes_.find(window.volume_id);
   if (entry != window_indexes_.end() && entry->second == index) window_indexes_.erase(entry);

@@ -1,4 +1,4 @@
-// Numbers a session's writes. No two volumes share a window, so neither can block the other's IDs.
+// Numbers a session's writes, so that no volume can block another's IDs.
 #pragma once
 
 #include <tsl/robin_map.h>
@@ -14,15 +14,16 @@
 
 namespace symblock {
 
-// A volume has a window only while it has unanswered writes, and takes the lowest free one. So the
-// number of watermarks that nodes store follows the session's concurrency, not its volume count.
+// Window 0 is shared by all volumes, so that nodes normally keep one watermark per session. While
+// it is full, a volume takes the lowest free window for as long as it has unanswered writes there.
 class RequestIdAllocator {
  public:
-  explicit RequestIdAllocator(uint64_t max_window_size) : max_window_size_(max_window_size) {}
+  // With a `shared_window_size` of 0, window 0 is like the others.
+  explicit RequestIdAllocator(uint64_t max_window_size, uint64_t shared_window_size = 0);
 
   // Returns 0 if the volume's window is full and no lower one is free.
   uint64_t try_allocate_id(VolumeId volume_id);
-  // Returns whether the window of `request_id` has become free.
+  // Returns whether any volume may now use the window of `request_id`.
   bool mark_answered(uint64_t request_id);
 
   // `request_id` is unanswered.
@@ -37,6 +38,7 @@ class RequestIdAllocator {
   };
 
   uint64_t max_window_size_;
+  bool has_shared_window_;
   std::vector<Window> windows_;
   tsl::robin_map<VolumeId, uint32_t, IntegerHash> window_indexes_;  // For each volume's next ID.
   std::priority_queue<uint32_t, std::vector<uint32_t>, std::greater<>> free_indexes_;

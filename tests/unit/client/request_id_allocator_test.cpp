@@ -26,6 +26,19 @@ TEST(RequestIdAllocatorTest, FullWindowIsReplacedOnlyByALowerOne) {
   EXPECT_EQ(allocator.try_allocate_id(2), 0U);
 }
 
+TEST(RequestIdAllocatorTest, VolumesLeaveTheSharedWindowOnlyWhileItIsFull) {
+  RequestIdAllocator allocator(/*max_window_size=*/1, /*shared_window_size=*/2);
+  EXPECT_EQ(allocator.try_allocate_id(1), 1U);
+  EXPECT_EQ(allocator.try_allocate_id(2), 2U);
+  EXPECT_FALSE(allocator.mark_answered(2));
+  EXPECT_EQ(allocator.try_allocate_id(1), get_first_request_id(1));
+  EXPECT_EQ(allocator.try_allocate_id(1), 0U);
+  EXPECT_EQ(allocator.try_allocate_id(2), get_first_request_id(2));
+  EXPECT_TRUE(allocator.mark_answered(1));
+  EXPECT_EQ(allocator.try_allocate_id(1), 3U);
+  EXPECT_EQ(allocator.get_watermark(3), 3U);
+}
+
 TEST(RequestIdAllocatorTest, UnansweredIdsAreValidAndBounded) {
   RequestIdAllocator allocator(kMaxRequestIdWindow);
   uint64_t id_count = 0;

@@ -283,7 +283,7 @@ TEST_F(RequestTest, UnansweredWritesBlockNeitherReadsNorOtherVolumes) {
   volume.id = other_id;
   for (uint32_t index = 0; index <= kMaxRequestIdWindow; ++index) {
     ASSERT_EQ(wait_for_completion(submit(kWrite, 0, 512)), 0);
-    ASSERT_EQ(cluster.requests.back().header.watermark, get_first_request_id(1) + index);
+    ASSERT_EQ(cluster.requests.back().header.watermark, get_first_request_id(2) + index);
   }
 }
 

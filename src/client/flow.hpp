@@ -1,19 +1,20 @@
 // The host's end of a flow: the reads, or the writes and flushes, of one volume on one connection.
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <algorithm>
 #include <cstdint>
-#include <utility>
 
+#include "base/hash.hpp"
 #include "base/intrusive_list.hpp"
+#include "base/object_pool.hpp"
 #include "client/operation.hpp"
 
 namespace symblock {
 
 struct Flow {
-  using Key = std::pair<VolumeId, bool>;
-
-  Key key;  // In its link.
+  uint64_t key = 0;  // In its FlowTable.
   uint32_t outstanding_cost = 0;
   uint32_t credit = 0;
   uint64_t credit_expiry_tick = 0;
@@ -40,6 +41,51 @@ struct Flow {
     }
     waiting.insert(position, operation);
   }
+};
+
+// The flows of one connection. With many volumes, most requests add a flow and erase it again.
+class FlowTable {
+ public:
+  explicit FlowTable(ObjectPool<Flow>& pool) : pool_(pool) {}
+
+  Flow& get_or_add_flow(VolumeId volume_id, bool has_reads) {
+    const uint64_t key = uint64_t{volume_id} << 1 | (has_reads ? 1U : 0U);
+    Flow*& flow = flows_[key];
+    if (flow == nullptr) {
+      flow = &pool_.acquire();
+      *flow = {.key = key};
+    }
+    return *flow;
+  }
+  void for_each_flow(const auto& visit) const {
+    if (flows_.empty()) return;
+    for (const auto& [key, flow] : flows_) visit(*flow);
+  }
+
+  // An erased flow must have no waiting operation.
+  void erase_flow(Flow& flow) {
+    flows_.erase(flow.key);
+    release_flow(flow);
+  }
+  void erase_flows(const auto& is_erased) {
+    for (auto entry = flows_.begin(); entry != flows_.end();) {
+      if (is_erased(*entry->second)) {
+        release_flow(*entry->second);
+        entry = flows_.erase(entry);
+      } else {
+        ++entry;
+      }
+    }
+  }
+
+ private:
+  void release_flow(Flow& flow) {
+    flow.ready_hook.unlink();
+    pool_.release(flow);
+  }
+
+  ObjectPool<Flow>& pool_;
+  tsl::robin_map<uint64_t, Flow*, IntegerHash> flows_;
 };
 
 }  // namespace symblock

@@ -80,7 +80,7 @@ void Router::split_at_slice(ClientOperation& operation, uint32_t block_count) {
 Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
   Link*& link =
       links_by_shard_[uint64_t{shard.node} << 32 | shard.index << 1 | (is_bulk ? 1U : 0U)];
-  if (link == nullptr) link = &links_.emplace_back(shard);
+  if (link == nullptr) link = &links_.emplace_back(shard, flow_pool_);
   return *link;
 }
 
@@ -100,9 +100,7 @@ Router::Link* Router::choose_combiner(const ClientOperation& operation) {
 Flow& Router::get_flow(Link& link, const ClientOperation& operation) const {
   const VolumeId volume_id =
       is_rule_enabled("credits_per_volume") ? operation.request->volume.id : 0;
-  const Flow::Key key{volume_id, operation.has_reply_payload()};
-  Flow& flow = link.flows[key];
-  flow.key = key;
+  Flow& flow = link.flows.get_or_add_flow(volume_id, operation.has_reply_payload());
   // The shard may have given an idle flow's share to others.
   if (flow.outstanding_cost == 0 && tick_ >= flow.credit_expiry_tick)
     set_credit(flow, kInitialCredit);
@@ -248,7 +246,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   // Such a flow equals a new one, and each map version visits all flows (journal/long-steps.md).
   if (flow.outstanding_cost == 0 && flow.waiting.empty() &&
       flow.credit == std::min(kInitialCredit, max_credit_)) {
-    link.flows.erase(Flow::Key(flow.key));
+    link.flows.erase_flow(flow);
   }
   if (operation == nullptr) return true;
   if (reply->is_range_hot != 0 || !hot_ranges_.empty()) [[unlikely]] {

@@ -5,7 +5,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -55,7 +54,7 @@ class Router final : private MessageHandler {
   // The state of one connection to a controller shard: for small or for bulk operations.
   // A connection fails if it ends without a reply. A link that has failed carries only pings.
   struct Link final : ShardLink<uint64_t> {
-    using ShardLink::ShardLink;
+    Link(ShardId shard, ObjectPool<Flow>& flow_pool) : ShardLink(shard), flows(flow_pool) {}
 
     // A single large request does not exhaust the credit, and so needs no pending reply.
     [[nodiscard]] bool is_full() const {
@@ -70,8 +69,7 @@ class Router final : private MessageHandler {
     // When the last ping was sent, and the last one that has been answered.
     uint64_t ping_tick = 0;
     uint64_t answered_ping_tick = 0;
-    // By volume, and by whether the flow has the reads.
-    std::map<std::pair<VolumeId, bool>, Flow> flows;
+    FlowTable flows;
     IntrusiveList<Flow, &Flow::ready_hook>
         ready_flows;         // Waiting for `credit`, in round-robin order.
     size_t unsent_size = 0;  // At the last tick.
@@ -144,6 +142,7 @@ class Router final : private MessageHandler {
   uint32_t failed_link_count_ = 0;
   bool is_session_closed_ = false;
   std::vector<Attempt> attempts_;
+  ObjectPool<Flow> flow_pool_;
   tsl::robin_map<uint64_t, Link*, IntegerHash> links_by_shard_;
   std::unique_ptr<Registration> timer_;
   HotRangeTable hot_ranges_{IntegerHash()(session_id_)};

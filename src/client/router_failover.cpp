@@ -77,10 +77,10 @@ void Router::disconnect(Link& link) {
     if (attempt.operation != nullptr) supersede(attempt);
     release_attempt(attempt);
   }
-  for (auto& [key, flow] : link.flows) {
+  link.flows.erase_flows([this](Flow& flow) {
     flow.waiting.clear_and_dispose([this](ClientOperation* operation) { defer(*operation, 0); });
-  }
-  link.flows.clear();
+    return true;
+  });
   link.has_replied = false;
   link.is_ping_outstanding = false;
   link.record_progress(tick_);
@@ -154,7 +154,8 @@ void Router::reroute_all() {
     supersede(attempt);
   }
   for (Link& link : links_) {
-    for (auto& [key, flow] : link.flows) deferred_.splice(deferred_.end(), flow.waiting);
+    link.flows.for_each_flow(
+        [this](Flow& flow) { deferred_.splice(deferred_.end(), flow.waiting); });
   }
   route_deferred(UINT64_MAX);
 }
@@ -217,8 +218,7 @@ void Router::check_link(Link& link) {
     return;
   }
   if (tick_ % kFlowSweepTickCount == 0) {
-    std::erase_if(link.flows, [this](const auto& entry) {
-      const Flow& flow = entry.second;
+    link.flows.erase_flows([this](const Flow& flow) {
       return flow.outstanding_cost == 0 && flow.waiting.empty() && tick_ >= flow.credit_expiry_tick;
     });
   }

@@ -26,7 +26,7 @@ most 64 segments, and segments shared the hosts' socket.
 | 420,000 ops/s: % above 1 ms | 14-51 | 32-44 | 2-49 | 0.5-57 |
 
 Datagrams lower the median, but save almost no CPU time. Holding saves 2 to 4%, which is within the noise of
-these runs, so the product does not hold. It deserves a longer comparison.
+these runs, but a [longer comparison](small-request-capacity.md) confirmed it.
 
 ## Packet loss
 
@@ -46,8 +46,8 @@ loss, as above, and once at 1% with holding.
 
 Three alternating runs, together with slow-node detection, heavy-volume limits and the takeover changes. The rate at
 1 ms was 273, 242 and 257 k ops/s against 181, 166 and 181. Its crash stall was 419, 286 and 327 ms, against 100 to
-174 ms before these changes. Deep queues gave 558, 672 and 766 k against 977, 893 and 889. Which change causes these
-two regressions is unknown. At 260,000 ops/s, 0.1% loss gave a p99 of 0.92 and 0.66 ms, and 1% a p99.9 of 12 and 5.6 ms.
+174 ms before these changes. Deep queues gave 558, 672 and 766 k against 977, 893 and 889. Segments caused the second
+regression, and [large batches now use TCP](saturation-regressions.md). At 260,000 ops/s, 0.1% loss gave a p99 of 0.92 and 0.66 ms, and 1% a p99.9 of 12 and 5.6 ms.
 
 In those runs the hosts' queries also went to the priority sockets, and so overtook their requests. That was the
 first guess for the stall, and it was wrong: after the fix, three crashes stalled for 332, 426 and 380 ms.

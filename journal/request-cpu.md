@@ -67,4 +67,4 @@ row ran as two separate modes, so its ranges show the noise.
 Separate acknowledgements lose, and delaying them gains nothing. The last row, Nagle's algorithm on
 barriers, is the best, and by construction never delays an unloaded link. Its gain of 5 to 9% is
 close to the noise of this one run, in which the hosts also had [long steps](long-steps.md). The
-product keeps the first row until a longer comparison confirms it.
+product now holds segments, after a [longer comparison](small-request-capacity.md).

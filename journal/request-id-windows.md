@@ -14,7 +14,7 @@ through the agent. The waiting volume could also hold all of an NBD thread's buf
 | A session per volume | Not built. Each needs a map version and its own connections. |
 | A watermark per session and volume | Not built. Every shard would keep one for each volume that a session has ever written. |
 | One shared window, replaced when it is full | Not built. Each waiting write would pin 16,383 records of other volumes. |
-| Windows that a volume holds only while it has unanswered writes | Chosen. |
+| Windows that a volume holds only while it has unanswered writes | Chosen. A [small shared window](saturation-regressions.md) now comes first. |
 
 The window's index is in the high 16 bits of the ID and of the watermark, so no record changed its
 layout, and the IDs of 0.1.0 are in window 0. 0.1.0 would apply one window's watermark to all, so the

@@ -21,14 +21,14 @@ Deep queues gave 630 to 783 k ops/s against 903 to 950 with 0.1.0, and `vireo` a
 The first guess was the segments' two extra copies and checksums. In a profile they were only about 6% of a shard. The
 rest was probably the 64 receive buffers for datagrams, beside 1,024 for the hosts' TCP input. That was not tested.
 
-The product uses TCP while the mean batch exceeds 20 KiB, so that one stall does not expose a link to TCP's timeout.
-On a second VM:
+The product uses TCP while the mean batch is large, so that one stall does not expose a link to TCP's timeout.
+The limit of 12 KiB is scaled to four partners from this comparison with two, on a second VM:
 
 | TCP from a mean of | Deep queues, k ops/s | `vireo` with 256 requests in flight, k ops/s |
 |---|---|---|
 | 0 | 879 | |
 | 12 KiB | 932, a paired gain of 0 ± 3% | 477 |
-| **20 KiB** | 886 | 489 |
+| 20 KiB | 886 | 489 |
 | Never | | 501 |
 
 Separate runs of 4 s there gave 830 k against 1,037 k with 0.1.0, so parity is not shown.

@@ -14,11 +14,12 @@ using std::chrono::milliseconds;
 constexpr Duration kMaxAckDelay = microseconds(500);
 constexpr size_t kMaxUnacknowledgedCount = 8;
 // TCP is cheaper for a larger frame or mean batch. The following frames use it too for kBulkTime.
-constexpr size_t kMinBulkSize = size_t{20} << 10;
+constexpr size_t kMaxFrameSize = size_t{20} << 10;
+constexpr size_t kMaxMeanBatchSize = size_t{12} << 10;
 constexpr Duration kBulkTime = milliseconds(5);
-// The few large batches after a stall leave the mean below kMinBulkSize.
+// The few large batches after a stall leave the mean below kMaxMeanBatchSize.
 constexpr size_t kMeanBatchCount = 16;
-constexpr size_t kMaxBatchSample = 4 * kMinBulkSize;
+constexpr size_t kMaxBatchSample = 4 * kMaxMeanBatchSize;
 // Records wait up to this time and size for the previous barrier to arrive, and so share a send.
 constexpr Duration kMaxHoldTime = microseconds(200);
 constexpr size_t kMaxHeldSize = size_t{56} << 10;
@@ -55,9 +56,10 @@ std::byte* SegmentLink::try_append_frame(MessageType type, size_t frame_size) {
     mean_batch_size_ -= mean_batch_size_ / kMeanBatchCount;
     mean_batch_size_ += std::min(std::exchange(batch_size_, 0), kMaxBatchSample) / kMeanBatchCount;
   }
-  const size_t size =
-      type == MessageType::kMirrorRecord ? std::max(frame_size, mean_batch_size_) : frame_size;
-  if (size > kMinBulkSize) end_datagram_phase(kBulkTime);
+  if (frame_size > kMaxFrameSize ||
+      (type == MessageType::kMirrorRecord && mean_batch_size_ > kMaxMeanBatchSize)) {
+    end_datagram_phase(kBulkTime);
+  }
   if (!is_datagram_phase_) return nullptr;
   if (sender_.is_idle()) progress_time_ = context_.reactor.get_time();
   has_unsent_barrier_ |= type == MessageType::kMirrorBarrier;

@@ -49,4 +49,4 @@ A write that waits therefore pins at most 511 records of other volumes, and one 
 **Neither gain has been measured.** The only quiet run after them gave 461 k ops/s against 587 k, and the shared
 window made no difference in it (2 ± 3%). The log's writes had a p99 of 3 s there, and all others 0.15 s. The probable
 cause is a new, lower credit for a flooded shard, with which the closed loop fills with log writes. That credit now
-applies only while heavy volumes have two thirds of a shard's load.
+applies only while volumes with that many flows have a quarter of a shard's load.

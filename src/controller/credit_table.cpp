@@ -39,6 +39,15 @@ bool CreditTable::update_flow(const ReplyTarget& target, const IoRequest& header
          compute_credit(target, connection_cost) > header.outstanding_cost;
 }
 
+void CreditTable::add_volume_load(VolumeId volume_id, uint64_t cost) {
+  heavy_volumes_.add_load(volume_id, cost);
+  total_load_ += cost;
+  const auto entry = competing_flow_counts_.find(volume_id);
+  if (entry != competing_flow_counts_.end() && entry->second >= kMinFloodFlowCount) {
+    flood_load_ += cost;
+  }
+}
+
 uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connection_cost) const {
   if (!is_rule_enabled("share_credits")) return kMaxFlowCredit;
   const auto entry = flows_.find(FlowKey(target));
@@ -46,7 +55,7 @@ uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connect
   const FlowState& flow = entry->second;
   const uint32_t competitor_count =
       flow.is_competing ? competing_flow_counts_.at(target.volume_id) : 0;
-  const bool is_flood = competitor_count >= kMinFloodFlowCount;
+  const bool is_flood = may_be_flooded_ && competitor_count >= kMinFloodFlowCount;
   // A light volume's request waits for three batches, and behind the mirror link's records.
   if (flow.is_competing && !is_flood && light_volume_tick_count_ != 0 &&
       is_heavy(target.volume_id) && is_rule_enabled("limit_heavy_volumes")) {
@@ -88,6 +97,9 @@ uint32_t CreditTable::get_connection_credit(uint64_t channel_id, uint32_t connec
 void CreditTable::handle_tick() {
   if (light_volume_tick_count_ != 0) --light_volume_tick_count_;
   if (++tick_ % kBudgetTickCount != 0) return;
+  // In a saturated cluster, a volume with a small share of the load has many competing flows too.
+  may_be_flooded_ = flood_load_ == 0 || flood_load_ >= total_load_ / 4;
+  total_load_ = flood_load_ = 0;
   heavy_volumes_.finish_window(kBudgetTickCount * kTickInterval);
   transit_budget_ =
       std::clamp<uint64_t>(std::exchange(answered_cost_, 0), kShardBudget, kMaxTransitBudget);

@@ -28,9 +28,7 @@ class CreditTable {
   bool update_flow(const ReplyTarget& target, const IoRequest& header, uint32_t connection_cost);
 
   // A volume is heavy while its sampled requests cost kHeavyVolumeRate, and otherwise light.
-  void add_volume_load(VolumeId volume_id, uint64_t cost) {
-    heavy_volumes_.add_load(volume_id, cost);
-  }
+  void add_volume_load(VolumeId volume_id, uint64_t cost);
   [[nodiscard]] bool is_heavy(VolumeId volume_id) const { return heavy_volumes_.is_hot(volume_id); }
   // For every request, since a light volume may have no sample.
   void record_volume(VolumeId volume_id) {
@@ -94,6 +92,9 @@ class CreditTable {
   uint32_t tick_ = 0;
   uint32_t light_volume_tick_count_ = 0;  // Counts down from the last request of a light volume.
   HotKeyDetector<VolumeId> heavy_volumes_{kHeavyVolumeRate};
+  uint64_t total_load_ = 0;  // In the current window of heavy_volumes_.
+  uint64_t flood_load_ = 0;  // Its part from volumes with enough flows for a flood.
+  bool may_be_flooded_ = true;
   bool is_congested_ = false;
   tsl::robin_map<uint64_t, ConnectionState, IntegerHash> connections_;  // By channel ID.
   tsl::robin_map<FlowKey, FlowState, FlowKeyHash> flows_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/test_hooks.hpp"
-#include "base/experiment.hpp"
 
 namespace symblock {
 
@@ -13,7 +12,7 @@ RequestIdAllocator::RequestIdAllocator(uint64_t max_window_size, uint64_t shared
 }
 
 uint64_t RequestIdAllocator::try_allocate_id(VolumeId volume_id) {
-  if (kExperiment[17] == 0 && has_shared_window_ && !windows_[0].ids.is_full()) return windows_[0].ids.allocate_id();
+  if (has_shared_window_ && !windows_[0].ids.is_full()) return windows_[0].ids.allocate_id();
   if (!is_rule_enabled("request_ids_per_volume")) volume_id = 0;
   uint32_t current_index = kMaxRequestIdWindow;
   if (const auto entry = window_indexes_.find(volume_id); entry != window_indexes_.end()) {

@@ -5,7 +5,6 @@
 
 #include "base/test_hooks.hpp"
 #include "controller/link.hpp"
-#include "base/experiment.hpp"
 
 namespace symblock {
 namespace {
@@ -83,7 +82,7 @@ void CreditTable::update_connection(uint64_t channel_id) {
 }
 
 uint32_t CreditTable::get_connection_credit(uint64_t channel_id, uint32_t connection_cost) const {
-  if (!is_rule_enabled("share_credits") || !is_rule_enabled("connection_credits") || kExperiment[18] != 0)
+  if (!is_rule_enabled("share_credits") || !is_rule_enabled("connection_credits"))
     return kMaxConnectionCost;
   uint32_t transit_credit = kInitialCredit;
   uint32_t held_credit = connection_cost;

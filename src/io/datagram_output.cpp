@@ -5,10 +5,6 @@
 #include <algorithm>
 #include <cstring>
 #include <utility>
-#include <thread>
-#include <atomic>
-#include <unistd.h>
-#include "base/experiment.hpp"
 
 namespace symblock {
 namespace {
@@ -44,7 +40,7 @@ msghdr DatagramOutput::prepare_message(Send& send) {
                  .msg_namelen = encode_address(send.destination, send.name),
                  .msg_iov = &send.bytes,
                  .msg_iovlen = 1};
-  if (send.bytes.iov_len == send.segment_size && (send.segment_size < kMinPagedSize || kExperiment[15] != 0)) return message;
+  if (send.bytes.iov_len == send.segment_size && send.segment_size < kMinPagedSize) return message;
   message.msg_control = send.control.data();
   message.msg_controllen = send.control.size();
   const cmsghdr header{CMSG_LEN(sizeof(uint16_t)), SOL_UDP, UDP_SEGMENT};
@@ -54,38 +50,6 @@ msghdr DatagramOutput::prepare_message(Send& send) {
 }
 
 void DatagramOutput::send_datagrams() {
-  struct Helper {
-    std::array<DatagramOutput, 16> outputs;
-    alignas(64) std::atomic<size_t> head;
-    alignas(64) std::atomic<size_t> tail;
-  };
-  thread_local bool is_helper = false;
-  thread_local Helper* helper = nullptr;
-  thread_local const bool is_shard = [] { char name[16]; pthread_getname_np(pthread_self(), name, 16); return name[1] == 'h'; }();
-  if (kExperiment[20] != 0 && !is_helper && is_shard) {
-    if (helper == nullptr) {
-      helper = new Helper();
-      std::thread([queue = helper] {
-        is_helper = true;
-        for (;;) {
-          if (queue->head != queue->tail) { queue->outputs[queue->head % 16].send_datagrams(); ++queue->head; }
-          else if (kExperiment[20] != 0) sched_yield(); else usleep(500);
-        }
-      }).detach();
-    }
-    if (helper->tail - helper->head < 16) {
-      // Replies have kind 2, and follow the segments.
-      size_t offset = 0, count = 0;
-      while (count < sends_.size() && bytes_.get_bytes()[offset + 16] != std::byte{2}) offset += sends_[count++].bytes.iov_len;
-      if (count < sends_.size()) {
-        DatagramOutput& output = helper->outputs[helper->tail % 16];
-        output.bytes_.append(bytes_.get_bytes().subspan(offset));
-        output.sends_.assign(sends_.begin() + count, sends_.end());
-        sends_.resize(count);
-        ++helper->tail;
-      }
-    }
-  }
   auto* position = const_cast<std::byte*>(bytes_.get_bytes().data());
   for (Send& send : sends_) {
     send.bytes.iov_base = std::exchange(position, position + send.bytes.iov_len);

@@ -2,7 +2,6 @@
 
 #include <poll.h>
 #include <sched.h>
-#include <unistd.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
@@ -11,7 +10,6 @@
 #include <ctime>
 
 #include "base/files.hpp"
-#include "base/experiment.hpp"
 
 namespace symblock {
 namespace {
@@ -132,8 +130,7 @@ void UringLoop::wait_for_events(Duration timeout) {
 Timestamp UringLoop::poll_for_events(Timestamp time, Timestamp deadline) {
   const long preemption_count = count_preemptions();
   while (time < deadline && !ring_->has_kernel_events() && !posted_tasks_.has_tasks()) {
-    if (kExperiment[5] != 0) { for (int i = 0; i < 400 && !ring_->has_kernel_events(); ++i) __builtin_ia32_pause(); }
-    if (kExperiment[5] == 0 || !ring_->has_kernel_events()) sched_yield();
+    sched_yield();
     const Timestamp previous_time = std::exchange(time, read_clock());
     // Time that an interrupt or the hypervisor took would be lost to a sleeping thread as well.
     if (time - previous_time > kMaxYieldTime && count_preemptions() != preemption_count) {
@@ -157,16 +154,6 @@ void UringLoop::handle_batch() {
   timers_.run_due_timers(batch_time_);
   finish_batch();
   if (std::exchange(has_input_, false)) polling_policy_.record_activity(batch_time_, read_clock());
-  thread_local volatile uint64_t* counters = nullptr;
-  if (counters == nullptr && polling_policy_.get_poll_deadline(batch_time_) > batch_time_) {
-    counters = reinterpret_cast<volatile uint64_t*>(kExperiment) + 512 + 16 * (__atomic_fetch_add(kExperiment + 40, 1, __ATOMIC_RELAXED) % 90);
-    counters[0] = gettid();
-  }
-  if (counters != nullptr) {
-    const uint64_t length = (read_clock() - batch_time_).count() / 1000;
-    counters[1] = counters[1] + length;
-    counters[2] = counters[2] + length * length;
-  }
   if (batch_time_ >= next_publication_time_) publish_busy_time();
 }
 

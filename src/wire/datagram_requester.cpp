@@ -4,7 +4,6 @@
 #include "base/resource_shortage.hpp"
 #include "base/test_hooks.hpp"
 #include "wire/channel_state.hpp"
-#include "base/experiment.hpp"
 
 namespace symblock {
 namespace {
@@ -148,9 +147,7 @@ std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t b
                                                  bool is_small, size_t outstanding_count) {
   Link& link = *find_link(&channel);
   request_due_probes(link);
-  if (link.credit == 0 || kExperiment[16] != 0) return nullptr;
-  mean_depth_ += (static_cast<float>(std::min<size_t>(outstanding_count, 16)) - mean_depth_) / 32;
-  if (kExperiment[19] != 0 && mean_depth_ > kExperiment[19] && link.unsent_slots.empty()) return nullptr;
+  if (link.credit == 0) return nullptr;
   request_output(link, *link.socket);
   const auto depth = static_cast<float>(std::min<size_t>(outstanding_count, kDatagramSlotCount));
   link.mean_depth += kDepthSampleWeight * (depth - link.mean_depth);

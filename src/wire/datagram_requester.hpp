@@ -3,7 +3,6 @@
 #pragma once
 
 #include "wire/datagram_link.hpp"
-#include "base/experiment.hpp"
 
 namespace symblock {
 
@@ -79,7 +78,6 @@ class DatagramRequester final : private DatagramEndpoint {
   DatagramHandler& socket_handler_;
   IntrusiveList<Link, &Link::timer_hook> timed_links_;
   size_t timed_count_ = 0;
-  float mean_depth_ = 0;
   size_t max_timed_count_ = 0;  // The replies that a socket's buffer holds.
   Timestamp alarm_time_ = Timestamp::max();
   std::unique_ptr<Alarm> alarm_ = reactor_.create_alarm([this] { handle_alarm(); });

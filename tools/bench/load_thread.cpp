@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include "base/experiment.hpp"
 
 namespace symblock::bench {
 namespace {
@@ -150,11 +149,6 @@ void LoadThread::finish_request(Request& request, history::Outcome outcome, int 
   const RequestPlan& plan = request.plan;
   const Duration latency = now - request.intended_time;
   window_.longest_stall = std::max(window_.longest_stall, latency);
-  auto* counters = reinterpret_cast<volatile uint64_t*>(kExperiment) + 32 + 16 * thread_index_;
-  counters[0] = counters[0] + 1;
-  counters[1] = counters[1] + latency.count();
-  counters[2] = counters[2] + (latency > std::chrono::microseconds(500));
-  counters[3] = counters[3] + (latency > std::chrono::milliseconds(1));
   runs_.clear();
   if (error != 0) {
     ++window_.error_count;

@@ -46,7 +46,7 @@ with 4 controllers, at 5 and 9% steal time, showed nearly equal kernel time:
 Flows are now recycled and hashed. Volumes share 512 IDs of window 0, and take their own windows only when it is full.
 A write that waits therefore pins at most 511 records of other volumes, and one volume has 8,704 IDs instead of 16,384.
 
-**Neither gain has been measured.** The only quiet run after them gave 461 k ops/s against 587 k, and the shared
-window made no difference in it (2 ± 3%). The log's writes had a p99 of 3 s there, and all others 0.15 s. The probable
+**Neither gain has been measured.** A quiet run after them gave 461 k ops/s against 587 k. In a longer one, the shared
+window made no difference (2 ± 3%). The log's writes had a p99 of 3 s there, and all others 0.15 s. The probable
 cause is a new, lower credit for a flooded shard, with which the closed loop fills with log writes. That credit now
 applies only while volumes with that many flows have a quarter of a shard's load.

@@ -13,9 +13,9 @@ mostly receives, 34% user space, and 14% polling. No function of the product had
 
 ## Method
 
-The commit "Add experiment switches for the small-request path" reads switches from a shared file, and has the reply
-thread. A driver changed them in all processes every 20 ms, in random order, and compared each phase with the baseline of
-its round. Errors are standard errors of the median. The cluster has 8 controllers and 600 hosts on 8 threads, on two
+The commit "Add experiment switches for the small-request path" has the reply thread and a few of the switches, which
+are read from a shared file. A driver changed them in all processes every 20 ms, in random order, and compared each phase with the baseline of
+its round. Errors are standard errors of the median. The cluster has 8 controllers with two partners each and 600 hosts on 8 threads, on two
 32-vCPU AMD EPYC VMs that ran nothing else.
 
 ## Slow seconds

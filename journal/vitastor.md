@@ -63,3 +63,21 @@ With 1 MiB reads, CRC32C took 14% of all shards' samples, and a request cost 460
 - **The headline** is lowered by the first 2 s of traffic, with a p99 of 3 to 6 ms. Rebalancing gives
   8 to 10 ms. A guess that was not tested: both are slice moves, each of which its shards announce to
   600 hosts.
+
+## pgbench
+
+`performance.pgbench --cache-size 256M --scale 8 --clients 1 8` runs PostgreSQL 15 on ext4, a loop device and `nbdfuse`.
+Vitastor had 3 OSDs on prewritten files on the pool's disk, 2 replicas, `fsync` on and `immediate_commit` none. Its NBD proxy
+was changed to listen on a Unix socket, and passed with `--server`. All four systems took turns of 1 s, on a machine that
+was busy with compilers.
+
+| Transactions per second | 1 client | 8 clients |
+|---|---|---|
+| Vitastor | 296, 418, 225, 174 | 944, 867, 614, 858 |
+| symblock before [these changes](durable-latency.md) | 214, 141, 126, 182 | 571, 476, 498, 484 |
+| After them | 209, 164, 110, 115 | 581, 583, 356, 483 |
+| With [the journal](flush-journal.md) | 196, 186, 135, 190 | 1,428, 631, 508, 622 |
+
+That is 0.5 to 0.6 times Vitastor, against a target of 2. On an idle VM symblock had 583 and 1,390, and Vitastor was not
+measured. There is no profile. A guess is that a flush waits for the slowest wakeup of all shards and their mirrors, but one
+noisy run with 2 controllers instead of 8 had only 128 and 341.

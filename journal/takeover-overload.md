@@ -47,3 +47,48 @@ Two runs each without a fault, before the first change. Cells are the median of 
 
 A crash gives each partner 1.5, 1.25 or 1.14 times its requests. Four partners cost some latency at 300,000 ops/s, and seven
 never reached a p99 of 1 ms there. With four, a join of 4 shards makes up to 1,608 copies instead of at most 1,536.
+
+## Results
+
+All targets are still missed. These are single crashes with the counters, at 280,000 ops/s on an idle VM, 6 or 7 s into the load.
+
+| Partners | Cache | Stall | Mirror's longest round trip | Copies at their peak | Write-through nearly ends after |
+|---|---|---|---|---|---|
+| 2 | 1 GiB | 345 ms | 133 ms | 0.4 GB/s | 1.5 s |
+| 4 | 1 GiB | 226 ms | 41 ms | 0.8 GB/s | 0.8 s |
+| 4 | 4 GiB | 171 ms | 21 ms | 1.4 GB/s | 0.8 s |
+
+| Step of the last row | From SIGKILL, ms |
+|---|---|
+| The first node has planned the eviction | 4 |
+| etcd has committed it | 12 |
+| The last shard and the last host have the map | 23 |
+| The requests that waited for it are answered. Their pool writes took up to 18 ms. | About 50 |
+| The longest request has still waited at most 55 ms | 200 |
+| 5 to 15% of the requests use TCP, and wait up to 92 ms for their connection's turn | 200 to 800 |
+
+So the largest remaining step is a survivor's overload during write-through, probably that of a home of the log. With 7 partners at
+200,000 ops/s there was none, and the stall was 57 ms. A pause was evicted after 112 ms in one traced run. Deltas that name the
+transition, and swaps in the eviction's own version, were not built: the whole map takes 23 ms.
+
+Repeated faults with full caches were far worse. The run was ended after 7 of 16 faults, for lack of time, and a second one after
+one cutoff. Neither had an error, a wrong answer, a false eviction, or more than 0.8% steal time during a fault.
+
+```sh
+PYTHONPATH=tools python3 -m performance.failover --dir NEW_DIR --rate 280000 --saturation-seconds 3 --faults 16 \
+    --kinds controller_crash controller_pause controller_crash controller_and_etcd_leader_crash
+```
+
+| Fault | Longest wait before it, ms | Stall, ms | Stall of the rejoin, ms | Mean disk write, ms | GB/s, from the fault | Highest p99, ms |
+|---|---|---|---|---|---|---|
+| Crash | 12 | 347 | 189 | 0.8 | 0.35 | 153 |
+| Pause | 20 | 1,270 | 1,909 | 7.3 | 0.24 | 394 |
+| Crash | 489 | 1,448 | 1,540 | 0.4 | 0.22 | 323 |
+| Crash with the etcd leader | 29 | 1,595 | 3,219 | 6.8 | 0.25 | 990 |
+| Crash | 3,492 | 4,077 | 3,849 | 2.2 | 0.21 | 1,049 |
+| Pause | 37 | 3,843 | 4,090 | 4.5 | 0.17 | 612 |
+| Crash | 4,365 | 5,410 | 15,276 | 1.6 | 0.26 | 3,288 |
+| Cutoff, in the second run | 5 | 819 | 539 | 7.8 | 0.19 | 231 |
+
+The stalls grow from fault to fault, and three crashes began with a backlog. This run had no trace, and the cause is unknown.
+The previous commits and 0.1.0 were not run with this command, so it is also unknown whether these changes contribute.

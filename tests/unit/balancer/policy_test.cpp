@@ -231,13 +231,13 @@ TEST(PolicyTest, UnalignedWritesGetFewerPieces) {
 
 TEST(PolicyTest, StreamThatOutrunsSplitsIsNamed) {
   TrafficSimulation simulation(8, 1, 256);
-  for (VolumeId step = 0; step <= 6; ++step) {
+  for (VolumeId step = 0; step <= 13; ++step) {
     simulation.set_traffic({{.volume_id = kHot + step, .fraction = 0.9}});
-    simulation.run_rounds(2);
+    simulation.run_rounds(1);
   }
   const auto blocks = simulation.load_model.list_hot_blocks(simulation.get_map());
   ASSERT_EQ(blocks.size(), 1);
-  EXPECT_EQ(blocks[0].volume_id, kHot + 6);
+  EXPECT_EQ(blocks[0].volume_id, kHot + 13);
   EXPECT_EQ(blocks[0].block_count, kBlocksPerExtent);
   EXPECT_NEAR(blocks[0].share, 7.2, 0.3);
   simulation.run_rounds(10);

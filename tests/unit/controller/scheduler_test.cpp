@@ -118,10 +118,12 @@ TEST_F(SchedulerTest, LowSpaceLimitsSmallWritesOnlyOfAHeavyVolume) {
   EXPECT_EQ(started_block_counts[1], 2U);
   EXPECT_EQ(started_block_counts[2], 10U);
 
-  scheduler.add_in_flight(WorkClass::kDestage, 10);
-  scheduler.remove_in_flight(WorkClass::kDestage, 10);
+  scheduler.record_destage(10, false);
   EXPECT_FALSE(scheduler.finish_batch());
   EXPECT_EQ(started_block_counts[1], 7U);
+  scheduler.record_destage(32, true);
+  EXPECT_FALSE(scheduler.finish_batch());
+  EXPECT_EQ(started_block_counts[1], 9U);
 }
 
 TEST_F(SchedulerTest, BusyMirrorDelaysOnlyWrites) {
@@ -145,8 +147,7 @@ TEST_F(SchedulerTest, LowSpaceLimitsBulkWritesToHalfOfTheDestageRate) {
   EXPECT_EQ(started_block_counts[2], kLimit);
 
   for (const uint32_t expected_write_count : {1, 1, 2, 2}) {
-    scheduler.add_in_flight(WorkClass::kDestage, kLimit);
-    scheduler.remove_in_flight(WorkClass::kDestage, kLimit);
+    scheduler.record_destage(kLimit, false);
     EXPECT_FALSE(scheduler.finish_batch());
     EXPECT_EQ(started_block_counts[1], expected_write_count * kLimit);
   }

@@ -8,7 +8,7 @@ With 600 idle hosts, 8 controllers and 3 pool nodes used 0.33 cores, against 0.2
 | Wake-ups per second, all nodes | 0.1.0 | Before | After | Change |
 |---|---|---|---|---|
 | Controller shards | 804 | 1,539 | 315 | Below |
-| Probes of etcd members | 0 | 128 | 44 | Every 2 s instead of 0.5 s while the member is up |
+| Probes of etcd members | 0 | 128 | 44 | Every 2 s instead of 0.5 s while the member is up; reverted |
 | Controllers' NBD threads | 80 | 175 | 104 | The barrier relay is checked at map changes and pings, not every 100 ms |
 | Control loops | 2,849 | 2,793-2,942 | 2,949 | None: their ticks and heartbeats detect failures |
 
@@ -26,5 +26,7 @@ which 0.1.0 lacks, remain.
   was 15 ms for 1 s after a request, and then 150 ms. It is now a quarter of the idle time, up to 1 s.
 
 The price: a controller that pauses after 2 s without any request is evicted by the failure timeout of 500 ms, as in
-0.1.0, instead of about 200 ms. An idle cache is scrubbed at a fifth of the rate, and `status` shows a failed etcd member
-up to 1.5 s later.
+0.1.0, instead of about 200 ms. An idle cache is scrubbed at a fifth of the rate.
+
+The slower etcd probes were reverted after these runs. `status` showed a dead member as up for 2 s, and `up` and
+`etcd check-stop` rely on that state: a test's `up` returned before the members had restarted.

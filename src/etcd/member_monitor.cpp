@@ -11,7 +11,6 @@ namespace symblock {
 namespace {
 
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(500);
-constexpr Duration kMinUpProbeInterval = std::chrono::seconds(2);  // While the member is up.
 // Limits each member to 50 probes per second from the whole cluster.
 constexpr Duration kProbeIntervalPerNode = std::chrono::milliseconds(20);
 constexpr int kElectionTimeoutsPerRequest = 7;
@@ -58,10 +57,7 @@ void MemberMonitor::run_probes(size_t member_index, const std::stop_token& stop_
     std::unique_lock lock(mutex_);
     member.status.state = state;
     member.was_probed = true;
-    stop_condition_.wait_for(
-        lock, stop_token,
-        state == EtcdMemberState::kUp ? std::max(interval, kMinUpProbeInterval) : interval,
-        [] { return false; });
+    stop_condition_.wait_for(lock, stop_token, interval, [] { return false; });
   }
 }
 

@@ -149,9 +149,10 @@ class Run:
                 FAULT_KINDS[name].destroys_data or FAULT_KINDS[name].prepare for name in plan):
             self.check_recovery()
         start_time = time.monotonic()
-        for name, victims in plan.items():
+        # Other preparations wait for health ok, which a full pool prevents.
+        for name in sorted(plan, key=lambda name: name == "pool_full"):
             if prepare := FAULT_KINDS[name].prepare:
-                prepare(self.target, victims)
+                prepare(self.target, plan[name])
         faults = {name: contextlib.ExitStack() for name in plan}
         for name, victims in plan.items():
             log_event(f"{name} of {', '.join(victims)}")

@@ -69,9 +69,31 @@ machines' links. Relays, one per 16 nodes and rotating with the version, cost on
 The third row still triples when the cluster doubles. Which machine that is, and whether hosts or nodes
 fetch from it, was not determined.
 
+## Pool nodes committed their own copies
+
+`simulate_scale --controllers 64 --domains 4`, with homes already reporting through the planner:
+
+| Map versions | Until the eviction | Repair | Return |
+|---|---|---|---|
+| Each pool node commits its finished copies | 53 | 71 | 401 |
+| It reports them to the planner | 5 | 8 | 113 |
+
+The threshold of 48 nodes went with it: reports always go to the planner, and 16 nodes are one announcement group. That made the planner
+win more races. With a 1.1 s round trip to etcd, its moves kept 32 controllers from beginning their shutdown, in 12 of 12 seeds of a later build.
+Holding batches for 500 ms after each node's begin passes all 12.
+
+## Suspicions spread to all pairs
+
+On 256 machines, one was cut off for 4 s. In the 30 s after its return, about 80 running nodes were evicted for broken links, and
+the cluster served a fifth of its load. With four domains the same happened without any fault, 311 times. The explanation, from the code:
+the cut-off node suspected all others, and told all of them. Each then monitored every node, listed the late ones as its own suspects,
+and evaluated all observers at each reply. The simulator charges no CPU time, and so passed.
+
+Four changes were made together. Suspects go only to neighbors, and are not passed on. A list of most nodes starts no monitoring.
+A domain is monitored only if none of its monitored nodes answers. An unused link evicts nobody. The same three cutoffs then evicted no other node.
+
 ## Left
 
-The repair after that eviction took 170 to 210 versions and 7 to 9 s, with almost no data to copy. Every node
-commits its own finished copies, and one compare-and-swap wins per round trip. So re-mirroring cannot
-end sooner than the number of nodes times etcd's commit time. Sending those changes to one node, to be
-committed together, would remove that, but transitions are closures and have no wire format.
+Machines with 60% steal time are still evicted now and then. During the repair of a domain that is expensive: seven such evictions
+took only copies offline, and requests waited for up to 30 s. The pause detector spares nodes during a repair, and the rules for broken links and
+unanswered shards do not. Whether these evictions explain the whole stall is not established: some requests waited from the failure on.

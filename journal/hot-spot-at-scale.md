@@ -126,7 +126,23 @@ within 2 s of the first placement and before the load, when 128 processes on 22 
 at once. These runs use `failure_timeout = "2s"`, as those on separate machines did, except for the
 first row.
 
+## The onset
+
+The log starts under a fixed load, on separate machines. Each row is one run.
+
+| Design | Controllers, k ops/s | Lowest total rate | Busiest controller below 1.5 after | Longest wait |
+|---|---|---|---|---|
+| 0.1.0 | 128, 640 | 42% | | 13.9 s |
+| The home reports a slice above 6,000 ops/s at once; late reports count | 128, 640 | 93% over 3 s | 10 s | Not recorded |
+| It also reports an assumed demand while hosts have a backlog | 56, 196 | 94% over 1 s | 2 s | 2.5 s |
+| The same | 128, 640 | 98% over 2 s | 5 s | 3.0 s |
+
+The wrong guess was that a flooded home sees the flood. Its network delivered about 5,000 of the log's 48,000 requests per second,
+so it reported nothing, and the pieces then flooded their next homes. Only the hosts know the demand, and a request carries just one bit of it.
+
+One block in transit per flow, from 256 competing flows of a volume, shortens the home's input queue. Unconditionally it starved the log at saturation
+of 8 controllers, with a p99 of 3 s, so it needs a quarter of the shard's load. Its gain was not measured by itself.
+
 ## Left
 
-The fix has not run with 128 controllers on separate machines. Admissions, admin requests and pool
-repairs still compete with the planner. They could be forwarded too.
+Relief takes about five map versions in sequence, at 15 to 20 per second, and a copy out of the flooded home. Admissions and admin requests still compete with the planner.

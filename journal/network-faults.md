@@ -78,4 +78,19 @@ The drained controller's acknowledgements took 60 ms, against 7.9 ms for its pee
 controllers followed in 23 idle minutes**, at 13.5 to 14.8 ms against 2.0 to 2.4 ms. Those two machines had the most steal
 time since boot, 14% and 3% against 1%, but the cause is not established.
 
-Not measured: loss, reordering, duplication, blocked UDP, one hot slice, overload, and an MTU of 9,000.
+Commit 60cec6c then ran on four storage machines and six host machines of 2 vCPUs, with the same socket buffer limits, 600 hosts and 3,000 volumes.
+Steal time reached 35%, except where stated. Each cell is one run: k ops/s served, and the highest p99 of a host machine.
+
+| Condition | MTU 1,500 | MTU 9,000 |
+|---|---|---|
+| 10,000 ops/s | 10.0, 27 ms | 10.1, 29 ms |
+| 1% loss, 5% reordering and 5% duplication | 9.9, 176 ms | 10.0, 83 ms |
+| UDP blocked during the load | 10.0, 117 ms | 10.0, 116 ms |
+| All hosts write to one shard, 4,800 in flight | 13.8, 1.3 s | 34.8, 0.5 s |
+| 400,000 ops/s for 2 s: 9 and 4 times the capacity | 32 to 47 until the run ended; one drain | 86 to 108, normal after 8 s |
+| 1% loss | **Failed** | |
+| 1% loss, commit 7592841, other machines | 10.0, 46 ms | |
+
+Except in the failed run, every history passed and no node was evicted. In that run two machines had 40 to 65% steal time. One controller's acknowledgements
+took 1.5 s, the cluster's rate fell, and it was drained and then evicted for not answering. Its datagram count had fallen, so its mirror links had probably
+returned to TCP after pauses of 40 ms, where loss limits them. That is not verified, and not fixed. The run was stopped before its last requests had finished, so it has no complete history.

@@ -42,3 +42,35 @@ The first 60 GB run scheduled the second domain's failure 45 s after the first. 
 one copy, so it destroyed both copies of 55 slices. The cluster reported them as offline, made their
 requests wait, and gave no wrong answer. The run was repeated with the second failure after `status`
 was `ok`, which is what the promise covers.
+
+## 0.2.0 with default settings
+
+0.1.0 served 1.44 to 1.77 million ops/s with `failure_timeout = "2s"`. Now the worst machine had about 60% steal time in every run, and the median one 5 to 20%.
+
+| From 30 s, 128 controllers | ops/s | Ceiling | Busiest over the mean, operations |
+|---|---|---|---|
+| 9d12469 | 1.59 million | 0.79 million | 1.33 to 1.58, over 2 s |
+| 7592841, with held mirror records and large batches on TCP | 1.77 million | 1.29 million | 1.33 to 1.44, over 5 s |
+
+The median latency is 21 ms, the p99 1 s, and shards are a third busy: the closed loop's requests wait at a few machines. A controller is
+drained about every 4 s, and the next slowest then sets the rate. The balancer never stops moving slices, so **P5 is missed at saturation**.
+The drained controllers explain 0.08 of the ratio. No fix was built.
+
+Packets per operation, at 8 controllers on one set of machines, in seconds 10 to 14 of one run each. These switches were not committed.
+
+| Design | Packets in, out | k ops/s | Worst steal time |
+|---|---|---|---|
+| 60cec6c, two runs | 2.2, 2.0; 2.0, 1.8 | 141; 160 | 38%; 43% |
+| Mirror links on TCP | 1.4, 1.3 | 185 | 40% |
+| And a shard sleeps 600 µs per batch | 1.4, 1.2 | 134 | 60% |
+| Segments held for a sixth of the round trip | 2.0, 1.8 | 118 | 58% |
+| And batches above 10 KiB on TCP | 2.1, 1.7 | 88 | 63% |
+| And no queries within 100 ms | 1.3, 1.2 | 153 | 63% |
+| Instead of that, hosts on TCP | 1.4, 1.3 | 171 | 28% |
+
+TCP saves a third of the packets at this MTU of 60,000, but the rate follows the steal time more than the design. That set's ceiling was 186,000.
+Another set of 8 served 69,000 with 7592841, at a ceiling of 114,000. So 128 controllers have 78 to 161% of linear, depending on the set.
+
+Two mistakes in the method: killing a load generator truncates its history, and the checker then reports the missing writes as invented data. And with
+pool nodes of 7 GiB, a takeover of 24 GB on 56 controllers destaged at full speed and stalled requests for 40 s, as the pool's limit on dirty blocks predicts.
+With 26 GiB there was little destage.

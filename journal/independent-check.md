@@ -228,6 +228,40 @@ Two runs of `promise_check` from 0eccebd, with a fixed failure timeout of 500 ms
 This check is incomplete. It did not cover combined requests, adaptive failure timeouts, drains of slow
 nodes, P5, the `streaming` workload, the fault campaign, the PostgreSQL check, or later commits.
 
+## Fifth check: the paged index, copy threads and four partners
+
+These runs used the release build of 0f85e4b, side by side on one machine, at load averages of up to 111
+on 32 cores. No checked history had a violation. A *small index* is an `index_cache_size` of 64 KiB. The tools
+have no option for that, nor has `promise_check` for the adaptive failure timeout, so a wrapper set both.
+
+| Tool | Seed | Configuration | Faults | Requests | Longest wait |
+|---|---|---|---|---|---|
+| `promise_check` | 17003 | `spanning`, 5 controllers of 2 shards | 103 | 223,135 | 23.1 s |
+| | 17004 | `streaming`, small index | 105 | 187,866 | 8.6 s |
+| | 17005 | `mixed`, small index, mostly damaged blocks and restarts | 24 | 154,840 | 7.1 s |
+| | 17011 to 17014 | All three, small index, adaptive timeout, a destage age of 30 s | 16 | 197,336 | 5.9 s |
+| | 17002 | `mixed`, 6 controllers of 2 shards, 4 faults at once, small index, adaptive timeout | 96 | 333,456 | 8.9 s |
+| | 17008 | `mixed`, 24 controllers, small index, crashes and shutdowns | 17 | 73,160 | 10.7 s |
+| | 17009 | `mixed`, full pools of 2 shards, small index, adaptive timeout | 12 | 100,824 | 5.7 s |
+| `fault_campaign` | 17006 | Each kind once, moves, flushes, small index | 34 | 2,048,833 | 10.1 s |
+| | 17007 | Overlapping faults, moves, 6 controllers | 69 | 4,743,633 | 10.0 s |
+
+| Promise | Evidence |
+|---|---|
+| P1 to P3, P6, retries, fences, moves, shutdowns, removals, no error while a copy survives | The histories above. `promise_check` injected each of its 70 kinds of fault, including damaged caches and datagram faults. |
+| P4, P7, idle volumes survive a loss of caches | Each completed `promise_check` run ended with three losses. One of them destroyed every cache. |
+| P7 | `postgres_check`, seed 17001: 20 losses of every cache, 11 of them with a crash of the pool, and 20 of two caches. All 43,022 commits survived, and `e2fsck`, `pg_amcheck` and `pg_checksums` found nothing. |
+| P5 | Seeds 17021 to 17023. The worst ratio after the start, a crash and a rejoin was 1.15 for `hot-reads`, 1.05 for `one-volume` and 1.04 for `log-and-hot-spot`. |
+
+The first run of seed 17002 timed out because of a bug in the check, and its history was not checked. One
+round filled the pool, and then prepared `pool_old_disk`, which waits for health `ok`. A full pool is
+`degraded`. Since 54162c8 the check fills the pool last. Seed 17009 and the second run of 17002 had that
+fix, the latter with 50 rounds instead of 70 for lack of time.
+
+Not covered: separate machines; power losses, so no run shows that a single durable write reaches the disk
+before its reply; failed `fsync` calls, stalled disks, damaged index pages and damaged messages; saturation; the bound on
+the destage age; the upgrade from 0.1.0; and later commits.
+
 ## Changes to existing fault tests
 
 | Commit | Change | Verdict |

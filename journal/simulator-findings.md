@@ -150,3 +150,10 @@ promise was broken. The checker is stricter than P7 here: it takes a value that 
 | Let the checker allow it | Not built. It would miss every other way in which `recover` could bring cached data online. |
 | Skip parts in lost ranges | Not built. The write would be partial in intact ranges before any operator has accepted that. |
 | Write such parts through to the pool | Chosen. Parts are the only writes that a lost range takes. |
+
+## Both copies of an index page
+
+Seeds 15029771 and 15047545 timed out after the disk fault had damaged both copies of one index page. The node was evicted
+and logged that its data must be moved away, as designed, but the simulated operator never did that. It now does, only if
+the injected damage covers both copies and the node stays evicted. Erasing the disk automatically was rejected, because
+it may hold the only replica of other data. Rebuilding just that extent would avoid the eviction, and is not built.

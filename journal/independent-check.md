@@ -288,3 +288,7 @@ the destage age; the upgrade from 0.1.0; and later commits.
 | 485ed1b | The promise check reads a full pool whenever its reserve exceeds the caches. | Stricter. Seeds 12007 and 13007 made that read in 7 rounds that had crashed two or all controllers. |
 | 39d4b5c | `fault.corrupt_disk` allows `EIO` in the blocks in flight when a controller and a pool node crash. | Weaker than its cause requires: seed 358648 exempted 264 of 1,062 written blocks for one failed request. |
 | 0ea8f82 | That exemption covers only blocks that were corrupted. | Justified, since no copy of the acknowledged data is left. Random seeds still fail without `pool.await_intact_copy`. |
+
+PostgreSQL then went through three power losses of five separate machines, on the same build. After each `recover`, none
+of the 5,540 confirmed commits was missing, and `pg_amcheck` and `e2fsck` were clean. Those machines' disks keep `O_DIRECT`
+writes at a power loss, so the run does not show that `RWF_DSYNC` flushes a disk's volatile cache.

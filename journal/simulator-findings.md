@@ -153,7 +153,7 @@ promise was broken. The checker is stricter than P7 here: it takes a value that 
 
 ## Both copies of an index page
 
-Seeds 15029771 and 15047545 timed out after the disk fault had damaged both copies of one index page. The node was evicted
+Three of 100,000 seeds (15029771, 15047545, 15068533) timed out after the disk fault had damaged both copies of one index page. The node was evicted
 and logged that its data must be moved away, as designed, but the simulated operator never did that. It now does, only if
 the injected damage covers both copies and the node stays evicted. Erasing the disk automatically was rejected, because
 it may hold the only replica of other data. Rebuilding just that extent would avoid the eviction, and is not built.

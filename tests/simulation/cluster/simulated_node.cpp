@@ -201,6 +201,15 @@ class SimulatedNode::Instance final : public ControlPort {
 
 namespace {
 
+std::vector<uint64_t> list_slot_offsets(Disk& disk) {
+  std::vector<uint64_t> offsets;
+  const uint64_t end_offset = disk.list_allocated_offsets().back() + kBlockSize;
+  for (uint64_t offset = pool::kLogOffset; offset < end_offset; offset += pool::kSlotSize) {
+    offsets.push_back(offset);
+  }
+  return offsets;
+}
+
 pool::SlotHeader read_slot_header(Disk& disk, uint64_t slot_offset) {
   const ByteSpan block = disk.get_block(slot_offset / kBlockSize * kBlockSize);
   return load_value<pool::SlotHeader>(&block[slot_offset % kBlockSize]);
@@ -342,7 +351,7 @@ std::vector<BlockAddress> SimulatedNode::corrupt_random_block() {
     const pool::SlotHeader header = read_slot_header(disk, slot_offset);
     addresses.push_back(header.address);
     if (header.address.volume_id == 0 && header.version != 0)
-      corrupt_page_offsets_[header.version].insert(slot_offset);
+      corrupt_page_offsets_[{&disk, header.version}].insert(slot_offset);
   }
   disk.corrupt_block(offset);
   has_corrupt_blocks_ = true;
@@ -351,14 +360,20 @@ std::vector<BlockAddress> SimulatedNode::corrupt_random_block() {
 
 bool SimulatedNode::has_destroyed_index_page() const {
   return std::ranges::any_of(corrupt_page_offsets_, [](const auto& entry) {
-    return entry.second.size() >= pool::kPageCopyCount;
+    const auto& [disk, version] = entry.first;
+    std::set<uint64_t> offsets = entry.second;
+    for (const uint64_t offset : list_slot_offsets(*disk)) {
+      if (read_slot_header(*disk, offset).version == version) offsets.insert(offset);
+    }
+    // An unused copy may separate the two. More than that means that the page was written again.
+    return offsets.size() >= pool::kPageCopyCount && offsets.size() <= pool::kPageCopyCount + 1 &&
+           entry.second.contains(*offsets.begin()) && entry.second.contains(*offsets.rbegin());
   });
 }
 
 void SimulatedNode::corrupt_stored_block(const BlockAddress& address) {
   for (Disk& disk : disks_) {
-    const uint64_t end_offset = disk.list_allocated_offsets().back() + kBlockSize;
-    for (uint64_t offset = pool::kLogOffset; offset < end_offset; offset += pool::kSlotSize) {
+    for (const uint64_t offset : list_slot_offsets(disk)) {
       if (read_slot_header(disk, offset).address != address) continue;
       disk.corrupt_byte(offset + sizeof(pool::SlotHeader), std::byte{1});
       has_corrupt_blocks_ = true;

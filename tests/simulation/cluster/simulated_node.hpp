@@ -97,7 +97,8 @@ class SimulatedNode {
   std::vector<Disk> disks_;
   ByteVector saved_map_;
   bool has_corrupt_blocks_ = false;
-  std::map<WriteVersion, std::set<uint64_t>> corrupt_page_offsets_;  // Slots, by page version.
+  // The offsets of damaged slots, by disk and page version.
+  std::map<std::pair<Disk*, WriteVersion>, std::set<uint64_t>> corrupt_page_offsets_;
   std::vector<uint64_t> storage_incarnations_;  // Those that have used the current storage.
   std::unique_ptr<Instance> instance_;
 };

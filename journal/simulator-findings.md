@@ -157,3 +157,7 @@ Three of 100,000 seeds (15029771, 15047545, 15068533) timed out after the disk f
 and logged that its data must be moved away, as designed, but the simulated operator never did that. It now does, only if
 the injected damage covers both copies and the node stays evicted. Erasing the disk automatically was rejected, because
 it may hold the only replica of other data. Rebuilding just that extent would avoid the eviction, and is not built.
+
+An independent review found that condition still too loose. It counts both slots that a damaged disk block overlaps,
+although only one has the flipped bit, and it counts obsolete pages. It should require that the page is still referenced
+and that both copies fail validation. Until then, these seeds do not rule out a failed fallback to an intact copy.

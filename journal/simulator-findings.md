@@ -154,10 +154,12 @@ promise was broken. The checker is stricter than P7 here: it takes a value that 
 ## Both copies of an index page
 
 Three of 100,000 seeds (15029771, 15047545, 15068533) timed out after the disk fault had damaged both copies of one index page. The node was evicted
-and logged that its data must be moved away, as designed, but the simulated operator never did that. It now does, only if
-the injected damage covers both copies and the node stays evicted. Erasing the disk automatically was rejected, because
+and logged that its data must be moved away, as designed, but the simulated operator never did that. The commit "Let the simulated
+operator replace a disk with a destroyed index page" did so if the injected damage covered both copies and the node stayed
+evicted, and the three seeds then passed. Erasing the disk automatically was rejected, because
 it may hold the only replica of other data. Rebuilding just that extent would avoid the eviction, and is not built.
 
 An independent review found that condition still too loose. It counts both slots that a damaged disk block overlaps,
 although only one has the flipped bit, and it counts obsolete pages. It should require that the page is still referenced
 and that both copies fail validation. Until then, these seeds do not rule out a failed fallback to an intact copy.
+The operator step is therefore reverted, and the three seeds still fail.

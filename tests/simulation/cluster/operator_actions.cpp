@@ -264,26 +264,14 @@ FaultInjector::Undo FaultInjector::corrupt_disk() {
     cluster_.run_for(random_.draw_duration(1ms, 4 * kFailureTimeout));
   }
   cluster_.start_all();
-  try {
-    cluster_.wait_for_redundancy();
-    if (random_.draw_chance(0.3)) {
-      node.kill();
-      node.start();
-      cluster_.wait_for_redundancy();
-    }
-    cluster_.scrub_node(node);
-    cluster_.wait_for_redundancy();
-  } catch (const SimulationFailure& failure) {
-    // A node without any copy of an index page stays evicted until an operator replaces its disk.
-    if (!std::string_view(failure.what()).starts_with("timeout") ||
-        !node.has_destroyed_index_page() || node.is_admitted(*cluster_.get_map())) {
-      throw;
-    }
+  cluster_.wait_for_redundancy();
+  if (random_.draw_chance(0.3)) {
     node.kill();
-    node.erase_storage();
     node.start();
     cluster_.wait_for_redundancy();
   }
+  cluster_.scrub_node(node);
+  cluster_.wait_for_redundancy();
   return nullptr;
 }
 

@@ -201,18 +201,9 @@ class SimulatedNode::Instance final : public ControlPort {
 
 namespace {
 
-std::vector<uint64_t> list_slot_offsets(Disk& disk) {
-  std::vector<uint64_t> offsets;
-  const uint64_t end_offset = disk.list_allocated_offsets().back() + kBlockSize;
-  for (uint64_t offset = pool::kLogOffset; offset < end_offset; offset += pool::kSlotSize) {
-    offsets.push_back(offset);
-  }
-  return offsets;
-}
-
-pool::SlotHeader read_slot_header(Disk& disk, uint64_t slot_offset) {
+BlockAddress read_slot_address(Disk& disk, uint64_t slot_offset) {
   const ByteSpan block = disk.get_block(slot_offset / kBlockSize * kBlockSize);
-  return load_value<pool::SlotHeader>(&block[slot_offset % kBlockSize]);
+  return load_value<pool::SlotHeader>(&block[slot_offset % kBlockSize]).address;
 }
 
 }  // namespace
@@ -289,7 +280,6 @@ void SimulatedNode::erase_storage() {
   }
   for (Disk& disk : disks_) disk.erase();
   has_corrupt_blocks_ = false;
-  corrupt_page_offsets_.clear();
   storage_incarnations_.clear();
 }
 
@@ -347,34 +337,19 @@ std::vector<BlockAddress> SimulatedNode::corrupt_random_block() {
   std::vector<BlockAddress> addresses;
   for (const uint64_t position : {offset, offset + kBlockSize - 1}) {
     if (position < pool::kLogOffset) continue;
-    const uint64_t slot_offset = position - (position - pool::kLogOffset) % pool::kSlotSize;
-    const pool::SlotHeader header = read_slot_header(disk, slot_offset);
-    addresses.push_back(header.address);
-    if (header.address.volume_id == 0 && header.version != 0)
-      corrupt_page_offsets_[{&disk, header.version}].insert(slot_offset);
+    addresses.push_back(
+        read_slot_address(disk, position - (position - pool::kLogOffset) % pool::kSlotSize));
   }
   disk.corrupt_block(offset);
   has_corrupt_blocks_ = true;
   return addresses;
 }
 
-bool SimulatedNode::has_destroyed_index_page() const {
-  return std::ranges::any_of(corrupt_page_offsets_, [](const auto& entry) {
-    const auto& [disk, version] = entry.first;
-    std::set<uint64_t> offsets = entry.second;
-    for (const uint64_t offset : list_slot_offsets(*disk)) {
-      if (read_slot_header(*disk, offset).version == version) offsets.insert(offset);
-    }
-    // An unused copy may separate the two. More than that means that the page was written again.
-    return offsets.size() >= pool::kPageCopyCount && offsets.size() <= pool::kPageCopyCount + 1 &&
-           entry.second.contains(*offsets.begin()) && entry.second.contains(*offsets.rbegin());
-  });
-}
-
 void SimulatedNode::corrupt_stored_block(const BlockAddress& address) {
   for (Disk& disk : disks_) {
-    for (const uint64_t offset : list_slot_offsets(disk)) {
-      if (read_slot_header(disk, offset).address != address) continue;
+    const uint64_t end_offset = disk.list_allocated_offsets().back() + kBlockSize;
+    for (uint64_t offset = pool::kLogOffset; offset < end_offset; offset += pool::kSlotSize) {
+      if (read_slot_address(disk, offset) != address) continue;
       disk.corrupt_byte(offset + sizeof(pool::SlotHeader), std::byte{1});
       has_corrupt_blocks_ = true;
     }

@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -53,8 +52,6 @@ class SimulatedNode {
   // Flips a bit in one stored block of a pool node.
   // Returns the addresses in the headers of the log slots that the disk block overlaps.
   std::vector<BlockAddress> corrupt_random_block();
-  // Whether those disk blocks have overlapped every copy of one index page.
-  [[nodiscard]] bool has_destroyed_index_page() const;
   // Flips a bit in each version of the block at `address` that a pool node stores.
   void corrupt_stored_block(const BlockAddress& address);
   // Whether the storage has been erased or rolled back since `incarnation` of this node used it.
@@ -97,8 +94,6 @@ class SimulatedNode {
   std::vector<Disk> disks_;
   ByteVector saved_map_;
   bool has_corrupt_blocks_ = false;
-  // The offsets of damaged slots, by disk and page version.
-  std::map<std::pair<Disk*, WriteVersion>, std::set<uint64_t>> corrupt_page_offsets_;
   std::vector<uint64_t> storage_incarnations_;  // Those that have used the current storage.
   std::unique_ptr<Instance> instance_;
 };

@@ -7,10 +7,9 @@
 
 namespace symblock {
 
-// This release speaks every version in this range. Peers use the highest one that both speak, so a
-// release that raises kProtocolVersion keeps its predecessor's in the range.
-inline constexpr uint16_t kMinProtocolVersion = 2;
-inline constexpr uint32_t kProtocolVersion = 2;
+// This release speaks every version in this range. Peers use the highest one that both speak.
+inline constexpr uint16_t kMinProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 3;
 inline constexpr uint32_t kMaxFrameBodySize = kMaxRequestSize + kExtentSize;
 
 enum class MessageType : uint16_t {

@@ -40,7 +40,7 @@ enum class AdminOperation : uint8_t {
   // within half of the failure timeout. It needs no map database.
   kGetMetrics = 2,
   // name (the owner), count, owner_node, host_name. The IDs are consecutive, from
-  // AdminReply::first_id.
+  // AdminReply::first_id. A library also sets is_library, and ids: its process's open sessions.
   kOpenSessions = 3,
   // ids, and every session of host_name whose owner is `name`. Returns once no write of theirs can
   // take effect. names are for the audit log.
@@ -103,6 +103,7 @@ struct AdminRequest {
   std::string host_name;  // In a host's request, the controller sets it to that host.
   GrantMode grant_mode = GrantMode::kExclusive;
   AttachmentUpdate attachments;
+  bool is_library = false;
   std::vector<OpenVolume> open_volumes;
 };
 

@@ -10,6 +10,7 @@
 #include "map/mark_transitions.hpp"
 #include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
+#include "map/session_barriers.hpp"
 
 namespace symblock {
 namespace {
@@ -72,7 +73,10 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     case AdminOperation::kOpenSessions:
       return open_sessions(editor, request.name, request.owner_node, request.count,
                            request.host_name)
-          .map(set_first_id);
+          .map([&](SessionId id) {
+            first_id = id;
+            if (request.is_library) raise_session_barriers(editor, id, request.ids);
+          });
     case AdminOperation::kCloseSessions: {
       const std::set<SessionId> ids(request.ids.begin(), request.ids.end());
       const Host* host = editor.get_map().find_host(request.host_name);

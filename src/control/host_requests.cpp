@@ -38,7 +38,8 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
              .ids = std::move(request.ids),
              .count = request.count,
              .host_name = host.name,
-             .attachments = std::move(request.attachments)};
+             .attachments = std::move(request.attachments),
+             .is_library = request.is_library};
   if (operation == AdminOperation::kRenewSessions && request.ids.empty()) return {};
   if (pending_count >= kMaxBurstCount) {
     return make_error(EBUSY, "host {:?} has {} unanswered requests", host.name, pending_count);

@@ -198,6 +198,14 @@ struct Grant {
   VolumeId volume_id = 0;
   bool is_writable = false;
   MapVersion since_version = 0;  // The map version that last changed is_writable.
+  // The map version that created the grant, or last made it read-only. An older handle may still
+  // hold a write that a revocation has forbidden.
+  MapVersion min_open_version = 0;
+
+  // Whether a handle or an NBD connection that was opened at `open_version` may write.
+  [[nodiscard]] bool allows_writes(MapVersion open_version) const {
+    return is_writable && open_version >= min_open_version;
+  }
 };
 
 // A machine with its own key, which reaches only the volumes granted to it.
@@ -218,6 +226,8 @@ struct Session {
   std::string owner_name;  // The host, for display and for closing a restarted agent's sessions.
   NodeId owner_node = 0;   // If not 0, the controller whose eviction closes the session.
   HostId host_id = 0;      // The host whose grants apply. With 0, it reaches every volume.
+  // Not 0 for a library's session, whose writes are refused in frames of an older map version.
+  MapVersion barrier_version = 0;
 };
 
 using AttachmentId = uint64_t;  // Random.

@@ -131,10 +131,13 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
       if (!is_writable) host.restriction_version = map.version;
       for (Grant& grant : host.grants) {
         if (ids.erase(grant.volume_id) != 0 && grant.is_writable != is_writable) {
-          grant = {grant.volume_id, is_writable, map.version};
+          grant = {grant.volume_id, is_writable, map.version,
+                   is_writable ? grant.min_open_version : map.version};
         }
       }
-      for (const VolumeId id : ids) host.grants.push_back({id, is_writable, map.version});
+      for (const VolumeId id : ids) {
+        host.grants.push_back({id, is_writable, map.version, map.version});
+      }
       std::ranges::sort(host.grants, {}, &Grant::volume_id);
       return check_grant_count(map, host);
     });

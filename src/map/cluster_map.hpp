@@ -182,6 +182,7 @@ struct Volume {
   // A write was damaged in every cache, and no flush has failed for it (map/write_damage.hpp).
   bool has_unreported_damage = false;
   MapVersion damage_version = 0;  // The map version that last recorded or reported such damage.
+  MapVersion seal_version = 0;    // The map version that sealed it for its deletion, or 0.
 };
 
 // A map version for each kind of loss (map/data_loss.hpp).

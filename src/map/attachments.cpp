@@ -11,17 +11,30 @@
 namespace symblock {
 namespace {
 
+// A host must not reserve a name by which it could not open the volume.
+bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& attachment) {
+  const Volume* volume = map.find_volume(attachment.volume_id);
+  if (volume == nullptr) return false;
+  if (const Host* host = map.find_host(host_id)) {
+    const Grant* grant = host->find_grant(volume->id);
+    if (grant == nullptr || (attachment.is_writable && !grant->is_writable)) return false;
+  }
+  return volume->name == attachment.export_name ||
+         std::ranges::any_of(list_attachments(map, volume->id), [&](const Attachment* other) {
+           return other->host_id == host_id && other->export_name == attachment.export_name;
+         });
+}
+
 void add_attachments(MapEditor& editor, const Session& session,
                      std::span<const Attachment> attachments) {
   const ClusterMap& map = editor.get_map();
-  const Host* host = map.find_host(session.host_id);
   size_t host_count = std::ranges::count(std::views::values(*map.attachments), session.host_id,
                                          &Attachment::host_id);
   for (Attachment attachment : attachments) {
-    const bool is_allowed = host == nullptr || (host->find_grant(attachment.volume_id) != nullptr &&
-                                                host_count < kMaxHostAttachmentCount);
-    if (!is_allowed || map.attachments->size() >= kMaxAttachmentCount ||
-        map.attachments->contains(attachment.id) || !check_name(attachment.export_name, "export")) {
+    if ((session.host_id != 0 && host_count >= kMaxHostAttachmentCount) ||
+        map.attachments->size() >= kMaxAttachmentCount ||
+        map.attachments->contains(attachment.id) ||
+        !is_export_allowed(map, session.host_id, attachment)) {
       continue;
     }
     attachment.session_id = session.id;

@@ -20,7 +20,8 @@ struct Reconnection {
 // What has happened to one session's connections. An ID that is not the session's is ignored.
 struct AttachmentUpdate {
   // Only id, volume_id, export_name, is_writable and process_id are used. One is skipped if the
-  // host has no grant of the volume, or if it would exceed a limit.
+  // host lacks that access, if the name is not the volume's for that host, or if it would exceed a
+  // limit.
   std::vector<Attachment> opened;
   std::vector<Reconnection> reconnections;
   std::vector<AttachmentId> closed_ids;       // By the client.

@@ -33,6 +33,12 @@ Identity ClusterAccess::get_identity() const {
           .credential = options_.credential};
 }
 
+void ClusterAccess::handle_tick() {
+  maintain_session();
+  start_fetch();
+  if (session_ != nullptr) session_->handle_tick();
+}
+
 void ClusterAccess::maintain_session() {
   const MapPointer map = store_.get_map();
   if (session_ != nullptr) {
@@ -114,25 +120,30 @@ void ClusterAccess::submit(AdminRequest request,
 }
 
 uint64_t ClusterAccess::request_fetch() {
-  const bool is_fetching = requested_fetch_count_ != finished_fetch_count_;
-  requested_fetch_count_ = finished_fetch_count_ + (is_fetching ? 2 : 1);
-  if (!is_fetching) start_fetch();
-  return requested_fetch_count_;
+  const uint64_t number = finished_fetch_count_ + (is_fetching_ ? 2 : 1);
+  requested_fetch_count_ = std::max(requested_fetch_count_, number);
+  start_fetch();
+  return number;
 }
 
 void ClusterAccess::start_fetch() {
+  if (finished_fetch_count_ == requested_fetch_count_ || std::exchange(is_fetching_, true)) return;
   admin_client_.submit({.operation = AdminOperation::kFetchMap}, options_.map_fetch_timeout,
                        [this](const Result<AdminReply>& reply) {
-                         has_last_fetch_failed_ = !reply;
-                         if (!reply) ping_controller();
-                         if (++finished_fetch_count_ != requested_fetch_count_) start_fetch();
+                         is_fetching_ = false;
+                         fetch_failure_ = reply ? "" : reply.error().message;
+                         if (!reply && reply.error().code == EACCES)
+                           denial_time_ = reactor_.get_time();
+                         if (!reply) return;
+                         ++finished_fetch_count_;
+                         start_fetch();
                        });
 }
 
-void ClusterAccess::ping_controller() {
-  ++pending_ping_count_;
-  admin_client_.submit({.operation = AdminOperation::kRenewSessions}, AdminClient::kNoTimeout,
-                       [this](const Result<AdminReply>& /*reply*/) { --pending_ping_count_; });
+std::string ClusterAccess::describe_wait() const {
+  if (!fetch_failure_.empty()) return "cannot fetch the map, which needs etcd: " + fetch_failure_;
+  if (session_ == nullptr) return "the server has no session";
+  return "the cluster has not recorded the connection";
 }
 
 }  // namespace symblock::nbd

@@ -28,8 +28,9 @@ class ClusterAccess {
                 Startup& startup, WriteOrder::Registry& write_orders, RequestMetrics& metrics,
                 std::function<void()> handle_session_close);
 
-  // Opens a session if there is none. Call it periodically.
-  void maintain_session();
+  // Opens a session if there is none, and repeats failed requests. Call it at the start, and then
+  // once per NbdOptions::check_interval.
+  void handle_tick();
   // Returns null while there is no session.
   [[nodiscard]] NbdSession* get_session() const { return session_.get(); }
   [[nodiscard]] const std::string& get_host_name() const { return host_name_; }
@@ -39,17 +40,18 @@ class ClusterAccess {
 
   // Returns the number of a map fetch that starts after this call.
   uint64_t request_fetch();
-  // A fetch that times out is finished too, so that known volumes can be opened without etcd.
+  // A fetch that fails is repeated, so this needs etcd.
   [[nodiscard]] bool is_fetch_finished(uint64_t number) const {
     return finished_fetch_count_ >= number;
   }
-  [[nodiscard]] bool has_last_fetch_failed() const { return has_last_fetch_failed_; }
-  // Whether a fetch has failed, and no controller has sent its own map since.
-  [[nodiscard]] bool is_map_unconfirmed() const { return pending_ping_count_ != 0; }
+  // Whether the controllers have refused the server's key since `time`.
+  [[nodiscard]] bool is_denied_since(Timestamp time) const { return denial_time_ > time; }
+  // Returns why a handshake cannot continue at present.
+  [[nodiscard]] std::string describe_wait() const;
 
  private:
+  void maintain_session();
   void start_fetch();
-  void ping_controller();
   void close_stale_sessions();
   void open_session(NodeId owner_node);
   void submit(AdminRequest request, std::function<void(const AdminReply&)> handle_success);
@@ -72,8 +74,9 @@ class ClusterAccess {
   std::atomic<bool> has_session_{false};
   uint64_t requested_fetch_count_ = 0;
   uint64_t finished_fetch_count_ = 0;
-  bool has_last_fetch_failed_ = false;
-  uint32_t pending_ping_count_ = 0;
+  bool is_fetching_ = false;
+  Timestamp denial_time_{};
+  std::string fetch_failure_;  // Empty if the last fetch succeeded.
   std::string last_failure_;
   std::unique_ptr<Registration> map_subscription_;
 };

@@ -12,7 +12,7 @@ Result<const Volume*> find_export(const VolumeView& view, std::string_view name)
   const Volume* named_volume = map.find_volume(name);
   for (const auto& [id, attachment] : *map.attachments) {
     if (attachment.host_id != view.get_host_id() || attachment.export_name != name) continue;
-    // Only an attachment that was recorded late can have missed the reservation of its name.
+    // Release 0.2.0 could record an attachment after its name had passed to another volume.
     if (named_volume != nullptr && named_volume->id != attachment.volume_id) {
       return make_error(EACCES,
                         "name {:?} has passed to another volume since a client opened it; stop "

@@ -110,12 +110,9 @@ bool NbdConnection::negotiate(ByteSpan& input) {
       case Negotiation::Step::kNeedsMap:
         fetch_number_ = context_.cluster.request_fetch();
         needs_map_ = true;
-        return false;
-      case Negotiation::Step::kNeedsKnownMap:
         // Over TCP, nbdinfo and qemu-nbd delay their options by 40 to 200 ms per listed export.
-        handshake_start_time_ = context_.reactor.get_time();
-        needs_map_ = true;
-        break;
+        if (negotiation_.has_listed_exports()) handshake_start_time_ = context_.reactor.get_time();
+        return false;
       case Negotiation::Step::kClose:
         is_closing_ = true;
         return false;
@@ -138,24 +135,20 @@ Attachment NbdConnection::describe_attachment() const {
 
 void NbdConnection::start_attachment() {
   attachment_id_ = context_.cluster.get_session()->attachments.record_open(describe_attachment());
-  attachment_deadline_ = context_.reactor.get_time();
-  if (!context_.cluster.has_last_fetch_failed()) {
-    attachment_deadline_ += context_.options.map_fetch_timeout;
-  }
 }
 
+// Only a committed attachment shows that the name is current, and keeps it from being reused.
 bool NbdConnection::finish_negotiation(ByteSpan& input) {
   AttachmentRecorder& attachments = context_.cluster.get_session()->attachments;
-  const bool is_pending = attachments.is_open_pending(attachment_id_);
-  if (is_pending && context_.reactor.get_time() < attachment_deadline_) return false;
+  if (attachments.is_open_pending(attachment_id_)) return false;
   const MapPointer map = context_.store.get_map();
   const Attachment* attachment = map->find_attachment(attachment_id_);
-  if (const auto checked = check_export(*map, !is_pending && attachment == nullptr); !checked) {
+  if (const auto checked = check_export(*map, attachment == nullptr); !checked) {
     attachments.record_close(std::exchange(attachment_id_, 0), /*is_interrupted=*/false);
     is_closing_ = negotiation_.refuse_export(checked.error()) == Negotiation::Step::kClose;
     return !is_closing_ && negotiate(input);
   }
-  start_transmission(attachment != nullptr ? attachment->since_version : 0, input.size());
+  start_transmission(attachment->since_version, input.size());
   return transmit(input);
 }
 
@@ -175,9 +168,11 @@ Result<void> NbdConnection::check_export(const ClusterMap& map, bool is_attachme
                       target.name);
   }
   if (!is_attachment_refused) return {};
-  return make_error(ENOSPC,
-                    "cannot attach volume {:?}: the limit is {} attachments, and {} per host",
-                    target.name, kMaxAttachmentCount, kMaxHostAttachmentCount);
+  return make_error(
+      ENOSPC,
+      "cannot attach volume {:?}: its grant has just changed, or there are {} "
+      "attachments, or {} of this host; 'symblock volume detach' erases interrupted ones",
+      target.name, kMaxAttachmentCount, kMaxHostAttachmentCount);
 }
 
 void NbdConnection::start_transmission(MapVersion attach_version, size_t unconsumed_size) {
@@ -204,7 +199,6 @@ void NbdConnection::start_transmission(MapVersion attach_version, size_t unconsu
   if (is_rule_enabled("nbd.revoke_early_input")) {
     order->revoke_input(unconsumed_size + socket_->measure_undelivered_input());
   }
-  is_export_unconfirmed_ = attach_version == 0;
   negotiation_.accept_export();
   transmission_.emplace(
       *socket_, target, session.client, context_.pool, order, [this] { close(); }, context_.reactor,
@@ -227,17 +221,6 @@ void NbdConnection::end_attachment_if_closed() {
 }
 
 bool NbdConnection::transmit(ByteSpan& input) {
-  if (is_export_unconfirmed_) {
-    if (context_.cluster.is_map_unconfirmed()) return false;
-    is_export_unconfirmed_ = false;
-    const auto checked = check_export(*context_.store.get_map(), /*is_attachment_refused=*/false);
-    if (!checked) {
-      context_.record_refusal(checked.error().message);
-      releases_name_ = true;  // The client has not used the volume.
-      close();
-      return false;
-    }
-  }
   const Transmission::Step step = transmission_->consume_input(input);
   if (step == Transmission::Step::kRevoked) {
     context_.record_refusal(
@@ -255,8 +238,12 @@ void NbdConnection::check_timeouts() {
   if (socket_ == nullptr) return end_attachment_if_closed();
   const Timestamp now = context_.reactor.get_time();
   if (!transmission_) {
-    if (now - handshake_start_time_ < context_.options.handshake_timeout) return;
+    const bool is_denied = needs_map_ && context_.cluster.is_denied_since(handshake_start_time_);
+    if (!is_denied && now - handshake_start_time_ < context_.options.handshake_timeout) return;
     record_probe("nbd.handshake_timeout");
+    if (needs_map_ || attachment_id_ != 0) {
+      context_.record_refusal(context_.cluster.describe_wait());
+    }
     close();
   } else if (!transmission_->is_waiting_for_client()) {
     progress_time_ = now;

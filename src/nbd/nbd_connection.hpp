@@ -79,9 +79,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   size_t backlog_position_ = 0;
   uint64_t fetch_number_ = 0;       // Of the negotiation's newest map fetch.
   AttachmentId attachment_id_ = 0;  // From the choice of an export until the last request's end.
-  Timestamp attachment_deadline_{};
-  bool releases_name_ = false;          // Otherwise the close leaves an interrupted attachment.
-  bool is_export_unconfirmed_ = false;  // It was looked up in a map of unknown age.
+  bool releases_name_ = false;      // Otherwise the close leaves an interrupted attachment.
   bool needs_map_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;  // Ignores input, and closes once everything is answered.

@@ -27,6 +27,9 @@ struct NbdServer::SharedState {
 
 namespace {
 
+// Per thread and tick, so that a client cannot flood the log.
+constexpr size_t kMaxLoggedReasonCount = 64;
+
 // The clients that act as one host. They have their own session, so a fence affects only them.
 struct ClientGroup {
   ClientGroup(Reactor& reactor, NbdServer::SharedState& state, const std::string& host_name,
@@ -39,7 +42,7 @@ struct ClientGroup {
                 }),
         context{reactor, state.store,         state.options, state.write_orders,       cluster,
                 pool,    waiting_connections, metrics,       std::move(record_refusal)} {
-    cluster.maintain_session();
+    cluster.handle_tick();
   }
 
   void remove_finished() { connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_finished)); }
@@ -121,20 +124,20 @@ class ThreadWorker final : public NbdServer::Worker {
   }
 
   void record_refusal(std::string reason) {
-    ++refused_count_;
-    refusal_reason_ = std::move(reason);
+    if (refusal_counts_.size() >= kMaxLoggedReasonCount && !refusal_counts_.contains(reason)) {
+      reason = "too many different reasons to log";
+    }
+    ++refusal_counts_[std::move(reason)];
   }
 
   void handle_tick() {
     for (auto& [host_name, group] : groups_) {
-      group.cluster.maintain_session();
-      if (nbd::NbdSession* session = group.cluster.get_session()) session->handle_tick();
+      group.cluster.handle_tick();
       for (nbd::NbdConnection& connection : group.connections) connection.check_timeouts();
       group.remove_finished();
     }
-    if (refused_count_ != 0) {
-      spdlog::warn("refused {} NBD connections: {}", std::exchange(refused_count_, 0),
-                   refusal_reason_);
+    for (const auto& [reason, count] : std::exchange(refusal_counts_, {})) {
+      spdlog::warn("refused {} NBD connections: {}", count, reason);
     }
   }
 
@@ -145,8 +148,7 @@ class ThreadWorker final : public NbdServer::Worker {
   nbd::WaitingList waiting_connections_;
   std::map<std::string, ClientGroup> groups_;  // By host. Each is created for its first client.
   ClientGroup& own_group_;
-  uint64_t refused_count_ = 0;
-  std::string refusal_reason_;
+  std::map<std::string, uint64_t> refusal_counts_;  // By reason, since the last tick.
   std::unique_ptr<Registration> batch_hook_;
   std::unique_ptr<Registration> timer_;
   std::vector<std::unique_ptr<Registration>> listeners_;

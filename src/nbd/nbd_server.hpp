@@ -39,7 +39,7 @@ struct NbdOptions {
   std::function<bool(uint32_t process_id)> has_process_exited;
 
   Duration handshake_timeout = std::chrono::seconds(30);
-  // After this time, negotiation continues with the last known map, or without its attachment.
+  // After this time, a fetch of the map is repeated.
   Duration map_fetch_timeout = std::chrono::seconds(3);
   // While a request waits for max_thread_bytes, a connection is closed if its client has neither
   // continued a write nor read its replies for this long.

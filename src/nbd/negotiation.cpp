@@ -59,10 +59,7 @@ Negotiation::Step Negotiation::consume_input(ByteSpan& input, const VolumeView* 
     return discard_option(input);
   }
   if (data.size() < header->length) return Step::kNeedsInput;
-  if (needs_map(option_) && view == nullptr) {
-    // The client describes the exports that it has listed, of which there may be thousands.
-    return option_ == kOptionInfo && has_listed_exports_ ? Step::kNeedsKnownMap : Step::kNeedsMap;
-  }
+  if (needs_map(option_) && view == nullptr) return Step::kNeedsMap;
   input = data.subspan(header->length);
   return handle_option(data.first(header->length), view);
 }
@@ -158,8 +155,9 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
   if (!lookup) return refuse_export(lookup.error());
   const Volume* volume = *lookup;
   // NBD_OPT_GO must repeat what the NBD_OPT_INFO before it said, even after a resize.
-  if (option_ == kOptionInfo || volume->id != described_volume_id)
+  if (option_ == kOptionInfo || volume->id != described_volume_id || *name != export_.name) {
     select_export(*name, *volume, view);
+  }
   described_volume_id_ = volume->id;
 
   while (const auto request = consume_value<Uint16>(data)) {

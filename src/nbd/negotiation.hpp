@@ -30,12 +30,11 @@ struct Export {
 class Negotiation {
  public:
   enum class Step : uint8_t {
-    kContinue,       // Call again.
-    kNeedsInput,     // Call again with more input.
-    kNeedsMap,       // Call again with a map that was fetched after this call.
-    kNeedsKnownMap,  // Call again with a map that is at least as new as the previous one.
-    kSelected,       // The client has chosen an export. Call accept_export or refuse_export.
-    kClose,          // Close the connection once its output is sent.
+    kContinue,    // Call again.
+    kNeedsInput,  // Call again with more input.
+    kNeedsMap,    // Call again with a map that was fetched after this call.
+    kSelected,    // The client has chosen an export. Call accept_export or refuse_export.
+    kClose,       // Close the connection once its output is sent.
   };
 
   // Sends the greeting.
@@ -46,6 +45,7 @@ class Negotiation {
   Step consume_input(ByteSpan& input, const VolumeView* view);
 
   [[nodiscard]] const Export& get_export() const { return export_; }
+  [[nodiscard]] bool has_listed_exports() const { return has_listed_exports_; }
   // Ends the handshake.
   void accept_export();
   Step refuse_export(const Error& error);

@@ -91,6 +91,21 @@ TEST_F(AttachmentTest, SessionChangesOnlyItsOwnAttachmentsOfGrantedVolumes) {
   EXPECT_TRUE(is_interrupted(get_map(), *get_map().find_attachment(1)));
 }
 
+TEST_F(AttachmentTest, HostReservesOnlyNamesOfItsVolume) {
+  EXPECT_EQ(apply_update({.opened = {{.id = 2, .volume_id = 1, .export_name = "future"},
+                                     {.id = 3, .volume_id = 1, .export_name = "other"}}}),
+            0);
+  EXPECT_EQ(get_map().attachments->size(), 1U);
+  EXPECT_EQ(apply_transition(rename_volume, "other", "future"), 0);
+}
+
+TEST_F(AttachmentTest, ReadOnlyHostGetsNoWritableAttachment) {
+  EXPECT_EQ(apply_transition(grant_volumes, "host", Names{"disk"}, GrantMode::kReadOnly), 0);
+  EXPECT_EQ(apply_update({.opened = {make_attachment(2), make_attachment(3, false)}}), 0);
+  EXPECT_FALSE(get_map().attachments->contains(2));
+  EXPECT_TRUE(get_map().attachments->contains(3));
+}
+
 TEST_F(AttachmentTest, HostCannotExceedItsLimit) {
   AttachmentUpdate change;
   for (AttachmentId id = 2; id < 10 + kMaxHostAttachmentCount; ++id) {

@@ -1,3 +1,4 @@
+#include "map/catalog_transitions.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
 
 namespace symblock::nbd {
@@ -90,7 +91,7 @@ TEST_F(NegotiationTest, ListsTheAllocationContext) {
               ElementsAre(FieldsAre(kReplyAck, "")));
 }
 
-TEST_F(NegotiationTest, DescribesListedExportsWithoutFetchesOrATimeout) {
+TEST_F(NegotiationTest, DescribesCurrentExportsAfterAListWithoutATimeout) {
   cluster.is_announcing = false;
   RawClient& client = start_negotiation();
   client.exchange_option(kOptionList);
@@ -98,7 +99,7 @@ TEST_F(NegotiationTest, DescribesListedExportsWithoutFetchesOrATimeout) {
   const auto describe_export = [&](const std::string& name) {
     return client.exchange_option(kOptionInfo, encode_string(name) + encode_text(Uint16(0)));
   };
-  EXPECT_EQ(describe_export("second").back().type, kReplyUnknown);
+  EXPECT_EQ(describe_export("second").back().type, kReplyAck);
   for (int index = 0; index < 4; ++index) {
     world.run_for(options.handshake_timeout / 2);
     ASSERT_EQ(describe_export("volume").back().type, kReplyAck);
@@ -119,13 +120,24 @@ TEST_F(NegotiationTest, FindsVolumesThatWereNotAnnounced) {
   EXPECT_EQ(client.exchange_go("third").back().type, kReplyAck);
 }
 
-TEST_F(NegotiationTest, OpensKnownVolumesWhileTheMapCannotBeFetched) {
-  open_export();
-  cluster.ignored_operations = {AdminOperation::kFetchMap, AdminOperation::kOpenSessions,
-                                AdminOperation::kCloseSessions, AdminOperation::kUpdateAttachments};
-  RawClient& client = open_export();
-  client.send_command(kCommandRead, 0, 512);
-  EXPECT_EQ(client.receive_simple_error(), 0U);
+TEST_F(NegotiationTest, GoAcceptsTheNewNameOfADescribedVolume) {
+  RawClient& client = start_negotiation();
+  client.exchange_option(kOptionInfo, encode_string("volume") + encode_text(Uint16(0)));
+  cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "new")); });
+  EXPECT_EQ(client.exchange_go("new").back().type, kReplyAck);
+}
+
+TEST_F(NegotiationTest, OnlyOpenConnectionsAreServedWithoutTheDatabase) {
+  RawClient& open_client = open_export();
+  for (const auto operation : {AdminOperation::kFetchMap, AdminOperation::kUpdateAttachments}) {
+    cluster.ignored_operations = {operation};
+    RawClient& client = start_negotiation();
+    client.send_option(kOptionExportName, "volume");
+    EXPECT_TRUE(client.wait_for_close());
+    EXPECT_EQ(client.get_received_size(), 0U);
+    open_client.send_command(kCommandTrim, 0, 512);
+    EXPECT_EQ(open_client.receive_simple_error(), 0U);
+  }
 }
 
 TEST_F(NegotiationTest, IdleHandshakeTimesOutAndFreesItsConnectionSlot) {

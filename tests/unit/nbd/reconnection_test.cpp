@@ -24,10 +24,6 @@ class ReconnectionTest : public NbdFixture {
     world.run_for(1s);
   }
 
-  void stop_database() {
-    cluster.ignored_operations = {AdminOperation::kFetchMap, AdminOperation::kUpdateAttachments};
-  }
-
   RawClient& connect_to_second_server() {
     RawClient& client = clients.emplace_back(world, client_reactor, Endpoint{"second", 1});
     client.exchange_greeting();
@@ -87,9 +83,8 @@ TEST_F(ReconnectionTest, WriteInAPausedAgentsSocketComesFirst) {
   EXPECT_EQ(overwrite_buffered_write(), 'b');
 }
 
-TEST_F(ReconnectionTest, WriteInAPausedControllersSocketComesFirstWithoutTheDatabase) {
+TEST_F(ReconnectionTest, WriteInAPausedControllersSocketComesFirst) {
   make_first_server_a_controller();
-  stop_database();
   EXPECT_EQ(overwrite_buffered_write(), 'b');
 }
 
@@ -177,21 +172,6 @@ TEST_F(ReconnectionTest, ConnectionsThatWaitForEachOthersServersWriteInTheirOrde
   EXPECT_EQ(read_first_byte(), 'b');
 }
 
-TEST_F(ReconnectionTest, CircularWaitWithoutTheDatabaseEndsByRevocation) {
-  make_first_server_a_controller();
-  stop_database();
-  cluster.is_relaying = false;
-  send_write(connect_to_second_server(), 'a');
-  send_write(open_export(), 'b');
-  world.run_for(1s);
-  cluster.is_relaying = true;
-  RawClient& client = open_export();
-  send_write(client, 'c');
-  EXPECT_EQ(client.receive_simple_error(), 0U);
-  world.run_for(10s);
-  EXPECT_EQ(read_first_byte(), 'c');
-}
-
 TEST_F(ReconnectionTest, OnlyAnInterruptedClientKeepsTheFormerName) {
   make_first_server_a_controller();
   open_export();
@@ -206,30 +186,34 @@ TEST_F(ReconnectionTest, OnlyAnInterruptedClientKeepsTheFormerName) {
   EXPECT_TRUE(world.run_until([&] { return cluster.get_map()->attachments->empty(); }));
 }
 
-TEST_F(ReconnectionTest, ExportFromAStaleMapServesNoRequest) {
+TEST_F(ReconnectionTest, HandshakeBesideAStaleControllerOpensTheCurrentVolume) {
   start_server();
   world.run_for(1s);
-  for (const Endpoint& controller : cluster.get_control_endpoints()) {
-    world.get_network().block(controller.host, "agent");
-  }
-  cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "new")); });
-  cluster.create_volume("volume", kVolumeSize);
-  RawClient& client = open_export();
-  send_write(client, 'a');
-  world.run_for(1s);
+  cluster.freeze_map(3);
+  cluster.ignored_operations = {AdminOperation::kFetchMap, AdminOperation::kUpdateAttachments};
+  for (const char* host : {"controller-1", "controller-2"})
+    world.get_network().block(host, "agent");
+  world.get_network().block("second", "controller-3");
+  cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "old")); });
+  const VolumeId new_id = cluster.create_volume("volume", kVolumeSize);
+  RawClient& client = start_negotiation();
+  client.send_option(kOptionExportName, "volume");
+  world.run_for(15s);
   world.get_network().heal();
-  EXPECT_TRUE(client.wait_for_close());
-  EXPECT_TRUE(cluster.requests.empty());
+  world.get_network().set_isolated("controller-3", true);
+  cluster.ignored_operations.clear();
+  client.receive(sizeof(ExportDescription));
+  send_write(client, 'a');
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  EXPECT_EQ(read_first_byte(), 0);
+  EXPECT_EQ(cluster.read_bytes(new_id, 0, 512)[0], std::byte{'a'});
 }
 
-TEST_F(ReconnectionTest, NameThatPassedOnBeforeALateAttachmentIsRefused) {
-  stop_database();
-  open_export();
-  world.run_for(1s);
-  cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "new")); });
-  cluster.create_volume("volume", kVolumeSize);
-  cluster.ignored_operations.clear();
-  ASSERT_TRUE(world.run_until([&] { return !cluster.get_map()->attachments->empty(); }));
+TEST_F(ReconnectionTest, NameThatAStoredAttachmentHasForAnotherVolumeIsRefused) {
+  const VolumeId other_id = cluster.create_volume("other", kVolumeSize);
+  cluster.edit_map([&](MapEditor& editor) {
+    editor.put_attachment({.id = 1, .volume_id = other_id, .export_name = "volume"});
+  });
   EXPECT_THAT(start_negotiation().exchange_go("volume").back().data,
               testing::HasSubstr("has passed to another volume"));
 }

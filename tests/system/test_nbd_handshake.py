@@ -1,0 +1,49 @@
+"""NBD handshakes that the cluster cannot confirm, or refuses."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from harness import wait_until
+from harness.disk import Disk
+from host_agent import read_agent_log, run_agent
+from volume_data import BLOCK_SIZE, MIB, run_tool
+
+
+def test_handshake_waits_for_etcd(cluster):
+    cluster.create_volume("disk", MIB)
+    command = ("qemu-io", "--format=raw", "--cmd", "read 0 4k", cluster.get_volume_uri("disk"))
+    run_tool(*command)
+    with ThreadPoolExecutor() as executor:
+        with cluster.pause_node("etcd-1"):
+            reading = executor.submit(run_tool, *command)
+            with pytest.raises(TimeoutError):
+                reading.result(timeout=5)
+        reading.result()
+
+
+def test_each_refused_export_is_logged(cluster):
+    cluster.create_volume("disk", MIB)
+    config_path = cluster.create_host("host", "disk")
+    names = [f"absent-{index}" for index in range(8)]
+    with run_agent(config_path) as get_uri:
+        for name in names:
+            with pytest.raises(nbd.Error):
+                Disk(get_uri(name))
+        wait_until(lambda: all(name in read_agent_log(config_path) for name in names),
+                   "a log line for each name")
+
+
+def test_agent_with_a_revoked_key_closes_its_connections_and_logs_why(cluster, tmp_path):
+    cluster.create_volume("disk", MIB)
+    config_path = cluster.create_host("host", "disk")
+    with run_agent(config_path) as get_uri:
+        idle_disk = Disk(get_uri("disk"))
+        idle_disk.read(BLOCK_SIZE)
+        cluster.run_command("host", "rekey", "host", "--output", tmp_path / "new.toml")
+        with pytest.raises(nbd.Error):
+            Disk(get_uri("disk"))
+        wait_until(lambda: "access denied" in read_agent_log(config_path), "the log line")
+        with pytest.raises(nbd.Error):
+            idle_disk.write(bytes(BLOCK_SIZE))

@@ -25,7 +25,7 @@ std::vector<std::string> list_stall_causes(const ClusterStatus& status) {
   if (const size_t count = count_up_domains(*status.map, NodeRole::kPool); count < 2) {
     causes.insert(causes.begin(),
                   fmt::format("A destage needs pool nodes in 2 failure domains, but has {}. Start "
-                              "another: a power-off would lose the data in the caches.",
+                              "another: after a power-off, at most one disk would have the data.",
                               count));
   }
   return causes;

@@ -89,7 +89,7 @@ void add_redundancy_risks(const ClusterStatus& status, const CopyHolders& holder
         Health::kOk,
         fmt::format(
             "The cluster is stopped, with {} slices left to destage. Writes go through to the pool "
-            "until 'symblock cluster resume'.",
+            "until every controller has restarted, or until 'symblock cluster resume'.",
             summary.dirty_count));
   } else if (summary.unmirrored_count > 0) {
     add_slice_risk(

@@ -102,7 +102,7 @@ class ControlLoop::Implementation final : private MessageHandler {
 
   // Returns false after a fatal error.
   bool update_admission() {
-    if (shutdown_.is_started()) return true;
+    if (!shutdown_.allows_admission()) return true;
     const Result<void> result = admission_.update_state();
     if (result) return true;
     timer_.reset();

@@ -18,7 +18,10 @@ class NodeShutdown {
 
   // `callback` runs once, from a tick, when the process may exit.
   void start(std::function<void()> callback);
-  [[nodiscard]] bool is_started() const { return start_time_.has_value(); }
+  // A node that is exiting joins again only to destage.
+  [[nodiscard]] bool allows_admission() const {
+    return !start_time_ || (step_.needs_admission && !is_handover_abandoned_);
+  }
   // Call it on every node, since the planner ends the wait for other nodes' restarts.
   void handle_tick();
 

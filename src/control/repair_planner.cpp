@@ -20,14 +20,18 @@ bool is_waiting_for_first_nodes(const ClusterMap& map, const ControlOptions& opt
          map.nodes->size() < options.expected_node_count;
 }
 
-// One restarted controller must not end the stop, because the machines may be about to lose power.
+// The machines may be about to lose power until every controller has restarted, including those
+// that are down: they may only be paused or cut off.
 void resume_if_restarted(MapEditor& editor) {
   const ClusterMap& map = editor.get_map();
-  const auto has_restarted = [&](const Node* node) {
-    return node->start_version > map.settings.stop_version && !node->is_shutting_down;
+  const auto prevents_resumption = [&](const Node& node) {
+    return node.role == NodeRole::kController &&
+           (node.is_up || is_rule_enabled("control.stop_awaits_down_controllers")) &&
+           (node.start_version <= map.settings.stop_version ||
+            (node.is_up && node.is_shutting_down));
   };
   if (map.settings.is_stopping &&
-      std::ranges::all_of(map.list_up_nodes(NodeRole::kController), has_restarted)) {
+      std::ranges::none_of(std::views::values(*map.nodes), prevents_resumption)) {
     editor.edit_settings().is_stopping = false;
   }
 }

@@ -9,6 +9,7 @@
 
 #include "base/test_hooks.hpp"
 #include "control/node_messages.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -106,14 +107,20 @@ void ShutdownDestage::update_requests() {
       return node == nullptr || !node->is_up || node->incarnation != requester.second;
     });
   }
-  const bool is_requested = progress_time_ || !requester_incarnations_.empty();
+  // Such a stop can mark no slice clean, but markers let its data survive a power-off.
+  const ClusterMap& map = *context_.get_map();
+  const bool is_stop_degraded = map.settings.is_stopping &&
+                                count_up_domains(map, NodeRole::kPool) < kPoolReplicaCount &&
+                                std::ranges::any_of(map.get_slices(), &Slice::may_be_dirty) &&
+                                is_rule_enabled("control.stop_destages_to_one_replica");
+  const bool is_requested = progress_time_ || !requester_incarnations_.empty() || is_stop_degraded;
   if (is_requested == (request_number_ != 0)) return;
   request_number_ = is_requested ? ++request_count_ : 0;
   is_request_confirmed_ = false;
   for (const ShardMetrics& shard : context_.metrics) shard.destage_request_number = request_number_;
   if (progress_time_) return;
-  spdlog::info(is_requested ? "a pool node is shutting down: writes go through to the pool"
-                            : "the pool node's shutdown has ended: writes are cached again");
+  spdlog::info(is_requested ? "destaging for a shutdown: writes go through to the pool"
+                            : "the destage for a shutdown has ended");
 }
 
 DestageReply ShutdownDestage::make_reply() const {

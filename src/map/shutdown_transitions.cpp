@@ -30,17 +30,19 @@ bool are_all_controllers_shutting_down(const ClusterMap& map) {
 
 // Nothing is evicted from a stopped cluster, so that its restart rebuilds nothing.
 ShutdownStep plan_step_in_stopped_cluster(const ClusterMap& map) {
-  const auto has_dirty_copy_up = [&](const Slice& slice) {
+  const auto has_dirty_copy = [&](const Slice& slice) {
     return slice.may_be_dirty && has_copy_if(slice, [&](const CacheCopy& copy) {
-             return map.is_node_up(copy.shard.node);
+             // An evicted controller may be running, and then returns to destage its copy.
+             return map.is_node_up(copy.shard.node) ||
+                    is_rule_enabled("map.shutdown_awaits_evicted");
            });
   };
   const auto can_be_cleaned = [&](const Slice& slice) {
-    return has_dirty_copy_up(slice) &&
+    return has_dirty_copy(slice) &&
            count_active_replicas(map.get_base_slice(slice.first_key)) >= kPoolReplicaCount;
   };
   return wait_or_continue(count_slices(map, can_be_cleaned), "slices to be destaged",
-                          ShutdownAction::kExit, count_slices(map, has_dirty_copy_up) != 0);
+                          ShutdownAction::kExit, count_slices(map, has_dirty_copy) != 0);
 }
 
 ShutdownStep plan_controller_step(const ClusterMap& map, const Node& node) {
@@ -100,12 +102,16 @@ void begin_shutdown(MapEditor& editor, Node node) {
 
 ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node) {
   if (!node.is_up) {
-    // The cache file backs these slices until their homes have destaged or re-mirrored them.
-    const auto is_retained = [&](const Slice& slice) {
-      return slice.home && has_copy_on_node(slice, node.id);
-    };
-    return wait_or_continue(count_slices(map, is_retained), "slices to be mirrored or destaged",
-                            ShutdownAction::kExit);
+    // The cache file backs these slices until a home has destaged or re-mirrored them.
+    ShutdownStep step = wait_or_continue(
+        count_slices(map, [&](const Slice& slice) { return has_copy_on_node(slice, node.id); }),
+        "slices to be mirrored or destaged", ShutdownAction::kExit);
+    step.needs_admission =
+        std::ranges::any_of(
+            map.get_slices(),
+            [&](const Slice& slice) { return !slice.home && has_copy_on_node(slice, node.id); }) &&
+        is_rule_enabled("map.shutdown_readmits_evicted");
+    return step;
   }
   if (map.settings.is_stopping) return plan_step_in_stopped_cluster(map);
   if (!node.is_shutting_down) return {ShutdownAction::kBegin};

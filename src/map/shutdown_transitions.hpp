@@ -23,6 +23,8 @@ struct ShutdownStep {
   size_t awaited_count = 0;
   // For kEvict and kExit: no later destage may be possible, so shutdown markers come first.
   bool needs_destage = false;
+  // For kWait: the node is evicted, and only its copies can become the homes of dirty slices.
+  bool needs_admission = false;
 };
 
 // Returns the next step of a node that is to exit.

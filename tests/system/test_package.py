@@ -1,6 +1,7 @@
 """The Debian package that `make package` writes, extracted outside the checkout."""
 
 import os
+import re
 import shutil
 import subprocess
 
@@ -71,6 +72,23 @@ def test_systemd_accepts_the_units(prefix):
     # An unknown key is only a warning, on stderr.
     output = run_tool("sh", "-c", 'systemd-analyze verify --man=no "$@" 2>&1', "sh", *unit_paths)
     assert [line for line in output.splitlines() if "symblock" in line] == []
+
+
+def test_a_further_disk_stops_after_the_controller_and_before_etcd(prefix):
+    unit_directory = prefix / "lib" / "systemd" / "system"
+    names = [f"symblock-{name}.service" for name in ("controller@a", "pool@a-2", "etcd@a")]
+    dump = subprocess.run(["systemd-analyze", "verify", "--man=no", *names], capture_output=True,
+                          text=True, env={**os.environ, "SYSTEMD_LOG_LEVEL": "debug",
+                                          "SYSTEMD_UNIT_PATH": f"{unit_directory}:"}).stdout
+    predecessors = {section.split(":")[0]: set(re.findall(r"After: (symblock\S+)", section))
+                    for section in dump.split("-> Unit ")[1:]}
+
+    def list_predecessors(name):
+        direct = predecessors.get(name, set())
+        return direct.union(*map(list_predecessors, direct))
+
+    for later, earlier in zip(names, names[1:]):
+        assert earlier in list_predecessors(later)
 
 
 @pytest.mark.parametrize("words, expected", [

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/test_hooks.hpp"
+#include "map/node_transitions.hpp"
 #include "map/resize_transitions.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/scenario.hpp"
@@ -320,6 +321,62 @@ TEST(Shutdown, DestructionOfTheLastPoolNodeIsALoss) {
     scenario.lose_all_caches();
   };
   run_scenario("map.record_single_replica", script, make_two_pool_options());
+}
+
+TEST(Shutdown, StopDestagesToTheLastPoolNode) {
+  const auto script = [](Scenario& scenario) {
+    write_to_caches(scenario);
+    SimulatedNode& crashed_node = scenario.get_replica(0);
+    crashed_node.kill();
+    scenario.wait_for_eviction(crashed_node);
+    propose_from_home(scenario, [](MapEditor& editor) {
+      stop_cluster(editor);
+      return Result<void>();
+    });
+    scenario.run_for(10 * kFailureTimeout);
+    cycle_power(scenario);
+  };
+  run_scenario("control.stop_destages_to_one_replica", script, make_two_pool_options());
+}
+
+TEST(Shutdown, StopLastsWhileControllersThatHaveNotRestartedAreDown) {
+  run_scenario("control.stop_awaits_down_controllers", [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    const Nodes controllers = list_nodes(scenario, kController);
+    controllers[0]->kill();
+    controllers[0]->start();
+    scenario.cut_off({controllers[1]->get_host(), controllers[2]->get_host()});
+    scenario.wait_for_eviction(*controllers[1]);
+    scenario.wait_for_eviction(*controllers[2]);
+    scenario.run_for(20 * kFailureTimeout);
+    if (!scenario.get_map()->settings.is_stopping) {
+      throw SimulationFailure("data loss is possible, because the stop has ended");
+    }
+    cycle_power(scenario);
+  });
+}
+
+TEST(Shutdown, EvictedControllersReturnToDestage) {
+  ClusterOptions options = make_scenario_options();
+  // After these timeouts a controller saves a cache image, which the simulator does not have.
+  options.control.shutdown.progress_timeout = options.control.shutdown.database_timeout = 5s;
+  const auto script = [](Scenario& scenario) {
+    write_to_caches(scenario);
+    const Nodes holders{&scenario.get_home(), &scenario.get_mirror()};
+    for (SimulatedNode* node : holders) scenario.get_network().set_isolated(node->get_host(), true);
+    for (SimulatedNode* node : holders) scenario.wait_for_eviction(*node);
+    for (SimulatedNode* node : list_nodes(scenario)) node->shut_down();
+    scenario.run_for(10 * kFailureTimeout);
+    for (SimulatedNode* node : holders)
+      scenario.get_network().set_isolated(node->get_host(), false);
+    scenario.wait_until("the nodes exit", [&] {
+      return std::ranges::none_of(scenario.get_nodes(), &SimulatedNode::is_running);
+    });
+    cycle_power(scenario);
+  };
+  for (const char* rule : {"map.shutdown_readmits_evicted", "map.shutdown_awaits_evicted"}) {
+    run_scenario(rule, script, options);
+  }
 }
 
 TEST(Shutdown, RebuiltReplicasKeepTheMarkers) {

@@ -6,9 +6,12 @@
 #include <algorithm>
 #include <cerrno>
 #include <list>
+#include <map>
+#include <set>
 
 #include "etcd/etcd_map_client.hpp"
 #include "etcd/quorum_check.hpp"
+#include "io/endpoint_text.hpp"
 #include "io/uring_reactor.hpp"
 #include "map/map_format.hpp"
 #include "node/stored_map.hpp"
@@ -48,10 +51,11 @@ class MapFetcher final : private MessageHandler {
 };
 
 // Leaves the newest of the nodes' maps in `newest`, and returns the nodes that provided none.
-Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapStore& newest) {
+Result<std::vector<std::string>> fetch_maps(const ClusterConfig& config,
+                                            const std::vector<NodeConfig>& nodes,
+                                            MapStore& newest) {
   const auto reactor = UringReactor::create(kControlReactorOptions);
   if (!reactor) return tl::unexpected(reactor.error());
-  const std::vector<NodeConfig> nodes = list_storage_nodes(config);
   std::list<MapFetcher> fetchers;
   for (const NodeConfig& node : nodes) fetchers.emplace_back(**reactor, config, node);
   const Timestamp deadline = (*reactor)->get_time() + kFetchTimeout;
@@ -65,7 +69,7 @@ Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapSt
     const NodeConfig& node = fetcher.get_node();
     MapStore& store = fetcher.get_store();
     Result<void> result;
-    if (store.get_map() == nullptr) {
+    if (store.get_map() == nullptr && !node.data_directory.empty()) {
       result = load_stored_map(node.data_directory, config.cluster_id, store);
     }
     if (result && store.get_map() == nullptr) {
@@ -76,6 +80,35 @@ Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapSt
     if (!result) {
       return make_error(result.error().code, "node {}: {}", node.name, result.error().message);
     }
+  }
+  return unreachable_nodes;
+}
+
+// As fetch_maps, for the nodes of the cluster file and those of every newer map that they provide.
+// The file may be older than an addition or a change of address.
+Result<std::vector<std::string>> collect_maps(const ClusterConfig& config, MapStore& newest) {
+  std::set<std::pair<std::string, std::string>> asked_endpoints;
+  std::map<std::string, bool> has_map_by_name;
+  for (std::vector<NodeConfig> nodes = list_storage_nodes(config); !nodes.empty();) {
+    auto unreachable_nodes = fetch_maps(config, nodes, newest);
+    if (!unreachable_nodes) return unreachable_nodes;
+    for (const NodeConfig& node : std::exchange(nodes, {})) {
+      asked_endpoints.emplace(node.name, format_endpoint_text(node.control_endpoint));
+      has_map_by_name[node.name] |= std::ranges::count(*unreachable_nodes, node.name) == 0;
+    }
+    const MapPointer map = newest.get_map();
+    if (map == nullptr) break;
+    for (const auto& [id, node] : *map->nodes) {
+      if (has_map_by_name[node.name] ||
+          asked_endpoints.contains({node.name, format_endpoint_text(node.control_endpoint)})) {
+        continue;
+      }
+      nodes.push_back({.name = node.name, .control_endpoint = node.control_endpoint});
+    }
+  }
+  std::vector<std::string> unreachable_nodes;
+  for (const auto& [name, has_map] : has_map_by_name) {
+    if (!has_map) unreachable_nodes.push_back(name);
   }
   return unreachable_nodes;
 }

@@ -173,6 +173,27 @@ def test_a_wholly_lost_etcd_is_reseeded_after_a_restart(start_cluster, are_nodes
     assert_contents(cluster, "disk", data)
 
 
+def test_reseeding_asks_the_nodes_that_the_cluster_file_lacks(start_cluster):
+    cluster = start_cluster(controllers=2, pool_nodes=2)
+    old_names = cluster.get_node_names("controller") + cluster.get_node_names("pool")
+    old_path = shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "old.toml")
+    cluster.run_command("add", "--dir", cluster.directory, "controller", "--count", 2)
+    cluster.create_volume("earlier", MIB)
+    for name in old_names:
+        map_path = cluster.directory / name / "map"
+        wait_until(lambda: b"earlier" in map_path.read_bytes(), f"{name} to store the map")
+    cluster.kill_nodes(*old_names, "controller-4")
+    cluster.create_volume("later", MIB)
+    map_version = cluster.get_status()["map_version"]
+    cluster.destroy_nodes("etcd-1")
+    cluster.start_node("etcd-1", "--bootstrap")
+    wait_for_member(cluster, "etcd-1")
+    command = ("etcd", "reseed", "--cluster-file", old_path)
+    assert "controller-4 provided no map" in cluster.run_command(*command, expected_status=1).stderr
+    output = cluster.run_command(*command, "--ignore-unreachable").stdout
+    assert int(output.split()[-1].rstrip(".")) >= map_version
+
+
 def test_reseeding_leaves_a_current_etcd_unchanged(cluster):
     cluster.create_volume("disk", MIB)
     cluster.kill_nodes(*cluster.get_node_names("controller"), *cluster.get_node_names("pool"))

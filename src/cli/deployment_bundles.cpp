@@ -23,10 +23,21 @@ std::vector<std::filesystem::path> list_bundles(const std::filesystem::path& dir
   return bundles;
 }
 
+// Returns where the bundle's cluster file expects the key, or else the bundle's top level, from
+// which the operator installs it.
+std::filesystem::path get_bundled_key_path(const ClusterConfig& config,
+                                           const std::filesystem::path& bundle) {
+  const auto bundled = load_cluster_config_without_key(get_cluster_file_path(bundle));
+  const std::string prefix = (absolute(bundle) / "").lexically_normal();
+  return bundled && bundled->key_path.native().starts_with(prefix)
+             ? bundled->key_path
+             : bundle / config.key_path.filename();
+}
+
 // Keeps files that write_bundles does not write, and then the directory too.
 void remove_bundle(const ClusterConfig& config, const std::filesystem::path& bundle) {
   for (const std::filesystem::path& path :
-       {bundle / config.key_path.filename(), get_client_file_path(bundle),
+       {get_bundled_key_path(config, bundle), get_client_file_path(bundle),
         get_cluster_file_path(bundle), bundle / kUnitsFileName}) {
     std::filesystem::remove(path);
   }
@@ -43,10 +54,12 @@ std::optional<ClusterConfig> load_bundled_config(const std::filesystem::path& di
   std::ranges::sort(bundles, std::greater{}, [](const std::filesystem::path& bundle) {
     return last_write_time(bundle / kUnitsFileName);
   });
-  for (const std::filesystem::path& bundle : bundles) {
-    if (auto config = load_cluster_config(get_cluster_file_path(bundle))) return *config;
-  }
-  return std::nullopt;
+  if (bundles.empty()) return std::nullopt;
+  const auto config = load_cluster_config_without_key(get_cluster_file_path(bundles.front()));
+  if (config) return *config;
+  throw CommandError(
+      "cannot compare the cluster file with its last bundle: {}; repair or delete {}",
+      config.error().message, bundles.front().string());
 }
 
 bool has_deployment_files(const std::filesystem::path& directory) {
@@ -72,8 +85,9 @@ Json write_bundles(const ClusterConfig& config, const std::filesystem::path& dir
     }
     require_success(replace_file(bundle / kUnitsFileName, unit_names));
     require_success(save_client_config(client, get_client_file_path(bundle)));
-    require_success(save_cluster_key(bundle / config.key_path.filename(), config.cluster_id,
-                                     config.credential.key));
+    const std::filesystem::path key_path = get_bundled_key_path(config, bundle);
+    require_success(create_private_directory(key_path.parent_path()));
+    require_success(save_cluster_key(key_path, config.cluster_id, config.credential.key));
     rows.push_back({{"name", name},
                     {"roles", fmt::format("{}", fmt::join(roles, ","))},
                     {"bundle", bundle.string()}});

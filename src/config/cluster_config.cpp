@@ -181,7 +181,7 @@ void insert_entries(toml::table& table, std::string_view key, const std::vector<
 
 }  // namespace
 
-Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
+Result<ClusterConfig> load_cluster_config_without_key(const std::filesystem::path& path) {
   ClusterConfig config;
   config.key_path =
       (std::filesystem::absolute(path).parent_path() / config.key_path).lexically_normal();
@@ -210,9 +210,15 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   if (const auto valid = validate_cluster_config(config); !valid) {
     return make_error(valid.error().code, "{}: {}", path.string(), valid.error().message);
   }
-  return load_cluster_key(config.key_path, config.cluster_id).map([&](const Secret& key) {
-    config.credential.key = key;
-    return std::move(config);
+  return config;
+}
+
+Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
+  return load_cluster_config_without_key(path).and_then([](ClusterConfig config) {
+    return load_cluster_key(config.key_path, config.cluster_id).map([&](const Secret& key) {
+      config.credential.key = key;
+      return std::move(config);
+    });
   });
 }
 

@@ -111,6 +111,8 @@ Result<void> check_failure_domains(const ClusterConfig& config);
 // Reads and validates the file, and reads the key file that it names. Relative paths in the file
 // are resolved against the file's directory.
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
+// The same, but does not read the key file.
+Result<ClusterConfig> load_cluster_config_without_key(const std::filesystem::path& path);
 // Validates, and replaces the file atomically. save_cluster_key writes the key file.
 Result<void> save_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
 // Appends the controllers and pool nodes that `config` has beyond the file's. Comments are kept.

@@ -192,7 +192,8 @@ class ClusterValidator {
     context_ = "nbd_client: ";
     check_value(is_canonical_address(address), "address", address,
                 "expected a numeric IP address, with IPv6 in its shortest lowercase form");
-    check_value(is_valid_name(host_name), "host", host_name, "expected a host's name");
+    check_value(check_name(host_name, "host").has_value(), "host", host_name,
+                "expected a host's name");
   }
 
   void check_controller(const ControllerConfig& controller) {

@@ -24,14 +24,15 @@ constexpr size_t kMinSecretLength = 32;
 std::string format_value(const toml::node& node) {
   if (node.is_table()) return "{...}";
   if (node.is_array_of_tables()) return "[...]";
-  // The key of a credential, under a misspelled name.
-  if (const std::string text = node.value_or("");
-      text.size() >= kMinSecretLength && std::ranges::all_of(text, absl::ascii_isxdigit)) {
-    return "\"...\"";
-  }
   std::ostringstream stream;
   stream << toml::toml_formatter(node, toml::format_flags::none);
-  return stream.str().substr(0, kMaxQuotedValueLength);
+  const std::string text = stream.str();
+  // The key of a credential, under a misspelled name or inside another value.
+  const auto is_digit = [](char character, bool) { return absl::ascii_isxdigit(character); };
+  if (!std::ranges::search_n(text, kMinSecretLength, true, is_digit).empty()) {
+    return node.is_array() ? "[...]" : "\"...\"";
+  }
+  return text.substr(0, kMaxQuotedValueLength);
 }
 
 std::string format_table(const toml::table& table) {

@@ -5,6 +5,7 @@ import os
 import stat
 import subprocess
 import tempfile
+import tomllib
 from pathlib import Path
 
 import nbd
@@ -34,6 +35,37 @@ def test_etcd_members_are_in_different_failure_domains(deployment):
         "symblock-etcd@d.service", "symblock-controller@d.service"]
     for path in (deployment.directory, *deployment.directory.rglob("*")):
         assert not stat.S_IMODE(path.stat().st_mode) & 0o077, path
+
+
+@pytest.mark.parametrize("key_file", ["secrets/cluster.key", "../cluster.key"])
+def test_an_update_checks_etcd_changes_with_any_key_file(deployment, key_file):
+    run_init(deployment, *SIZES, *MACHINES)
+    directory = deployment.directory
+    os.renames(directory / "cluster.key", directory / key_file)
+    path = directory / "cluster.toml"
+    path.write_text(path.read_text().replace("cluster.key", key_file))
+    run_init(deployment, "--update")
+    assert (directory / "bundles" / "a" / key_file.removeprefix("../")).exists()
+    assert not (directory / "bundles" / "cluster.key").exists()
+    path.write_text(path.read_text().replace("peer_port = 7601", "peer_port = 7602"))
+    assert "delete its bundles" in run_init(deployment, "--update", expected_status=2).stderr
+
+
+@pytest.mark.parametrize("length, expected_status", [(128, 0), (129, 1)])
+def test_an_nbd_client_may_name_any_host(deployment, length, expected_status):
+    run_init(deployment, *SIZES, *MACHINES)
+    with open(deployment.directory / "cluster.toml", "a") as file:
+        file.write(f'[[nbd_client]]\naddress = "127.0.0.9"\nhost = "{"h" * length}"\n')
+    run_init(deployment, "--update", expected_status=expected_status)
+
+
+def test_a_key_in_an_array_is_not_printed(deployment):
+    run_init(deployment, *SIZES, *MACHINES)
+    path = deployment.directory / "cluster.key"
+    key = tomllib.loads(path.read_text())["key"]
+    path.write_text(path.read_text().replace(f'"{key}"', f'["{key}"]'))
+    message = run_init(deployment, "--update", expected_status=1).stderr
+    assert "expected a string" in message and key[:16] not in message
 
 
 def test_an_etcd_majority_in_one_failure_domain_is_reported(deployment):

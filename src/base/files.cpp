@@ -32,6 +32,19 @@ Result<void> create_durable_directory(const std::filesystem::path& path, mode_t 
   return {};
 }
 
+Result<void> write_durably(const FileDescriptor& file, const std::filesystem::path& path,
+                           std::span<const ByteSpan> parts) {
+  for (ByteSpan part : parts) {
+    while (!part.empty()) {
+      const ssize_t size = ::write(file.get(), part.data(), part.size());
+      if (size < 0) return make_file_error("write", path);
+      part = part.subspan(static_cast<size_t>(size));
+    }
+  }
+  if (::fsync(file.get()) != 0) return make_file_error("sync", path);
+  return {};
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_file_error(std::string_view operation,
@@ -56,6 +69,11 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_size
 }
 
 Result<void> replace_file(const std::filesystem::path& path, std::string_view contents) {
+  return replace_file_with_parts(path, std::array{std::as_bytes(std::span(contents))});
+}
+
+Result<void> replace_file_with_parts(const std::filesystem::path& path,
+                                     std::span<const ByteSpan> parts) {
   const std::filesystem::path temporary_path =
       path.parent_path() / fmt::format(".{}.tmp", path.filename().string());
   // An existing file would keep its mode and its owner.
@@ -63,12 +81,10 @@ Result<void> replace_file(const std::filesystem::path& path, std::string_view co
   const FileDescriptor file(
       ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.is_open()) return make_file_error("create", temporary_path);
-  while (!contents.empty()) {
-    const ssize_t size = ::write(file.get(), contents.data(), contents.size());
-    if (size < 0) return make_file_error("write", temporary_path);
-    contents.remove_prefix(static_cast<size_t>(size));
+  if (auto written = write_durably(file, temporary_path, parts); !written) {
+    ::unlink(temporary_path.c_str());
+    return written;
   }
-  if (::fsync(file.get()) != 0) return make_file_error("sync", temporary_path);
   if (::rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
   return sync_directory(get_parent_directory(path));
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.hpp"
 #include "base/result.hpp"
 
 namespace symblock {
@@ -18,6 +19,9 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_size
 
 // Replaces the file atomically and durably. The new file is private to its owner.
 Result<void> replace_file(const std::filesystem::path& path, std::string_view contents);
+// The same, with the concatenation of `parts` as the contents.
+Result<void> replace_file_with_parts(const std::filesystem::path& path,
+                                     std::span<const ByteSpan> parts);
 
 // Creates the directory, private to its owner, and its parents, unless it exists.
 Result<void> create_private_directory(const std::filesystem::path& path);

@@ -42,4 +42,6 @@ SequenceNumber CacheHistory::update_sequence_number(MapVersion start_version) {
   return {fields_->start_version, counter_};
 }
 
+void CacheHistory::reload_counter() { counter_ = fields_->counter; }
+
 }  // namespace symblock

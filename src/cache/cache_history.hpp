@@ -22,6 +22,8 @@ class CacheHistory {
 
   // Advances the sequence number unless `start_version` is 0, and returns it.
   SequenceNumber update_sequence_number(MapVersion start_version);
+  // Continues from the header's sequence number, which this process has replaced.
+  void reload_counter();
 
  private:
   struct Fields;

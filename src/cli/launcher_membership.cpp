@@ -8,15 +8,33 @@
 #include "cli/local_cluster.hpp"
 #include "cli/node_drain.hpp"
 #include "cli/output.hpp"
+#include "node/cache_file_removal.hpp"
 
 namespace symblock {
 namespace {
 
 namespace fs = std::filesystem;
 
+// Keeps the directory movable: with absolute paths, a copy of it would use the original's files.
+ClusterConfig make_paths_relative(ClusterConfig config, const fs::path& directory) {
+  const auto make_relative = [&](fs::path& path) {
+    const fs::path relative = path.lexically_relative(directory.lexically_normal());
+    if (!relative.empty() && *relative.begin() != "..") path = relative;
+  };
+  make_relative(config.key_path);
+  for (EtcdConfig& member : config.etcd_members) make_relative(member.data_directory);
+  for (PoolConfig& pool : config.pools) make_relative(pool.data_directory);
+  for (ControllerConfig& controller : config.controllers) {
+    make_relative(controller.data_directory);
+    make_relative(controller.cache_path);
+  }
+  return config;
+}
+
 // Returns the cluster that the new files describe.
 LocalCluster save_membership(const fs::path& directory, const ClusterConfig& config) {
-  require_success(save_cluster_config(config, get_cluster_file_path(directory)));
+  require_success(save_cluster_config(make_paths_relative(config, directory),
+                                      get_cluster_file_path(directory)));
   require_success(save_client_config(make_client_config(config), get_client_file_path(directory)));
   LocalCluster cluster(directory);
   cluster.write_node_list();
@@ -77,7 +95,7 @@ void remove_local_nodes(const fs::path& directory, const std::vector<std::string
   stop_nodes(nodes, SIGKILL);
   save_membership(directory, config);
   for (const LocalNode* node : nodes) {
-    if (node->has_cache_file()) fs::remove(node->cache_path);
+    if (node->has_cache_file()) require_success(remove_unused_cache_file(node->cache_path));
     fs::remove(node->storage_id_path);
     // An edited cluster file may name a directory that has other contents.
     if (node->data_directory == directory / node->name) fs::remove_all(node->data_directory);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 
@@ -26,14 +27,16 @@ constexpr Duration kListenTimeout = std::chrono::minutes(10);
 constexpr Duration kEtcdListenTimeout = std::chrono::seconds(5);
 constexpr Duration kRedundancyTimeout = std::chrono::seconds(60);
 
-// A failed creation deletes the data directories and storage ID files, so none may exist
-// beforehand.
+constexpr std::array kClusterFileNames{"nodes.json", "client.toml", "cluster.toml", "cluster.key"};
+
+// A creation overwrites these files, and deletes them if it fails, so none may exist beforehand.
 void create_cluster_file(const fs::path& directory, const LocalSettings& settings) {
   const ClusterConfig config = make_local_config(settings, directory);
   const auto check_absent = [](const fs::path& path) {
     if (!fs::exists(path)) return;
     throw CommandError("{} exists, but cluster.toml does not; use another --dir", path.string());
   };
+  for (const char* name : kClusterFileNames) check_absent(directory / name);
   for (const NodeConfig& node : list_storage_nodes(config)) {
     check_absent(directory / node.data_directory);
   }
@@ -64,7 +67,7 @@ class ClusterStart {
     // Without etcd no node is admitted, so until it starts the new caches stay empty.
     if (etcd_members.size() == cluster_.get_config().etcd_members.size()) {
       empty_cache_nodes_ =
-          cluster_.select_nodes([](const LocalNode& node) { return !node.has_cache_file(); });
+          cluster_.select_nodes([](const LocalNode& node) { return !node.has_cache(); });
     }
     cluster_.spawn_nodes(other_nodes, false);
     for (const LocalNode* node : other_nodes) {
@@ -107,7 +110,7 @@ class ClusterStart {
       fs::remove_all(node->data_directory);
       fs::remove(node->storage_id_path);
     }
-    for (const char* name : {"nodes.json", "client.toml", "cluster.toml", "cluster.key"}) {
+    for (const char* name : kClusterFileNames) {
       fs::remove(cluster_.get_directory() / name);
     }
   }

@@ -8,6 +8,8 @@
 #include "cli/local_cluster.hpp"
 #include "cli/output.hpp"
 #include "cli/polling.hpp"
+#include "node/cache_file_removal.hpp"
+#include "node/cache_image.hpp"
 
 namespace symblock {
 namespace {
@@ -73,8 +75,11 @@ void stop_local_cluster(const std::filesystem::path& directory, bool accept_data
     stop_nodes(cluster.select_nodes(&LocalNode::is_etcd), SIGKILL);
   }
   stop_nodes(cluster.get_nodes(), accept_data_loss ? SIGKILL : SIGTERM);
-  for (const LocalNode* node : cluster.select_nodes(&LocalNode::has_cache_file)) {
-    std::filesystem::remove(node->cache_path);
+  for (const LocalNode* node : cluster.get_nodes()) {
+    if (node->has_cache_file()) require_success(remove_unused_cache_file(node->cache_path));
+    if (!node->cache_path.empty() && !accept_data_loss) {
+      require_success(remove_cache_image(node->data_directory));
+    }
   }
 }
 

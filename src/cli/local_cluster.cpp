@@ -15,6 +15,8 @@
 #include "cli/polling.hpp"
 #include "cli/running_nodes.hpp"
 #include "io/endpoint_text.hpp"
+#include "node/cache_image.hpp"
+#include "node/cache_owner.hpp"
 #include "node/pool_layout.hpp"
 
 namespace symblock {
@@ -73,7 +75,24 @@ void check_resources(const LocalNodes& nodes) {
   }
 }
 
+// A copy of a cluster's directory still names the original's caches, and may name its data.
+void check_not_in_other_cluster(const std::filesystem::path& directory,
+                                const std::filesystem::path& data_directory,
+                                const std::string& description) {
+  const std::filesystem::path parent = data_directory.parent_path();
+  if (!parent.is_absolute() || !exists(get_cluster_file_path(parent)) ||
+      equivalent(parent, directory))
+    return;
+  throw CommandError("the {} belongs to the cluster in {:?}, not to {}", description,
+                     parent.string(), directory.string());
+}
+
 }  // namespace
+
+bool LocalNode::has_cache() const {
+  return !cache_path.empty() &&
+         (has_cache_file() || process.is_running() || exists(get_cache_image_path(data_directory)));
+}
 
 bool LocalNode::is_listening() const {
   require_running();
@@ -130,6 +149,11 @@ LocalCluster::LocalCluster(std::filesystem::path directory)
     set_nbd_endpoint(nodes_.emplace_back(make_local_node(directory_, agent.name, "agent")),
                      agent.nbd.endpoint);
     set_metrics_endpoint(nodes_.back(), agent.metrics_endpoint);
+  }
+  for (const LocalNode& node : nodes_) {
+    check_not_in_other_cluster(directory_, node.data_directory, "data_dir of " + node.name);
+    check_not_in_other_cluster(directory_, read_cache_owner(node.cache_path),
+                               "cache of " + node.name);
   }
 }
 

@@ -36,9 +36,8 @@ struct LocalNode {
   [[nodiscard]] bool is_agent() const { return role == "agent"; }
   [[nodiscard]] bool has_cache_file() const { return std::filesystem::exists(cache_path); }
   // A running controller keeps a cache whose file was deleted, as by systemd-logind at a logout.
-  [[nodiscard]] bool has_cache() const {
-    return has_cache_file() || (!cache_path.empty() && process.is_running());
-  }
+  // A stopped one may have a cache image.
+  [[nodiscard]] bool has_cache() const;
   // Whether the node listens on all its ports. Throws CommandError, with the end of the node's
   // log, if its process has exited.
   [[nodiscard]] bool is_listening() const;

@@ -8,6 +8,7 @@
 #include "base/test_hooks.hpp"
 #include "io/endpoint_text.hpp"
 #include "map/drain_transitions.hpp"
+#include "map/map_format.hpp"
 #include "map/node_transitions.hpp"
 
 namespace symblock {
@@ -29,6 +30,16 @@ void log_rollback_evidence(const Node& node) {
 }
 
 }  // namespace
+
+Result<void> check_storage_owner(const ClusterMap& map, const Node& node) {
+  for (const auto& [id, other] : *map.nodes) {
+    if (other.name == node.name || other.storage_id != node.storage_id) continue;
+    return make_error(EEXIST, "the {} of {} belongs to node {}; correct the cluster file",
+                      node.role == NodeRole::kPool ? "data_dir" : "cache_path", node.name,
+                      other.name);
+  }
+  return {};
+}
 
 PeerProbe::PeerProbe(ControlContext& context)
     : context_(context),
@@ -54,20 +65,6 @@ PeerProbe::Outcome PeerProbe::poll_nodes(std::span<const NodeId> nodes) {
   return outcome;
 }
 
-std::optional<std::string> PeerProbe::poll_first_release(std::span<const NodeId> nodes) {
-  if (messenger_.get_map() != context_.get_map()) return std::nullopt;
-  open_channels(nodes);
-  const bool is_pending = std::ranges::any_of(channel_ids_, [this](ChannelId id) {
-    const Channel* channel = messenger_.find_channel(id);
-    return channel != nullptr && !channel->is_established();
-  });
-  if (is_pending && context_.get_running_time() - start_time_ < context_.options.startup_timeout) {
-    return std::nullopt;
-  }
-  close_channels();
-  return version_refusal_;
-}
-
 void PeerProbe::open_channels(std::span<const NodeId> nodes) {
   if (!channel_ids_.empty()) return;
   start_time_ = context_.get_running_time();
@@ -84,7 +81,6 @@ void PeerProbe::close_channels() {
 }
 
 void PeerProbe::handle_close(Channel& channel, int error) {
-  if (error == EPROTONOSUPPORT) version_refusal_ = channel.get_close_reason();
   if (error == ECONNREFUSED && std::ranges::count(channel_ids_, channel.get_id()) != 0) {
     is_refused_ = true;
   }
@@ -129,17 +125,17 @@ Result<void> Admission::update_state() {
 
 Result<void> Admission::request_first_admission(const ClusterMap& map) {
   if (is_proposing_ || !recorder_.get_previous_record()) return {};
+  if (auto result = check_storage_owner(map, context_.node); !result) return result;
   if (auto result = check_admission(map, context_.node); !result) return result;
-  // The admission would change the map's format, and nodes of 0.1.0 could no longer take over.
-  if (map.format_version == 1 && !has_checked_releases_) {
-    const auto ids = std::views::keys(*map.nodes);
-    const auto refusal = probe_.poll_first_release(std::vector(ids.begin(), ids.end()));
-    if (!refusal) return {};
-    if (!refusal->empty()) {
-      return make_error(EPROTONOSUPPORT,
-                        "{}; stop every node of 0.1.0 before starting one of this release",
-                        *refusal);
+  // The admission would change the map's format, and older nodes could no longer take over.
+  if (map.format_version < kMapFormatVersion && !has_checked_releases_) {
+    if (!release_probe_) {
+      release_probe_.emplace(context_.reactor, context_.get_map(), context_.node.name,
+                             context_.options.credential);
     }
+    const auto result = release_probe_->get_result();
+    if (!result || !*result) return result.value_or(Result<void>());
+    release_probe_.reset();
     has_checked_releases_ = true;
   }
   const Node* entry = map.find_node(context_.node.name);

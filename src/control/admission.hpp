@@ -2,13 +2,16 @@
 #pragma once
 
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "control/control_context.hpp"
+#include "control/release_probe.hpp"
 #include "control/sequence_recorder.hpp"
 
 namespace symblock {
+
+// Fails if `node` has the storage ID of another node, whose copies it would discard.
+Result<void> check_storage_owner(const ClusterMap& map, const Node& node);
 
 // Tests connections to other nodes as a host, which needs no admission.
 class PeerProbe final : private MessageHandler {
@@ -19,9 +22,6 @@ class PeerProbe final : private MessageHandler {
 
   // Starts a probe unless one is in progress, and returns the best outcome among `nodes`.
   Outcome poll_nodes(std::span<const NodeId> nodes);
-  // The same, but waits for all of `nodes`, and returns the refusal of one that runs release
-  // 0.1.0, or "".
-  std::optional<std::string> poll_first_release(std::span<const NodeId> nodes);
 
  private:
   bool handle_message(Channel& /*channel*/, const Message& /*message*/) override { return false; }
@@ -35,7 +35,6 @@ class PeerProbe final : private MessageHandler {
   std::vector<ChannelId> channel_ids_;
   Timestamp start_time_{};
   bool is_refused_ = false;
-  std::string version_refusal_;
 };
 
 class Admission {
@@ -54,6 +53,7 @@ class Admission {
   ControlContext& context_;
   const SequenceRecorder& recorder_;
   PeerProbe probe_;
+  std::optional<ReleaseProbe> release_probe_;
   bool is_proposing_ = false;
   bool was_admitted_ = false;
   bool has_checked_releases_ = false;

@@ -138,6 +138,11 @@ SequenceNumber CacheMapping::update_header(MapVersion start_version) {
   return number;
 }
 
+void CacheMapping::adopt_restored_header() {
+  history_->reload_counter();
+  update_header(0);
+}
+
 Result<void> CacheMapping::map_file(const std::filesystem::path& path, uint64_t size, bool is_new,
                                     uint64_t change_time) {
   if (auto checked = check_file_system(lock_, path, is_new ? size : 0); !checked) return checked;

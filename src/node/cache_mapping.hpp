@@ -31,6 +31,8 @@ class CacheMapping {
   // Records the file's change time, which a page fault after swapping also updates, and calls
   // CacheHistory::update_sequence_number.
   SequenceNumber update_header(MapVersion start_version);
+  // Call it after this process has overwritten the header with that of a cache image.
+  void adopt_restored_header();
 
  private:
   CacheMapping() = default;

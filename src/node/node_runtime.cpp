@@ -3,12 +3,30 @@
 #include <spdlog/spdlog.h>
 
 #include "base/resource_shortage.hpp"
+#include "control/release_probe.hpp"
 #include "etcd/etcd_map_database.hpp"
 #include "io/endpoint_text.hpp"
+#include "map/map_format.hpp"
 #include "node/process.hpp"
 #include "node/storage_lock.hpp"
 
 namespace symblock {
+namespace {
+
+// Opening a cache or a pool file converts it, after which the earlier release cannot run the node.
+Result<void> check_running_releases(const MapPointer& stored_map, const std::string& node_name,
+                                    const Credential& credential) {
+  if (stored_map == nullptr || stored_map->format_version == kMapFormatVersion) return {};
+  const auto reactor = UringReactor::create(kControlReactorOptions);
+  if (!reactor) return tl::unexpected(reactor.error());
+  ReleaseProbe probe(**reactor, stored_map, node_name, credential);
+  while (true) {
+    if (const auto result = probe.get_result()) return *result;
+    (*reactor)->run_once(std::chrono::milliseconds(10));
+  }
+}
+
+}  // namespace
 
 NodeRuntime::NodeRuntime(const ClusterConfig& config, const NodeConfig& node, NodeRole role)
     : config_(config),
@@ -49,6 +67,9 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& co
       .and_then([&](FileDescriptor lock) {
         runtime->directory_lock_ = std::move(lock);
         return load_stored_map(node.data_directory, config.cluster_id, runtime->store_);
+      })
+      .and_then([&] {
+        return check_running_releases(runtime->store_.get_map(), node.name, config.credential);
       })
       .map([&] {
         if (role == NodeRole::kController) runtime->stop_open_timer();
@@ -164,7 +185,7 @@ Result<void> NodeRuntime::serve_until_terminated(const NodeStorage& storage,
     result = wait_for_termination();
   }
   if (result) {
-    spdlog::info("shutting down; a second signal exits at once");
+    spdlog::info("shutting down; a second signal skips the handover");
     control_thread_->run_and_wait([this] { control_loop_->shut_down(request_termination); });
     result = wait_for_termination();
   } else if (has_served_ && result.error().code == ENOENT) {

@@ -12,10 +12,13 @@
 #include "base/huge_pages.hpp"
 #include "cache/cache_check.hpp"
 #include "cache/cache_file.hpp"
+#include "control/admission.hpp"
 #include "controller/controller_shard.hpp"
 #include "controller/copy_worker.hpp"
 #include "etcd/etcd_member.hpp"
+#include "node/cache_image.hpp"
 #include "node/cache_mapping.hpp"
+#include "node/cache_owner.hpp"
 #include "node/nbd_service.hpp"
 #include "node/node_runtime.hpp"
 #include "node/pool_layout.hpp"
@@ -38,25 +41,10 @@ Result<const Entry*> get_config(const std::vector<Entry>& entries, std::string_v
                     name, role, fmt::join(names, ", "));
 }
 
-Result<void> serve_controller(const ClusterConfig& config, const ControllerConfig& controller) {
-  // Declared first, so that the sockets close before the cache is unmapped.
-  Result<std::unique_ptr<CacheMapping>> cache;
-  const auto created_runtime = NodeRuntime::create(config, controller, NodeRole::kController);
-  if (!created_runtime) return tl::unexpected(created_runtime.error());
-  NodeRuntime& runtime = **created_runtime;
-
-  cache = CacheMapping::open(controller.cache_path, controller.cache_size);
-  if (!cache) return tl::unexpected(cache.error());
-  runtime.set_cache_path(controller.cache_path);
-  const MutableByteSpan memory = (*cache)->get_memory();
-  const auto identity = open_cache_memory(memory, {.cluster_id = config.cluster_id,
-                                                   .cache_id = generate_identifier(),
-                                                   .shard_count = controller.shard_count});
-  if (!identity) {
-    return make_error(identity.error().code, "cannot use cache_path {}: {}",
-                      controller.cache_path.string(), identity.error().message);
-  }
-
+Result<void> run_controller_shards(const ClusterConfig& config, const ControllerConfig& controller,
+                                   NodeRuntime& runtime, CacheMapping& cache, uint64_t cache_id,
+                                   bool& is_image_removed) {
+  const MutableByteSpan memory = cache.get_memory();
   const ControllerOptions options{.max_dirty_age = config.max_dirty_age,
                                   .destage_threshold = config.destage_threshold,
                                   .failure_timeout = config.failure_timeout};
@@ -92,10 +80,53 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
   disable_huge_page_faults();
+  if (auto removed = remove_cache_image(controller.data_directory); !removed) return removed;
+  is_image_removed = true;
   return runtime.serve_until_terminated(
-      {.id = identity->cache_id,
-       .external_change_time = (*cache)->get_external_change_time(),
-       .update_cache_header = std::bind_front(&CacheMapping::update_header, cache->get())});
+      {.id = cache_id,
+       .external_change_time = cache.get_external_change_time(),
+       .update_cache_header = std::bind_front(&CacheMapping::update_header, &cache)});
+}
+
+Result<void> serve_controller(const ClusterConfig& config, const ControllerConfig& controller) {
+  // Declared first, so that the sockets close before the cache is unmapped.
+  Result<std::unique_ptr<CacheMapping>> cache;
+  auto created_runtime = NodeRuntime::create(config, controller, NodeRole::kController);
+  if (!created_runtime) return tl::unexpected(created_runtime.error());
+  NodeRuntime& runtime = **created_runtime;
+
+  if (auto checked = check_cache_owner(controller); !checked) return checked;
+  cache = CacheMapping::open(controller.cache_path, controller.cache_size);
+  if (!cache) return tl::unexpected(cache.error());
+  if (auto restored = restore_cache_image(controller, **cache); !restored) return restored;
+  runtime.set_cache_path(controller.cache_path);
+  const MutableByteSpan memory = (*cache)->get_memory();
+  const auto identity = open_cache_memory(memory, {.cluster_id = config.cluster_id,
+                                                   .cache_id = generate_identifier(),
+                                                   .shard_count = controller.shard_count});
+  if (!identity) {
+    return make_error(identity.error().code, "cannot use cache_path {}: {}",
+                      controller.cache_path.string(), identity.error().message);
+  }
+  // The cache of an earlier release names no owner.
+  if (const MapPointer map = runtime.get_map_store().get_map()) {
+    auto checked =
+        check_storage_owner(*map, {.name = controller.name, .storage_id = identity->cache_id});
+    if (!checked) return checked;
+  }
+  if (auto recorded = record_cache_owner(controller, memory); !recorded) return recorded;
+
+  bool is_image_removed = false;
+  Result<void> result = run_controller_shards(config, controller, runtime, **cache,
+                                              identity->cache_id, is_image_removed);
+  const bool needs_image =
+      is_image_removed && may_need_cache(runtime.get_map_store().get_map().get(), controller.name,
+                                         runtime.get_identity(0).incarnation);
+  // Peers see the exit before the save, which may take minutes.
+  created_runtime->reset();
+  if (!needs_image) return result;
+  Result<void> saved = save_cache_image(controller.data_directory, memory, controller.shard_count);
+  return result ? saved : result;
 }
 
 Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,

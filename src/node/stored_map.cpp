@@ -39,8 +39,8 @@ MapWriter::MapWriter(std::filesystem::path data_directory)
 
 void MapWriter::submit_map(MapPointer map) {
   // The snapshot would have this release's format, and the next start would not look for nodes of
-  // 0.1.0.
-  if (map->format_version == 1) return;
+  // an earlier release.
+  if (map->format_version < kMapFormatVersion) return;
   const std::scoped_lock lock(mutex_);
   pending_map_ = std::move(map);
   map_condition_.notify_one();

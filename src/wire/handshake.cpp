@@ -1,6 +1,7 @@
 #include "wire/handshake.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "base/byte_string.hpp"
@@ -9,9 +10,17 @@
 namespace symblock {
 namespace {
 
-// Release 0.1.0 speaks only this version, and ends its refusal of any other with this text.
 constexpr uint32_t kFirstProtocolVersion = 1;
-constexpr std::string_view kFirstVersionRefusalSuffix = "is not supported, expected version 1";
+
+// Each speaks only one version, and has `refusal_text` in its refusal of any other.
+struct EarlierRelease {
+  uint32_t protocol_version;
+  std::string_view name;
+  std::string_view refusal_text;
+};
+constexpr std::array<EarlierRelease, 2> kEarlierReleases{
+    {{kFirstProtocolVersion, "0.1.0", "is not supported, expected version 1"},
+     {2, "0.2.0", "is not supported: the node speaks versions 2 to 2;"}}};
 
 // Keeps only printable ASCII, so that a peer cannot forge log lines or drive a terminal.
 std::string decode_text(ByteSpan bytes) {
@@ -142,10 +151,13 @@ bool Handshake::handle_hello(ChannelState& channel, const FrameHeader& header, B
 // `peer_version` is the peer's nearest to the range of this process.
 void Handshake::refuse_protocol_version(ChannelState& channel, RefusalCode code,
                                         uint32_t peer_version) {
+  const auto* release =
+      std::ranges::find(kEarlierReleases, peer_version, &EarlierRelease::protocol_version);
   const std::string reason = fmt::format(
       "protocol version {}{} of {:?} is not supported: the node speaks versions {} to {}; upgrade "
       "{}",
-      peer_version, peer_version == kFirstProtocolVersion ? " (symblock 0.1.0)" : "",
+      peer_version,
+      release == kEarlierReleases.end() ? "" : fmt::format(" (symblock {})", release->name),
       channel.get_peer().name, options_.min_protocol_version, options_.max_protocol_version,
       peer_version > options_.max_protocol_version ? "the node" : "that peer and restart it");
   channels_.log_warning(channel, "refusing", reason);
@@ -283,9 +295,12 @@ bool Handshake::handle_refusal(ChannelState& channel, const FrameHeader& header,
   const int error = get_refusal_error(*code);
   std::string reason = decode_text(body);
   if (reason.empty()) return false;
-  if (reason.ends_with(kFirstVersionRefusalSuffix)) {
+  for (const EarlierRelease& release : kEarlierReleases) {
+    if (reason.find(release.refusal_text) == std::string::npos) continue;
     channels_.close_for_violation(
-        channel, reason + "; that node runs symblock 0.1.0, and must be upgraded", EPROTONOSUPPORT);
+        channel,
+        fmt::format("{}; that node runs symblock {}, and must be upgraded", reason, release.name),
+        EPROTONOSUPPORT);
     return true;
   }
   if (error == EPROTO || channel.phase == ChannelPhase::kUnidentified) {

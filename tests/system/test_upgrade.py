@@ -3,13 +3,15 @@
 import socket
 import struct
 import subprocess
+import sys
 import tarfile
 import tomllib
 from pathlib import Path
 
 import pytest
 
-from cluster_fixture import VOLUME_POLICIES, extract_cluster, get_expected_contents
+from cluster_fixture import (ARCHIVE_DIRECTORY, VOLUME_POLICIES, extract_cluster,
+                             get_expected_contents)
 from harness import find_binary
 from native_client import REFUSAL, TIMEOUT_SECONDS, NativeClient, encode_frame, get_shard_address
 from volume_data import assert_contents, overwrite_volume
@@ -69,3 +71,33 @@ def test_an_upgraded_cluster_keeps_its_data_and_refuses_old_peers(stopped_cluste
         NativeClient(*arguments)
         with pytest.raises(AssertionError, match=r'version 1 \(symblock 0.1.0\) of "host"'):
             NativeClient(*arguments, min_version=0, max_version=1)
+        with pytest.raises(AssertionError, match=r'version 2 \(symblock 0.2.0\) of "host"'):
+            NativeClient(*arguments, min_version=2, max_version=2)
+
+
+@pytest.mark.parametrize("role", ["controller", "pool"])
+@pytest.mark.parametrize("release, reason, expected", [
+    ("0.1.0", b"protocol version 3 is not supported, expected version 1",
+     "stop every node of 0.1.0"),
+    ("0.2.0", b'protocol version 3 of "a" is not supported: the node speaks versions 2 to 2; '
+     b"upgrade the node", "stop every node of 0.2.0"),
+    ("0.1.0", None, "pool-2 does not answer")], ids=["0.1.0", "0.2.0", "paused"])
+def test_a_node_converts_no_file_beside_an_old_node(scratch_directory, role, release, reason,
+                                                    expected):
+    archive_path = ARCHIVE_DIRECTORY / f"{release}.tar.gz"
+    with extract_cluster(archive_path, scratch_directory) as cluster:
+        # The stored map has the address at which the archive was made.
+        with tarfile.open(archive_path) as archive:
+            old_node = tomllib.load(archive.extractfile("cluster.toml"))["pool"][1]
+        path = Path(cluster.config["controller"][0]["cache_path"] if role == "controller"
+                    else cluster.directory / "pool-1" / "shard-0.pool")
+        contents = path.read_bytes()
+        # Other tests probe that address, so the old node listens in a network namespace.
+        result = subprocess.run(
+            ["unshare", "--map-root-user", "--net", sys.executable,
+             Path(__file__).parent / "old_node.py", old_node["address"], str(old_node["port"]),
+             encode_frame(REFUSAL, struct.pack("<I", 1) + reason).hex() if reason else "",
+             find_binary(), *cluster.get_run_arguments(role, f"{role}-1")],
+            capture_output=True, text=True)
+        assert result.returncode == 1 and expected in result.stderr
+        assert path.read_bytes() == contents

@@ -122,6 +122,7 @@ class ControlCluster {
     Node node = make_test_node(name, name[0] == 'c' ? NodeRole::kController : NodeRole::kPool, 1);
     node.control_endpoint.host = host;
     node.incarnation = ++last_incarnation_;
+    node.storage_id = std::hash<std::string>()(name);
     if (failure_domains.contains(name)) node.failure_domain = failure_domains[name];
     kill_node(host);
     nodes[host] = std::make_unique<TestNode>(world, database, node, options, saved_maps_[host]);

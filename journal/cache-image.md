@@ -1,0 +1,25 @@
+# Shutdowns that cannot destage
+
+The manual itself listed these losses, and a review of the promises collected them. SIGTERM with a full or stopped pool,
+or after a crash while etcd was down, ended with dirty data in RAM, which the power-off destroyed.
+
+Each earlier repair had added one more way to reach the pool, and left the cases in which none exists.
+[Shutdown markers](shutdown-markers.md) were preferred to saving the cache, because that needs a disk for each controller.
+As the last resort it is the only mechanism that depends on no other process, so it now follows every exit after which the map
+may still need the cache. Waiting forever was the alternative, but a power-off does not wait.
+
+The image has the slots in use, and no clean blocks. A restored cache is the same state as one that survived its process,
+so the protocol has no new case. The image is deleted before the admission, and its sequence number exposes an old copy.
+
+`up` deleted the caches that a failed start had created. It now keeps those that came from an image.
+
+Two smaller gaps closed with it:
+
+- With one pool domain left, `cluster stop` destaged nothing. It still fails, but stores the data and markers on that replica.
+- A further disk's unit was ordered after an etcd unit of its own instance name, which does not exist. Targets now order the roles.
+
+Costs: a controller's `data_dir` needs space for its dirty data, or the process exits with an error and the old risk.
+A second signal no longer exits at once; SIGKILL does.
+
+Tests: `test_cache_image.py`, `Shutdown.StopDestagesToTheLastPoolNode`, and
+`test_a_further_disk_stops_after_the_controller_and_before_etcd`.

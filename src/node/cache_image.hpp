@@ -1,0 +1,30 @@
+// The cache image: a file in a controller's data directory with the part of its cache that a
+// shutdown could not destage. docs/stored-formats.md has the format.
+#pragma once
+
+#include <filesystem>
+
+#include "config/cluster_config.hpp"
+#include "map/cluster_map.hpp"
+#include "node/cache_mapping.hpp"
+
+namespace symblock {
+
+std::filesystem::path get_cache_image_path(const std::filesystem::path& data_directory);
+
+// Returns false only if `map`, which may be null, shows that no slice depends on the cache of that
+// process.
+bool may_need_cache(const ClusterMap* map, std::string_view node_name, uint64_t incarnation);
+
+// Writes the image atomically and durably, unless the cache is empty. No shard may be running.
+Result<void> save_cache_image(const std::filesystem::path& data_directory, MutableByteSpan memory,
+                              uint32_t shard_count);
+
+// Fills an unformatted cache from the image, if there is one. Fails if the image is damaged, or is
+// that of another cache.
+Result<void> restore_cache_image(const ControllerConfig& controller, CacheMapping& cache);
+
+// Deletes the image durably. Call it before the admission, which makes the image outdated.
+Result<void> remove_cache_image(const std::filesystem::path& data_directory);
+
+}  // namespace symblock

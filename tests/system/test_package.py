@@ -77,9 +77,10 @@ def test_systemd_accepts_the_units(prefix):
 def test_a_further_disk_stops_after_the_controller_and_before_etcd(prefix):
     unit_directory = prefix / "lib" / "systemd" / "system"
     names = [f"symblock-{name}.service" for name in ("controller@a", "pool@a-2", "etcd@a")]
-    dump = subprocess.run(["systemd-analyze", "verify", "--man=no", *names], capture_output=True,
-                          text=True, env={**os.environ, "SYSTEMD_LOG_LEVEL": "debug",
-                                          "SYSTEMD_UNIT_PATH": f"{unit_directory}:"}).stdout
+    targets = [path.name for path in unit_directory.glob("*.target")]
+    environment = {"SYSTEMD_LOG_LEVEL": "debug", "SYSTEMD_UNIT_PATH": f"{unit_directory}:"}
+    dump = subprocess.run(["systemd-analyze", "verify", "--man=no", *names, *targets],
+                          capture_output=True, text=True, env=os.environ | environment).stdout
     predecessors = {section.split(":")[0]: set(re.findall(r"After: (symblock\S+)", section))
                     for section in dump.split("-> Unit ")[1:]}
 

@@ -14,6 +14,19 @@ namespace {
 constexpr size_t kMaxTimeoutExponent = 8;
 constexpr Duration kRelayCheckInterval = std::chrono::milliseconds(100);
 
+// Whether `request` may be sent again with a new token and base_version after `reply`.
+bool can_replace_envelope(const AdminRequest& request, uint32_t send_count,
+                          const AdminReply& reply) {
+  const AdminOperation operation = request.operation;
+  // Sessions that the old token has opened are unused, and expire. A close by ID is idempotent.
+  if (operation == AdminOperation::kOpenSessions ||
+      (operation == AdminOperation::kCloseSessions && request.name.empty())) {
+    return reply.error.code == ESTALE;
+  }
+  return reply.is_base_version_expired && send_count == 1 && !needs_current_map(operation) &&
+         operation != AdminOperation::kAcceptLoss;
+}
+
 }  // namespace
 
 AdminClient::AdminClient(Reactor& reactor, MapStore& store, Identity identity,
@@ -23,6 +36,19 @@ AdminClient::AdminClient(Reactor& reactor, MapStore& store, Identity identity,
       messenger_(reactor, store, std::move(identity), *this) {}
 
 void AdminClient::submit(AdminRequest request, Duration timeout, Callback callback) {
+  if (!needs_current_map(request.operation)) {
+    return enqueue_request(std::move(request), timeout, std::move(callback));
+  }
+  const Timestamp start_time = reactor_.get_time();
+  enqueue_request({.operation = AdminOperation::kFetchMap}, timeout,
+                  [=, this](const Result<AdminReply>& reply) {
+                    if (!reply) return callback(reply);
+                    enqueue_request(request, timeout, callback);
+                    requests_.back().start_time = start_time;
+                  });
+}
+
+void AdminClient::enqueue_request(AdminRequest request, Duration timeout, Callback callback) {
   requests_.push_back({.envelope = {.request = std::move(request)},
                        .start_time = reactor_.get_time(),
                        .timeout = timeout,
@@ -139,10 +165,7 @@ void AdminClient::handle_reply(AdminReply reply) {
       requests_, reply.token, [](const PendingRequest& pending) { return pending.envelope.token; });
   if (request == requests_.end()) return;
   const AdminRequest& body = request->envelope.request;
-  // The base version was too old. A new token is safe if the old one was never executed. Sessions
-  // that it may have opened are unused, and expire.
-  if (reply.error.code == ESTALE &&
-      (request->send_count == 1 || body.operation == AdminOperation::kOpenSessions)) {
+  if (can_replace_envelope(body, request->send_count, reply)) {
     request->send_count = 0;
     request->channel_id = 0;
     return;
@@ -166,6 +189,9 @@ void AdminClient::handle_reply(AdminReply reply) {
 void AdminClient::complete_request(std::list<PendingRequest>::iterator request,
                                    Result<AdminReply> result) {
   const Callback callback = std::move(request->callback);
+  if (!result && request->envelope.request.operation == AdminOperation::kCloseSessions) {
+    schedule_close(request->envelope.request);
+  }
   requests_.erase(request);
   callback(std::move(result));
 }
@@ -247,6 +273,19 @@ void AdminClient::check_relay() {
   next_ping_time_ = reactor_.get_time() + options_.attempt_timeout;
   submit({.operation = AdminOperation::kRenewSessions}, kNoTimeout,
          [](const Result<AdminReply>&) {});
+}
+
+// The caller has given up these sessions, which would otherwise be renewed forever.
+void AdminClient::schedule_close(const AdminRequest& failed_close) {
+  std::ranges::copy_if(failed_close.ids, std::back_inserter(unclosed_sessions_),
+                       [&](SessionId id) { return std::ranges::count(opened_sessions_, id) != 0; });
+  if (unclosed_sessions_.empty() || close_timer_ != nullptr) return;
+  close_timer_ = reactor_.add_timer(options_.attempt_timeout, [this] {
+    submit(
+        {.operation = AdminOperation::kCloseSessions, .ids = std::exchange(unclosed_sessions_, {})},
+        kNoTimeout, [](const Result<AdminReply>&) {});
+    close_timer_.reset();
+  });
 }
 
 void AdminClient::renew_sessions() {

@@ -30,7 +30,8 @@ struct AdminClientOptions {
   std::function<void(std::string_view)> report_failure;
 };
 
-// Belongs to one reactor. It renews the sessions that it opened for as long as it exists.
+// Belongs to one reactor. It renews the sessions that it opened for as long as it exists, and
+// repeats their close if that fails.
 class AdminClient final : private MessageHandler {
  public:
   using Callback = std::function<void(Result<AdminReply>)>;
@@ -69,6 +70,7 @@ class AdminClient final : private MessageHandler {
   void handle_close(Channel& channel, int error) override;
   void handle_map(const ClusterMap* previous) override;
 
+  void enqueue_request(AdminRequest request, Duration timeout, Callback callback);
   void connect_next_controller();
   void send_requests();
   void check_timeouts();
@@ -76,6 +78,7 @@ class AdminClient final : private MessageHandler {
   void handle_reply(AdminReply reply);
   void deny_unsent_requests();
   void renew_sessions();
+  void schedule_close(const AdminRequest& failed_close);
   void schedule_relay_check();
   void check_relay();
   [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
@@ -85,6 +88,7 @@ class AdminClient final : private MessageHandler {
   Messenger messenger_;
   std::list<PendingRequest> requests_;
   std::vector<SessionId> opened_sessions_;
+  std::vector<SessionId> unclosed_sessions_;  // Opened by this client, and their close has failed.
   ChannelId channel_id_ = 0;
   bool is_channel_ready_ = false;
   Timestamp connect_time_{};
@@ -96,6 +100,7 @@ class AdminClient final : private MessageHandler {
   std::string denial_;  // The last failure of this round that was a refused key.
   std::unique_ptr<Registration> timeout_timer_;
   std::unique_ptr<Registration> renewal_timer_;
+  std::unique_ptr<Registration> close_timer_;
   SessionId barrier_session_id_ = 0;
   BarrierHandler barrier_handler_;
   Timestamp next_ping_time_{};

@@ -88,6 +88,14 @@ enum class AdminOperation : uint8_t {
   kDetachClients = 81,      // names of volumes or exports. Erases their interrupted attachments.
 };
 
+// Whether the request is refused if it would undo a change that its sender has not seen.
+constexpr bool needs_current_map(AdminOperation operation) {
+  using enum AdminOperation;
+  return operation == kUnfenceHost || operation == kGrantVolumes || operation == kRekeyHost ||
+         operation == kDeleteHost || operation == kSetVolumePolicy || operation == kResumeCluster ||
+         operation == kRemoveNode;
+}
+
 struct AdminRequest {
   AdminOperation operation{};
   std::string name;
@@ -153,6 +161,8 @@ struct AdminReply {
   uint64_t first_id = 0;
   std::vector<NodeMetrics> metrics;                  // Ordered by node.
   std::map<VolumeId, uint64_t> stored_block_counts;  // Of those nodes, with all replicas.
+  // The envelope's base_version is older than the receipts, and this delivery was not executed.
+  bool is_base_version_expired = false;
 };
 
 }  // namespace symblock

@@ -169,9 +169,10 @@ void AdminService::propose_requests() {
   const auto transition = [this](MapEditor& editor) -> Result<void> {
     needs_proposal_ = false;
     bool has_executed = false;
-    for (const PendingRequest& request : requests_) {
-      if (request.read_sequence == 0)
-        has_executed |= execute_admin_request(editor, request.envelope);
+    for (PendingRequest& request : requests_) {
+      if (request.read_sequence != 0 || !execute_admin_request(editor, request.envelope)) continue;
+      request.is_proposed = true;
+      has_executed = true;
     }
     if (!has_executed) return make_error(EALREADY, "no admin request is waiting");
     return {};
@@ -206,7 +207,8 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
   if (receipt == nullptr) {
     if (!is_receipt_expired(map, request.envelope)) return std::nullopt;
     record_probe("control.receipt_expired");
-    return AdminReply{.error = {ESTALE, "the outcome of the request is no longer known"}};
+    return AdminReply{.error = {ESTALE, "the outcome of the request is no longer known"},
+                      .is_base_version_expired = !request.is_proposed};
   }
   const AdminOperation operation = request.envelope.request.operation;
   if (needs_fencing(request.envelope.request) && receipt->error.code == 0 &&

@@ -30,6 +30,7 @@ class AdminService {
     ChannelId channel_id = 0;
     AdminEnvelope envelope;
     uint64_t read_sequence = 0;  // For kFetchMap.
+    bool is_proposed = false;    // A proposal has executed it, and may have been committed.
   };
 
   Result<void> admit_request(const Identity& peer, AdminRequest& request);

@@ -17,39 +17,72 @@ namespace {
 
 constexpr size_t kMaxReceiptMessageSize = 400;
 
-// A request whose sender has timed out may arrive after that administrator's later commands. It
-// must neither undo a newer policy or restriction of a host, nor delete a newer volume of the same
-// name.
-Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& envelope) {
-  const AdminRequest& request = envelope.request;
-  if (request.operation == AdminOperation::kDeleteVolumes) {
-    for (size_t index = 0; index < std::min(request.ids.size(), request.names.size()); ++index) {
-      const Volume* volume = map.find_volume(request.names[index]);
-      if (volume == nullptr || volume->id == request.ids[index]) continue;
-      return make_error(ECANCELED, "volume {:?} now has ID {} instead of {}, and was not deleted",
-                        volume->name, volume->id, request.ids[index]);
-    }
-  }
-  if (request.operation == AdminOperation::kSetVolumePolicy) {
-    for (const std::string& name : request.names) {
-      const Volume* volume = map.find_volume(name);
-      if (volume == nullptr || envelope.base_version >= volume->policy_version) continue;
-      return make_error(ESTALE,
-                        "the policy of volume {:?} was set in map version {}, after the request "
-                        "was made in version {}; repeat the command if it still applies",
-                        name, volume->policy_version, envelope.base_version);
-    }
-  }
-  const bool is_widening_access = request.operation == AdminOperation::kUnfenceHost ||
-                                  request.operation == AdminOperation::kGrantVolumes;
-  const Host* host = is_widening_access ? map.find_host(request.host_name) : nullptr;
-  if (host != nullptr && envelope.base_version < host->restriction_version) {
-    return make_error(ESTALE,
-                      "host {:?} was created or restricted in map version {}, after the request "
-                      "was made in version {}; repeat the command if it still applies",
-                      host->name, host->restriction_version, envelope.base_version);
+Result<void> check_change_known(const AdminEnvelope& envelope, MapVersion change_version,
+                                std::string_view description) {
+  if (envelope.base_version >= change_version) return {};
+  return make_error(ESTALE,
+                    "{} in map version {}, after the request was made in version {}; repeat the "
+                    "command if it still applies",
+                    description, change_version, envelope.base_version);
+}
+
+Result<void> check_volume_ids(const ClusterMap& map, const AdminRequest& request) {
+  for (size_t index = 0; index < std::min(request.ids.size(), request.names.size()); ++index) {
+    const Volume* volume = map.find_volume(request.names[index]);
+    if (volume == nullptr || volume->id == request.ids[index]) continue;
+    return make_error(ECANCELED, "volume {:?} now has ID {} instead of {}, and was not changed",
+                      volume->name, volume->id, request.ids[index]);
   }
   return {};
+}
+
+Result<void> check_policies_known(const ClusterMap& map, const AdminEnvelope& envelope) {
+  for (const std::string& name : envelope.request.names) {
+    const Volume* volume = map.find_volume(name);
+    if (volume == nullptr) continue;
+    auto result = check_change_known(envelope, volume->policy_version,
+                                     fmt::format("the policy of volume {:?} was set", name));
+    if (!result) return result;
+  }
+  return {};
+}
+
+// A request whose sender has timed out may arrive after that administrator's later commands. It
+// must neither undo a newer policy, stop or restriction of a host, nor destroy anything that has
+// taken over a name. needs_current_map lists the operations whose base_version is checked.
+Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& envelope) {
+  const AdminRequest& request = envelope.request;
+  switch (request.operation) {
+    case AdminOperation::kDeleteVolumes:
+    case AdminOperation::kAcceptLoss:
+      return check_volume_ids(map, request);
+    case AdminOperation::kSetVolumePolicy:
+      return check_policies_known(map, envelope);
+    case AdminOperation::kUnfenceHost:
+    case AdminOperation::kGrantVolumes:
+      if (const Host* host = map.find_host(request.host_name)) {
+        return check_change_known(envelope, host->restriction_version,
+                                  fmt::format("host {:?} was created or restricted", host->name));
+      }
+      return {};
+    case AdminOperation::kRekeyHost:
+    case AdminOperation::kDeleteHost:
+      if (const Host* host = map.find_host(request.host_name)) {
+        return check_change_known(envelope, host->key_version,
+                                  fmt::format("host {:?} got its key", host->name));
+      }
+      return {};
+    case AdminOperation::kRemoveNode:
+      if (const Node* node = map.find_node(request.name)) {
+        return check_change_known(envelope, node->start_version,
+                                  fmt::format("node {:?} started", node->name));
+      }
+      return {};
+    case AdminOperation::kResumeCluster:
+      return check_change_known(envelope, map.settings.stop_version, "the cluster was stopped");
+    default:
+      return {};
+  }
 }
 
 Result<void> execute_attachment_update(MapEditor& editor, const AdminRequest& request) {

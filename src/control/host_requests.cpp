@@ -11,6 +11,8 @@ namespace {
 // sessions at once, and then make 20 changes per second.
 constexpr size_t kMaxBurstCount = 2 * kMaxHostSessionCount;
 constexpr Duration kChangeInterval = std::chrono::milliseconds(50);
+// Closes may exceed the burst, so that a host whose opens are refused can still close its sessions.
+constexpr size_t kMaxCloseBurstCount = kMaxBurstCount + 2 * kMaxHostSessionCount;
 
 }  // namespace
 
@@ -41,7 +43,11 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
              .attachments = std::move(request.attachments),
              .is_library = request.is_library};
   if (operation == AdminOperation::kRenewSessions && request.ids.empty()) return {};
-  if (pending_count >= kMaxBurstCount) {
+  const bool closes_session =
+      operation == AdminOperation::kCloseSessions &&
+      std::ranges::any_of(request.ids, [&](SessionId id) { return map.sessions->contains(id); });
+  const size_t max_burst_count = closes_session ? kMaxCloseBurstCount : kMaxBurstCount;
+  if (pending_count >= max_burst_count) {
     return make_error(EBUSY, "host {:?} has {} unanswered requests", host.name, pending_count);
   }
   if (operation == AdminOperation::kFetchMap) return {};
@@ -49,7 +55,7 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
   const bool is_attachment = operation == AdminOperation::kUpdateAttachments;
   Timestamp& sustained_time =
       sustained_times_.try_emplace({host.host_id, is_attachment}, now).first->second;
-  if (sustained_time - now >= static_cast<int>(kMaxBurstCount) * kChangeInterval) {
+  if (sustained_time - now >= static_cast<int>(max_burst_count) * kChangeInterval) {
     return make_error(EBUSY, "host {:?} opens or closes {} more than {} times per second",
                       host.name, is_attachment ? "NBD connections" : "sessions",
                       std::chrono::seconds(1) / kChangeInterval);

@@ -1,0 +1,146 @@
+// Admin requests that are delayed, outlast their receipts, or fail. All times are simulated.
+#include "base/serialization.hpp"
+#include "control/admin_transition.hpp"
+#include "control/host_requests.hpp"
+#include "map/catalog_transitions.hpp"
+#include "unit/control/control_cluster.hpp"
+
+namespace symblock {
+namespace {
+
+using enum AdminOperation;
+
+AdminRequest make_request(AdminOperation operation) {
+  return {.operation = operation, .names = {"disk"}, .size = kBlockSize, .host_name = "host"};
+}
+
+class DelayedRequestTest : public testing::Test, public ControlCluster {
+ protected:
+  void SetUp() override {
+    start_cluster(2);
+    ASSERT_TRUE(run_request(make_request(kCreateVolumes)));
+    ASSERT_TRUE(run_request(make_request(kCreateHost)));
+  }
+
+  // Commits `request` for another administrator, of which `client` learns nothing.
+  void commit_request(const AdminRequest& request, size_t repeat_count = 1) {
+    const uint64_t first_token = std::exchange(next_token, next_token + repeat_count);
+    nodes["p1"]->loop.propose_urgently([=](MapEditor& editor) {
+      for (size_t index = 0; index < repeat_count; ++index) {
+        execute_admin_request(editor, {first_token + index, editor.get_map().version, request});
+      }
+      return Result<void>();
+    });
+    ASSERT_TRUE(wait_until([&] { return get_map().find_receipt(next_token - 1) != nullptr; }));
+  }
+
+  void drop_receipts() { commit_request({.operation = kResumeBalancer}, kMaxReceiptCount); }
+
+  // Returns the error code of `request`, which reaches a controller after `newer_requests`.
+  int run_delayed_request(const AdminRequest& request,
+                          const std::vector<AdminRequest>& newer_requests) {
+    std::optional<simulation::StreamId> held_stream;
+    const ByteVector body = encode_value(request);
+    network.set_send_observer([&](const simulation::StreamInfo& stream, ByteSpan bytes) {
+      if (std::ranges::search(bytes, body).empty()) return;
+      held_stream = stream.id;
+      network.set_held(stream.id, true);
+    });
+    std::optional<Result<AdminReply>> result;
+    submit(request, 60s, result);
+    EXPECT_TRUE(wait_until([&] { return held_stream.has_value(); }));
+    for (const AdminRequest& newer_request : newer_requests) commit_request(newer_request);
+    network.set_send_observer({});
+    network.heal();
+    EXPECT_TRUE(wait_until([&] { return result.has_value(); }));
+    return get_error_code(result.value());
+  }
+
+  uint64_t next_token = 1;
+};
+
+TEST_F(DelayedRequestTest, UnfenceKeepsANewerFence) {
+  EXPECT_EQ(run_delayed_request(make_request(kUnfenceHost), {make_request(kFenceHost)}), ESTALE);
+  EXPECT_TRUE(get_map().find_host("host")->is_fenced);
+}
+
+TEST_F(DelayedRequestTest, GrantKeepsANewerRevocation) {
+  EXPECT_EQ(run_delayed_request(make_request(kGrantVolumes), {make_request(kRevokeVolumes)}),
+            ESTALE);
+  EXPECT_TRUE(get_map().find_host("host")->grants.empty());
+}
+
+TEST_F(DelayedRequestTest, PolicyChangeKeepsANewerPolicy) {
+  AdminRequest request = make_request(kSetVolumePolicy);
+  request.policy = WritePolicy::kBatteryBacked;
+  EXPECT_EQ(run_delayed_request(request, {make_request(kSetVolumePolicy)}), ESTALE);
+  EXPECT_EQ(get_map().find_volume("disk")->policy, WritePolicy::kWriteBack);
+}
+
+TEST_F(DelayedRequestTest, ResumptionKeepsANewerStop) {
+  EXPECT_EQ(run_delayed_request({.operation = kResumeCluster}, {{.operation = kStopCluster}}),
+            ESTALE);
+  EXPECT_TRUE(get_map().settings.is_stopping);
+}
+
+TEST_F(DelayedRequestTest, DeletionAndRekeyKeepANewerHost) {
+  for (const AdminOperation operation : {kRekeyHost, kDeleteHost}) {
+    EXPECT_EQ(run_delayed_request(make_request(operation),
+                                  {make_request(kDeleteHost), make_request(kCreateHost)}),
+              ESTALE);
+  }
+  EXPECT_NE(get_map().find_host("host"), nullptr);
+}
+
+TEST_F(DelayedRequestTest, ClientWithAnOldMapCanUndoAnEarlierFence) {
+  commit_request(make_request(kFenceHost));
+  drop_receipts();
+  EXPECT_TRUE(run_request(make_request(kUnfenceHost)));
+  drop_receipts();
+  EXPECT_TRUE(run_request({.operation = kPauseBalancer}));
+}
+
+TEST_F(DelayedRequestTest, FenceThatOutlastsItsReceiptRunsOnce) {
+  world.run_for(100ms);
+  nodes["c2"]->has_unfinished_write = true;
+  std::optional<Result<AdminReply>> result;
+  submit(make_request(kFenceHost), 60s, result);
+  ASSERT_TRUE(wait_until([&] { return get_map().find_host("host")->is_fenced; }));
+  commit_request(make_request(kUnfenceHost));
+  drop_receipts();
+  world.run_for(200ms);
+  nodes["c2"]->has_unfinished_write = false;
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
+  EXPECT_FALSE(get_map().find_host("host")->is_fenced);
+}
+
+TEST_F(DelayedRequestTest, FailedCloseIsRepeated) {
+  const SessionId session =
+      run_request({.operation = kOpenSessions, .name = "owner", .count = 1}).value().first_id;
+  for (const char* name : {"c1", "c2"}) kill_node(name);
+  EXPECT_EQ(get_error_code(run_request({.operation = kCloseSessions, .ids = {session}}, 1s)),
+            ETIMEDOUT);
+  for (const char* name : {"c1", "c2"}) start_node(name);
+  EXPECT_TRUE(wait_until([&] { return get_map().find_session(session) == nullptr; }, 10s));
+}
+
+TEST(HostRequestFilterTest, HostAtItsRateLimitCanCloseEverySession) {
+  MapBuilder builder;
+  SessionId session_id = 0;
+  builder.commit([&](MapEditor& editor) {
+    EXPECT_TRUE(create_host(editor, "host"));
+    session_id = open_sessions(editor, "owner", 0, 1, "host").value();
+  });
+  HostRequestFilter filter;
+  const auto count_admitted_requests = [&](AdminOperation operation) {
+    AdminRequest request{.operation = operation, .ids = {session_id}};
+    size_t count = 0;
+    while (filter.admit_request(builder.get_map(), {.host_id = 1}, 0, {}, request)) ++count;
+    return count;
+  };
+  EXPECT_EQ(count_admitted_requests(kOpenSessions), 2 * kMaxHostSessionCount);
+  EXPECT_GE(count_admitted_requests(kCloseSessions), kMaxHostSessionCount);
+}
+
+}  // namespace
+}  // namespace symblock

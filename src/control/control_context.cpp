@@ -81,7 +81,7 @@ bool ControlContext::is_planner() const {
 
 bool ControlContext::can_rely_on_planner() const {
   return running_time_ < planner_expiry_time_ && get_map() != nullptr &&
-         get_admitted_id(*get_map()) != 0 && !is_planner();
+         get_admitted_id(*get_map()) != 0 && get_planner_id() != 0 && !is_planner();
 }
 
 void ControlContext::record_planner_state(bool is_stalled) {

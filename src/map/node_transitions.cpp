@@ -58,31 +58,26 @@ void drop_retained_copies(MapEditor& editor, NodeId id) {
     drop_retained_copy(editor, key, id);
 }
 
-bool has_only_current_copy(const ClusterMap& map, const Slice& slice, NodeId id) {
-  return !slice.home && has_copy_on_node(slice, id) &&
-         std::ranges::all_of(slice.retained, [&](const CacheCopy& copy) {
-           return copy.shard.node == id || is_copy_distrusted(map, copy);
-         });
-}
-
+// A retained copy is needed until it is dropped: the slice's other cache may be erased or damaged.
 Result<void> remove_cached_copies(MapEditor& editor, const Node& node, bool accept_data_loss) {
   const ClusterMap& map = editor.get_map();
   size_t serving_count = 0;
-  size_t last_copy_count = 0;
+  size_t copy_count = 0;
   for (const Slice& slice : map.get_slices()) {
     serving_count += is_on_node(slice.home, node.id) || is_on_node(slice.mirror, node.id) ||
                      is_on_node(slice.syncing, node.id);
-    last_copy_count += has_only_current_copy(map, slice, node.id);
+    copy_count += has_copy_on_node(slice, node.id);
   }
   if (serving_count != 0) {
     return make_error(EBUSY, "controller {:?} is up and has {} slices: drain or stop it first",
                       node.name, serving_count);
   }
-  if (last_copy_count != 0 && !accept_data_loss) {
-    return make_error(EBUSY,
-                      "controller {:?} has the only current copy of {} slices that may be dirty: "
-                      "start it, or remove it with --accept-data-loss",
-                      node.name, last_copy_count);
+  if (copy_count != 0 && !accept_data_loss) {
+    return make_error(
+        EBUSY,
+        "controller {:?} may have the only intact copy of {} dirty slices: "
+        "start it, wait until they are mirrored or destaged, or remove it with --accept-data-loss",
+        node.name, copy_count);
   }
   drop_retained_copies(editor, node.id);
   return {};

@@ -197,13 +197,15 @@ Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_da
     return make_error(EBUSY, "pool node '{}' holds {} replicas; drain it first", name,
                       indexes.size());
   }
-  const auto lost_count = std::ranges::count_if(
-      indexes, [&](size_t index) { return is_data_lost_without(*map.base_slices[index], node); });
-  if (lost_count != 0 && !accept_data_loss) {
+  // Only an in-sync replica is evidence of another copy. A retained one may be old or destroyed.
+  const auto offline_count = std::ranges::count_if(indexes, [&](size_t index) {
+    return count_pool_replicas(*map.base_slices[index], ReplicaState::kInSync) == 0;
+  });
+  if (offline_count != 0 && !accept_data_loss) {
     return make_error(EBUSY,
                       "pool node '{}' may hold the only copy of data in {} base slices; start it "
                       "again, or remove it with --accept-data-loss",
-                      name, lost_count);
+                      name, offline_count);
   }
   for (const size_t index : indexes) drop_destroyed_replica(editor, index, node);
   add_missing_replicas(editor, indexes);

@@ -21,7 +21,8 @@ void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new);
 void distrust_pool_replicas(MapEditor& editor, ShardId shard);
 
 // Call before erasing `node`, which must be down or have no replicas. Drops its replicas as
-// destroyed. Fails, without edits, if that loses data and `accept_data_loss` is false.
+// destroyed. Fails, without edits, if one of their base slices has no in-sync replica and
+// `accept_data_loss` is false.
 Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss);
 
 // Names missing replicas, and starts a bounded number of moves away from draining nodes and

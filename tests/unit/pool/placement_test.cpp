@@ -153,7 +153,8 @@ TEST_F(PoolPlacement, RemovingTheLastCopyNeedsTheOperatorsConsent) {
   };
   evict(1);
   evict(2);
-  EXPECT_TRUE(remove("pool-1", false));
+  EXPECT_FALSE(remove("pool-1", false));
+  EXPECT_TRUE(remove("pool-1", true));
   EXPECT_EQ(remove("pool-2", false).error().code, EBUSY);
   EXPECT_EQ(store.get_map()->base_slices[0]->pool_loss_version, 0);
   EXPECT_TRUE(remove("pool-2", true));

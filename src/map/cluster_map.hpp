@@ -135,9 +135,12 @@ struct PoolReplica {
   ReplicaState state = ReplicaState::kSyncing;
   // The map version that added the replica. A shard discards what it held of the range before.
   MapVersion since_epoch = 0;
-  MapVersion retained_epoch = 0;  // If retained: the map version at which it stopped taking writes.
-  bool was_last_in_sync = false;  // Retained, and no write has been acknowledged without it.
-  bool is_rolled_back = false;    // Retained, and counted as destroyed: its disk is an old copy.
+  // The map version at which it stopped taking writes, if it is retained, or has been in sync and
+  // is syncing again.
+  MapVersion retained_epoch = 0;
+  bool was_last_in_sync = false;   // Retained, and no write has been acknowledged without it.
+  bool is_rolled_back = false;     // Retained, and counted as destroyed: its disk is an old copy.
+  bool was_never_in_sync = false;  // Retained, and was an unfinished copy. See is_partial.
 
   friend bool operator==(const PoolReplica&, const PoolReplica&) = default;
 };
@@ -153,6 +156,9 @@ struct BaseSlice {
   // The digest of the only replica that a new home has loaded from, until a second one takes
   // writes.
   std::optional<uint64_t> sole_replica_digest;
+  // False from the eviction of one of two in-sync replicas, until a replica that is alone reports
+  // that it runs. Meanwhile no single replica takes a write or confirms a read.
+  bool may_use_sole_replica = true;
 };
 
 enum class WritePolicy : uint8_t { kWriteBack, kWriteThrough, kBatteryBacked };

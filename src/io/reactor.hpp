@@ -44,6 +44,9 @@ class StreamHandler {
 
 class Reactor;
 
+// kHalfClosed means that the peer still receives, but has ended its own output.
+enum class PeerState : uint8_t { kUnconfirmed, kOpen, kHalfClosed, kClosed };
+
 // A byte stream. Destroying it closes the stream and discards unsent output.
 class Connection {
  public:
@@ -61,6 +64,11 @@ class Connection {
   [[nodiscard]] virtual size_t get_unsent_size() const = 0;
   // Returns the number of bytes that this machine has received and not yet passed to handle_input.
   virtual size_t measure_undelivered_input() = 0;
+  // poll_peer_check returns a state that the peer's end had after the last start_peer_check. Over a
+  // network, that is kUnconfirmed until the peer's machine has answered output from after the
+  // start.
+  virtual void start_peer_check() = 0;
+  virtual PeerState poll_peer_check() = 0;
   // Input that was already received may still be delivered after pausing. So is the rest of the
   // input once the connection is reset or fully closed, and then handle_close.
   virtual void set_input_paused(bool is_paused) = 0;

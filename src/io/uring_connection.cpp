@@ -2,6 +2,7 @@
 // on a socket may interleave. A large message bypasses the ring and its buffers: it is sent from
 // its source and received at its destination, by calls that do not block
 // (journal/direct-transfers.md).
+#include <linux/sockios.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 
@@ -41,6 +42,8 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   void shut_down();
   void transfer_to(UringLoop& target, Reactor::AcceptCallback callback);
   size_t measure_undelivered_input();
+  void start_peer_check() { check_position_ = sent_size_ + output_.size(); }
+  [[nodiscard]] PeerState poll_peer_check() const;
 
   std::byte* append_output(size_t size) {
     if (output_error_ != 0) output_.consume(output_.size());
@@ -107,6 +110,8 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   UringLoop& loop_;
   StreamHandler* handler_ = nullptr;  // Null after the last callback.
   FileDescriptor socket_;
+  uint64_t sent_size_ = 0;       // Of all completed sends.
+  uint64_t check_position_ = 0;  // The size of all output before the last start_peer_check.
   int output_error_ = 0;
   uint8_t direct_input_count_ = 0;  // Counts down from the last large message.
   bool is_connected_;
@@ -175,6 +180,19 @@ size_t StreamSocket::measure_undelivered_input() {
   int socket_size = 0;
   if (is_connected_) SYMBLOCK_CHECK(ioctl(socket_.get(), FIONREAD, &socket_size) == 0);
   return ring_size + socket_size;
+}
+
+// A closed TCP socket answers new data with a reset, and never acknowledges it.
+PeerState StreamSocket::poll_peer_check() const {
+  int unacknowledged_size = 0;
+  SYMBLOCK_CHECK(ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_size) == 0);
+  const bool is_confirmed =
+      sent_size_ > check_position_ + unacknowledged_size || get_remote_endpoint().port == 0;
+  pollfd entry{.fd = socket_.get(), .events = POLLRDHUP, .revents = 0};
+  if (poll(&entry, 1, 0) < 0) return PeerState::kUnconfirmed;
+  if ((entry.revents & (POLLHUP | POLLERR)) != 0) return PeerState::kClosed;
+  if (!is_confirmed) return PeerState::kUnconfirmed;
+  return entry.revents != 0 ? PeerState::kHalfClosed : PeerState::kOpen;
 }
 
 void StreamSocket::start_receiving() {
@@ -315,6 +333,7 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
 void StreamSocket::record_send(int result) {
   if (result >= 0) {
     output_.consume(result);
+    sent_size_ += result;
     congestion_monitor_.record_send(socket_, result, loop_.get_time());
   } else if (!is_cancellation(result)) {
     output_error_ = -result;
@@ -360,6 +379,8 @@ class UringConnection final : public Connection {
   }
   [[nodiscard]] size_t get_unsent_size() const override { return socket_->get_unsent_size(); }
   size_t measure_undelivered_input() override { return socket_->measure_undelivered_input(); }
+  void start_peer_check() override { socket_->start_peer_check(); }
+  PeerState poll_peer_check() override { return socket_->poll_peer_check(); }
   void set_input_paused(bool is_paused) override { socket_->set_input_paused(is_paused); }
   void lower_priority() override { socket_->lower_priority(); }
   void set_handler(StreamHandler& handler) override { socket_->set_handler(handler); }

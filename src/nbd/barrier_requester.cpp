@@ -5,62 +5,72 @@
 #include "base/test_hooks.hpp"
 
 namespace symblock::nbd {
-namespace {
 
-// A controller has sessions for several hosts.
-bool is_same_server(const Session& left, const Session& right) {
-  return left.owner_node == right.owner_node && left.owner_name == right.owner_name &&
-         (left.owner_node != 0 || left.host_id == right.host_id);
+BarrierRequester::BarrierRequester(const SessionContext& context, AttachmentRecorder& recorder,
+                                   WriteOrder::Registry& write_orders)
+    : context_(context), recorder_(recorder), write_orders_(write_orders) {
+  write_orders_.add_session(context_.session.id);
 }
 
-}  // namespace
+BarrierRequester::~BarrierRequester() { write_orders_.remove_session(context_.session.id); }
 
-void BarrierRequester::start_barrier(AttachmentId id, VolumeId volume_id, MapVersion attach_version,
+void BarrierRequester::start_barrier(const Attachment& attachment,
                                      const std::shared_ptr<WriteOrder>& order) {
   if (!is_rule_enabled("nbd.order_across_servers")) return;
-  Wait wait{.request = {.source = context_.session.id,
-                        .attachment_id = id,
-                        .volume_id = volume_id,
-                        .attach_version = attach_version},
+  Wait wait{.request = {.attachment_id = attachment.id,
+                        .volume_id = attachment.volume_id,
+                        .attach_version = attachment.since_version},
             .order = order,
             .barrier = std::make_shared<char>()};
+  const AwaitedBarrier barrier = wait.barrier;
+  start_wait(std::move(wait));
+  order->await_barrier(barrier);
+}
+
+bool BarrierRequester::has_remote_siblings(VolumeId volume_id) {
+  return is_rule_enabled("nbd.order_across_servers") &&
+         !std::ranges::all_of(select_sessions(*context_.store.get_map(), volume_id),
+                              [this](SessionId id) { return has_close_taken_effect(id); });
+}
+
+void BarrierRequester::announce_writes(BarrierMessage request, Barrier barrier) {
+  start_wait({.request = std::move(request), .barrier = std::move(barrier)});
+}
+
+void BarrierRequester::start_wait(Wait wait) {
+  wait.request.source = context_.session.id;
   const MapPointer map = context_.store.get_map();
-  select_sessions(*map, wait);
+  for (const SessionId id : select_sessions(*map, wait.request.volume_id)) {
+    wait.silent_times.try_emplace(id);
+  }
   if (advance_wait(map, wait)) return;
-  order->await_barrier(wait.barrier);
   send_requests(*map, wait);
+  const AttachmentId id = wait.request.attachment_id;
   waits_.emplace(id, std::move(wait));
 }
 
 // A client that reconnects stays on its host, so a host never waits for another host's session.
 // An administrator's client may run on any host.
-bool BarrierRequester::select_sessions(const ClusterMap& map, Wait& wait) const {
-  const Session& own = context_.session;
-  const size_t previous_count = wait.selected_ids.size();
-  const auto select_session = [&](SessionId id) {
-    const Session* session = map.find_session(id);
-    if (session != nullptr && is_same_server(*session, own)) return;
-    if (wait.selected_ids.insert(id).second) wait.silent_times.try_emplace(id);
-  };
-  for (const Attachment* other : list_attachments(map, wait.request.volume_id)) {
-    const Session* session = map.find_session(other->session_id);
-    // A host could not close the session of an administrator's agent.
-    const bool is_agent = session != nullptr && session->owner_node == 0;
-    const bool may_be_same_client =
-        own.host_id == 0 || other->host_id == own.host_id || (other->host_id == 0 && !is_agent);
-    if (other->is_writable && !other->is_dropped && may_be_same_client) {
-      select_session(other->session_id);
-    }
+const std::set<SessionId>& BarrierRequester::select_sessions(const ClusterMap& map,
+                                                             VolumeId volume_id) {
+  if (map.attachments == selected_attachments_ && map.sessions == selected_sessions_) {
+    return sibling_sessions_[volume_id];
   }
-  // A controller may have a connection that it could not record. If this one is not recorded, the
-  // map may be stale, and the replies of all controllers bring it up to date.
-  for (const auto& [id, session] : *map.sessions) {
-    const bool is_map_source = wait.request.attach_version == 0 && session.host_id == 0;
-    if (session.owner_node != 0 && (session.host_id == own.host_id || is_map_source)) {
-      select_session(id);
+  selected_attachments_ = map.attachments;
+  selected_sessions_ = map.sessions;
+  sibling_sessions_.clear();
+  const HostId host_id = context_.session.host_id;
+  for (const auto& [id, other] : *map.attachments) {
+    if (!other.is_writable || other.is_dropped) continue;
+    if (host_id != 0 && other.host_id != 0 && other.host_id != host_id) continue;
+    if (const Session* session = map.find_session(other.session_id)) {
+      // A host could not close the session of an administrator's agent.
+      const bool is_exempt = host_id != 0 && other.host_id == 0 && session->owner_node == 0;
+      if (is_exempt || write_orders_.has_session(session->id)) continue;
     }
+    sibling_sessions_[other.volume_id].insert(other.session_id);
   }
-  return wait.selected_ids.size() != previous_count;
+  return sibling_sessions_[volume_id];
 }
 
 void BarrierRequester::send_requests(const ClusterMap& map, const Wait& wait) const {
@@ -75,11 +85,10 @@ void BarrierRequester::send_requests(const ClusterMap& map, const Wait& wait) co
 }
 
 bool BarrierRequester::advance_wait(const MapPointer& map, Wait& wait) {
-  if (wait.request.attach_version == 0 && select_sessions(*map, wait)) send_requests(*map, wait);
   std::erase_if(wait.silent_times,
                 [this](const auto& entry) { return has_close_taken_effect(entry.first); });
   if (wait.silent_times.empty()) {
-    recorder_.record_reconnection(wait.request.attachment_id);
+    if (wait.request.sequence == 0) recorder_.record_reconnection(wait.request.attachment_id);
     return true;
   }
   const auto is_closed = [&](SessionId id) { return map->find_session(id) == nullptr; };
@@ -110,7 +119,7 @@ void BarrierRequester::handle_reply(const BarrierMessage& reply) {
   const auto position = waits_.find(reply.attachment_id);
   if (position == waits_.end()) return;
   Wait& wait = position->second;
-  if (!wait.silent_times.contains(reply.source)) return;
+  if (reply.sequence != wait.request.sequence || !wait.silent_times.contains(reply.source)) return;
   wait.silent_times[reply.source] = {};
   // A server that loses a session abandons its writes. The reply has brought that map version.
   const MapPointer map = context_.store.get_map();
@@ -132,12 +141,14 @@ void BarrierRequester::handle_tick() {
   for (auto& [attachment_id, wait] : waits_) {
     send_requests(*map, wait);
     const std::shared_ptr<WriteOrder> order = wait.order.lock();
+    const bool has_held_write =
+        wait.request.sequence != 0 || (order != nullptr && order->has_held_write());
     for (auto& [id, silent_time] : wait.silent_times) {
       if (context_.admin_client.is_connected()) silent_time += context_.options.check_interval;
       const Session* session = map->find_session(id);
       // The failure detector evicts controllers, but knows no agents.
-      if (session == nullptr || session->owner_node != 0 || is_closing_ || order == nullptr ||
-          !order->has_held_write() || silent_time < context_.options.agent_timeout) {
+      if (session == nullptr || session->owner_node != 0 || is_closing_ || !has_held_write ||
+          silent_time < context_.options.agent_timeout) {
         continue;
       }
       spdlog::warn("closing session {:#x} of the unresponsive agent {:?}, which has volume {} open",

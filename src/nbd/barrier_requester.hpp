@@ -1,5 +1,6 @@
 // Holds the writes of one session's new connections until no other server can apply a write that
-// their clients sent before they connected. Timeouts only decide when a session is closed.
+// their clients sent before they connected, and announces later writes to those servers. Timeouts
+// only decide when a session is closed.
 #pragma once
 
 #include <map>
@@ -14,12 +15,17 @@ namespace symblock::nbd {
 
 class BarrierRequester {
  public:
-  BarrierRequester(const SessionContext& context, AttachmentRecorder& recorder)
-      : context_(context), recorder_(recorder) {}
+  BarrierRequester(const SessionContext& context, AttachmentRecorder& recorder,
+                   WriteOrder::Registry& write_orders);
+  ~BarrierRequester();
 
-  // `attach_version` is as for WriteOrder::create.
-  void start_barrier(AttachmentId id, VolumeId volume_id, MapVersion attach_version,
-                     const std::shared_ptr<WriteOrder>& order);
+  void start_barrier(const Attachment& attachment, const std::shared_ptr<WriteOrder>& order);
+  // Whether the same client may have a writable connection to the volume on another server, or
+  // unfinished writes of a closed session.
+  [[nodiscard]] bool has_remote_siblings(VolumeId volume_id);
+  // Holds `barrier` until all of those have answered `request`. A connection has one wait at a
+  // time.
+  void announce_writes(BarrierMessage request, Barrier barrier);
   void cancel_barrier(AttachmentId id) { waits_.erase(id); }
 
   void handle_reply(const BarrierMessage& reply);
@@ -30,15 +36,15 @@ class BarrierRequester {
  private:
   struct Wait {
     BarrierMessage request;
-    std::weak_ptr<WriteOrder> order;
+    std::weak_ptr<WriteOrder> order;  // Not set for an announcement.
     Barrier barrier;
-    std::set<SessionId> selected_ids;
-    // The selected sessions that may still write, each with the time since its last reply.
+    // The sessions that may still write, each with the time since its last reply.
     std::map<SessionId, Duration> silent_times;
   };
 
-  // Returns whether it has added a session.
-  bool select_sessions(const ClusterMap& map, Wait& wait) const;
+  // Returns the sessions of the volume's remote siblings.
+  const std::set<SessionId>& select_sessions(const ClusterMap& map, VolumeId volume_id);
+  void start_wait(Wait wait);
   void send_requests(const ClusterMap& map, const Wait& wait) const;
   // Returns whether the wait has ended.
   bool advance_wait(const MapPointer& map, Wait& wait);
@@ -47,7 +53,12 @@ class BarrierRequester {
 
   const SessionContext& context_;
   AttachmentRecorder& recorder_;
+  WriteOrder::Registry& write_orders_;
   std::map<AttachmentId, Wait> waits_;
+  // The results of select_sessions, and the tables that they were computed from.
+  std::map<VolumeId, std::set<SessionId>> sibling_sessions_;
+  decltype(ClusterMap::attachments) selected_attachments_;
+  decltype(ClusterMap::sessions) selected_sessions_;
   MapPointer fenced_map_;  // No write of a session that it has closed can take effect.
   bool is_closing_ = false;
 };

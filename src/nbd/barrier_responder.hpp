@@ -1,9 +1,9 @@
-// Tells other servers when this one has finished the writes that it had received when they asked.
+// Tells other servers when this one has finished the writes that their connections wait for.
 #pragma once
 
 #include <map>
-#include <memory>
-#include <utility>
+#include <optional>
+#include <tuple>
 
 #include "nbd/session_context.hpp"
 #include "nbd/write_order.hpp"
@@ -20,18 +20,17 @@ class BarrierResponder {
  private:
   struct PendingRequest {
     BarrierMessage request;
-    AwaitedBarrier barrier;
+    std::optional<BarrierListener> listener;
   };
+  // The source, the attachment and the sequence.
+  using RequestKey = std::tuple<SessionId, AttachmentId, uint64_t>;
 
   [[nodiscard]] bool can_write(const BarrierMessage& request) const;
   void send_reply(BarrierMessage request, BarrierState state) const;
-  // Returns whether the barrier has finished.
-  [[nodiscard]] bool reply_if_finished(const PendingRequest& pending) const;
 
   const SessionContext& context_;
   WriteOrder::Registry& write_orders_;
-  std::map<std::pair<SessionId, AttachmentId>, PendingRequest> requests_;
-  std::unique_ptr<Registration> timer_;
+  std::map<RequestKey, PendingRequest> requests_;
 };
 
 }  // namespace symblock::nbd

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 #include <vector>
 
 #include "base/byte_string.hpp"
@@ -75,30 +76,37 @@ uint32_t translate_error(uint16_t command, int error) {
   }
 }
 
-std::byte* append_simple_reply(Connection& output, const RequestHeader& header, uint32_t error,
+// Returns the address of the `length` bytes that follow `header`.
+std::byte* append_header(ReplyOutput& output, const PackedValue auto& header, size_t length) {
+  const ByteSpan bytes =
+      ByteSpan(get_value_bytes(header)).subspan(std::exchange(output.sent_magic_size, 0));
+  std::byte* destination = output.connection.append_output(bytes.size() + length);
+  return store_bytes(destination, bytes);
+}
+
+std::byte* append_simple_reply(ReplyOutput& output, const RequestHeader& header, uint32_t error,
                                size_t length) {
-  return store_value(output.append_output(sizeof(SimpleReply) + length),
-                     SimpleReply{kSimpleReplyMagic, error, header.cookie});
+  return append_header(output, SimpleReply{kSimpleReplyMagic, error, header.cookie}, length);
 }
 
-std::byte* append_chunk(Connection& output, const RequestHeader& header, uint16_t type,
+std::byte* append_chunk(ReplyOutput& output, const RequestHeader& header, uint16_t type,
                         size_t length, uint16_t flags = kChunkDone) {
-  return store_value(
-      output.append_output(sizeof(ChunkHeader) + length),
-      ChunkHeader{kChunkMagic, flags, type, header.cookie, static_cast<uint32_t>(length)});
+  return append_header(
+      output, ChunkHeader{kChunkMagic, flags, type, header.cookie, static_cast<uint32_t>(length)},
+      length);
 }
 
-void send_data_chunks(Connection& output, const RequestHeader& header, ByteSpan data) {
+void send_data_chunks(ReplyOutput& output, const RequestHeader& header, ByteSpan data) {
   for (uint64_t offset = header.offset; !data.empty(); offset += kMaxPayloadSize) {
     const ByteSpan part = data.first(std::min<size_t>(data.size(), kMaxPayloadSize));
     data = data.subspan(part.size());
     std::byte* payload = append_chunk(output, header, kChunkData, sizeof(Uint64) + part.size(),
                                       data.empty() ? kChunkDone : 0);
-    output.store_output(store_value(payload, Uint64(offset)), {&part, 1});
+    output.connection.store_output(store_value(payload, Uint64(offset)), {&part, 1});
   }
 }
 
-void send_block_status(Connection& output, const RequestHeader& header,
+void send_block_status(ReplyOutput& output, const RequestHeader& header,
                        const BlockRequest& request) {
   std::vector<BlockDescriptor> descriptors;
   const uint64_t start = request.offset % kBlockSize;
@@ -119,6 +127,12 @@ void send_block_status(Connection& output, const RequestHeader& header,
 }
 
 }  // namespace
+
+void send_magic_byte(ReplyOutput& output, const Export& target) {
+  const Uint32 magic = target.has_structured_replies ? kChunkMagic : kSimpleReplyMagic;
+  if (output.sent_magic_size == sizeof magic) return;
+  *output.connection.append_output(1) = get_value_bytes(magic)[output.sent_magic_size++];
+}
 
 Result<void> check_command(const RequestHeader& header, const Export& target) {
   const uint16_t command = header.command;
@@ -184,19 +198,23 @@ void translate_command(const RequestHeader& header, const Export& target, BlockR
   }
 }
 
-void send_result(Connection& output, const RequestHeader& header, const Export& target,
+void send_result(ReplyOutput& output, const RequestHeader& header, const Export& target,
                  const BlockRequest& request) {
   if (header.command == kCommandBlockStatus) return send_block_status(output, header, request);
   if (header.command != kCommandRead) {
-    append_simple_reply(output, header, 0, 0);
+    if (target.has_structured_replies && output.sent_magic_size != 0) {
+      append_chunk(output, header, kChunkNone, 0);
+    } else {
+      append_simple_reply(output, header, 0, 0);
+    }
     return;
   }
   const ByteSpan data(request.buffer, request.length);
   if (target.has_structured_replies) return send_data_chunks(output, header, data);
-  output.store_output(append_simple_reply(output, header, 0, data.size()), {&data, 1});
+  output.connection.store_output(append_simple_reply(output, header, 0, data.size()), {&data, 1});
 }
 
-void send_failure(Connection& output, const RequestHeader& header, const Export& target,
+void send_failure(ReplyOutput& output, const RequestHeader& header, const Export& target,
                   const Error& error) {
   const uint32_t code = translate_error(header.command, error.code);
   if (!target.has_structured_replies) {

@@ -11,6 +11,14 @@
 
 namespace symblock::nbd {
 
+struct ReplyOutput {
+  Connection& connection;
+  size_t sent_magic_size = 0;  // Of the next reply.
+};
+
+// Sends another byte of the next reply's magic number in advance, if one is left.
+void send_magic_byte(ReplyOutput& output, const Export& target);
+
 // Fails with EINVAL for an unknown command or flag, or a length that no buffer is allocated for.
 // Fails with EOVERFLOW for an unfragmented read above kMaxPayloadSize, and with EACCES for a change
 // to a read-only export. The client core checks alignment and range.
@@ -26,11 +34,11 @@ constexpr bool is_mutation(uint16_t command) {
 uint32_t get_buffer_size(const RequestHeader& header);
 // Sets everything in `request` except its buffer and its handler.
 void translate_command(const RequestHeader& header, const Export& target, BlockRequest& request);
-void send_result(Connection& output, const RequestHeader& header, const Export& target,
+void send_result(ReplyOutput& output, const RequestHeader& header, const Export& target,
                  const BlockRequest& request);
 
 // Takes any command.
-void send_failure(Connection& output, const RequestHeader& header, const Export& target,
+void send_failure(ReplyOutput& output, const RequestHeader& header, const Export& target,
                   const Error& error);
 
 }  // namespace symblock::nbd

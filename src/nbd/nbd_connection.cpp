@@ -148,7 +148,7 @@ bool NbdConnection::finish_negotiation(ByteSpan& input) {
     is_closing_ = negotiation_.refuse_export(checked.error()) == Negotiation::Step::kClose;
     return !is_closing_ && negotiate(input);
   }
-  start_transmission(attachment->since_version, input.size());
+  start_transmission(*attachment, input.size());
   return transmit(input);
 }
 
@@ -175,11 +175,10 @@ Result<void> NbdConnection::check_export(const ClusterMap& map, bool is_attachme
       target.name, kMaxAttachmentCount, kMaxHostAttachmentCount);
 }
 
-void NbdConnection::start_transmission(MapVersion attach_version, size_t unconsumed_size) {
+void NbdConnection::start_transmission(const Attachment& attachment, size_t unconsumed_size) {
   const Export& target = negotiation_.get_export();
   NbdSession& session = *context_.cluster.get_session();
   // A process that reconnects has had the volume open since its previous connection.
-  const Attachment attachment = describe_attachment();
   MapVersion open_version = target.volume.open_version;
   if (attachment.process_id != 0) {
     open_version =
@@ -188,26 +187,32 @@ void NbdConnection::start_transmission(MapVersion attach_version, size_t unconsu
   open_volume_ =
       context_.cluster.get_open_volume_reporter().add_open_volume(target.volume.id, open_version);
   const auto order =
-      WriteOrder::create(context_.write_orders, context_.reactor, target.volume.id, attach_version,
-                         [this]() -> uint64_t {
-                           if (!transmission_ || negotiation_.get_export().is_read_only) return 0;
-                           return transmission_->get_input_position() + backlog_.size() -
-                                  backlog_position_ + socket_->measure_undelivered_input();
-                         });
+      WriteOrder::create(context_.write_orders, context_.reactor, attachment, [this]() -> uint64_t {
+        if (!transmission_) return 0;
+        return transmission_->get_input_position() + backlog_.size() - backlog_position_ +
+               socket_->measure_undelivered_input();
+      });
   // A write that precedes the end of the handshake may have waited through other connections'
   // barriers, even before this connection was accepted.
   if (is_rule_enabled("nbd.revoke_early_input")) {
     order->revoke_input(unconsumed_size + socket_->measure_undelivered_input());
   }
   negotiation_.accept_export();
-  transmission_.emplace(
-      *socket_, target, session.client, context_.pool, order, [this] { close(); }, context_.reactor,
-      context_.metrics);
+  const auto close_connection = [this](bool is_revoked) {
+    if (is_revoked) {
+      context_.record_refusal(
+          fmt::format("another connection to {:?} may have overtaken a write that stalled, was "
+                      "abandoned, or was sent during the handshake",
+                      negotiation_.get_export().name));
+    }
+    close();
+  };
+  transmission_.emplace(*socket_, target, attachment, session, context_.pool, order,
+                        close_connection, context_.metrics);
   if (target.is_read_only) {
     session.attachments.record_reconnection(attachment_id_);
   } else {
-    session.barrier_requester.start_barrier(attachment_id_, target.volume.id, attach_version,
-                                            order);
+    session.barrier_requester.start_barrier(attachment, order);
   }
 }
 
@@ -222,13 +227,7 @@ void NbdConnection::end_attachment_if_closed() {
 
 bool NbdConnection::transmit(ByteSpan& input) {
   const Transmission::Step step = transmission_->consume_input(input);
-  if (step == Transmission::Step::kRevoked) {
-    context_.record_refusal(
-        fmt::format("a newer connection to {:?} may have overtaken a write that "
-                    "stalled, or that was sent during the handshake",
-                    negotiation_.get_export().name));
-  }
-  if (step == Transmission::Step::kRevoked || step == Transmission::Step::kAbort) close();
+  if (step == Transmission::Step::kAbort) close();
   is_closing_ = step == Transmission::Step::kClose;
   releases_name_ = is_closing_;
   return step == Transmission::Step::kNeedsInput;

@@ -63,7 +63,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   [[nodiscard]] Attachment describe_attachment() const;
   void start_attachment();
   [[nodiscard]] Result<void> check_export(const ClusterMap& map, bool is_attachment_refused) const;
-  void start_transmission(MapVersion attach_version, size_t unconsumed_size);
+  void start_transmission(const Attachment& attachment, size_t unconsumed_size);
   void end_attachment_if_closed();
 
   void consume_backlog();

@@ -18,6 +18,7 @@ NbdSession::NbdSession(SessionContext session_context, Identity identity,
     : context(std::move(session_context)),
       client(context.reactor, context.store, std::move(identity), context.session.id,
              make_client_options(context.options)),
+      barrier_requester(context, attachments, write_orders),
       barrier_responder_(context, write_orders),
       metrics_(metrics) {}
 

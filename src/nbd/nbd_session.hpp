@@ -21,7 +21,7 @@ class NbdSession {
   const SessionContext context;
   Client client;
   AttachmentRecorder attachments{context};
-  BarrierRequester barrier_requester{context, attachments};
+  BarrierRequester barrier_requester;
 
  private:
   void report_checksum_failures();

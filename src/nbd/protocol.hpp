@@ -108,6 +108,7 @@ inline constexpr uint16_t kFlagRequestOne = 1U << 3;
 inline constexpr uint16_t kFlagFastZero = 1U << 4;
 
 inline constexpr uint16_t kChunkDone = 1U << 0;
+inline constexpr uint16_t kChunkNone = 0;
 inline constexpr uint16_t kChunkData = 1;
 inline constexpr uint16_t kChunkBlockStatus = 5;
 inline constexpr uint16_t kChunkError = 0x8001;

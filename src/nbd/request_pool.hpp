@@ -7,9 +7,11 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/hash.hpp"
 #include "client/block_request.hpp"
+#include "nbd/barrier.hpp"
 #include "nbd/protocol.hpp"
 
 namespace symblock::nbd {
@@ -17,7 +19,10 @@ namespace symblock::nbd {
 struct Request : BlockRequest, boost::intrusive::list_base_hook<> {
   RequestHeader header{};
   uint32_t capacity = 0;
-  uint64_t write_epoch = 0;  // From WriteOrder.
+  uint64_t write_epoch = 0;            // From WriteOrder.
+  bool is_overtaken = false;           // From WriteOrder.
+  bool is_active_write = false;        // From WriteGate.
+  std::vector<Barrier> held_barriers;  // Of the overlapping writes that wait for this one.
   Timestamp start_time{};
   std::unique_ptr<std::byte[]> storage;
 };

@@ -5,37 +5,40 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
-#include "nbd/command.hpp"
 
 namespace symblock::nbd {
 
-Transmission::Transmission(Connection& output, const Export& target, Client& client,
-                           RequestPool& pool, std::shared_ptr<WriteOrder> order,
-                           std::function<void()> handle_session_close, const Reactor& reactor,
+Transmission::Transmission(Connection& output, const Export& target, const Attachment& attachment,
+                           NbdSession& session, RequestPool& pool,
+                           std::shared_ptr<WriteOrder> order,
+                           std::function<void(bool is_revoked)> close_connection,
                            RequestMetrics& metrics)
-    : output_(&output),
+    : output_(ReplyOutput{output}),
       export_(target),
-      client_(client),
+      client_(session.client),
       pool_(pool),
       order_(std::move(order)),
-      handle_session_close_(std::move(handle_session_close)),
-      reactor_(reactor),
+      gate_(session.context.reactor, output, attachment, *order_, session.barrier_requester,
+            started_requests_, *this),
+      close_connection_(std::move(close_connection)),
+      reactor_(session.context.reactor),
       metrics_(metrics) {}
 
 Transmission::~Transmission() {
   close_output();
-  started_requests_.clear_and_dispose(
-      [this](Request* request) { pool_.release_request(account_, *request); });
+  while (!started_requests_.empty()) drop_request(started_requests_.front());
 }
 
 void Transmission::measure_output() {
-  if (output_ != nullptr) pool_.set_output_size(account_, output_->get_unsent_size());
+  if (output_) pool_.set_output_size(account_, output_->connection.get_unsent_size());
 }
 
 void Transmission::close_output() {
-  if (std::exchange(output_, nullptr) == nullptr) return;
+  if (!output_) return;
+  output_.reset();
   if (request_ != nullptr) pool_.release_request(account_, *std::exchange(request_, nullptr));
   payload_length_ = 0;
+  gate_.close();
   pool_.close_account(account_);
   order_->handle_close();
 }
@@ -54,6 +57,8 @@ Transmission::Step Transmission::consume_input(ByteSpan& input) {
     }
   }
   order_->set_input_state(command_position_, get_input_state(step));
+  if (step == Step::kClose) gate_.handle_disconnect();
+  gate_.announce_writes();
   return step;
 }
 
@@ -113,32 +118,38 @@ Transmission::Step Transmission::consume_payload(ByteSpan& input) {
 }
 
 Transmission::Step Transmission::start_request() {
-  if (is_mutation(header_.command) && order_->is_revoked(command_position_)) return Step::kRevoked;
-  if (is_write_held()) return Step::kBlocked;
-  Request& request = *std::exchange(request_, nullptr);
-  header_size_ = 0;
-  command_position_ = input_position_;
-  if (check_result_) {
-    check_result_ = submit_request(request);
-    if (check_result_) return Step::kContinue;
+  if (is_mutation(header_.command) && order_->is_revoked(command_position_)) {
+    revoke_connection();
+    return Step::kAbort;
   }
-
-  pool_.release_request(account_, request);
-  if (check_result_.error().code == ESHUTDOWN) return Step::kAbort;
-  send_failure(*output_, header_, export_, check_result_.error());
-  measure_output();
-  return Step::kContinue;
-}
-
-Result<void> Transmission::submit_request(Request& request) {
+  Request& request = *std::exchange(request_, nullptr);
   request.header = header_;
   request.handler = this;
   request.start_time = reactor_.get_time();
-  translate_command(header_, export_, request);
-  if (auto submission = client_.submit(request); !submission) return submission;
+  request.is_overtaken = order_->is_overtaken(command_position_);
+  header_size_ = 0;
+  command_position_ = input_position_;
   started_requests_.push_back(request);
   if (is_mutation(header_.command)) request.write_epoch = order_->start_write();
-  return {};
+  if (!check_result_) {
+    finish_request(request, check_result_.error());
+  } else if (is_mutation(header_.command)) {
+    gate_.add_write(request);
+  } else {
+    submit_request(request);
+  }
+  return output_ ? Step::kContinue : Step::kAbort;
+}
+
+void Transmission::submit_request(Request& request) {
+  translate_command(request.header, export_, request);
+  if (const auto submission = client_.submit(request); !submission) {
+    finish_request(request, submission.error());
+  }
+}
+
+void Transmission::send_probe() {
+  if (output_) send_magic_byte(*output_, export_);
 }
 
 void Transmission::handle_completion(BlockRequest& block_request, int error) {
@@ -147,17 +158,27 @@ void Transmission::handle_completion(BlockRequest& block_request, int error) {
       is_mutation(request.header.command) || request.type == RequestType::kFlush,
       (reactor_.get_time() - request.start_time) / std::chrono::microseconds(1));
   if (error != 0) ++metrics_.error_count;
+  finish_request(request, error == 0 ? Error{} : Error{error, describe_completion_error(error)});
+}
+
+void Transmission::finish_request(Request& request, const Error& error) {
   // The write may still take effect, so the client must not take it as failed and go on.
-  if (error == ESHUTDOWN) handle_session_close_();
-  if (is_mutation(request.header.command)) order_->finish_write(request.write_epoch);
-  if (output_ != nullptr) {
-    if (error == 0) {
+  if (error.code == ESHUTDOWN) close_connection_(/*is_revoked=*/false);
+  if (output_) {
+    if (error.code == 0) {
       send_result(*output_, request.header, export_, request);
     } else {
-      send_failure(*output_, request.header, export_, {error, describe_completion_error(error)});
+      send_failure(*output_, request.header, export_, error);
     }
     measure_output();
   }
+  drop_request(request);
+}
+
+void Transmission::drop_request(Request& request) {
+  if (is_mutation(request.header.command)) order_->finish_write(request.write_epoch);
+  request.is_active_write = false;
+  request.held_barriers.clear();
   started_requests_.erase(RequestList::s_iterator_to(request));
   pool_.release_request(account_, request);
 }

@@ -7,28 +7,29 @@
 #include <optional>
 
 #include "base/request_metrics.hpp"
-#include "client/client.hpp"
+#include "nbd/command.hpp"
+#include "nbd/nbd_session.hpp"
 #include "nbd/negotiation.hpp"
 #include "nbd/request_pool.hpp"
-#include "nbd/write_order.hpp"
+#include "nbd/write_gate.hpp"
 
 namespace symblock::nbd {
 
-class Transmission final : private CompletionHandler {
+class Transmission final : private CompletionHandler, private WriteGate::Handler {
  public:
   enum class Step : uint8_t {
     kContinue,    // Internal.
     kNeedsInput,  // All input was consumed.
     kBlocked,     // Call again after each batch, even without input.
     kClose,       // Close the connection once the requests are finished and the output is sent.
-    kRevoked,     // As kAbort: a newer connection may have overtaken the next write.
     kAbort,       // Close the connection now.
   };
 
-  // `handle_session_close` runs when a request fails because the client's session was closed.
-  Transmission(Connection& output, const Export& target, Client& client, RequestPool& pool,
-               std::shared_ptr<WriteOrder> order, std::function<void()> handle_session_close,
-               const Reactor& reactor, RequestMetrics& metrics);
+  // `close_connection` runs when the session was closed, or with `is_revoked` when a write of
+  // another connection may have overtaken the next one of this connection.
+  Transmission(Connection& output, const Export& target, const Attachment& attachment,
+               NbdSession& session, RequestPool& pool, std::shared_ptr<WriteOrder> order,
+               std::function<void(bool is_revoked)> close_connection, RequestMetrics& metrics);
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~Transmission() override;
 
@@ -38,7 +39,7 @@ class Transmission final : private CompletionHandler {
   [[nodiscard]] MutableByteSpan get_missing_payload() const;
   // Updates the memory that is accounted for unsent replies.
   void measure_output();
-  // Sends nothing more. Started requests still run to completion.
+  // Sends nothing more. Submitted requests still run to completion.
   void close_output();
 
   // Returns the number of bytes that it has consumed.
@@ -56,16 +57,21 @@ class Transmission final : private CompletionHandler {
   Step admit_request();
   Step consume_payload(ByteSpan& input);
   Step start_request();
-  Result<void> submit_request(Request& request);
+  void submit_request(Request& request) override;
+  void drop_request(Request& request) override;
+  void send_probe() override;
+  void revoke_connection() override { close_connection_(/*is_revoked=*/true); }
+  void finish_request(Request& request, const Error& error);
   void handle_completion(BlockRequest& block_request, int error) override;
 
-  Connection* output_;  // Null once closed.
+  std::optional<ReplyOutput> output_;  // Empty once closed.
   const Export export_;
   Client& client_;
   RequestPool& pool_;
   RequestPool::Account account_{.volume_id = export_.volume.id};
   const std::shared_ptr<WriteOrder> order_;
-  RequestList started_requests_;
+  RequestList started_requests_;  // Includes the writes that wait in gate_.
+  WriteGate gate_;
 
   uint64_t input_position_ = 0;
 
@@ -77,7 +83,7 @@ class Transmission final : private CompletionHandler {
   Result<void> check_result_;    // The payload of a refused write is discarded.
   uint32_t payload_length_ = 0;  // Still to be received.
 
-  const std::function<void()> handle_session_close_;
+  const std::function<void(bool is_revoked)> close_connection_;
   const Reactor& reactor_;
   RequestMetrics& metrics_;
 };

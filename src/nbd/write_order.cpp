@@ -8,7 +8,6 @@ namespace symblock::nbd {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(1);
-constexpr Duration kRevocationTimeout = std::chrono::seconds(3);
 // The writes of the current epoch have finished two epochs later.
 constexpr uint64_t kHeldEpochCount = 2;
 
@@ -28,62 +27,86 @@ void post_to_peer(const auto& peer, const auto& task) {
 
 // A handshake ends after its attach_version is committed, so a connection cannot replace one with
 // the same or a higher version.
-AwaitedBarrier WriteOrder::Registry::start_barrier(VolumeId volume_id, MapVersion attach_version,
-                                                   bool may_deadlock) {
-  const Barrier barrier = std::make_shared<char>();
+void WriteOrder::Registry::start_barrier(VolumeId volume_id, MapVersion attach_version,
+                                         const Barrier& barrier) {
   for (const Peer& peer : select_peers(peers_, volume_id)) {
-    if (attach_version != 0 && peer.attach_version >= attach_version) continue;
-    post_to_peer(peer, [=](WriteOrder& order) { order.hold_barrier(barrier, may_deadlock); });
+    if (peer.attach_version >= attach_version) continue;
+    post_to_peer(peer, [=](WriteOrder& order) { order.hold_barrier(barrier); });
   }
-  return barrier;
 }
 
-// A circular wait needs a connection without a version, and enters its server from another one.
-AwaitedBarrier WriteOrder::Registry::start_remote_barrier(VolumeId volume_id,
-                                                          MapVersion attach_version) {
+void WriteOrder::Registry::announce_writes(VolumeId volume_id, const Peer* source,
+                                           const std::vector<WriteRange>& ranges,
+                                           const Barrier& barrier) {
+  for (const Peer& peer : select_peers(peers_, volume_id)) {
+    if (&peer == source) continue;
+    post_to_peer(peer, [=](WriteOrder& order) { order.handle_announcement_(ranges, barrier); });
+  }
+}
+
+void WriteOrder::Registry::handle_remote_request(const BarrierMessage& request,
+                                                 const Barrier& barrier) {
   const std::scoped_lock lock(mutex_);
-  const auto is_unordered = [](const Peer& peer) { return peer.attach_version == 0; };
-  return start_barrier(
-      volume_id, attach_version,
-      attach_version == 0 || std::ranges::any_of(select_peers(peers_, volume_id), is_unordered));
+  if (request.sequence == 0)
+    return start_barrier(request.volume_id, request.attach_version, barrier);
+  announce_writes(request.volume_id, nullptr, request.ranges, barrier);
+}
+
+void WriteOrder::Registry::add_session(SessionId id) {
+  const std::scoped_lock lock(mutex_);
+  session_ids_.insert(id);
+}
+
+void WriteOrder::Registry::remove_session(SessionId id) {
+  const std::scoped_lock lock(mutex_);
+  session_ids_.erase(id);
+}
+
+bool WriteOrder::Registry::has_session(SessionId id) {
+  const std::scoped_lock lock(mutex_);
+  return session_ids_.contains(id);
 }
 
 std::shared_ptr<WriteOrder> WriteOrder::create(Registry& registry, Reactor& reactor,
-                                               VolumeId volume_id, MapVersion attach_version,
+                                               const Attachment& attachment,
                                                InputMeasure measure_input) {
   auto order = std::make_shared<WriteOrder>(registry, reactor, std::move(measure_input));
-  // Under one lock, so that no wait within the server is circular.
+  if (!attachment.is_writable) return order;
   const std::scoped_lock lock(registry.mutex_);
-  if (is_rule_enabled("nbd.order_new_connection")) {
-    order->await_barrier(registry.start_barrier(volume_id, attach_version, /*may_deadlock=*/false));
+  for (const Peer& peer : select_peers(registry.peers_, attachment.volume_id)) {
+    ++*peer.sibling_count;
+    ++order->sibling_count_;
   }
-  order->registration_ = registry.peers_.emplace(volume_id, Peer{&reactor, order, attach_version});
+  if (order->has_siblings() && is_rule_enabled("nbd.order_new_connection")) {
+    const Barrier barrier = std::make_shared<char>();
+    registry.start_barrier(attachment.volume_id, attachment.since_version, barrier);
+    order->await_barrier(barrier);
+  }
+  order->registration_ = registry.peers_.emplace(
+      attachment.volume_id,
+      Peer{&reactor, order, attachment.since_version, &order->sibling_count_});
   return order;
 }
 
 WriteOrder::~WriteOrder() {
+  if (!registration_) return;
   const std::scoped_lock lock(registry_.mutex_);
-  registry_.peers_.erase(registration_);
-}
-
-void WriteOrder::handle_close() {
-  input_state_ = InputState::kEnded;
-  if (current_write_count_ + previous_write_count_ == 0) return;
-  if (!is_rule_enabled("nbd.order_closed_connection")) return;
-  record_probe("nbd.closed_with_unfinished_writes");
-  const Barrier barrier = std::make_shared<char>();
-  hold_barrier(barrier, /*may_deadlock=*/false);
-  const std::scoped_lock lock(registry_.mutex_);
-  for (const Peer& peer : select_peers(registry_.peers_, registration_->first)) {
-    post_to_peer(peer, [awaited = AwaitedBarrier(barrier)](WriteOrder& order) {
-      order.await_barrier(awaited);
-    });
+  for (const Peer& peer : select_peers(registry_.peers_, (*registration_)->first)) {
+    --*peer.sibling_count;
   }
+  registry_.peers_.erase(*registration_);
 }
 
-void WriteOrder::hold_barrier(Barrier barrier, bool may_deadlock) {
+void WriteOrder::announce_writes(const std::vector<WriteRange>& ranges, const Barrier& barrier) {
+  if (!registration_) return;
+  const std::scoped_lock lock(registry_.mutex_);
+  const auto& [volume_id, peer] = **registration_;
+  registry_.announce_writes(volume_id, &peer, ranges, barrier);
+}
+
+void WriteOrder::hold_barrier(Barrier barrier) {
   const uint64_t end_position = input_state_ == InputState::kEnded ? 0 : measure_input_();
-  held_barriers_.push_back({std::move(barrier), end_position, may_deadlock});
+  held_barriers_.push_back({std::move(barrier), end_position, reactor_.get_time()});
   advance_barrier(held_barriers_.back());
   start_timer();
 }
@@ -91,13 +114,14 @@ void WriteOrder::hold_barrier(Barrier barrier, bool may_deadlock) {
 void WriteOrder::advance_barrier(HeldBarrier& held) {
   if (held.release_epoch) return;
   if (input_state_ != InputState::kEnded &&
-      std::max(command_position_, revoked_position_) < held.end_position) {
-    if (input_state_ == InputState::kAwaitsClient || (held.may_deadlock && has_held_write())) {
-      held.stall_time += kTickInterval;
-    }
-    if (held.stall_time < kRevocationTimeout) return;
-    record_probe("nbd.input_revoked");
-    revoke_input(held.end_position);
+      std::max({command_position_, revoked_position_, overtaken_position_}) < held.end_position) {
+    const Timestamp now = reactor_.get_time();
+    const Duration elapsed_time = now - std::exchange(held.check_time, now);
+    // The wait for a barrier counts too, or the stalls of several connections would add up.
+    if (input_state_ != InputState::kAwaitsServer) held.stall_time += elapsed_time;
+    if (held.stall_time < kClientStallTimeout) return;
+    record_probe("nbd.input_overtaken");
+    overtaken_position_ = held.end_position;
   }
   held.release_epoch = epoch_ + kHeldEpochCount;
 }

@@ -1,36 +1,36 @@
-// Keeps the unanswered writes of a dropped connection from overwriting later writes.
+// Orders a new connection after the older writable connections of its volume, across the threads of
+// a server.
 //
 // A client that loses a connection repeats its unanswered writes on another one, and then writes
-// the same blocks again. The server cannot tell the repeats from new writes, so it orders the
-// connections of each volume, across its threads:
+// the same blocks again. The server cannot tell the repeats from new writes. So a new connection
+// holds its writes until the writes that older connections had received are finished, whether or
+// not their clients have closed them. BarrierRequester extends this to other servers.
 //
-// - When a connection closes with unfinished writes, all others hold new writes until those finish.
-// - A new connection holds its writes until the writes that older connections had received are
-//   finished, because the server may not have seen the close yet. BarrierRequester extends this to
-//   the connections of other servers.
-//
-// Where that wait might never end, the older connection's input is revoked instead: the connection
-// closes rather than start a write from it.
+// Where that wait depends on a client, it ends after kClientStallTimeout, and the older
+// connection's input counts as overtaken: WriteGate closes it rather than let it replace a
+// sibling's write.
 #pragma once
 
-#include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "base/types.hpp"
-#include "io/reactor.hpp"
+#include "control/barrier_message.hpp"
+#include "nbd/barrier.hpp"
 
 namespace symblock::nbd {
 
-// Connections wait until nobody holds the barrier.
-using Barrier = std::shared_ptr<void>;
-using AwaitedBarrier = std::weak_ptr<void>;
+// How long a client can hold up the writes of other connections.
+inline constexpr Duration kClientStallTimeout = std::chrono::seconds(3);
 
 // What keeps a connection from starting its next command.
 enum class InputState : uint8_t { kAwaitsClient, kAwaitsServer, kAwaitsBarrier, kEnded };
@@ -42,6 +42,7 @@ class WriteOrder {
     Reactor* reactor = nullptr;
     std::weak_ptr<WriteOrder> order;
     MapVersion attach_version = 0;
+    std::atomic<uint32_t>* sibling_count = nullptr;
   };
   using PeerTable = std::multimap<VolumeId, Peer>;
 
@@ -49,25 +50,31 @@ class WriteOrder {
   // Shared by all threads of a server.
   class Registry {
    public:
-    // Returns a barrier that the older connections hold for a connection of another server.
-    AwaitedBarrier start_remote_barrier(VolumeId volume_id, MapVersion attach_version);
+    // Passes a request of another server to the connections that it concerns.
+    void handle_remote_request(const BarrierMessage& request, const Barrier& barrier);
+
+    void add_session(SessionId id);
+    void remove_session(SessionId id);
+    [[nodiscard]] bool has_session(SessionId id);
 
    private:
     friend WriteOrder;
-    // Requires the mutex.
-    AwaitedBarrier start_barrier(VolumeId volume_id, MapVersion attach_version, bool may_deadlock);
+    // Both require the mutex.
+    void start_barrier(VolumeId volume_id, MapVersion attach_version, const Barrier& barrier);
+    void announce_writes(VolumeId volume_id, const Peer* source,
+                         const std::vector<WriteRange>& ranges, const Barrier& barrier);
 
     std::mutex mutex_;
     PeerTable peers_;
+    std::set<SessionId> session_ids_;
   };
 
   // Returns the position at which the input that the machine has received ends.
   using InputMeasure = std::function<uint64_t()>;
+  using AnnouncementHandler = std::function<void(std::span<const WriteRange>, const Barrier&)>;
 
-  // `attach_version` is the Attachment::since_version, which orders the connections of all servers.
-  // With 0, the connection counts as both older and newer than those of other servers.
   static std::shared_ptr<WriteOrder> create(Registry& registry, Reactor& reactor,
-                                            VolumeId volume_id, MapVersion attach_version,
+                                            const Attachment& attachment,
                                             InputMeasure measure_input);
   WriteOrder(Registry& registry, Reactor& reactor, InputMeasure measure_input)
       : registry_(registry), reactor_(reactor), measure_input_(std::move(measure_input)) {}
@@ -78,11 +85,23 @@ class WriteOrder {
   // While this holds, a timer wakes the reactor, so that a batch hook can ask again.
   [[nodiscard]] bool is_blocked() const { return !awaited_barriers_.empty(); }
   [[nodiscard]] bool has_held_write() const { return input_state_ == InputState::kAwaitsBarrier; }
+  [[nodiscard]] bool holds_barrier() const { return !held_barriers_.empty(); }
 
-  void revoke_input(uint64_t end_position) {
-    revoked_position_ = std::max(revoked_position_, end_position);
+  // Whether the server has other writable connections to the volume.
+  [[nodiscard]] bool has_siblings() const { return sibling_count_ != 0; }
+  // Calls the announcement handler of each of them, on its own thread.
+  void announce_writes(const std::vector<WriteRange>& ranges, const Barrier& barrier);
+  void set_announcement_handler(AnnouncementHandler handler) {
+    handle_announcement_ = std::move(handler);
   }
+
+  // No write that starts before `end_position` may be executed.
+  void revoke_input(uint64_t end_position) { revoked_position_ = end_position; }
   [[nodiscard]] bool is_revoked(uint64_t position) const { return position < revoked_position_; }
+  [[nodiscard]] bool is_overtaken(uint64_t position) const {
+    return position < overtaken_position_;
+  }
+  [[nodiscard]] bool is_next_command_overtaken() const { return is_overtaken(command_position_); }
 
   // Returns the argument for finish_write.
   uint64_t start_write() {
@@ -97,18 +116,18 @@ class WriteOrder {
     command_position_ = command_position;
     input_state_ = state;
   }
-  void handle_close();
+  void handle_close() { input_state_ = InputState::kEnded; }
 
  private:
   struct HeldBarrier {
     Barrier barrier;
     uint64_t end_position = 0;
-    bool may_deadlock = false;  // This connection may in turn be waiting for the barrier's.
+    Timestamp check_time{};
     Duration stall_time{};
-    std::optional<uint64_t> release_epoch;  // Set once no command before end_position can start.
+    std::optional<uint64_t> release_epoch;  // Set once it waits only for started writes.
   };
 
-  void hold_barrier(Barrier barrier, bool may_deadlock);
+  void hold_barrier(Barrier barrier);
   void advance_barrier(HeldBarrier& held);
   void start_timer();
   void handle_tick();
@@ -116,7 +135,9 @@ class WriteOrder {
   Registry& registry_;
   Reactor& reactor_;
   const InputMeasure measure_input_;
-  PeerTable::iterator registration_;
+  AnnouncementHandler handle_announcement_;
+  std::optional<PeerTable::iterator> registration_;  // Of a writable connection.
+  std::atomic<uint32_t> sibling_count_{0};
   // The epoch advances only after all writes of the previous epoch have finished.
   uint64_t epoch_ = 0;
   uint32_t current_write_count_ = 0;
@@ -124,6 +145,7 @@ class WriteOrder {
   InputState input_state_ = InputState::kAwaitsServer;
   uint64_t command_position_ = 0;
   uint64_t revoked_position_ = 0;
+  uint64_t overtaken_position_ = 0;
   std::vector<AwaitedBarrier> awaited_barriers_;
   std::vector<HeldBarrier> held_barriers_;
   std::unique_ptr<Registration> timer_;

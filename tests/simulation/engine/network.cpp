@@ -77,6 +77,7 @@ class Network::SimulatedConnection final : public Connection {
   std::byte* append_output(size_t size) override {
     ByteVector& output = socket_->output;
     output.resize(output.size() + size);
+    has_new_output_ = true;
     network_.request_send(socket_);
     return output.data() + output.size() - size;
   }
@@ -91,6 +92,15 @@ class Network::SimulatedConnection final : public Connection {
       size += segment.bytes.size() - segment.delivered_size;
     }
     return size;
+  }
+  void start_peer_check() override { has_new_output_ = false; }
+  PeerState poll_peer_check() override {
+    const Socket& peer = *socket_->peer;
+    if (!has_new_output_ || !is_reachable(*socket_->machine, *peer.machine) ||
+        !is_reachable(*peer.machine, *socket_->machine)) {
+      return PeerState::kUnconfirmed;
+    }
+    return peer.is_closed ? PeerState::kClosed : PeerState::kOpen;
   }
   void set_input_paused(bool is_paused) override {
     socket_->is_input_paused = is_paused;
@@ -109,6 +119,7 @@ class Network::SimulatedConnection final : public Connection {
  private:
   Network& network_;
   SocketPointer socket_;
+  bool has_new_output_ = false;  // Since start_peer_check.
 };
 
 Network::Machine& Network::get_machine(const std::string& host) {

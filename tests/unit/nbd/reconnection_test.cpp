@@ -25,7 +25,8 @@ class ReconnectionTest : public NbdFixture {
   }
 
   RawClient& connect_to_second_server() {
-    RawClient& client = clients.emplace_back(world, client_reactor, Endpoint{"second", 1});
+    RawClient& client =
+        clients.emplace_back(world, client_reactor, Endpoint{"second", second_port});
     client.exchange_greeting();
     EXPECT_EQ(client.exchange_go("volume").back().type, kReplyAck);
     return client;
@@ -68,6 +69,7 @@ class ReconnectionTest : public NbdFixture {
     return overwrite_during_pause();
   }
 
+  uint16_t second_port = 1;
   simulation::Process second_process{world, "second"};
   MapStore second_store;
   NbdServer second_server{second_store,
@@ -104,6 +106,7 @@ TEST_F(ReconnectionTest, WriteOfAnUnacceptedConnectionWinsWithoutTheRule) {
 
 TEST_F(ReconnectionTest, OnlyWritesWaitUntilAPausedControllersEvictionHasTakenEffect) {
   make_first_server_a_controller();
+  open_export();
   server_process.set_paused(true);
   RawClient& client = connect_to_second_server();
   client.send_command(kCommandRead, 0, 512);
@@ -158,6 +161,7 @@ TEST_F(ReconnectionTest, PartlyReceivedWriteIsRevokedAfterAStall) {
 
 TEST_F(ReconnectionTest, ConnectionsThatWaitForEachOthersServersWriteInTheirOrder) {
   make_first_server_a_controller();
+  open_export();
   server_process.set_paused(true);
   RawClient& older_client = connect_to_second_server();
   send_write(older_client, 'a');
@@ -170,6 +174,48 @@ TEST_F(ReconnectionTest, ConnectionsThatWaitForEachOthersServersWriteInTheirOrde
   EXPECT_EQ(older_client.receive_simple_error(), 0U);
   EXPECT_EQ(newer_client.receive_simple_error(), 0U);
   EXPECT_EQ(read_first_byte(), 'b');
+}
+
+TEST_F(ReconnectionTest, WriteInAPausedServersSocketDoesNotReplaceThatOfAnOpenConnection) {
+  RawClient& client = connect_to_second_server();
+  RawClient& closed_client = open_export();
+  world.run_for(1s);
+  server_process.set_paused(true);
+  send_write(closed_client, 'a');
+  world.run_for(100ms);
+  closed_client.close();
+  send_write(client, 'b');
+  world.run_for(1s);
+  server_process.set_paused(false);
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  world.run_for(1s);
+  EXPECT_EQ(read_first_byte(), 'b');
+}
+
+TEST_F(ReconnectionTest, OpenConnectionWaitsForTheSubmittedWriteOfAnotherServer) {
+  RawClient& closed_client = open_export();
+  RawClient& client = connect_to_second_server();
+  world.run_for(1s);
+  cluster.choose_status = fake::hold_request;
+  send_write(closed_client, 'a');
+  ASSERT_TRUE(world.run_until([&] { return !cluster.requests.empty(); }));
+  cluster.choose_status = nullptr;
+  closed_client.close();
+  send_write(client, 'b');
+  world.run_for(1s);
+  cluster.answer_all();
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  EXPECT_EQ(read_first_byte(), 'b');
+}
+
+TEST_F(ReconnectionTest, SecondAgentOfTheSameNameIsAnotherServer) {
+  MapStore standby_store;
+  NbdServer standby_server(standby_store, options);
+  const auto standby_worker = standby_server.add_worker(second_process.add_reactor());
+  ASSERT_TRUE(standby_worker->listen({"second", 2}));
+  world.run_for(1s);
+  second_port = 2;
+  EXPECT_EQ(overwrite_buffered_write(), 'b');
 }
 
 TEST_F(ReconnectionTest, OnlyAnInterruptedClientKeepsTheFormerName) {

@@ -48,6 +48,23 @@ class TransmissionTest : public NbdFixture {
     start_held_write(open_export(1));
     return overwrite_held_write(open_export(2));
   }
+
+  // Leaves a write of 'a' unread behind a read that has the connection's memory.
+  void queue_write_behind_held_read(RawClient& client) {
+    cluster.choose_status = fake::hold_request;
+    client.send_command(kCommandRead, 0, kBlockSize);
+    client.send_command(kCommandWrite, 0, 512, std::string(512, 'a'));
+    world.run_for(100ms);
+    cluster.choose_status = nullptr;
+  }
+
+  char overwrite_queued_write_on_new_connection() {
+    options.max_connection_bytes = kBlockSize;
+    queue_write_behind_held_read(open_export(1));
+    overwrite_held_write(open_export(2));
+    world.run_for(1s);
+    return read_volume(0, 512)[0];
+  }
 };
 
 TEST_F(TransmissionTest, WritesTrimsAndReadsWithInputCutAnywhere) {
@@ -262,20 +279,50 @@ TEST_F(TransmissionTest, WriteOfAnOlderConnectionPrecedesANewConnectionsWrites) 
 
 TEST_F(TransmissionTest, WriteOfAnOlderConnectionWinsWithoutTheRule) {
   test_hooks.disabled_rule = "nbd.order_new_connection";
-  EXPECT_EQ(overwrite_on_new_connection(), 'a');
+  EXPECT_EQ(overwrite_queued_write_on_new_connection(), 'a');
 }
 
 TEST_F(TransmissionTest, WriteQueuedBehindAStalledReadPrecedesANewConnectionsWrites) {
+  EXPECT_EQ(overwrite_queued_write_on_new_connection(), 'b');
+}
+
+TEST_F(TransmissionTest, QueuedWriteOfAClosedConnectionDoesNotReplaceALaterWrite) {
   options.max_connection_bytes = kBlockSize;
   RawClient& first = open_export(1);
-  cluster.choose_status = fake::hold_request;
-  first.send_command(kCommandRead, 0, kBlockSize);
-  first.send_command(kCommandWrite, 0, 512, std::string(512, 'a'));
+  RawClient& second = open_export(2);
   world.run_for(100ms);
-  cluster.choose_status = nullptr;
-  overwrite_held_write(open_export(2));
+  queue_write_behind_held_read(first);
+  first.close();
+  overwrite_held_write(second);
   world.run_for(1s);
   EXPECT_EQ(read_volume(0, 512)[0], 'b');
+}
+
+TEST_F(TransmissionTest, OpenConnectionsOverwriteEachOtherAndPassWritesOfOtherRanges) {
+  RawClient& first = open_export(2);
+  RawClient& second = open_structured_export();
+  world.run_for(100ms);
+  start_held_write(first);
+  second.send_command(kCommandWrite, 512, 512, std::string(512, 'b'));
+  EXPECT_EQ(second.receive_simple_error(), 0U);
+  cluster.answer_all();
+  EXPECT_EQ(first.receive_simple_error(), 0U);
+  second.send_command(kCommandWrite, 0, 512, std::string(512, 'c'));
+  EXPECT_THAT(second.receive_chunk(), Pair(0, ""));
+  first.send_command(kCommandWrite, 512, 512, std::string(512, 'd'));
+  EXPECT_EQ(first.receive_simple_error(), 0U);
+  EXPECT_EQ(read_volume(0, 1024), std::string(512, 'c') + std::string(512, 'd'));
+}
+
+TEST_F(TransmissionTest, StallsOfSeveralClientsDoNotAddUp) {
+  for (int index = 0; index < 4; ++index) open_export().send_command(kCommandWrite, 512, 512, "a");
+  RawClient& client = open_export(2);
+  client.send_command(kCommandWrite, 0, 512, std::string(512, 'b'));
+  world.run_for(3500ms);
+  EXPECT_EQ(client.get_received_size(), sizeof(SimpleReply));
+  // A stalled write that overlaps no later one still completes.
+  clients.front().send(std::string(511, 'a'));
+  EXPECT_EQ(clients.front().receive_simple_error(), 0U);
 }
 
 TEST_F(TransmissionTest, EvictionDropsConnectionsAndReadmissionOpensNewSessions) {

@@ -1,0 +1,160 @@
+#include "nbd/write_gate.hpp"
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock::nbd {
+namespace {
+
+constexpr size_t kMaxIntervalCount = 1024;
+constexpr Duration kPollInterval = std::chrono::microseconds(200);
+// Linux delays the acknowledgement of one short segment by 40 ms, but not that of two.
+constexpr uint32_t kMaxProbeCount = 2;
+
+Request& pop_request(std::deque<Request*>& requests) {
+  Request& request = *requests.front();
+  requests.pop_front();
+  return request;
+}
+
+}  // namespace
+
+WriteGate::WriteGate(Reactor& reactor, Connection& socket, const Attachment& attachment,
+                     WriteOrder& order, BarrierRequester& requester, RequestList& requests,
+                     Handler& handler)
+    : reactor_(reactor),
+      socket_(socket),
+      attachment_id_(attachment.id),
+      volume_id_(attachment.volume_id),
+      order_(order),
+      requester_(requester),
+      requests_(requests),
+      handler_(handler),
+      needs_first_check_(requester.has_remote_siblings(volume_id_)),
+      listener_(reactor, [this] { handle_barrier_release(); }) {
+  order_.set_announcement_handler(std::bind_front(&WriteGate::handle_announcement, this));
+}
+
+bool WriteGate::has_overlap(const IntervalSet& intervals, const Request& request) {
+  const uint64_t offset = request.header.offset;
+  return boost::icl::intersects(intervals, Interval(offset, offset + request.header.length));
+}
+
+void WriteGate::add_write(Request& request) {
+  // A local sibling that loses its session becomes a remote one, so the order of the tests matters.
+  request.is_active_write = !is_rule_enabled("nbd.order_closed_connection") ||
+                            (batch_.empty() && queued_.empty() && !needs_first_check_ &&
+                             !has_overlap(announced_intervals_, request) &&
+                             !order_.has_siblings() && !requester_.has_remote_siblings(volume_id_));
+  if (request.is_active_write) return handler_.submit_request(request);
+  queued_.push_back(&request);
+}
+
+std::vector<WriteRange> WriteGate::list_batch_ranges() const {
+  std::vector<WriteRange> ranges;
+  ranges.reserve(batch_.size());
+  for (const Request* request : batch_) {
+    ranges.push_back({request->header.offset, request->header.length});
+  }
+  return ranges;
+}
+
+void WriteGate::announce_writes() {
+  if (stage_ != Stage::kIdle || queued_.empty()) return;
+  while (!queued_.empty() && batch_.size() < kMaxBarrierRangeCount) {
+    batch_.push_back(&pop_request(queued_));
+  }
+  stage_ = Stage::kLocalAnnouncement;
+  order_.announce_writes(list_batch_ranges(), listener_.create_barrier());
+}
+
+void WriteGate::handle_announcement(std::span<const WriteRange> ranges, const Barrier& barrier) {
+  IntervalSet intervals;
+  for (const auto& [offset, length] : ranges) intervals.add(Interval(offset, offset + length));
+  for (Request& request : requests_) {
+    if (request.is_active_write && has_overlap(intervals, request)) {
+      request.held_barriers.push_back(barrier);
+    }
+  }
+  announced_intervals_ += intervals;
+  if (announced_intervals_.iterative_size() > kMaxIntervalCount) {
+    announced_intervals_.add(boost::icl::hull(announced_intervals_));
+  }
+}
+
+void WriteGate::handle_barrier_release() {
+  if (stage_ == Stage::kRemoteAnnouncement || !requester_.has_remote_siblings(volume_id_)) {
+    return activate_batch();
+  }
+  stage_ = Stage::kRemoteAnnouncement;
+  requester_.announce_writes({.attachment_id = attachment_id_,
+                              .volume_id = volume_id_,
+                              .sequence = ++announcement_count_,
+                              .ranges = list_batch_ranges()},
+                             listener_.create_barrier());
+}
+
+void WriteGate::activate_batch() {
+  bool needs_check = std::exchange(needs_first_check_, false);
+  for (Request* request : batch_) {
+    request->is_active_write = true;
+    if (!has_overlap(announced_intervals_, *request)) continue;
+    if (request->is_overtaken) return handler_.revoke_connection();
+    needs_check = true;
+  }
+  if (!needs_check) return submit_batch();
+
+  record_probe("nbd.client_checked");
+  if (!order_.is_next_command_overtaken() &&
+      std::ranges::none_of(queued_, &Request::is_overtaken)) {
+    announced_intervals_.clear();
+  }
+  stage_ = Stage::kClientCheck;
+  probe_count_ = 0;
+  stall_start_time_ = reactor_.get_time();
+  socket_.start_peer_check();
+  poll_client();
+}
+
+void WriteGate::poll_client() {
+  const PeerState state = socket_.poll_peer_check();
+  if (state == PeerState::kOpen || (state == PeerState::kHalfClosed && is_disconnecting_)) {
+    return submit_batch();
+  }
+  // An unreachable client keeps its connection while it delays nobody. After a half-close, the
+  // unread input may still end with NBD_CMD_DISC.
+  const auto is_awaited = [](const Request* request) { return !request->held_barriers.empty(); };
+  if (state == PeerState::kUnconfirmed && !order_.holds_barrier() &&
+      std::ranges::none_of(batch_, is_awaited)) {
+    stall_start_time_ = reactor_.get_time();
+  }
+  if (state == PeerState::kClosed ||
+      reactor_.get_time() - stall_start_time_ >= kClientStallTimeout) {
+    return handler_.revoke_connection();
+  }
+  if (state == PeerState::kUnconfirmed && probe_count_ < kMaxProbeCount) {
+    ++probe_count_;
+    handler_.send_probe();
+  }
+  if (poll_timer_ == nullptr) {
+    poll_timer_ = reactor_.add_timer(kPollInterval, [this] { poll_client(); });
+  }
+}
+
+void WriteGate::submit_batch() {
+  poll_timer_.reset();
+  // A submission can close the connection.
+  while (!batch_.empty()) handler_.submit_request(pop_request(batch_));
+  stage_ = Stage::kIdle;
+  announce_writes();
+}
+
+void WriteGate::close() {
+  listener_.cancel();
+  poll_timer_.reset();
+  while (!batch_.empty()) handler_.drop_request(pop_request(batch_));
+  while (!queued_.empty()) handler_.drop_request(pop_request(queued_));
+}
+
+}  // namespace symblock::nbd

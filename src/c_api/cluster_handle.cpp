@@ -49,11 +49,21 @@ Result<MapPointer> ClusterHandle::fetch_map() {
 }
 
 Result<SessionId> ClusterHandle::open_session() {
+  std::unique_lock lock(mutex_);
+  const MapPointer map = store_.get_map();
+  std::erase_if(session_ids_, [&](SessionId id) { return map->find_session(id) == nullptr; });
+  std::vector<SessionId> own_ids = session_ids_;
+  lock.unlock();
   // The process ID keeps the name apart from the host agent's, which closes sessions by name.
   return send_request({.operation = AdminOperation::kOpenSessions,
                        .name = fmt::format("{}/{}", identity_.name, getpid()),
-                       .count = 1})
-      .map([](const AdminReply& reply) { return reply.first_id; });
+                       .ids = std::move(own_ids),
+                       .count = 1,
+                       .is_library = true})
+      .map([&](const AdminReply& reply) {
+        lock.lock();
+        return session_ids_.emplace_back(reply.first_id);
+      });
 }
 
 Result<void> ClusterHandle::close_session(SessionId id) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 
 #include "config/client_config.hpp"
 #include "control/admin_client.hpp"
@@ -38,6 +39,8 @@ class ClusterHandle {
   const Identity identity_;
   const std::vector<Endpoint> control_endpoints_;
   MapStore store_;
+  std::mutex mutex_;
+  std::vector<SessionId> session_ids_;  // Those that it has opened. Requires the mutex.
   std::unique_ptr<ReactorThread> thread_;
   std::unique_ptr<AdminClient> admin_client_;  // Belongs to the thread.
   std::unique_ptr<OpenVolumeReporter> open_volume_reporter_;

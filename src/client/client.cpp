@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <deque>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -16,22 +17,29 @@ namespace {
 
 // Bounds the memory and the controller load of one long trim or query.
 constexpr uint32_t kMaxOperationsPerRequest = 64;
-constexpr uint8_t kMaxChecksumFailures = 3;
+constexpr uint8_t kMaxDamagedReplyCount = 3;
 
 // A write that waits keeps this many completion records of other volumes from being dropped.
 uint64_t get_shared_window_size(const ClientOptions& options) {
   return std::min<uint64_t>(options.request_id_window / 8, 512);
 }
 
+bool has_barrier_version(const ClusterMap& map, SessionId id) {
+  const Session* session = map.find_session(id);
+  return session != nullptr && session->barrier_version != 0 &&
+         is_rule_enabled("client.await_barrier");
+}
+
 }  // namespace
 
 // Cuts requests into operations, numbers the writes, and interprets the replies.
-class Client::Implementation final : private RouterHandler {
+class Client::Implementation final : private RouterHandler, private CompletionHandler {
  public:
   Implementation(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
                  const ClientOptions& options)
       : store_(store),
         min_listed_length_(options.min_listed_length),
+        needs_barriers_(has_barrier_version(*store.get_map(), session_id)),
         request_ids_(options.request_id_window, get_shared_window_size(options)),
         router_(reactor, store, std::move(identity), session_id, options, request_ids_, *this) {}
 
@@ -41,6 +49,7 @@ class Client::Implementation final : private RouterHandler {
       return make_error(ESHUTDOWN, "session {:#x} is closed", router_.get_session_id());
     }
     request.progress = {};
+    if (needs_barriers_ && try_hold_request(request)) return {};
     if (request.type == RequestType::kFlush) issue_operation(request);
     issue_remaining_operations(request);
     return {};
@@ -49,6 +58,42 @@ class Client::Implementation final : private RouterHandler {
   Router& get_router() { return router_; }
 
  private:
+  // A volume's writes and trims that wait for the reply to its kIoBarrier.
+  struct Barrier {
+    BlockRequest request;
+    std::vector<BlockRequest*> held_requests;
+  };
+
+  bool try_hold_request(BlockRequest& request) {
+    if ((request.type != RequestType::kWrite && request.type != RequestType::kTrim) ||
+        writable_volumes_.contains(request.volume.id)) {
+      return false;
+    }
+    Barrier& barrier = barriers_[request.volume.id];
+    barrier.held_requests.push_back(&request);
+    if (barrier.held_requests.size() == 1) {
+      barrier.request = {.type = RequestType::kFlush, .volume = request.volume, .handler = this};
+      ClientOperation& operation = allocate_operation(barrier.request);
+      plan_operation(barrier.request, 0, operation);
+      operation.is_barrier = true;
+      router_.dispatch(operation);
+    }
+    return true;
+  }
+
+  // Of a barrier, which fails only if its writes would.
+  void handle_completion(BlockRequest& request, int error) override {
+    const auto barrier = barriers_.extract(request.volume.id);
+    if (error == 0) writable_volumes_.insert(barrier.key());
+    for (BlockRequest* held_request : barrier.mapped().held_requests) {
+      if (error == 0) {
+        issue_remaining_operations(*held_request);
+      } else {
+        held_request->handler->handle_completion(*held_request, error);
+      }
+    }
+  }
+
   ClientOperation& allocate_operation(BlockRequest& request) {
     ++request.progress.operation_count;
     if (unused_.empty()) return operations_.emplace_back();
@@ -141,12 +186,15 @@ class Client::Implementation final : private RouterHandler {
         if (operation.type == IoOperation::kListExtents) {
           cursors_.at(operation.request).handle_listing(payload);
         }
-        if (!decode_reply_payload(operation, payload)) return handle_checksum_failure(operation);
+        if (const BlockIntegrity integrity = decode_reply_payload(operation, payload);
+            integrity != BlockIntegrity::kIntact) {
+          return handle_checksum_failure(operation, integrity);
+        }
         return finish_operation(operation, operation.deferred_error);
       case IoStatus::kRetry:
         return router_.retry(operation);
       case IoStatus::kChecksumMismatch:
-        return handle_checksum_failure(operation);
+        return handle_checksum_failure(operation, BlockIntegrity::kChecksumMismatch);
       case IoStatus::kNoVolume:
       case IoStatus::kOutOfRange:
         return handle_volume_error(operation);
@@ -177,14 +225,15 @@ class Client::Implementation final : private RouterHandler {
     router_.retry(operation);
   }
 
-  void handle_checksum_failure(ClientOperation& operation) {
+  void handle_checksum_failure(ClientOperation& operation, BlockIntegrity integrity) {
     record_probe("client.checksum_failure");
     ClientMetrics& metrics = router_.get_metrics();
     ++metrics.checksum_failure_count;
     metrics.last_failure_volume_id = operation.request->volume.id;
     metrics.last_failure_offset = operation.offset;
-    // An earlier attempt of a write may have been applied, so only a home's answer may end it.
-    if (!operation.is_mutation() && ++operation.checksum_failure_count == kMaxChecksumFailures) {
+    // The sender has verified its blocks, so any other mismatch is damage in transit.
+    if (integrity == BlockIntegrity::kMarkedDamaged &&
+        ++operation.damaged_reply_count == kMaxDamagedReplyCount) {
       return finish_operation(operation, EIO);
     }
     router_.retry(operation);
@@ -210,7 +259,9 @@ class Client::Implementation final : private RouterHandler {
     const Host* host = session != nullptr ? map->find_host(session->host_id) : nullptr;
     if (host == nullptr) return finish_operation(operation, ESHUTDOWN);
     const Grant* grant = host->find_grant(volume_id);
-    if (grant != nullptr && (grant->is_writable || !operation.is_mutation())) {
+    const MapVersion open_version =
+        std::max(operation.request->volume.open_version, get_opening_version(session->id));
+    if (grant != nullptr && (!operation.is_mutation() || grant->allows_writes(open_version))) {
       return router_.retry(operation);
     }
     finish_operation(operation, map->find_volume(volume_id) == nullptr ? ENODEV : EACCES);
@@ -240,6 +291,9 @@ class Client::Implementation final : private RouterHandler {
 
   MapStore& store_;
   uint64_t min_listed_length_;
+  bool needs_barriers_;
+  std::map<VolumeId, Barrier> barriers_;
+  std::set<VolumeId> writable_volumes_;  // Their barriers have completed.
   std::map<const BlockRequest*, ExtentCursor> cursors_;
   std::deque<ClientOperation> operations_;  // Grows to the highest concurrency seen.
   OperationList unused_;

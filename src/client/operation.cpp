@@ -26,19 +26,19 @@ void plan_trim(uint64_t request_length, uint64_t remaining_length, ClientOperati
   operation.length = static_cast<uint32_t>(length);
 }
 
-bool decode_blocks(const ClientOperation& operation, const std::byte* payload) {
+BlockIntegrity decode_blocks(const ClientOperation& operation, const std::byte* payload) {
   const uint32_t block_count = count_touched_blocks(operation.offset, operation.length);
   const std::byte* blocks = payload + block_count * sizeof(uint32_t);
   for (size_t index = 0; index < block_count; ++index) {
-    if (compute_checksum({blocks + index * kBlockSize, kBlockSize}) !=
-        load_value<uint32_t>(payload + index * sizeof(uint32_t))) {
-      return false;
-    }
+    const BlockIntegrity integrity =
+        verify_block({blocks + index * kBlockSize, kBlockSize},
+                     load_value<uint32_t>(payload + index * sizeof(uint32_t)));
+    if (integrity != BlockIntegrity::kIntact) return integrity;
   }
   const BlockRequest& request = *operation.request;
   std::memcpy(request.buffer + (operation.offset - request.offset),
               blocks + operation.offset % kBlockSize, operation.length);
-  return true;
+  return BlockIntegrity::kIntact;
 }
 
 void decode_bitmap(const ClientOperation& operation, const std::byte* payload) {
@@ -103,10 +103,10 @@ size_t get_reply_payload_size(const ClientOperation& operation) {
   return get_reply_payload_size(operation.type, operation.offset, operation.length);
 }
 
-bool decode_reply_payload(const ClientOperation& operation, const std::byte* payload) {
+BlockIntegrity decode_reply_payload(const ClientOperation& operation, const std::byte* payload) {
   if (operation.type == IoOperation::kRead) return decode_blocks(operation, payload);
   if (operation.type == IoOperation::kQueryAllocation) decode_bitmap(operation, payload);
-  return true;
+  return BlockIntegrity::kIntact;
 }
 
 }  // namespace symblock

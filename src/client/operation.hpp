@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/bytes.hpp"
+#include "block/record.hpp"
 #include "client/block_request.hpp"
 #include "wire/request_range.hpp"
 
@@ -26,8 +27,9 @@ struct ClientOperation : OperationHook {
   uint64_t request_id = 0;  // Writes and trims only.
   uint32_t length = 0;
   IoOperation type{};
-  uint8_t checksum_failure_count = 0;
-  uint8_t deferred_error = 0;  // The errno value of a failed write that is being cancelled.
+  uint8_t damaged_reply_count = 0;  // Replies with a block that is marked as damaged.
+  uint8_t deferred_error = 0;       // The errno value of a failed write that is being cancelled.
+  bool is_barrier = false;
 
   // Set only by Router.
   uint32_t attempt_count = 0;
@@ -45,6 +47,7 @@ struct ClientOperation : OperationHook {
   }
   [[nodiscard]] uint16_t get_flags() const {
     if (deferred_error != 0) return kIoCancel;
+    if (is_barrier) return kIoBarrier;
     // The extents that a trim skips must be empty on two disks.
     if (type == IoOperation::kListExtents) return request->type == RequestType::kTrim ? kIoFua : 0;
     if (may_be_combined) return kIoCombine;
@@ -73,7 +76,8 @@ void encode_request_payload(const ClientOperation& operation, Channel& channel, 
 
 // The payload that follows a successful IoReply.
 size_t get_reply_payload_size(const ClientOperation& operation);
-// Stores the result in the request's buffer. Returns false if a block fails its checksum.
-[[nodiscard]] bool decode_reply_payload(const ClientOperation& operation, const std::byte* payload);
+// Stores the result in the request's buffer, unless a block fails its checksum.
+[[nodiscard]] BlockIntegrity decode_reply_payload(const ClientOperation& operation,
+                                                  const std::byte* payload);
 
 }  // namespace symblock

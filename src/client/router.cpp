@@ -142,6 +142,10 @@ void Router::send_operation(Link& link, Flow& flow) {
   operation.sent_map_version = map_->version;
   if (operation.attempt_count == 0) operation.first_map_version = map_->version;
   if (operation.attempt_count++ != 0) ++metrics_.retry_count;
+  // A device may damage the same reply each time, and a listing may cover less than its range.
+  if (operation.type == IoOperation::kListExtents && operation.attempt_count > 2) {
+    operation.length -= operation.length / 2;
+  }
   if (link.get_shard() != operation.home) ++metrics_.indirect_count;
 
   uint64_t watermark = operation.type == IoOperation::kFlush ? operation.first_map_version : 0;

@@ -16,9 +16,9 @@ class AccessTable {
   void handle_map(const ClusterMap& map, const ClusterMap* previous) {
     map.sessions->for_each_change(find_table(previous, &ClusterMap::sessions),
                                   [&](SessionId id, const Session* session) {
-                                    session_hosts_.erase(id);
-                                    if (session != nullptr)
-                                      session_hosts_.emplace(id, session->host_id);
+                                    sessions_.erase(id);
+                                    if (session == nullptr) return;
+                                    sessions_[id] = {session->host_id, session->barrier_version};
                                   });
     map.hosts->for_each_change(
         find_table(previous, &ClusterMap::hosts), [&](HostId id, const Host* host) {
@@ -26,32 +26,40 @@ class AccessTable {
             for (const Grant& grant : old_host->grants) grants_.erase({grant.volume_id, id});
           }
           if (host == nullptr) return;
-          for (const Grant& grant : host->grants) {
-            grants_[{grant.volume_id, id}] = {grant.since_version, grant.is_writable};
-          }
+          for (const Grant& grant : host->grants) grants_[{grant.volume_id, id}] = grant;
         });
   }
 
-  void prefetch_session(SessionId id) const { prefetch_entry(session_hosts_, id); }
-  [[nodiscard]] bool is_session_open(SessionId id) const { return session_hosts_.contains(id); }
+  void prefetch_session(SessionId id) const { prefetch_entry(sessions_, id); }
+  [[nodiscard]] bool is_session_open(SessionId id) const { return sessions_.contains(id); }
 
   // Whether the session is open and belongs to `host_id`.
   [[nodiscard]] bool is_session_of(SessionId id, HostId host_id) const {
-    const auto entry = session_hosts_.find(id);
-    return entry != session_hosts_.end() && entry->second == host_id;
+    const auto entry = sessions_.find(id);
+    return entry != sessions_.end() && entry->second.host_id == host_id;
   }
 
-  // Returns kOk, kSessionClosed, kAccessDenied, or kRetry if the grant is newer than the frame's
-  // `map_version`: the request may have been refused since it was sent, under a revocation.
+  // Returns kOk, kSessionClosed, kAccessDenied, or kRetry if the grant or the session's barrier is
+  // newer than the frame's `map_version`: since it was sent, the request may have been refused
+  // under a revocation, or its process may have ended. `open_version` is that of a write's handle.
   [[nodiscard]] IoStatus check_request(SessionId session_id, VolumeId volume_id, bool is_mutation,
-                                       MapVersion map_version) const {
-    const auto session = session_hosts_.find(session_id);
-    if (session == session_hosts_.end()) [[unlikely]] {
+                                       MapVersion map_version,
+                                       MapVersion open_version = UINT32_MAX) const {
+    const auto session = sessions_.find(session_id);
+    if (session == sessions_.end()) [[unlikely]] {
       return is_rule_enabled("refuse_closed_sessions") ? IoStatus::kSessionClosed : IoStatus::kOk;
     }
-    if (session->second == 0) return IoStatus::kOk;
-    const auto grant = grants_.find({volume_id, session->second});
-    if (grant == grants_.end() || (is_mutation && !grant->second.is_writable)) [[unlikely]] {
+    const auto [host_id, barrier_version] = session->second;
+    if (is_mutation && map_version < barrier_version && is_rule_enabled("refuse_before_barrier")) {
+      return IoStatus::kRetry;
+    }
+    if (host_id == 0) return IoStatus::kOk;
+    open_version = is_rule_enabled("refuse_before_grant")
+                       ? std::max(open_version, get_opening_version(session_id))
+                       : UINT32_MAX;
+    const auto grant = grants_.find({volume_id, host_id});
+    if (grant == grants_.end() || (is_mutation && !grant->second.allows_writes(open_version)))
+        [[unlikely]] {
       return IoStatus::kAccessDenied;
     }
     if (grant->second.since_version > map_version && is_rule_enabled("refuse_before_grant")) {
@@ -69,9 +77,9 @@ class AccessTable {
 
  private:
   using GrantKey = std::pair<VolumeId, HostId>;
-  struct GrantEntry {
-    MapVersion since_version = 0;
-    bool is_writable = false;
+  struct SessionEntry {
+    HostId host_id = 0;
+    MapVersion barrier_version = 0;
   };
   struct GrantHash {
     size_t operator()(const GrantKey& key) const {
@@ -79,8 +87,8 @@ class AccessTable {
     }
   };
 
-  tsl::robin_map<SessionId, HostId, IntegerHash> session_hosts_;
-  tsl::robin_map<GrantKey, GrantEntry, GrantHash> grants_;
+  tsl::robin_map<SessionId, SessionEntry, IntegerHash> sessions_;
+  tsl::robin_map<GrantKey, Grant, GrantHash> grants_;
 };
 
 }  // namespace symblock

@@ -27,6 +27,18 @@ void FlushCoordinator::start_flush(const FlushRequest& request) {
   send_requests(flush, all_ranges_);
 }
 
+void FlushCoordinator::start_barrier(const ReplyTarget& reply, const IoRequest& header,
+                                     MapVersion map_version) {
+  const FlushRequest request{.reply = reply,
+                             .session_id = header.session_id,
+                             .volume_id = header.volume_id,
+                             .map_version = map_version,
+                             .is_barrier = true};
+  const IoStatus status = check_flush(request, context_.get_map().find_volume(header.volume_id));
+  if (status == IoStatus::kOk) return start_flush(request);
+  context_.router.send_reply(reply, status);
+}
+
 FlushCoordinator::RangesByShard FlushCoordinator::group_ranges(const KeyRanges& ranges,
                                                                MapVersion covered_version) const {
   RangesByShard ranges_by_shard;
@@ -47,7 +59,10 @@ FlushCoordinator::RangesByShard FlushCoordinator::group_ranges(const KeyRanges& 
 
 void FlushCoordinator::send_requests(const FlushPointer& flush,
                                      const RangesByShard& ranges_by_shard) {
-  const IoRequest header{.volume_id = flush->request.volume_id, .operation = IoOperation::kFlush};
+  const IoRequest header{.session_id = flush->request.session_id,
+                         .volume_id = flush->request.volume_id,
+                         .operation = IoOperation::kFlush,
+                         .flags = flush->request.is_barrier ? kIoBarrier : uint16_t{0}};
   for (const auto& [shard, ranges] : ranges_by_shard) {
     const auto handle_shard_reply = [this, flush, sent_ranges = ranges,
                                      version = context_.get_map().version](const IoReply& reply,
@@ -95,6 +110,7 @@ void FlushCoordinator::defer_ranges(const FlushPointer& flush, const KeyRanges& 
 }
 
 void FlushCoordinator::retry_flushes() {
+  context_.flusher.answer_barriers();
   std::erase_if(reporting_flushes_, [this](const FlushRequest& request) {
     const Volume* volume = context_.get_map().find_volume(request.volume_id);
     if (volume != nullptr && volume->damage_version <= request.map_version) {
@@ -118,6 +134,7 @@ IoStatus FlushCoordinator::check_flush(const FlushRequest& request, const Volume
       request.session_id, request.volume_id, false, request.map_version);
   if (status != IoStatus::kOk) return status;
   if (volume == nullptr) return IoStatus::kNoVolume;
+  if (request.is_barrier) return IoStatus::kOk;
   if (volume->damage_version > request.submit_version &&
       is_rule_enabled("retried_flush_reports_damage")) {
     return IoStatus::kDataLost;
@@ -131,11 +148,11 @@ IoStatus FlushCoordinator::check_flush(const FlushRequest& request, const Volume
 }
 
 void FlushCoordinator::finish_flush(const FlushRequest& request) {
-  ++context_.metrics.flush_count;
+  if (!request.is_barrier) ++context_.metrics.flush_count;
   const ClusterMap& map = context_.get_map();
   const Volume* volume = map.find_volume(request.volume_id);
   const IoStatus status = check_flush(request, volume);
-  if (volume == nullptr || !volume->has_unreported_damage || request.blocks ||
+  if (volume == nullptr || !volume->has_unreported_damage || request.blocks || request.is_barrier ||
       (status != IoStatus::kOk && status != IoStatus::kDataLost)) {
     context_.router.send_reply(request.reply, status);
     return;

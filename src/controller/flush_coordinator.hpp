@@ -24,6 +24,7 @@ struct FlushRequest {
   MapVersion open_version = 0;       // A version at which the host's handle was valid.
   MapVersion submit_version = 0;     // Of the first attempt. A host sends it as the watermark.
   std::optional<BlockRange> blocks;  // If only these, and not the whole volume, must be covered.
+  bool is_barrier = false;           // See kIoBarrier.
 };
 
 class FlushCoordinator {
@@ -31,6 +32,7 @@ class FlushCoordinator {
   explicit FlushCoordinator(ShardContext& context) : context_(context) {}
 
   void start_flush(const FlushRequest& request);
+  void start_barrier(const ReplyTarget& reply, const IoRequest& header, MapVersion map_version);
   // Answers `request` with success, unless its volume has lost data or it is no longer allowed.
   void finish_flush(const FlushRequest& request);
   // Asks again for the ranges that had no home that could answer.

@@ -69,7 +69,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   [[nodiscard]] const AccessTable& get_access_table() const { return access_; }
   [[nodiscard]] IoStatus check_permission(const Request& request) const {
     return access_.check_request(request.header.session_id, request.header.volume_id,
-                                 !request.is_read_only(), request.map_version);
+                                 !request.is_read_only(), request.map_version,
+                                 request.header.open_version);
   }
   // Such a request's host may have seen data that is now rolled back. If it is a write, it may also
   // be a duplicate whose completion record was lost.

@@ -1,5 +1,6 @@
 #include "controller/shard_flusher.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -12,6 +13,36 @@ void ShardFlusher::add_request(const ReplyTarget& reply, VolumeId volume_id) {
   const auto [entry, is_new] = next_replies_.try_emplace(volume_id);
   entry->second.push_back(reply);
   if (is_new) ready_volumes_.push_back(volume_id);
+}
+
+void ShardFlusher::add_barrier(const ReplyTarget& reply, VolumeId volume_id, MapVersion version) {
+  const Barrier barrier{reply, volume_id, version};
+  if (!try_answer_barrier(barrier)) barriers_.push_back(barrier);
+}
+
+void ShardFlusher::answer_barriers() {
+  std::erase_if(barriers_, [this](const Barrier& barrier) { return try_answer_barrier(barrier); });
+}
+
+// An intent writes only while it holds its anchor's lock. A write within one slice needs no wait,
+// because its home has either logged it before any later one, or will refuse it.
+bool ShardFlusher::try_answer_barrier(const Barrier& barrier) {
+  const auto is_awaited = [&](const LockValue& lock) {
+    return lock.intent.volume_id == barrier.volume_id &&
+           lock.intent.map_version < barrier.version &&
+           get_intent_outcome(context_.get_map(), lock.intent) == IntentOutcome::kCompletes;
+  };
+  const auto is_pending = [&](const auto& home) {
+    return !home->is_closed() &&
+           (!home->is_active() || std::ranges::any_of(home->get_locks(), is_awaited));
+  };
+  // The first list is short, and almost always has such a home if there is one.
+  if (std::ranges::any_of(context_.ticking_homes, is_pending) ||
+      std::ranges::any_of(context_.slices.get_homes(), is_pending)) {
+    return !context_.router.is_connected(barrier.reply);
+  }
+  context_.router.send_reply(barrier.reply, IoStatus::kOk);
+  return true;
 }
 
 void ShardFlusher::start_rounds() {

@@ -28,18 +28,31 @@ class ShardFlusher {
   explicit ShardFlusher(ShardContext& context) : context_(context) {}
 
   void add_request(const ReplyTarget& reply, VolumeId volume_id);
+  // Answers once no home can apply a write of the volume that spans slices and that started before
+  // the map version `version`.
+  void add_barrier(const ReplyTarget& reply, VolumeId volume_id, MapVersion version);
+  // Runs at each tick.
+  void answer_barriers();
   // Runs at the end of each batch, before the homes.
   void start_rounds();
   // The last part ends the round, and so does any failure.
   void finish_part(FlushRound& round, IoStatus status);
 
  private:
+  struct Barrier {
+    ReplyTarget reply;
+    VolumeId volume_id = 0;
+    MapVersion version = 0;
+  };
+
   void start_round(const RoundPointer& round);
+  bool try_answer_barrier(const Barrier& barrier);
 
   ShardContext& context_;
   // The requests of the next round, for each volume that is ready or has a round in progress.
   std::map<VolumeId, std::vector<ReplyTarget>> next_replies_;
   std::vector<VolumeId> ready_volumes_;
+  std::vector<Barrier> barriers_;
 };
 
 }  // namespace symblock

@@ -18,13 +18,17 @@ std::byte* Channel::begin_segmented_frame(MessageType type, size_t body_size) {
 }
 
 void Channel::store_blocks(std::byte* destination, std::span<const ByteSpan> blocks) {
-  if (output_ == nullptr || blocks.empty() || blocks.front().size() < checksum_limit_ ||
-      !is_within(destination, unfinished_frame_)) {
+  const uint32_t checksum_limit =
+      is_within(destination, unfinished_frame_)
+          ? choose_checksum_limit(load_value<FrameHeader>(unfinished_frame_.data()).type,
+                                  is_host_channel_)
+          : kNoChecksumLimit;
+  if (output_ == nullptr || blocks.empty() || blocks.front().size() < checksum_limit) {
     for (const ByteSpan block : blocks) destination = store_bytes(destination, block);
     return;
   }
-  store_bytes(destination, blocks.front().first(checksum_limit_));
-  finish_frame();
+  store_bytes(destination, blocks.front().first(checksum_limit));
+  finish_frame(checksum_limit);
   output_->store_output(destination, blocks);
 }
 

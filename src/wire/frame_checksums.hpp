@@ -22,8 +22,8 @@ struct ChecksummedHeader {
 };
 
 inline constexpr uint32_t kNoChecksumLimit = UINT32_MAX;
-// The checksum_limit of the messages on the request path. Beyond it they have only blocks and
-// block checksums, which their receiver verifies.
+// The checksum_limit of the messages on the request path that Channel::store_blocks completes.
+// Beyond it they have only blocks and block checksums, which their receiver verifies.
 inline constexpr uint32_t kRequestPathChecksumLimit = 128;
 
 // The frames up to a refusal have the same header in every protocol version, so that a peer of
@@ -37,6 +37,7 @@ constexpr size_t get_frame_header_size(MessageType type) {
   return has_frame_checksums(type) ? sizeof(ChecksummedHeader) : sizeof(FrameHeader);
 }
 
+// For a frame that ends with blocks. Every other frame has kNoChecksumLimit.
 constexpr uint32_t choose_checksum_limit(MessageType type, bool is_host_channel) {
   const bool is_host_io =
       is_host_channel && (type == MessageType::kIoRequest || type == MessageType::kIoReply);

@@ -58,6 +58,9 @@ inline constexpr uint16_t kIoNeedsConnectionCredit = 1U << 4;
 inline constexpr uint16_t kIoCombine = 1U << 5;
 // Such a request on its way to the home. `outstanding_cost` is the number of the equal ones.
 inline constexpr uint16_t kIoLeader = 1U << 6;
+// On a flush, which then destages nothing. It is answered once every home has the map version that
+// opened the session, and has finished the volume's older writes that span slices.
+inline constexpr uint16_t kIoBarrier = 1U << 7;
 
 constexpr bool is_mutation(IoOperation operation) {
   return operation == IoOperation::kWrite || operation == IoOperation::kTrim;

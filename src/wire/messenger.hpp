@@ -113,7 +113,8 @@ class Channel {
                                     : begin_frame(output_, type, body_size);
   }
   // Completes the last frame's body with `blocks`, from `destination` on. A large frame may be sent
-  // at once, which saves their copy.
+  // at once, which saves their copy. The frame's checksum may omit them, so the receiver must
+  // verify each block's own.
   void store_blocks(std::byte* destination, std::span<const ByteSpan> blocks);
   // For MessageHandler::handle_message. Returns a buffer that ends with the message's `body` and
   // keeps it valid, or an empty one if the body has no buffer of its own.
@@ -159,16 +160,13 @@ class Channel {
   std::byte* store_frame_header(std::byte* frame, MessageType type, size_t body_size) {
     const size_t header_size = get_frame_header_size(type);
     store_value(frame, adopted_map_->make_header(type, body_size));
-    if (has_frame_checksums(type)) {
-      unfinished_frame_ = {frame, header_size + body_size};
-      checksum_limit_ = choose_checksum_limit(type, is_host_channel_);
-    }
+    if (has_frame_checksums(type)) unfinished_frame_ = {frame, header_size + body_size};
     return frame + header_size;
   }
   // Runs before the last frame is sent, moved or freed.
-  void finish_frame() {
+  void finish_frame(uint32_t checksum_limit = kNoChecksumLimit) {
     if (unfinished_frame_.empty()) return;
-    store_frame_checksums(std::exchange(unfinished_frame_, {}), checksum_limit_);
+    store_frame_checksums(std::exchange(unfinished_frame_, {}), checksum_limit);
   }
   std::byte* append_held_output(size_t size);
   [[nodiscard]] size_t get_unsent_segment_size() const;
@@ -178,7 +176,6 @@ class Channel {
   const MapReference* adopted_map_ = nullptr;
   MutableByteSpan unfinished_frame_;  // The last frame, until it has its checksums.
   ChannelId id_ = 0;
-  uint32_t checksum_limit_ = 0;   // Of unfinished_frame_.
   bool is_host_channel_ = false;  // Either end is a host.
   bool is_outgoing_ = false;
   bool is_established_ = false;

@@ -107,14 +107,17 @@ class SimulatedHost::Instance final : public CompletionHandler {
   }
 
   void open_session() {
-    submit_admin_request(
-        {.operation = AdminOperation::kOpenSessions, .name = host_.name_, .count = 1},
-        [this](const AdminReply& reply) {
-          host_.unclosed_sessions_.push_back(reply.first_id);
-          client = std::make_unique<Client>(reactor, store, make_identity(host_), reply.first_id,
-                                            host_.environment_.options.client);
-          if (host_.environment_.options.has_datagram_traps) client->connect_all();
-        });
+    submit_admin_request({.operation = AdminOperation::kOpenSessions,
+                          .name = host_.name_,
+                          .count = 1,
+                          .is_library = host_.is_library_},
+                         [this](const AdminReply& reply) {
+                           host_.unclosed_sessions_.push_back(reply.first_id);
+                           client = std::make_unique<Client>(reactor, store, make_identity(host_),
+                                                             reply.first_id,
+                                                             host_.environment_.options.client);
+                           if (host_.environment_.options.has_datagram_traps) client->connect_all();
+                         });
   }
 
   SimulatedHost& host_;

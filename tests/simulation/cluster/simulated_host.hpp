@@ -27,6 +27,8 @@ class SimulatedHost {
   void kill();
   // For the next start. The default is the administrator's.
   void set_credential(const Credential& credential) { credential_ = credential; }
+  // From the next start on, its session is a library's.
+  void enable_library_mode() { is_library_ = true; }
 
   [[nodiscard]] bool is_running() const { return instance_ != nullptr; }
   // Whether it has opened its session.
@@ -58,6 +60,7 @@ class SimulatedHost {
   PromiseChecker& checker_;
   std::string name_;
   Credential credential_ = derive_administrator_credential(kNodeCredential);
+  bool is_library_ = false;
   std::vector<SessionId> unclosed_sessions_;
   std::vector<RequestPointer> pending_requests_;
   std::unique_ptr<Instance> instance_;

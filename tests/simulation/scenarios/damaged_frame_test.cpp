@@ -13,7 +13,7 @@ namespace symblock::simulation {
 namespace {
 
 static_assert(sizeof(IoRequest) <= kRequestPathChecksumLimit);
-static_assert(sizeof(IoReply) + sizeof(BlockBitmap) <= kRequestPathChecksumLimit);
+static_assert(sizeof(IoReply) <= kRequestPathChecksumLimit);
 static_assert(sizeof(MirrorRecordHeader) + sizeof(RecordHeader) <= kRequestPathChecksumLimit);
 
 // Flips the lowest bit of the byte at `body_offset` in each of the next `frame_count` frames of
@@ -75,6 +75,29 @@ TEST(DamagedFrame, HomeDoesNotCacheADamagedBlockFromThePool) {
     scenario.empty_caches();
     damage_frames(scenario, MessageType::kPoolReply, kBlockSize);
     scenario.read(1);
+    scenario.finish_scenario();
+  });
+}
+
+TEST(DamagedFrame, LongTrimSkipsNoExtentWithData) {
+  run_scenario("messenger.verify_frames", [](Scenario& scenario) {
+    constexpr uint64_t kExtentCount = kMaxRequestSize / kExtentSize + 2;
+    for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+      scenario.write(0, extent * kBlocksPerExtent);
+    }
+    // The last entry of the list then names the preceding extent.
+    damage_frames(scenario, MessageType::kIoReply,
+                  sizeof(IoReply) + (kExtentCount + 1) * sizeof(uint32_t));
+    scenario.wait_for(scenario.submit(0, RequestType::kTrim, 0, kExtentCount * kBlocksPerExtent));
+    scenario.finish_scenario();
+  });
+}
+
+TEST(DamagedFrame, ReadIsRepeatedUntilItsReplyArrivesIntact) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0);
+    damage_frames(scenario, MessageType::kIoReply, kBlockSize, 6);
+    scenario.read(0);
     scenario.finish_scenario();
   });
 }

@@ -204,6 +204,25 @@ TEST(HostAccess, WriteFromBeforeARevocationIsRefusedAfterANewGrant) {
   });
 }
 
+TEST(HostAccess, RepeatedWriteFromBeforeARevocationFailsAfterANewGrant) {
+  for (const AdminOperation operation : {kRevokeVolumes, kGrantVolumes}) {
+    run_on_both_transports({}, [operation](Scenario& scenario) {
+      attach_host(scenario);
+      FrameTrap& trap = delay_forwarded_write(scenario);
+      const RequestPointer write = scenario.get_host(0).get_pending_requests().back();
+      write->may_be_denied = true;
+      wait_for_fence(scenario, start_fence(scenario, operation));
+      scenario.write(1);
+      change_host(scenario, kGrantVolumes);
+      scenario.run_for(kShortDelay);
+      scenario.release_trap(trap);
+      scenario.get_host(0).get_process().set_paused(false);
+      scenario.wait_for(write, EACCES);
+      finish_scenario(scenario);
+    });
+  }
+}
+
 TEST(HostAccess, FencedHostOpensNoSessionUntilItIsUnfenced) {
   run_on_both_transports({}, [](Scenario& scenario) {
     attach_host(scenario);

@@ -260,6 +260,9 @@ ByteVector Cluster::execute(const ReceivedRequest& request) {
     if (corrupt_read_count != 0) {
       --corrupt_read_count;
       reply.back() ^= std::byte{1};
+    } else if (marked_read_count != 0) {
+      --marked_read_count;
+      store_value(reply.data(), ~load_value<uint32_t>(reply.data()));
     }
     return reply;
   }

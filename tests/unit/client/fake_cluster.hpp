@@ -58,6 +58,7 @@ class Cluster {
   // Returns the status to answer with at once, or nothing to hold the request. Empty means kOk.
   std::function<std::optional<IoStatus>(const ReceivedRequest&)> choose_status;
   uint32_t corrupt_read_count = 0;   // The number of next read replies that get a flipped bit.
+  uint32_t marked_read_count = 0;    // Likewise, whose first block is marked as damaged.
   uint32_t credit = kMaxFlowCredit;  // In every reply.
   bool is_announcing = true;
   bool is_relaying = true;  // Barrier messages.

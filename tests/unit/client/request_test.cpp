@@ -127,14 +127,14 @@ TEST_F(RequestTest, QueryMergesTheBitmapsOfSeveralExtents) {
   EXPECT_EQ(query.data[0], std::byte{0b1100});
 }
 
-TEST_F(RequestTest, CorruptReadIsRetriedAndThenFails) {
-  cluster.corrupt_read_count = 2;
+TEST_F(RequestTest, CorruptReadIsRetriedAndFailsOnlyIfMarkedAsDamaged) {
+  cluster.corrupt_read_count = 5;
   const TestRequest& read = submit(kRead, 0, kBlockSize);
   EXPECT_EQ(wait_for_completion(read), 0);
   EXPECT_EQ(read.data, ByteVector(kBlockSize));
-  cluster.corrupt_read_count = 3;
+  cluster.marked_read_count = 3;
   EXPECT_EQ(wait_for_completion(submit(kRead, 0, kBlockSize)), EIO);
-  EXPECT_EQ(client->get_metrics().checksum_failure_count, 5U);
+  EXPECT_EQ(client->get_metrics().checksum_failure_count, 8U);
 }
 
 TEST_F(RequestTest, DamagedWriteIsRepeatedUntilItArrivesIntact) {

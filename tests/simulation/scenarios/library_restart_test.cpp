@@ -1,0 +1,94 @@
+// Host 0 is a library process that stops with a write in flight, and host 1 is its successor.
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+void start_library(Scenario& scenario, size_t host_index) {
+  scenario.get_host(host_index).enable_library_mode();
+  scenario.restart_host(host_index);
+  scenario.open_volume(scenario.get_host(host_index), scenario.volume);
+}
+
+// Leaves a write of the paused host 0 in the network.
+FrameTrap& delay_write(Scenario& scenario, bool is_forwarded) {
+  start_library(scenario, 0);
+  scenario.write(0);
+  const std::string host = scenario.get_host(0).get_name();
+  const std::string home = scenario.get_home().get_host();
+  if (is_forwarded) scenario.get_network().block(host, home);
+  FrameTrap& trap = scenario.add_trap([=](const Frame& frame) {
+    return match_frames(MessageType::kIoRequest, host)(frame) &&
+           (*frame.stream.destination_host != home) == is_forwarded &&
+           load_value<IoRequest>(frame.body.data()).operation == IoOperation::kWrite;
+  });
+  scenario.submit(0, kWrite);
+  scenario.wait_for_trap(trap);
+  scenario.get_host(0).get_process().set_paused(true);
+  return trap;
+}
+
+// The history records the start as a close of host 0's session: none of its writes follows that.
+RequestPointer submit_successor_write(Scenario& scenario, uint64_t block) {
+  PromiseChecker& checker = scenario.get_checker();
+  const size_t index = checker.begin_session_close(scenario.get_host(0).get_session_id());
+  start_library(scenario, 1);
+  checker.end_session_close(index);
+  return scenario.submit(1, kWrite, block);
+}
+
+TEST(LibraryRestart, DelayedWriteDoesNotReplaceTheSuccessors) {
+  for (const bool is_forwarded : {false, true}) {
+    run_on_both_transports("refuse_before_barrier", [is_forwarded](Scenario& scenario) {
+      FrameTrap& trap = delay_write(scenario, is_forwarded);
+      scenario.wait_for(submit_successor_write(scenario, kBlock));
+      scenario.release_trap(trap);
+      scenario.run_for(kShortDelay);
+      scenario.restart_host(0);
+      scenario.finish_scenario();
+    });
+  }
+}
+
+TEST(LibraryRestart, SuccessorWaitsForAWriteThatSpansSlices) {
+  for (const bool is_coordinator_destroyed : {false, true}) {
+    run_on_both_transports("client.await_barrier", [=](Scenario& scenario) {
+      start_library(scenario, 0);
+      FrameTrap& trap = scenario.add_trap(
+          match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+      scenario.submit(0, kWrite, kBlock, 2);
+      scenario.wait_for_trap(trap);
+      scenario.get_host(0).get_process().set_paused(true);
+      const RequestPointer write = submit_successor_write(scenario, kNextBlock);
+      scenario.run_for(kShortDelay);
+      if (is_coordinator_destroyed) {
+        scenario.destroy_node(scenario.get_home());
+      } else {
+        scenario.release_trap(trap);
+      }
+      scenario.wait_for(write);
+      scenario.restart_host(0);
+      scenario.finish_scenario();
+    });
+  }
+}
+
+TEST(LibraryRestart, RunningProcessRepeatsItsRefusedWrite) {
+  run_on_both_transports({}, [](Scenario& scenario) {
+    FrameTrap& trap = delay_write(scenario, false);
+    const RequestPointer write = scenario.get_host(0).get_pending_requests().back();
+    start_library(scenario, 1);
+    scenario.write(1);
+    scenario.release_trap(trap);
+    scenario.get_host(0).get_process().set_paused(false);
+    scenario.wait_for(write);
+    scenario.finish_scenario();
+  });
+}
+
+}  // namespace
+}  // namespace symblock::simulation

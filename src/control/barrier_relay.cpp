@@ -1,10 +1,22 @@
 #include "control/barrier_relay.hpp"
 
+#include <set>
 #include <utility>
 
 #include "control/node_messages.hpp"
 
 namespace symblock {
+namespace {
+
+constexpr size_t kMaxUnsentSize = size_t{128} << 10;
+
+// Drops the message if the receiver is not reading. Its requester repeats it.
+void relay_message(Channel& channel, const BarrierMessage& message) {
+  if (channel.get_unsent_size() > kMaxUnsentSize) return;
+  send_encoded(channel, MessageType::kWriteBarrier, message);
+}
+
+}  // namespace
 
 void BarrierRelay::handle_message(const Channel& channel, BarrierMessage message) {
   const Identity& peer = channel.get_peer();
@@ -27,18 +39,18 @@ void BarrierRelay::handle_message(const Channel& channel, BarrierMessage message
     if (node->id == own_id) {
       deliver_message(message);
     } else {
-      send_encoded(context_.get_channel(node->id), MessageType::kWriteBarrier, message);
+      relay_message(context_.get_channel(node->id), message);
     }
   }
 }
 
 void BarrierRelay::deliver_message(BarrierMessage message) {
-  for (const SessionId destination : std::exchange(message.destinations, {})) {
+  const std::set destinations(message.destinations.begin(), message.destinations.end());
+  for (const SessionId destination : destinations) {
     const auto route = routes_.find(destination);
     if (route == routes_.end()) continue;
     message.destinations = {destination};
-    send_encoded(*context_.messenger.find_channel(route->second), MessageType::kWriteBarrier,
-                 message);
+    relay_message(*context_.messenger.find_channel(route->second), message);
   }
 }
 

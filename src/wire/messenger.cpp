@@ -28,7 +28,7 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
                   [this](ChannelState& channel) { release_channel(channel); }),
         options_(options),
         frame_reader_(channels_, options.damaged_frame_count),
-        limits_(channels_, handler, options_),
+        limits_(reactor, channels_, handler, options_),
         catch_up_(reactor, store, adopted_, channels_, *this, options_),
         handshake_(reactor, adopted_, channels_, limits_, catch_up_, *this, options_) {}
 
@@ -123,7 +123,12 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
     const auto reference = shared_from_this();
     consume_frames(channel, channel.assembler, bytes);
     if (channel.limits.host_usage != nullptr && !channel.is_closed()) {
+      if (adopted_.get_identity().shard.index == kControlShardIndex) {
+        limits_.limit_control_input(channel, bytes.size());
+      }
       limits_.limit_host_memory(channel);
+    } else if (channel.limits.pending_address && !channel.is_closed()) {
+      limits_.limit_handshake_memory(channel);
     }
     finish_event();
   }

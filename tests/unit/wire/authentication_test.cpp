@@ -195,5 +195,17 @@ TEST_F(AuthenticationTest, HostsConnectionsShareOneMemoryLimit) {
   expect_close(server, EPROTO, "the connections of host \"first\" hold more than");
 }
 
+TEST_F(AuthenticationTest, MapsOfARefusedHandshakeCountAgainstTheMemoryLimit) {
+  options.max_host_bytes = history.encode_update(0).size();
+  start_node(1);
+  Identity identity = get_host_identity("first");
+  identity.credential = derive_host_credential({}, "first", history.get_version() + 1);
+  const ScriptedPeer& peer = start_handshake(identity);
+  wait_for_frame(peer, MessageType::kRefusal);
+  peer.send_value(MessageType::kMapRequest, {}, MapRequest{});
+  ASSERT_TRUE(run_until([&] { return peer.is_closed || peer.has_frame(MessageType::kMapUpdate); }));
+  EXPECT_TRUE(peer.is_closed);
+}
+
 }  // namespace
 }  // namespace symblock

@@ -46,7 +46,8 @@ void MapProposer::run_due_requests() {
       !is_synchronized_ || requested_read_sequence_ > completed_read_sequence_;
   const bool is_read_due = now >= (is_read_needed ? next_retry_time_ : next_poll_time_);
   if (!is_reading_ && is_read_due) read_database();
-  if (is_appending_ || !is_synchronized_) return;
+  // Every node would refuse a higher version. The next read reports the limit.
+  if (is_appending_ || !is_synchronized_ || store_.get_version() >= kMaxMapVersion) return;
 
   if (store_.get_map() == nullptr) {
     append_delta({}, encode_genesis_map(options_.cluster_id, options_.base_slice_count).value());
@@ -114,6 +115,9 @@ Result<void> MapProposer::apply_history(MapVersion known_version, const MapHisto
   if (history.head.version > known_version && store_.get_version() == known_version) {
     return make_error(EBADMSG, "the map database is at version {} but lacks version {}",
                       history.head.version, known_version + 1);
+  }
+  if (store_.get_version() >= kMaxMapVersion) {
+    return make_error(EOVERFLOW, "the map has reached its last version, {}", kMaxMapVersion);
   }
   return store_.check_history(history.head);
 }

@@ -38,6 +38,10 @@ std::byte* encode_block(std::byte* output, const BlockAddress& address, WriteVer
   return store_bytes(store_value(output, checksum), block);
 }
 
+size_t count_volume_blocks(const RecordHeader& header) {
+  return is_auxiliary_block(header.first_block) ? 0 : header.get_data_block_count();
+}
+
 }  // namespace
 
 CachedSlice::CachedSlice(ShardCache& cache, RoutingKey first_key, RoutingKey last_key)
@@ -70,6 +74,7 @@ void CachedSlice::link_record(LogRecord& record, const RecordHeader& header,
   record.may_withdraw = false;
   record.state = {};
   log_.push_back(record);
+  logged_block_count_ += count_volume_blocks(header);
   last_version_ = std::max(last_version_, header.version);
   if (header.request_id != 0) ++cache_.logged_requests[{header.session_id, header.request_id}];
 }
@@ -212,6 +217,7 @@ void CachedSlice::release_record(LogRecord& record) {
     auto entry = cache_.logged_requests.find({record.header.session_id, record.header.request_id});
     if (--entry.value() == 0) cache_.logged_requests.erase(entry->first);
   }
+  logged_block_count_ -= count_volume_blocks(record.header);
   record.hook.unlink();
   cache_.records.release(record);
 }
@@ -345,6 +351,10 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
   }
   // A record without blocks or a request has no key. It changes nothing, so either side may get it.
   move_from_key(log_, next->log_, key);
+  for (const LogRecord& record : next->log_) {
+    next->logged_block_count_ += count_volume_blocks(record.header);
+  }
+  logged_block_count_ -= next->logged_block_count_;
   return next;
 }
 
@@ -364,6 +374,7 @@ void CachedSlice::merge_next(CachedSlice& next) {
   log_.merge(next.log_, [](const LogRecord& left, const LogRecord& right) {
     return left.header.version < right.header.version;
   });
+  logged_block_count_ += std::exchange(next.logged_block_count_, 0);
   clean_.splice(clean_.end(), next.clean_);
   control_cells_.merge(next.control_cells_);
 }

@@ -49,6 +49,10 @@ class CachedSlice {
     return dirty_.empty() ? commit_version : std::min(commit_version, dirty_.front().version - 1);
   }
   [[nodiscard]] size_t get_dirty_count() const { return dirty_index_.get_block_count(); }
+  // The dirty and the logged blocks, without auxiliary ones.
+  [[nodiscard]] size_t count_unstored_blocks() const {
+    return dirty_index_.get_data_block_count() + logged_block_count_;
+  }
   [[nodiscard]] const DirtyBlockIndex& get_dirty_index() const { return dirty_index_; }
   [[nodiscard]] RecordList& get_log() { return log_; }
   // Oldest version first.
@@ -164,6 +168,7 @@ class CachedSlice {
   Cell* cell_;
   SliceCell range_;  // What cell_ has, unless the file is damaged.
   RecordList log_;
+  size_t logged_block_count_ = 0;  // Without auxiliary blocks.
   WriteVersion last_version_ = 0;
   MarkerVersions markers_;
   WriteVersion pool_loss_version_ = 0;

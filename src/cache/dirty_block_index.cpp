@@ -60,7 +60,10 @@ bool DirtyBlockIndex::is_only_group_of_volume(GroupMap::const_iterator group) co
 
 void DirtyBlockIndex::add_block(const BlockAddress& address) {
   const auto [group, is_new] = groups_.try_emplace(get_group_address(address));
-  if ((group->second & get_block_mask(address)) == 0) ++block_count_;
+  if ((group->second & get_block_mask(address)) == 0) {
+    ++block_count_;
+    if (!is_auxiliary_block(address.block_index)) ++data_block_count_;
+  }
   group->second |= get_block_mask(address);
   if (is_new && is_only_group_of_volume(group))
     volume_index_.emplace(address.volume_id, first_key_);
@@ -70,6 +73,7 @@ void DirtyBlockIndex::remove_block(const BlockAddress& address) {
   const auto group = groups_.find(get_group_address(address));
   SYMBLOCK_CHECK(group != groups_.end() && (group->second & get_block_mask(address)) != 0);
   --block_count_;
+  if (!is_auxiliary_block(address.block_index)) --data_block_count_;
   group->second &= ~get_block_mask(address);
   if (group->second != 0) return;
   if (is_only_group_of_volume(group)) volume_index_.erase({address.volume_id, first_key_});
@@ -87,7 +91,7 @@ void DirtyBlockIndex::move_blocks(RoutingKey first_key, DirtyBlockIndex& target)
 void DirtyBlockIndex::clear() {
   for (const VolumeId volume_id : list_volumes()) volume_index_.erase({volume_id, first_key_});
   groups_.clear();
-  block_count_ = 0;
+  block_count_ = data_block_count_ = 0;
 }
 
 }  // namespace symblock

@@ -23,6 +23,7 @@ class DirtyBlockIndex {
       : volume_index_(volume_index), first_key_(first_key) {}
 
   [[nodiscard]] size_t get_block_count() const { return block_count_; }
+  [[nodiscard]] size_t get_data_block_count() const { return data_block_count_; }
   [[nodiscard]] std::vector<VolumeId> list_volumes() const;
   // In ascending order, without auxiliary blocks.
   [[nodiscard]] std::vector<BlockAddress> list_data_blocks(VolumeId volume_id) const;
@@ -45,6 +46,7 @@ class DirtyBlockIndex {
 
   GroupMap groups_;
   size_t block_count_ = 0;
+  size_t data_block_count_ = 0;  // Without auxiliary blocks.
   DirtyVolumeIndex& volume_index_;
   RoutingKey first_key_;
 };

@@ -140,6 +140,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     scrub_cache();
     context_.cache.shrink_logged_requests();
     context_.destage_scheduler.handle_tick();
+    context_.space_ledger.handle_tick();
     context_.has_new_space = true;
     update_gauges();
   }
@@ -203,6 +204,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       if (!home->is_closed()) home->run_components();
     }
     context_.runnable_homes.clear();
+    context_.space_ledger.finish_batch();
     context_.destage_scheduler.send_batches();
     context_.sync_scheduler.advance_copies();
     context_.copy_receiver.advance_copies();

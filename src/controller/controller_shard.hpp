@@ -11,6 +11,9 @@
 
 namespace symblock {
 
+// With a higher destage_threshold, writes would stop at 80% of the cache before destage starts.
+inline constexpr double kMaxDestageThreshold = 0.79;
+
 struct ControllerOptions {
   Duration max_dirty_age = std::chrono::seconds(30);
   // The share of the cache that may hold dirty data, mirrored data included, before destage runs

@@ -26,7 +26,6 @@ constexpr size_t kBlockDivisor = 16;
 // misses (journal/disk-pacing.md). Without writes, they take a fraction of the cache per tick.
 constexpr double kPressureCreditPerDirtiedBlock = 1.25;
 constexpr double kPressureCacheFractionPerTick = 1.0 / 16384;
-constexpr size_t kDirtyLimitPercent = 75;
 // A repair postpones background destage by at most this fraction of max_dirty_age.
 constexpr int kRepairPauseDivisor = 10;
 
@@ -47,8 +46,8 @@ void DestageScheduler::enqueue_flush(SliceHome& home, const PassPointer& pass) {
   flush_queue_.emplace_back(&home, pass);
 }
 
-void DestageScheduler::handle_batch_end(size_t block_count) {
-  context_.scheduler.remove_in_flight(WorkClass::kDestage, block_count);
+void DestageScheduler::handle_batch_end(WorkClass work_class, size_t block_count) {
+  context_.scheduler.remove_in_flight(work_class, block_count);
   context_.scheduler.record_destage(block_count, context_.is_space_critical());
   check_pressure();
 }
@@ -93,8 +92,7 @@ void DestageScheduler::send_flush_batches() {
     flush_queue_.pop_front();
     if (!pass || home->is_closed()) continue;
     pass->is_queued = false;
-    context_.scheduler.add_in_flight(WorkClass::kDestage,
-                                     home->get_destager().send_batch(pass, kFlushBatchSize));
+    home->get_destager().send_batch(pass, WorkClass::kFlush, kFlushBatchSize);
     if (home->get_destager().can_queue_pass(*pass)) enqueue_flush(*home, pass);
   }
 }
@@ -110,13 +108,18 @@ void DestageScheduler::send_batches() {
                                             threshold * static_cast<double>(arena.get_capacity()));
   if (is_under_pressure_ && !was_under_pressure) should_check_pressure_ = true;
 
-  if (queue_.empty() && std::exchange(should_check_dirty_limit_, false) && is_near_dirty_limit()) {
+  if (queue_.empty() && std::exchange(should_check_dirty_limit_, false) &&
+      context_.space_ledger.needs_destage()) {
     start_dirty_limit_passes();
   }
 
   bool may_send_background = !is_background_paused();
   size_t pressure_budget =
       std::max(kMinPressureBlockCount, background_batch_size_ / kBatchBlocksPerRequest);
+  // Writes that wait for destage gain nothing from short iterations.
+  if (context_.space_ledger.needs_destage() && context_.space_ledger.has_waiters()) {
+    pressure_budget = SIZE_MAX;
+  }
   while (context_.scheduler.can_send_destage(DestagePriority::kUrgent)) {
     if (queue_.empty() && should_check_pressure_) start_pressure_passes();
     if (queue_.empty()) break;
@@ -147,22 +150,19 @@ void DestageScheduler::send_batches() {
     const PassPointer& pass = home->get_destager().get_pass();
     // A home that has moved to the front is in the queue twice.
     if (home->is_closed() || !std::exchange(pass->is_queued, false)) continue;
-    const size_t block_count = home->get_destager().send_batch(pass, batch_size);
-    context_.scheduler.add_in_flight(WorkClass::kDestage, block_count);
+    const size_t block_count =
+        home->get_destager().send_batch(pass, WorkClass::kDestage, batch_size);
     may_send_background &= block_count == 0;
     pressure_budget -= std::min(pressure_budget, block_count);
   }
 }
 
-bool DestageScheduler::is_near_dirty_limit() const {
-  return context_.count_unstored_blocks() * 100 >
-         context_.pool.get_dirty_block_limit() * kDirtyLimitPercent;
-}
-
 // NOLINTNEXTLINE(readability-make-member-function-const): the passes modify queue_.
 void DestageScheduler::start_dirty_limit_passes() {
   for (SliceHome* home : context_.slices.get_homes()) {
-    if (home->get_destager().can_start_pass()) home->get_destager().start_data_blocks_pass();
+    if (!home->get_destager().can_start_pass() || !home->space.needs_destage()) continue;
+    home->get_destager().start_data_blocks_pass(std::clamp<size_t>(
+        home->cache.get_dirty_count() / kBlockDivisor, kMinBatchSize, kBlocksPerExtent));
   }
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/types.hpp"
 #include "controller/peer_link.hpp"
+#include "controller/scheduler.hpp"
 
 namespace symblock {
 
@@ -22,18 +23,16 @@ class DestageScheduler {
   ~DestageScheduler();
 
   [[nodiscard]] bool is_cache_under_pressure() const { return is_under_pressure_; }
-  // Whether writes will soon wait, because the pool could not take more dirty blocks.
-  [[nodiscard]] bool is_near_dirty_limit() const;
   // Makes the next run look for homes whose cache or mirror holds too much dirty data.
   void check_pressure() { should_check_pressure_ = should_check_dirty_limit_ = true; }
 
   // The pass of `home` has a batch to send. It goes first if requests wait for it.
   void enqueue_home(SliceHome& home);
-  // Flushes go before all other destage, and take turns.
+  // Flushes and overdue passes go before all other destage, and take turns.
   void enqueue_flush(SliceHome& home, const std::shared_ptr<DestagePass>& pass);
   // Has the home of `slice` check its destage deadline at that time.
   void add_deadline(const CachedSlice& slice);
-  void handle_batch_end(size_t block_count);
+  void handle_batch_end(WorkClass work_class, size_t block_count);
   void record_dirtied_blocks(size_t block_count);
 
   void handle_tick();

@@ -11,6 +11,9 @@ namespace {
 
 // A full pool stays full for long, and retries at every tick would saturate it and the network.
 constexpr Duration kFullPoolRetryDelay = std::chrono::seconds(1);
+// Flushes and write-through overtake other destage, also in the pool. A pass joins them after this
+// fraction of max_dirty_age, so no load can starve it.
+constexpr int kOverdueDivisor = 10;
 
 }  // namespace
 
@@ -20,7 +23,7 @@ Destager::Destager(HomeContext& home, ReplicatedLog& log, DurableWriter& writer,
       log_(log),
       writer_(writer),
       repairer_(repairer),
-      pass_(std::make_shared<DestagePass>(DestagePass{.is_urgent = home.slice.is_recovering})) {
+      pass_(std::make_shared<DestagePass>()) {
   if (home.cache.get_destage_deadline() == kNoDestageDeadline ||
       !is_rule_enabled("keep_destage_deadline")) {
     // The key sets the phase, which spreads the slices' passes evenly over time.
@@ -41,6 +44,11 @@ bool Destager::can_start_pass() const {
 }
 
 void Destager::start_pass(std::vector<BlockAddress> blocks) {
+  if (pass_->is_finished()) {
+    pass_->is_urgent = home_.slice.is_recovering;
+    overdue_time_ = std::min(home_.shard.reactor.get_time(), home_.cache.get_destage_deadline()) +
+                    home_.shard.options.max_dirty_age / kOverdueDivisor;
+  }
   pass_->blocks = std::move(blocks);
   home_.schedule_full_run();
   advance_pass();
@@ -53,13 +61,14 @@ void Destager::start_oldest_blocks_pass(size_t block_count) {
   start_pass(std::move(blocks));
 }
 
-void Destager::start_data_blocks_pass() {
+void Destager::start_data_blocks_pass(size_t block_count) {
+  if (home_.cache.get_dirty_index().get_data_block_count() == 0) return;
   std::vector<BlockAddress> blocks;
   for (const Slot& slot : home_.cache.get_dirty_slots()) {
     if (!is_auxiliary_block(slot.address.block_index)) blocks.push_back(slot.address);
-    if (blocks.size() == kBlocksPerExtent) break;
+    if (blocks.size() == block_count) break;
   }
-  if (!blocks.empty()) start_pass(std::move(blocks));
+  start_pass(std::move(blocks));
 }
 
 void Destager::check_deadline() {
@@ -87,7 +96,14 @@ void Destager::finish_age_pass() {
 
 void Destager::advance_pass() {
   if (age_pass_start_time_ && pass_->is_finished()) finish_age_pass();
-  if (pass_->in_flight_count == 0 && can_queue_pass(*pass_)) {
+  // Recovering slices are urgent already, and are ordered by the requests that wait for them.
+  if (!pass_->blocks.empty() && home_.shard.reactor.get_time() >= overdue_time_ &&
+      !home_.slice.is_recovering && is_rule_enabled("promote_overdue_destage")) {
+    // It may still wait in the queue of other destage.
+    if (!std::exchange(pass_->is_urgent, true)) pass_->is_queued = false;
+    if (can_queue_pass(*pass_))
+      home_.shard.destage_scheduler.enqueue_flush(home_.get_home(), pass_);
+  } else if (pass_->in_flight_count == 0 && can_queue_pass(*pass_)) {
     home_.shard.destage_scheduler.enqueue_home(home_.get_home());
   }
 }
@@ -113,7 +129,7 @@ std::vector<const Slot*> Destager::take_slots(DestagePass& pass, size_t max_bloc
   return slots;
 }
 
-size_t Destager::send_batch(const PassPointer& pass, size_t max_block_count) {
+size_t Destager::send_batch(const PassPointer& pass, WorkClass work_class, size_t max_block_count) {
   ShardContext& shard = home_.shard;
   if (pass->is_for_single_replica ? !shard.pool.can_reach_replicas(home_.get_first_key())
                                   : !writer_.can_send()) {
@@ -149,15 +165,16 @@ size_t Destager::send_batch(const PassPointer& pass, size_t max_block_count) {
     for (const auto& [address, version] : blocks) pass->blocks.push_back(address);
   };
   // The scheduler gets its credit back even if the home closes.
-  const auto release_credit = [&scheduler = shard.destage_scheduler, block_count = slots.size(),
-                               callback = home_.bind_pool_callback(handle_reply)](PoolStatus status,
-                                                                                  ByteSpan body) {
-    scheduler.handle_batch_end(block_count);
-    callback(status, body);
-  };
+  const auto release_credit =
+      [&scheduler = shard.destage_scheduler, work_class, block_count = slots.size(),
+       callback = home_.bind_pool_callback(handle_reply)](PoolStatus status, ByteSpan body) {
+        scheduler.handle_batch_end(work_class, block_count);
+        callback(status, body);
+      };
   writer_.send_records(pass->is_urgent, slots.size() * kEncodedSlotSize, write_slots,
                        release_credit);
   ++pass->in_flight_count;
+  shard.scheduler.add_in_flight(work_class, slots.size());
   return slots.size();
 }
 

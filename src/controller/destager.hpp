@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/durable_writer.hpp"
+#include "controller/scheduler.hpp"
 
 namespace symblock {
 
@@ -14,7 +15,7 @@ struct DestagePass {
   std::vector<BlockAddress> blocks;  // Unsent. The last goes first.
   size_t in_flight_count = 0;        // Of batches.
   Timestamp retry_time{};
-  bool is_urgent = false;  // A host waits for it.
+  bool is_urgent = false;  // A host waits for it, or it is overdue.
   bool is_queued = false;  // In the DestageScheduler.
   bool was_pool_full = false;
   bool is_for_single_replica = false;  // For a shutdown. Its blocks stay dirty.
@@ -31,17 +32,17 @@ class Destager {
   // Whether `pass` has blocks to send now, and is not queued yet.
   [[nodiscard]] bool can_queue_pass(const DestagePass& pass) const;
   // Returns the number of blocks sent.
-  size_t send_batch(const PassPointer& pass, size_t max_block_count);
+  size_t send_batch(const PassPointer& pass, WorkClass work_class, size_t max_block_count);
 
-  // The slice's own pass, which has one batch in flight at a time.
+  // The slice's own pass, which has one batch in flight at a time until it is overdue.
   [[nodiscard]] const PassPointer& get_pass() const { return pass_; }
   // Whether there are dirty blocks, and the slice's pass is finished.
   [[nodiscard]] bool can_start_pass() const;
   // Each replaces the unsent blocks of the slice's pass.
   void start_pass(std::vector<BlockAddress> blocks);
   void start_oldest_blocks_pass(size_t block_count);
-  // One batch of the oldest blocks, without the payloads of intents, which are deleted soon.
-  void start_data_blocks_pass();
+  // The oldest blocks, without the payloads of intents, which are deleted soon.
+  void start_data_blocks_pass(size_t block_count);
   // Destages every dirty block if the slice's deadline has passed. Otherwise it has the scheduler
   // call again at that time.
   void check_deadline();
@@ -59,6 +60,7 @@ class Destager {
   DurableWriter& writer_;
   BlockRepairer& repairer_;
   PassPointer pass_;
+  Timestamp overdue_time_{};  // From then on, the pass has the priority of a flush.
   std::optional<Timestamp> age_pass_start_time_;  // While the pass has every block of that time.
 };
 

@@ -27,15 +27,6 @@ void HomeContext::schedule_run() {
   if (!std::exchange(is_scheduled_, true)) shard.runnable_homes.emplace_back(&get_home());
 }
 
-void HomeContext::admit_blocks(uint32_t block_count) {
-  admitted_block_count_ += block_count;
-  shard.admitted_block_count += block_count;
-}
-
-void HomeContext::release_admitted_blocks() {
-  shard.admitted_block_count -= std::exchange(admitted_block_count_, 0);
-}
-
 void HomeContext::block_on_space() {
   if (!std::exchange(is_blocked_, true)) shard.blocked_homes.emplace_back(&get_home());
 }

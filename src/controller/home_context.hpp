@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cache/cached_slice.hpp"
+#include "controller/home_space.hpp"
 #include "controller/pool_client.hpp"
 #include "map/cluster_map.hpp"
 #include "map/slice_report.hpp"
@@ -51,9 +52,6 @@ class HomeContext : public boost::intrusive_ref_counter<HomeContext, boost::thre
   void block_on_space();
   [[nodiscard]] bool is_blocked_on_space() const { return is_blocked_; }
 
-  // Counts the blocks of a new write against the pool's dirty block limit, until the log is empty.
-  void admit_blocks(uint32_t block_count);
-
   // After a failed pool request, no other is sent until the next tick or map version.
   void start_pool_backoff() { is_pool_backing_off_ = needs_full_run_ = true; }
   [[nodiscard]] bool is_pool_backing_off() const { return is_pool_backing_off_; }
@@ -77,15 +75,13 @@ class HomeContext : public boost::intrusive_ref_counter<HomeContext, boost::thre
   ShardContext& shard;
   CachedSlice& cache;
   const Slice slice;
+  HomeSpace space{*this};
 
  private:
   friend class SliceHome;
 
   HomeContext(ShardContext& shard_context, CachedSlice& cached_slice);
 
-  void release_admitted_blocks();
-
-  size_t admitted_block_count_ = 0;
   HomeState state_ = HomeState::kActivating;
   bool is_scheduled_ = false;  // In ShardContext::runnable_homes.
   bool is_blocked_ = false;    // In ShardContext::blocked_homes.

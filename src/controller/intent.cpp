@@ -23,17 +23,19 @@ Intent::Intent(const IntentAnchor& anchor, const IntentValue& value, Phase phase
 
 Intent::~Intent() { home_.shard.intent_budget.remove_intent(value_.id.volume_id); }
 
-std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& request) {
+std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& request,
+                                      IntentSpace space) {
   const IoRequest& header = request.header;
   const IntentId id{header.session_id, header.request_id, header.volume_id, request.first_block,
                     anchor.home.shard.get_map().version};
   const bool is_trim = header.operation == IoOperation::kTrim;
-  const bool needs_check = !is_trim && is_rule_enabled("check_space_of_parts") &&
-                           has_full_replica(anchor.home.shard, request.get_range());
+  const bool needs_check =
+      !space.overwrite_extents.empty() && is_rule_enabled("check_space_of_parts");
   std::unique_ptr<Intent> intent(
       new Intent(anchor, {id, header.offset, header.length, is_trim ? 1U : 0U},
                  needs_check ? Phase::kCheckingSpace : Phase::kStoringPayload));
   intent->request_ = &request;
+  intent->space_ = std::move(space);
   intent->logical_time_ = header.logical_time;
   anchor.locks.append_lock(
       {id, request.first_block,
@@ -45,6 +47,14 @@ std::unique_ptr<Intent> Intent::resume(const IntentAnchor& anchor, const IntentV
   std::unique_ptr<Intent> intent(new Intent(anchor, value, Phase::kLoadingPayload));
   if (intent->find_anchor_lock() == nullptr && is_rule_enabled("apply_only_under_anchor_lock")) {
     intent->phase_ = Phase::kUnlockingParts;
+  }
+  if (value.is_trim == 0) {
+    const BlockRange range{value.id.volume_id, value.id.anchor_block,
+                           count_touched_blocks(value.offset, value.length)};
+    intent->space_.reservation = std::make_unique<SpaceReservation>(
+        anchor.home.shard.space_ledger,
+        plan_pool_space(anchor.home, range, count_touched_blocks(0, value.length)).claims);
+    intent->space_.reservation->force_claims();
   }
   return intent;
 }
@@ -184,6 +194,11 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
       return false;
     }
     attempt_ = nullptr;
+  }
+  while (operation == PartOperation::kCheckSpace && position_ < length &&
+         !space_.overwrite_extents.contains((value_.offset + position_) / kExtentSize)) {
+    const auto extent_offset = static_cast<uint32_t>((value_.offset + position_) % kExtentSize);
+    position_ = std::min(position_ + kExtentSize - extent_offset, length);
   }
   if (position_ == length) {
     enter_phase(next_phase);

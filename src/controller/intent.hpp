@@ -19,10 +19,17 @@ struct IntentAnchor {
   LockTable& locks;
 };
 
+// The pool space of an intent's payload and parts.
+struct IntentSpace {
+  std::unique_ptr<SpaceReservation> reservation;
+  std::set<uint64_t> overwrite_extents;  // As in SpacePlan.
+};
+
 class Intent {
  public:
   // Takes over `request`, and locks its first part.
-  static std::unique_ptr<Intent> start(const IntentAnchor& anchor, Request& request);
+  static std::unique_ptr<Intent> start(const IntentAnchor& anchor, Request& request,
+                                       IntentSpace space);
   // Continues a committed intent that an earlier activation left.
   static std::unique_ptr<Intent> resume(const IntentAnchor& anchor, const IntentValue& value);
   // Removes the first lock and the payload of an intent that was never stored.
@@ -86,6 +93,7 @@ class Intent {
   IntentValue value_;
   Phase phase_;
   Request* request_ = nullptr;
+  IntentSpace space_;
   LogicalTime logical_time_;  // Of the request. A resumed intent has only its map version.
   ByteVector loaded_payload_;
   bool has_lost_part_ = false;  // A part was skipped, because the loss of its range is accepted.

@@ -69,12 +69,12 @@ bool IntentTable::is_anchor_free(const BlockAddress& anchor) const {
          });
 }
 
-void IntentTable::start_intent(Request& request) {
+void IntentTable::start_intent(Request& request, IntentSpace space) {
   record_probe("controller.intent_started");
   ShardContext& shard = anchor_.home.shard;
   request.retain_payload();
   request.fetch_hook.unlink();
-  intents_.push_back(Intent::start(anchor_, request));
+  intents_.push_back(Intent::start(anchor_, request, std::move(space)));
   shard.intent_budget.cancel_reservation(request);
   shard.router.advance_logical_time();
   anchor_.home.schedule_full_run();

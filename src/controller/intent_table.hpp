@@ -26,7 +26,7 @@ class IntentTable {
   [[nodiscard]] bool may_have_revoked_intent() const;
   // False while another intent may own the auxiliary blocks of `anchor`.
   [[nodiscard]] bool is_anchor_free(const BlockAddress& anchor) const;
-  void start_intent(Request& request);
+  void start_intent(Request& request, IntentSpace space);
 
  private:
   void resume_intents(VolumeId volume_id);

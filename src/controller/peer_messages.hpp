@@ -84,7 +84,7 @@ enum class PartOperation : uint16_t {
   kLockAndApply = 1,  // The IoRequest is a write or a trim within one slice.
   kUnlock = 2,        // Releases the request's locks in the IoRequest's range.
   kReadPayload = 3,   // The IoRequest is a read of the intent's payload, by its offset in it.
-  kCheckSpace = 4,    // Fails with kNoSpace if a full pool cannot take a write of the range.
+  kCheckSpace = 4,    // Fails with kNoSpace unless every block of the range is allocated.
 };
 
 // kPartRequest: an IoRequest, this, and then the IoRequest's payload. The answer is a kIoReply.

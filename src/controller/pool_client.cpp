@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "controller/space_ledger.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/rollback.hpp"
 
@@ -13,42 +14,15 @@ bool PoolClient::PoolLink::handle_reply(const Message& message) {
   ByteSpan body = message.body;
   const auto reply = consume_value<PoolReply>(body);
   if (message.type != MessageType::kPoolReply || !reply) return false;
-  if (reply->dirty_block_limit != 0) {
-    set_full((reply->flags & kPoolIsFull) != 0);
-    free_block_count = reply->free_block_count;
-    set_dirty_block_limit(reply->dirty_block_limit);
-  }
+  client_.ledger_.handle_report(get_shard(), *reply);
   sequence_number = {static_cast<MapVersion>(reply->log_start_version), reply->log_sequence};
   sampler.record_replies(reply->tag, reply->tag);
   client_.handle_reply(*this, *reply, body);
   return true;
 }
 
-void PoolClient::PoolLink::set_full(bool is_now_full) {
-  if (is_full) --client_.full_link_count_;
-  is_full = is_now_full;
-  if (is_full) ++client_.full_link_count_;
-}
-
-void PoolClient::PoolLink::set_dirty_block_limit(uint32_t limit) {
-  const uint32_t previous_limit = std::exchange(dirty_block_limit, limit);
-  if (limit != previous_limit &&
-      (previous_limit == 0 || std::min(limit, previous_limit) <= client_.dirty_block_limit_)) {
-    client_.update_dirty_block_limit();
-  }
-}
-
-// If no limit is known, the last one stays.
-void PoolClient::update_dirty_block_limit() {
-  size_t limit = SIZE_MAX;
-  for (const auto& [shard, link] : links_) {
-    if (link->dirty_block_limit != 0) limit = std::min<size_t>(limit, link->dirty_block_limit);
-  }
-  if (limit != SIZE_MAX) dirty_block_limit_ = limit;
-}
-
 void PoolClient::PoolLink::handle_disconnect() {
-  set_dirty_block_limit(0);
+  client_.ledger_.handle_disconnect(get_shard());
   client_.fail_operations(PoolStatus::kUnavailable, [&](const PoolOperation& operation) {
     return std::ranges::count(operation.pending_links, this) > 0;
   });
@@ -64,30 +38,9 @@ PoolClient::PoolLink& PoolClient::get_link(ShardId shard) {
   return *link;
 }
 
-PoolClient::LinkList PoolClient::list_full_links(RoutingKey key) const {
-  LinkList full_links;
-  for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
-    const auto entry = links_.find(replica.shard);
-    if (replica.state != ReplicaState::kRetained && entry != links_.end() &&
-        entry->second->is_full) {
-      full_links.push_back(entry->second.get());
-    }
-  }
-  return full_links;
-}
-
-bool PoolClient::has_reserve(RoutingKey key, uint32_t block_count) const {
-  return std::ranges::all_of(list_full_links(key), [&](const PoolLink* link) {
-    return link->free_block_count >= block_count;
-  });
-}
-
-void PoolClient::request_space_reports(RoutingKey key) {
-  for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
-    if (replica.state == ReplicaState::kRetained) continue;
-    PoolLink& link = get_link(replica.shard);
-    if (link.dirty_block_limit == 0) link.request_probe();
-  }
+bool PoolClient::is_full(RoutingKey key) const {
+  return std::ranges::any_of(ledger_.list_accounts(messenger_.get_map()->get_base_slice(key)),
+                             &SpaceAccount::is_full);
 }
 
 std::optional<PoolClient::PoolOperation> PoolClient::address_all_replicas(RoutingKey key) {
@@ -194,14 +147,26 @@ bool PoolClient::send_listing(ShardId shard, PoolListRequest request,
 }
 
 bool PoolClient::send_space_check(RoutingKey key, PoolSpaceRequest request, Callback callback) {
-  PoolOperation operation{.pending_links = list_full_links(key)};
-  SYMBLOCK_CHECK(!operation.pending_links.empty());
-  if (!std::ranges::all_of(operation.pending_links, &PoolLink::get_channel)) return false;
+  auto operation = address_all_replicas(key);
+  if (!operation) return false;
   request.tag = next_tag_;
-  for (PoolLink* link : operation.pending_links) {
+  for (PoolLink* link : operation->pending_links) {
     link->get_channel()->send(MessageType::kPoolCheckSpace, request);
   }
-  add_operation(std::move(operation), key, std::move(callback));
+  add_operation(std::move(*operation), key, std::move(callback));
+  return true;
+}
+
+bool PoolClient::send_reservation(ShardId shard, PoolReserveRequest request, Callback callback) {
+  PoolLink& link = get_link(shard);
+  Channel* channel = link.get_channel();
+  if (channel == nullptr) return false;
+  request.tag = next_tag_++;
+  ++link.pending_count;
+  operations_.emplace(
+      request.tag,
+      PoolOperation{.callback = std::move(callback), .pending_links = {&link}, .source = &link});
+  channel->send(MessageType::kPoolReserve, request);
   return true;
 }
 
@@ -214,7 +179,7 @@ void PoolClient::handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan b
   operation.pending_links.erase(position);
   --link.pending_count;
   if (reply.status != PoolStatus::kOk) {
-    finish_operation(reply.tag, reply.status, {});
+    finish_operation(reply.tag, reply.status, body);
   } else if (operation.pending_links.empty()) {
     const ByteVector earlier_body = std::move(operation.body);
     finish_operation(reply.tag, PoolStatus::kOk, &link == operation.source ? body : earlier_body);
@@ -243,7 +208,6 @@ void PoolClient::fail_operations(PoolStatus status,
 void PoolClient::handle_map(ControlPort& control) {
   const ClusterMap& map = *messenger_.get_map();
   for (const auto& [shard, link] : links_) {
-    if (link->is_full && !map.is_node_up(shard.node)) link->set_full(false);
     if (link->sequence_number == SequenceNumber() || map.is_node_up(shard.node) ||
         !is_rule_enabled("record_sequence_of_replies")) {
       continue;
@@ -252,7 +216,8 @@ void PoolClient::handle_map(ControlPort& control) {
         make_sequence_number_transition(shard, std::exchange(link->sequence_number, {})));
   }
   fail_operations(PoolStatus::kStale, [&](const PoolOperation& operation) {
-    return map.get_base_slice(operation.key).pool_epoch != operation.pool_epoch;
+    return operation.pool_epoch &&
+           map.get_base_slice(operation.key).pool_epoch != operation.pool_epoch;
   });
 }
 

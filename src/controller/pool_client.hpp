@@ -15,6 +15,8 @@
 
 namespace symblock {
 
+class SpaceLedger;
+
 class PoolClient {
  public:
   // Runs exactly once, and never inside the call that started the operation. kOk means that every
@@ -24,7 +26,7 @@ class PoolClient {
   // Writes a request's payload, of the announced size.
   using PayloadWriter = std::function<void(std::byte*)>;
 
-  explicit PoolClient(Messenger& messenger) : messenger_(messenger) {}
+  PoolClient(Messenger& messenger, SpaceLedger& ledger) : messenger_(messenger), ledger_(ledger) {}
 
   // Whether every replica that takes writes can be reached now, and there are at least two.
   [[nodiscard]] bool can_write(RoutingKey key);
@@ -41,19 +43,12 @@ class PoolClient {
   [[nodiscard]] bool send_recover(RoutingKey key, Callback callback);
   [[nodiscard]] bool send_listing(ShardId shard, PoolListRequest request,
                                   std::span<const uint32_t> base_indexes, Callback callback);
-  // Asks the replicas that are full. Requires is_full(key).
   [[nodiscard]] bool send_space_check(RoutingKey key, PoolSpaceRequest request, Callback callback);
+  // It belongs to no pool epoch, and its callback gets the body with any status.
+  [[nodiscard]] bool send_reservation(ShardId shard, PoolReserveRequest request, Callback callback);
 
   // Whether a replica of the key's base slice is full.
-  [[nodiscard]] bool is_full(RoutingKey key) const {
-    return full_link_count_ > 0 && !list_full_links(key).empty();
-  }
-  // Whether every full replica of the key's base slice can take that many blocks temporarily.
-  [[nodiscard]] bool has_reserve(RoutingKey key, uint32_t block_count) const;
-  // The blocks that the pool can take from this shard's homes, if all of them are new.
-  [[nodiscard]] size_t get_dirty_block_limit() const { return dirty_block_limit_; }
-  // Pings the key's replicas whose free space is unknown. They then report each large change.
-  void request_space_reports(RoutingKey key);
+  [[nodiscard]] bool is_full(RoutingKey key) const;
 
   // Fails the operations whose pool epoch has ended, and records the last sequence numbers of
   // evicted nodes, which cover every write that they have acknowledged to this shard.
@@ -67,13 +62,7 @@ class PoolClient {
    public:
     PoolLink(PoolClient& client, ShardId shard) : Link(client.messenger_, shard), client_(client) {}
 
-    using Link::request_probe;
-    void set_full(bool is_now_full);
-
-    size_t pending_count = 0;  // Operations that wait for this link.
-    bool is_full = false;
-    uint32_t free_block_count = 0;
-    uint32_t dirty_block_limit = 0;  // 0 while it is unknown.
+    size_t pending_count = 0;        // Operations that wait for this link.
     SequenceNumber sequence_number;  // Of the last reply, until it is recorded.
 
    private:
@@ -81,7 +70,6 @@ class PoolClient {
     void handle_disconnect() override;
     [[nodiscard]] bool is_waiting() const override { return pending_count > 0; }
     void send_probe() override;
-    void set_dirty_block_limit(uint32_t limit);
 
     PoolClient& client_;
   };
@@ -92,14 +80,12 @@ class PoolClient {
     Callback callback;
     LinkList pending_links;
     RoutingKey key = 0;
-    MapVersion pool_epoch = 0;
+    std::optional<MapVersion> pool_epoch;
     PoolLink* source = nullptr;  // The in-sync replica whose reply body counts.
     ByteVector body;             // The source's reply, while other replicas have not answered.
   };
 
   PoolLink& get_link(ShardId shard);
-  [[nodiscard]] LinkList list_full_links(RoutingKey key) const;
-  void update_dirty_block_limit();
   // Returns an operation on every in-sync and syncing replica, if all of them have a channel.
   std::optional<PoolOperation> address_all_replicas(RoutingKey key);
   uint64_t add_operation(PoolOperation operation, RoutingKey key, Callback callback);
@@ -109,11 +95,10 @@ class PoolClient {
                        const std::function<bool(const PoolOperation&)>& is_failed);
 
   Messenger& messenger_;
+  SpaceLedger& ledger_;
   std::map<ShardId, std::unique_ptr<PoolLink>> links_;
   tsl::robin_map<uint64_t, PoolOperation, IntegerHash> operations_;
   uint64_t next_tag_ = 1;
-  size_t full_link_count_ = 0;
-  size_t dirty_block_limit_ = kBlocksPerExtent;  // Until a pool shard has replied.
 };
 
 }  // namespace symblock

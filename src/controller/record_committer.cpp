@@ -92,7 +92,13 @@ void RecordCommitter::commit_record(LogRecord& record) {
     newest_waiting_record_ = is_oldest ? nullptr : &*std::prev(records.iterator_to(record));
   }
   home_.cache.raise_shared_version(header.version);
+  const size_t unstored_count = home_.cache.count_unstored_blocks();
   home_.cache.commit_record(record, state.is_in_pool);
+  if (!state.is_in_pool) {
+    // The blocks that it has replaced in the cache had their own space.
+    home_.space.add_credit(
+        static_cast<int64_t>(unstored_count - home_.cache.count_unstored_blocks()));
+  }
   if (state.flush_block_count != 0) [[unlikely]] {
     home_.shard.flush_coordinator.start_flush(
         {state.reply, header.session_id, header.volume_id, get_map_version(header.version),

@@ -12,6 +12,7 @@
 #include "cache/shard_cache.hpp"
 #include "controller/control_blocks.hpp"
 #include "controller/peer_messages.hpp"
+#include "controller/space_ledger.hpp"
 #include "io/byte_buffer.hpp"
 #include "wire/io_messages.hpp"
 
@@ -51,7 +52,8 @@ struct Request {
   PartHeader part;             // The operation is 0 for a host request.
   ByteBuffer payload_storage;
   Fetch fetch;
-  std::shared_ptr<SpaceVerdict> space_verdict;  // Shared with the reply's callback.
+  std::shared_ptr<SpaceVerdict> space_verdict;    // Shared with the reply's callback.
+  std::unique_ptr<SpaceReservation> reservation;  // Only while it waits for pool or cache space.
   AgeHook age_hook;
 
   [[nodiscard]] bool is_queued() const { return queue_hook.is_linked() || age_hook.is_linked(); }

@@ -9,7 +9,6 @@
 #include "controller/range_pieces.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
-#include "controller/space_check.hpp"
 #include "map/data_loss.hpp"
 
 namespace symblock {
@@ -101,12 +100,16 @@ void RequestExecutor::close(RequestQueue& requests) {
     if (!request->is_queued()) requests.push_back(*request);
   });
   const auto move_requests = [&](RequestsByAge& queue) {
-    for (Request& request : queue) requests.push_back(request);
+    for (Request& request : queue) {
+      request.reservation = nullptr;
+      requests.push_back(request);
+    }
     queue.clear();
   };
   waiting_requests_.clear_reasons();
   waiting_requests_.for_each_queue(move_requests);
   move_requests(blocked_requests_);
+  move_requests(reserving_requests_);
   requests.splice(requests.end(), unconfirmed_reads_);
 }
 
@@ -127,11 +130,14 @@ void RequestExecutor::submit_request(Request& request) {
 }
 
 RequestExecutor::Outcome RequestExecutor::execute_request(Request& request) {
+  reservation_ = std::move(request.reservation);
   const Outcome outcome = try_execute(request);
+  auto reservation = std::move(reservation_);
   if (outcome == Outcome::kHandled) return outcome;
   request.retain_payload();
   if (outcome == Outcome::kNeedsSpace) {
     record_probe("controller.request_needs_space");
+    if (reservation && reservation->is_acquired()) request.reservation = std::move(reservation);
     blocked_requests_.insert(request);
     home_.block_on_space();
   } else {
@@ -168,10 +174,13 @@ void RequestExecutor::drop_disconnected_requests() {
   const auto drop_requests = [&router = home_.shard.router](RequestsByAge& queue) {
     for (auto entry = queue.begin(); entry != queue.end();) {
       Request& request = *entry++;
-      if (!router.is_connected(request.reply)) router.release_request(request);
+      if (router.is_connected(request.reply)) continue;
+      request.reservation = nullptr;
+      router.release_request(request);
     }
   };
   drop_requests(blocked_requests_);
+  drop_requests(reserving_requests_);
   waiting_requests_.for_each_queue(drop_requests);
 }
 
@@ -230,7 +239,7 @@ RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {
   if (request.is_read_only() && request.read_sequence == 0) return confirm_read(request);
   if (request.part.operation == PartOperation::kUnlock) return try_unlock(request);
   if (request.part.operation == PartOperation::kCheckSpace) {
-    const auto outcome = check_space(request);
+    const auto outcome = check_overwrite(request);
     return outcome ? *outcome : finish_request(request, IoStatus::kOk);
   }
   if (!locks_.get_locks().empty()) {
@@ -358,8 +367,10 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
     }
     return try_duplicate(request);
   }
-  if (header.operation == IoOperation::kWrite) {
-    if (const auto outcome = check_space(request)) return *outcome;
+  if (header.operation == IoOperation::kWrite &&
+      home_.space.requires_overwrite(request.block_count) && !needs_intent(request, home_.slice))
+      [[unlikely]] {
+    if (const auto outcome = check_overwrite(request)) return *outcome;
   }
   if (const auto first_block = find_unwritable_extent(request)) {
     return wait_in_group(request, needs_disks(request) ? kReplicas : kReplicasOrDirtyMark,
@@ -369,28 +380,54 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   return append_request(request);
 }
 
-std::optional<RequestExecutor::Outcome> RequestExecutor::check_space(Request& request) {
-  ShardContext& shard = home_.shard;
-  if (shard.pool.is_full(request.key)) [[unlikely]] {
-    SpaceVerdict verdict = SpaceVerdict::kFits;
-    if (!needs_intent(request, home_.slice) || request.is_part()) {
-      verdict = check_pool_space(home_, request);
-    } else if (!shard.pool.has_reserve(request.key, request.block_count)) {
-      // The intent asks each slice, but its payload may have to go to these replicas.
-      verdict = SpaceVerdict::kNoSpace;
-    }
-    if (verdict == SpaceVerdict::kPending) return Outcome::kNeedsEvent;
-    if (verdict == SpaceVerdict::kNoSpace) return finish_request(request, IoStatus::kNoSpace);
+std::optional<RequestExecutor::Outcome> RequestExecutor::check_overwrite(Request& request) {
+  const SpaceVerdict verdict = check_pool_space(home_, request);
+  if (verdict == SpaceVerdict::kPending) return Outcome::kNeedsEvent;
+  if (verdict == SpaceVerdict::kNoSpace) return finish_request(request, IoStatus::kNoSpace);
+  return std::nullopt;
+}
+
+std::optional<RequestExecutor::Outcome> RequestExecutor::reserve_space(Request& request,
+                                                                       const SpacePlan& plan) {
+  if (!plan.may_fit()) return finish_request(request, IoStatus::kNoSpace);
+  if (!reservation_ || reservation_->get_claims() != plan.claims) {
+    reservation_ = nullptr;  // The new one must not queue behind it.
+    reservation_ = std::make_unique<SpaceReservation>(home_.shard.space_ledger, plan.claims);
   }
-  if (shard.count_unstored_blocks() < shard.pool.get_dirty_block_limit() || request.is_part() ||
-      !is_rule_enabled("limit_dirty_blocks")) [[likely]] {
-    return std::nullopt;
-  }
+  if (!is_rule_enabled("limit_dirty_blocks")) reservation_->force_claims();
+  if (reservation_->is_acquired()) return std::nullopt;
   // Not kNeedsSpace, which would hold up the parts that intents wait for.
   record_probe("controller.dirty_limit_reached");
-  if (!home_.is_blocked_on_space()) shard.destage_scheduler.check_pressure();
-  home_.block_on_space();
-  return wait_in_group(request, kDirtyLimit);
+  reservation_->wait_for_claims([this, &request] {
+    request.age_hook.unlink();
+    waiting_requests_.add_request(request);
+    home_.schedule_full_run();
+  });
+  request.retain_payload();
+  request.reservation = std::move(reservation_);
+  reserving_requests_.insert(request);
+  return Outcome::kHandled;
+}
+
+std::optional<RequestExecutor::Outcome> RequestExecutor::admit_write(Request& request) {
+  // A part cannot fail, and its coordinator has reserved its blocks. That reservation ends with the
+  // intent, so the pool must keep up with what this shard takes over.
+  if (request.is_part() && home_.space.is_overdrawn()) {
+    home_.block_on_space();
+    return Outcome::kNeedsEvent;
+  }
+  if (request.is_part() || (!reservation_ && home_.space.has_credit(request.block_count)))
+      [[likely]] {
+    home_.space.add_credit(-int64_t{request.block_count});
+    return std::nullopt;
+  }
+  const SpacePlan plan = plan_pool_space(home_, request.get_range(), 0);
+  if (const auto outcome = reserve_space(request, plan)) return outcome;
+  // An overwrite has claimed less than it holds from now on.
+  for (const auto& [account, space] : plan.claims) {
+    account->credit -= static_cast<int64_t>(request.block_count - space.data_block_count);
+  }
+  return std::nullopt;
 }
 
 // Until its replicas can be written, a request that needs them stays out of the log. There it would
@@ -518,6 +555,9 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   if (!is_aligned) {
     if (const auto outcome = load_edge_blocks(request, edges)) return *outcome;
   }
+  if (!is_trim) {
+    if (const auto outcome = admit_write(request)) return *outcome;
+  }
   request.fetch_hook.unlink();
   if (request.is_part()) {
     locks_.append_lock({request.get_intent_id(), request.first_block, request.block_count});
@@ -529,12 +569,12 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   const bool is_deletion = is_trim && (is_aligned || edges.is_emptied_by(request));
   const bool needs_pool = needs_disks(request) || is_part_in_lost_range(request);
   record.flags = (is_deletion ? kRecordDeletes : 0) | (needs_pool ? kRecordNeedsPool : 0);
-  home_.admit_blocks(data_block_count);
   log_.append_record(record,
                      [&](uint32_t index, MutableByteSpan block) {
                        return edges.fill_block(request, index, block);
                      })
       .state = {.reply = request.reply, .is_self_contained = is_aligned && !request.is_part()};
+  home_.space.update_accounts();
   home_.shard.router.release_request(request);
   return Outcome::kHandled;
 }
@@ -592,7 +632,8 @@ bool RequestExecutor::must_yield(const Request& request) const {
   // A waiting request may depend on a lock that the part's write holds, so a part waits only until
   // the older ones have been tried again.
   return (request.is_part() ? locks_.has_new_unlock()
-                            : waiting_requests_.has_matching_queue(has_older_overlap)) ||
+                            : waiting_requests_.has_matching_queue(has_older_overlap) ||
+                                  has_older_overlap(reserving_requests_)) ||
          has_older_overlap(blocked_requests_) ||
          std::ranges::any_of(unconfirmed_reads_, has_priority) ||
          std::ranges::any_of(reader_.get_fetching_requests(), is_fetching_with_priority);
@@ -613,8 +654,12 @@ RequestExecutor::Outcome RequestExecutor::try_start_intent(Request& request) {
   }
   if (must_yield(request)) return yield_request(request);
   if (!log_.has_space(1)) return Outcome::kNeedsSpace;
-  if (header.operation == IoOperation::kWrite) home_.admit_blocks(request.block_count);
-  intents_.start_intent(request);
+  SpacePlan plan;
+  if (header.operation == IoOperation::kWrite) {
+    plan = plan_pool_space(home_, request.get_range(), count_touched_blocks(0, header.length));
+    if (const auto outcome = reserve_space(request, plan)) return *outcome;
+  }
+  intents_.start_intent(request, {std::move(reservation_), std::move(plan.overwrite_extents)});
   ++home_.shard.metrics.host_operation_count;
   return Outcome::kHandled;
 }

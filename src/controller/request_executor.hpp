@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "controller/intent_table.hpp"
+#include "controller/space_check.hpp"
 #include "controller/wait_queues.hpp"
 
 namespace symblock {
@@ -48,8 +49,13 @@ class RequestExecutor {
   Outcome try_query(Request& request);
   Outcome try_flush(Request& request);
   Outcome try_write(Request& request);
-  // Returns the outcome of a write that has failed or must wait for lack of pool space.
-  std::optional<Outcome> check_space(Request& request);
+  // Returns the outcome unless the pool has confirmed that all blocks of the write are allocated.
+  std::optional<Outcome> check_overwrite(Request& request);
+  // Returns the outcome unless `reservation_` now holds the claims of `plan`. It must be the last
+  // step that can make the request wait, because any other wait releases the claims.
+  std::optional<Outcome> reserve_space(Request& request, const SpacePlan& plan);
+  // The same for a write within this slice, whose blocks the home counts once they are logged.
+  std::optional<Outcome> admit_write(Request& request);
   Outcome try_duplicate(Request& request);
   Outcome try_start_intent(Request& request);
   Outcome try_unlock(Request& request);
@@ -74,8 +80,10 @@ class RequestExecutor {
   LossVersions losses_;  // Those of the pool change without a new epoch.
   uint32_t request_count_ = 0;
   RequestQueue unconfirmed_reads_;
-  RequestsByAge blocked_requests_;  // Outcome::kNeedsSpace.
-  WaitQueues waiting_requests_;     // Outcome::kNeedsEvent, and wait_in_group.
+  RequestsByAge blocked_requests_;                 // Outcome::kNeedsSpace.
+  RequestsByAge reserving_requests_;               // Each is woken by its reservation.
+  std::unique_ptr<SpaceReservation> reservation_;  // Of the request that is being executed.
+  WaitQueues waiting_requests_;                    // Outcome::kNeedsEvent, and wait_in_group.
 };
 
 }  // namespace symblock

@@ -25,8 +25,8 @@ constexpr Duration kMaxInputDelay = std::chrono::milliseconds(70);
 // Overload must not keep data at one copy for long.
 constexpr uint32_t kMinRepairBlockLimit = 128;
 
-// Destaged blocks in flight, by DestagePriority (journal/destage.md). Flushes have the highest
-// limit, so that they never wait for the replies to other destage.
+// Destaged blocks in flight, by DestagePriority (journal/destage.md). Flushes are counted
+// separately, so neither they nor other destage wait for the other's replies.
 constexpr std::array<size_t, 3> kDestageBlockLimits{256, 2048, 2560};
 
 // A part is never throttled, because its write holds locks.
@@ -117,8 +117,9 @@ bool Scheduler::can_send_copy() const {
 }
 
 bool Scheduler::can_send_destage(DestagePriority priority) const {
-  return get_in_flight_count(WorkClass::kDestage) <
-         kDestageBlockLimits[static_cast<size_t>(priority)];
+  const WorkClass work_class =
+      priority == DestagePriority::kFlush ? WorkClass::kFlush : WorkClass::kDestage;
+  return get_in_flight_count(work_class) < kDestageBlockLimits[static_cast<size_t>(priority)];
 }
 
 void Scheduler::start_repair() {

@@ -16,6 +16,7 @@ enum class WorkClass : uint8_t {
   kBulk,    // Reads and writes of more than kMaxSmallBlockCount blocks.
   kRepair,  // Slice copies.
   kDestage,
+  kFlush,  // Destage for a flush, or an overdue pass.
 };
 
 inline constexpr uint32_t kMaxSmallBlockCount = 16;
@@ -119,7 +120,7 @@ class Scheduler {
   const Reactor& reactor_;
   ScheduledRequestHandler& handler_;
   CreditTable credits_;
-  std::array<size_t, 4> in_flight_counts_{};  // By WorkClass.
+  std::array<size_t, 5> in_flight_counts_{};  // By WorkClass.
   uint32_t batch_block_count_ = 0;
   uint32_t small_work_tick_count_ = kBulkOnlyTickCount;  // Counts down from the last small work.
   bool was_last_request_write_ = false;

@@ -23,6 +23,7 @@
 #include "controller/scheduler.hpp"
 #include "controller/shard_flusher.hpp"
 #include "controller/slice_table.hpp"
+#include "controller/space_ledger.hpp"
 #include "controller/sync_scheduler.hpp"
 
 namespace symblock {
@@ -64,10 +65,6 @@ struct ShardContext {
     return cache.arena.get_used_count() < cache.arena.get_capacity() * 80 / 100 &&
            cache.can_allocate(block_count) && has_write_version();
   }
-  // An upper bound of the blocks that the homes have accepted and the pool lacks.
-  [[nodiscard]] size_t count_unstored_blocks() const {
-    return dirty_block_count + admitted_block_count;
-  }
   [[nodiscard]] size_t count_free_mirror_slots() const {
     const size_t limit = cache.arena.get_capacity() * 88 / 100;
     return limit - std::min(limit, cache.arena.get_used_count());
@@ -87,8 +84,7 @@ struct ShardContext {
   ControllerOptions options;
   WriteVersion last_write_version = 0;
   uint64_t next_activation_tag = 1;
-  size_t dirty_block_count = 0;     // Of the homes.
-  size_t admitted_block_count = 0;  // See HomeContext::admit_blocks.
+  size_t dirty_block_count = 0;  // Of the homes.
   std::vector<ProposedMerge> proposed_merges;
   bool has_new_space = false;
   bool has_lost_requester = false;
@@ -96,11 +92,12 @@ struct ShardContext {
   std::map<std::string, LogLimiter, std::less<>> damage_log_limiters;  // By detail.
 
   ShardCache cache;
+  SpaceLedger space_ledger{*this};
   IntentBudget intent_budget{cache.arena.get_capacity()};
   RequestRouter router{*this};
   RequestCombiner combiner{*this};
   Scheduler scheduler{reactor, router};
-  PoolClient pool{messenger};
+  PoolClient pool{messenger, space_ledger};
   std::map<ShardId, std::unique_ptr<PeerLink>> peer_links;
   std::vector<PeerLink*> barrier_links;     // Send a barrier at the end of the batch.
   std::vector<HomePointer> runnable_homes;  // Run at the end of the batch.

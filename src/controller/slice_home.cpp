@@ -22,7 +22,7 @@ void SliceHome::close(RequestQueue& requests) {
   SYMBLOCK_CHECK(!is_closed());
   state_ = HomeState::kClosed;
   shard.dirty_block_count -= reported_dirty_count_;
-  release_admitted_blocks();
+  space.close();
   log_.close();
   flusher_.close();
   intents_.close(requests);
@@ -39,7 +39,7 @@ bool SliceHome::may_apply_revoked_write() const {
 
 bool SliceHome::is_destage_urgent() const {
   return shard.destage_scheduler.is_cache_under_pressure() || log_.needs_destage() ||
-         cleaner_.should_clean() || shard.destage_scheduler.is_near_dirty_limit();
+         cleaner_.should_clean() || shard.space_ledger.needs_destage();
 }
 
 void SliceHome::submit_request(Request& request) {
@@ -62,6 +62,7 @@ void SliceHome::end_pool_backoff() {
 }
 
 void SliceHome::handle_map() {
+  space.handle_map();
   executor_.handle_map();
   end_pool_backoff();
 }
@@ -77,7 +78,6 @@ void SliceHome::handle_tick() {
 
 void SliceHome::handle_sweep() {
   log_.send_progress_if_stale();
-  if (cache.get_dirty_count() != 0) shard.pool.request_space_reports(get_first_key());
   update_shard_state();
 }
 
@@ -92,7 +92,7 @@ void SliceHome::update_shard_state() {
     shard.destage_scheduler.record_dirtied_blocks(dirty_count - reported_dirty_count_);
   }
   shard.dirty_block_count += dirty_count - std::exchange(reported_dirty_count_, dirty_count);
-  if (cache.get_log().empty()) release_admitted_blocks();
+  space.update_accounts();
   if ((needs_full_run_ || log_.get_syncing_follower().link != nullptr) &&
       !std::exchange(is_ticking_, true)) {
     shard.ticking_homes.emplace_back(this);

@@ -7,17 +7,58 @@
 
 namespace symblock {
 
-SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
-  if (!home.shard.pool.is_full(request.key) || !is_rule_enabled("check_pool_space")) {
-    return SpaceVerdict::kFits;
+bool SpacePlan::may_fit() const {
+  return std::ranges::all_of(
+      claims, [](const SpaceClaim& claim) { return claim.account->may_grant(claim.space); });
+}
+
+SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range,
+                          uint32_t payload_block_count) {
+  const ClusterMap& map = home.shard.get_map();
+  SpacePlan plan;
+  const auto get_claimed_space = [&claims = plan.claims](SpaceAccount* account) -> PoolSpace& {
+    auto claim = std::ranges::lower_bound(
+        claims, account->shard, {}, [](const SpaceClaim& other) { return other.account->shard; });
+    if (claim == claims.end() || claim->account != account)
+      claim = claims.insert(claim, SpaceClaim{account});
+    return claim->space;
+  };
+  const auto for_each_replica = [&, pieces = list_range_pieces(map, range)](auto&& visit) {
+    for (const RangePiece& piece : pieces) {
+      for (SpaceAccount* account :
+           home.shard.space_ledger.list_accounts(map.get_base_slice(piece.key))) {
+        visit(piece, account);
+      }
+    }
+  };
+  for (SpaceAccount* account : home.space.get_accounts()) {
+    get_claimed_space(account).payload_block_count =
+        is_rule_enabled("reserve_payloads") ? payload_block_count : 0;
   }
+  for_each_replica([&](const RangePiece& piece, SpaceAccount* account) {
+    get_claimed_space(account).data_block_count += piece.block_count;
+  });
+  for_each_replica([&](const RangePiece& piece, SpaceAccount* account) {
+    if (account->requires_overwrite(get_claimed_space(account))) {
+      plan.overwrite_extents.insert(piece.first_block / kBlocksPerExtent);
+    }
+  });
+  // An overwrite needs no space. It still claims one block, and so waits while too many are dirty,
+  // because a replica that is being rebuilt may lack them all.
+  for (auto& [account, space] : plan.claims) {
+    if (account->requires_overwrite(space)) space.data_block_count = 1;
+  }
+  return plan;
+}
+
+SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
   if (request.space_verdict && *request.space_verdict != SpaceVerdict::kFailed) {
     return *request.space_verdict;
   }
   if (home.is_pool_backing_off()) return SpaceVerdict::kPending;
   PoolSpaceRequest check{.volume_id = request.header.volume_id, .first_block = request.first_block};
   for (uint32_t index = 0; index < request.block_count; ++index) {
-    // The pool has kept space for the dirty blocks, through its dirty block limit.
+    // A dirty block has its space already.
     const Slot* slot = home.shard.cache.arena.find({check.volume_id, check.first_block + index});
     if (slot == nullptr || slot->state != SlotState::kDirty) check.blocks.set(index);
   }
@@ -35,15 +76,6 @@ SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
     request.space_verdict = verdict;
   }
   return SpaceVerdict::kPending;
-}
-
-bool has_full_replica(ShardContext& shard, const BlockRange& range) {
-  bool is_full = false;
-  for (const RangePiece& piece : list_range_pieces(shard.get_map(), range)) {
-    shard.pool.request_space_reports(piece.key);
-    is_full = is_full || shard.pool.is_full(piece.key);
-  }
-  return is_full;
 }
 
 }  // namespace symblock

@@ -1,18 +1,28 @@
-// Decides whether a full pool can take a write, before the home logs it.
+// Determines the pool space that a write needs, and whether it only overwrites allocated blocks.
 #pragma once
 
 #include <cstdint>
+#include <set>
 
 #include "controller/home_context.hpp"
 #include "controller/request.hpp"
 
 namespace symblock {
 
-// Returns whether the full replicas of the slice of `home` have every block of `request`, which
-// lies within that slice. While the result is kPending, the caller tries again after each event.
-SpaceVerdict check_pool_space(HomeContext& home, Request& request);
+struct SpacePlan {
+  // Whether the pool shards can grant the claims, once other writes have released theirs.
+  [[nodiscard]] bool may_fit() const;
 
-// Whether the slices of a write that spans slices must be asked before its intent is stored.
-bool has_full_replica(ShardContext& shard, const BlockRange& range);
+  SpaceClaims claims;
+  // A replica of these extents has no space for the write's blocks, so all must be allocated.
+  std::set<uint64_t> overwrite_extents;
+};
+
+// Plans a write of `range`, whose payload of `payload_block_count` blocks `home` stores.
+SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range, uint32_t payload_block_count);
+
+// Returns whether every block of `request`, which lies within the slice of `home`, is allocated.
+// While the result is kPending, the caller tries again after each event.
+SpaceVerdict check_pool_space(HomeContext& home, Request& request);
 
 }  // namespace symblock

@@ -79,11 +79,18 @@ void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key
   if (entry.is_resident() && !is_pageable(*entry.cached)) {
     totals_.inline_size += sign * static_cast<int64_t>(sizeof(LogOperation) +
                                                        entry.cached->contents.get_encoded_size());
+    const size_t entry_count =
+        entry.cached->contents.get_block_count() + entry.cached->contents.get_tombstones().size();
+    totals_.excess_entry_count +=
+        sign * static_cast<int64_t>(entry_count -
+                                    std::min<size_t>(entry_count, max_inline_entry_count_ / 2));
   } else {
     totals_.pageable_count += sign;
   }
   if (!is_auxiliary_block(key.first_block)) {
     block_count_changes_[key.volume_id] += sign * entry.block_count;
+    directory.data_block_count += sign * entry.block_count;
+    if (!directory.is_discarded) totals_.data_block_count += sign * entry.block_count;
   }
 }
 

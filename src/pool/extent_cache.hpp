@@ -11,9 +11,11 @@ namespace symblock::pool {
 
 // Sums over the directory entries.
 struct ExtentTotals {
-  int64_t block_count = 0;  // Without discarded directories.
+  int64_t block_count = 0;       // Without discarded directories.
+  int64_t data_block_count = 0;  // Also without auxiliary blocks.
   int64_t pageable_count = 0;
-  int64_t inline_size = 0;  // The bytes that the other extents take in a checkpoint.
+  int64_t inline_size = 0;         // The bytes that the other extents take in a checkpoint.
+  int64_t excess_entry_count = 0;  // Their entries beyond half of the most that stay inline.
 };
 
 class ExtentCache {
@@ -23,6 +25,11 @@ class ExtentCache {
   [[nodiscard]] const ExtentTotals& get_totals() const { return totals_; }
   // Since the caller last cleared them. Auxiliary blocks do not count.
   BlockCountChanges& get_block_count_changes() { return block_count_changes_; }
+  // Also counts a fraction of a page for each extent that is close to needing one, so that no new
+  // block raises the result by much.
+  [[nodiscard]] uint64_t count_expected_pages() const {
+    return totals_.pageable_count + totals_.excess_entry_count / (max_inline_entry_count_ / 2 + 1);
+  }
   // In pages. Pinned extents may exceed it.
   [[nodiscard]] size_t get_capacity() const { return capacity_; }
   [[nodiscard]] size_t get_dirty_count() const { return dirty_queue_.size(); }
@@ -48,6 +55,7 @@ class ExtentCache {
   void discard_directory(ExtentDirectory& directory) {
     directory.is_discarded = true;
     totals_.block_count -= directory.block_count;
+    totals_.data_block_count -= directory.data_block_count;
   }
 
   // These require a resident extent.

@@ -90,6 +90,7 @@ struct ExtentDirectory {
   bool is_discarded = false;  // By a reset of the replica. It remains until its slots are released.
   Entries entries;
   int64_t block_count = 0;
+  int64_t data_block_count = 0;  // Without auxiliary blocks.
   uint64_t digest = 0;
   absl::btree_set<ExtentKey> deferred_keys;   // Those with deferred operations, after the replay.
   absl::btree_set<ExtentKey> tombstone_keys;  // The extents with tombstones.

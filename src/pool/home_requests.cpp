@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxWaitingSize = size_t{128} << 20;
 // More would fill the device's queue, where they delay commits and block the submitting thread.
 constexpr size_t kMaxActiveReadCount = 32;
+// Destage that has waited this long becomes urgent, or urgent writes could overtake it forever.
+constexpr Duration kMaxDestageDelay = std::chrono::milliseconds(250);
 
 std::vector<ExtentId> list_written_extents(uint32_t base_index, ByteSpan records) {
   std::vector<ExtentId> ids;
@@ -75,6 +77,7 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
       context_.send_reply(origin, PoolStatus::kChecksumMismatch);
       return true;
     }
+    write.has_auxiliary_block |= is_auxiliary_block(header.first_block);
     write.block_count += header.get_data_block_count();
     operation_count += (header.is_deletion() ? 1 : 0) + (header.session_id != 0 ? 1 : 0);
   }
@@ -106,6 +109,12 @@ void HomeRequests::start_waiting_requests() {
 }
 
 void HomeRequests::start_waiting_writes() {
+  for (; !waiting_destage_writes_.empty(); waiting_destage_writes_.pop_front()) {
+    WaitingWrite& oldest = waiting_destage_writes_.front();
+    if (context_.scheduler.get_time() - oldest.write.origin.arrival_time < kMaxDestageDelay) break;
+    oldest.write.request.flags |= kPoolWriteIsUrgent;
+    waiting_urgent_writes_.push_back(std::move(oldest));
+  }
   for (auto* queue : {&waiting_urgent_writes_, &waiting_destage_writes_}) {
     for (; !queue->empty(); queue->pop_front()) {
       const auto& [write, records] = queue->front();
@@ -142,10 +151,13 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
                                        .complete_floor = is_in_sync(write.base_index) ? floor : 0});
   const uint64_t new_count =
       needs_exact_count ? count_new_blocks(write.base_index, records) : write.block_count;
-  if (new_count != 0 && !store.can_grow(pending_new_block_count_ + new_count, write.is_urgent())) {
+  const bool is_syncing = !is_in_sync(write.base_index);
+  const bool may_use_reserve = write.is_urgent() || write.has_auxiliary_block || is_syncing;
+  if (new_count != 0 && !store.can_grow(pending_new_block_count_ + new_count, may_use_reserve)) {
     record_probe("pool.no_space");
     // The pending count is an upper bound, so the write may fit once those blocks have committed.
-    const bool may_fit = store.can_grow(new_count, write.is_urgent());
+    // A syncing replica may be replaced, and must not fail the flush of an overwrite.
+    const bool may_fit = is_syncing || store.can_grow(new_count, may_use_reserve);
     context_.send_reply(write.origin, may_fit ? PoolStatus::kUnavailable : PoolStatus::kNoSpace);
     return;
   }
@@ -287,8 +299,8 @@ bool HomeRequests::has_space_for(const PoolSpaceRequest& request, uint32_t base_
   PoolStore& store = context_.store;
   // An overwrite needs space in the file system too.
   if (store.get_log().get_error() == ENOSPC) return false;
-  // A syncing replica cannot tell an overwrite from a new block.
-  if (!store.is_full() || (!is_in_sync(base_index) && store.has_space_for_syncing())) return true;
+  // A syncing replica cannot tell an overwrite from a new block, so the others decide.
+  if (!is_in_sync(base_index)) return true;
   const Replica* replica = context_.find_stored_replica(base_index);
   const Extent* extent =
       replica == nullptr

@@ -28,6 +28,7 @@ class HomeRequests {
     uint64_t slot_count = 0;
     uint64_t block_count = 0;
     bool has_damaged_block = false;  // One that is BlockIntegrity::kMarkedDamaged.
+    bool has_auxiliary_block = false;
 
     [[nodiscard]] bool is_urgent() const { return (request.flags & kPoolWriteIsUrgent) != 0; }
   };

@@ -58,6 +58,8 @@ class PoolShard::Implementation final : public MessageHandler {
         return home_requests_.handle_recover(origin, message.body);
       case MessageType::kPoolCheckSpace:
         return home_requests_.handle_space_check(origin, message.body);
+      case MessageType::kPoolReserve:
+        return context_.reservations.handle_request(origin, message.body);
       case MessageType::kPoolListExtents:
         return pool::handle_extent_listing(context_, origin, message.body);
       case MessageType::kPoolPing:
@@ -75,6 +77,7 @@ class PoolShard::Implementation final : public MessageHandler {
   void handle_close(Channel& channel, int /*error*/) override {
     peers_.handle_close(channel);
     context_.space_reporter.remove_channel(channel.get_id());
+    context_.reservations.handle_close(channel.get_id());
   }
 
   void handle_map(const ClusterMap* previous) override {
@@ -93,7 +96,7 @@ class PoolShard::Implementation final : public MessageHandler {
     if (map->is_node_up(static_cast<NodeId>(intact_copy_node))) intact_copy_node = 0;
     if (!context_.is_serving) return;
     if (!was_serving) previous = nullptr;
-    context_.space_reporter.handle_map(previous);
+    context_.reservations.handle_map(previous);
     catch_up_.handle_map(previous);
     report_markers(previous);
   }
@@ -126,6 +129,7 @@ class PoolShard::Implementation final : public MessageHandler {
     store_.handle_tick();
     context_.metrics.stored_blocks.try_apply_changes(
         store_.get_index().get_cache().get_block_count_changes());
+    context_.reservations.handle_tick();
     context_.space_reporter.handle_tick();
     peers_.handle_tick();
     catch_up_.handle_tick();
@@ -139,6 +143,7 @@ class PoolShard::Implementation final : public MessageHandler {
     context_.publish_sequence_number();
     resume_waiting_work();  // Sealing a group frees space in the next.
     context_.space_reporter.announce_changes();
+    context_.reservations.notify_first_waiter();
   }
 
   // Tasks go first, so that a saturating stream of writes cannot starve them.

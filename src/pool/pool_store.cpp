@@ -18,8 +18,9 @@ namespace {
 // Live blocks as a share of the usable slots. The rest keeps garbage collection efficient.
 constexpr uint64_t kAlmostFullPercent = 74;
 constexpr uint64_t kFullPercent = 78;
-constexpr uint64_t kSyncingPercent = 82;
+constexpr uint64_t kReservableDataPercent = 80;
 constexpr uint64_t kDestagePercent = 85;
+constexpr uint64_t kReservablePercent = 89;
 constexpr uint64_t kUrgentPercent = 90;
 constexpr uint64_t kMinFreePercent = 2;
 constexpr uint32_t kMaxVictimPercent = 94;
@@ -47,6 +48,10 @@ uint32_t choose_slots_per_segment(uint64_t file_size) {
   const uint64_t stripe_count = file_size / kStripeSize;
   return kSlotsPerStripe *
          std::max(std::clamp<uint64_t>(stripe_count / 256, 1, 3), stripe_count >> 20);
+}
+
+uint64_t estimate_collection_slot_count(uint32_t segment_size) {
+  return estimate_slot_count(segment_size, 0) + segment_size;
 }
 
 }  // namespace
@@ -161,11 +166,14 @@ void PoolStore::handle_tick() {
 }
 
 uint64_t PoolStore::get_checkpoint_slot_count() const {
+  return get_checkpoint_slot_count(index_.get_cache().get_totals().pageable_count);
+}
+
+uint64_t PoolStore::get_checkpoint_slot_count(uint64_t page_count) const {
   // Any resident page may become dirty, and so may those of the two groups in progress.
   const ExtentCache& cache = index_.get_cache();
   return estimate_checkpoint_slot_count(
-      index_, std::min<uint64_t>(cache.get_totals().pageable_count,
-                                 cache.get_capacity() + 4 * kMaxAppendSlotCount));
+      index_, std::min<uint64_t>(page_count, cache.get_capacity() + 4 * kMaxAppendSlotCount));
 }
 
 uint64_t PoolStore::get_checkpoint_interval() const {
@@ -180,8 +188,8 @@ uint64_t PoolStore::get_checkpoint_interval() const {
 
 // Only garbage collection and checkpoints may use these, so both can always run.
 uint64_t PoolStore::get_reserved_slot_count() const {
-  const uint32_t segment_size = segments_.get_slots_per_segment();
-  return estimate_slot_count(segment_size, 0) + segment_size + get_checkpoint_slot_count();
+  return estimate_collection_slot_count(segments_.get_slots_per_segment()) +
+         get_checkpoint_slot_count();
 }
 
 // Garbage collection keeps this many slots free beyond the reserve.
@@ -190,9 +198,14 @@ uint64_t PoolStore::get_headroom_slot_count() const {
 }
 
 uint64_t PoolStore::get_usable_slot_count() const {
-  const uint64_t overhead = get_reserved_slot_count() + get_headroom_slot_count() +
-                            get_checkpoint_slot_count() + 2 * segments_.get_slots_per_segment() +
-                            kPageCopyCount * index_.get_cache().get_totals().pageable_count;
+  return get_usable_slot_count(index_.get_cache().count_expected_pages());
+}
+
+uint64_t PoolStore::get_usable_slot_count(uint64_t page_count) const {
+  const uint32_t segment_size = segments_.get_slots_per_segment();
+  const uint64_t overhead =
+      estimate_collection_slot_count(segment_size) + get_headroom_slot_count() +
+      2 * (get_checkpoint_slot_count(page_count) + segment_size) + kPageCopyCount * page_count;
   return get_slot_count() - std::min(overhead, get_slot_count());
 }
 
@@ -238,27 +251,37 @@ Task<> PoolStore::wait_for_space(uint64_t slot_count, Duration cost) {
                                        cost);
 }
 
-bool PoolStore::is_usage_above(uint64_t percent, uint64_t added_block_count) const {
-  return (index_.get_block_count() + added_block_count) * 100 > get_usable_slot_count() * percent;
+uint64_t PoolStore::count_blocks_below(uint64_t percent) const {
+  const uint64_t limit = get_usable_slot_count() * percent / 100;
+  return limit - std::min<uint64_t>(limit, index_.get_cache().get_totals().data_block_count);
+}
+
+bool PoolStore::is_usage_above(uint64_t percent) const {
+  const uint64_t data_count = index_.get_cache().get_totals().data_block_count;
+  return data_count * 100 > get_usable_slot_count() * percent;
 }
 
 bool PoolStore::can_grow(uint64_t block_count, bool is_urgent) const {
-  return !is_usage_above(is_urgent ? kUrgentPercent : kDestagePercent, block_count);
+  const ExtentTotals& totals = index_.get_cache().get_totals();
+  const uint64_t usable_count = get_usable_slot_count(totals.pageable_count);
+  return (totals.block_count + block_count) * 100 <= usable_count * kUrgentPercent &&
+         (is_urgent ||
+          (totals.data_block_count + block_count) * 100 <= usable_count * kDestagePercent);
 }
 
-bool PoolStore::is_almost_full() const { return is_usage_above(kAlmostFullPercent, 0); }
+bool PoolStore::is_almost_full() const { return is_usage_above(kAlmostFullPercent); }
 
 bool PoolStore::is_full() const {
-  return is_usage_above(kFullPercent, 0) || log_.get_error() == ENOSPC;
+  return is_usage_above(kFullPercent) || log_.get_error() == ENOSPC;
 }
 
-bool PoolStore::has_space_for_syncing() const { return !is_usage_above(kSyncingPercent, 0); }
+uint64_t PoolStore::count_reservable_data_blocks() const {
+  return std::max(count_blocks_below(kReservableDataPercent),
+                  get_usable_slot_count() * kMinFreePercent / 100 + 1);
+}
 
-uint64_t PoolStore::count_free_blocks() const {
-  const uint64_t usable_count = get_usable_slot_count();
-  const uint64_t limit = usable_count * kDestagePercent / 100;
-  return std::max(limit - std::min(limit, index_.get_block_count()),
-                  usable_count * kMinFreePercent / 100);
+uint64_t PoolStore::count_reservable_blocks() const {
+  return std::max(count_blocks_below(kReservablePercent), count_reservable_data_blocks());
 }
 
 void PoolStore::raise_state(uint32_t base_index, const StoredReplicaState& minimum) {

@@ -53,16 +53,17 @@ class PoolStore {
   Task<> wait_for_space(uint64_t slot_count, Duration cost = {});
   // Afterward a restart reads no metadata that was written before the call.
   Task<> wait_for_new_checkpoint();
-  // Whether the number of live blocks may grow by `block_count`. Urgent writes have a reserve.
+  // Whether the number of live blocks may grow by `block_count`. Urgent writes and auxiliary blocks
+  // have a reserve.
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
   [[nodiscard]] bool is_almost_full() const;
   // Whether hosts may only overwrite.
   [[nodiscard]] bool is_full() const;
-  // Whether a replica that is being rebuilt may take hosts' writes to blocks that it lacks.
-  [[nodiscard]] bool has_space_for_syncing() const;
-  // The new blocks that destage may still add. If there are few, it includes a part of the reserve
-  // of urgent writes, so that overwrites keep a usable share of the caches.
-  [[nodiscard]] uint64_t count_free_blocks() const;
+  // The blocks of volumes that the controllers may reserve. Never 0, so that overwrites keep a
+  // usable share of the caches.
+  [[nodiscard]] uint64_t count_reservable_data_blocks() const;
+  // The same, together with the payloads of intents.
+  [[nodiscard]] uint64_t count_reservable_blocks() const;
 
   // The scrubber then repairs the block from another replica.
   void report_damaged_block(const StoredBlock& block) {
@@ -75,11 +76,16 @@ class PoolStore {
 
  private:
   [[nodiscard]] uint64_t get_checkpoint_slot_count() const;
+  [[nodiscard]] uint64_t get_checkpoint_slot_count(uint64_t page_count) const;
   [[nodiscard]] uint64_t get_checkpoint_interval() const;
   [[nodiscard]] uint64_t get_reserved_slot_count() const;
   [[nodiscard]] uint64_t get_headroom_slot_count() const;
+  [[nodiscard]] uint64_t get_usable_slot_count(uint64_t page_count) const;
+  // With the index pages that a few more blocks would need. Writes are admitted by this count.
   [[nodiscard]] uint64_t get_usable_slot_count() const;
-  [[nodiscard]] bool is_usage_above(uint64_t percent, uint64_t added_block_count) const;
+  // Both count only the blocks of volumes.
+  [[nodiscard]] uint64_t count_blocks_below(uint64_t percent) const;
+  [[nodiscard]] bool is_usage_above(uint64_t percent) const;
 
   [[nodiscard]] uint64_t get_max_group_slot_count() const;
   [[nodiscard]] bool should_pace_log() const;

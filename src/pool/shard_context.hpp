@@ -4,6 +4,7 @@
 #include "base/log_limiter.hpp"
 #include "map/pool_placement.hpp"
 #include "pool/pool_store.hpp"
+#include "pool/reservation_table.hpp"
 #include "pool/space_reporter.hpp"
 #include "wire/messenger.hpp"
 #include "wire/pool_messages.hpp"
@@ -35,6 +36,7 @@ struct ShardContext {
   // Limits the warning about corrupt blocks that wait for a node to one per map version.
   MapVersion corruption_log_version = 0;
   LogLimiter damaged_message_log_limiter{};
+  ReservationTable reservations{*this};
   SpaceReporter space_reporter{*this};
 
   [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }

@@ -12,9 +12,6 @@
 namespace symblock::pool {
 namespace {
 
-// The limits of all controller shards add up to this fraction of the free space. The rest absorbs
-// uneven hashing, limits that are not announced yet, and the request that exceeds a limit.
-constexpr uint64_t kLimitDivisor = 2;
 // A limit is announced once it has changed by this fraction.
 constexpr uint32_t kChangeDivisor = 4;
 
@@ -26,39 +23,18 @@ uint32_t clamp_count(uint64_t count) {
 
 void SpaceReporter::describe_space(PoolReply& reply) const {
   if (!context_.is_serving) return;
-  const uint64_t free_count = context_.store.count_free_blocks();
-  reply.flags = context_.store.is_full() ? kPoolIsFull : 0;
-  reply.free_block_count = clamp_count(free_count);
-  const uint64_t divisor = replica_count_ * controller_shard_count_ * kLimitDivisor;
-  reply.dirty_block_limit =
-      divisor == 0 ? UINT32_MAX
-                   : clamp_count(free_count * context_.get_map().base_slices.size() / divisor);
-}
-
-void SpaceReporter::handle_map(const ClusterMap* previous) {
-  const ClusterMap& map = context_.get_map();
-  const auto count_replicas = [this](const BaseSlice& base) {
-    const PoolReplica* replica = find_pool_replica(base, context_.get_shard_id());
-    return replica != nullptr && is_active(*replica) ? 1U : 0U;
-  };
-  if (previous == nullptr) replica_count_ = 0;
-  for (const size_t index : map.list_changed_bases(previous)) {
-    replica_count_ += count_replicas(*map.base_slices[index]);
-    if (previous != nullptr) replica_count_ -= count_replicas(*previous->base_slices[index]);
-  }
-  if (previous != nullptr && previous->nodes == map.nodes) return;
-  // The caches of the controllers that are down may hold dirty blocks too.
-  controller_shard_count_ = 0;
-  for (const auto& [id, node] : *map.nodes) {
-    if (node.role == NodeRole::kController) controller_shard_count_ += node.shard_count;
-  }
+  reply.flags = (context_.store.is_full() ? kPoolIsFull : 0) |
+                (context_.reservations.needs_destage() ? kPoolNeedsDestage : 0);
+  reply.max_data_block_count = clamp_count(context_.store.count_reservable_data_blocks());
+  reply.max_block_count = clamp_count(context_.store.count_reservable_blocks());
+  reply.credit_limit = context_.reservations.get_credit_limit();
 }
 
 void SpaceReporter::announce_changes() {
   PoolReply reply;
   describe_space(reply);
   const auto [low_limit, high_limit] =
-      std::minmax(reply.dirty_block_limit, announced_reply_.dirty_block_limit);
+      std::minmax(reply.credit_limit, announced_reply_.credit_limit);
   if (!context_.is_serving || (reply.flags == announced_reply_.flags &&
                                high_limit - low_limit <= high_limit / kChangeDivisor)) {
     return;

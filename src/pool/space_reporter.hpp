@@ -21,7 +21,6 @@ class SpaceReporter {
   void add_channel(ChannelId id) { channel_ids_.insert(id); }
   void remove_channel(ChannelId id) { channel_ids_.erase(id); }
 
-  void handle_map(const ClusterMap* previous);
   // Runs after each batch of events.
   void announce_changes();
   void handle_tick();
@@ -31,8 +30,6 @@ class SpaceReporter {
 
   ShardContext& context_;
   std::set<ChannelId> channel_ids_;
-  uint64_t replica_count_ = 0;  // Those of this shard that take writes.
-  uint64_t controller_shard_count_ = 0;
   PoolReply announced_reply_;
   SpaceLevel logged_level_ = SpaceLevel::kSufficient;
   LogLimiter log_limiter_;

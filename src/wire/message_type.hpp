@@ -64,6 +64,7 @@ enum class MessageType : uint16_t {
   kPoolReply = 68,
   kPoolCheckSpace = 69,
   kPoolListExtents = 70,
+  kPoolReserve = 71,
 
   // Between pool shards: pool/replica_messages.hpp.
   kReplicaCompare = 80,

@@ -1,8 +1,9 @@
 // Requests from a slice's home to its pool replicas. Each gets one kPoolReply, in any order.
 //
-// Except for kPoolPing, a replica answers kStale unless, in its own map, the sender is the home of
-// the slice and neither the slice's epoch nor the pool epoch is newer than the frame's map version.
-// A shard whose free space has changed much also sends a kPoolReply with tag 0, without a request.
+// Except for kPoolPing and kPoolReserve, a replica answers kStale unless, in its own map, the
+// sender is the home of the slice and neither the slice's epoch nor the pool epoch is newer than
+// the frame's map version. A shard whose free space has changed much also sends a kPoolReply with
+// tag 0, without a request.
 #pragma once
 
 #include <cstdint>
@@ -60,12 +61,42 @@ struct PoolRecoverRequest {
   RoutingKey slice_key = 0;
 };
 
-// kPoolCheckSpace: answered with kNoSpace if the shard is full and lacks one of the blocks.
+// kPoolCheckSpace: answered with kNoSpace unless a write of the blocks is an overwrite.
 struct PoolSpaceRequest {
   uint64_t tag = 0;
   VolumeId volume_id = 0;
   uint64_t first_block = 0;
   BlockBitmap blocks;  // From first_block, within its extent.
+};
+
+struct PoolSpace {
+  uint64_t data_block_count = 0;
+  uint64_t payload_block_count = 0;  // Of intents, which delete them again.
+
+  [[nodiscard]] uint64_t get_block_count() const { return data_block_count + payload_block_count; }
+  PoolSpace& operator+=(const PoolSpace& other) {
+    data_block_count += other.data_block_count;
+    payload_block_count += other.payload_block_count;
+    return *this;
+  }
+  PoolSpace& operator-=(const PoolSpace& other) {
+    data_block_count -= other.data_block_count;
+    payload_block_count -= other.payload_block_count;
+    return *this;
+  }
+  friend bool operator==(const PoolSpace&, const PoolSpace&) = default;
+};
+
+// kPoolReserve: replaces what the shard keeps free for the sender, which has one such request in
+// flight. kUnavailable means that `demand` is queued, and must be repeated. Either reply has the
+// 8-byte number of blocks that is added to the sender's credit.
+struct PoolReserveRequest {
+  uint64_t tag = 0;
+  PoolSpace held;       // For the writes that the sender has admitted.
+  uint64_t credit = 0;  // The blocks that it may admit without another request.
+  PoolSpace demand;     // For the writes that wait. Granted whole or not at all.
+  // The blocks of `held` that new homes have taken over since the previous request.
+  uint64_t inherited_block_count = 0;
 };
 
 // kPoolListExtents: followed by the 4-byte indexes of base slices whose replicas are in sync. The
@@ -91,6 +122,8 @@ enum class PoolStatus : uint32_t {
 
 // The shard is full, so homes send kPoolCheckSpace before each write, until a reply lacks the flag.
 inline constexpr uint32_t kPoolIsFull = 1U << 0;
+// Most of the shard's free space is reserved, so homes destage their dirty blocks.
+inline constexpr uint32_t kPoolNeedsDestage = 1U << 1;
 
 struct PoolReply {
   uint64_t tag = 0;
@@ -99,9 +132,10 @@ struct PoolReply {
   // The fields of the durable SequenceNumber of the shard's log.
   uint64_t log_start_version = 0;
   uint64_t log_sequence = 0;
-  uint32_t free_block_count = 0;  // The new blocks that destage may still add.
-  // The shard can store its share of this many blocks from each controller shard. 0 if unknown.
-  uint32_t dirty_block_limit = 0;
+  // The largest demand that can be granted: its data blocks, and all its blocks. 0 if unknown.
+  uint32_t max_data_block_count = 0;
+  uint32_t max_block_count = 0;
+  uint64_t credit_limit = 0;  // The credit that each controller shard should have.
 };
 
 }  // namespace symblock

@@ -26,6 +26,9 @@ bool answer_request(Channel& channel, const Message& message, uint64_t tag) {
     case MessageType::kPoolRead:
       channel.send(MessageType::kPoolReply, PoolReply{tag}, pack_values(BlockBitmap{}));
       return true;
+    case MessageType::kPoolReserve:
+      channel.send(MessageType::kPoolReply, PoolReply{tag}, pack_values(uint64_t{0}));
+      return true;
     case MessageType::kPoolWrite:
     case MessageType::kPoolPing:
     case MessageType::kPoolRecover:

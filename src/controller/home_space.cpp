@@ -1,0 +1,70 @@
+#include "controller/home_space.hpp"
+
+#include <algorithm>
+
+#include "controller/shard_context.hpp"
+#include "controller/slice_home.hpp"
+
+namespace symblock {
+
+HomeSpace::HomeSpace(HomeContext& home)
+    : home_(home), block_count_(home.cache.count_unstored_blocks()) {
+  handle_map();
+  for (SpaceAccount* account : accounts_) account->inherited_block_count += block_count_;
+}
+
+void HomeSpace::handle_map() {
+  set_accounts(home_.shard.space_ledger.list_accounts(home_.get_base_slice()));
+}
+
+// The blocks are acknowledged already, so they take no credit, and are reported at once.
+void HomeSpace::set_accounts(AccountList accounts) {
+  if (accounts == accounts_) return;
+  SpaceLedger& ledger = home_.shard.space_ledger;
+  for (SpaceAccount* account : std::exchange(accounts_, std::move(accounts))) {
+    account->held.data_block_count -= block_count_;
+    ledger.schedule_account(*account);
+  }
+  for (SpaceAccount* account : accounts_) {
+    account->held.data_block_count += block_count_;
+    if (block_count_ != 0) account->reported_held.reset();
+    ledger.schedule_account(*account);
+  }
+}
+
+void HomeSpace::update_accounts() {
+  const size_t previous_count = std::exchange(block_count_, home_.cache.count_unstored_blocks());
+  if (block_count_ == previous_count) return;
+  for (SpaceAccount* account : accounts_) {
+    account->held.data_block_count += block_count_ - previous_count;
+    home_.shard.space_ledger.schedule_account(*account);
+  }
+}
+
+bool HomeSpace::requires_overwrite(uint32_t block_count) const {
+  return std::ranges::any_of(accounts_, [&](const SpaceAccount* account) {
+    return account->requires_overwrite({block_count});
+  });
+}
+
+bool HomeSpace::needs_destage() const {
+  return std::ranges::any_of(accounts_, &SpaceAccount::needs_destage);
+}
+
+bool HomeSpace::has_credit(uint32_t block_count) const {
+  return std::ranges::all_of(accounts_, [&](const SpaceAccount* account) {
+    return account->waiters.empty() && account->has_credit({block_count});
+  });
+}
+
+bool HomeSpace::is_overdrawn() const {
+  return std::ranges::any_of(accounts_, [&](const SpaceAccount* account) {
+    return account->credit < 0 && home_.shard.get_map().is_node_up(account->shard.node);
+  });
+}
+
+void HomeSpace::add_credit(int64_t block_count) {
+  for (SpaceAccount* account : accounts_) account->credit += block_count;
+}
+
+}  // namespace symblock

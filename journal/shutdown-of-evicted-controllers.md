@@ -14,3 +14,6 @@ That needs etcd and the pool. Without them, the [cache image](cache-image.md) ke
 Cost: if both holders of a dirty slice are really dead, the site's shutdown waits 30 s for them.
 
 Test: `Shutdown.EvictedControllersReturnToDestage`, which fails without either rule.
+
+A later change of the start's timing made `DrainTest.PoolNodesOutlastTheShutdownOfManyControllers` fail. With slow commits,
+four of 35 nodes lost every compare-and-swap for 30 s, and gave up as if etcd were down. Another node's commit now counts as progress.

@@ -18,6 +18,7 @@ struct CacheHistory::Fields {
   uint64_t external_change_time;
   uint64_t counter;
   MapVersion start_version;
+  uint64_t exit_counter;  // Equals `counter` once the process that advanced it last has exited.
 };
 
 CacheHistory::CacheHistory(MutableByteSpan memory, uint64_t found_change_time)
@@ -38,8 +39,19 @@ SequenceNumber CacheHistory::update_sequence_number(MapVersion start_version) {
   if (start_version != 0) {
     fields_->start_version = std::max(fields_->start_version, start_version);
     fields_->counter = ++counter_;
+    has_advanced_ = true;
   }
   return {fields_->start_version, counter_};
+}
+
+void CacheHistory::record_exit(uint64_t change_time) {
+  if (has_advanced_ && fields_->counter == counter_ && fields_->change_time == change_time) {
+    fields_->exit_counter = counter_;
+  }
+}
+
+MapVersion CacheHistory::get_exited_start_version() const {
+  return fields_->exit_counter == fields_->counter ? fields_->start_version : 0;
 }
 
 void CacheHistory::reload_counter() { counter_ = fields_->counter; }

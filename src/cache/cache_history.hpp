@@ -22,6 +22,10 @@ class CacheHistory {
 
   // Advances the sequence number unless `start_version` is 0, and returns it.
   SequenceNumber update_sequence_number(MapVersion start_version);
+  // States that this process changes the cache no more, unless another program has just changed it.
+  void record_exit(uint64_t change_time);
+  // Returns the start version of the process whose final state the cache has, or 0 if unknown.
+  [[nodiscard]] MapVersion get_exited_start_version() const;
   // Continues from the header's sequence number, which this process has replaced.
   void reload_counter();
 
@@ -30,6 +34,7 @@ class CacheHistory {
 
   Fields* fields_;
   uint64_t counter_;  // What fields_ has, unless the file was overwritten while in use.
+  bool has_advanced_ = false;
 };
 
 }  // namespace symblock

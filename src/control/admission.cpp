@@ -19,6 +19,24 @@ namespace {
 constexpr uint32_t kMinRelapseCount = 2;
 constexpr int kRelapsePeriod = 10;
 
+constexpr size_t kMaxProbedPeerCount = 16;
+
+// Returns the endpoints of other nodes, evenly spaced among all that the map or the file names.
+std::vector<Endpoint> choose_peer_endpoints(const ControlContext& context) {
+  std::vector<Endpoint> endpoints = context.options.configured_endpoints;
+  for (const auto& [id, node] : *context.get_map()->nodes) {
+    if (std::ranges::count(endpoints, node.control_endpoint) == 0) {
+      endpoints.push_back(node.control_endpoint);
+    }
+  }
+  std::erase(endpoints, context.node.control_endpoint);
+  std::vector<Endpoint> chosen(std::min(endpoints.size(), kMaxProbedPeerCount));
+  for (size_t index = 0; index < chosen.size(); ++index) {
+    chosen[index] = endpoints[index * endpoints.size() / chosen.size()];
+  }
+  return chosen;
+}
+
 void log_rollback_evidence(const Node& node) {
   if (node.rollback_version >= node.start_version) {
     spdlog::warn("the {} of {} is older than its recorded sequence number: its data is distrusted",
@@ -63,6 +81,30 @@ PeerProbe::Outcome PeerProbe::poll_nodes(std::span<const NodeId> nodes) {
   }
   close_channels();
   return outcome;
+}
+
+bool PeerProbe::poll_peer_maps() {
+  if (messenger_.get_map() != context_.get_map()) return false;
+  if (channel_ids_.empty()) {
+    start_time_ = context_.get_running_time();
+    for (const Endpoint& endpoint : choose_peer_endpoints(context_)) {
+      channel_ids_.push_back(messenger_.connect(endpoint).get_id());
+    }
+  }
+  // A peer that is not admitted refuses the channel, which closes once it has fetched the map.
+  bool is_any_open = false;
+  bool is_any_established = false;
+  for (const ChannelId id : channel_ids_) {
+    const Channel* channel = messenger_.find_channel(id);
+    is_any_open |= channel != nullptr;
+    is_any_established |= channel != nullptr && channel->is_established();
+  }
+  if (is_any_open && (!is_any_established || context_.store.is_fetch_claimed()) &&
+      context_.get_running_time() - start_time_ < context_.options.startup_timeout / 2) {
+    return false;
+  }
+  close_channels();
+  return true;
 }
 
 void PeerProbe::open_channels(std::span<const NodeId> nodes) {
@@ -138,6 +180,9 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
     release_probe_.reset();
     has_checked_releases_ = true;
   }
+  // If etcd was rolled back while this node was down, the admission would fork the history.
+  if (!has_fetched_peer_maps_ && !probe_.poll_peer_maps()) return {};
+  has_fetched_peer_maps_ = true;
   const Node* entry = map.find_node(context_.node.name);
   if (entry == nullptr && !context_.options.new_node_refusal.empty()) {
     return make_error(EINVAL, "{}", context_.options.new_node_refusal);
@@ -210,6 +255,10 @@ void Admission::propose_admission() {
     if (auto result = check_admission(editor.get_map(), context_.node); !result) return result;
     if (const auto& record = recorder_.get_previous_record(); record && entry != nullptr) {
       raise_sequence_numbers(editor, entry->id, *record);
+    }
+    // Any copy of the predecessor's final state is current, whatever its change time.
+    if (entry != nullptr && entry->start_version == context_.storage.exited_start_version) {
+      context_.node.cache_change_times.found = entry->cache_change_times.opened;
     }
     context_.node.sequence_numbers = recorder_.read_current_record().numbers;
     return admit_node(editor, context_.node).map([&] {

@@ -22,6 +22,8 @@ class PeerProbe final : private MessageHandler {
 
   // Starts a probe unless one is in progress, and returns the best outcome among `nodes`.
   Outcome poll_nodes(std::span<const NodeId> nodes);
+  // Fetches newer map versions from other nodes. Returns true once that is complete or timed out.
+  bool poll_peer_maps();
 
  private:
   bool handle_message(Channel& /*channel*/, const Message& /*message*/) override { return false; }
@@ -57,6 +59,7 @@ class Admission {
   bool is_proposing_ = false;
   bool was_admitted_ = false;
   bool has_checked_releases_ = false;
+  bool has_fetched_peer_maps_ = false;
   Timestamp admission_time_{};
   std::optional<Timestamp> eviction_time_;
   Duration readmission_delay_{};

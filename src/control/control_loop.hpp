@@ -41,7 +41,8 @@ struct ControlHooks {
 struct NodeStorage {
   uint64_t id = 0;
   // The rest is for a controller. Pool shards publish their sequence numbers in their metrics.
-  uint64_t external_change_time = 0;  // Of the last change to the cache by another program.
+  uint64_t external_change_time = 0;    // Of the last change to the cache by another program.
+  MapVersion exited_start_version = 0;  // Of the process whose final state the cache has, or 0.
   // Advances the cache's sequence number unless `start_version` is 0, and returns it. Runs on the
   // loop's thread, at least once per tick.
   std::function<SequenceNumber(MapVersion start_version)> update_cache_header;

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "balancer/balancer_options.hpp"
 #include "base/types.hpp"
+#include "io/reactor.hpp"
 #include "security/credential.hpp"
 
 namespace symblock {
@@ -48,6 +50,8 @@ struct ControlOptions {
   Credential credential;  // The nodes'.
   // If not empty, a mistake in the configuration for which a node is refused unless the map has it.
   std::string new_node_refusal;
+  // The control endpoints of the cluster file's nodes, which a rolled-back map may lack.
+  std::vector<Endpoint> configured_endpoints;
   // Slices are first placed once this many controllers and pool nodes are up, or once no node has
   // been admitted for startup_timeout.
   uint32_t expected_node_count = 0;

@@ -27,6 +27,10 @@ bool NodeShutdown::advance_shutdown() {
   bool has_another_begun = false;
   if (std::exchange(planned_version_, map->version) != map->version) {
     step_ = plan_shutdown_step(*map, *node);
+    // A proposal that loses to other nodes' versions does not mean that etcd is unavailable.
+    if (is_proposing_ && context_.proposer.get_database_error().empty()) {
+      progress_time_ = context_.get_running_time();
+    }
     // Nodes that got their signals together begin one per map version.
     const auto stopping_count =
         std::ranges::count_if(std::views::values(*map->nodes), &Node::is_shutting_down);

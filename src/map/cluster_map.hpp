@@ -260,6 +260,12 @@ struct Receipt {
   Error error;
 };
 
+// The newest map version that one process has proposed (map/map_lineage.hpp).
+struct Proposer {
+  uint64_t id = 0;  // The process's incarnation.
+  MapVersion version = 0;
+};
+
 struct ClusterSettings {
   uint64_t cluster_id = 0;
   VolumeId next_volume_id = 1;
@@ -294,6 +300,7 @@ struct ClusterMap {
   EntryTable<uint64_t, Receipt> receipts;
   EntryTable<HostId, Host> hosts;
   EntryTable<AttachmentId, Attachment> attachments;
+  EntryTable<uint64_t, Proposer> proposers;
   EntryTable<std::string, VolumeId> volume_ids;  // By name; derived from `volumes`.
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
   // across a snapshot.

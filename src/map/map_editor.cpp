@@ -114,6 +114,16 @@ void MapEditor::put_receipt(const Receipt& receipt) {
   edit_table(&ClusterMap::receipts).insert_or_assign(receipt.id, receipt);
 }
 
+void MapEditor::put_proposer(const Proposer& proposer) {
+  edited_proposers_.insert(proposer.id);
+  edit_table(&ClusterMap::proposers).insert_or_assign(proposer.id, proposer);
+}
+
+void MapEditor::erase_proposer(uint64_t id) {
+  edited_proposers_.insert(id);
+  edit_table(&ClusterMap::proposers).erase(id);
+}
+
 void MapEditor::put_host(const Host& host) {
   edited_hosts_.insert(host.id);
   edit_table(&ClusterMap::hosts).insert_or_assign(host.id, host);
@@ -170,7 +180,8 @@ ByteVector MapEditor::encode_delta() const {
                    .sessions = collect_table_change(map_.sessions, edited_sessions_),
                    .receipts = collect_table_change(map_.receipts, edited_receipts_),
                    .hosts = collect_table_change(map_.hosts, edited_hosts_),
-                   .attachments = collect_table_change(map_.attachments, edited_attachments_)};
+                   .attachments = collect_table_change(map_.attachments, edited_attachments_),
+                   .proposers = collect_table_change(map_.proposers, edited_proposers_)};
   const std::vector<size_t> indexes = map_.list_changed_bases(predecessor_.get());
   change.base_slices.reserve(indexes.size());
   for (const size_t index : indexes) {

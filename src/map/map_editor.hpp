@@ -48,6 +48,8 @@ class MapEditor {
   void put_receipt(const Receipt& receipt);
   void put_host(const Host& host);
   void put_attachment(const Attachment& attachment);
+  void put_proposer(const Proposer& proposer);
+  void erase_proposer(uint64_t id);
   void erase_attachment(AttachmentId id);
   void erase_host(HostId id);
   void erase_node(NodeId id);
@@ -76,6 +78,7 @@ class MapEditor {
   std::set<uint64_t> edited_receipts_;
   std::set<HostId> edited_hosts_;
   std::set<AttachmentId> edited_attachments_;
+  std::set<uint64_t> edited_proposers_;
   uint32_t allocated_session_count_ = 0;
   uint64_t edit_count_ = 0;
 };

@@ -12,6 +12,13 @@ namespace {
 
 constexpr size_t kChecksumCoverageOffset = offsetof(MapChangeHeader, body_size);
 
+// `bytes` is a header and its body. Format versions 1 and 2 do not cover their own number.
+uint32_t compute_change_checksum(ByteSpan bytes) {
+  const auto format_version = load_value<uint32_t>(bytes.data());
+  return compute_checksum(bytes.subspan(kChecksumCoverageOffset)) ^
+         (format_version <= 2 ? 0 : format_version);
+}
+
 ByteVector encode_change(MapHead base, MapHead head, ByteSpan body) {
   const MapChangeHeader header{.body_size = static_cast<uint32_t>(body.size()),
                                .version = head.version,
@@ -20,8 +27,7 @@ ByteVector encode_change(MapHead base, MapHead head, ByteSpan body) {
                                .base_hash = base.hash};
   ByteVector bytes(sizeof header + body.size());
   store_bytes(store_value(bytes.data(), header), body);
-  store_value(bytes.data() + offsetof(MapChangeHeader, checksum),
-              compute_checksum(ByteSpan(bytes).subspan(kChecksumCoverageOffset)));
+  store_value(bytes.data() + offsetof(MapChangeHeader, checksum), compute_change_checksum(bytes));
   return bytes;
 }
 
@@ -89,7 +95,8 @@ ByteVector encode_map_snapshot(const ClusterMap& map) {
                    .sessions = list_entries(map.sessions),
                    .receipts = list_entries(map.receipts),
                    .hosts = list_entries(map.hosts),
-                   .attachments = list_entries(map.attachments)};
+                   .attachments = list_entries(map.attachments),
+                   .proposers = list_entries(map.proposers)};
   for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
     change.base_slices.push_back({index, *map.base_slices[index]});
   }
@@ -109,7 +116,7 @@ Result<EncodedMapChange> consume_map_change(ByteSpan& update) {
     return make_error(EBADMSG, "map update is truncated to {} bytes", update.size());
   }
   const ByteSpan bytes = update.first(sizeof(MapChangeHeader) + header->body_size);
-  if (compute_checksum(bytes.subspan(kChecksumCoverageOffset)) != header->checksum) {
+  if (compute_change_checksum(bytes) != header->checksum) {
     return make_error(EBADMSG, "map version {} has a wrong checksum", header->version);
   }
   if (header->version == 0 ||
@@ -145,6 +152,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   apply_table_change(map->receipts, body->receipts);
   apply_table_change(map->hosts, body->hosts);
   apply_table_change(map->attachments, body->attachments);
+  apply_table_change(map->proposers, body->proposers);
 
   if (base == nullptr) map->base_slices.append_defaults(body->base_slices.size());
   map->base_homes.resize(map->base_slices.size());

@@ -18,7 +18,7 @@ inline constexpr MapVersion kMaxMapVersion = get_map_version(UINT64_MAX) - 1;
 
 struct MapChangeHeader {
   uint32_t format_version = kMapFormatVersion;
-  uint32_t checksum = 0;  // CRC32C of the rest of the header and of the body.
+  uint32_t checksum = 0;  // Covers the other fields and the body.
   uint32_t body_size = 0;
   MapVersion version = 0;
   // The version that the change applies to: version - 1 for a delta, 0 for a snapshot. Version 1
@@ -52,6 +52,7 @@ struct MapChange {
   std::vector<BaseSliceChange> base_slices;  // A snapshot has all of them.
   TableChange<Host> hosts;
   TableChange<Attachment> attachments;
+  TableChange<Proposer> proposers;
 };
 
 // One change of an update, whose checksum has been verified.

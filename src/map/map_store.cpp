@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.hpp"
 #include "map/map_format.hpp"
+#include "map/map_lineage.hpp"
 
 namespace symblock {
 namespace {
@@ -116,7 +117,12 @@ Result<void> MapStore::apply_change(const EncodedMapChange& change) {
         if (MapPointer found = find_map_ ? find_map_(header.get_head()) : nullptr) return found;
         return apply_map_change(map.get(), change);
       })
-      .map([&](MapPointer successor) { publish_map(std::move(successor), change); });
+      .and_then([&](MapPointer successor) {
+        const bool is_unverified = map != nullptr && header.base_version == 0;
+        return (is_unverified ? check_descent(*map, *successor) : Result<void>()).map([&] {
+          publish_map(std::move(successor), change);
+        });
+      });
 }
 
 void MapStore::publish_map(MapPointer map, const EncodedMapChange& change) {
@@ -173,6 +179,11 @@ bool MapStore::claim_fetch(Timestamp now, Duration timeout) {
   if (fetch_claim_time_ && now - *fetch_claim_time_ < timeout) return false;
   fetch_claim_time_ = now;
   return true;
+}
+
+bool MapStore::is_fetch_claimed() const {
+  const std::scoped_lock lock(mutex_);
+  return fetch_claim_time_.has_value();
 }
 
 std::unique_ptr<Registration> MapStore::subscribe(Reactor& reactor, Reactor::Task task) {

@@ -46,6 +46,8 @@ class MapStore {
   // Returns true for the first caller at each version and then once per `timeout`, so that one of
   // many users fetches a delta.
   bool claim_fetch(Timestamp now, Duration timeout);
+  // Whether a fetch was claimed, and no new version has arrived since.
+  [[nodiscard]] bool is_fetch_claimed() const;
 
   // Posts `task` to `reactor` after each new version, until the registration is destroyed, which
   // must happen on the reactor's thread and before the store is. Versions that arrive before the

@@ -14,6 +14,7 @@
 #include <atomic>
 #include <cerrno>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include <absl/time/time.h>
@@ -128,6 +129,7 @@ Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::
     return tl::unexpected(mapped.error());
   }
   mapping->update_header(0);
+  set_crash_handler(mapping.get());
   return mapping;
 }
 
@@ -181,7 +183,17 @@ Result<void> CacheMapping::map_file(const std::filesystem::path& path, uint64_t 
   return {};
 }
 
+void CacheMapping::record_exit() {
+  struct stat status{};
+  if (history_ && fstat(lock_.get(), &status) == 0 &&
+      std::cmp_equal(status.st_size, memory_.size())) {
+    history_->record_exit(get_change_time(status));
+  }
+}
+
 CacheMapping::~CacheMapping() {
+  record_exit();
+  set_crash_handler(nullptr);
   if (!reservation_.empty()) munmap(reservation_.data(), reservation_.size());
 }
 

@@ -9,10 +9,11 @@
 #include "base/file_descriptor.hpp"
 #include "base/result.hpp"
 #include "cache/cache_history.hpp"
+#include "node/crash_guard.hpp"
 
 namespace symblock {
 
-class CacheMapping {
+class CacheMapping final : private CrashHandler {
  public:
   // Opens the file, or creates it with zeros. `size` is rounded up to a multiple of 2 MiB. Every
   // page is allocated and mapped before this returns, so no access can fault or raise SIGBUS. A
@@ -28,6 +29,9 @@ class CacheMapping {
   [[nodiscard]] uint64_t get_external_change_time() const {
     return history_->get_external_change_time();
   }
+  [[nodiscard]] MapVersion get_exited_start_version() const {
+    return history_->get_exited_start_version();
+  }
   // Records the file's change time, which a page fault after swapping also updates, and calls
   // CacheHistory::update_sequence_number.
   SequenceNumber update_header(MapVersion start_version);
@@ -36,6 +40,8 @@ class CacheMapping {
 
  private:
   CacheMapping() = default;
+  void handle_crash() override { record_exit(); }
+  void record_exit();
   Result<void> map_file(const std::filesystem::path& path, uint64_t size, bool is_new,
                         uint64_t change_time);
 

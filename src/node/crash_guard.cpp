@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <charconv>
 #include <csignal>
@@ -27,6 +28,8 @@ struct GuardState {
   uint16_t control_port = 0;
   alignas(64) std::array<std::byte, size_t{128} << 10> stack{};
 };
+
+std::atomic<CrashHandler*> crash_handler;
 
 // Returns a bound on the open descriptors that is usually far below the open-file limit.
 int get_descriptor_table_size() {
@@ -78,11 +81,14 @@ int run_guard(void* argument) {
     if (has_local_port(descriptor, state.control_port)) shut_down_socket(descriptor);
   }
   for (int descriptor = 0; descriptor < table_size; ++descriptor) shut_down_socket(descriptor);
+  if (CrashHandler* handler = crash_handler) handler->handle_crash();
   close_range(0, UINT32_MAX, 0);
   return 0;
 }
 
 }  // namespace
+
+void set_crash_handler(CrashHandler* handler) { crash_handler = handler; }
 
 Result<void> start_crash_guard(uint16_t control_port) {
   static GuardState state;

@@ -13,6 +13,19 @@
 
 namespace symblock {
 
+class CrashHandler {
+ public:
+  // Runs in the guard, after every thread has died. It must not allocate memory or take a lock.
+  virtual void handle_crash() = 0;
+
+ protected:
+  ~CrashHandler() = default;
+};
+
+// `handler` may be null. It runs after the sockets are shut down, and before the locks are
+// released.
+void set_crash_handler(CrashHandler* handler);
+
 // Call it once per process. Listeners are shut down first, then the connections accepted on
 // `control_port`, then all others.
 Result<void> start_crash_guard(uint16_t control_port);

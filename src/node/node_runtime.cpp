@@ -121,6 +121,9 @@ void NodeRuntime::create_control_loop() {
   options.heartbeat_interval = std::min(options.heartbeat_interval, config_.failure_timeout / 10);
   options.mark_idle_timeout = std::max(config_.max_dirty_age, kMinMarkIdleTimeout);
   options.disk_timeout = std::max(options.disk_timeout, 4 * config_.failure_timeout);
+  for (const NodeConfig& node : list_storage_nodes(config_)) {
+    options.configured_endpoints.push_back(node.control_endpoint);
+  }
   if (const auto checked = check_failure_domains(config_); !checked) {
     options.new_node_refusal = checked.error().message;
   }

@@ -14,6 +14,7 @@
 #include "io/endpoint_text.hpp"
 #include "io/uring_reactor.hpp"
 #include "map/map_format.hpp"
+#include "map/map_lineage.hpp"
 #include "node/stored_map.hpp"
 #include "wire/messenger.hpp"
 
@@ -75,7 +76,13 @@ Result<std::vector<std::string>> fetch_maps(const ClusterConfig& config,
     if (result && store.get_map() == nullptr) {
       unreachable_nodes.push_back(node.name);
     } else if (result) {
-      result = newest.apply_update(store.encode_update(0));
+      result = newest.apply_update(store.encode_update(0)).and_then([&] {
+        return check_descent(*store.get_map(), *newest.get_map());
+      });
+      if (!result) {
+        result.error().message +=
+            "; to discard one history, stop its nodes and delete the file 'map' in their data_dir";
+      }
     }
     if (!result) {
       return make_error(result.error().code, "node {}: {}", node.name, result.error().message);

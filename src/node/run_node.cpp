@@ -85,6 +85,7 @@ Result<void> run_controller_shards(const ClusterConfig& config, const Controller
   return runtime.serve_until_terminated(
       {.id = cache_id,
        .external_change_time = cache.get_external_change_time(),
+       .exited_start_version = cache.get_exited_start_version(),
        .update_cache_header = std::bind_front(&CacheMapping::update_header, &cache)});
 }
 

@@ -129,6 +129,7 @@ ClusterMap make_sample_map() {
   map.receipts = make_table(change.receipts);
   map.hosts = make_table(change.hosts);
   map.attachments = make_table(change.attachments);
+  map.proposers = make_table(change.proposers);
   for (const BaseSliceChange& base : change.base_slices) {
     map.base_slices.push_back(std::make_shared<const BaseSlice>(base.base_slice));
   }

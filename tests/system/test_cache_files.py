@@ -1,9 +1,11 @@
-"""The cache files of removed controllers, and cache files that are deleted while in use."""
+"""The cache files of removed controllers, and cache files that other programs change."""
 
 from pathlib import Path
 
+import pytest
+
 from harness import wait_until
-from volume_data import MIB, assert_contents, create_filled_volume
+from volume_data import LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume, run_tool
 
 
 def test_removing_a_controller_deletes_its_cache_file(start_cluster):
@@ -30,3 +32,16 @@ def test_a_deleted_cache_file_is_reported_until_the_restart(cluster):
     cluster.start()
     cluster.wait_for_health()
     assert "starts with an empty cache" in Path(node.log_path).read_text()
+
+
+@pytest.mark.parametrize("command", ['chmod 600 "$0"', 'touch "$0"',
+                                     'cp "$0" "$0.copy" && mv "$0.copy" "$0"'])
+def test_the_only_cache_stays_trusted_if_its_contents_are_final(start_cluster, command):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    cluster.kill_nodes("controller-1", "controller-2")
+    cluster.erase_storage("controller-2")
+    cache_path = cluster.get_node("controller-1").cache_path
+    run_tool("flock", cache_path, "sh", "-c", command, cache_path)
+    cluster.start()
+    assert_contents(cluster, "disk", data)

@@ -2,6 +2,7 @@
 
 import base64
 import itertools
+import re
 import shutil
 import struct
 import zlib
@@ -192,6 +193,30 @@ def test_reseeding_asks_the_nodes_that_the_cluster_file_lacks(start_cluster):
     assert "controller-4 provided no map" in cluster.run_command(*command, expected_status=1).stderr
     output = cluster.run_command(*command, "--ignore-unreachable").stdout
     assert int(output.split()[-1].rstrip(".")) >= map_version
+
+
+@pytest.mark.parametrize("has_stored_map", [True, False])
+def test_a_returning_node_does_not_fork_a_rolled_back_etcd(cluster, tmp_path, has_stored_map):
+    cluster.kill_nodes("controller-3", "etcd-1")
+    data_directory = cluster.get_node("etcd-1").data_dir
+    shutil.copytree(data_directory, tmp_path / "backup")
+    cluster.start_node("etcd-1")
+    data = create_filled_volume(cluster, "later", MIB)
+    cluster.destroy_nodes("etcd-1")
+    if has_stored_map:
+        shutil.move(tmp_path / "backup", data_directory)
+    else:
+        shutil.rmtree(tmp_path / "backup")
+        cluster.erase_storage("controller-3")
+    cluster.start_node("etcd-1")
+    log_path = cluster.directory / "logs" / "controller-3.log"
+    log_path.unlink()
+    cluster.start_node("controller-3")
+    wait_until(lambda: re.search("behind version|is admitted", log_path.read_text()), "a decision")
+    assert "is admitted" not in log_path.read_text()
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory)
+    cluster.wait_for_state("controller-3", "up")
+    assert_contents(cluster, "later", data)
 
 
 def test_reseeding_leaves_a_current_etcd_unchanged(cluster):

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/checksum.hpp"
 #include "control/admin_transition.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/data_loss.hpp"
@@ -173,6 +174,7 @@ TEST_F(DirtyMarkTest, UnacceptedLossInFormatVersion1IsStillReported) {
   // The fields that version 2 added have their defaults, as if they were missing.
   ByteVector snapshot = encode_map_snapshot(get_map());
   store_value(snapshot.data(), uint32_t{1});
+  store_value(&snapshot[4], compute_checksum(ByteSpan(snapshot).subspan(8)));
   MapStore old_store;
   ASSERT_TRUE(old_store.apply_update(snapshot));
   EXPECT_THAT(summarize_health(*old_store.get_map()).lost_volumes, ElementsAre(write_back));

@@ -1,0 +1,21 @@
+# A returning node forked the map
+
+An independent test of the operator's tools restored etcd from a copy while one machine was off. The running nodes refused
+it. `etcd reseed` said to start the missing nodes, whose stored maps were older than the copy, so they committed their admissions.
+After 128 more versions etcd had deleted the first deltas, and every node adopted the fork's snapshot. A flushed volume was
+gone, and a new volume with its ID returned its data.
+
+There were two causes.
+
+- A snapshot was accepted on its version alone. The map now has a version vector of its last 1,024 proposers, and a
+  snapshot must descend from the version that a process has. Remembering a refusal in memory would not outlast a restart.
+- A starting node asked only etcd. It now first fetches the map from up to 16 peers, and so refuses the old etcd as they do.
+
+Costs: 15 bytes per delta, and a start waits up to 1 s if no peer is admitted and one is silent. A node whose newer map was
+discarded with `--ignore-unreachable` now refuses etcd until its `map` file is deleted.
+
+Raising the map's format to 3 showed that a change's checksum did not cover the format version: one flipped bit made it 2 or 1.
+Format 3 covers it.
+
+Tests: `MapLineageTest`, `test_a_returning_node_does_not_fork_a_rolled_back_etcd`, and
+`MapStoreTest.RefusesEveryDamagedOrTruncatedUpdate`.

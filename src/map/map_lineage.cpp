@@ -1,0 +1,41 @@
+#include "map/map_lineage.hpp"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock {
+namespace {
+
+Proposer get_oldest_proposer(const ClusterMap& map) {
+  return std::ranges::min(std::views::values(*map.proposers), {}, &Proposer::version);
+}
+
+}  // namespace
+
+void record_proposer(MapEditor& editor, uint64_t incarnation) {
+  const ClusterMap& map = editor.get_map();
+  editor.put_proposer({incarnation, map.version});
+  if (map.proposers->size() > kMaxProposerCount) editor.erase_proposer(get_oldest_proposer(map).id);
+}
+
+Result<void> check_descent(const ClusterMap& older, const ClusterMap& newer) {
+  const MapVersion first_listed_version =
+      newer.proposers->size() < kMaxProposerCount ? 0 : get_oldest_proposer(newer).version;
+  for (const auto& [id, proposer] : *older.proposers) {
+    const Proposer* listed = newer.proposers->find_value(id);
+    if (proposer.version < first_listed_version ||
+        (listed != nullptr && listed->version >= proposer.version) ||
+        !is_rule_enabled("map.history_check")) {
+      continue;
+    }
+    record_probe("map.fork_detected");
+    return make_error(EPROTO,
+                      "the map history has forked: version {} does not descend from version {}",
+                      newer.version, older.version);
+  }
+  return {};
+}
+
+}  // namespace symblock

@@ -1,0 +1,20 @@
+// A version vector in the map, which shows whether a snapshot descends from an older version.
+//
+// A process follows one history. So a map descends from every version that a proposer made up to
+// the one that the map lists for it.
+#pragma once
+
+#include "map/map_editor.hpp"
+
+namespace symblock {
+
+inline constexpr size_t kMaxProposerCount = 1024;
+
+// Names the process with `incarnation` as the proposer of the edited version.
+void record_proposer(MapEditor& editor, uint64_t incarnation);
+
+// Fails with EPROTO if `newer` does not descend from `older`. Passes without evidence if
+// kMaxProposerCount processes have proposed since `older`, or if an earlier release made `older`.
+Result<void> check_descent(const ClusterMap& older, const ClusterMap& newer);
+
+}  // namespace symblock

@@ -40,7 +40,7 @@ TEST(CacheDamage, ReadRepairsTheBlockAndCountsIt) {
         scenario.get_home().get_metrics()[scenario.get_slice().home->shard.index];
     Scenario::require(metrics.cache_repaired_block_count == 1, "the repair is counted");
   };
-  run_damaged_home_scenario(read_block, RuleKind::kSafety);
+  run_damaged_home_scenario(read_block, RuleKind::kLiveness);
 }
 
 TEST(CacheDamage, PartialWriteMergesWithTheIntactCopy) {
@@ -252,14 +252,15 @@ TEST(CacheDamage, RecoveryKeepsTheRecordsAfterOneThatIsDamagedInBothCaches) {
 }
 
 TEST(CacheDamage, CleanBlockIsReadFromThePoolAgain) {
-  run_scenario("repair_cached_blocks", [](Scenario& scenario) {
+  const auto script = [](Scenario& scenario) {
     scenario.write(0);
     scenario.flush(0);
     corrupt_block(scenario, scenario.get_home());
     corrupt_block(scenario, scenario.get_mirror());
     scenario.read(1);
     scenario.finish_scenario();
-  });
+  };
+  run_scenario("repair_cached_blocks", script, make_scenario_options(), RuleKind::kLiveness);
 }
 
 TEST(CacheDamage, BlockThatIsDamagedInBothCachesFailsUntilItIsOverwritten) {

@@ -18,9 +18,11 @@ static_assert(sizeof(MirrorRecordHeader) + sizeof(RecordHeader) <= kRequestPathC
 
 // Flips the lowest bit of the byte at `body_offset` in each of the next `frame_count` frames of
 // `type` that carry a block.
-void damage_frames(Scenario& scenario, MessageType type, size_t body_offset, int frame_count = 1) {
+void damage_frames(Scenario& scenario, MessageType type, size_t body_offset, int frame_count = 1,
+                   const std::string& destination_host = {}) {
   scenario.add_trap([=, &scenario](const Frame& frame) mutable {
-    if (frame.header.type == type && frame.body.size() > kBlockSize && frame_count-- > 0) {
+    if (match_frames(type, {}, destination_host)(frame) && frame.body.size() > kBlockSize &&
+        frame_count-- > 0) {
       flip_frame_bit(scenario.get_network(), frame, 8 * (sizeof(ChecksummedHeader) + body_offset));
     }
     return false;
@@ -87,7 +89,8 @@ TEST(DamagedFrame, LongTrimSkipsNoExtentWithData) {
     }
     // The last entry of the list then names the preceding extent.
     damage_frames(scenario, MessageType::kIoReply,
-                  sizeof(IoReply) + (kExtentCount + 1) * sizeof(uint32_t));
+                  sizeof(IoReply) + (kExtentCount + 1) * sizeof(uint32_t), 1,
+                  scenario.get_host(0).get_name());
     scenario.wait_for(scenario.submit(0, RequestType::kTrim, 0, kExtentCount * kBlocksPerExtent));
     scenario.finish_scenario();
   });

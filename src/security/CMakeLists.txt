@@ -1,2 +1,3 @@
 find_package(OpenSSL REQUIRED)
 add_symblock_library(security symblock_base OpenSSL::Crypto)
+set_source_files_properties(credential.cpp PROPERTIES COMPILE_DEFINITIONS OPENSSL_API_COMPAT=10101)

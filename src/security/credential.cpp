@@ -2,10 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <openssl/core_names.h>
 #include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/rand.h>
+#include <openssl/sha.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -17,19 +16,19 @@
 namespace symblock {
 namespace {
 
-using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
-
-MacContext create_hmac_context() {
-  EVP_MAC* algorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
-  SYMBLOCK_CHECK(algorithm != nullptr);
-  MacContext context(EVP_MAC_CTX_new(algorithm), EVP_MAC_CTX_free);
-  EVP_MAC_free(algorithm);
-  std::string digest = "SHA256";
-  const std::array parameters{
-      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
-      OSSL_PARAM_construct_end()};
-  SYMBLOCK_CHECK(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
-  return context;
+// OpenSSL's EVP functions need global state that it frees in `exit`, while the library's threads
+// may still run. These functions have none.
+Secret compute_keyed_digest(const Secret& key, std::byte padding, ByteSpan message) {
+  std::array<std::byte, SHA256_CBLOCK> block{};
+  store_bytes(block.data(), key);
+  for (std::byte& byte : block) byte ^= padding;
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, block.data(), block.size());
+  SHA256_Update(&context, message.data(), message.size());
+  Secret digest{};
+  SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &context);
+  return digest;
 }
 
 // OpenSSL's version looks up its parameters by name in each call (journal/request-cpu.md).
@@ -71,34 +70,23 @@ class SipHash {
   uint64_t v0_, v1_, v2_, v3_;
 };
 
-const unsigned char* get_characters(ByteSpan bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-
 }  // namespace
 
 Secret generate_key() {
   Secret key{};
-  SYMBLOCK_CHECK(RAND_priv_bytes(reinterpret_cast<unsigned char*>(key.data()), key.size()) == 1);
+  SYMBLOCK_CHECK(getentropy(key.data(), key.size()) == 0);
   return key;
 }
 
 Secret compute_mac(const Secret& key, std::string_view label,
                    std::initializer_list<ByteSpan> parts) {
-  // Creating a context looks up the algorithms under a global lock, and costs more than the HMAC.
-  thread_local const MacContext context = create_hmac_context();
-  const auto update = [](ByteSpan bytes) {
-    SYMBLOCK_CHECK(EVP_MAC_update(context.get(), get_characters(bytes), bytes.size()) == 1);
-  };
-  SYMBLOCK_CHECK(EVP_MAC_init(context.get(), get_characters(key), key.size(), nullptr) == 1);
-  update(as_byte_span(label));
-  update(std::array{std::byte{0}});
-  std::ranges::for_each(parts, update);
-  Secret mac{};
-  size_t size = 0;
-  SYMBLOCK_CHECK(EVP_MAC_final(context.get(), reinterpret_cast<unsigned char*>(mac.data()), &size,
-                               mac.size()) == 1);
-  return mac;
+  ByteVector message;
+  append_bytes(message, as_byte_span(label));
+  message.push_back(std::byte{0});
+  for (const ByteSpan part : parts) append_bytes(message, part);
+  // HMAC, as in RFC 2104.
+  return compute_keyed_digest(key, std::byte{0x5c},
+                              compute_keyed_digest(key, std::byte{0x36}, message));
 }
 
 uint64_t compute_short_mac(const ShortKey& key, ByteSpan bytes) {

@@ -224,7 +224,10 @@ void CopyReceiver::send_result(const Comparison& comparison) {
   }
   ByteVector result;
   append_value(result, comparison.fetched_count);
-  append_bytes(result, comparison.missing_bitmap);
+  // Without the bitmap, the home sends every block.
+  if (comparison.missing_bitmap.size() <= kMaxRequestSize) {
+    append_bytes(result, comparison.missing_bitmap);
+  }
   channel->send(MessageType::kIoReply, IoReply{comparison.tag}, result);
 }
 

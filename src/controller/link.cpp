@@ -24,6 +24,7 @@ Channel* Link::open_channel() {
 
 void Link::handle_close() {
   detach_channel();
+  assembler_ = {};
   sampler.cancel_sample();
   record_failure(tick_, [](uint32_t count) { return std::min(count, kMaxBackoffTickCount); });
   handle_disconnect();

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "controller/link_sampler.hpp"
+#include "wire/pool_reply_pages.hpp"
 #include "wire/shard_link.hpp"
 
 namespace symblock {
@@ -26,7 +27,10 @@ class Link : public ShardLink<uint64_t> {
   bool handle_message(const Message& message) {
     if (!message.is_datagram) record_progress(tick_);
     clear_failures();
-    return handle_reply(message);
+    if (message.type != MessageType::kPoolReply) return handle_reply(message);
+    return assembler_.add_frame(message.body, [&](ByteSpan body) {
+      return handle_reply({message.type, message.map_version, body});
+    });
   }
   void handle_close();
   void handle_map(const ClusterMap* previous);
@@ -52,6 +56,7 @@ class Link : public ShardLink<uint64_t> {
   uint64_t tick_ = 0;
   bool was_needed_ = false;
   bool needs_probe_ = false;
+  PoolReplyAssembler assembler_;
 };
 
 }  // namespace symblock

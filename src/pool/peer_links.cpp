@@ -64,15 +64,18 @@ Task<PeerReply> PeerLinks::fetch_blocks(ShardId peer, std::span<const StoredBloc
 // NOLINTNEXTLINE(readability-make-member-function-const): changes a link through the channel.
 bool PeerLinks::handle_reply(Channel& channel, ByteSpan body) {
   auto* link = find_link<Link>(channel);
-  const auto header = consume_value<PoolReply>(body);
-  if (link == nullptr || !header) return false;
+  if (link == nullptr) return false;
   link->record_progress(context_.scheduler.get_time());
-  if (header->tag == kPingTag) return true;
-  const auto request = link->requests.extract(header->tag);
-  if (request.empty()) return false;
-  link->is_awaiting_reply = !link->requests.empty();
-  request.mapped()->set_value({header->status, {body.begin(), body.end()}});
-  return true;
+  return link->assembler.add_frame(body, [link](ByteSpan reply) {
+    const auto header = consume_value<PoolReply>(reply);
+    if (!header) return false;
+    if (header->tag == kPingTag) return true;
+    const auto request = link->requests.extract(header->tag);
+    if (request.empty()) return false;
+    link->is_awaiting_reply = !link->requests.empty();
+    request.mapped()->set_value({header->status, {reply.begin(), reply.end()}});
+    return true;
+  });
 }
 
 // NOLINTNEXTLINE(readability-make-member-function-const): changes a link through the channel.
@@ -80,6 +83,7 @@ void PeerLinks::handle_close(Channel& channel) {
   auto* link = find_link<Link>(channel);
   if (link == nullptr) return;
   link->detach_channel();
+  link->assembler = {};
   link->close_time = context_.scheduler.get_time();
   link->restart_timeout(link->close_time);
   for (const auto& [tag, reply] : std::exchange(link->requests, {})) reply->set_value({});

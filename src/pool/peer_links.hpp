@@ -5,6 +5,7 @@
 
 #include "pool/replica_messages.hpp"
 #include "pool/shard_context.hpp"
+#include "wire/pool_reply_pages.hpp"
 #include "wire/shard_link.hpp"
 
 namespace symblock::pool {
@@ -39,6 +40,7 @@ class PeerLinks {
     std::map<uint64_t, Future<PeerReply>*> requests;
     Timestamp close_time{0};  // Of the last connection.
     bool is_awaiting_reply = false;
+    PoolReplyAssembler assembler;
   };
 
   template <PackedValue Request>

@@ -28,6 +28,7 @@ struct PoolOptions {
   Duration scrub_interval = std::chrono::hours(7 * 24);
   // The number of differing extents that one comparison with another replica lists.
   uint32_t max_compared_extent_count = 32;
+  uint32_t reply_page_size = kExtentSize;  // Lower only in tests.
   uint64_t index_cache_bytes = kDefaultIndexCacheSize;
   // An extent with at most this many blocks and runs of tombstones gets no page.
   uint32_t max_inline_entry_count = 32;

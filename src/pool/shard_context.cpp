@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.hpp"
 #include "pool/replica_messages.hpp"
+#include "wire/pool_reply_pages.hpp"
 
 namespace symblock::pool {
 
@@ -102,6 +103,11 @@ std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus st
 
 void ShardContext::send_reply(const RequestOrigin& origin, PoolStatus status,
                               ByteSpan payload) const {
+  Channel* channel = messenger.find_channel(origin.channel_id);
+  while (channel != nullptr && payload.size() > options.reply_page_size) {
+    channel->send(MessageType::kPoolReply, kReplyPageTag, payload.first(options.reply_page_size));
+    payload = payload.subspan(options.reply_page_size);
+  }
   if (std::byte* output = append_reply(origin, status, payload.size())) {
     store_bytes(output, payload);
   }

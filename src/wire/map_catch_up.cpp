@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/test_hooks.hpp"
+#include "map/map_format.hpp"
 
 namespace symblock {
 namespace {
@@ -157,7 +158,8 @@ bool MapCatchUp::handle_map_request(ChannelState& channel, ByteSpan body) {
     return false;
   }
   channel.catch_up.served_version = newest_version;
-  const ByteVector update = store_.encode_update(request->known_version);
+  ByteVector update = store_.encode_update(request->known_version);
+  if (update.size() > kMaxFrameBodySize) update = encode_map_snapshot(*store_.get_map());
   store_bytes(channel.append_internal_frame(MessageType::kMapUpdate, update.size()), update);
   return true;
 }

@@ -228,13 +228,14 @@ std::vector<RecordHeader> TestHome::recover_all(uint64_t block) {
   return records;
 }
 
-bool TestHome::handle_message(Channel& /*channel*/, const Message& message) {
-  ByteSpan body = message.body;
-  const PoolReply reply = consume_value<PoolReply>(body).value();
-  if (reply.tag == 0) return true;
-  SYMBLOCK_CHECK(requests_.erase(reply.tag) == 1);
-  replies_[reply.tag] = {reply.status, reply.flags, {body.begin(), body.end()}};
-  return true;
+bool TestHome::handle_message(Channel& channel, const Message& message) {
+  return assemblers_[channel.get_id()].add_frame(message.body, [this](ByteSpan body) {
+    const PoolReply reply = consume_value<PoolReply>(body).value();
+    if (reply.tag == 0) return true;
+    SYMBLOCK_CHECK(requests_.erase(reply.tag) == 1);
+    replies_[reply.tag] = {reply.status, reply.flags, {body.begin(), body.end()}};
+    return true;
+  });
 }
 
 void TestHome::handle_close(Channel& channel, int /*error*/) {

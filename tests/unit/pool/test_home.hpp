@@ -7,6 +7,7 @@
 #include "block/record.hpp"
 #include "pool_cluster.hpp"
 #include "wire/pool_messages.hpp"
+#include "wire/pool_reply_pages.hpp"
 
 namespace symblock {
 
@@ -90,6 +91,7 @@ class TestHome final : public MessageHandler {
   std::map<NodeId, ChannelId> channels_;
   std::map<uint64_t, std::pair<NodeId, ChannelId>> requests_;
   std::map<uint64_t, TestReply> replies_;
+  std::map<ChannelId, PoolReplyAssembler> assemblers_;
   uint64_t next_tag_ = 1;
 };
 

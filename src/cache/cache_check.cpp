@@ -59,6 +59,17 @@ void add_entry_tags(MutableByteSpan region) {
   }
 }
 
+void add_free_entry_tags(MutableByteSpan region) {
+  const std::span<StoredSlot> slots = locate_slots(region);
+  DamageCounts counts;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    slots[index].tag.initialize();
+    StoredSlot slot = slots[index];
+    if (!repair_entry(slot, counts) || slot.tag.get_kind() != SlotState::kCells) continue;
+    for (Cell& cell : locate_cells(locate_block(region, index))) cell.tag.initialize();
+  }
+}
+
 Result<void> check_cache_region(MutableByteSpan region) {
   const std::span<const StoredSlot> slots = locate_slots(region);
   DamageCounts counts;

@@ -20,7 +20,8 @@ struct CacheHeader {
   uint64_t cluster_id = 0;
   uint64_t cache_id = 0;
   uint64_t size = 0;
-  uint64_t tag_marker = UINT64_MAX;  // 0 until all entries have tags.
+  uint64_t tag_marker = UINT64_MAX;  // 0 until all used entries have tags.
+  uint64_t free_tag_marker = 0;      // Likewise for the free ones.
 };
 
 }  // namespace
@@ -61,14 +62,17 @@ Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdent
     store_value(memory.data() + offsetof(CacheHeader, format_version), kCacheFormatVersion);
     order_stores();
   }
-  // The majority of the bits decides, so that a flipped one changes nothing.
-  if (std::popcount(header.tag_marker) < 32) {
+  const auto convert_regions = [&](size_t marker_offset, void (*convert_region)(MutableByteSpan)) {
+    // The majority of the bits decides, so that a flipped one changes nothing.
+    if (std::popcount(load_value<uint64_t>(&memory[marker_offset])) >= 32) return;
     for (uint32_t index = 0; index < header.shard_count; ++index) {
-      add_entry_tags(get_shard_region(memory, header.shard_count, index));
+      convert_region(get_shard_region(memory, header.shard_count, index));
     }
-    store_value(memory.data() + offsetof(CacheHeader, tag_marker), CacheHeader{}.tag_marker);
+    store_value(&memory[marker_offset], UINT64_MAX);
     order_stores();
-  }
+  };
+  convert_regions(offsetof(CacheHeader, tag_marker), add_entry_tags);
+  convert_regions(offsetof(CacheHeader, free_tag_marker), add_free_entry_tags);
   return CacheIdentity{header.cluster_id, header.cache_id, header.shard_count};
 }
 

@@ -8,8 +8,9 @@
 
 namespace symblock {
 
-// Version 1 has only one watermark per session, and no entry tags.
-inline constexpr uint32_t kCacheFormatVersion = 2;
+// Version 1 has only one watermark per session, and no entry tags. Version 2 has none in free
+// entries.
+inline constexpr uint32_t kCacheFormatVersion = 3;
 
 struct CacheIdentity {
   uint64_t cluster_id = 0;

@@ -1,6 +1,9 @@
 #include "cache/cell_table.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <functional>
+#include <utility>
 
 namespace symblock {
 
@@ -13,6 +16,7 @@ CellTable::CellTable(SlotArena& arena) : arena_(arena) {
 std::vector<CellTable::Handle> CellTable::list_cells(CellKind kind) const {
   std::vector<Handle> handles;
   for (Handle handle = 1; handle <= pages_.size() * kCellsPerPage; ++handle) {
+    if (pages_[(handle - 1) / kCellsPerPage].slot == nullptr) continue;
     if (get_cell(handle).tag.get_kind() == kind) handles.push_back(handle);
   }
   return handles;
@@ -53,36 +57,72 @@ CellTable::Handle CellTable::store_completion(const RecordHeader& header) {
 
 void CellTable::release(Handle handle) {
   get_cell(handle).tag.clear();
-  free_cells_.push_back(handle);
+  mark_free((handle - 1) / kCellsPerPage, (handle - 1) % kCellsPerPage);
+}
+
+void CellTable::mark_free(uint32_t page_index, uint32_t cell_index) {
+  uint64_t& free_mask = pages_[page_index].free_mask;
+  if (free_mask == 0) {
+    available_indexes_.push_back(page_index);
+    std::ranges::push_heap(available_indexes_, std::greater());
+  }
+  free_mask |= uint64_t{1} << cell_index;
+  may_have_empty_page_ |= free_mask == UINT64_MAX;
+}
+
+void CellTable::release_empty_pages() {
+  if (!std::exchange(may_have_empty_page_, false) || !is_rule_enabled("cache.release_cell_pages")) {
+    return;
+  }
+  std::erase_if(available_indexes_, [this](uint32_t index) {
+    if (pages_[index].free_mask != UINT64_MAX) return false;
+    arena_.release(*std::exchange(pages_[index], {}).slot);
+    released_indexes_.push_back(index);
+    return true;
+  });
+  std::ranges::make_heap(available_indexes_, std::greater());
 }
 
 void CellTable::scrub_batch() {
-  if (pages_.empty()) return;
-  for (Cell& cell : std::span(pages_[scrub_count_++ % pages_.size()], kCellsPerPage)) {
-    repair_entry(cell, arena_.get_damage_counts());
-  }
+  release_empty_pages();
+  Cell* cells = pages_.empty() ? nullptr : pages_[scrub_count_++ % pages_.size()].cells;
+  if (cells == nullptr) return;
+  for (Cell& cell : std::span(cells, kCellsPerPage)) repair_entry(cell, arena_.get_damage_counts());
 }
 
 CellTable::Handle CellTable::allocate() {
-  if (free_cells_.empty()) {
+  if (available_indexes_.empty()) {
     Slot& slot = arena_.allocate();
-    std::ranges::fill(arena_.get_data(slot), std::byte{0});
+    Cell free_cell{.tag = {}, .record = {}};
+    free_cell.tag.clear();
+    std::fill_n(reinterpret_cast<Cell*>(arena_.get_data(slot).data()), kCellsPerPage, free_cell);
     arena_.store_slot(slot, SlotState::kCells);
     add_page(slot);
   }
-  const Handle handle = free_cells_.back();
-  free_cells_.pop_back();
+  const uint32_t page_index = available_indexes_.front();
+  uint64_t& free_mask = pages_[page_index].free_mask;
+  const Handle handle = page_index * kCellsPerPage + std::countr_zero(free_mask) + 1;
+  free_mask &= free_mask - 1;
+  if (free_mask == 0) {
+    std::ranges::pop_heap(available_indexes_, std::greater());
+    available_indexes_.pop_back();
+  }
   return handle;
 }
 
 void CellTable::add_page(Slot& slot) {
-  pages_.push_back(reinterpret_cast<Cell*>(arena_.get_data(slot).data()));
-  const auto last_handle = static_cast<Handle>(pages_.size() * kCellsPerPage);
-  for (Handle handle = last_handle; handle > last_handle - kCellsPerPage; --handle) {
-    Cell& cell = get_cell(handle);
+  if (released_indexes_.empty()) {
+    released_indexes_.push_back(static_cast<uint32_t>(pages_.size()));
+    pages_.emplace_back();
+  }
+  const uint32_t page_index = released_indexes_.back();
+  released_indexes_.pop_back();
+  pages_[page_index] = {&slot, reinterpret_cast<Cell*>(arena_.get_data(slot).data())};
+  for (uint32_t index = 0; index < kCellsPerPage; ++index) {
+    Cell& cell = pages_[page_index].cells[index];
     const bool is_intact = repair_entry(cell, arena_.get_damage_counts());
     if (cell.tag.get_kind() == CellKind::kFree) {
-      free_cells_.push_back(handle);
+      mark_free(page_index, index);
     } else if (is_intact) {
       cell.renew_tag();  // A kill inside EntryTag::update_field leaves two check values.
     }

@@ -1,4 +1,4 @@
-// Small stored facts of a shard, in pages that are taken from the slot arena on demand.
+// Small stored facts of a shard, in pages that are taken from the slot arena while they are used.
 #pragma once
 
 #include <cstdint>
@@ -61,9 +61,10 @@ class CellTable final : public CompletionTable::Storage {
   explicit CellTable(SlotArena& arena);
 
   [[nodiscard]] Cell& get_cell(Handle handle) const {
-    return pages_[(handle - 1) / kCellsPerPage][(handle - 1) % kCellsPerPage];
+    return pages_[(handle - 1) / kCellsPerPage].cells[(handle - 1) % kCellsPerPage];
   }
   [[nodiscard]] std::vector<Handle> list_cells(CellKind kind) const;
+  [[nodiscard]] size_t get_page_count() const { return pages_.size() - released_indexes_.size(); }
 
   // Each may need one slot of the arena.
   Handle store_slice(const SliceCell& slice);
@@ -73,18 +74,31 @@ class CellTable final : public CompletionTable::Storage {
   Handle store_completion(const RecordHeader& header) override;
 
   void release(Handle handle) override;
-  // Repairs the cells of the next page. Call it periodically.
+  // Repairs the cells of the next page, and returns the empty pages to the arena. Call it
+  // periodically.
   void scrub_batch();
 
  private:
+  struct Page {
+    Slot* slot = nullptr;  // Null once the page is released.
+    Cell* cells = nullptr;
+    uint64_t free_mask = 0;  // A bit per cell.
+  };
+  static_assert(kCellsPerPage == 64);
+
   template <typename Value>
   Handle store_cell(CellKind kind, Value Cell::* member, const Value& value);
   Handle allocate();
   void add_page(Slot& slot);
+  void mark_free(uint32_t page_index, uint32_t cell_index);
+  void release_empty_pages();
 
   SlotArena& arena_;
-  std::vector<Cell*> pages_;
-  std::vector<Handle> free_cells_;
+  std::vector<Page> pages_;
+  // A heap of the pages with a free cell. The lowest is used first, so that the others drain.
+  std::vector<uint32_t> available_indexes_;
+  std::vector<uint32_t> released_indexes_;
+  bool may_have_empty_page_ = false;
   size_t scrub_count_ = 0;
 };
 

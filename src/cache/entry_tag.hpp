@@ -42,7 +42,8 @@ uint64_t compute_check_value(uint8_t kind, const Value& value) {
 }
 
 // Stored format. From the lowest bit: the kind (8), its complement (8), and the check value twice
-// (24 each). A free entry has 0. Each change is one store, so a kill leaves a valid entry.
+// (24 each), which is 0 in a free entry. So no valid tag is 0. Each change is one store, so a kill
+// leaves a valid entry.
 template <typename Kind>
 class EntryTag {
  public:
@@ -54,7 +55,11 @@ class EntryTag {
     store_word(encode_word(kind, check_value, check_value));
   }
 
-  void clear() { store_word(0); }
+  void clear() { store_word(encode_word(Kind{}, 0, 0)); }
+  // Gives a tag to a free entry of new memory or of an older format, which may have a flipped bit.
+  void initialize() {
+    if (std::popcount(word_) <= 1) clear();
+  }
 
   // Sets the entry's `field` to `field_value`, which makes the entry equal to `value`. Meanwhile,
   // the tag has both the old and the new check value. After a kill, call `store` before this.
@@ -66,7 +71,7 @@ class EntryTag {
   }
 
   [[nodiscard]] bool is_valid_for(const auto& value) const {
-    if (static_cast<uint8_t>(word_) == 0) return word_ == 0;
+    if (static_cast<uint8_t>(word_) == 0) return word_ == encode_word(Kind{}, 0, 0);
     const uint64_t expected = compute_check_value(static_cast<uint8_t>(word_), value);
     const uint64_t first = (word_ >> 16) & 0xff'ffff;
     const uint64_t second = word_ >> 40;

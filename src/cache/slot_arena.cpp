@@ -42,6 +42,7 @@ SlotArena::SlotArena(MutableByteSpan region)
   for (size_t index = slots_.size(); index-- > 0;) {
     Slot& slot = slots_[index];
     StoredSlot& stored = stored_slots_[index];
+    stored.tag.initialize();  // check_cache_region refuses a file that needs this.
     repair_entry(stored, damage_counts_);
     slot.address = stored.identity.address;
     slot.version = stored.identity.version;
@@ -121,19 +122,37 @@ void SlotArena::store_slot(Slot& slot, SlotState state) {
   slot.state = state;
 }
 
+void SlotArena::verify_header(Slot& slot) {
+  StoredSlot& stored = get_stored_slot(slot);
+  const bool is_free = slot.state == SlotState::kFree || slot.state == SlotState::kClean;
+  if (!stored.is_intact()) [[unlikely]] {
+    ++damage_counts_.repaired_count;
+    return is_free ? stored.tag.clear() : store_slot(slot, slot.state);
+  }
+  const bool is_process_memory_intact = is_free ? stored.tag.get_kind() == SlotState::kFree
+                                                : stored.tag.get_kind() == slot.state &&
+                                                      stored.identity.address == slot.address &&
+                                                      stored.identity.version == slot.version;
+  SYMBLOCK_CHECK(is_process_memory_intact);
+  if (is_free || stored.checksum == slot.checksum) return;
+  ++damage_counts_.repaired_count;
+  const bool is_stored_correct = compute_checksum(get_data(slot)) == stored.checksum;
+  set_checksum(slot, is_stored_correct ? stored.checksum : slot.checksum);
+}
+
 void SlotArena::scrub_batch() {
   for (size_t count = std::min<size_t>((slots_.size() / 64) + 1, 256); count > 0; --count) {
     if (++scrub_index_ >= slots_.size()) scrub_index_ = 0;
-    StoredSlot& stored = stored_slots_[scrub_index_];
-    if (stored.is_intact()) continue;
-    ++damage_counts_.repaired_count;
-    Slot& slot = slots_[scrub_index_];
-    if (slot.state == SlotState::kFree || slot.state == SlotState::kClean) {
-      stored.tag.clear();
-    } else {
-      store_slot(slot, slot.state);
-    }
+    verify_header(slots_[scrub_index_]);
   }
+}
+
+bool SlotArena::repair_checksum(Slot& slot) {
+  const uint32_t checksum = compute_checksum(get_data(slot));
+  if (!std::has_single_bit(checksum ^ slot.checksum)) return false;
+  ++damage_counts_.repaired_count;
+  set_checksum(slot, checksum);
+  return true;
 }
 
 bool SlotArena::repair_control_slot(Slot& slot) {

@@ -148,8 +148,14 @@ class SlotArena {
   // Releases dropped slots, up to 1/2048 of the capacity. Call it periodically.
   void release_dropped_batch() { release_dropped_slots((slots_.size() / 2048) + 1); }
 
-  // Rewrites the damaged ones among the next stored headers. Call it periodically.
+  // Rewrites the stored header of `slot` if it is damaged. Aborts if `slot` itself is, since the
+  // next start rebuilds it from the stored one.
+  void verify_header(Slot& slot);
+  // Verifies the next headers. Call it periodically.
   void scrub_batch();
+  // Corrects the checksum of `slot` if it differs from its block's in one bit, which no one or two
+  // flipped bits of a block can cause. Returns whether it did.
+  bool repair_checksum(Slot& slot);
   // Counts the damage to the region's slot headers, cells, and pending locks and intents.
   [[nodiscard]] DamageCounts& get_damage_counts() { return damage_counts_; }
   // Returns the block of a lock or an intent, and aborts if more than one bit of it is damaged.

@@ -23,9 +23,11 @@ bool is_damaged(const SlotArena& arena, const Slot& slot) {
 
 bool BlockRepairer::verify_slot(Slot& slot) {
   ShardContext& shard = home_.shard;
+  if (slot.state != SlotState::kClean) shard.cache.arena.verify_header(slot);
   if (!is_damaged(shard.cache.arena, slot) || !is_rule_enabled("repair_cached_blocks")) [[likely]] {
     return true;
   }
+  if (shard.cache.arena.repair_checksum(slot)) return true;
   if (is_control_block(slot.address.block_index) && shard.cache.arena.repair_control_slot(slot)) {
     return true;
   }

@@ -1,5 +1,6 @@
 // Flipped bits in the stored slot headers, cells and pending locks of a region.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <string>
 
@@ -97,6 +98,39 @@ TEST_F(CacheDamageTest, UpdateOfADamagedCellLeavesItCorrectable) {
   cache.cells.scrub_batch();
   EXPECT_EQ(cell.slice.first_key, 0);
   EXPECT_EQ(cell.slice.shared_version, 4);
+}
+
+TEST_F(CacheDamageTest, ScrubRepairsAChecksumAndAZeroedHeader) {
+  const ByteVector expected = memory;
+  locate_slots(memory)[1].checksum ^= 1;
+  locate_slots(memory)[0] = {};
+  for (size_t count = 0; count < kSlotCount; ++count) cache.arena.scrub_batch();
+  EXPECT_TRUE(memory == expected);
+  EXPECT_EQ(cache.arena.get_damage_counts().repaired_count, 2);
+}
+
+TEST_F(CacheDamageTest, ZeroedTagIsRefused) {
+  for (std::byte* tag : {reinterpret_cast<std::byte*>(&locate_slots(memory)[1].tag),
+                         reinterpret_cast<std::byte*>(&cache.cells.get_cell(1).tag)}) {
+    const auto word = load_value<uint64_t>(tag);
+    store_value(tag, uint64_t{0});
+    EXPECT_FALSE(check_cache_region(memory));
+    store_value(tag, word);
+  }
+}
+
+TEST_F(CacheDamageTest, DamagedWorkingCopyOfAHeaderStopsTheProcess) {
+  cache.arena.find({kVolume, 0})->address.block_index ^= 8;
+  const auto scrub_slots = [this] {
+    for (size_t count = 0; count < kSlotCount; ++count) cache.arena.scrub_batch();
+  };
+  EXPECT_DEATH(scrub_slots(), "is_process_memory_intact");
+}
+
+// Expected to fail: a lookup that misses does not notice the damage before the scrub does.
+TEST_F(CacheDamageTest, DamagedWorkingCopyOfAHeaderHidesNoBlock) {
+  cache.arena.find({kVolume, 0})->address.block_index ^= 8;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(cache, 0), 1), "read_block");
 }
 
 TEST_F(CacheDamageTest, TwoFlippedBitsInOneEntryAreRefused) {

@@ -1,0 +1,26 @@
+# Completion records filled a small cache for good
+
+Found by independent tests of the controllers and of the limits. Sessions whose FUA writes waited for a
+pool node, or hundreds of exited processes, filled 80% of a 20 MiB cache with completion records. Writes
+then hung with nothing dirty, also after the sessions were closed.
+
+## Cause
+
+A page of cells never returned to the arena. Nothing limited the records either, so they could take the
+space that a session's oldest write needs, and only that write's completion frees them.
+
+## Fix
+
+Each tick releases the empty pages, and new cells go to the lowest page, so that the others drain. Once
+cells take half of its cache, a home answers `kRetry` to a write whose ID is far above its watermark.
+At 70%, only the oldest write of each window is admitted.
+
+## Cost
+
+Above that half, sessions have fewer writes in flight. The records of exited processes stay until their
+sessions are closed or expire. A mirror has no limit of its own, so a cache that is much smaller than
+its partners' can still fill.
+
+## Test
+
+`CacheMetadata.WritesResumeAfterCompletionRecordsHaveFilledACache`.

@@ -80,7 +80,14 @@ void Router::split_at_slice(ClientOperation& operation, uint32_t block_count) {
 Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
   Link*& link =
       links_by_shard_[uint64_t{shard.node} << 32 | shard.index << 1 | (is_bulk ? 1U : 0U)];
-  if (link == nullptr) link = &links_.emplace_back(shard, flow_pool_);
+  if (link != nullptr) return *link;
+  link = &links_.emplace_back(shard, flow_pool_);
+  const auto is_failed_link_of_node = [&](const Link& other) {
+    return other.has_failed() && other.get_shard().node == shard.node;
+  };
+  if (failed_link_count_ != 0 && std::ranges::any_of(links_, is_failed_link_of_node)) {
+    record_failure(*link);
+  }
   return *link;
 }
 
@@ -215,7 +222,9 @@ bool Router::handle_message(Channel& channel, const Message& message) {
     link.is_ping_outstanding = false;
     link.answered_ping_tick = link.ping_tick;
     send_ready_flows(link);
-    if (link.clear_failures()) {
+    if (link.has_failed() && !link.is_ping_padded) {
+      send_ping(link);
+    } else if (link.clear_failures()) {
       record_probe("client.link_recovered");
       --failed_link_count_;
       reroute_all();

@@ -52,7 +52,8 @@ class Router final : private MessageHandler {
 
  private:
   // The state of one connection to a controller shard: for small or for bulk operations.
-  // A connection fails if it ends without a reply. A link that has failed carries only pings.
+  // A connection fails if it ends without a reply. A link that has failed carries only pings,
+  // until one with padding shows that packets of full size pass in both directions.
   struct Link final : ShardLink<uint64_t> {
     Link(ShardId shard, ObjectPool<Flow>& flow_pool) : ShardLink(shard), flows(flow_pool) {}
 
@@ -66,6 +67,7 @@ class Router final : private MessageHandler {
     uint32_t credit = kInitialCredit;
     bool has_replied = false;  // On the current connection.
     bool is_ping_outstanding = false;
+    bool is_ping_padded = false;
     // When the last ping was sent, and the last one that has been answered.
     uint64_t ping_tick = 0;
     uint64_t answered_ping_tick = 0;
@@ -110,7 +112,9 @@ class Router final : private MessageHandler {
   void handle_tick();
   void defer(ClientOperation& operation, uint64_t delay_ticks);
   void disconnect(Link& link);
+  void record_failure(Link& link);
   void fail_link(Link& link);
+  void fail_node_links(NodeId node, uint64_t min_silence_ticks);
   void reroute_all();
   void route_deferred(uint64_t due_tick);
   [[nodiscard]] bool is_route_current(const Attempt& attempt);

@@ -1,5 +1,6 @@
 // The router's reactions to map changes, closed connections and silence.
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <set>
 #include <utility>
@@ -87,10 +88,28 @@ void Router::disconnect(Link& link) {
   link.unsent_size = 0;
 }
 
-void Router::fail_link(Link& link) {
+void Router::record_failure(Link& link) {
   if (!link.has_failed()) ++failed_link_count_;
   link.record_failure(tick_, get_backoff_factor);
+}
+
+void Router::fail_link(Link& link) {
+  record_failure(link);
   disconnect(link);
+}
+
+// A node's links share a path, and would otherwise time out in turn, each after twice as long. An
+// idle one keeps its connection, and recovers after one ping if that works.
+void Router::fail_node_links(NodeId node, uint64_t min_silence_ticks) {
+  for (Link& link : links_) {
+    if (link.get_shard().node != node || link.has_failed()) continue;
+    if (link.outstanding_count == 0) {
+      record_failure(link);
+      send_ping(link);
+    } else if (link.get_silence(tick_) >= min_silence_ticks) {
+      fail_link(link);
+    }
+  }
 }
 
 void Router::handle_close(Channel& channel, int error) {
@@ -230,8 +249,11 @@ void Router::check_link(Link& link) {
 
   if (link.claim_timeout(tick_, 2 * get_timeout_ticks(link.get_failure_count()))) {
     record_probe("client.shard_silent");
-    if (link.outstanding_count != 0) congestion_.record_timeout();
+    const bool had_requests = link.outstanding_count != 0;
     fail_link(link);
+    if (!had_requests) return;
+    fail_node_links(link.get_shard().node, get_timeout_ticks(0));
+    congestion_.record_timeout();
   } else if (link.claim_probe(tick_, silence_ticks_)) {
     send_ping(link);
   }
@@ -261,7 +283,10 @@ void Router::send_ping(Link& link) {
   if (link.outstanding_count == 0) link.record_progress(tick_);
   link.is_ping_outstanding = true;
   link.ping_tick = tick_;
-  link.get_or_connect(messenger_).send(MessageType::kIoRequest, kPing);
+  link.is_ping_padded = link.has_failed();
+  static constexpr std::array<std::byte, kPingPaddingSize> kPadding{};
+  link.get_or_connect(messenger_)
+      .send(MessageType::kIoRequest, kPing, link.is_ping_padded ? ByteSpan(kPadding) : ByteSpan());
 }
 
 // An announcement may be missing: the host's only peers may be cut off, or may all have restarted

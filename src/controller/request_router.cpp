@@ -115,7 +115,9 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
                           .volume_id = header->volume_id};
   if (!charge_credits(channel, reply, *header)) return false;
   if (is_ping) {
-    send_reply(reply, IoStatus::kOk);
+    if (body.size() > kPingPaddingSize) return false;
+    if (std::byte* output = send_reply(reply, IoStatus::kOk, body.size()))
+      store_bytes(output, body);
     return true;
   }
   const bool is_barrier =
@@ -314,6 +316,13 @@ void RequestRouter::route_request(Request& request) {
   request.fetch.state = Fetch::State::kNone;
   request.space_verdict = nullptr;
   if (SliceHome* home = context_.slices.find_home(request.key)) {
+    if (!request.is_read_only() && !request.is_part() &&
+        request.header.request_id - request.header.watermark >
+            context_.cache.get_max_request_distance() &&
+        is_rule_enabled("limit_completion_records")) [[unlikely]] {
+      record_probe("controller.completion_limit_reached");
+      return finish_request(request, IoStatus::kRetry);
+    }
     home->submit_request(request);
   } else if ((request.header.flags & kIoCombine) == 0 ||
              !context_.combiner.try_add_request(request)) {

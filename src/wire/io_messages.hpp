@@ -21,6 +21,9 @@ inline constexpr uint32_t kMaxConnectionCost = 2 * kMaxRequestSize;
 // What all hosts together may have in transit to a slow shard, and likewise all forwarders.
 inline constexpr uint32_t kShardBudget = 2 * kMaxFlowCredit;
 
+// Above the MTU of jumbo frames.
+inline constexpr size_t kPingPaddingSize = size_t{3} * kBlockSize;
+
 enum class IoOperation : uint8_t {
   // Within one slice and one extent. The reply has the checksums and then the data of every block
   // that the range touches.
@@ -32,7 +35,8 @@ enum class IoOperation : uint8_t {
   kTrim = 3,
   // As kRead, but the reply is a BlockBitmap. A block whose bit is clear reads as zeros.
   kQueryAllocation = 4,
-  // Answered at once by any shard. Only the tag is used.
+  // Answered at once by any shard. Only the tag is used. Up to kPingPaddingSize bytes may follow,
+  // and the reply returns them.
   kPing = 5,
   // Sent to the home of the volume's first block, with an offset and a length of 0. Answered once
   // every write to the volume that was acknowledged before it is on two disks.

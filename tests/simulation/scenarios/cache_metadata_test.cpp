@@ -1,0 +1,88 @@
+// Slot headers, and completion records that are many compared with a cache or a frame.
+#include <gtest/gtest.h>
+
+#include "cache/cache_file.hpp"
+#include "cache/slot_arena.hpp"
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+TEST(CacheMetadata, FlippedChecksumBitInTheOnlyCacheIsCorrected) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    home.kill();
+    scenario.destroy_node(mirror);
+    for (StoredSlot& slot : locate_slots(get_shard_region(home.get_cache(), 1, 0))) {
+      slot.checksum ^= 1U << 7;
+    }
+    scenario.end_faults();
+    scenario.read(1);
+    scenario.finish_scenario();
+  });
+}
+
+// Each host has FUA writes that wait for the pool, and so keep its watermarks from advancing.
+void fill_cache_with_completion_records(Scenario& scenario) {
+  SimulatedNode& spare_node = scenario.get_spare_node(NodeRole::kPool);
+  SimulatedNode& replica = scenario.get_replica(0);
+  scenario.write(0);
+  for (SimulatedNode* node : {&spare_node, &replica}) node->kill();
+  for (const SimulatedNode* node : {&spare_node, &replica}) scenario.wait_for_eviction(*node);
+  bool is_stalled = false;
+  for (size_t round = 0; round < 1000 && !is_stalled; ++round) {
+    RequestPointer write;
+    for (size_t host_index = 0; host_index < 3; ++host_index) {
+      if (round % 64 == 0) scenario.submit_fua_write(host_index, round / 64 * kBlocksPerExtent);
+      for (uint64_t block = 0; block < 4; ++block) {
+        write = scenario.submit(host_index, RequestType::kWrite, block * kBlocksPerExtent);
+      }
+    }
+    for (int count = 0; count < 200 && !write->is_complete; ++count) scenario.run_for(1ms);
+    is_stalled = !write->is_complete;
+  }
+  Scenario::require(is_stalled, "that the completion records reach their limit");
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    if (!node.is_controller()) continue;
+    const ShardMetrics& metrics = node.get_metrics().front();
+    Scenario::require(
+        metrics.used_bytes / kBlockSize < metrics.capacity_bytes / kBlockSize * 80 / 100,
+        "space for the oldest writes");
+  }
+}
+
+TEST(CacheMetadata, WritesResumeAfterCompletionRecordsHaveFilledACache) {
+  const auto script = [](Scenario& scenario) {
+    fill_cache_with_completion_records(scenario);
+    scenario.end_faults();
+    for (size_t host_index = 0; host_index < 3; ++host_index) scenario.restart_host(host_index);
+    scenario.open_volume(scenario.get_host(0), scenario.volume);
+    scenario.write(0, 0, 30);
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_scenario_options();
+  options.shard_cache_size = size_t{256} << 10;
+  run_scenario("cache.release_cell_pages", script, options, RuleKind::kLiveness);
+  EXPECT_EQ(run_script(script, options, 1, "limit_completion_records"),
+            "script: expected space for the oldest writes");
+}
+
+TEST(CacheMetadata, HomesAndReplicasAssembleRepliesOfManyPages) {
+  const auto script = [](Scenario& scenario) {
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    for (size_t host_index = 0; host_index < 3; ++host_index) scenario.write(host_index, kBlock, 2);
+    scenario.destroy_node(scenario.get_replica(0));
+    scenario.end_faults();
+    scenario.empty_caches();
+    scenario.write(0);
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_scenario_options();
+  options.pool.reply_page_size = 24;
+  run_scenario({}, script, options);
+}
+
+}  // namespace
+}  // namespace symblock::simulation

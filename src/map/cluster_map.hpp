@@ -239,7 +239,7 @@ struct Session {
 
 using AttachmentId = uint64_t;  // Random.
 
-// An NBD connection, until its client has closed it or reconnected (map/attachments.hpp).
+// An NBD connection, until its client cannot return (map/attachments.hpp).
 struct Attachment {
   AttachmentId id = 0;
   SessionId session_id = 0;  // May be closed.
@@ -248,8 +248,14 @@ struct Attachment {
   std::string export_name;   // As the client sent it.
   bool is_writable = false;
   MapVersion since_version = 0;  // The map version that added it.
-  bool is_dropped = false;       // The connection has ended, although its client did not close it.
-  uint32_t process_id = 0;       // Of a Unix socket's client, if it is known.
+  bool is_dropped =
+      false;  // The connection has ended without NBD_CMD_DISC, and its writes are final.
+  // A Unix socket's client, which is unknown if either is 0. The second identifies the machine and
+  // the PID namespace.
+  uint32_t process_id = 0;
+  uint64_t process_namespace = 0;
+  // If not 0, it has replaced an attachment of its process, which first attached in this version.
+  MapVersion first_version = 0;
 };
 
 // The outcome of a recent admin request, which its retries get instead of being executed again.

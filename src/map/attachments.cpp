@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/test_hooks.hpp"
-#include "map/data_loss.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -41,8 +40,44 @@ void add_attachments(MapEditor& editor, const Session& session,
     attachment.host_id = session.host_id;
     attachment.since_version = map.version;
     attachment.is_dropped = false;
+    attachment.first_version = 0;
     editor.put_attachment(attachment);
     ++host_count;
+  }
+}
+
+// Unknown clients of one export cannot be told apart, so the oldest attachment stands for them all.
+void drop_attachment(MapEditor& editor, Attachment attachment) {
+  attachment.is_dropped = true;
+  editor.put_attachment(attachment);
+  if (is_process_known(attachment)) return;
+  for (const Attachment* other : list_attachments(editor.get_map(), attachment.volume_id)) {
+    if (other->id != attachment.id && other->is_dropped && !is_process_known(*other) &&
+        other->host_id == attachment.host_id && other->export_name == attachment.export_name) {
+      const bool is_other_older = get_open_version(*other) <= get_open_version(attachment);
+      return editor.erase_attachment(is_other_older ? attachment.id : other->id);
+    }
+  }
+}
+
+void apply_reconnection(MapEditor& editor, const Reconnection& reconnection) {
+  Attachment successor = *editor.get_map().find_attachment(reconnection.id);
+  const auto predecessors = list_predecessors(editor.get_map(), successor);
+  const auto position =
+      std::ranges::find(predecessors, reconnection.predecessor_id, &Attachment::id);
+  if (position == predecessors.end()) return;
+  Attachment predecessor = **position;
+  const ClientMatch match = compare_clients(predecessor, successor);
+  if (reconnection.has_process_exited) {
+    editor.erase_attachment(predecessor.id);
+  } else if (match == ClientMatch::kCertain && successor.first_version == 0) {
+    successor.first_version = get_open_version(predecessor);
+    editor.put_attachment(successor);
+    editor.erase_attachment(predecessor.id);
+  } else if (match == ClientMatch::kPossible) {
+    // Nobody may be left who can see a process of another namespace exit.
+    if (is_process_known(successor)) predecessor.process_id = 0;
+    drop_attachment(editor, std::move(predecessor));
   }
 }
 
@@ -77,28 +112,34 @@ std::vector<const Attachment*> list_predecessors(const ClusterMap& map,
   return predecessors;
 }
 
-MapVersion find_client_open_version(const ClusterMap& map, const Attachment& connection) {
-  MapVersion version = map.version;
-  for (const Attachment* other : list_attachments(map, connection.volume_id)) {
-    if (other->host_id == connection.host_id && other->export_name == connection.export_name &&
-        other->process_id == connection.process_id && is_interrupted(map, *other)) {
-      version = std::min(version, other->since_version);
-    }
+ClientMatch compare_clients(const Attachment& left, const Attachment& right) {
+  if (left.host_id != right.host_id) return ClientMatch::kDifferent;
+  if (!is_process_known(left) || !is_process_known(right) ||
+      left.process_namespace != right.process_namespace) {
+    return ClientMatch::kPossible;
   }
-  return version;
+  return left.process_id == right.process_id ? ClientMatch::kCertain : ClientMatch::kDifferent;
 }
 
-void renew_tcp_attachments(MapEditor& editor, const Volume& volume) {
-  const ClusterMap& map = editor.get_map();
-  std::vector<Attachment> renewed;
-  for (const Attachment* attachment : list_attachments(map, volume.id)) {
-    if (attachment->process_id == 0 &&
-        (is_interrupted(map, *attachment) ||
-         is_opened_before_loss(map, volume, attachment->since_version))) {
-      renewed.emplace_back(*attachment).since_version = map.version;
+const Attachment& find_first_attachment(const ClusterMap& map, const Attachment& attachment,
+                                        ClientMatch min_match) {
+  const Attachment* first = &attachment;
+  for (const Attachment* other : list_attachments(map, attachment.volume_id)) {
+    if (other->export_name == attachment.export_name &&
+        compare_clients(*other, attachment) >= min_match &&
+        get_open_version(*other) < get_open_version(*first)) {
+      first = other;
     }
   }
-  for (const Attachment& attachment : renewed) editor.put_attachment(attachment);
+  return *first;
+}
+
+std::string describe_detachment(const ClusterMap& map, const Attachment& attachment) {
+  std::string text =
+      fmt::format("stop that client, and run 'symblock volume detach {}'", attachment.export_name);
+  if (is_interrupted(map, attachment)) return text;
+  return fmt::format("{}; if its NBD server is gone, first run 'symblock session close' for {:?}",
+                     text, map.find_session(attachment.session_id)->owner_name);
 }
 
 Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::string> names,
@@ -107,12 +148,11 @@ Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::
   const std::set<std::string_view> name_set(names.begin(), names.end());
   for (const auto& [id, attachment] : *map.attachments) {
     if (attachment.volume_id == volume_id || !name_set.contains(attachment.export_name)) continue;
-    return make_error(
-        EBUSY, "name {:?} is in use: an NBD client of {:?} opened another volume by it, and {}",
-        attachment.export_name, get_client_name(map, attachment),
-        is_interrupted(map, attachment)
-            ? "may still reconnect; once it has stopped, run 'symblock volume detach' with the name"
-            : "would reach this one if it reconnected; disconnect it first");
+    return make_error(EBUSY,
+                      "name {:?} is in use: an NBD client of {:?} opened another volume by it, and "
+                      "would reach this one if it reconnected; {}",
+                      attachment.export_name, get_client_name(map, attachment),
+                      describe_detachment(map, attachment));
   }
   return {};
 }
@@ -128,19 +168,19 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
     const Attachment* attachment = map.find_attachment(id);
     return attachment != nullptr && attachment->session_id == session_id;
   };
-  for (const auto& [id, process_id] : update.reconnections) {
-    if (!is_own(id)) continue;
-    const auto predecessors = list_predecessors(map, *map.find_attachment(id));
-    const auto position = std::ranges::find(predecessors, process_id, &Attachment::process_id);
-    if (position != predecessors.end()) editor.erase_attachment((*position)->id);
+  for (const Reconnection& reconnection : update.reconnections) {
+    if (is_own(reconnection.id)) apply_reconnection(editor, reconnection);
+  }
+  for (const AttachmentId id : update.orphaned_ids | std::views::filter(is_own)) {
+    Attachment attachment = *map.find_attachment(id);
+    attachment.process_id = 0;
+    editor.put_attachment(attachment);
   }
   for (const AttachmentId id : update.closed_ids | std::views::filter(is_own)) {
     editor.erase_attachment(id);
   }
   for (const AttachmentId id : update.interrupted_ids | std::views::filter(is_own)) {
-    Attachment attachment = *map.find_attachment(id);
-    attachment.is_dropped = true;
-    editor.put_attachment(attachment);
+    drop_attachment(editor, *map.find_attachment(id));
   }
   return {};
 }
@@ -155,12 +195,24 @@ Result<void> detach_interrupted_clients(MapEditor& editor, std::span<const std::
                       name.substr(0, kMaxNameSize));
   }
   const std::set<std::string_view> name_set(names.begin(), names.end());
+  const Attachment* open_attachment = nullptr;
+  bool has_erased = false;
   erase_attachments(editor, [&](const Attachment& attachment) {
     const Volume* volume = map.find_volume(attachment.volume_id);
-    return is_interrupted(map, attachment) &&
-           (name_set.contains(attachment.export_name) ||
-            (volume != nullptr && name_set.contains(volume->name)));
+    if (!name_set.contains(attachment.export_name) &&
+        (volume == nullptr || !name_set.contains(volume->name))) {
+      return false;
+    }
+    const bool is_erased = is_interrupted(map, attachment);
+    if (!is_erased) open_attachment = &attachment;
+    has_erased |= is_erased;
+    return is_erased;
   });
+  if (!has_erased && open_attachment != nullptr) {
+    return make_error(EBUSY, "nothing was detached: an NBD client of {:?} is still connected; {}",
+                      get_client_name(map, *open_attachment),
+                      describe_detachment(map, *open_attachment));
+  }
   return {};
 }
 

@@ -11,24 +11,28 @@
 
 namespace symblock {
 
-// Erases one predecessor of attachment `id` that has `process_id`.
+// Attachment `id` has opened, and the writes of its predecessor are final. That one is erased if
+// its process has exited or returned. If its process is unknown, it is kept as dropped.
 struct Reconnection {
   AttachmentId id = 0;
-  uint32_t process_id = 0;
+  AttachmentId predecessor_id = 0;
+  bool has_process_exited = false;
 };
 
 // What has happened to one session's connections. An ID that is not the session's is ignored.
 struct AttachmentUpdate {
-  // Only id, volume_id, export_name, is_writable and process_id are used. One is skipped if the
+  // Only id, volume_id, export_name, is_writable and the process are used. One is skipped if the
   // host lacks that access, if the name is not the volume's for that host, or if it would exceed a
   // limit.
   std::vector<Attachment> opened;
   std::vector<Reconnection> reconnections;
-  std::vector<AttachmentId> closed_ids;       // By the client.
-  std::vector<AttachmentId> interrupted_ids;  // By the server or by the network.
+  std::vector<AttachmentId> closed_ids;       // The client has sent NBD_CMD_DISC, or has exited.
+  std::vector<AttachmentId> interrupted_ids;  // The connection has ended in any other way.
+  std::vector<AttachmentId>
+      orphaned_ids;  // The connection has outlived the process that opened it.
 };
 
-// Whether the connection has ended without its client closing it. That client may reconnect.
+// Whether the connection has ended, and its client may reconnect.
 bool is_interrupted(const ClusterMap& map, const Attachment& attachment);
 std::vector<const Attachment*> list_attachments(const ClusterMap& map, VolumeId volume_id);
 // Returns the host's name. For an administrator's client, returns the name of its server or, once
@@ -38,13 +42,24 @@ std::string get_client_name(const ClusterMap& map, const Attachment& attachment)
 std::vector<const Attachment*> list_predecessors(const ClusterMap& map,
                                                  const Attachment& attachment);
 
-// Returns the oldest since_version among the interrupted attachments of the same host, export,
-// volume and process_id as `connection`, or the map's version. Over TCP every process_id is 0.
-MapVersion find_client_open_version(const ClusterMap& map, const Attachment& connection);
+constexpr bool is_process_known(const Attachment& attachment) {
+  return attachment.process_id != 0 && attachment.process_namespace != 0;
+}
 
-// Call it before a loss of `volume` is accepted. A TCP client that was not connected after the loss
-// is indistinguishable from one whose host has restarted, so it counts as opened in this version.
-void renew_tcp_attachments(MapEditor& editor, const Volume& volume);
+enum class ClientMatch : uint8_t { kDifferent, kPossible, kCertain };
+ClientMatch compare_clients(const Attachment& left, const Attachment& right);
+
+// Returns the map version in which the client is known to have first attached.
+constexpr MapVersion get_open_version(const Attachment& attachment) {
+  return attachment.first_version != 0 ? attachment.first_version : attachment.since_version;
+}
+
+// Returns the attachment with the oldest open version among `attachment` and those of the same
+// export and volume whose client matches at least as well as `min_match`.
+const Attachment& find_first_attachment(const ClusterMap& map, const Attachment& attachment,
+                                        ClientMatch min_match);
+// Returns the instruction by which an operator ends the attachment.
+std::string describe_detachment(const ClusterMap& map, const Attachment& attachment);
 
 // Fails with EBUSY if an attachment reserves one of `names` for a volume other than `volume_id`.
 Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::string> names,
@@ -54,7 +69,8 @@ Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::
 Result<void> update_attachments(MapEditor& editor, SessionId session_id,
                                 const AttachmentUpdate& update);
 // Erases the interrupted attachments whose export name, or whose volume's name, is among `names`.
-// Fails with ENOENT if a name is neither a volume's nor an attachment's.
+// Fails with ENOENT if a name is neither a volume's nor an attachment's, and with EBUSY if the
+// names have attachments, but no interrupted one.
 Result<void> detach_interrupted_clients(MapEditor& editor, std::span<const std::string> names);
 void erase_attachments(MapEditor& editor, const std::function<bool(const Attachment&)>& predicate);
 

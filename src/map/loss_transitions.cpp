@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "map/attachments.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/data_loss.hpp"
 
@@ -82,7 +81,6 @@ Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
   return get_volumes(map, names).map([&](std::vector<Volume> volumes) {
     for (Volume& volume : volumes) {
       if (!has_unaccepted_loss(map, volume)) continue;
-      renew_tcp_attachments(editor, volume);
       volume.accepted_loss_version = std::max(volume.accepted_loss_version, known_version);
       volume.recovery_version = map.version;
       // The homes' earlier reports have left out the volume, because it was lost.

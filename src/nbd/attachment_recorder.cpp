@@ -1,13 +1,12 @@
 #include "nbd/attachment_recorder.hpp"
 
-#include <cerrno>
-#include <optional>
-
 namespace symblock::nbd {
 namespace {
 
 // Keeps an update within the limit of a host's admin request.
 constexpr size_t kMaxBatchEventCount = 32;
+// Otherwise the events would be quadratic in the connections of one process.
+constexpr size_t kMaxPredecessorCount = 16;
 
 }  // namespace
 
@@ -29,27 +28,51 @@ AttachmentId AttachmentRecorder::record_open(Attachment attachment) {
   return id;
 }
 
-void AttachmentRecorder::record_reconnection(AttachmentId id) {
+void AttachmentRecorder::record_reconnection(
+    AttachmentId id, const std::function<bool(SessionId)>& is_session_final) {
   const MapPointer map = context_.store.get_map();
   const Attachment* attachment = map->find_attachment(id);
   if (attachment == nullptr) return;
-  const auto& has_exited = context_.options.has_process_exited;
-  std::optional<uint32_t> process_id;
-  for (const Attachment* predecessor : list_predecessors(*map, *attachment)) {
-    if (predecessor->process_id == attachment->process_id ||
-        (!process_id && attachment->process_id != 0 && predecessor->process_id != 0 && has_exited &&
-         has_exited(predecessor->process_id))) {
-      process_id = predecessor->process_id;
-    }
+  const NbdOptions& options = context_.options;
+  size_t count = 0;
+  for (const Attachment* other : list_predecessors(*map, *attachment)) {
+    if (other->is_writable && !other->is_dropped && !is_session_final(other->session_id)) continue;
+    const bool has_exited = is_process_known(*other) &&
+                            other->process_namespace == options.process_namespace &&
+                            options.has_process_exited(other->process_id);
+    const bool is_settled =
+        compare_clients(*other, *attachment) == ClientMatch::kDifferent ||
+        (other->is_dropped && !(is_process_known(*other) && is_process_known(*attachment)));
+    if (is_settled && !has_exited) continue;
+    add_event().reconnections.push_back({id, other->id, has_exited});
+    if (++count == kMaxPredecessorCount) break;
   }
-  if (!process_id) return;
-  add_event().reconnections.push_back({id, *process_id});
   send_update();
 }
 
-void AttachmentRecorder::record_close(AttachmentId id, bool is_interrupted) {
-  AttachmentUpdate& update = add_event();
-  (is_interrupted ? update.interrupted_ids : update.closed_ids).push_back(id);
+void AttachmentRecorder::record_orphan(AttachmentId id) {
+  add_event().orphaned_ids.push_back(id);
+  send_update();
+}
+
+void AttachmentRecorder::record_interruption(AttachmentId id, uint32_t process_id) {
+  if (process_id != 0) interrupted_process_ids_.emplace(id, process_id);
+  add_event().interrupted_ids.push_back(id);
+  send_update();
+}
+
+void AttachmentRecorder::record_close(AttachmentId id) {
+  add_event().closed_ids.push_back(id);
+  send_update();
+}
+
+void AttachmentRecorder::handle_tick() {
+  std::erase_if(interrupted_process_ids_, [this](const auto& entry) {
+    if (context_.store.get_map()->find_attachment(entry.first) == nullptr) return true;
+    if (!context_.options.has_process_exited(entry.second)) return false;
+    record_close(entry.first);
+    return true;
+  });
   send_update();
 }
 
@@ -64,12 +87,8 @@ void AttachmentRecorder::send_update() {
 
 void AttachmentRecorder::handle_reply(const Result<AdminReply>& reply) {
   is_sending_ = false;
-  AttachmentUpdate& update = batches_.front().update;
-  if (!reply) {
-    // The update may have been applied, and only its reconnections are not idempotent.
-    if (reply.error().code == ESTALE) update.reconnections.clear();
-    return;
-  }
+  if (!reply) return;  // An update is idempotent, and the next tick repeats it.
+  const AttachmentUpdate& update = batches_.front().update;
   for (const Attachment& attachment : update.opened) pending_ids_.erase(attachment.id);
   batches_.pop_front();
   send_update();

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <deque>
+#include <functional>
+#include <map>
 #include <set>
 
 #include "nbd/session_context.hpp"
@@ -16,12 +18,17 @@ class AttachmentRecorder {
   AttachmentId record_open(Attachment attachment);
   // Once this is false, the store's map has the attachment, unless the cluster has refused it.
   [[nodiscard]] bool is_open_pending(AttachmentId id) const { return pending_ids_.contains(id); }
-  // Erases an interrupted attachment whose client has returned as attachment `id`, or has exited.
-  void record_reconnection(AttachmentId id);
-  void record_close(AttachmentId id, bool is_interrupted);
+  // Settles the predecessors of attachment `id`. `is_session_final` says whether no write of a
+  // closed session can still take effect.
+  void record_reconnection(AttachmentId id, const std::function<bool(SessionId)>& is_session_final);
+  // The client can no longer be identified, because its connection has outlived its process.
+  void record_orphan(AttachmentId id);
+  // Keeps the attachment until `process_id` has exited, or for good if that is 0.
+  void record_interruption(AttachmentId id, uint32_t process_id);
+  void record_close(AttachmentId id);
 
-  // Also repeats an update that failed, so call it periodically.
-  void send_update();
+  // Call it once per NbdOptions::check_interval.
+  void handle_tick();
 
  private:
   struct Batch {
@@ -31,11 +38,13 @@ class AttachmentRecorder {
   };
 
   AttachmentUpdate& add_event();
+  void send_update();
   void handle_reply(const Result<AdminReply>& reply);
 
   const SessionContext& context_;
   std::deque<Batch> batches_;
   std::set<AttachmentId> pending_ids_;
+  std::map<AttachmentId, uint32_t> interrupted_process_ids_;
   bool is_sending_ = false;
 };
 

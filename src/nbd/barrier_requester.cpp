@@ -88,7 +88,10 @@ bool BarrierRequester::advance_wait(const MapPointer& map, Wait& wait) {
   std::erase_if(wait.silent_times,
                 [this](const auto& entry) { return has_close_taken_effect(entry.first); });
   if (wait.silent_times.empty()) {
-    if (wait.request.sequence == 0) recorder_.record_reconnection(wait.request.attachment_id);
+    if (wait.request.sequence == 0) {
+      recorder_.record_reconnection(wait.request.attachment_id,
+                                    [this](SessionId id) { return has_close_taken_effect(id); });
+    }
     return true;
   }
   const auto is_closed = [&](SessionId id) { return map->find_session(id) == nullptr; };

@@ -42,10 +42,7 @@ MutableByteSpan NbdConnection::get_input_destination() {
                                            : MutableByteSpan();
 }
 
-void NbdConnection::handle_close(int error) {
-  releases_name_ |= error == 0 || error == ECONNRESET || error == EPIPE;
-  close();
-}
+void NbdConnection::handle_close(int /*error*/) { close(); }
 
 void NbdConnection::handle_drain() {
   progress_time_ = context_.reactor.get_time();
@@ -124,17 +121,16 @@ bool NbdConnection::negotiate(ByteSpan& input) {
   return false;
 }
 
-Attachment NbdConnection::describe_attachment() const {
-  const Export& target = negotiation_.get_export();
-  return {.host_id = context_.cluster.get_session()->context.session.host_id,
-          .volume_id = target.volume.id,
-          .export_name = target.name,
-          .is_writable = !target.is_read_only,
-          .process_id = socket_->get_remote_process_id()};
-}
-
 void NbdConnection::start_attachment() {
-  attachment_id_ = context_.cluster.get_session()->attachments.record_open(describe_attachment());
+  const Export& target = negotiation_.get_export();
+  const uint64_t process_namespace = context_.options.process_namespace;
+  process_id_ = process_namespace != 0 ? socket_->get_remote_process_id() : 0;
+  attachment_id_ = context_.cluster.get_session()->attachments.record_open(
+      {.volume_id = target.volume.id,
+       .export_name = target.name,
+       .is_writable = !target.is_read_only,
+       .process_id = process_id_,
+       .process_namespace = process_namespace});
 }
 
 // Only a committed attachment shows that the name is current, and keeps it from being reused.
@@ -143,8 +139,8 @@ bool NbdConnection::finish_negotiation(ByteSpan& input) {
   if (attachments.is_open_pending(attachment_id_)) return false;
   const MapPointer map = context_.store.get_map();
   const Attachment* attachment = map->find_attachment(attachment_id_);
-  if (const auto checked = check_export(*map, attachment == nullptr); !checked) {
-    attachments.record_close(std::exchange(attachment_id_, 0), /*is_interrupted=*/false);
+  if (const auto checked = check_export(*map, attachment); !checked) {
+    attachments.record_close(std::exchange(attachment_id_, 0));
     is_closing_ = negotiation_.refuse_export(checked.error()) == Negotiation::Step::kClose;
     return !is_closing_ && negotiate(input);
   }
@@ -153,7 +149,8 @@ bool NbdConnection::finish_negotiation(ByteSpan& input) {
 }
 
 // The name may have passed to another volume before the attachment reserved it.
-Result<void> NbdConnection::check_export(const ClusterMap& map, bool is_attachment_refused) const {
+Result<void> NbdConnection::check_export(const ClusterMap& map,
+                                         const Attachment* attachment) const {
   const Export& target = negotiation_.get_export();
   const auto volume = find_export({map, context_.cluster.get_host_name()}, target.name);
   if (!volume) return tl::unexpected(volume.error());
@@ -161,29 +158,28 @@ Result<void> NbdConnection::check_export(const ClusterMap& map, bool is_attachme
     return make_error(ENOENT, "name {:?} passed to another volume during the handshake",
                       target.name);
   }
-  if (is_opened_before_recovery(**volume, find_client_open_version(map, describe_attachment()))) {
-    return make_error(EACCES,
-                      "a loss of volume {:?} was accepted since this client first opened it; stop "
-                      "the client, and run 'symblock volume detach' with the name",
-                      target.name);
+  if (attachment == nullptr) {
+    return make_error(ENOSPC,
+                      "cannot attach volume {:?}: its grant has just changed, or there are {} "
+                      "attachments, or {} of this host; 'symblock volume detach' erases "
+                      "interrupted ones",
+                      target.name, kMaxAttachmentCount, kMaxHostAttachmentCount);
   }
-  if (!is_attachment_refused) return {};
+  // An open attachment counts too, because its server may not have noticed that it has ended.
+  const Attachment& first = find_first_attachment(map, *attachment, ClientMatch::kPossible);
+  if (!is_opened_before_recovery(**volume, get_open_version(first))) return {};
   return make_error(
-      ENOSPC,
-      "cannot attach volume {:?}: its grant has just changed, or there are {} "
-      "attachments, or {} of this host; 'symblock volume detach' erases interrupted ones",
-      target.name, kMaxAttachmentCount, kMaxHostAttachmentCount);
+      EACCES,
+      "a loss of volume {:?} was accepted since a client opened it that may be this one; {}",
+      target.name, describe_detachment(map, first));
 }
 
 void NbdConnection::start_transmission(const Attachment& attachment, size_t unconsumed_size) {
   const Export& target = negotiation_.get_export();
   NbdSession& session = *context_.cluster.get_session();
   // A process that reconnects has had the volume open since its previous connection.
-  MapVersion open_version = target.volume.open_version;
-  if (attachment.process_id != 0) {
-    open_version =
-        std::min(open_version, find_client_open_version(*context_.store.get_map(), attachment));
-  }
+  const MapVersion open_version = get_open_version(
+      find_first_attachment(*context_.store.get_map(), attachment, ClientMatch::kCertain));
   open_volume_ =
       context_.cluster.get_open_volume_reporter().add_open_volume(target.volume.id, open_version);
   const auto order =
@@ -197,6 +193,7 @@ void NbdConnection::start_transmission(const Attachment& attachment, size_t unco
   if (is_rule_enabled("nbd.revoke_early_input")) {
     order->revoke_input(unconsumed_size + socket_->measure_undelivered_input());
   }
+  check_process();
   negotiation_.accept_export();
   const auto close_connection = [this](bool is_revoked) {
     if (is_revoked) {
@@ -210,7 +207,7 @@ void NbdConnection::start_transmission(const Attachment& attachment, size_t unco
   transmission_.emplace(*socket_, target, attachment, session, context_.pool, order,
                         close_connection, context_.metrics);
   if (target.is_read_only) {
-    session.attachments.record_reconnection(attachment_id_);
+    session.attachments.record_reconnection(attachment_id_, [](SessionId /*id*/) { return false; });
   } else {
     session.barrier_requester.start_barrier(attachment, order);
   }
@@ -221,20 +218,31 @@ void NbdConnection::end_attachment_if_closed() {
   if (transmission_ && transmission_->has_unfinished_requests()) return;
   NbdSession& session = *context_.cluster.get_session();
   session.barrier_requester.cancel_barrier(attachment_id_);
-  session.attachments.record_close(std::exchange(attachment_id_, 0),
-                                   transmission_ && !releases_name_);
+  const AttachmentId id = std::exchange(attachment_id_, 0);
+  // Only NBD_CMD_DISC shows that a client that has used the volume will not reconnect.
+  if (transmission_ && !is_closing_)
+    return session.attachments.record_interruption(id, process_id_);
+  session.attachments.record_close(id);
+}
+
+// A client such as nbd-client passes its socket on, and another process may then reconnect for it.
+void NbdConnection::check_process() {
+  if (process_id_ == 0 || !context_.options.has_process_exited(process_id_)) return;
+  if (socket_->poll_peer_check() != PeerState::kOpen) return;
+  process_id_ = 0;
+  context_.cluster.get_session()->attachments.record_orphan(attachment_id_);
 }
 
 bool NbdConnection::transmit(ByteSpan& input) {
   const Transmission::Step step = transmission_->consume_input(input);
   if (step == Transmission::Step::kAbort) close();
   is_closing_ = step == Transmission::Step::kClose;
-  releases_name_ = is_closing_;
   return step == Transmission::Step::kNeedsInput;
 }
 
 void NbdConnection::check_timeouts() {
   if (socket_ == nullptr) return end_attachment_if_closed();
+  if (transmission_) check_process();
   const Timestamp now = context_.reactor.get_time();
   if (!transmission_) {
     const bool is_denied = needs_map_ && context_.cluster.is_denied_since(handshake_start_time_);

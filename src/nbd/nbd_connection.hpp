@@ -60,10 +60,11 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   bool finish_negotiation(ByteSpan& input);
   bool transmit(ByteSpan& input);
 
-  [[nodiscard]] Attachment describe_attachment() const;
   void start_attachment();
-  [[nodiscard]] Result<void> check_export(const ClusterMap& map, bool is_attachment_refused) const;
+  [[nodiscard]] Result<void> check_export(const ClusterMap& map,
+                                          const Attachment* attachment) const;
   void start_transmission(const Attachment& attachment, size_t unconsumed_size);
+  void check_process();
   void end_attachment_if_closed();
 
   void consume_backlog();
@@ -79,7 +80,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   size_t backlog_position_ = 0;
   uint64_t fetch_number_ = 0;       // Of the negotiation's newest map fetch.
   AttachmentId attachment_id_ = 0;  // From the choice of an export until the last request's end.
-  bool releases_name_ = false;      // Otherwise the close leaves an interrupted attachment.
+  uint32_t process_id_ = 0;         // Of the client, if it is known.
   bool needs_map_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;  // Ignores input, and closes once everything is answered.

@@ -28,7 +28,7 @@ void NbdSession::handle_barrier(const BarrierMessage& message) {
 }
 
 void NbdSession::handle_tick() {
-  attachments.send_update();
+  attachments.handle_tick();
   barrier_requester.handle_tick();
   report_checksum_failures();
 }

@@ -161,6 +161,8 @@ def test_the_loss_of_all_caches_is_accepted_per_volume(start_cluster):
     cluster.run_command("recover", "--accept-data-loss", expected_status=2)
     assert_read_fails(cluster, "first")
     cluster.run_command("recover", "first", "--accept-data-loss")
+    # The agent may have been killed before it recorded the last disconnection.
+    cluster.run_command("volume", "detach", "first", expected_status=None)
     recovered_data = open_disk(cluster, "first").read(4 * MIB)
     assert set(find_different_blocks(recovered_data, destaged_data)).isdisjoint(
         find_different_blocks(recovered_data, dirty_data))

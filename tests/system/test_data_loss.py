@@ -103,6 +103,10 @@ def test_recover_refuses_until_an_attached_host_has_gone(start_cluster, detachme
         disk.handle.shutdown()
     cluster.run_command("recover", "--all", "--accept-data-loss")
     cluster.start()
+    if detachment == "crash":
+        with pytest.raises(nbd.Error, match="policy"):
+            open_disk(cluster, "disk")
+        cluster.run_command("volume", "detach", "disk")
     assert len(open_disk(cluster, "disk").read(4 * MIB)) == 4 * MIB
 
 
@@ -181,6 +185,9 @@ def test_connections_and_handles_from_before_a_loss_get_errors(start_cluster, li
         with expect_error(errno.EIO, "opened before a loss"):
             send_request()
     host.close()
+    with pytest.raises(nbd.Error, match="policy"):
+        open_disk(cluster, "disk")
+    handle.shutdown()
 
     host = Host(library, config_path)
     assert host.read(0, BLOCK_SIZE) != block

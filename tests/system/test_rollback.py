@@ -60,6 +60,7 @@ def assert_loss_keeps_contents(cluster, expected):
         assert_read_fails(cluster, "disk", offset + BLOCK_SIZE)
     assert cluster.get_status()["health"] == "offline"
     cluster.run_command("recover", "disk", "--accept-data-loss", "--ignore-attached")
+    cluster.run_command("volume", "detach", "disk", expected_status=None)
     cluster.wait_for_health()
     assert_contents(cluster, "disk", expected)
 

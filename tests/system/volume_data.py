@@ -65,8 +65,10 @@ def assert_contents(cluster, volume_name, expected, node_name="agent"):
 
 
 def assert_read_fails(cluster, volume_name, offset=0):
+    disk = open_disk(cluster, volume_name)
     with pytest.raises(nbd.Error) as raised:
-        open_disk(cluster, volume_name).read(BLOCK_SIZE, offset)
+        disk.read(BLOCK_SIZE, offset)
+    disk.handle.shutdown()
     assert raised.value.errnum == errno.EIO
 
 

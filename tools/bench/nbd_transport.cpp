@@ -26,6 +26,13 @@ class NbdTransport final : public Transport {
   NbdTransport(FileDescriptor epoll, std::vector<std::string> server_uris)
       : epoll_(std::move(epoll)), server_uris_(std::move(server_uris)) {}
 
+  // Without NBD_CMD_DISC, the names of the exports would stay reserved.
+  ~NbdTransport() override {
+    for (const Export& target : exports_) {
+      if (target.handle) nbd_aio_disconnect(target.handle.get(), 0);
+    }
+  }
+
   // Blocks until the export is open.
   Result<void> add_export(const std::string& volume_name, size_t server_index) {
     Export& target = exports_.emplace_back();

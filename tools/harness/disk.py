@@ -1,5 +1,6 @@
 """A volume opened through NBD, with a timeout on every request."""
 
+import contextlib
 import time
 
 import nbd
@@ -10,11 +11,19 @@ MAX_REQUEST_SIZE = 1 << 20
 POLL_TIMEOUT_MILLISECONDS = 100
 
 
+class DisconnectingHandle(nbd.NBD):  # type: ignore[misc]
+    def __del__(self) -> None:
+        """Without NBD_CMD_DISC, the cluster would expect this client to reconnect."""
+        with contextlib.suppress(nbd.Error):
+            self.aio_disconnect()
+        super().__del__()
+
+
 class Disk:
     """A failed request raises nbd.Error, whose errnum attribute is the errno value."""
 
     def __init__(self, uri: str) -> None:
-        self.handle = nbd.NBD()
+        self.handle = DisconnectingHandle()
         # Leaves the validation of requests to the server.
         self.handle.set_strict_mode(0)
         self.handle.connect_uri(uri)

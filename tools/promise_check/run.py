@@ -10,12 +10,13 @@ import math
 import random
 import sys
 import time
+from pathlib import Path
 from typing import Any
 
 from fault_campaign.faults import choose_victims
 from fault_campaign.slice_mover import SliceMover
 from fault_campaign.target import Target
-from harness import wait_until
+from harness import Cluster, wait_until
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS
 from promise_check.administration import FILLER_NAME, repeat_command, stop_and_destroy_caches
 from promise_check.checker import Violation, check_history
@@ -46,6 +47,17 @@ class RunOptions:
 
 def log_event(text: str) -> None:
     print(f"{time.monotonic():.3f} ({time.strftime('%T')}) {text}", file=sys.stderr, flush=True)
+
+
+def connect_nbd(cluster_directory: Path, server_uri: str, volume_names: list[str]) -> NbdConnection:
+    """A host that is refused after an accepted loss is detached, and returns as a new client."""
+    try:
+        return NbdConnection(server_uri, volume_names)
+    except ConnectionError as error:
+        if "policy" in str(error):
+            Cluster(cluster_directory).run_command("volume", "detach", *volume_names,
+                                                   expected_status=None)
+        raise
 
 
 class Run:
@@ -106,8 +118,8 @@ class Run:
         recorders.append(Recorder("persistent", open_queues, queue_depth=max(24, 4 * queue_count),
                                   mean_session_seconds=math.inf))
         for name in ("agent", "controller-2"):
-            connect = functools.partial(NbdConnection, self.target.get_node(name).nbd_uri,
-                                        self.volume_names)
+            connect = functools.partial(connect_nbd, self.target.directory,
+                                        self.target.get_node(name).nbd_uri, self.volume_names)
             recorders.append(Recorder(f"nbd-{name}", connect, is_nbd=True))
         for index, recorder in enumerate(recorders, 1):
             self.hosts.append(HostProcess(recorder, self.volumes, self.options.seed, index,

@@ -25,6 +25,14 @@ class AttachmentTest : public testing::Test, public MapBuilder {
     return {.id = id, .volume_id = 1, .export_name = "disk", .is_writable = is_writable};
   }
 
+  static Attachment make_process_attachment(AttachmentId id, uint32_t process_id,
+                                            bool is_writable = true) {
+    Attachment attachment = make_attachment(id, is_writable);
+    attachment.process_id = process_id;
+    attachment.process_namespace = 1;
+    return attachment;
+  }
+
   // Returns the error code of `transition`.
   int apply_transition(const auto& transition, const auto&... arguments) {
     int code = 0;
@@ -63,7 +71,7 @@ TEST_F(AttachmentTest, NameIsReservedForItsVolumeUntilTheClientCloses) {
 
 TEST_F(AttachmentTest, DetachErasesOnlyInterruptedAttachments) {
   EXPECT_EQ(apply_transition(delete_volumes, Names{"disk"}), 0);
-  EXPECT_EQ(apply_transition(detach_interrupted_clients, Names{"disk"}), 0);
+  EXPECT_EQ(apply_transition(detach_interrupted_clients, Names{"disk"}), EBUSY);
   restart_agent();
   EXPECT_EQ(apply_transition(detach_interrupted_clients, Names{"disk", "missing"}), ENOENT);
   EXPECT_EQ(create_disk(), EBUSY);
@@ -72,12 +80,36 @@ TEST_F(AttachmentTest, DetachErasesOnlyInterruptedAttachments) {
 }
 
 TEST_F(AttachmentTest, ReconnectionReplacesOneInterruptedAttachment) {
-  EXPECT_EQ(apply_update({.opened = {make_attachment(2)}, .interrupted_ids = {1, 2}}), 0);
-  EXPECT_EQ(apply_update({.opened = {make_attachment(3), make_attachment(4, false)},
-                          .reconnections = {{.id = 3}, {.id = 4}, {.id = 3, .process_id = 9}},
-                          .closed_ids = {3, 4}}),
+  EXPECT_EQ(apply_update({.opened = {make_process_attachment(2, 9), make_process_attachment(3, 9)},
+                          .closed_ids = {1},
+                          .interrupted_ids = {2, 3}}),
             0);
+  const MapVersion first_version = get_map().version;
+  EXPECT_EQ(
+      apply_update({.opened = {make_process_attachment(4, 9), make_process_attachment(5, 9, false),
+                               make_process_attachment(6, 10)},
+                    .reconnections = {{4, 2}, {4, 3}, {5, 3}, {6, 3}}}),
+      0);
+  EXPECT_FALSE(get_map().attachments->contains(2));
+  EXPECT_TRUE(get_map().attachments->contains(3));
+  EXPECT_EQ(get_open_version(*get_map().find_attachment(4)), first_version);
+}
+
+TEST_F(AttachmentTest, UnknownClientsLeaveOnlyTheirOldestAttachment) {
+  for (AttachmentId id = 2; id < 6; ++id) {
+    restart_agent();
+    EXPECT_EQ(apply_update({.opened = {make_attachment(id)}, .reconnections = {{id, id - 1}}}), 0);
+  }
+  EXPECT_EQ(apply_update({.interrupted_ids = {5}}), 0);
   EXPECT_EQ(get_map().attachments->size(), 1U);
+  EXPECT_TRUE(get_map().attachments->contains(1));
+}
+
+TEST_F(AttachmentTest, ProcessOfAnotherNamespaceMayBeTheSameClient) {
+  Attachment other = make_process_attachment(3, 10);
+  EXPECT_EQ(compare_clients(make_process_attachment(2, 9), other), ClientMatch::kDifferent);
+  ++other.process_namespace;
+  EXPECT_EQ(compare_clients(make_process_attachment(2, 9), other), ClientMatch::kPossible);
 }
 
 TEST_F(AttachmentTest, SessionChangesOnlyItsOwnAttachmentsOfGrantedVolumes) {

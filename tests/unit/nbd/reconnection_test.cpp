@@ -228,8 +228,10 @@ TEST_F(ReconnectionTest, OnlyAnInterruptedClientKeepsTheFormerName) {
   send_write(client, 'b');
   EXPECT_EQ(client.receive_simple_error(), 0U);
   EXPECT_EQ(read_first_byte(), 'b');
-  client.close();
-  EXPECT_TRUE(world.run_until([&] { return cluster.get_map()->attachments->empty(); }));
+  client.send_command(kCommandDisconnect, 0, 0);
+  world.run_for(1s);
+  // Over TCP, the second client need not have been the first one.
+  EXPECT_EQ(cluster.get_map()->attachments->size(), 1U);
 }
 
 TEST_F(ReconnectionTest, HandshakeBesideAStaleControllerOpensTheCurrentVolume) {

@@ -1,0 +1,19 @@
+# A client that closed its connection came back to another volume
+
+The manual listed this as not covered, and an independent test of the clients showed it for a
+[connection that was opened without etcd](nbd-stale-handshake.md).
+
+Any close by the client erased its attachment, and so released the name. But QEMU and the kernel also
+close a connection in order to reconnect. They send `NBD_CMD_DISC` only when they detach, so now only
+that erases the attachment. After any other end it stays until the process has exited or, if that is
+unknown, until `volume detach`. A connection that outlives the process that opened it makes its client unknown,
+because the process that reconnects for it is another one.
+
+The cost is a `volume detach` before the name of a killed TCP client's volume is reused. `bench` and
+the test harness now send `NBD_CMD_DISC`.
+
+The same tester found that `volume detach` succeeded without effect if the client's agent was dead
+too, since its session is still open. It now fails, and names `session close`.
+
+Tests, in `test_nbd_returning_clients.py`: `test_tcp_client_that_only_closes_keeps_its_name_beside_other_clients`,
+`test_running_unix_client_that_only_closes_keeps_its_name` and `test_detach_names_the_session_of_a_dead_agent`.

@@ -1,0 +1,157 @@
+"""NBD clients that may return after their name was to be reused, or after an accepted loss."""
+
+import contextlib
+import os
+import socket
+import struct
+import subprocess
+import sys
+from urllib.parse import urlsplit
+
+import nbd
+import pytest
+
+from harness import wait_until
+from harness.disk import Disk
+from host_agent import run_agent
+from test_data_loss import lose_all_caches
+from volume_data import BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, create_filled_volume, open_disk, run_tool
+
+CONNECT_PROGRAM = "import socket, sys; socket.socket(fileno=0).connect(sys.argv[1])"
+CRASH_PROGRAM = """
+import nbd, os, sys
+handles = [nbd.NBD() for _ in range(4)]
+for handle in handles:
+    handle.connect_uri(sys.argv[1])
+print(flush=True)
+sys.stdin.read()
+os._exit(0)
+"""
+
+
+def exchange_handshake(client):
+    client.sendall(struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"disk"))
+    assert len(client.recv(18 + 10, socket.MSG_WAITALL)) == 18 + 10
+
+
+def close_without_disconnect(client):
+    client.shutdown(socket.SHUT_WR)
+    assert client.recv(1) == b""
+
+
+@contextlib.contextmanager
+def run_crashing_client(uri):
+    with subprocess.Popen([sys.executable, "-c", CRASH_PROGRAM, uri], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"\n"
+        yield
+
+
+def reuse_name(cluster, expected_status=0):
+    return cluster.run_command("volume", "create", "disk", "--size", MIB,
+                               expected_status=expected_status)
+
+
+def assert_name_reserved_until_detach(cluster):
+    cluster.run_command("volume", "rename", "disk", "old")
+    assert "volume detach disk" in reuse_name(cluster, expected_status=1).stderr
+    cluster.run_command("volume", "detach", "disk")
+    reuse_name(cluster)
+
+
+def test_tcp_client_that_only_closes_keeps_its_name_beside_other_clients(cluster):
+    cluster.create_volume("disk", MIB)
+    address = urlsplit(cluster.get_node("agent").nbd_uri)
+    with socket.create_connection((address.hostname, address.port)) as client:
+        exchange_handshake(client)
+        close_without_disconnect(client)
+    run_tool("qemu-io", "--format=raw", "--cmd", "write 0 4k", cluster.get_volume_uri("disk"))
+    assert_name_reserved_until_detach(cluster)
+
+
+@pytest.mark.parametrize("connector", ["client", "exited_process"])
+def test_running_unix_client_that_only_closes_keeps_its_name(cluster, connector):
+    cluster.create_volume("disk", MIB)
+    config_path = cluster.create_host("host", "disk")
+    socket_path = os.fspath(config_path.with_suffix(".sock"))
+    with run_agent(config_path), socket.socket(socket.AF_UNIX) as client:
+        if connector == "client":
+            client.connect(socket_path)
+        else:
+            subprocess.run([sys.executable, "-c", CONNECT_PROGRAM, socket_path], stdin=client,
+                           check=True)
+        exchange_handshake(client)
+        close_without_disconnect(client)
+        assert_name_reserved_until_detach(cluster)
+
+
+@pytest.mark.parametrize("does_agent_restart", [False, True])
+def test_exited_unix_client_releases_its_name(cluster, does_agent_restart):
+    cluster.create_volume("disk", MIB)
+    config_path = cluster.create_host("host", "disk")
+    with contextlib.ExitStack() as agent:
+        uri = agent.enter_context(run_agent(config_path))("disk")
+        with run_crashing_client(uri):
+            if does_agent_restart:
+                agent.close()
+        if does_agent_restart:
+            agent.enter_context(run_agent(config_path))
+            run_tool("qemu-io", "--format=raw", "--cmd", "write 0 4k", uri)
+        cluster.run_command("volume", "rename", "disk", "old")
+        wait_until(lambda: reuse_name(cluster, None).returncode == 0, "the name to be released")
+
+
+def test_detach_names_the_session_of_a_dead_agent(cluster):
+    cluster.create_volume("disk", MIB)
+    with run_agent(cluster.create_host("host", "disk")) as get_uri:
+        disk = Disk(get_uri("disk"))
+        disk.read(BLOCK_SIZE)
+    result = cluster.run_command("volume", "detach", "disk", expected_status=1)
+    assert "'symblock session close' for \"host\"" in result.stderr
+    cluster.run_command("session", "close", "host")
+    assert_name_reserved_until_detach(cluster)
+
+
+def test_tcp_client_that_was_away_during_a_recovery_cannot_reconnect(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    disk = open_disk(cluster, "disk", "controller-1")
+    disk.write(b"x" * BLOCK_SIZE)
+    lose_all_caches(cluster)
+    cluster.run_command("recover", "--all", "--accept-data-loss")
+    with pytest.raises(nbd.Error, match="policy"):
+        open_disk(cluster, "disk", "controller-1")
+    cluster.run_command("volume", "detach", "disk")
+    assert open_disk(cluster, "disk", "controller-1").read(BLOCK_SIZE) != b"x" * BLOCK_SIZE
+
+
+def test_client_outside_the_agents_pid_namespace_cannot_reconnect_after_a_recovery(start_cluster):
+    prefix = ["unshare", "--user", "--map-root-user", "--pid", "--kill-child"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("this machine does not allow a PID namespace")
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    with run_agent(cluster.create_host("host", "disk"), prefix=prefix) as get_uri:
+        disk = Disk(get_uri("disk"))
+        disk.write(b"x" * BLOCK_SIZE)
+        cluster.run_command("session", "close", "host")
+        lose_all_caches(cluster)
+        cluster.run_command("recover", "--all", "--accept-data-loss")
+        with pytest.raises(nbd.Error, match="policy"):
+            Disk(get_uri("disk"))
+
+
+def test_recover_refuses_while_a_process_that_has_reconnected_twice_is_attached(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    config_path = cluster.create_host("host", "disk")
+    with run_agent(config_path) as get_uri:
+        disks = [Disk(get_uri("disk"))]
+    lose_all_caches(cluster)
+    wait_until(lambda: cluster.get_status()["slices"]["without_home"] == 0, "every slice's home")
+    for _ in range(2):
+        with run_agent(config_path) as get_uri:
+            disks.append(Disk(get_uri("disk")))
+            result = cluster.run_command("recover", "--all", "--accept-data-loss",
+                                         expected_status=1)
+            assert "volume 'disk': host" in result.stderr

@@ -34,7 +34,7 @@ ControlContext::ControlContext(Reactor& reactor, MapStore& store, MapDatabase& d
       hooks(std::move(hooks)),
       messenger(reactor, store, make_identity(this->node, options), handler,
                 {.damaged_frame_count = &damaged_frame_count}),
-      proposer(reactor, store, database, this->options),
+      proposer(reactor, store, database, this->options, this->node.incarnation),
       tick_time_(reactor.get_time()),
       shard_progress_(metrics.size()) {
   record_planner_state(false);

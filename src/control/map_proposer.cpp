@@ -9,6 +9,7 @@
 #include "map/loss_transitions.hpp"
 #include "map/map_check.hpp"
 #include "map/map_format.hpp"
+#include "map/map_lineage.hpp"
 
 namespace symblock {
 namespace {
@@ -21,8 +22,12 @@ constexpr int kStallTimeout = 10;  // In failure timeouts.
 }  // namespace
 
 MapProposer::MapProposer(Reactor& reactor, MapStore& store, MapDatabase& database,
-                         const ControlOptions& options)
-    : reactor_(reactor), store_(store), database_(database), options_(options) {}
+                         const ControlOptions& options, uint64_t incarnation)
+    : reactor_(reactor),
+      store_(store),
+      database_(database),
+      options_(options),
+      incarnation_(incarnation) {}
 
 void MapProposer::propose(Transition transition, Urgency urgency, Callback callback) {
   proposals_.push_back({std::move(transition), urgency, std::move(callback), reactor_.get_time()});
@@ -151,6 +156,7 @@ void MapProposer::append_batch() {
     return;
   }
   exempt_unaffected_volumes(editor);
+  record_proposer(editor, incarnation_);
   // Every node would refuse such a version, and nothing could follow it.
   if (const auto result = check_map_structure(editor.get_map(), base.get()); !result) {
     fail_check(result.error().message.c_str(), __FILE__, __LINE__);

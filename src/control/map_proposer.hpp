@@ -24,7 +24,7 @@ class MapProposer {
 
   // All references outlive the proposer.
   MapProposer(Reactor& reactor, MapStore& store, MapDatabase& database,
-              const ControlOptions& options);
+              const ControlOptions& options, uint64_t incarnation);
 
   // Retries until `transition` is committed or returns an error, and then runs `callback`, if set.
   // After an unknown outcome the transition may run on a map that already includes it.
@@ -73,6 +73,7 @@ class MapProposer {
   MapStore& store_;
   MapDatabase& database_;
   const ControlOptions& options_;
+  uint64_t incarnation_;
 
   std::deque<Proposal> proposals_;
   size_t batch_size_ = 0;  // The leading proposals that the newest append includes.

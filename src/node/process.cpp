@@ -1,7 +1,6 @@
 #include "node/process.hpp"
 
 #include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <systemd/sd-daemon.h>
@@ -16,6 +15,7 @@
 #include "base/machine_resources.hpp"
 #include "base/resource_shortage.hpp"
 #include "node/crash_guard.hpp"
+#include "node/log_sink.hpp"
 
 namespace symblock {
 namespace {
@@ -34,7 +34,7 @@ sigset_t get_termination_signals() {
 }  // namespace
 
 void configure_logging(std::string_view node_name) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(std::string(node_name)));
+  spdlog::set_default_logger(spdlog::create<NonBlockingSink>(std::string(node_name)));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%f %n %l: %v");
   spdlog::set_level(spdlog::level::info);
   spdlog::cfg::load_env_levels();
@@ -48,7 +48,7 @@ Result<void> initialize_process(std::string_view node_name, uint16_t control_por
   std::signal(SIGXFSZ, SIG_IGN);  // A write past the file size limit fails with EFBIG instead.
   const sigset_t signals = get_termination_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return start_crash_guard(control_port);
+  return start_crash_guard(control_port).map([] { spdlog::flush_every(std::chrono::seconds(1)); });
 }
 
 void register_as_io_flusher() {

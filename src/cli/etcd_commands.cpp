@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "cli/cluster_destage.hpp"
 #include "cli/command.hpp"
@@ -46,11 +47,11 @@ void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
   }
   ClusterConnection connection(make_client_config(config));
   const MapPointer map = connection.fetch_map();
-  const auto is_staying = [&](const EtcdConfig& member) {
-    return member.name != name && is_running(member) &&
-           !is_machine_shutting_down(*map, member.address);
-  };
-  if (std::ranges::count_if(config.etcd_members, is_staying) >= quorum) return;
+  std::vector<std::string> absent_names{name};
+  for (const EtcdConfig& member : config.etcd_members) {
+    if (is_machine_shutting_down(*map, member.address)) absent_names.push_back(member.name);
+  }
+  if (std::cmp_greater_equal(count_linked_members(config, absent_names), quorum)) return;
   print_message(fmt::format("etcd has no quorum without {}, so the cluster stops.", name));
   destage_cluster(connection);
 }
@@ -62,6 +63,9 @@ void check_member_stop(const ClusterConfig& config, const std::string& name) {
   if (member_count - absent_names.size() < get_quorum_size(member_count)) {
     throw CommandError("do not stop {}: etcd has no quorum without {}", name,
                        format_name_list(absent_names));
+  }
+  if (count_linked_members(config, absent_names) < get_quorum_size(member_count)) {
+    throw CommandError("do not stop {}: the other members cannot reach each other", name);
   }
   fmt::print("etcd keeps its quorum without {}.\n", name);
 }

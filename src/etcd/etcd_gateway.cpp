@@ -107,13 +107,12 @@ EtcdGateway::EtcdGateway(const Credential& node_credential, std::stop_token stop
   configure_tls(handle, issue_tls_identity(node_credential));
 }
 
-Result<Json> EtcdGateway::post_request(const std::string& member_url, std::string_view method,
-                                       const Json& request, Duration timeout) {
-  const std::string body = request.dump();
+Result<std::string> EtcdGateway::post_text(const std::string& member_url, std::string_view path,
+                                           const std::string& body, Duration timeout) {
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
   Transfer transfer{.stop_token = stop_token_};
   CURL* handle = handle_.get();
-  curl_easy_setopt(handle, CURLOPT_URL, fmt::format("{}/v3/{}", member_url, method).c_str());
+  curl_easy_setopt(handle, CURLOPT_URL, fmt::format("{}/{}", member_url, path).c_str());
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, body.c_str());
   curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout_ms));
@@ -132,13 +131,20 @@ Result<Json> EtcdGateway::post_request(const std::string& member_url, std::strin
                       transfer.socket_error != 0 ? describe_system_error(transfer.socket_error)
                                                  : curl_easy_strerror(code));
   }
+  return std::move(transfer.response);
+}
+
+Result<Json> EtcdGateway::post_request(const std::string& member_url, std::string_view method,
+                                       const Json& request, Duration timeout) {
+  const auto text = post_text(member_url, fmt::format("v3/{}", method), request.dump(), timeout);
+  if (!text) return tl::unexpected(text.error());
   long status = 0;
-  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
-  Json response = Json::parse(transfer.response, nullptr, /*allow_exceptions=*/false);
+  curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
+  Json response = Json::parse(*text, nullptr, /*allow_exceptions=*/false);
   if (status != 200 || !get_field(response, "/header").is_object()) {
     return make_error(status == 404 ? ENOENT : EIO,
                       "etcd at {} answered {} with HTTP status {}: {:.200}", member_url, method,
-                      status, transfer.response);
+                      status, *text);
   }
   return response;
 }

@@ -42,6 +42,9 @@ class EtcdGateway {
   // other error the request may take effect.
   Result<Json> post_request(const std::string& member_url, std::string_view method,
                             const Json& request, Duration timeout);
+  // The same for any path, and returns the response's body whatever its HTTP status.
+  Result<std::string> post_text(const std::string& member_url, std::string_view path,
+                                const std::string& body, Duration timeout);
   // Posts make_linearizable_read().
   Result<Json> probe_quorum(const std::string& member_url, Duration timeout);
 

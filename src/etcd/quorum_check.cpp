@@ -1,5 +1,9 @@
 #include "etcd/quorum_check.hpp"
 
+#include <algorithm>
+#include <map>
+#include <ranges>
+
 #include "etcd/etcd_gateway.hpp"
 
 namespace symblock {
@@ -20,6 +24,35 @@ std::vector<std::string> list_members_outside_quorum(const ClusterConfig& config
     if (!response) names.push_back(member.name);
   }
   return names;
+}
+
+size_t count_linked_members(const ClusterConfig& config,
+                            const std::vector<std::string>& absent_names) {
+  EtcdGateway gateway(config.credential);
+  std::map<uint64_t, std::string> metrics_by_id;
+  for (const EtcdConfig& member : config.etcd_members) {
+    if (std::ranges::count(absent_names, member.name) != 0) continue;
+    const std::string url = get_client_url(member);
+    const auto status =
+        gateway.post_request(url, "maintenance/status", Json::object(), kRequestTimeout);
+    const auto metrics = gateway.post_text(url, "metrics", "", kRequestTimeout);
+    if (!status || !metrics) continue;
+    metrics_by_id[std::stoull(get_string_field(*status, "/header/member_id"))] = *metrics;
+  }
+  const auto is_active = [&](uint64_t local_id, uint64_t remote_id) {
+    const std::string line = fmt::format(
+        R"(etcd_network_active_peers{{Local="{:x}",Remote="{:x}"}} 1)", local_id, remote_id);
+    return metrics_by_id[local_id].find(line) != std::string::npos;
+  };
+  const auto ids = std::views::keys(metrics_by_id);
+  size_t max_count = 0;
+  for (const uint64_t id : ids) {
+    const auto is_linked = [&](uint64_t other_id) {
+      return other_id == id || (is_active(id, other_id) && is_active(other_id, id));
+    };
+    max_count = std::max<size_t>(max_count, std::ranges::count_if(ids, is_linked));
+  }
+  return max_count;
 }
 
 }  // namespace symblock

@@ -23,6 +23,10 @@ Nothing is renewed. Two clients are certainly the same, certainly different, or 
 The same tester found that `recover` did not refuse under a process that had reconnected twice. The
 first reconnection erased the only record of its age. The successor now inherits it as `first_version`.
 
+`host delete` erased the host's attachments, so QEMU returned unnoticed after the host was created
+again (same tester). They now stay, and match the clients of any host
+(`AttachmentTest.ClientOfADeletedHostMayReturnAsAnotherHosts`).
+
 ## Cost
 
 After an accepted loss, a host whose TCP client or `nbd-client` ended without disconnecting needs

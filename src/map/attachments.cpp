@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <limits>
 #include <set>
 
 #include "base/test_hooks.hpp"
@@ -9,6 +10,16 @@
 
 namespace symblock {
 namespace {
+
+constexpr HostId kDeletedHostId = std::numeric_limits<HostId>::max();
+
+void erase_attachments(MapEditor& editor, const std::function<bool(const Attachment&)>& predicate) {
+  std::vector<AttachmentId> ids;
+  for (const auto& [id, attachment] : *editor.get_map().attachments) {
+    if (predicate(attachment)) ids.push_back(id);
+  }
+  for (const AttachmentId id : ids) editor.erase_attachment(id);
+}
 
 // A host must not reserve a name by which it could not open the volume.
 bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& attachment) {
@@ -27,10 +38,17 @@ bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& 
 void add_attachments(MapEditor& editor, const Session& session,
                      std::span<const Attachment> attachments) {
   const ClusterMap& map = editor.get_map();
-  size_t host_count = std::ranges::count(std::views::values(*map.attachments), session.host_id,
-                                         &Attachment::host_id);
+  // The interrupted attachments must leave room for their clients' reconnections.
+  size_t host_count = 0;
+  size_t open_count = 0;
+  for (const auto& [id, attachment] : *map.attachments) {
+    if (attachment.host_id != session.host_id) continue;
+    ++host_count;
+    if (!is_interrupted(map, attachment)) ++open_count;
+  }
   for (Attachment attachment : attachments) {
-    if ((session.host_id != 0 && host_count >= kMaxHostAttachmentCount) ||
+    if ((session.host_id != 0 &&
+         (open_count >= kMaxHostAttachmentCount || host_count >= 2 * kMaxHostAttachmentCount)) ||
         map.attachments->size() >= kMaxAttachmentCount ||
         map.attachments->contains(attachment.id) ||
         !is_export_allowed(map, session.host_id, attachment)) {
@@ -43,6 +61,7 @@ void add_attachments(MapEditor& editor, const Session& session,
     attachment.first_version = 0;
     editor.put_attachment(attachment);
     ++host_count;
+    ++open_count;
   }
 }
 
@@ -97,6 +116,7 @@ std::vector<const Attachment*> list_attachments(const ClusterMap& map, VolumeId 
 
 std::string get_client_name(const ClusterMap& map, const Attachment& attachment) {
   if (const Host* host = map.find_host(attachment.host_id)) return host->name;
+  if (attachment.host_id == kDeletedHostId) return "a deleted host";
   const Session* session = map.find_session(attachment.session_id);
   return session != nullptr ? session->owner_name : "administrator";
 }
@@ -113,7 +133,9 @@ std::vector<const Attachment*> list_predecessors(const ClusterMap& map,
 }
 
 ClientMatch compare_clients(const Attachment& left, const Attachment& right) {
-  if (left.host_id != right.host_id) return ClientMatch::kDifferent;
+  if (left.host_id != right.host_id && std::max(left.host_id, right.host_id) != kDeletedHostId) {
+    return ClientMatch::kDifferent;
+  }
   if (!is_process_known(left) || !is_process_known(right) ||
       left.process_namespace != right.process_namespace) {
     return ClientMatch::kPossible;
@@ -216,12 +238,12 @@ Result<void> detach_interrupted_clients(MapEditor& editor, std::span<const std::
   return {};
 }
 
-void erase_attachments(MapEditor& editor, const std::function<bool(const Attachment&)>& predicate) {
-  std::vector<AttachmentId> ids;
+void disown_attachments(MapEditor& editor, HostId host_id) {
+  std::vector<Attachment> disowned;
   for (const auto& [id, attachment] : *editor.get_map().attachments) {
-    if (predicate(attachment)) ids.push_back(id);
+    if (attachment.host_id == host_id) disowned.emplace_back(attachment).host_id = kDeletedHostId;
   }
-  for (const AttachmentId id : ids) editor.erase_attachment(id);
+  for (const Attachment& attachment : disowned) editor.put_attachment(attachment);
 }
 
 }  // namespace symblock

@@ -72,6 +72,7 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
 // Fails with ENOENT if a name is neither a volume's nor an attachment's, and with EBUSY if the
 // names have attachments, but no interrupted one.
 Result<void> detach_interrupted_clients(MapEditor& editor, std::span<const std::string> names);
-void erase_attachments(MapEditor& editor, const std::function<bool(const Attachment&)>& predicate);
+// The host's clients may return as those of any host, so their attachments stay until a detach.
+void disown_attachments(MapEditor& editor, HostId host_id);
 
 }  // namespace symblock

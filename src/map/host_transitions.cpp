@@ -95,7 +95,7 @@ Result<void> rekey_host(MapEditor& editor, std::string_view name) {
 Result<void> delete_host(MapEditor& editor, std::string_view name) {
   return get_host(editor.get_map(), name).map([&](const Host* host) {
     close_host_sessions(editor, host->id);
-    erase_attachments(editor, [&](const Attachment& entry) { return entry.host_id == host->id; });
+    disown_attachments(editor, host->id);
     editor.erase_host(host->id);
   });
 }

@@ -138,8 +138,18 @@ void BarrierRequester::handle_map() {
   }
 }
 
+void BarrierRequester::fetch_map() {
+  if (std::exchange(is_fetching_, true)) return;
+  context_.submit_request({.operation = AdminOperation::kFetchMap},
+                          [this](const Result<AdminReply>& reply) {
+                            is_fetching_ = false;
+                            has_fetched_ = reply.has_value();
+                          });
+}
+
 void BarrierRequester::handle_tick() {
   handle_map();
+  const bool has_fetched = std::exchange(has_fetched_, false);
   const MapPointer map = context_.store.get_map();
   for (auto& [attachment_id, wait] : waits_) {
     send_requests(*map, wait);
@@ -147,13 +157,16 @@ void BarrierRequester::handle_tick() {
     const bool has_held_write =
         wait.request.sequence != 0 || (order != nullptr && order->has_held_write());
     for (auto& [id, silent_time] : wait.silent_times) {
-      if (context_.admin_client.is_connected()) silent_time += context_.options.check_interval;
       const Session* session = map->find_session(id);
       // The failure detector evicts controllers, but knows no agents.
-      if (session == nullptr || session->owner_node != 0 || is_closing_ || !has_held_write ||
-          silent_time < context_.options.agent_timeout) {
-        continue;
-      }
+      if (session == nullptr || session->owner_node != 0 || !has_held_write) continue;
+      // This server or its relay may be the one that is cut off, so most of the silence counts only
+      // while the relay reaches etcd.
+      const bool needs_fetch = silent_time >= context_.options.agent_timeout / 4;
+      if (needs_fetch) fetch_map();
+      if (needs_fetch && !has_fetched) continue;
+      silent_time += context_.options.check_interval;
+      if (is_closing_ || silent_time < context_.options.agent_timeout) continue;
       spdlog::warn("closing session {:#x} of the unresponsive agent {:?}, which has volume {} open",
                    id, session->owner_name, wait.request.volume_id);
       close_sessions(map, {id});

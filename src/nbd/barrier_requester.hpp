@@ -48,6 +48,7 @@ class BarrierRequester {
   void send_requests(const ClusterMap& map, const Wait& wait) const;
   // Returns whether the wait has ended.
   bool advance_wait(const MapPointer& map, Wait& wait);
+  void fetch_map();
   void close_sessions(MapPointer map, std::vector<SessionId> ids);
   [[nodiscard]] bool has_close_taken_effect(SessionId id) const;
 
@@ -61,6 +62,8 @@ class BarrierRequester {
   decltype(ClusterMap::sessions) selected_sessions_;
   MapPointer fenced_map_;  // No write of a session that it has closed can take effect.
   bool is_closing_ = false;
+  bool is_fetching_ = false;
+  bool has_fetched_ = false;  // Since the last tick.
 };
 
 }  // namespace symblock::nbd

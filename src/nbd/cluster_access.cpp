@@ -53,7 +53,7 @@ void ClusterAccess::maintain_session() {
     session_.reset();
     handle_session_close_();
   }
-  if (is_request_pending_) return;
+  if (is_request_pending_ || reactor_.get_time() < retry_time_) return;
 
   const Node* owner = nullptr;
   if (!options_.owner_node_name.empty()) {
@@ -112,8 +112,11 @@ void ClusterAccess::submit(AdminRequest request,
         is_request_pending_ = false;
         if (reply) {
           handle_success(*reply);
-          maintain_session();
-        } else if (std::exchange(last_failure_, reply.error().message) != reply.error().message) {
+          return maintain_session();
+        }
+        // The refusal may have made a map version, which must not cause the next attempt.
+        retry_time_ = reactor_.get_time() + options_.check_interval;
+        if (std::exchange(last_failure_, reply.error().message) != reply.error().message) {
           spdlog::warn("cannot open an NBD session: {}", last_failure_);
         }
       });

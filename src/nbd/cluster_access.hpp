@@ -78,6 +78,7 @@ class ClusterAccess {
   Timestamp denial_time_{};
   std::string fetch_failure_;  // Empty if the last fetch succeeded.
   std::string last_failure_;
+  Timestamp retry_time_{};  // No session request is sent earlier.
   std::unique_ptr<Registration> map_subscription_;
 };
 

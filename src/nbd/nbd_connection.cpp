@@ -25,7 +25,6 @@ NbdConnection::NbdConnection(const ThreadContext& context, std::unique_ptr<Conne
 }
 
 void NbdConnection::handle_input(ByteSpan bytes) {
-  progress_time_ = context_.reactor.get_time();
   if (is_closing_) return;
   if (backlog_.empty() && !is_input_paused_) {
     const bool needs_input = consume_input(bytes);
@@ -204,8 +203,8 @@ void NbdConnection::start_transmission(const Attachment& attachment, size_t unco
     }
     close();
   };
-  transmission_.emplace(*socket_, target, attachment, session, context_.pool, order,
-                        close_connection, context_.metrics);
+  transmission_.emplace(*socket_, target, attachment, session, context_.pool, context_.host_budget,
+                        order, close_connection, context_.metrics);
   if (target.is_read_only) {
     session.attachments.record_reconnection(attachment_id_, [](SessionId /*id*/) { return false; });
   } else {
@@ -254,9 +253,12 @@ void NbdConnection::check_timeouts() {
     close();
   } else if (!transmission_->is_waiting_for_client()) {
     progress_time_ = now;
-  } else if (context_.pool.is_exhausted() &&
+  } else if (transmission_->is_memory_exhausted() &&
              now - progress_time_ >= context_.options.stall_timeout) {
     record_probe("nbd.stall_timeout");
+    context_.record_refusal(
+        fmt::format("a client of {:?} stalled with memory that other requests wait for",
+                    negotiation_.get_export().name));
     close();
   }
 }

@@ -28,6 +28,7 @@ struct ThreadContext {
   WriteOrder::Registry& write_orders;
   ClusterAccess& cluster;
   RequestPool& pool;
+  MemoryBudget* host_budget;         // See RequestPool::Account.
   WaitingList& waiting_connections;  // Their owner calls resume after each batch.
   RequestMetrics& metrics;
   std::function<void(std::string reason)> record_refusal;
@@ -85,7 +86,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   bool is_input_paused_ = false;
   bool is_closing_ = false;  // Ignores input, and closes once everything is answered.
   Timestamp handshake_start_time_;
-  Timestamp progress_time_;  // Of the last input or drained output.
+  Timestamp progress_time_;  // When it last drained its output, or held no memory for its client.
 };
 
 }  // namespace symblock::nbd

@@ -30,23 +30,36 @@ namespace {
 // Per thread and tick, so that a client cannot flood the log.
 constexpr size_t kMaxLoggedReasonCount = 64;
 
+// A host of NbdOptions::client_hosts has this fraction of max_thread_bytes as its own budget.
+constexpr uint64_t kHostBudgetDivisor = 4;
+
 // The clients that act as one host. They have their own session, so a fence affects only them.
 struct ClientGroup {
   ClientGroup(Reactor& reactor, NbdServer::SharedState& state, const std::string& host_name,
               nbd::RequestPool& pool, nbd::WaitingList& waiting_connections,
               RequestMetrics& metrics, std::function<void(std::string)> record_refusal)
-      : cluster(reactor, state.store, state.options, host_name, state.startups.at(host_name),
+      : budget(state.options.max_thread_bytes / kHostBudgetDivisor),
+        cluster(reactor, state.store, state.options, host_name, state.startups.at(host_name),
                 state.write_orders, metrics,
                 [this] {
                   connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_bound_to_session));
                 }),
-        context{reactor, state.store,         state.options, state.write_orders,       cluster,
-                pool,    waiting_connections, metrics,       std::move(record_refusal)} {
+        context{reactor,
+                state.store,
+                state.options,
+                state.write_orders,
+                cluster,
+                pool,
+                host_name == state.own_host_name ? nullptr : &budget,
+                waiting_connections,
+                metrics,
+                std::move(record_refusal)} {
     cluster.handle_tick();
   }
 
   void remove_finished() { connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_finished)); }
 
+  nbd::MemoryBudget budget;
   std::list<nbd::NbdConnection> connections;
   nbd::ClusterAccess cluster;  // Destroyed before the connections, whose requests it refers to.
   const nbd::ThreadContext context;

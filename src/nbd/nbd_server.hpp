@@ -42,8 +42,8 @@ struct NbdOptions {
   Duration handshake_timeout = std::chrono::seconds(30);
   // After this time, a fetch of the map is repeated.
   Duration map_fetch_timeout = std::chrono::seconds(3);
-  // While a request waits for max_thread_bytes, a connection is closed if its client has neither
-  // continued a write nor read its replies for this long.
+  // While a request waits for memory, a connection is closed if its client has neither
+  // finished sending a write nor read its replies for this long.
   Duration stall_timeout = std::chrono::seconds(30);
   // Another agent's session is closed if it holds up a write and is silent for this long.
   Duration agent_timeout = std::chrono::seconds(5);

@@ -8,8 +8,6 @@ namespace {
 
 // Every connection may use this much, whatever the others hold.
 constexpr uint64_t kReservedBytes = uint64_t{128} << 10;
-// Every volume may use this fraction of the total limit, until twice that limit is in use.
-constexpr uint64_t kVolumeReserveDivisor = 64;
 // Unused buffers are kept up to this fraction of the total limit.
 constexpr uint64_t kUnusedDivisor = 4;
 
@@ -19,38 +17,29 @@ RequestPool::~RequestPool() {
   for (RequestList& requests : unused_) requests.clear_and_dispose(std::default_delete<Request>());
 }
 
-// The requests of other volumes may hold the whole limit until a pool node returns.
-bool RequestPool::is_within_volume_reserve(const Account& account, uint32_t capacity) const {
-  const auto entry = volume_bytes_.find(account.volume_id);
-  return (entry == volume_bytes_.end() ||
-          entry->second + capacity <= max_total_bytes_ / kVolumeReserveDivisor) &&
-         total_bytes_ + capacity <= 2 * max_total_bytes_;
-}
-
 void RequestPool::add_usage(const Account& account, int64_t size) {
   if (size == 0) return;
-  total_bytes_ += size;
-  auto& volume_bytes = volume_bytes_[account.volume_id];
-  volume_bytes += size;
-  if (volume_bytes == 0) volume_bytes_.erase(account.volume_id);
+  budget_.add_usage(account.volume_id, size);
+  if (account.host_budget != nullptr) account.host_budget->add_usage(account.volume_id, size);
+}
+
+void RequestPool::cancel_wait(const Account& account) {
+  budget_.cancel_wait(&account);
+  if (account.host_budget != nullptr) account.host_budget->cancel_wait(&account);
 }
 
 bool RequestPool::admit_request(const Account& account, uint32_t capacity) {
   const uint64_t account_bytes = account.request_bytes + account.output_bytes;
   if (account_bytes != 0 && account_bytes + capacity > max_account_bytes_) return false;
-  if (account_bytes + capacity > kReservedBytes && !is_within_volume_reserve(account, capacity)) {
-    if (first_waiter_ != nullptr) return false;
-    if (total_bytes_ != 0 && total_bytes_ + capacity > max_total_bytes_) {
-      first_waiter_ = &account;
-      return false;
-    }
-  }
-  return true;
+  if (account_bytes + capacity <= kReservedBytes) return true;
+  return (account.host_budget == nullptr ||
+          account.host_budget->admit_request(&account, account.volume_id, capacity)) &&
+         budget_.admit_request(&account, account.volume_id, capacity);
 }
 
 Request* RequestPool::acquire_request(Account& account, uint32_t size) {
   const uint32_t capacity = std::bit_ceil(std::max(size, kBlockSize));
-  if (first_waiter_ == &account) first_waiter_ = nullptr;
+  cancel_wait(account);
   if (!admit_request(account, capacity)) return nullptr;
   account.request_bytes += capacity;
   add_usage(account, capacity);
@@ -92,7 +81,7 @@ void RequestPool::set_output_size(Account& account, uint64_t size) {
 
 void RequestPool::close_account(Account& account) {
   set_output_size(account, 0);
-  if (first_waiter_ == &account) first_waiter_ = nullptr;
+  cancel_wait(account);
 }
 
 }  // namespace symblock::nbd

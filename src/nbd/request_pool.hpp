@@ -1,7 +1,6 @@
 // The memory of one thread's NBD requests: its limits, and its reuse.
 #pragma once
 
-#include <tsl/robin_map.h>
 #include <boost/intrusive/list.hpp>
 
 #include <array>
@@ -9,9 +8,9 @@
 #include <memory>
 #include <vector>
 
-#include "base/hash.hpp"
 #include "client/block_request.hpp"
 #include "nbd/barrier.hpp"
+#include "nbd/memory_budget.hpp"
 #include "nbd/protocol.hpp"
 
 namespace symblock::nbd {
@@ -34,38 +33,42 @@ class RequestPool {
   // One connection's share: the buffers of its requests, and its unsent replies.
   struct Account {
     VolumeId volume_id = 0;
+    MemoryBudget* host_budget = nullptr;  // Null if the host may use the whole limit.
     uint64_t request_bytes = 0;
     uint64_t output_bytes = 0;
   };
 
   RequestPool(uint64_t max_account_bytes, uint64_t max_total_bytes)
-      : max_account_bytes_(max_account_bytes), max_total_bytes_(max_total_bytes) {}
+      : max_account_bytes_(max_account_bytes),
+        max_total_bytes_(max_total_bytes),
+        budget_(max_total_bytes) {}
   RequestPool(const RequestPool&) = delete;
   RequestPool& operator=(const RequestPool&) = delete;
   ~RequestPool();
 
   // Returns a request with a buffer of at least `size` bytes. If it returns null, the account asks
-  // again with the same size, or closes. Either limit admits one request of any size.
+  // again with the same size, or closes. Each limit admits one request of any size.
   Request* acquire_request(Account& account, uint32_t size);
   void release_request(Account& account, Request& request);
   void set_output_size(Account& account, uint64_t size);
   void close_account(Account& account);
 
-  // Whether some account is waiting for memory that others hold.
-  [[nodiscard]] bool is_exhausted() const { return first_waiter_ != nullptr; }
+  // Whether some account is waiting for memory that `account` may hold.
+  [[nodiscard]] bool is_exhausted(const Account& account) const {
+    return budget_.is_exhausted() ||
+           (account.host_budget != nullptr && account.host_budget->is_exhausted());
+  }
 
  private:
-  [[nodiscard]] bool is_within_volume_reserve(const Account& account, uint32_t capacity) const;
   void add_usage(const Account& account, int64_t size);
+  void cancel_wait(const Account& account);
   bool admit_request(const Account& account, uint32_t capacity);
 
   const uint64_t max_account_bytes_;
   const uint64_t max_total_bytes_;
-  uint64_t total_bytes_ = 0;
+  MemoryBudget budget_;
   uint64_t unused_bytes_ = 0;
-  tsl::robin_map<VolumeId, uint64_t, IntegerHash> volume_bytes_;  // The parts of total_bytes_.
-  const Account* first_waiter_ = nullptr;  // Goes first, so that long requests do not starve.
-  std::array<RequestList, 32> unused_;     // By the logarithm of the capacity.
+  std::array<RequestList, 32> unused_;  // By the logarithm of the capacity.
 };
 
 }  // namespace symblock::nbd

@@ -9,7 +9,7 @@
 namespace symblock::nbd {
 
 Transmission::Transmission(Connection& output, const Export& target, const Attachment& attachment,
-                           NbdSession& session, RequestPool& pool,
+                           NbdSession& session, RequestPool& pool, MemoryBudget* host_budget,
                            std::shared_ptr<WriteOrder> order,
                            std::function<void(bool is_revoked)> close_connection,
                            RequestMetrics& metrics)
@@ -17,6 +17,7 @@ Transmission::Transmission(Connection& output, const Export& target, const Attac
       export_(target),
       client_(session.client),
       pool_(pool),
+      account_{.volume_id = target.volume.id, .host_budget = host_budget},
       order_(std::move(order)),
       gate_(session.context.reactor, output, attachment, *order_, session.barrier_requester,
             started_requests_, *this),

@@ -28,7 +28,8 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   // `close_connection` runs when the session was closed, or with `is_revoked` when a write of
   // another connection may have overtaken the next one of this connection.
   Transmission(Connection& output, const Export& target, const Attachment& attachment,
-               NbdSession& session, RequestPool& pool, std::shared_ptr<WriteOrder> order,
+               NbdSession& session, RequestPool& pool, MemoryBudget* host_budget,
+               std::shared_ptr<WriteOrder> order,
                std::function<void(bool is_revoked)> close_connection, RequestMetrics& metrics);
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~Transmission() override;
@@ -49,6 +50,7 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   [[nodiscard]] bool is_waiting_for_client() const {
     return payload_length_ != 0 || account_.output_bytes != 0;
   }
+  [[nodiscard]] bool is_memory_exhausted() const { return pool_.is_exhausted(account_); }
 
  private:
   [[nodiscard]] bool is_write_held() const;
@@ -68,7 +70,7 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   const Export export_;
   Client& client_;
   RequestPool& pool_;
-  RequestPool::Account account_{.volume_id = export_.volume.id};
+  RequestPool::Account account_;
   const std::shared_ptr<WriteOrder> order_;
   RequestList started_requests_;  // Includes the writes that wait in gate_.
   WriteGate gate_;

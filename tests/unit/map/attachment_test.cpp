@@ -145,6 +145,20 @@ TEST_F(AttachmentTest, HostCannotExceedItsLimit) {
   }
   EXPECT_EQ(apply_update(change), 0);
   EXPECT_EQ(get_map().attachments->size(), kMaxHostAttachmentCount);
+  restart_agent();
+  EXPECT_EQ(apply_update({.opened = {make_attachment(UINT64_MAX)}}), 0);
+  EXPECT_TRUE(get_map().attachments->contains(UINT64_MAX));
+}
+
+TEST_F(AttachmentTest, ClientOfADeletedHostMayReturnAsAnotherHosts) {
+  EXPECT_EQ(apply_transition(delete_host, "host"), 0);
+  EXPECT_EQ(apply_transition(create_host, "host"), 0);
+  EXPECT_EQ(apply_transition(grant_volumes, "host", Names{"disk"}, GrantMode::kExclusive), 0);
+  restart_agent();
+  EXPECT_EQ(apply_update({.opened = {make_attachment(2)}}), 0);
+  EXPECT_EQ(
+      find_first_attachment(get_map(), *get_map().find_attachment(2), ClientMatch::kPossible).id,
+      1U);
 }
 
 }  // namespace

@@ -135,6 +135,23 @@ TEST_F(ReconnectionTest, UnresponsiveAgentLosesOnlyTheSessionThatHoldsUpAWrite) 
   EXPECT_EQ(cluster.get_map()->sessions->size(), session_count - 1);
 }
 
+TEST_F(ReconnectionTest, ServerWhoseRelayIsCutOffClosesNoAgentsSession) {
+  RawClient& agent_client = open_export();
+  cluster.is_relaying = false;
+  RawClient& client = connect_to_second_server();
+  cluster.ignored_operations = {AdminOperation::kFetchMap, AdminOperation::kCloseSessions};
+  const size_t session_count = cluster.get_map()->sessions->size();
+  send_write(client, 'b');
+  world.run_for(3 * options.agent_timeout);
+  cluster.is_relaying = true;
+  cluster.ignored_operations.clear();
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  world.run_for(options.agent_timeout);
+  ASSERT_EQ(cluster.get_map()->sessions->size(), session_count);
+  send_write(agent_client, 'a');
+  EXPECT_EQ(agent_client.receive_simple_error(), 0U);
+}
+
 TEST_F(ReconnectionTest, AgentWhoseWriteIsSlowKeepsItsSession) {
   RawClient& old_client = open_export();
   cluster.choose_status = fake::hold_request;

@@ -247,6 +247,20 @@ TEST_F(TransmissionTest, StalledClientCannotStarveOthers) {
   EXPECT_TRUE(stalled.wait_for_close());
 }
 
+TEST_F(TransmissionTest, SingleBytesDoNotExtendTheStallTimeout) {
+  options.max_thread_bytes = kExtentSize;
+  RawClient& slow = open_export();
+  RawClient& active = open_export();
+  slow.send_command(kCommandWrite, 0, kExtentSize);
+  world.run_for(1s);
+  active.send_command(kCommandRead, 0, kExtentSize);
+  for (int index = 0; index < 6; ++index) {
+    slow.send("x");
+    world.run_for(options.stall_timeout / 5);
+  }
+  EXPECT_EQ(active.get_received_size(), sizeof(SimpleReply) + kExtentSize);
+}
+
 TEST_F(TransmissionTest, WaitingWritesLeaveMemoryForOtherVolumes) {
   options.max_thread_bytes = kExtentSize;
   cluster.create_volume("other", kVolumeSize);

@@ -254,6 +254,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   }
   // Until a ping that has overtaken it, the request waited in the shard and not in the network.
   congestion_.record_reply(tick_ - std::max(attempt.sent_tick, link.answered_ping_tick));
+  const bool was_half_full = link.outstanding_cost > kMaxConnectionCost / 2;
   release_attempt(attempt);
   send_waiting(link, flow);
   // Such a flow equals a new one, and each map version visits all flows (journal/long-steps.md).
@@ -262,6 +263,12 @@ bool Router::handle_message(Channel& channel, const Message& message) {
     link.flows.erase_flow(flow);
   }
   if (operation == nullptr) return true;
+  // The home has returned a write that waits for the pool, and so probably for a new map.
+  if (was_half_full && reply->status == IoStatus::kRetry && link.get_shard() == operation->home &&
+      map_->version == operation->sent_map_version) {
+    defer(*operation, 10 * silence_ticks_);
+    return true;
+  }
   if (reply->is_range_hot != 0 || !hot_ranges_.empty()) [[unlikely]] {
     hot_ranges_.record_reply(operation->get_range(), reply->is_range_hot != 0);
   }

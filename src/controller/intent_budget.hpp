@@ -1,6 +1,7 @@
-// Limits a shard's intents to a share of its cache, because control blocks cannot be evicted.
+// Limits a shard's intents to a share of the caches, because control blocks cannot be evicted.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <set>
 
@@ -10,7 +11,23 @@ namespace symblock {
 
 class IntentBudget {
  public:
-  explicit IntentBudget(size_t slot_count) : max_count_(slot_count / kSlotsPerIntent + 1) {}
+  explicit IntentBudget(size_t slot_count) : slot_count_(slot_count) {}
+
+  // The smallest cache may have a copy of every slice, and so the locks of all shards' intents.
+  void handle_map(const ClusterMap& map) {
+    size_t min_slot_count = slot_count_;
+    size_t shard_count = 0;
+    for (const auto& [id, node] : *map.nodes) {
+      if (node.role != NodeRole::kController) continue;
+      shard_count += node.shard_count;
+      if (node.shard_capacity != 0 && is_rule_enabled("limit_intents_by_smallest_cache")) {
+        min_slot_count = std::min(min_slot_count, node.shard_capacity / kBlockSize);
+      }
+    }
+    max_count_ =
+        1 + std::min(slot_count_ / kSlotsPerIntent,
+                     min_slot_count / kSlotsPerForeignIntent / std::max<size_t>(shard_count, 1));
+  }
 
   // Returns whether `request` may start an intent. The last free one is reserved for the oldest
   // request that was refused, or a busy home would take each that it frees. Intents that wait for
@@ -38,8 +55,11 @@ class IntentBudget {
 
  private:
   static constexpr size_t kSlotsPerIntent = 128;
+  // With up to 36 cells each, twice the limit of intents takes less than a quarter of a cache.
+  static constexpr size_t kSlotsPerForeignIntent = 5;
 
-  size_t max_count_;
+  size_t slot_count_;
+  size_t max_count_ = 1;
   std::multiset<VolumeId> volume_ids_;  // One entry per intent.
   const Request* reserving_request_ = nullptr;
 };

@@ -373,6 +373,11 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
     if (const auto outcome = check_overwrite(request)) return *outcome;
   }
   if (const auto first_block = find_unwritable_extent(request)) {
+    // Beyond that it waits in its host, so that other volumes can still use the connection.
+    if (home_.shard.router.is_connection_half_full(request.reply) &&
+        is_rule_enabled("return_waiting_requests")) {
+      return finish_request(request, IoStatus::kRetry);
+    }
     return wait_in_group(request, needs_disks(request) ? kReplicas : kReplicasOrDirtyMark,
                          *first_block);
   }

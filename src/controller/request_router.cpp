@@ -485,6 +485,7 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
   };
   map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes), update_volume);
   if (previous == nullptr || previous->nodes != map.nodes) {
+    context_.intent_budget.handle_map(map);
     max_forwarded_bytes_ =
         kShardBudget / std::max<size_t>(map.list_up_nodes(NodeRole::kController).size(), 1);
   }

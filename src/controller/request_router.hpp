@@ -84,6 +84,11 @@ class RequestRouter final : public ScheduledRequestHandler {
            is_rule_enabled("refuse_before_copy");
   }
   [[nodiscard]] size_t get_held_bytes(const Channel& channel) const;
+  // Whether the unanswered requests of a host's connection leave less than half of its credit.
+  [[nodiscard]] bool is_connection_half_full(const ReplyTarget& target) const {
+    const auto entry = requesters_.find(target.channel_id);
+    return entry != requesters_.end() && entry->second.cost > kMaxConnectionCost / 2;
+  }
   [[nodiscard]] bool is_connected(const ReplyTarget& target) const {
     return requesters_.contains(target.channel_id);
   }

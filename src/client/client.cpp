@@ -275,6 +275,24 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     }
   }
 
+  // The cluster fails only the first flush after a write was damaged, and that may be another
+  // handle's, or one whose NBD client never got the reply. So each handle fails one of its own.
+  int report_write_damage(const BlockRequest& flush, int error) {
+    const MapPointer map = store_.get_map();
+    const Volume* volume = map->find_volume(flush.volume.id);
+    // An NBD client outlasts the session. A library's handle may be used with ever new queues.
+    const MapVersion open_version =
+        std::max(flush.volume.open_version,
+                 needs_barriers_ ? get_opening_version(router_.get_session_id()) : 0);
+    if ((error != 0 && error != EIO) || volume == nullptr ||
+        volume->damage_version <= open_version) {
+      return error;
+    }
+    MapVersion& reported_version = reported_damage_[{volume->id, flush.volume.open_version}];
+    return std::exchange(reported_version, volume->damage_version) == volume->damage_version ? error
+                                                                                             : EIO;
+  }
+
   void finish_operation(ClientOperation& operation, int error) {
     BlockRequest& request = *std::exchange(operation.request, nullptr);
     unused_.push_front(operation);
@@ -286,6 +304,9 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     if (progress.error == 0) issue_remaining_operations(request);
     if (progress.operation_count != 0) return;
     cursors_.erase(&request);
+    if (request.type == RequestType::kFlush && !operation.is_barrier) {
+      progress.error = report_write_damage(request, progress.error);
+    }
     request.handler->handle_completion(request, progress.error);
   }
 
@@ -294,6 +315,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   bool needs_barriers_;
   std::map<VolumeId, Barrier> barriers_;
   std::set<VolumeId> writable_volumes_;  // Their barriers have completed.
+  // The Volume::damage_version for which a flush has failed, by volume and open_version.
+  std::map<std::pair<VolumeId, MapVersion>, MapVersion> reported_damage_;
   std::map<const BlockRequest*, ExtentCursor> cursors_;
   std::deque<ClientOperation> operations_;  // Grows to the highest concurrency seen.
   OperationList unused_;

@@ -118,3 +118,20 @@ def test_a_flush_fails_for_a_block_that_is_damaged_in_both_caches(cluster, data,
     disk.write(data)
     disk.wait_for_request(disk.handle.aio_flush())
     assert_contents(cluster, "disk", data)
+
+
+def test_a_flush_of_each_open_connection_fails_once(cluster, data):
+    corrupt_cached_block(cluster, cluster.locate_offset("disk", 0)["mirrors"][0], data, 1)
+    disks = [open_disk(cluster, "disk", name) for name in ("controller-1", "agent")]
+    for disk in disks:
+        with pytest.raises(nbd.Error) as raised:
+            disk.wait_for_request(disk.handle.aio_flush())
+        assert raised.value.errnum == errno.EIO
+        disk.wait_for_request(disk.handle.aio_flush())
+
+
+def test_a_change_to_write_through_reports_a_damaged_write(cluster, data):
+    corrupt_cached_block(cluster, cluster.locate_offset("disk", 0)["mirrors"][0], data, 1)
+    result = cluster.run_command("volume", "set", "disk", "--policy", "write-through",
+                                 expected_status=1)
+    assert "was damaged in every cache" in result.stderr

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/test_hooks.hpp"
 #include "control/node_messages.hpp"
 #include "control/node_selection.hpp"
 #include "map/mark_transitions.hpp"
@@ -12,6 +13,9 @@ namespace {
 
 // Volumes that become idle between two checks share their map versions.
 constexpr int kChecksPerIdleTimeout = 8;
+// Map versions never wrap around, and last 34 years at one per second. So after a burst of this
+// size, marks get this many versions per idle timeout, or per its default if that is shorter.
+constexpr int kChangesPerIdleTimeout = 30;
 
 std::vector<VolumeId> list_ids(const std::set<VolumeId>& ids) { return {ids.begin(), ids.end()}; }
 
@@ -28,7 +32,7 @@ void MarkMaintainer::record_written_volumes(const std::vector<VolumeId>& ids) {
   for (const VolumeId id : ids) {
     const Volume* volume = map->find_volume(id);
     if (volume == nullptr) continue;
-    if (needs_mark(*volume)) requested_ids_.insert(id);
+    if (needs_mark(*volume)) unconfirmed_ids_.insert(id);
     write_times_[id] = context_.get_running_time();
     idle_ids_.erase(id);
   }
@@ -60,6 +64,7 @@ void MarkMaintainer::handle_tick() {
       now >= next_collection_time_ && !context_.can_rely_on_planner()) {
     collect_stored_versions();
   }
+  if (!unconfirmed_ids_.empty() && now >= next_confirmation_time_) confirm_controllers();
   const bool has_changes =
       !requested_ids_.empty() || !idle_ids_.empty() ||
       (oldest_clearing_version_ != 0 && oldest_clearing_version_ <= stored_version_);
@@ -73,6 +78,23 @@ void MarkMaintainer::forward_written_volumes() {
   if (context_.is_planner()) return;
   send_encoded(context_.get_channel(context_.get_planner_id()), MessageType::kWrittenVolumes,
                WrittenVolumes{ids});
+}
+
+// A controller that the map lists as up may have lost its cache already. That loss would be
+// declared after the new mark, and so affect a volume that had no data in the cache.
+void MarkMaintainer::confirm_controllers() {
+  next_confirmation_time_ = Timestamp::max();
+  const auto handle_replies = [this, ids = std::exchange(unconfirmed_ids_, {})](
+                                  const std::vector<NodeMetrics>& replies) {
+    const bool is_confirmed =
+        std::ranges::includes(replies, list_up_node_ids(*context_.get_map(), NodeRole::kController),
+                              {}, &NodeMetrics::node) ||
+        !is_rule_enabled("control.confirm_before_marking");
+    (is_confirmed ? requested_ids_ : unconfirmed_ids_).insert(ids.begin(), ids.end());
+    next_confirmation_time_ = context_.get_running_time() + context_.options.mark_interval;
+  };
+  collector_.collect_metrics(list_up_node_ids(*context_.get_map(), NodeRole::kController),
+                             handle_replies);
 }
 
 void MarkMaintainer::find_idle_volumes() {
@@ -105,6 +127,16 @@ void MarkMaintainer::collect_stored_versions() {
   });
 }
 
+void MarkMaintainer::schedule_next_proposal(bool has_committed) {
+  const Timestamp now = context_.get_running_time();
+  const Duration period =
+      std::min(context_.options.mark_idle_timeout, ControlOptions().mark_idle_timeout);
+  if (has_committed) {
+    sustained_time_ = std::max(sustained_time_, now) + period / kChangesPerIdleTimeout;
+  }
+  next_proposal_time_ = std::max(now + context_.options.mark_interval, sustained_time_ - period);
+}
+
 void MarkMaintainer::propose_changes() {
   is_proposing_ = true;
   // The inputs are read at each run, since a proposal may outlast an outage of the database.
@@ -118,13 +150,13 @@ void MarkMaintainer::propose_changes() {
     if (editor.get_edit_count() == edit_count) return make_error(EALREADY, "no mark can change");
     return {};
   };
-  context_.proposer.propose(
-      transition, Urgency::kBatched, [this, proposed_ids](const Result<void>&) {
-        is_proposing_ = false;
-        next_proposal_time_ = context_.get_running_time() + context_.options.mark_interval;
-        for (const VolumeId id : *proposed_ids) requested_ids_.erase(id);
-        idle_ids_.clear();
-      });
+  context_.proposer.propose(transition, Urgency::kBatched,
+                            [this, proposed_ids](const Result<void>& result) {
+                              is_proposing_ = false;
+                              schedule_next_proposal(result.has_value());
+                              for (const VolumeId id : *proposed_ids) requested_ids_.erase(id);
+                              idle_ids_.clear();
+                            });
 }
 
 }  // namespace symblock

@@ -26,8 +26,10 @@ class MarkMaintainer {
 
  private:
   void forward_written_volumes();
+  void confirm_controllers();
   void find_idle_volumes();
   void collect_stored_versions();
+  void schedule_next_proposal(bool has_committed);
   void propose_changes();
 
   ControlContext& context_;
@@ -36,6 +38,8 @@ class MarkMaintainer {
   // Only on the planner, for the marked volumes: the last report of a write, or else the time at
   // which this planner first saw the mark.
   std::map<VolumeId, Timestamp> write_times_;
+  // They need a mark, once every controller has answered a request that follows their report.
+  std::set<VolumeId> unconfirmed_ids_;
   // The inputs of the next proposal.
   std::set<VolumeId> requested_ids_;
   std::set<VolumeId> idle_ids_;
@@ -49,7 +53,10 @@ class MarkMaintainer {
   bool is_proposing_ = false;
   Timestamp next_idle_check_time_{};
   Timestamp next_collection_time_{};
+  Timestamp next_confirmation_time_{};
   Timestamp next_proposal_time_{};
+  // The time by which the past changes would have been made at the sustained rate.
+  Timestamp sustained_time_{};
 };
 
 }  // namespace symblock

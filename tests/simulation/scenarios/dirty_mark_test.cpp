@@ -205,6 +205,25 @@ TEST(DirtyMarks, WriteBetweenAPowerFailureAndItsDeclaredLossDoesNotMarkTheVolume
   });
 }
 
+TEST(DirtyMarks, WriteBetweenAPowerFailureAndTheEvictionsDoesNotMarkTheVolume) {
+  run_scenario("control.confirm_before_marking", [](Scenario& scenario) {
+    const NodeId planner = scenario.get_map()->list_up_nodes(NodeRole::kController).front()->id;
+    while (has_copy_on_node(scenario.get_slice(), planner)) {
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+    }
+    scenario.write(0);
+    clear_mark(scenario);
+    const std::array holders{&scenario.get_home(), &scenario.get_mirror()};
+    for (SimulatedNode* holder : holders) holder->cut_power();
+    scenario.submit(0, kWrite, kNextBlock);
+    for (const SimulatedNode* holder : holders) scenario.wait_for_eviction(*holder);
+    scenario.start_all();
+    scenario.wait_for_redundancy();
+    check_no_loss(scenario);
+    scenario.finish_scenario();
+  });
+}
+
 TEST(DirtyMarks, ChangeToWriteThroughStoresEarlierWrites) {
   run_scenario("", [](Scenario& scenario) {
     scenario.write(0, kBlock, 2);

@@ -60,7 +60,7 @@ SYMBLOCK_API void symblock_close_cluster(symblock_cluster* cluster);
 /* Fails with -ENOENT if there is no volume `name`, and with -EACCES if the client file is a host's
  * that has no such grant. The handle follows the volume through renames, and never refers to a
  * later volume of the same name. Once an operator accepts a loss of the volume's data, requests
- * through older handles fail with -EIO. */
+ * through older handles fail with -EIO. Fails with -EBUSY while the volume is being deleted. */
 SYMBLOCK_API int symblock_open_volume(symblock_cluster* cluster, const char* name,
                                       symblock_volume** volume, symblock_error* error);
 /* Asks the cluster for the current size in bytes. Requests may use the new range afterward. */

@@ -1,49 +1,56 @@
 #include "cli/attached_hosts.hpp"
 
-#include <algorithm>
+#include <cerrno>
 #include <thread>
 
-#include "cli/command_error.hpp"
 #include "map/data_loss.hpp"
 
 namespace symblock {
 namespace {
 
-std::map<VolumeId, AttachedHosts> query_controllers(ClusterConnection& connection,
-                                                    const std::set<VolumeId>& volume_ids) {
-  const AdminReply reply =
-      require_success(connection.send_request({.operation = AdminOperation::kGetMetrics}));
-  const MapPointer map = connection.get_map();
-  std::map<VolumeId, AttachedHosts> hosts;
-  for (const NodeMetrics& metrics : reply.metrics) {
-    for (const auto& [host_name, open_volume] : metrics.open_volumes) {
-      const Volume* volume = map->find_volume(open_volume.volume_id);
-      if (volume == nullptr || !volume_ids.contains(volume->id)) continue;
-      hosts[volume->id].names.insert(host_name);
-      if (is_opened_before_loss(*map, *volume, open_volume.open_version)) {
-        hosts[volume->id].pre_loss_names.insert(host_name);
-      }
-    }
-  }
-  return hosts;
-}
+constexpr Duration kPageTimeout = std::chrono::seconds(3);
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kDetachmentTimeout = kOpenVolumeTimeout + 3 * kOpenVolumeReportInterval;
 
 }  // namespace
 
-std::map<VolumeId, AttachedHosts> fetch_attached_hosts(ClusterConnection& connection,
-                                                       const std::set<VolumeId>& volume_ids,
-                                                       bool awaits_detachment) {
-  if (volume_ids.empty()) return {};
-  // A controller that has just started has no reports yet.
-  std::this_thread::sleep_for(2 * kOpenVolumeReportInterval);
-  const auto is_detached = [](const auto& entry) { return entry.second.pre_loss_names.empty(); };
-  for (Duration elapsed{};; elapsed += kOpenVolumeReportInterval) {
-    auto hosts = query_controllers(connection, volume_ids);
-    if (!awaits_detachment || elapsed >= kOpenVolumeTimeout ||
-        std::ranges::all_of(hosts, is_detached)) {
-      return hosts;
+HostReports fetch_host_reports(ClusterConnection& connection) {
+  HostReports reports;
+  AdminRequest request{.operation = AdminOperation::kListOpenVolumes};
+  for (bool has_more = true; has_more;) {
+    const Result<AdminReply> reply = connection.send_request(request, kPageTimeout);
+    if (!reply || !reply->open_volumes.has_all_reports) {
+      reports.completeness =
+          make_error(EAGAIN, "the attached hosts are unknown ({})",
+                     reply ? "a controller does not answer, or has just failed or started"
+                           : reply.error().message);
     }
-    std::this_thread::sleep_for(kOpenVolumeReportInterval);
+    if (!reply) break;
+    const MapPointer map = connection.get_map();
+    for (const HostOpenVolume& entry : reply->open_volumes.entries) {
+      request.last_open_volume = entry.get_key();
+      const Volume* volume = map->find_volume(entry.open_volume.volume_id);
+      if (volume == nullptr) continue;
+      AttachedHosts& hosts = reports.attached_hosts[volume->id];
+      hosts.names.insert(entry.host_name);
+      if (is_opened_before_loss(*map, *volume, entry.open_volume.open_version)) {
+        hosts.pre_loss_names.insert(entry.host_name);
+      }
+    }
+    has_more = reply->open_volumes.has_more;
+  }
+  return reports;
+}
+
+Result<void> wait_for_detachment(const std::function<Result<void>()>& check) {
+  const auto start_time = std::chrono::steady_clock::now();
+  while (true) {
+    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
+    Result<void> result = check();
+    if (result || elapsed > (result.error().code == EBUSY ? kDetachmentTimeout : kAdminTimeout)) {
+      return result;
+    }
+    std::this_thread::sleep_for(kPollInterval);
   }
 }
 

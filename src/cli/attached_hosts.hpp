@@ -1,6 +1,7 @@
-// Finds the hosts that have a volume with an unaccepted loss open.
+// Finds the hosts that have reported volumes as open.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -14,10 +15,15 @@ struct AttachedHosts {
   std::set<std::string> pre_loss_names;  // Those that opened the volume before its newest loss.
 };
 
-// Returns an entry for each of `volume_ids` that is attached. With `awaits_detachment`, it waits
-// for as long as the report of a host that has detached or crashed may remain.
-std::map<VolumeId, AttachedHosts> fetch_attached_hosts(ClusterConnection& connection,
-                                                       const std::set<VolumeId>& volume_ids,
-                                                       bool awaits_detachment);
+struct HostReports {
+  std::map<VolumeId, AttachedHosts> attached_hosts;
+  Result<void> completeness;  // An error if the report of an attached host may be missing.
+};
+
+HostReports fetch_host_reports(ClusterConnection& connection);
+
+// Repeats `check` while it fails with EBUSY, for as long as the report of a host that has detached
+// or crashed may remain, or with the error of incomplete reports, for up to kAdminTimeout.
+Result<void> wait_for_detachment(const std::function<Result<void>()>& check);
 
 }  // namespace symblock

@@ -77,7 +77,7 @@ std::string ClusterConnection::get_host_name() const {
 
 const Volume& require_volume(const ClusterMap& map, const std::string& name,
                              std::string_view host_name) {
-  return *require_success(VolumeView(map, host_name).get_volume(name));
+  return *require_success(VolumeView(map, host_name).get_listed_volume(name));
 }
 
 const Host& require_host(const ClusterMap& map, const std::string& name,

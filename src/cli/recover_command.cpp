@@ -89,16 +89,20 @@ void print_hosts(const Json& volumes) {
 
 // An old connection only gets errors, but a client that reconnects by itself would miss the
 // rollback.
-void require_detachment(const ClusterMap& map,
-                        const std::map<VolumeId, AttachedHosts>& attached_hosts) {
+Result<void> check_detachment(const ClusterMap& map, const HostReports& reports) {
   std::string lines;
-  for (const auto& [id, hosts] : attached_hosts) {
+  for (const auto& [id, hosts] : reports.attached_hosts) {
     if (hosts.pre_loss_names.empty()) continue;
     lines += fmt::format("  volume '{}': {}\n", map.find_volume(id)->name,
                          format_host_names(hosts.pre_loss_names));
   }
-  if (lines.empty()) return;
-  throw CommandError(
+  if (lines.empty()) {
+    if (reports.completeness) return {};
+    return make_error(EAGAIN, "no loss was accepted, because {}; repeat the command",
+                      reports.completeness.error().message);
+  }
+  return make_error(
+      EBUSY,
       "no loss was accepted, because these hosts have stayed attached since before it:\n{}"
       "Unmount and disconnect the volumes there, or run 'symblock host fence', and repeat the "
       "command. If none of their clients reconnects by itself, you can add --ignore-attached "
@@ -176,26 +180,33 @@ void recover_volumes(ClusterConnection& connection, const RecoverOptions& option
   const MapPointer map =
       fetch_decided_map(connection, options.accept_data_loss ? kAdminTimeout : kListingTimeout);
   std::set<VolumeId> lost_ids;
-  std::vector<std::string> lost_names;
+  AdminRequest request{.operation = AdminOperation::kAcceptLoss};
   for (const Volume* volume : select_volumes(*map, options)) {
     if (has_unaccepted_loss(*map, *volume) && lost_ids.insert(volume->id).second) {
-      lost_names.push_back(volume->name);
+      request.names.push_back(volume->name);
+      request.ids.push_back(volume->id);
     }
   }
   const bool needs_detachment = options.accept_data_loss && !options.ignores_attached;
   // Another connection keeps this one at `map`, so that no later loss is accepted unseen.
   ClusterConnection query_connection(connection.get_config());
-  const auto attached_hosts = fetch_attached_hosts(query_connection, lost_ids, needs_detachment);
-  if (needs_detachment) require_detachment(*map, attached_hosts);
-  const Json volumes = describe_affected_volumes(*map, options, attached_hosts);
-  const bool accepts_loss = options.accept_data_loss && !lost_names.empty();
-  if (accepts_loss) {
-    connection.apply_change({.operation = AdminOperation::kAcceptLoss, .names = lost_names});
-  }
+  HostReports reports;
+  const Result<void> detachment = wait_for_detachment([&]() -> Result<void> {
+    if (lost_ids.empty()) return {};
+    reports = fetch_host_reports(query_connection);
+    std::erase_if(reports.attached_hosts,
+                  [&](const auto& entry) { return !lost_ids.contains(entry.first); });
+    return needs_detachment ? check_detachment(*map, reports) : reports.completeness;
+  });
+  if (needs_detachment) require_success(detachment);
+  if (!detachment) print_warning(detachment.error().message);
+  const Json volumes = describe_affected_volumes(*map, options, reports.attached_hosts);
+  const bool accepts_loss = options.accept_data_loss && !request.names.empty();
+  if (accepts_loss) connection.apply_change(request);
   if (is_json) return print_json({{"volumes", volumes}, {"accepted", options.accept_data_loss}});
   if (accepts_loss) {
     fmt::print("Accepted the loss in {}. Check the file systems before use.\n",
-               fmt::join(lost_names, ", "));
+               fmt::join(request.names, ", "));
   } else {
     print_affected_volumes(volumes);
   }

@@ -4,9 +4,9 @@
 #include <array>
 
 #include <thread>
+#include "cli/attached_hosts.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
-#include "cli/polling.hpp"
 #include "cli/slice_description.hpp"
 #include "cli/volume_allocation.hpp"
 #include "cli/volume_usage.hpp"
@@ -18,6 +18,7 @@ namespace {
 
 constexpr int kReservedNameRetryCount = 5;
 constexpr Duration kReservedNameRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kUnsealTimeout = std::chrono::seconds(2);
 // Indexed by DirtyMark.
 constexpr std::array kMarkNames{"clear", "set", "clearing"};
 
@@ -125,22 +126,17 @@ void add_rename_command(CLI::App& noun, CommandOptions& client) {
   command.add_option("NEW_NAME", request.new_name, "Its new name")->required();
 }
 
-// Waits for as long as the report of a host that has just detached may remain.
 Result<void> check_volumes_detached(ClusterConnection& connection,
                                     const std::vector<const Volume*>& volumes) {
-  Result<void> result;
-  const auto are_detached = [&] {
+  return wait_for_detachment([&]() -> Result<void> {
     const VolumeUsage usage = fetch_volume_usage(connection);
-    result = {};
     for (const Volume* volume : volumes) {
       if (!usage.attached_hosts.contains(volume->id)) continue;
-      result = make_error(EBUSY, "volume '{}' is attached by {}", volume->name,
-                          fmt::join(usage.attached_hosts.at(volume->id), ", "));
+      return make_error(EBUSY, "volume '{}' is attached by {}", volume->name,
+                        fmt::join(usage.attached_hosts.at(volume->id), ", "));
     }
-    return result.has_value();
-  };
-  wait_until(are_detached, kOpenVolumeTimeout);
-  return result;
+    return usage.report_completeness;
+  });
 }
 
 void warn_about_hosts(ClusterConnection& connection, const std::vector<const Volume*>& volumes) {
@@ -157,37 +153,56 @@ void warn_about_hosts(ClusterConnection& connection, const std::vector<const Vol
   }
 }
 
-// Binds the request to the IDs that its names have now, and refuses volumes that are attached or
-// hold data.
-void prepare_deletion(ClusterConnection& connection, AdminRequest& request) {
-  const MapPointer map = connection.fetch_map();
-  std::vector<const Volume*> volumes;
-  for (const std::string& name : request.names) {
-    volumes.push_back(&require_volume(*map, name));
-    request.ids.push_back(volumes.back()->id);
-  }
-  if (!request.accept_data_loss) {
-    std::string causes;
-    for (const auto check_volumes : {check_volumes_detached, check_volumes_empty}) {
-      if (const Result<void> result = check_volumes(connection, volumes); !result) {
-        causes += result.error().message + "; ";
-      }
+void require_unused_volumes(ClusterConnection& connection,
+                            const std::vector<const Volume*>& volumes) {
+  std::string causes;
+  for (const auto check_volumes : {check_volumes_detached, check_volumes_empty}) {
+    if (const Result<void> result = check_volumes(connection, volumes); !result) {
+      causes += result.error().message + "; ";
     }
-    if (!causes.empty())
-      throw CommandError("{}to delete it anyway, add --accept-data-loss", causes);
   }
-  warn_about_hosts(connection, volumes);
+  if (!causes.empty()) throw CommandError("{}to delete it anyway, add --accept-data-loss", causes);
+}
+
+// Only the check under the seal decides. The first one spares a volume in use the seal's stall.
+void delete_unused_volumes(ClusterConnection& connection, AdminRequest request,
+                           const std::vector<const Volume*>& volumes) {
+  require_unused_volumes(connection, volumes);
+  request.operation = AdminOperation::kSealVolumes;
+  request.seal_version =
+      static_cast<MapVersion>(require_success(connection.send_request(request)).first_id);
+  try {
+    require_unused_volumes(connection, volumes);
+    warn_about_hosts(connection, volumes);
+    request.operation = AdminOperation::kDeleteSealedVolumes;
+    connection.apply_change(request);
+  } catch (const CommandError&) {
+    // If this fails too, the seal expires.
+    request.operation = AdminOperation::kUnsealVolumes;
+    connection.wait_for_reply(connection.submit_request(request, kUnsealTimeout), kUnsealTimeout);
+    throw;
+  }
+}
+
+void apply_deletion(ClusterConnection& connection, AdminRequest& request) {
+  // The cluster refuses a host's request by itself.
+  if (connection.get_host_name().empty()) {
+    const MapPointer map = connection.fetch_map();
+    std::vector<const Volume*> volumes;
+    for (const std::string& name : request.names) {
+      volumes.push_back(&require_volume(*map, name));
+      request.ids.push_back(volumes.back()->id);
+    }
+    if (!request.accept_data_loss) return delete_unused_volumes(connection, request, volumes);
+    warn_about_hosts(connection, volumes);
+  }
+  connection.apply_change(request);
 }
 
 void add_delete_command(CLI::App& noun, CommandOptions& client) {
-  const auto delete_volumes = [](ClusterConnection& connection, AdminRequest& deletion) {
-    // The cluster refuses a host's request by itself.
-    if (connection.get_host_name().empty()) prepare_deletion(connection, deletion);
-    connection.apply_change(deletion);
-  };
   auto [command, request] =
       add_change_command(noun, "delete", "Delete volumes, all or none", client,
-                         AdminOperation::kDeleteVolumes, delete_volumes);
+                         AdminOperation::kDeleteVolumes, apply_deletion);
   command.add_option("NAME", request.names, "The volumes")->required();
   command.add_flag("--accept-data-loss", request.accept_data_loss,
                    "Delete the volumes even if they are attached or hold data");

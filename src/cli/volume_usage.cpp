@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/attached_hosts.hpp"
 #include "map/attachments.hpp"
 
 namespace symblock {
@@ -33,15 +34,12 @@ VolumeUsage fetch_volume_usage(ClusterConnection& connection) {
   VolumeUsage usage;
   const auto reply =
       connection.send_request({.operation = AdminOperation::kGetVolumeUsage}, kUsageTimeout);
+  HostReports reports = fetch_host_reports(connection);
   const MapPointer map = connection.get_map();
-  if (reply) {
-    usage.used_bytes = compute_used_bytes(*map, *reply);
-    for (const NodeMetrics& metrics : reply->metrics) {
-      for (const auto& [host_name, volume] : metrics.open_volumes) {
-        usage.attached_hosts[volume.volume_id].insert(host_name);
-      }
-    }
-  }
+  if (reply) usage.used_bytes = compute_used_bytes(*map, *reply);
+  usage.report_completeness = reports.completeness;
+  for (auto& [id, hosts] : reports.attached_hosts)
+    usage.attached_hosts[id] = std::move(hosts.names);
   const std::string own_name = connection.get_host_name();
   for (const auto& [id, host] : *map->hosts) {
     if (!own_name.empty() && host.name != own_name) continue;

@@ -12,6 +12,7 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxTimeoutExponent = 8;
+constexpr uint32_t kMaxResendExponent = 2;
 constexpr Duration kRelayCheckInterval = std::chrono::milliseconds(100);
 
 // Whether `request` may be sent again with a new token and base_version after `reply`.
@@ -128,15 +129,19 @@ void AdminClient::check_timeouts() {
   }
   const Duration connect_timeout =
       channel->is_established()
-          ? options_.attempt_timeout
+          ? options_.attempt_timeout * (1 << std::min(slow_map_count_, kMaxTimeoutExponent))
           : std::min(
                 options_.attempt_timeout,
                 options_.connect_timeout * (1 << std::min(failure_count_, kMaxTimeoutExponent)));
   const auto is_overdue = [&](const PendingRequest& request) {
-    return request.channel_id == channel_id_ && now - request.send_time >= options_.attempt_timeout;
+    return request.channel_id == channel_id_ &&
+           now - request.send_time >=
+               options_.attempt_timeout *
+                   (1 << std::min(request.send_count - 1, kMaxResendExponent));
   };
   if (is_channel_ready_ ? std::ranges::any_of(requests_, is_overdue)
                         : now - connect_time_ >= connect_timeout) {
+    if (!is_channel_ready_ && channel->is_established()) ++slow_map_count_;
     messenger_.close(*channel);
   }
 }
@@ -152,6 +157,7 @@ bool AdminClient::handle_message(Channel& /*channel*/, const Message& message) {
     send_barrier({.source = barrier_session_id_});
   }
   failure_count_ = 0;
+  slow_map_count_ = 0;
   last_failure_.clear();
   is_failure_specific_ = false;
   denial_.clear();
@@ -165,6 +171,7 @@ void AdminClient::handle_reply(AdminReply reply) {
       requests_, reply.token, [](const PendingRequest& pending) { return pending.envelope.token; });
   if (request == requests_.end()) return;
   const AdminRequest& body = request->envelope.request;
+  if (body.operation == AdminOperation::kReportOpenVolumes) leave_evicted_controller();
   if (can_replace_envelope(body, request->send_count, reply)) {
     request->send_count = 0;
     request->channel_id = 0;
@@ -258,17 +265,21 @@ void AdminClient::schedule_relay_check() {
       });
 }
 
-// An evicted controller relays nothing. A silent one is replaced when a request times out.
-void AdminClient::check_relay() {
-  if (is_connected()) {
-    const ClusterMap& map = *messenger_.get_map();
-    Channel& channel = *messenger_.find_channel(channel_id_);
-    if (!map.is_node_up(channel.get_peer().shard.node) &&
-        !map.list_up_nodes(NodeRole::kController).empty()) {
-      messenger_.close(channel);
-      next_ping_time_ = {};
-    }
+// An evicted controller relays nothing, and is not asked for its reports of open volumes.
+void AdminClient::leave_evicted_controller() {
+  if (!is_connected()) return;
+  const ClusterMap& map = *messenger_.get_map();
+  Channel& channel = *messenger_.find_channel(channel_id_);
+  if (!map.is_node_up(channel.get_peer().shard.node) &&
+      !map.list_up_nodes(NodeRole::kController).empty()) {
+    messenger_.close(channel);
+    next_ping_time_ = {};
   }
+}
+
+// A silent controller is replaced when a request times out.
+void AdminClient::check_relay() {
+  leave_evicted_controller();
   if (!requests_.empty() || reactor_.get_time() < next_ping_time_) return;
   next_ping_time_ = reactor_.get_time() + options_.attempt_timeout;
   submit({.operation = AdminOperation::kRenewSessions}, kNoTimeout,

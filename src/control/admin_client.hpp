@@ -18,7 +18,8 @@ namespace symblock {
 struct AdminClientOptions {
   // Control endpoints of controllers, tried in turn with those that the map lists as up.
   std::vector<Endpoint> endpoints;
-  // Without a reply for this long, requests are sent again to the next controller.
+  // Without a reply for this long, requests are sent again to the next controller. It doubles
+  // at each attempt that reaches one, so that a slow link or database still makes progress.
   Duration attempt_timeout = std::chrono::seconds(1);
   // For the first connection attempt. It doubles at each failure, up to attempt_timeout.
   Duration connect_timeout = std::chrono::milliseconds(200);
@@ -80,6 +81,7 @@ class AdminClient final : private MessageHandler {
   void renew_sessions();
   void schedule_close(const AdminRequest& failed_close);
   void schedule_relay_check();
+  void leave_evicted_controller();
   void check_relay();
   [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
 
@@ -92,8 +94,9 @@ class AdminClient final : private MessageHandler {
   ChannelId channel_id_ = 0;
   bool is_channel_ready_ = false;
   Timestamp connect_time_{};
-  Endpoint endpoint_;         // Of the newest attempt.
-  size_t failure_count_ = 0;  // Consecutive attempts without a reply.
+  Endpoint endpoint_;          // Of the newest attempt.
+  size_t failure_count_ = 0;   // Consecutive attempts without a reply.
+  size_t slow_map_count_ = 0;  // Those of them that timed out while the map was arriving.
   std::string last_failure_;
   bool is_failure_specific_ = false;  // last_failure_ says more than that a controller is down.
   LogLimiter report_limiter_;

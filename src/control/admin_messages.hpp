@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "balancer/load_messages.hpp"
@@ -20,6 +21,8 @@ namespace symblock {
 inline constexpr size_t kMaxAdminRequestSize = size_t{6} << 20;
 inline constexpr Duration kOpenVolumeReportInterval = std::chrono::milliseconds(500);
 inline constexpr Duration kOpenVolumeTimeout = 6 * kOpenVolumeReportInterval;
+// Keeps a reply to kListOpenVolumes below kMaxAdminRequestSize, even with the longest peer names.
+inline constexpr size_t kMaxOpenVolumePageSize = 8192;
 
 // An NBD connection to a volume, or a library's handle of it.
 struct OpenVolume {
@@ -27,9 +30,21 @@ struct OpenVolume {
   MapVersion open_version = 0;
 };
 
+// A volume and a host's name.
+using OpenVolumeKey = std::pair<VolumeId, std::string>;
+
 struct HostOpenVolume {
   std::string host_name;
   OpenVolume open_volume;
+
+  [[nodiscard]] OpenVolumeKey get_key() const { return {open_volume.volume_id, host_name}; }
+};
+
+struct OpenVolumePage {
+  std::vector<HostOpenVolume> entries;  // Ordered by key, and without a gap up to the last one.
+  bool has_more = false;
+  // Whether every host that can reach a controller has had the time to report.
+  bool has_all_reports = false;
 };
 
 // Each operation names the fields of AdminRequest that it uses.
@@ -53,7 +68,7 @@ enum class AdminOperation : uint8_t {
   kRenameVolume = 8,  // name, new_name.
   // names, and optionally ids: the ID that each name must still have. All or none.
   kDeleteVolumes = 9,
-  kAcceptLoss = 10,   // names of volumes. All or none.
+  kAcceptLoss = 10,   // names and ids, as for kDeleteVolumes.
   kStopCluster = 11,  // Returns once every slice is clean.
   kResumeCluster = 12,
   kDrainNode = 13,   // name. Returns at once; the copies move in the background.
@@ -65,10 +80,18 @@ enum class AdminOperation : uint8_t {
   // names, policy. All or none. Returns once every home applies the policy and, for
   // WritePolicy::kWriteThrough, all earlier writes are in the pool.
   kSetVolumePolicy = 24,
-  // open_volumes, host_name. Replaces the connection's previous report, and changes no map.
+  // open_volumes, host_name, ids (a first and a last volume ID). Replaces that range of the
+  // connection's previous reports, and changes no map.
   kReportOpenVolumes = 25,
-  // As kGetMetrics, with all open volumes and with AdminReply::stored_block_counts.
+  // As kGetMetrics, with AdminReply::stored_block_counts.
   kGetVolumeUsage = 26,
+  // Returns a page of the reported volumes that follow last_open_volume. It needs no map database.
+  kListOpenVolumes = 27,
+  // The steps of map/volume_seals.hpp. Each uses names and ids, as kDeleteVolumes does.
+  // The first returns once no write can take effect, and AdminReply::first_id is its seal_version.
+  kSealVolumes = 28,
+  kUnsealVolumes = 29,        // seal_version.
+  kDeleteSealedVolumes = 30,  // seal_version.
   kPauseBalancer = 32,
   kResumeBalancer = 33,
   // ids (one routing key), placement. Returns at once; the slice moves in the background.
@@ -113,6 +136,8 @@ struct AdminRequest {
   AttachmentUpdate attachments;
   bool is_library = false;
   std::vector<OpenVolume> open_volumes;
+  OpenVolumeKey last_open_volume;
+  MapVersion seal_version = 0;
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it
@@ -144,8 +169,7 @@ struct NodeMetrics {
   bool is_cache_file_deleted = false;
   // The lowest of the shards', or 0 if one of them is newer than the frame's map version.
   MapVersion stored_map_version = 0;
-  // Except for kGetVolumeUsage, only those with an unaccepted loss.
-  std::vector<HostOpenVolume> open_volumes;
+  OpenVolumePage open_volumes;                       // Only between nodes, for kListOpenVolumes.
   std::map<VolumeId, uint64_t> stored_block_counts;  // Only between nodes, for kGetVolumeUsage.
   // The map version of the last request that failed for each reason, or 0 if none did recently.
   MapVersion no_space_version = 0;
@@ -163,6 +187,7 @@ struct AdminReply {
   std::map<VolumeId, uint64_t> stored_block_counts;  // Of those nodes, with all replicas.
   // The envelope's base_version is older than the receipts, and this delivery was not executed.
   bool is_base_version_expired = false;
+  OpenVolumePage open_volumes;
 };
 
 }  // namespace symblock

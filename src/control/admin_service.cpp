@@ -11,6 +11,9 @@
 namespace symblock {
 namespace {
 
+// A query must be answered within AdminClientOptions::attempt_timeout, even if a node is silent.
+constexpr Duration kMaxQueryWait = std::chrono::milliseconds(800);
+
 // An evicted pool node reports whether its disk is the reason.
 std::vector<NodeId> list_reporting_nodes(const ClusterMap& map) {
   std::vector<NodeId> ids;
@@ -25,7 +28,7 @@ bool needs_fencing(const AdminRequest& request) {
   const AdminOperation operation = request.operation;
   return operation == AdminOperation::kCloseSessions || operation == AdminOperation::kRekeyHost ||
          operation == AdminOperation::kDeleteHost || operation == AdminOperation::kFenceHost ||
-         operation == AdminOperation::kRevokeVolumes ||
+         operation == AdminOperation::kRevokeVolumes || operation == AdminOperation::kSealVolumes ||
          operation == AdminOperation::kSetVolumePolicy ||
          (operation == AdminOperation::kGrantVolumes && request.grant_mode == GrantMode::kReadOnly);
 }
@@ -33,6 +36,7 @@ bool needs_fencing(const AdminRequest& request) {
 // Returns nothing while a volume that has become write-through may still be dirty.
 std::optional<AdminReply> find_policy_outcome(const ClusterMap& map, const AdminRequest& request) {
   bool is_destaging = false;
+  std::string_view damaged_name;
   for (const std::string& name : request.names) {
     const Volume* volume = map.find_volume(name);
     if (volume == nullptr || volume->policy != request.policy) {
@@ -40,7 +44,11 @@ std::optional<AdminReply> find_policy_outcome(const ClusterMap& map, const Admin
           .error = make_error(ECANCELED, "another command has changed volume {:?} meanwhile", name)
                        .value()};
     }
-    if (volume->policy != WritePolicy::kWriteThrough || volume->mark == DirtyMark::kClear) continue;
+    if (volume->policy != WritePolicy::kWriteThrough) continue;
+    if (volume->mark == DirtyMark::kClear) {
+      if (volume->has_unreported_damage) damaged_name = name;
+      continue;
+    }
     if (has_unaccepted_loss(map, *volume)) {
       return AdminReply{.error = make_error(EIO,
                                             "the policy is set, but volume {:?} has lost earlier "
@@ -50,7 +58,15 @@ std::optional<AdminReply> find_policy_outcome(const ClusterMap& map, const Admin
     }
     is_destaging = true;
   }
-  return is_destaging ? std::nullopt : std::optional(AdminReply{});
+  if (is_destaging) return std::nullopt;
+  if (damaged_name.empty()) return AdminReply{};
+  return AdminReply{
+      .error =
+          make_error(
+              EIO,
+              "the policy is set, but an earlier write to volume {:?} was damaged in every cache",
+              damaged_name)
+              .value()};
 }
 
 }  // namespace
@@ -72,6 +88,9 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
     case AdminOperation::kGetVolumeUsage:
       reply_with_volume_usage(channel_id, envelope.token);
       break;
+    case AdminOperation::kListOpenVolumes:
+      reply_with_open_volumes(channel_id, envelope);
+      break;
     case AdminOperation::kScrubPool:
       start_scrub(channel_id, envelope);
       break;
@@ -81,7 +100,7 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
       break;
     case AdminOperation::kReportOpenVolumes:
       context_.open_volumes.record_report(channel_id, *context_.get_map(), channel.get_peer(),
-                                          envelope.request, context_.reactor.get_time());
+                                          envelope.request, context_.get_running_time());
       send_reply(channel_id, {.token = envelope.token});
       break;
     case AdminOperation::kFetchMap:
@@ -111,23 +130,31 @@ Result<void> AdminService::admit_request(const Identity& peer, AdminRequest& req
 }
 
 void AdminService::handle_close(const Channel& channel) {
-  context_.open_volumes.erase_report(channel.get_id());
   std::erase_if(requests_, [&](const PendingRequest& request) {
     return request.channel_id == channel.get_id();
   });
 }
 
 void AdminService::send_reply(ChannelId channel_id, const AdminReply& reply) {
-  if (Channel* channel = context_.messenger.find_channel(channel_id)) {
-    send_encoded(*channel, MessageType::kAdminReply, reply);
+  Channel* channel = context_.messenger.find_channel(channel_id);
+  if (channel == nullptr) return;
+  ByteVector bytes = encode_value(reply);
+  if (bytes.size() > kMaxFrameBodySize) {
+    const auto error = make_error(EMSGSIZE, "the reply has {} bytes, and the limit is {}",
+                                  bytes.size(), kMaxFrameBodySize);
+    bytes = encode_value(AdminReply{.token = reply.token, .error = error.value()});
   }
+  store_bytes(channel->append_frame(MessageType::kAdminReply, bytes.size()), bytes);
 }
 
 void AdminService::reply_with_metrics(ChannelId channel_id, uint64_t token,
                                       const std::vector<NodeId>& nodes) {
-  collector_.collect_metrics(nodes, [=, this](std::vector<NodeMetrics> metrics) {
-    send_reply(channel_id, {.token = token, .metrics = std::move(metrics)});
-  });
+  collector_.collect_metrics(
+      nodes,
+      [=, this](std::vector<NodeMetrics> metrics) {
+        send_reply(channel_id, {.token = token, .metrics = std::move(metrics)});
+      },
+      {}, kMaxQueryWait);
 }
 
 void AdminService::reply_with_volume_usage(ChannelId channel_id, uint64_t token) {
@@ -141,7 +168,23 @@ void AdminService::reply_with_volume_usage(ChannelId channel_id, uint64_t token)
     send_reply(channel_id, reply);
   };
   collector_.collect_metrics(list_up_node_ids(*context_.get_map()), send_sums,
-                             {.needs_volume_usage = true});
+                             {.needs_volume_usage = true}, kMaxQueryWait);
+}
+
+void AdminService::reply_with_open_volumes(ChannelId channel_id, const AdminEnvelope& envelope) {
+  const std::vector<NodeId> nodes = list_up_node_ids(*context_.get_map(), NodeRole::kController);
+  const auto send_page = [this, channel_id, token = envelope.token,
+                          node_count = nodes.size()](const std::vector<NodeMetrics>& replies) {
+    AdminReply reply{.token = token, .open_volumes = merge_open_volume_pages(replies)};
+    reply.open_volumes.has_all_reports &= replies.size() == node_count;
+    send_reply(channel_id, reply);
+  };
+  const size_t max_count =
+      kMaxOpenVolumePageSize / std::clamp<size_t>(nodes.size(), 1, kMaxOpenVolumePageSize);
+  collector_.collect_metrics(nodes, send_page,
+                             {.max_open_volume_count = static_cast<uint32_t>(max_count),
+                              .last_open_volume = envelope.request.last_open_volume},
+                             kMaxQueryWait);
 }
 
 void AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelope) {
@@ -229,6 +272,8 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
 }
 
 void AdminService::handle_tick() {
+  context_.open_volumes.erase_expired_reports(context_.get_running_time());
+  seal_expiry_.handle_tick();
   if (is_collecting_ || awaited_fenced_version_ <= fenced_version_) return;
   is_collecting_ = true;
   collector_.collect_metrics(list_up_node_ids(*context_.get_map(), NodeRole::kController),

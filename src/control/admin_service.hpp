@@ -10,6 +10,7 @@
 #include "control/host_requests.hpp"
 #include "control/map_maintainer.hpp"
 #include "control/metrics_collector.hpp"
+#include "control/seal_expiry.hpp"
 #include "control/version_barrier.hpp"
 
 namespace symblock {
@@ -37,6 +38,7 @@ class AdminService {
   void send_reply(ChannelId channel_id, const AdminReply& reply);
   void reply_with_metrics(ChannelId channel_id, uint64_t token, const std::vector<NodeId>& nodes);
   void reply_with_volume_usage(ChannelId channel_id, uint64_t token);
+  void reply_with_open_volumes(ChannelId channel_id, const AdminEnvelope& envelope);
   void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
   void propose_requests();
   std::optional<AdminReply> find_outcome(const PendingRequest& request);
@@ -47,6 +49,7 @@ class AdminService {
   MetricsCollector& collector_;
   AuditLog audit_log_;
   HostRequestFilter host_filter_;
+  SealExpiry seal_expiry_{context_};
   std::list<PendingRequest> requests_;
   bool is_proposing_ = false;
   bool needs_proposal_ = false;

@@ -11,6 +11,7 @@
 #include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
 #include "map/session_barriers.hpp"
+#include "map/volume_seals.hpp"
 
 namespace symblock {
 namespace {
@@ -54,6 +55,8 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
   const AdminRequest& request = envelope.request;
   switch (request.operation) {
     case AdminOperation::kDeleteVolumes:
+    case AdminOperation::kSealVolumes:
+    case AdminOperation::kDeleteSealedVolumes:
     case AdminOperation::kAcceptLoss:
       return check_volume_ids(map, request);
     case AdminOperation::kSetVolumePolicy:
@@ -129,6 +132,14 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return rename_volume(editor, request.name, request.new_name);
     case AdminOperation::kDeleteVolumes:
       return delete_volumes(editor, request.names);
+    case AdminOperation::kSealVolumes:
+      first_id = editor.get_map().version;
+      return seal_volumes(editor, request.names);
+    case AdminOperation::kUnsealVolumes:
+      unseal_volumes(editor, request.ids, request.seal_version);
+      return {};
+    case AdminOperation::kDeleteSealedVolumes:
+      return delete_sealed_volumes(editor, request.names, request.seal_version);
     case AdminOperation::kSetVolumePolicy:
       return set_volume_policy(editor, request.names, request.policy);
     case AdminOperation::kAcceptLoss:

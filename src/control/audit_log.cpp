@@ -33,6 +33,7 @@ std::string format_command(const AdminRequest& request) {
     case kRenameVolume:
       return fmt::format("volume rename {:?} {:?}", request.name, request.new_name);
     case kDeleteVolumes:
+    case kDeleteSealedVolumes:
       return "volume delete " + names;
     case kDetachClients:
       return "volume detach " + names;
@@ -73,10 +74,13 @@ std::string format_command(const AdminRequest& request) {
     case kFetchMap:
     case kGetMetrics:
     case kGetVolumeUsage:
+    case kListOpenVolumes:
     case kOpenSessions:
     case kRenewSessions:
     case kReportOpenVolumes:
     case kScrubPool:
+    case kSealVolumes:
+    case kUnsealVolumes:
     case kUpdateAttachments:
       break;
   }

@@ -213,6 +213,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     monitor_.handle_map();
     maintainer_.handle_map(previous);
     marks_.handle_map(previous);
+    context_.open_volumes.handle_map(*context_.get_map(), previous, context_.get_running_time());
     if (is_running()) update_admission();
   }
 

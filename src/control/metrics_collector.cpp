@@ -127,9 +127,10 @@ NodeMetrics MetricsCollector::build_reply(const MetricsRequest& request) {
     metrics.load = load_reporter_.take_report(*request.load_query);
     return metrics;
   }
-  if (const MapPointer& map = context_.get_map()) {
+  if (request.max_open_volume_count != 0 && context_.get_map() != nullptr) {
     metrics.open_volumes = context_.open_volumes.list_open_volumes(
-        *map, context_.reactor.get_time(), !request.needs_volume_usage);
+        *context_.get_map(), context_.get_running_time(), request.last_open_volume,
+        request.max_open_volume_count);
   }
   if (!request.needs_volume_usage) return metrics;
   for (const ShardMetrics& shard : context_.metrics) {
@@ -139,11 +140,12 @@ NodeMetrics MetricsCollector::build_reply(const MetricsRequest& request) {
 }
 
 void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
-                                       MetricsRequest request) {
+                                       MetricsRequest request, Duration max_wait) {
   request.round_id = next_round_id_++;
   request.is_proposer_stalled = context_.proposer.is_stalled();
   Round& round = rounds_[request.round_id];
-  round.deadline = context_.get_running_time() + context_.options.failure_timeout / 2;
+  round.deadline =
+      context_.get_running_time() + std::min(context_.options.failure_timeout / 2, max_wait);
   round.callback = std::move(callback);
   for (const NodeId node : nodes) {
     if (node == context_.messenger.get_identity().shard.node) {

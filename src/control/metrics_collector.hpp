@@ -24,9 +24,9 @@ class MetricsCollector {
       : context_(context), recorder_(recorder) {}
 
   // Asks all of `nodes` at once. `callback` runs from the event loop, with the answers so far once
-  // half of the failure timeout has passed.
+  // half of the failure timeout, or `max_wait`, has passed.
   void collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
-                       MetricsRequest request = {});
+                       MetricsRequest request = {}, Duration max_wait = Duration::max());
   void set_balancer_source(BalancerSource source) { balancer_source_ = std::move(source); }
   // `handler` gets the load reports that arrive outside a round.
   void set_load_handler(LoadHandler handler) { load_handler_ = std::move(handler); }

@@ -67,6 +67,8 @@ struct MetricsRequest {
   std::optional<LoadQuery> load_query;  // Only from the planner.
   bool is_proposer_stalled = false;
   bool needs_volume_usage = false;
+  uint32_t max_open_volume_count = 0;  // The size of the page that follows last_open_volume.
+  OpenVolumeKey last_open_volume;
 };
 
 // The round_id of a reply that a flooded controller sends to the planner without a request.

@@ -1,8 +1,18 @@
 #include "control/open_volume_reporter.hpp"
 
+#include <algorithm>
+#include <span>
 #include <utility>
 
+#include "wire/handshake_messages.hpp"
+
 namespace symblock {
+namespace {
+
+// An entry takes at most 15 bytes, which leaves 2 KiB for the rest of the request.
+constexpr size_t kMaxReportPageSize = kMaxHostControlBodySize / 20;
+
+}  // namespace
 
 OpenVolumeReporter::OpenVolumeReporter(Reactor& reactor, AdminClient& client, std::string host_name)
     : client_(client),
@@ -24,19 +34,32 @@ std::vector<OpenVolume> OpenVolumeReporter::list_open_volumes() {
     if (open_volume != nullptr) open_volumes.push_back(*open_volume);
     return open_volume == nullptr;
   });
+  std::ranges::sort(open_volumes, {}, [](const OpenVolume& entry) {
+    return std::pair(entry.volume_id, entry.open_version);
+  });
+  open_volumes.erase(std::ranges::unique(open_volumes, {}, &OpenVolume::volume_id).begin(),
+                     open_volumes.end());
   return open_volumes;
 }
 
 void OpenVolumeReporter::send_report() {
-  std::vector<OpenVolume> open_volumes = list_open_volumes();
-  if (is_report_pending_ || (open_volumes.empty() && was_last_report_empty_)) return;
+  const std::vector<OpenVolume> open_volumes = list_open_volumes();
+  if (pending_page_count_ != 0 || (open_volumes.empty() && was_last_report_empty_)) return;
   was_last_report_empty_ = open_volumes.empty();
-  is_report_pending_ = true;
-  client_.submit({.operation = AdminOperation::kReportOpenVolumes,
-                  .host_name = host_name_,
-                  .open_volumes = std::move(open_volumes)},
-                 kOpenVolumeTimeout,
-                 [this](const Result<AdminReply>& /*reply*/) { is_report_pending_ = false; });
+  std::span remaining(open_volumes);
+  for (VolumeId last_id = 0; last_id != UINT64_MAX;) {
+    const auto page = remaining.first(std::min(remaining.size(), kMaxReportPageSize));
+    remaining = remaining.subspan(page.size());
+    const VolumeId first_id = last_id + 1;
+    last_id = remaining.empty() ? UINT64_MAX : page.back().volume_id;
+    ++pending_page_count_;
+    client_.submit({.operation = AdminOperation::kReportOpenVolumes,
+                    .ids = {first_id, last_id},
+                    .host_name = host_name_,
+                    .open_volumes = {page.begin(), page.end()}},
+                   kOpenVolumeTimeout,
+                   [this](const Result<AdminReply>& /*reply*/) { --pending_page_count_; });
+  }
 }
 
 }  // namespace symblock

@@ -1,5 +1,5 @@
-// Tells a controller which volumes a host has open, so that `recover` can name that host. No
-// promise depends on these reports.
+// Tells a controller which volumes a host has open, so that `recover` and `volume delete` can
+// refuse them. No data depends on these reports.
 #pragma once
 
 #include <memory>
@@ -24,6 +24,7 @@ class OpenVolumeReporter {
   [[nodiscard]] OpenVolumePointer add_open_volume(VolumeId volume_id, MapVersion open_version);
 
  private:
+  // Returns the oldest of each volume, ordered by ID.
   std::vector<OpenVolume> list_open_volumes();
   void send_report();
 
@@ -31,7 +32,7 @@ class OpenVolumeReporter {
   const std::string host_name_;
   std::mutex mutex_;  // For open_volumes_.
   std::vector<std::weak_ptr<const OpenVolume>> open_volumes_;
-  bool is_report_pending_ = false;
+  size_t pending_page_count_ = 0;
   bool was_last_report_empty_ = true;
   std::unique_ptr<Registration> timer_;
 };

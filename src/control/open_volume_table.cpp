@@ -1,41 +1,108 @@
 #include "control/open_volume_table.hpp"
 
 #include <algorithm>
+#include <optional>
 
-#include "map/data_loss.hpp"
 #include "map/volume_access.hpp"
+#include "wire/handshake_messages.hpp"
 
 namespace symblock {
+namespace {
+
+template <typename Key>
+void record_oldest_version(std::map<Key, MapVersion>& versions, const Key& key,
+                           MapVersion version) {
+  MapVersion& oldest = versions.try_emplace(key, version).first->second;
+  oldest = std::min(oldest, version);
+}
+
+bool have_same_controllers(const ClusterMap& left, const ClusterMap& right) {
+  return left.nodes == right.nodes ||
+         std::ranges::equal(left.list_up_nodes(NodeRole::kController),
+                            right.list_up_nodes(NodeRole::kController), {}, &Node::incarnation,
+                            &Node::incarnation);
+}
+
+}  // namespace
 
 void OpenVolumeTable::record_report(ChannelId channel_id, const ClusterMap& map,
                                     const Identity& peer, const AdminRequest& request,
                                     Timestamp now) {
+  if (request.ids.size() != 2 || request.ids.front() > request.ids.back()) return;
   Report& report = reports_[channel_id];
-  report = {.peer_name = peer.name, .host_name = request.host_name, .time = now};
+  report.peer_name = peer.name;
+  report.host_name = request.host_name.substr(0, kMaxPeerNameSize);
+  report.expiry_time = now + kOpenVolumeTimeout;
+  auto& versions = report.open_versions;
+  versions.erase(versions.lower_bound(request.ids.front()),
+                 versions.upper_bound(request.ids.back()));
   const VolumeView view(map, report.host_name);
   for (const auto& [volume_id, open_version] : request.open_volumes) {
     if (view.get_access(volume_id) == VolumeAccess::kNone) continue;
-    MapVersion& oldest = report.open_versions.try_emplace(volume_id, open_version).first->second;
-    oldest = std::min(oldest, open_version);
+    record_oldest_version(versions, volume_id, open_version);
   }
 }
 
-std::vector<HostOpenVolume> OpenVolumeTable::list_open_volumes(const ClusterMap& map, Timestamp now,
-                                                               bool is_loss_required) const {
-  std::vector<HostOpenVolume> open_volumes;
+void OpenVolumeTable::erase_expired_reports(Timestamp now) {
+  std::erase_if(reports_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+}
+
+void OpenVolumeTable::handle_map(const ClusterMap& map, const ClusterMap* previous, Timestamp now) {
+  if (previous == nullptr || !have_same_controllers(map, *previous)) {
+    completion_time_ = now + kOpenVolumeTimeout;
+  }
+}
+
+OpenVolumePage OpenVolumeTable::list_open_volumes(const ClusterMap& map, Timestamp now,
+                                                  const OpenVolumeKey& last_key,
+                                                  size_t max_count) const {
+  using KeyView = std::pair<VolumeId, std::string_view>;
+  OpenVolumePage page{.has_all_reports = now >= completion_time_};
+  std::map<KeyView, MapVersion> versions;
   for (const auto& [channel_id, report] : reports_) {
-    if (now - report.time >= kOpenVolumeTimeout) continue;
-    for (const auto& [volume_id, open_version] : report.open_versions) {
-      const Volume* volume = map.find_volume(volume_id);
-      if (volume == nullptr || (is_loss_required && !has_unaccepted_loss(map, *volume)) ||
-          VolumeView(map, report.host_name).get_access(volume_id) == VolumeAccess::kNone) {
+    if (report.expiry_time <= now) continue;
+    const VolumeView view(map, report.host_name);
+    const std::string& name = report.host_name.empty() ? report.peer_name : report.host_name;
+    auto entry = name > last_key.second ? report.open_versions.lower_bound(last_key.first)
+                                        : report.open_versions.upper_bound(last_key.first);
+    for (; entry != report.open_versions.end(); ++entry) {
+      const KeyView key(entry->first, name);
+      if (page.has_more && key > versions.rbegin()->first) break;
+      if (map.find_volume(key.first) == nullptr ||
+          view.get_access(key.first) == VolumeAccess::kNone) {
         continue;
       }
-      open_volumes.push_back({report.host_name.empty() ? report.peer_name : report.host_name,
-                              {volume_id, open_version}});
+      record_oldest_version(versions, key, entry->second);
+      if (versions.size() <= max_count) continue;
+      page.has_more = true;
+      versions.erase(std::prev(versions.end()));
     }
   }
-  return open_volumes;
+  for (const auto& [key, open_version] : versions) {
+    page.entries.push_back({std::string(key.second), {key.first, open_version}});
+  }
+  return page;
+}
+
+OpenVolumePage merge_open_volume_pages(std::span<const NodeMetrics> replies) {
+  OpenVolumePage merged{.has_all_reports = !replies.empty()};
+  std::optional<OpenVolumeKey> last_key;  // Some controller has omitted the entries after it.
+  for (const NodeMetrics& reply : replies) {
+    const OpenVolumePage& page = reply.open_volumes;
+    merged.has_all_reports &= page.has_all_reports;
+    std::ranges::copy(page.entries, std::back_inserter(merged.entries));
+    if (!page.has_more || page.entries.empty()) continue;
+    const OpenVolumeKey key = page.entries.back().get_key();
+    last_key = std::min(last_key.value_or(key), key);
+  }
+  merged.has_more = last_key.has_value();
+  std::erase_if(merged.entries, [&](const HostOpenVolume& entry) {
+    return last_key && entry.get_key() > *last_key;
+  });
+  std::ranges::sort(merged.entries, {}, [](const HostOpenVolume& entry) {
+    return std::tie(entry.open_volume.volume_id, entry.host_name);
+  });
+  return merged;
 }
 
 }  // namespace symblock

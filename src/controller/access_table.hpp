@@ -1,7 +1,8 @@
-// A flat copy of the map's sessions and grants, for the checks that each request needs.
+// A flat copy of the map's sessions, grants and seals, for the checks that each request needs.
 #pragma once
 
 #include <tsl/robin_map.h>
+#include <tsl/robin_set.h>
 
 #include "base/hash.hpp"
 #include "base/prefetch_entry.hpp"
@@ -20,6 +21,12 @@ class AccessTable {
                                     if (session == nullptr) return;
                                     sessions_[id] = {session->host_id, session->barrier_version};
                                   });
+    map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes),
+                                 [&](VolumeId id, const Volume* volume) {
+                                   sealed_volumes_.erase(id);
+                                   if (volume != nullptr && volume->seal_version != 0)
+                                     sealed_volumes_.insert(id);
+                                 });
     map.hosts->for_each_change(
         find_table(previous, &ClusterMap::hosts), [&](HostId id, const Host* host) {
           if (const Host* old_host = previous == nullptr ? nullptr : previous->find_host(id)) {
@@ -51,6 +58,11 @@ class AccessTable {
     }
     const auto [host_id, barrier_version] = session->second;
     if (is_mutation && map_version < barrier_version && is_rule_enabled("refuse_before_barrier")) {
+      return IoStatus::kRetry;
+    }
+    // The write waits in its host until the volume is unsealed or deleted.
+    if (!sealed_volumes_.empty() && is_mutation && sealed_volumes_.contains(volume_id))
+        [[unlikely]] {
       return IoStatus::kRetry;
     }
     if (host_id == 0) return IoStatus::kOk;
@@ -89,6 +101,7 @@ class AccessTable {
 
   tsl::robin_map<SessionId, SessionEntry, IntegerHash> sessions_;
   tsl::robin_map<GrantKey, Grant, GrantHash> grants_;
+  tsl::robin_set<VolumeId, IntegerHash> sealed_volumes_;
 };
 
 }  // namespace symblock

@@ -13,6 +13,12 @@ uint64_t compute_provisioned_bytes(const ClusterMap& map) {
 }
 
 Result<const Volume*> VolumeView::get_volume(std::string_view name) const {
+  Result<const Volume*> volume = get_listed_volume(name);
+  if (!volume || (*volume)->seal_version == 0) return volume;
+  return make_error(EBUSY, "volume '{}' is being deleted", name);
+}
+
+Result<const Volume*> VolumeView::get_listed_volume(std::string_view name) const {
   constexpr size_t kMaxQuotedNameSize = 256;
   const Volume* volume = map_.find_volume(name);
   if (volume != nullptr && get_access(volume->id) != VolumeAccess::kNone) return volume;

@@ -45,6 +45,11 @@ class MapCatchUp {
   // Delivers the deferred frames whose map version has been adopted.
   void resume_channels();
   void remove_channel(const ChannelState& channel) { waiting_ids_.erase(channel.get_id()); }
+  // Restarts the timeout of a requested update, which may need longer than that on a slow link.
+  void record_progress(ChannelState& channel) {
+    channel.catch_up.timer =
+        channels_.add_timeout(channel, options_.catch_up_timeout, "the map update");
+  }
   // Both return false for an unexpected or malformed frame.
   bool handle_map_request(ChannelState& channel, ByteSpan body);
   bool handle_map_update(ChannelState& channel, ByteSpan body);

@@ -129,6 +129,9 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
       limits_.limit_host_memory(channel);
     } else if (channel.limits.pending_address && !channel.is_closed()) {
       limits_.limit_handshake_memory(channel);
+    } else if (channel.catch_up.timer != nullptr && !channel.is_closed() &&
+               adopted_.get_identity().kind == PeerKind::kHost) {
+      catch_up_.record_progress(channel);
     }
     finish_event();
   }

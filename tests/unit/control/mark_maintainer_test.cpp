@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "control/open_volume_table.hpp"
-#include "map/catalog_transitions.hpp"
 #include "unit/control/control_cluster.hpp"
 
 namespace symblock {
@@ -54,6 +52,24 @@ TEST_F(MarkMaintainerTest, ManyVolumesOnManyControllersShareMapVersions) {
   EXPECT_LE(get_map().version - marked_version, 2 * 4);
 }
 
+TEST_F(MarkMaintainerTest, RarelyWrittenVolumesTakeOneMapVersionPerSecond) {
+  constexpr size_t kVolumeCount = 600;
+  options.mark_idle_timeout = ControlOptions().mark_idle_timeout;
+  start_cluster(2);
+  create_volumes(kVolumeCount);
+  MapVersion first_version = 0;
+  for (int minute = 0; minute < 2; ++minute) {
+    first_version = get_map().version;
+    for (VolumeId id = 1; id <= kVolumeCount; ++id) {
+      nodes["c1"]->loop.report_written_volumes({id});
+      world.run_for(100ms);
+    }
+  }
+  EXPECT_LE(get_map().version - first_version, 61);
+  // Those that have been idle for 1.4 times the timeout.
+  EXPECT_GE(count_marks(DirtyMark::kClear), 18s / 100ms);
+}
+
 TEST_F(MarkMaintainerTest, WritesOnAnyControllerKeepTheMark) {
   start_cluster();
   create_volumes(1);
@@ -84,32 +100,6 @@ TEST_F(MarkMaintainerTest, ClearingAwaitsEveryHomeAndSurvivesThePlanner) {
   ASSERT_TRUE(wait_until([&] { return reply.has_value(); }));
   EXPECT_TRUE(*reply);
   EXPECT_EQ(count_marks(DirtyMark::kClear), 1);
-}
-
-TEST(OpenVolumeTableTest, ListsOnlyLiveHostsWithAccessToALostVolume) {
-  MapBuilder builder;
-  const std::vector<std::string> names{"granted", "other"};
-  builder.commit([&](MapEditor& editor) {
-    EXPECT_TRUE(create_volumes(editor, names, uint64_t{1} << 40, WritePolicy::kWriteBack));
-    EXPECT_TRUE(create_host(editor, "host"));
-    EXPECT_TRUE(grant_volumes(editor, "host", {names.data(), 1}, GrantMode::kExclusive));
-  });
-  OpenVolumeTable table;
-  table.record_report(1, builder.get_map(), {},
-                      {.host_name = "host", .open_volumes = {{1, 2}, {1, 1}, {2, 2}}}, {});
-  EXPECT_TRUE(table.list_open_volumes(builder.get_map(), {}, true).empty());
-
-  builder.commit([](MapEditor& editor) {
-    editor.edit_pool_placement(0).pool_loss_version = editor.get_map().version;
-  });
-  const auto open_volumes = table.list_open_volumes(builder.get_map(), {}, true);
-  ASSERT_EQ(open_volumes.size(), 1);
-  EXPECT_EQ(open_volumes[0].host_name, "host");
-  EXPECT_EQ(open_volumes[0].open_volume.open_version, 1);
-  EXPECT_TRUE(
-      table.list_open_volumes(builder.get_map(), Timestamp(kOpenVolumeTimeout), true).empty());
-  builder.commit([](MapEditor& editor) { EXPECT_TRUE(fence_host(editor, "host")); });
-  EXPECT_TRUE(table.list_open_volumes(builder.get_map(), {}, true).empty());
 }
 
 }  // namespace

@@ -1,0 +1,44 @@
+"""`volume delete` refuses unless the cluster knows that no host is affected."""
+
+import contextlib
+import errno
+import subprocess
+
+import nbd
+import pytest
+
+from harness import find_binary, wait_until
+from library_host import Host, expect_error, open_handle
+from volume_data import BLOCK_SIZE, MIB, open_disk
+
+
+def test_no_host_attaches_between_the_check_and_the_deletion(cluster, library):
+    names = ["disk", *(f"{index:0120}" for index in range(100))]
+    cluster.run_command("volume", "create", *names, "--size", MIB)
+    config_path = cluster.create_host("web", *names)
+    # The warnings about the grants follow the check, and block once they have filled the pipe.
+    with subprocess.Popen([find_binary(), "volume", "delete", *names], stderr=subprocess.PIPE,
+                          env=cluster.get_environment(), bufsize=0, pipesize=BLOCK_SIZE) as command:
+        assert b"deleting volume 'disk'" in command.stderr.readline()
+        with pytest.raises(nbd.Error):
+            open_disk(cluster, "disk")
+        with expect_error(errno.EBUSY, "is being deleted"):
+            Host(library, config_path)
+        assert "disk" in cluster.get_volume_names()
+        command.communicate()
+    assert (command.returncode, cluster.get_volume_names()) == (0, [])
+
+
+def test_deletion_refuses_a_host_with_thousands_of_handles(cluster, library):
+    names = [f"v{index}" for index in range(2200)]
+    cluster.run_command("volume", "create", "disk", *names, "--size", MIB)
+    with contextlib.ExitStack() as stack:
+        host = Host(library, cluster.create_host("backup", "disk", *names))
+        stack.callback(host.close)
+        for name in names:
+            stack.callback(library.symblock_close_volume,
+                           open_handle(library.symblock_open_volume, host.cluster, name.encode()))
+        wait_until(lambda: cluster.run_query("host", "show", "backup")["attached_volumes"]
+                   == ["disk", *names], "the report of every handle")
+        result = cluster.run_command("volume", "delete", names[-1], expected_status=1)
+        assert "attached by backup" in result.stderr

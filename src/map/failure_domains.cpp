@@ -141,10 +141,16 @@ Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& nod
   const bool keeps_address =
       known != nullptr && is_same_address(known->control_endpoint.host, address);
   const bool keeps_domain = known != nullptr && known->failure_domain == node.failure_domain;
+  // The first node that changes to end its machine's conflict may introduce the common name.
+  const bool is_in_conflict =
+      keeps_address && !is_local_cluster(machines, true) &&
+      std::ranges::any_of(machine, [&](const NodeLocation& other) {
+        return other.name != node.name && other.failure_domain != known->failure_domain;
+      });
 
   if (node.role == NodeRole::kPool && known != nullptr && known->storage_id == node.storage_id &&
       !keeps_domain) {
-    if (keeps_address && is_machine_domain) {
+    if ((keeps_address && is_machine_domain) || is_in_conflict) {
       return shares_slice_with_domain(map, known->id, node.failure_domain) ? known->failure_domain
                                                                            : node.failure_domain;
     }
@@ -154,7 +160,7 @@ Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& nod
                       node.name, known->failure_domain, node.failure_domain);
   }
   if (is_local_cluster(machines, known != nullptr) || machine.size() == 1 || is_machine_domain ||
-      (keeps_address && keeps_domain)) {
+      (keeps_address && keeps_domain) || is_in_conflict) {
     return node.failure_domain;
   }
   return make_error(EINVAL,

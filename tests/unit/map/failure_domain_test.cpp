@@ -1,0 +1,34 @@
+#include "map/failure_domains.hpp"
+#include "unit/map/map_builder.hpp"
+
+namespace symblock {
+namespace {
+
+// Restarts the node in `domain`, and returns the admission's errno value, or 0.
+int change_domain(MapBuilder& builder, const std::string& name, const std::string& domain) {
+  Node node = builder.get_node(name);
+  ++node.incarnation;
+  node.failure_domain = domain;
+  return builder.admit(node);
+}
+
+TEST(FailureDomainTest, ConflictOfAMachineEndsWithANewName) {
+  for (const auto& [first, second] : {std::pair("c1", "p1"), std::pair("p1", "c1")}) {
+    MapBuilder builder;
+    builder.admit_cluster(3);
+    // Release 0.1.0 admitted a second failure domain at one address.
+    builder.commit([&](MapEditor& editor) {
+      Node node = builder.get_node("p1");
+      node.control_endpoint = {"c1", 2000};
+      editor.put_node(node);
+    });
+    ASSERT_EQ(list_domain_conflicts(builder.get_map()).size(), 1);
+    EXPECT_EQ(change_domain(builder, first, "rack-1"), 0);
+    EXPECT_EQ(change_domain(builder, second, "rack-1"), 0);
+    EXPECT_TRUE(list_domain_conflicts(builder.get_map()).empty());
+    EXPECT_EQ(change_domain(builder, first, "rack-2"), EINVAL);
+  }
+}
+
+}  // namespace
+}  // namespace symblock

@@ -10,6 +10,7 @@
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
 #include "map/drain_transitions.hpp"
+#include "map/pool_replicas.hpp"
 
 namespace symblock {
 namespace {
@@ -31,19 +32,34 @@ size_t count_remaining_copies(const ClusterMap& map, const std::vector<std::stri
   return count;
 }
 
+// Returns the size of two replicas of all acknowledged data. Hashing spreads the data evenly, so
+// the nodes that have reported stand for the others. Every dirty block counts as a new one.
+uint64_t estimate_stored_bytes(const ClusterStatus& status) {
+  uint64_t replica_count = 0;
+  for (const auto& base : status.map->base_slices) {
+    replica_count += std::ranges::count_if(base->pool_replicas, [&](const PoolReplica& replica) {
+      return !is_partial(replica) && status.find_metrics(replica.shard.node) != nullptr;
+    });
+  }
+  if (replica_count == 0)
+    throw CommandError("no pool node with replicas has reported its used space");
+  const uint64_t used_bytes = status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes);
+  return kPoolReplicaCount * (used_bytes / replica_count * status.map->base_slices.size() +
+                              status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes));
+}
+
 // A drain that fills the remaining pool nodes would make hosts' writes fail.
 void check_pool_space(const ClusterStatus& status, const std::vector<std::string>& names) {
-  const bool is_pool_drained = std::ranges::any_of(status.metrics, [&](const NodeMetrics& metrics) {
-    const Node& node = *status.map->find_node(metrics.node);
-    return node.role == NodeRole::kPool && std::ranges::count(names, node.name) != 0;
+  const bool is_pool_drained = std::ranges::any_of(names, [&](const std::string& name) {
+    return status.map->find_node(name)->role == NodeRole::kPool;
   });
-  const uint64_t remaining_capacity = 2 * status.compute_usable_bytes(names);
-  const uint64_t used_bytes = status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes);
-  // With fewer than two failure domains left, the drain is refused for that reason.
-  if (is_pool_drained && remaining_capacity != 0 &&
-      used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
+  if (!is_pool_drained) return;
+  const uint64_t remaining_capacity = kPoolReplicaCount * status.compute_usable_bytes(names);
+  const uint64_t used_bytes = estimate_stored_bytes(status);
+  if (used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
     throw CommandError(
-        "the pool stores {}, which is more than {}% of the {} that would remain without {}; add a "
+        "the pool must store {}, which is more than {}% of the {} that would remain without {}; "
+        "add a "
         "pool node first",
         format_size(used_bytes), kMaxPoolPercentAfterDrain, format_size(remaining_capacity),
         format_name_list(names));
@@ -54,10 +70,10 @@ void check_pool_space(const ClusterStatus& status, const std::vector<std::string
 
 void start_drains(ClusterConnection& connection, const std::vector<std::string>& names) {
   const ClusterStatus status = require_success(fetch_status(connection));
-  check_pool_space(status, names);
   // A dry run, so that the refusal of one node leaves no other draining.
   MapEditor editor(status.map);
   for (const std::string& name : names) require_success(drain_node(editor, name));
+  check_pool_space(status, names);
   for (const std::string& name : names) {
     connection.apply_change({.operation = AdminOperation::kDrainNode, .name = name});
   }

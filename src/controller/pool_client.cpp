@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/space_ledger.hpp"
 #include "map/drain_transitions.hpp"
+#include "map/pool_placement.hpp"
 #include "map/rollback.hpp"
 
 namespace symblock {
@@ -44,6 +45,7 @@ bool PoolClient::is_full(RoutingKey key) const {
 }
 
 std::optional<PoolClient::PoolOperation> PoolClient::address_all_replicas(RoutingKey key) {
+  if (is_sole_replica_unconfirmed(messenger_.get_map()->get_base_slice(key))) return std::nullopt;
   PoolOperation operation;
   for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
     if (replica.state == ReplicaState::kRetained) continue;

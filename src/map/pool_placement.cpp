@@ -78,11 +78,11 @@ std::optional<ReplicaState> get_next_state(const ClusterMap& map, const BaseSlic
   const PoolReplica* replica = find_pool_replica(base, shard);
   if (replica == nullptr || !map.is_node_up(shard.node)) return std::nullopt;
   if (count_pool_replicas(base, ReplicaState::kInSync) == 0) {
-    if (replica != find_merging_replica(base)) return std::nullopt;
+    if (replica != find_merging_replica(map, base)) return std::nullopt;
     return ReplicaState::kInSync;
   }
   if (replica->state == ReplicaState::kSyncing) return ReplicaState::kInSync;
-  if (is_domain_in_use(map, base, *map.find_node(shard.node))) return std::nullopt;
+  if (!can_rejoin(map, base, *replica)) return std::nullopt;
   return ReplicaState::kSyncing;
 }
 
@@ -91,13 +91,19 @@ void check_sole_replica_digest(MapEditor& editor, size_t base_index, const PoolR
                                uint64_t digest) {
   BaseSlice& base = editor.edit_pool_placement(base_index);
   if (!base.sole_replica_digest) return;
-  const bool is_merging = &replica == find_merging_replica(base);
+  const bool is_merging = &replica == find_merging_replica(editor.get_map(), base);
   if (is_merging &&
       (digest == base.sole_replica_digest || !is_rule_enabled("pool.compare_sole_replica"))) {
     return;
   }
   base.sole_replica_digest.reset();
   if (is_merging && !replica.was_last_in_sync) declare_pool_loss(editor, base_index);
+  // It now has exactly what a home may have loaded, and no third replica can add to that in a
+  // merge.
+  if (!is_merging && base.pool_replicas.size() == kPoolReplicaCount &&
+      is_rule_enabled("pool.withdraw_sole_replica_mark")) {
+    --base.destroyed_replica_count;
+  }
 }
 
 // Only the target of a move shares a failure domain, with its source. Without the third replica,
@@ -116,16 +122,17 @@ void cancel_move_within_domain(const ClusterMap& map, BaseSlice& base) {
   base.pool_replicas.erase(target);
 }
 
-void retain_replica(PoolReplica& replica, MapVersion version) {
-  replica.state = ReplicaState::kRetained;
-  replica.retained_epoch = version;
-}
-
 void set_replica_state(const ClusterMap& map, BaseSlice& base, ShardId shard, ReplicaState state) {
   const std::string& domain = map.find_node(shard.node)->failure_domain;
   for (PoolReplica& replica : base.pool_replicas) {
+    replica.was_last_in_sync = false;
     if (replica.shard == shard) {
-      replica = {.shard = shard, .state = state, .since_epoch = replica.since_epoch};
+      replica = {.shard = shard,
+                 .state = state,
+                 .since_epoch = replica.since_epoch,
+                 .retained_epoch = state == ReplicaState::kInSync || is_partial(replica)
+                                       ? 0
+                                       : replica.retained_epoch};
     } else if (is_active(replica) && map.find_node(replica.shard.node)->failure_domain == domain) {
       retain_replica(replica, map.version);  // After a merge, or a move within the domain.
     }
@@ -142,6 +149,26 @@ void drop_surplus_replicas(MapEditor& editor, BaseSlice& base) {
   std::erase_if(base.pool_replicas, make_node_predicate(source.node));
 }
 
+// Calls `apply_report` for each of `reports` whose pool epoch is unchanged. Fails unless that
+// edits.
+Transition make_replica_transition(
+    std::vector<ReplicaReport> reports,
+    std::function<void(MapEditor&, const ReplicaReport&)> apply_report) {
+  return [reports = std::move(reports),
+          apply_report = std::move(apply_report)](MapEditor& editor) -> Result<void> {
+    const auto& bases = editor.get_map().base_slices;
+    const uint64_t edit_count = editor.get_edit_count();
+    for (const ReplicaReport& report : reports) {
+      if (report.base_index < bases.size() &&
+          bases[report.base_index]->pool_epoch == report.pool_epoch) {
+        apply_report(editor, report);
+      }
+    }
+    if (editor.get_edit_count() != edit_count) return {};
+    return make_error(ESTALE, "the pool epochs of {} base slices have changed", reports.size());
+  };
+}
+
 }  // namespace
 
 void evict_pool_replicas(MapEditor& editor, NodeId node) {
@@ -151,6 +178,9 @@ void evict_pool_replicas(MapEditor& editor, NodeId node) {
     BaseSlice& base = editor.edit_pool_placement(index);
     const auto replica = std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
     if (!is_active(*replica)) continue;
+    if (count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount) {
+      base.may_use_sole_replica = false;
+    }
     replica->was_last_in_sync =
         is_complete(*replica) && count_pool_replicas(base, ReplicaState::kInSync) == 1;
     retain_replica(*replica, version);
@@ -253,7 +283,7 @@ bool is_awaiting_replacement(const BaseSlice& base) {
   return count_pool_replicas(base, ReplicaState::kInSync) == 1 &&
          count_pool_replicas(base, ReplicaState::kSyncing) != 0 &&
          count_pool_replicas(base, ReplicaState::kRetained) != 0 &&
-         is_rule_enabled("pool.await_replacement");
+         base.destroyed_replica_count == 0 && is_rule_enabled("pool.await_replacement");
 }
 
 bool needs_sole_replica_mark(const BaseSlice& base) {
@@ -266,11 +296,15 @@ Transition make_sole_replica_transition(const ReplicaReport& report) {
   return [report](MapEditor& editor) -> Result<void> {
     const ClusterMap& map = editor.get_map();
     const BaseSlice& base = *map.base_slices[report.base_index];
+    const bool has_replacement = count_active_replicas(base) > 1;
+    // Beside a replacement, a replica has missed writes and may lack the space for them.
     const auto is_catching_up = [&](const PoolReplica& replica) {
-      const Node& node = *map.find_node(replica.shard.node);
-      return node.is_up && !is_domain_in_use(map, base, node);
+      return has_replacement ? is_returning(map, base, replica) &&
+                                   map.find_node(replica.shard.node)->is_restarting
+                             : !is_active(replica) && can_rejoin(map, base, replica);
     };
-    if (base.pool_epoch != report.pool_epoch ||
+    if (base.pool_epoch != report.pool_epoch || base.destroyed_replica_count != 0 ||
+        count_pool_replicas(base, ReplicaState::kInSync) != 1 ||
         std::ranges::any_of(base.pool_replicas, is_catching_up)) {
       return make_error(ESTALE, "base slice {} has changed or will soon have a second replica",
                         report.base_index);
@@ -278,9 +312,29 @@ Transition make_sole_replica_transition(const ReplicaReport& report) {
     record_probe("pool.sole_replica_marked");
     BaseSlice& marked = editor.edit_pool_placement(report.base_index);
     marked.destroyed_replica_count = 1;
-    marked.sole_replica_digest = report.digest;
+    if (!has_replacement) marked.sole_replica_digest = report.digest;
     return {};
   };
+}
+
+bool is_sole_replica_unconfirmed(const BaseSlice& base) {
+  return !base.may_use_sole_replica && count_active_replicas(base) == 1 &&
+         is_rule_enabled("pool.confirm_sole_replica");
+}
+
+Transition make_confirmation_transition(std::vector<ReplicaReport> replicas) {
+  return make_replica_transition(
+      std::move(replicas), [](MapEditor& editor, const ReplicaReport& report) {
+        editor.edit_pool_placement(report.base_index).may_use_sole_replica = true;
+      });
+}
+
+Transition make_move_cancellation_transition(const ReplicaReport& target) {
+  return make_replica_transition({target}, [](MapEditor& editor, const ReplicaReport& report) {
+    record_probe("pool.full_target_dropped");
+    std::erase_if(editor.edit_pool_placement(report.base_index).pool_replicas,
+                  std::not_fn(is_complete));
+  });
 }
 
 Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t write_map_version) {
@@ -296,23 +350,17 @@ Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t 
 }
 
 Transition make_caught_up_transition(ShardId shard, std::vector<ReplicaReport> replicas) {
-  return [shard, replicas = std::move(replicas)](MapEditor& editor) -> Result<void> {
+  const auto advance_replica = [shard](MapEditor& editor, const ReplicaReport& report) {
     const ClusterMap& map = editor.get_map();
-    bool has_edited = false;
-    for (const auto& [index, pool_epoch, digest] : replicas) {
-      if (index >= map.base_slices.size() || map.base_slices[index]->pool_epoch != pool_epoch)
-        continue;
-      const auto state = get_next_state(map, *map.base_slices[index], shard);
-      if (!state) continue;
-      BaseSlice& base = editor.edit_pool_placement(index);
-      check_sole_replica_digest(editor, index, *find_pool_replica(base, shard), digest);
-      set_replica_state(map, base, shard, *state);
-      drop_surplus_replicas(editor, base);
-      has_edited = true;
-    }
-    if (has_edited) return {};
-    return make_error(ESTALE, "the pool epochs of {} base slices have changed", replicas.size());
+    const auto state = get_next_state(map, *map.base_slices[report.base_index], shard);
+    if (!state) return;
+    BaseSlice& base = editor.edit_pool_placement(report.base_index);
+    check_sole_replica_digest(editor, report.base_index, *find_pool_replica(base, shard),
+                              report.digest);
+    set_replica_state(map, base, shard, *state);
+    drop_surplus_replicas(editor, base);
   };
+  return make_replica_transition(std::move(replicas), advance_replica);
 }
 
 }  // namespace symblock

@@ -53,8 +53,18 @@ bool is_awaiting_replacement(const BaseSlice& base);
 // hosts. The replica's digest must first be in the map, so that its destruction counts as a loss
 // unless the other replicas have the same blocks.
 bool needs_sole_replica_mark(const BaseSlice& base);
-// Fails while a second replica is catching up, which the home then waits for.
+// Fails while a second replica is catching up, which the home then waits for. A replacement that
+// has no space proposes it too, and no digest is recorded then.
 Transition make_sole_replica_transition(const ReplicaReport& report);
+
+// Whether homes must wait for BaseSlice::may_use_sole_replica. The only active replica may be on a
+// machine that is off, and the others can replace it only if it has not served alone.
+bool is_sole_replica_unconfirmed(const BaseSlice& base);
+// Sets BaseSlice::may_use_sole_replica for each of `replicas` whose pool epoch is unchanged.
+Transition make_confirmation_transition(std::vector<ReplicaReport> replicas);
+
+// Drops the syncing replica of a base slice that has two in sync at the pool epoch of `target`.
+Transition make_move_cancellation_transition(const ReplicaReport& target);
 
 // An intent or a lock of the slice of `key` at `epoch`, written at `write_map_version`, is
 // unusable. Declares its base slice lost, unless the slice has changed or a later loss covers that

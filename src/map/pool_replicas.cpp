@@ -2,7 +2,11 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
+#include <string_view>
 #include <tuple>
+
+#include "base/test_hooks.hpp"
 
 namespace symblock {
 
@@ -11,13 +15,27 @@ const PoolReplica* find_pool_replica(const BaseSlice& base, ShardId shard) {
   return replica == base.pool_replicas.end() ? nullptr : &*replica;
 }
 
-const PoolReplica* find_merging_replica(const BaseSlice& base) {
+const PoolReplica* find_merging_replica(const ClusterMap& map, const BaseSlice& base) {
   if (base.pool_replicas.empty() || count_pool_replicas(base, ReplicaState::kInSync) != 0) {
     return nullptr;
   }
-  return &*std::ranges::min_element(base.pool_replicas, {}, [](const PoolReplica& replica) {
-    return std::tuple{!replica.was_last_in_sync, replica.is_rolled_back, replica.since_epoch};
+  return &*std::ranges::min_element(base.pool_replicas, {}, [&](const PoolReplica& replica) {
+    return std::tuple{replica.is_rolled_back, !map.is_node_up(replica.shard.node),
+                      !replica.was_last_in_sync, is_partial(replica), replica.since_epoch};
   });
+}
+
+bool can_merge_without_down_nodes(const ClusterMap& map, const BaseSlice& base) {
+  if (!is_rule_enabled("pool.merge_without_down_nodes")) return false;
+  std::set<std::string_view> down_domains;
+  for (const PoolReplica& replica : base.pool_replicas) {
+    const Node& node = *map.find_node(replica.shard.node);
+    if (node.is_up && is_complete(replica)) return true;
+    if (!node.is_up) down_domains.insert(node.failure_domain);
+  }
+  // Each write and each confirmation of a read has then reached two failure domains.
+  return down_domains.size() <= 1 && base.destroyed_replica_count == 0 &&
+         (!base.may_use_sole_replica || !is_rule_enabled("pool.await_sole_replica"));
 }
 
 bool are_trusted_replicas_sufficient(const BaseSlice& base) {
@@ -42,6 +60,29 @@ bool is_domain_in_use(const ClusterMap& map, const BaseSlice& base, const Node& 
     return is_active(replica) &&
            map.find_node(replica.shard.node)->failure_domain == node.failure_domain;
   });
+}
+
+bool can_rejoin(const ClusterMap& map, const BaseSlice& base, const PoolReplica& replica) {
+  const Node& node = *map.find_node(replica.shard.node);
+  if (!node.is_up || (is_partial(replica) && count_active_replicas(base) >= kPoolReplicaCount)) {
+    return false;
+  }
+  return std::ranges::none_of(base.pool_replicas, [&](const PoolReplica& other) {
+    return is_active(other) &&
+           map.find_node(other.shard.node)->failure_domain == node.failure_domain &&
+           !is_partial(other);
+  });
+}
+
+bool is_returning(const ClusterMap& map, const BaseSlice& base, const PoolReplica& replica) {
+  return replica.state != ReplicaState::kInSync && !is_partial(replica) &&
+         (is_active(replica) || can_rejoin(map, base, replica));
+}
+
+void retain_replica(PoolReplica& replica, MapVersion version) {
+  replica.was_never_in_sync = is_partial(replica);
+  replica.state = ReplicaState::kRetained;
+  replica.retained_epoch = version;
 }
 
 void drop_unneeded_retained_replicas(BaseSlice& base) {

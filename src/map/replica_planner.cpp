@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/hash.hpp"
+#include "base/test_hooks.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -25,6 +26,17 @@ double compute_weight(const Node& node) {
   return root * root;
 }
 
+bool is_moving(const BaseSlice& base) {
+  return base.pool_replicas.size() > kPoolReplicaCount &&
+         count_pool_replicas(base, ReplicaState::kInSync) == kPoolReplicaCount;
+}
+
+bool has_returning_replica(const ClusterMap& map, const BaseSlice& base) {
+  return std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
+    return is_returning(map, base, replica);
+  });
+}
+
 }  // namespace
 
 ReplicaPlanner::ReplicaPlanner(MapEditor& editor) : editor_(editor), map_(editor.get_map()) {
@@ -34,9 +46,12 @@ ReplicaPlanner::ReplicaPlanner(MapEditor& editor) : editor_(editor), map_(editor
     }
   }
   for (const auto& base : map_.base_slices) {
+    // A returning replica is about to make its replacements obsolete.
+    const bool has_returning = has_returning_replica(map_, *base);
     for (const PoolReplica& replica : base->pool_replicas) {
       const auto entry = loads_.find(replica.shard);
-      if (is_active(replica) && entry != loads_.end()) ++entry->second.count;
+      const bool is_counted = has_returning ? !is_partial(replica) : is_active(replica);
+      if (is_counted && entry != loads_.end()) ++entry->second.count;
     }
   }
 }
@@ -52,13 +67,13 @@ void ReplicaPlanner::add_missing_replicas(size_t base_index) {
 }
 
 void ReplicaPlanner::start_moves() {
-  size_t move_count = 0;
   for (const auto& base : map_.base_slices) {
-    if (count_pool_replicas(*base, ReplicaState::kSyncing) == 0) continue;
-    ++move_count;
-    if (count_pool_replicas(*base, ReplicaState::kInSync) == kPoolReplicaCount) {
-      --get_load(choose_source(*base)).count;
-    }
+    if (is_moving(*base)) --get_load(choose_source(*base)).count;
+  }
+  size_t move_count = 0;
+  for (size_t index = 0; index < map_.base_slices.size(); ++index) {
+    reassign_copy(index);
+    move_count += is_moving(get_base(index));
   }
   if (move_count > kMaxConcurrentMoves / 2) return;
   for (size_t index = 0; index < map_.base_slices.size(); ++index) {
@@ -69,12 +84,12 @@ void ReplicaPlanner::start_moves() {
 // Ties are broken by a hash, so that the partners of a shard, and its rebuild, are spread.
 std::optional<ShardId> ReplicaPlanner::choose_shard(size_t base_index, const Node* source) const {
   const BaseSlice& base = get_base(base_index);
-  std::optional<std::tuple<double, size_t, ShardId>> best;
+  std::optional<std::tuple<bool, double, size_t, ShardId>> best;
   for (const auto& [shard, load] : loads_) {
     const IntegerHash hash;
-    const std::tuple rank{load.get_utilization(1),
+    const std::tuple rank{load.node->is_draining, load.get_utilization(1),
                           hash(hash(hash(base_index + 1) + shard.node) + shard.index), shard};
-    if ((best && rank >= *best) || load.node->is_draining ||
+    if ((best && rank >= *best) || (load.node->is_draining && source != nullptr) ||
         std::ranges::any_of(base.pool_replicas, make_node_predicate(shard.node)) ||
         (is_domain_in_use(map_, base, *load.node) &&
          (source == nullptr || source->failure_domain != load.node->failure_domain))) {
@@ -100,13 +115,8 @@ ShardId ReplicaPlanner::choose_source(const BaseSlice& base) {
   return std::ranges::max(base.pool_replicas | std::views::filter(is_in_sync), {}, get_rank).shard;
 }
 
-bool ReplicaPlanner::start_move(size_t base_index) {
-  const BaseSlice& base = get_base(base_index);
-  if (base.pool_replicas.size() != kPoolReplicaCount ||
-      count_pool_replicas(base, ReplicaState::kInSync) != kPoolReplicaCount) {
-    return false;
-  }
-  ShardLoad& source = get_load(choose_source(base));
+std::optional<ShardId> ReplicaPlanner::choose_better_shard(size_t base_index,
+                                                           const ShardLoad& source) {
   const auto is_overloaded = [&](double target_utilization) {
     return source.node->is_draining ||
            source.get_utilization(-1) > target_utilization * kMoveThreshold;
@@ -118,9 +128,49 @@ bool ReplicaPlanner::start_move(size_t base_index) {
       min_utilization_ = std::min(*min_utilization_, load.get_utilization(1));
     }
   }
-  if (!is_overloaded(*min_utilization_)) return false;
+  if (!is_overloaded(*min_utilization_)) return std::nullopt;
   const auto target = choose_shard(base_index, source.node);
-  if (!target || !is_overloaded(get_load(*target).get_utilization(1))) return false;
+  return target && is_overloaded(get_load(*target).get_utilization(1)) ? target : std::nullopt;
+}
+
+void ReplicaPlanner::reassign_copy(size_t base_index) {
+  const BaseSlice& base = get_base(base_index);
+  if (count_pool_replicas(base, ReplicaState::kSyncing) != 1 ||
+      count_pool_replicas(base, ReplicaState::kInSync) == 0 || has_returning_replica(map_, base)) {
+    return;
+  }
+  const PoolReplica copy =
+      *std::ranges::find(base.pool_replicas, ReplicaState::kSyncing, &PoolReplica::state);
+  ShardLoad& load = get_load(copy.shard);
+  ShardLoad* source = is_moving(base) ? &get_load(choose_source(base)) : nullptr;
+  // The source was resumed, or has become emptier than the target.
+  const bool is_obsolete = source != nullptr && !source->node->is_draining &&
+                           (load.node->is_draining ||
+                            load.get_utilization(0) > source->get_utilization(1) * kMoveThreshold);
+  const auto target = is_obsolete ? std::nullopt : choose_better_shard(base_index, load);
+  if (!is_obsolete && !target) return;
+  record_probe("pool.copy_reassigned");
+  --load.count;
+  if (is_obsolete) ++source->count;
+  std::vector<PoolReplica>& replicas = editor_.edit_pool_placement(base_index).pool_replicas;
+  const auto replica = std::ranges::find(replicas, copy);
+  if (source != nullptr || copy.since_epoch == map_.version) {
+    replicas.erase(replica);
+  } else {
+    retain_replica(*replica, map_.version);  // It has the second copy of recent writes.
+  }
+  if (target) add_replica(base_index, *target, ReplicaState::kSyncing);
+}
+
+bool ReplicaPlanner::start_move(size_t base_index) {
+  const BaseSlice& base = get_base(base_index);
+  if (base.pool_replicas.size() != kPoolReplicaCount ||
+      count_pool_replicas(base, ReplicaState::kInSync) != kPoolReplicaCount) {
+    return false;
+  }
+  ShardLoad& source = get_load(choose_source(base));
+  const auto target = choose_better_shard(base_index, source);
+  if (!target) return false;
   --source.count;
   add_replica(base_index, *target, ReplicaState::kSyncing);
   return true;

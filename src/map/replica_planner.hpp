@@ -16,7 +16,8 @@ class ReplicaPlanner {
 
   // A base slice without replicas has no data to copy, so its new replicas are in sync at once.
   void add_missing_replicas(size_t base_index);
-  // A move adds a third replica. make_caught_up_transition completes it.
+  // A move adds a third replica. make_caught_up_transition completes it. First reassigns the
+  // unfinished copies of shards that are draining or overloaded.
   void start_moves();
   // Returns the shard of the in-sync replica that a move should drop.
   ShardId choose_source(const BaseSlice& base);
@@ -35,8 +36,12 @@ class ReplicaPlanner {
   [[nodiscard]] const BaseSlice& get_base(size_t index) const { return *map_.base_slices[index]; }
   ShardLoad& get_load(ShardId shard) { return loads_.at(shard); }
   // The shard may be in the failure domain of `source`, the node that the replica moves from.
+  // Without `source`, it is on a draining node if no other is eligible.
   [[nodiscard]] std::optional<ShardId> choose_shard(size_t base_index,
                                                     const Node* source = nullptr) const;
+  // Returns a shard for a replica of `source`, if `source` is draining or fuller than that shard.
+  std::optional<ShardId> choose_better_shard(size_t base_index, const ShardLoad& source);
+  void reassign_copy(size_t base_index);
   bool start_move(size_t base_index);
   void add_replica(size_t base_index, ShardId shard, ReplicaState state);
 

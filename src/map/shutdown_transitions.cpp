@@ -142,18 +142,11 @@ bool is_restart_awaited(const Node& node) {
 }
 
 bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base, const PoolReplica& own) {
-  // With a fourth or a destroyed replica, the awaited one may itself be an unfinished replacement.
-  if (own.state != ReplicaState::kSyncing || base.pool_replicas.size() != 3 ||
-      base.destroyed_replica_count != 0) {
-    return false;
-  }
-  const std::string& own_domain = map.find_node(own.shard.node)->failure_domain;
+  if (!is_active(own) || !is_partial(own) || base.destroyed_replica_count != 0) return false;
   return std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
     const Node& node = *map.find_node(replica.shard.node);
-    // A replica cannot return while its replacement occupies its failure domain.
-    return is_restart_awaited(node) && replica.state != ReplicaState::kInSync &&
-           replica.since_epoch < own.since_epoch &&
-           (!node.is_up || node.failure_domain != own_domain);
+    return is_restart_awaited(node) &&
+           (node.is_up ? is_returning(map, base, replica) : !is_partial(replica));
   });
 }
 

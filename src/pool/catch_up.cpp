@@ -15,6 +15,7 @@ constexpr int kTicksPerProposal = 5;
 
 void CatchUp::handle_map(const ClusterMap* previous) {
   const auto& bases = context_.get_map().base_slices;
+  std::vector<ReplicaReport> sole_replicas;
   for (uint32_t index = 0; index < bases.size(); ++index) {
     if (previous != nullptr &&
         (previous->base_slices[index] == bases[index] ||
@@ -23,6 +24,14 @@ void CatchUp::handle_map(const ClusterMap* previous) {
     }
     unprepared_indexes_.insert(index);
     update_job(index);
+    const PoolReplica* own = context_.find_own_replica(index);
+    if (own != nullptr && own->state == ReplicaState::kInSync &&
+        is_sole_replica_unconfirmed(*bases[index])) {
+      sole_replicas.push_back({index, bases[index]->pool_epoch});
+    }
+  }
+  if (!sole_replicas.empty()) {
+    context_.control.propose(make_confirmation_transition(std::move(sole_replicas)));
   }
   if (!is_preparing_) context_.scheduler.add_task(prepare_replicas());
   while (worker_count_ < std::min<size_t>(kMaxWorkerCount, queue_.size())) {
@@ -54,9 +63,7 @@ void CatchUp::update_job(uint32_t base_index) {
   }
   jobs_[base_index].pool_epoch = context_.get_base(base_index).pool_epoch;
   // A replica that has been a member before needs little, and restores redundancy soonest.
-  const bool is_new = replica->state == ReplicaState::kSyncing &&
-                      replica->since_epoch == context_.get_base(base_index).pool_epoch;
-  if (is_new) {
+  if (is_active(*replica) && is_partial(*replica)) {
     enqueue_job(base_index);
   } else {
     jobs_[base_index].is_queued = true;
@@ -101,6 +108,7 @@ Task<> CatchUp::run_worker() {
       digest = co_await context_.compute_swept_digest(base_index);
       if (!digest) status = PoolStatus::kUnavailable;
     }
+    if (status == PoolStatus::kNoSpace) cancel_move_if_full(base_index);
     if (status != PoolStatus::kOk && status != PoolStatus::kStale) {
       co_await context_.scheduler.wait_for_tick();
     }
@@ -119,6 +127,17 @@ Task<> CatchUp::run_worker() {
   --worker_count_;
 }
 
+// Hosts' writes keep filling the target of a move, and would wait once it has no space for them.
+void CatchUp::cancel_move_if_full(uint32_t base_index) {
+  const BaseSlice& base = context_.get_base(base_index);
+  if (context_.find_own_replica(base_index) != nullptr &&
+      !context_.store.can_grow(kBlocksPerExtent, false) &&
+      count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount &&
+      !context_.store.get_index().get_replica(base_index).get_extents().empty()) {
+    context_.control.propose(make_move_cancellation_transition({base_index, base.pool_epoch}));
+  }
+}
+
 // Returns kStale if nothing can be done before the next pool epoch.
 Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_epoch) {
   PoolStatus status = co_await context_.synchronize_replica(base_index, pool_epoch);
@@ -132,6 +151,14 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
                                           *context_.find_own_replica(base_index))) {
     record_probe("pool.rebuild_postponed");
     co_return PoolStatus::kStale;
+  }
+  // Writes wait for this replica, and the whole copy may not fit. It has nothing to revert, since
+  // no home has loaded the base slice without it: that would have set the mark of a sole replica.
+  if (has_in_sync && is_retained && is_partial(*context_.find_own_replica(base_index)) &&
+      context_.get_base(base_index).destroyed_replica_count == 0 &&
+      is_rule_enabled("pool.resume_partial_replica")) {
+    record_probe("pool.partial_replica_resumed");
+    co_return status;
   }
   if (!has_in_sync) record_probe("pool.merge");
   const PullOptions options{
@@ -148,18 +175,23 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
 }
 
 std::optional<std::vector<ShardId>> CatchUp::list_sources(uint32_t base_index) const {
+  const ClusterMap& map = context_.get_map();
   const BaseSlice& base = context_.get_base(base_index);
   const PoolReplica* own = context_.find_own_replica(base_index);
   std::vector<ShardId> sources = list_active_peers(base, own->shard);
-  const PoolReplica* merging = find_merging_replica(base);
+  const PoolReplica* merging = find_merging_replica(map, base);
   if (merging == nullptr) {
-    if (own->state == ReplicaState::kRetained) sources.resize(1);
-    return sources;
+    if (is_active(*own)) return sources;
+    if (!can_rejoin(map, base, *own)) return std::nullopt;
+    return std::vector{sources.front()};
   }
   if (merging != own) return std::nullopt;
   // This disk may be an old one, but it has all that a replica retained before its own epoch has.
-  const MapVersion in_sync_epoch =
-      context_.store.get_index().get_replica(base_index).state.in_sync_epoch;
+  const Replica& stored = context_.store.get_index().get_replica(base_index);
+  const MapVersion in_sync_epoch = stored.state.in_sync_epoch;
+  // After a crash, only the other replicas can show that this disk lacks its last writes.
+  const bool skips_down_nodes =
+      is_fully_destaged(base, stored.markers) && can_merge_without_down_nodes(map, base);
   for (const PoolReplica& replica : base.pool_replicas) {
     if (&replica == own || replica.state != ReplicaState::kRetained ||
         replica.retained_epoch <= in_sync_epoch) {
@@ -167,8 +199,11 @@ std::optional<std::vector<ShardId>> CatchUp::list_sources(uint32_t base_index) c
     }
     // An old disk may have an interrupted write that hosts have since seen as absent.
     if (replica.is_rolled_back && are_trusted_replicas_sufficient(base)) continue;
-    if (!context_.get_map().is_node_up(replica.shard.node)) return std::nullopt;
-    sources.push_back(replica.shard);
+    if (map.is_node_up(replica.shard.node)) {
+      sources.push_back(replica.shard);
+    } else if (!skips_down_nodes) {
+      return std::nullopt;
+    }
   }
   return sources;
 }

@@ -31,6 +31,7 @@ class CatchUp {
   void enqueue_job(uint32_t base_index);
   Task<> prepare_replicas();
   Task<> run_worker();
+  void cancel_move_if_full(uint32_t base_index);
   Task<PoolStatus> catch_up_replica(uint32_t base_index, MapVersion pool_epoch);
   // Returns nothing if the replica must wait for another pool epoch.
   [[nodiscard]] std::optional<std::vector<ShardId>> list_sources(uint32_t base_index) const;

@@ -407,10 +407,12 @@ bool HomeRequests::handle_recover(const RequestOrigin& origin, ByteSpan body) {
 Task<> HomeRequests::recover_slice(RequestOrigin origin, RoutingKey slice_key) {
   const uint32_t base_index = get_base_index(slice_key);
   PoolStatus status = check_home(origin, slice_key);
-  // Two in-sync replicas hold the result, and this one copies it before it is in sync.
+  // Two in-sync replicas hold the result, and this one copies it before it is in sync. One is
+  // enough if its destruction already counts as a loss.
   const bool is_skipped =
       status == PoolStatus::kOk && !is_in_sync(base_index) &&
-      count_pool_replicas(context_.get_base(base_index), ReplicaState::kInSync) >= 2 &&
+      (count_pool_replicas(context_.get_base(base_index), ReplicaState::kInSync) >= 2 ||
+       context_.get_base(base_index).destroyed_replica_count != 0) &&
       catch_up_.repeat_comparison(base_index);
   ByteVector output;
   if (status == PoolStatus::kOk && !is_skipped) {
@@ -444,6 +446,12 @@ Task<PoolStatus> HomeRequests::reconcile_replica(uint32_t base_index) {
   for (const ShardId source : sources) {
     if (status != PoolStatus::kOk || !is_rule_enabled("pool.reconcile")) break;
     status = co_await pull_replica(resources_, options, source);
+  }
+  // This replica cannot finish its copy, so the home must load from the in-sync one alone.
+  if (status == PoolStatus::kNoSpace && !sources.empty() &&
+      is_rule_enabled("pool.load_without_replacement")) {
+    context_.control.propose(make_sole_replica_transition({base_index, options.pool_epoch}));
+    co_return PoolStatus::kUnavailable;
   }
   // The home waits for this, and the rebuild may reach the base slice much later.
   if (status == PoolStatus::kOk && !is_in_sync(base_index) &&

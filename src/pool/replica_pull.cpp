@@ -404,6 +404,10 @@ class ReplicaPull {
       co_return status;
     }
     // Concurrent pulls have used space during the fetch.
+    resources_.pending_block_count += changes.new_block_count;
+    const absl::Cleanup release = [this, count = changes.new_block_count] {
+      resources_.pending_block_count -= count;
+    };
     if (changes.new_block_count != 0 && !can_grow(0)) co_return PoolStatus::kNoSpace;
     const bool is_final = last_page != nullptr && is_complete_;
     if (is_final) {
@@ -476,16 +480,22 @@ class ReplicaPull {
     const PoolReplica* own = context_.find_own_replica(options_.base_index);
     // An in-sync replica lacks only writes that were in flight, and must not block a recovery.
     if (own == nullptr || own->state == ReplicaState::kInSync) return true;
-    // Replacing a replica that may return must not fill the shard, which would fail hosts' writes.
-    const bool is_replacing_retained =
-        options_.is_throttled && own->state == ReplicaState::kSyncing &&
-        std::ranges::any_of(context_.get_base(options_.base_index).pool_replicas,
-                            [&](const PoolReplica& replica) {
-                              return replica.state == ReplicaState::kRetained &&
-                                     replica.since_epoch < own->since_epoch;
-                            });
-    return !(is_replacing_retained && store_.is_almost_full()) &&
-           store_.can_grow(block_count, !options_.is_throttled);
+    // Replacing a replica that still exists must not fill the shard, which would fail hosts'
+    // writes.
+    const BaseSlice& base = context_.get_base(options_.base_index);
+    const size_t in_sync_count = count_pool_replicas(base, ReplicaState::kInSync);
+    const auto is_replaced = [&](const PoolReplica& replica) {
+      return in_sync_count >= kPoolReplicaCount
+                 ? context_.get_map().find_node(replica.shard.node)->is_draining
+                 : !is_active(replica) && !is_partial(replica);
+    };
+    const bool is_replacing = is_partial(*own) && in_sync_count != 0 &&
+                              std::ranges::any_of(base.pool_replicas, is_replaced);
+    const uint64_t expected_count = store_.get_index().get_cache().get_totals().data_block_count +
+                                    resources_.pending_block_count + block_count;
+    const bool would_fill =
+        store_.is_almost_full() || expected_count * kBlockSize > context_.metrics.capacity_bytes;
+    return !(is_replacing && would_fill) && store_.can_grow(block_count, !options_.is_throttled);
   }
 
   [[nodiscard]] bool is_current() const {

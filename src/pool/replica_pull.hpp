@@ -11,7 +11,8 @@ struct PullResources {
   ShardContext& context;
   PeerLinks& peers;
   RateLimiter limiter{context.scheduler, context.options.rebuild_bytes_per_second};
-  uint32_t copying_count = 0;  // Pulls that hold listings and blocks in memory.
+  uint32_t copying_count = 0;        // Pulls that hold listings and blocks in memory.
+  uint64_t pending_block_count = 0;  // New blocks that they have fetched and not committed.
 };
 
 struct PullOptions {

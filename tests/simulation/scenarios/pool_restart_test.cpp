@@ -1,7 +1,9 @@
 // Pool nodes that start while other nodes are absent.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "map/node_transitions.hpp"
+#include "map/pool_replicas.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -30,6 +32,115 @@ TEST(PoolRestart, ReplicasCatchUpWhileNoControllerIsUp) {
     });
     scenario.finish_scenario();
   });
+}
+
+ClusterOptions make_two_pool_node_options() {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  return options;
+}
+
+// Leaves kBlock without a mirror, and with `failed` evicted.
+void fail_replica_of_stopped_cluster(Scenario& scenario, SimulatedNode& failed) {
+  scenario.write(0);
+  scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+  failed.kill();
+  scenario.wait_for_eviction(failed);
+}
+
+// A home and its only witness are cut off together, and keep confirming reads.
+TEST(PoolRestart, ReplicaThatHasServedAloneIsNotReplaced) {
+  const auto script = [](bool is_confirmation_held, Scenario& scenario) {
+    SimulatedNode& spare = scenario.get_spare_node(NodeRole::kPool);
+    SimulatedNode& witness = scenario.get_replica(1);
+    spare.kill();
+    scenario.wait_for_eviction(spare);
+    witness.set_proposals_held(is_confirmation_held);
+    fail_replica_of_stopped_cluster(scenario, scenario.get_replica(0));
+    scenario.submit(0, RequestType::kRead);
+    scenario.run_for(kFailureTimeout);
+    scenario.cut_off({witness.get_host(), scenario.get_home().get_host(), "host-1"});
+    scenario.start_all();
+    scenario.submit(1, RequestType::kWrite);
+    scenario.run_for(30 * kFailureTimeout);
+    scenario.submit(0, RequestType::kRead);
+    scenario.run_for(kFailureTimeout);
+    scenario.get_network().heal();
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.finish_scenario();
+  };
+  run_scenario("pool.confirm_sole_replica", std::bind_front(script, true));
+  run_scenario("pool.await_sole_replica", std::bind_front(script, false));
+}
+
+TEST(PoolRestart, DiskThatTookAShutdownAloneIsAwaited) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& failed = scenario.get_replica(0);
+    const SimulatedNode& survivor = scenario.get_replica(1);
+    failed.kill();
+    scenario.wait_for_eviction(failed);
+    scenario.write(0);
+    scenario.run_for(kFailureTimeout);
+    for (SimulatedNode& node : scenario.get_nodes()) node.shut_down();
+    scenario.wait_until("the nodes exit", [&] {
+      return std::ranges::none_of(scenario.get_nodes(), &SimulatedNode::is_running);
+    });
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      node.cut_power();
+      if (&node != &survivor) node.start();
+    }
+    scenario.run_for(20 * kFailureTimeout);
+    if (scenario.get_map()->newest_losses != LossVersions()) {
+      throw SimulationFailure("data loss after a shutdown");
+    }
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, make_two_pool_node_options());
+}
+
+TEST(PoolRestart, SoleReplicaIsNoLossOnceTheOtherDiskHasCaughtUp) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& failed = scenario.get_replica(0);
+    SimulatedNode& survivor = scenario.get_replica(1);
+    fail_replica_of_stopped_cluster(scenario, failed);
+    scenario.destroy_node(scenario.get_home());
+    scenario.read(1);
+    failed.start();
+    scenario.wait_until("every returned replica takes writes", [&] {
+      return std::ranges::all_of(scenario.get_map()->base_slices, [](const auto& base) {
+        return count_active_replicas(*base) == 2;
+      });
+    });
+    scenario.destroy_node(survivor);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.end_faults();
+    if (scenario.get_map()->newest_losses != LossVersions()) throw SimulationFailure("false loss");
+    scenario.finish_scenario();
+  };
+  run_scenario("pool.withdraw_sole_replica_mark", script, make_two_pool_node_options());
+}
+
+// Expected to fail: no digest shows that the retained disk has all that the home has loaded.
+TEST(PoolRestart, SoleReplicaIsNoLossBesideAReplacement) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& spare = scenario.get_spare_node(NodeRole::kPool);
+    SimulatedNode& survivor = scenario.get_replica(1);
+    spare.kill();
+    scenario.wait_for_eviction(spare);
+    fail_replica_of_stopped_cluster(scenario, scenario.get_replica(0));
+    scenario.destroy_node(scenario.get_home());
+    scenario.read(1);
+    spare.start();
+    scenario.wait_until("a replacement is named", [&] {
+      return count_active_replicas(scenario.get_map()->get_base_slice(scenario.get_key())) == 2;
+    });
+    scenario.destroy_node(survivor);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.end_faults();
+    if (scenario.get_map()->newest_losses != LossVersions()) throw SimulationFailure("false loss");
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_scenario_options(), 1), ""),
+                          "false loss");
 }
 
 }  // namespace

@@ -49,6 +49,14 @@ class PoolPlacement : public testing::Test {
     }));
   }
 
+  void restart_node(NodeId id, bool has_new_disk) {
+    Node node = *store.get_map()->find_node(id);
+    ++node.incarnation;
+    if (has_new_disk) node.storage_id = ~node.storage_id;
+    ASSERT_TRUE(
+        commit_transition(store, [&](MapEditor& editor) { return admit_node(editor, node); }));
+  }
+
   // Marks every syncing replica in sync, and returns their number.
   size_t finish_copies() {
     std::map<ShardId, std::vector<ReplicaReport>> replicas;
@@ -142,6 +150,45 @@ TEST_F(PoolPlacement, MoveWithinAFailureDomainEndsWithTheOtherDomainsReplica) {
   EXPECT_FALSE(count_by_shard(ReplicaState::kSyncing).empty());
   evict(2);
   EXPECT_TRUE(count_by_shard(ReplicaState::kSyncing).empty());
+}
+
+TEST_F(PoolPlacement, NewDiskTakesOverTheUnfinishedReplacements) {
+  for (const char* domain : {"a", "b", "c"}) add_node(domain);
+  plan_replicas();
+  evict(3);
+  restart_node(3, true);
+  plan_replicas();
+  EXPECT_FALSE(plan_replicas());
+  finish_copies();
+  expect_even_spread(6, 10);
+}
+
+TEST_F(PoolPlacement, ReturnedReplicaDisplacesItsReplacementFromTheFailureDomain) {
+  for (const char* domain : {"a", "a", "b", "b"}) add_node(domain);
+  plan_replicas();
+  const auto get_base = [&] { return *store.get_map()->base_slices[0]; };
+  const ShardId shard = get_base().pool_replicas.front().shard;
+  restart_node(shard.node, false);
+  const ShardId replacement = get_base().pool_replicas.back().shard;
+  EXPECT_FALSE(plan_replicas());
+  const auto try_advance = [&](ShardId reporter) {
+    return commit_transition(store,
+                             make_caught_up_transition(reporter, {{0, get_base().pool_epoch}}));
+  };
+  EXPECT_TRUE(try_advance(shard));
+  EXPECT_FALSE(try_advance(replacement));
+  EXPECT_TRUE(try_advance(shard));
+  EXPECT_TRUE(are_all_replicas_in_sync(get_base()));
+}
+
+TEST_F(PoolPlacement, DrainedNodeTakesReplicasThatNoOtherCan) {
+  for (const char* domain : {"a", "b", "c"}) add_node(domain);
+  ASSERT_TRUE(commit_transition(
+      store, [](MapEditor& editor) { return set_node_draining(editor, "pool-3", true); }));
+  plan_replicas();
+  expect_even_spread(4, 2);
+  evict(1);
+  EXPECT_EQ(finish_copies(), kBaseSliceCount);
 }
 
 TEST_F(PoolPlacement, RemovingTheLastCopyNeedsTheOperatorsConsent) {

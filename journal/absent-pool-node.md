@@ -1,0 +1,39 @@
+# One machine that did not boot kept every slice offline
+
+Found by independent tests of whole machines and of the pool: after a clean stop, two machines of three
+started, and no read completed until the third did.
+
+A stopped cluster's map lists every node as up. Each admission evicts the node's previous process, so the
+absent node became the last in-sync replica, or was named as a replacement. A merge then waited for it.
+
+## Fix
+
+Every acknowledged write is on listed replicas in two failure domains. A merge therefore needs no node that
+is down if all such nodes are in one domain and no disk was destroyed. It also needs none if the replica
+that was last in sync is up. The merging replica is now chosen among the nodes that are up.
+
+That alone was unsafe in two ways, both when the absent replica had been the only active one:
+
+- It may be running behind a partition, and confirm the reads of a former home. No merge would fence the two.
+- A shutdown may have destaged to it alone, and the others would declare that data lost.
+
+So a replica that is left alone first confirms in the map that it runs (`may_use_sole_replica`), and homes
+wait for that. A machine that is off never confirms. A replica that has confirmed is awaited as before.
+
+| Alternative | Why not |
+|---|---|
+| A restarted node stays in sync | It would serve before it has compared itself with a replica that is up. It also fails if a peer evicts the node before it boots. |
+| Name no replacement at an admission | The same, and writes would wait for the whole catch-up. |
+| Merge without the node after a crash too | Tried. In 1 of 1,500 seeds all pool nodes were killed, and one started alone from a snapshot that was 4 ms old. No record showed that, and a durable write was lost. So the merge skips nodes only if every slice is clean or has a shutdown marker. |
+
+## Cost
+
+An eviction that leaves no replacement takes a second map change before an unmirrored slice serves reads. If
+a disk of a stopped cluster is rolled back to after its last recorded sequence number, and the other
+replica is down, the merge no longer waits for that replica, and so cannot notice.
+
+## Tests
+
+`FilledPoolTest.StartsWithoutOneMachine` and `ReplicaPlacement.MergeDoesNotWaitForAnAbsentDomain`.
+`PoolRestart.ReplicaThatHasServedAloneIsNotReplaced` shows a stale read without the confirmation, and
+`DiskThatTookAShutdownAloneIsAwaited` covers the shutdown.

@@ -1,0 +1,196 @@
+// Restarts and failures of pool nodes while the pool has too little space for a complete rebuild.
+#include <gtest/gtest.h>
+
+#include "block/storage_limits.hpp"
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+constexpr uint64_t kExtentCount = 512;
+
+// Three machines, or two failure domains with two machines each.
+ClusterOptions make_machine_options(uint32_t domain_count) {
+  ClusterOptions options = make_scenario_options();
+  options.has_shared_machines = true;
+  options.domain_count = domain_count;
+  options.controller_count = options.pool_count = domain_count == 2 ? 4 : 3;
+  options.disk_size = 2 * kMinPoolShardCapacity;
+  options.shard_cache_size = size_t{1} << 20;
+  options.control.base_slice_count = 128;
+  options.control.shutdown.pool_restart_timeout = 2s;
+  return options;
+}
+
+// Writes the first blocks of each extent, up to a percentage of the pool's capacity.
+class FilledPool {
+ public:
+  FilledPool(Scenario& scenario, uint64_t percent) : scenario_(scenario) {
+    uint64_t capacity_bytes = 0;
+    for (const SimulatedNode& node : scenario.get_nodes()) {
+      if (!node.is_controller()) capacity_bytes += node.get_metrics().front().capacity_bytes;
+    }
+    block_count_ = capacity_bytes / 2 / kBlockSize * percent / 100;
+    write_extents(1);
+  }
+
+  void write_extents(uint64_t stride) {
+    for (uint64_t extent = 0; extent < kExtentCount; extent += stride) {
+      scenario_.write(0, extent * kBlocksPerExtent, (block_count_ + extent) / kExtentCount);
+    }
+    scenario_.flush(0);
+  }
+
+  // Reads every extent, and overwrites as many as the remaining nodes always have space for.
+  void check_service() {
+    for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+      scenario_.read(1, extent * kBlocksPerExtent);
+    }
+    if (count_running_domains() >= 2) write_extents(8);
+  }
+
+ private:
+  size_t count_running_domains() {
+    std::set<std::string> domains;
+    for (const SimulatedNode& node : scenario_.get_nodes()) {
+      if (node.is_running())
+        domains.insert(scenario_.get_map()->find_node(node.get_name())->failure_domain);
+    }
+    return domains.size();
+  }
+
+  Scenario& scenario_;
+  uint64_t block_count_ = 0;
+};
+
+using Fault = void (*)(Scenario&, FilledPool&);
+
+void restart_cluster_without(Scenario& scenario, FilledPool& pool,
+                             const std::set<std::string>& hosts) {
+  for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    if (!hosts.contains(node.get_host())) node.start();
+    if (scenario.get_world().get_random().draw_chance(0.3)) scenario.run_for(10 * kFailureTimeout);
+  }
+  pool.check_service();
+}
+
+std::string draw_machine(Scenario& scenario) {
+  const uint32_t count = scenario.get_environment().options.pool_count;
+  return fmt::format("machine-{}", (scenario.get_environment().options.seed % count) + 1);
+}
+
+void restart_without_machine(Scenario& scenario, FilledPool& pool) {
+  scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+  restart_cluster_without(scenario, pool, {draw_machine(scenario)});
+}
+
+// The database stops first, so the map keeps every slice dirty.
+void shut_down_and_restart_without_machine(Scenario& scenario, FilledPool& pool) {
+  scenario.get_network().set_isolated(MemoryDatabase::kHost, true);
+  for (SimulatedNode& node : scenario.get_nodes()) node.shut_down();
+  scenario.wait_until("the nodes exit", [&] {
+    return std::ranges::none_of(scenario.get_nodes(), &SimulatedNode::is_running);
+  });
+  scenario.get_network().heal();
+  restart_cluster_without(scenario, pool, {draw_machine(scenario)});
+}
+
+void restart_without_domain(Scenario& scenario, FilledPool& pool) {
+  scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+  restart_cluster_without(scenario, pool, {"machine-1", "machine-3"});
+}
+
+void restart_nodes_in_turn(Scenario& scenario, FilledPool& pool) {
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    if (node.is_controller()) continue;
+    node.shut_down();
+    scenario.wait_until("the node exits", [&] { return !node.is_running(); });
+    pool.write_extents(8);
+    node.start();
+    scenario.wait_for_redundancy();
+  }
+}
+
+void lose_machine(Scenario& scenario, FilledPool& pool) {
+  scenario.cut_power(draw_machine(scenario));
+  scenario.run_for(20 * kFailureTimeout);
+  pool.check_service();
+}
+
+// The unfinished replacements of the lost machine's replicas restart too.
+void lose_machine_and_restart_node(Scenario& scenario, FilledPool& pool) {
+  scenario.cut_power("machine-3");
+  scenario.run_for(20 * kFailureTimeout);
+  scenario.get_node("pool-1").kill();
+  scenario.get_node("pool-1").start();
+  pool.check_service();
+}
+
+void replace_disk(Scenario& scenario, FilledPool& /*pool*/) {
+  SimulatedNode& node = scenario.get_replica(0);
+  scenario.destroy_node(node);
+  scenario.wait_for_eviction(node);
+}
+
+auto make_script(Fault fault, uint64_t percent) {
+  return [=](Scenario& scenario) {
+    FilledPool pool(scenario, percent);
+    fault(scenario, pool);
+    scenario.end_faults();
+    pool.write_extents(4);
+    scenario.finish_scenario();
+  };
+}
+
+// The parameters are the number of failure domains and the used percentage of the capacity.
+class FilledPoolTest : public testing::TestWithParam<std::tuple<uint32_t, uint64_t>> {
+ protected:
+  static void run_fault(Fault fault) {
+    const auto [domain_count, percent] = GetParam();
+    run_scenario({}, make_script(fault, percent), make_machine_options(domain_count));
+  }
+};
+
+TEST_P(FilledPoolTest, StartsWithoutOneMachine) { run_fault(restart_without_machine); }
+TEST_P(FilledPoolTest, SurvivesARollingRestart) { run_fault(restart_nodes_in_turn); }
+TEST_P(FilledPoolTest, SurvivesTheLossOfAMachine) { run_fault(lose_machine); }
+TEST_P(FilledPoolTest, RebuildsAReplacedDisk) { run_fault(replace_disk); }
+
+INSTANTIATE_TEST_SUITE_P(ReplicaPlacement, FilledPoolTest,
+                         testing::Combine(testing::Values(2, 3), testing::Values(30, 60, 85)));
+
+void check_rule(std::string_view rule, Fault fault, uint32_t domain_count, uint64_t percent) {
+  run_scenario(rule, make_script(fault, percent), make_machine_options(domain_count),
+               RuleKind::kLiveness);
+}
+
+TEST(ReplicaPlacement, MergeDoesNotWaitForAnAbsentDomain) {
+  check_rule("pool.merge_without_down_nodes", restart_without_domain, 2, 30);
+}
+
+TEST(ReplicaPlacement, MergeDoesNotWaitAfterAShutdownWithoutTheDatabase) {
+  check_rule("pool.merge_without_down_nodes", shut_down_and_restart_without_machine, 3, 30);
+}
+
+TEST(ReplicaPlacement, HomeLoadsAlthoughTheReplacementHasNoSpace) {
+  check_rule("pool.load_without_replacement", restart_without_machine, 3, 85);
+}
+
+TEST(ReplicaPlacement, UnfinishedReplacementTakesWritesAfterItsRestart) {
+  check_rule("pool.resume_partial_replica", lose_machine_and_restart_node, 3, 85);
+}
+
+TEST(ReplicaPlacement, DrainThatDoesNotFitStopsNoWrite) {
+  const auto drain_node = [](Scenario& scenario, FilledPool& pool) {
+    scenario.run_admin_request({.operation = AdminOperation::kDrainNode, .name = "pool-1"});
+    scenario.run_for(20 * kFailureTimeout);
+    scenario.write(0, kExtentCount * kBlocksPerExtent);
+    pool.write_extents(1);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeNode, .name = "pool-1"});
+  };
+  run_scenario({}, make_script(drain_node, 85), make_machine_options(3));
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -4,6 +4,7 @@
 
 #include "base/checksum.hpp"
 #include "base/result.hpp"
+#include "base/test_hooks.hpp"
 #include "block/record.hpp"
 
 namespace symblock::pool {
@@ -127,8 +128,19 @@ Task<int> BlockReader::read_run(File& file, size_t first_index, size_t end_index
                                 std::byte* buffer) {
   const SlotRange range(blocks_[first_index].slot, blocks_[end_index - 1].slot + 1);
   const int error = co_await read_bytes(file, range.offset, MutableByteSpan(buffer, range.size));
-  for (size_t index = first_index; error == 0 && index < end_index; ++index) {
-    slots_[index] = buffer + (get_slot_offset(blocks_[index].slot) - range.offset);
+  if (error != 0 && (end_index - first_index == 1 || !is_rule_enabled("pool.read_single_slots"))) {
+    co_return error;
+  }
+  for (size_t index = first_index; index < end_index; ++index) {
+    std::byte* slot_bytes = buffer + (get_slot_offset(blocks_[index].slot) - range.offset);
+    if (error != 0) {
+      // Neighboring slots share a disk block, which a failed read must not overwrite in `buffer`.
+      BlockReader reader;
+      const int retry_error = co_await reader.read_blocks(file, blocks_.subspan(index, 1));
+      if (retry_error != 0) continue;
+      store_bytes(slot_bytes, ByteSpan(reader.slots_[0], kSlotSize));
+    }
+    slots_[index] = slot_bytes;
   }
   co_return error;
 }

@@ -21,6 +21,12 @@ Task<const std::byte*> GroupReader::read_slot(uint32_t slot) {
         slot + std::min(read_slot_count_, kSlotsPerStripe - slot % kSlotsPerStripe);
     const SlotRange range(first_buffered_slot_, end_buffered_slot_);
     error_ = co_await read_bytes(file_, range.offset, buffer_.get_bytes().first(range.size));
+    if (error_ != 0 && end_buffered_slot_ > slot + 1 && is_rule_enabled("pool.read_single_slots")) {
+      // The unreadable sector may belong to a data slot that was only read ahead.
+      end_buffered_slot_ = slot + 1;
+      const size_t size = SlotRange(slot, end_buffered_slot_).size;
+      error_ = co_await read_bytes(file_, range.offset, buffer_.get_bytes().first(size));
+    }
     if (error_ != 0) co_return nullptr;
   }
   previous_slot_ = slot;

@@ -7,6 +7,11 @@ namespace {
 
 constexpr int kMaxAttemptCount = 5;
 
+// Makes repair_suspect_extents verify the extent again.
+void report_suspect_extent(PoolStore& store, const ExtentId& id) {
+  store.report_damaged_block({.address = id.key.get_address(0), .base_index = id.base_index});
+}
+
 }  // namespace
 
 Scrubber::Scrubber(ShardContext& context, PeerLinks& peers)
@@ -58,8 +63,7 @@ Task<> Scrubber::repair_suspect_extents() {
     VerifiedRead read(context_, peers_);
     const PoolStatus status = co_await verify_extents(std::vector(1, id), read, blocks);
     if (status != PoolStatus::kOk && status != PoolStatus::kCorrupt) {
-      context_.store.report_damaged_block(
-          {.address = id.key.get_address(0), .base_index = id.base_index});
+      report_suspect_extent(context_.store, id);
     }
   }
   next_repair_time_ = context_.scheduler.get_time() + context_.options.failure_timeout;
@@ -104,6 +108,9 @@ Task<> Scrubber::scrub_replica(const Replica& replica) {
       if (attempt_count < kMaxAttemptCount) {
         co_await context_.scheduler.wait_for_tick();
         continue;
+      }
+      if (is_rule_enabled("pool.retry_skipped_extents")) {
+        for (const ExtentId& id : ids) report_suspect_extent(context_.store, id);
       }
       for (size_t index = 0; status == PoolStatus::kUnavailable && index < blocks.size(); ++index) {
         if (!read.get_block(index).is_intact()) ++context_.metrics.pool_unrepairable_block_count;

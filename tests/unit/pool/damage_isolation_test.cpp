@@ -1,0 +1,150 @@
+// Damage on a disk costs at most the blocks that have no intact copy.
+#include <gtest/gtest-spi.h>
+
+#include "pool/log_format.hpp"
+#include "pool_fixture.hpp"
+
+namespace symblock {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kBlock = 77;
+
+class DamageIsolation : public PoolFixture {
+ public:
+  void make_block_unreadable(NodeId node, uint64_t block) {
+    cluster->get_node(node).disk.get_options().unreadable_offset =
+        find_data_offsets(node, block).at(0);
+  }
+
+  [[nodiscard]] bool run_scrub(NodeId node) {
+    cluster->get_node(node).shard->start_scrub();
+    return cluster->get_world().run_until([&] { return get_metrics(node).pool_scrub_count == 1; });
+  }
+
+  // Flips a bit in each of the node's index pages, or in its metadata slot of the group `sequence`.
+  void corrupt_index_pages(NodeId node) {
+    corrupt_slots(node,
+                  [](const pool::SlotHeader& header, uint64_t) { return header.version != 0; });
+  }
+  void corrupt_group(NodeId node, uint64_t sequence) {
+    corrupt_slots(node, [&](const pool::SlotHeader& header, uint64_t first_word) {
+      return header.version == 0 && first_word == sequence;
+    });
+  }
+
+ private:
+  void corrupt_slots(NodeId node,
+                     const std::function<bool(const pool::SlotHeader&, uint64_t)>& is_selected) {
+    simulation::Disk& disk = cluster->get_node(node).disk;
+    const uint64_t end_offset = disk.list_allocated_offsets().back();
+    size_t slot_count = 0;
+    for (uint64_t offset = pool::kLogOffset; offset < end_offset; offset += pool::kSlotSize) {
+      ByteSpan bytes = disk.get_block(offset - offset % kBlockSize).subspan(offset % kBlockSize);
+      const auto header = consume_value<pool::SlotHeader>(bytes);
+      const auto first_word = consume_value<uint64_t>(bytes);
+      if (header && first_word && header->address == BlockAddress() &&
+          is_selected(*header, *first_word)) {
+        disk.corrupt_byte(offset + kBlockSize / 2, std::byte{1});
+        ++slot_count;
+      }
+    }
+    ASSERT_GT(slot_count, 0);
+  }
+};
+
+TEST_F(DamageIsolation, UnreadableSectorsInDifferentBlocksOfOneRunAreRepaired) {
+  for (const std::string_view disabled_rule : {"pool.read_single_slots", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 10, 1);
+    make_block_unreadable(1, kBlock + 2);
+    make_block_unreadable(2, kBlock + 7);
+    EXPECT_EQ(home->read_from(1, kBlock, 10).status,
+              disabled_rule.empty() ? PoolStatus::kOk : PoolStatus::kUnavailable);
+  }
+  ASSERT_TRUE(run_scrub(2));
+  cluster->kill_node(1);
+  EXPECT_EQ(home->read_from(2, kBlock, 10).versions, BlockVersions(10, 1));
+}
+
+TEST_F(DamageIsolation, NodeStartsWithAnUnreadableDataSector) {
+  for (const std::string_view disabled_rule : {"pool.read_single_slots", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 5, 1);
+    write_blocks(kBlock + 5, 5, 1);
+    make_block_unreadable(1, kBlock + 2);
+    cluster->cut_power(1);
+    cluster->start_node(1);
+    run_for(1s);
+    EXPECT_EQ(cluster->get_node(1).open_error.has_value(), !disabled_rule.empty());
+  }
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  expect_versions(kBlock, BlockVersions(10, 1));
+}
+
+TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedWhenTheOtherNodeReturns) {
+  for (const std::string_view disabled_rule : {"pool.retry_skipped_extents", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 1, 1);
+    ASSERT_EQ(corrupt_data(1, kBlock), 1);
+    cluster->kill_node(2);
+    cluster->evict(2);
+    ASSERT_TRUE(run_scrub(1));
+    cluster->start_node(2);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    run_for(2s);
+    EXPECT_EQ(get_metrics(1).pool_repaired_block_count, disabled_rule.empty() ? 1 : 0);
+  }
+}
+
+// Expected to fail: garbage collection reuses the slot of the only intact acknowledged version.
+TEST_F(DamageIsolation, InterruptedOverwriteKeepsTheOnlyIntactCopyThroughGarbageCollection) {
+  start_cluster({.node_count = 3});
+  write_blocks(kBlock, 1, 1);
+  const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
+  ASSERT_EQ(home->write_to(nodes[1], {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+  for (WriteVersion version = 3; version < 90; ++version) {
+    write_blocks(256, 100, version);
+    write_blocks(512 + 4 * version, 4, version);
+  }
+  run_for(70s);  // Free segments return to the file system.
+  ASSERT_GT(corrupt_data(nodes[0], kBlock), 0);
+  cluster->cut_power(nodes[1]);
+  cluster->evict(nodes[1]);
+  home->take_over();
+  run_for(200ms);
+  cluster->start_node(nodes[1]);
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  const PoolStatus read_status = home->read_from(nodes[0], kBlock, 1).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_status, PoolStatus::kOk), "read_status");
+}
+
+// Expected to fail: the extent is not rebuilt from the other replica.
+TEST_F(DamageIsolation, ExtentWithoutAnIntactIndexPageIsRebuilt) {
+  write_blocks(kBlock, 40, 1);
+  run_for(100ms);
+  corrupt_index_pages(1);
+  cluster->get_node(1).shard->start_scrub();
+  run_for(5s);
+  const PoolStatus read_status = home->read_from(1, kBlock, 1).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_status, PoolStatus::kOk), "read_status");
+}
+
+// Expected to fail: a metadata slot has one copy, so the replay cannot pass a damaged one.
+TEST_F(DamageIsolation, NodeStartsWithADamagedMetadataSlot) {
+  for (WriteVersion version = 1; version <= 8; ++version) write_blocks(kBlock, 1, version);
+  run_for(2s);
+  cluster->cut_power(1);
+  corrupt_group(1, 5);
+  cluster->start_node(1);
+  run_for(1s);
+  const bool has_open_error = cluster->get_node(1).open_error.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_open_error), "has_open_error");
+}
+
+}  // namespace
+}  // namespace symblock

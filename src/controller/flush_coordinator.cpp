@@ -20,11 +20,15 @@ void FlushCoordinator::start_flush(const FlushRequest& request) {
     }
     return send_requests(flush, group_ranges(ranges, 0));
   }
+  send_requests(flush, get_all_ranges());
+}
+
+const FlushCoordinator::RangesByShard& FlushCoordinator::get_all_ranges() {
   const MapVersion version = context_.get_map().version;
   if (std::exchange(all_ranges_version_, version) != version) {
     all_ranges_ = group_ranges({{0, UINT64_MAX}}, 0);
   }
-  send_requests(flush, all_ranges_);
+  return all_ranges_;
 }
 
 void FlushCoordinator::start_barrier(const ReplyTarget& reply, const IoRequest& header,
@@ -111,6 +115,15 @@ void FlushCoordinator::defer_ranges(const FlushPointer& flush, const KeyRanges& 
 
 void FlushCoordinator::retry_flushes() {
   context_.flusher.answer_barriers();
+  for (const FlushRequest& request : std::exchange(offline_flushes_, {})) {
+    if (!context_.router.is_connected(request.reply)) continue;
+    const Volume* volume = context_.get_map().find_volume(request.volume_id);
+    if (volume != nullptr && volume->policy != WritePolicy::kBatteryBacked) {
+      start_flush(request);
+    } else {
+      finish_flush(request);
+    }
+  }
   std::erase_if(reporting_flushes_, [this](const FlushRequest& request) {
     const Volume* volume = context_.get_map().find_volume(request.volume_id);
     if (volume != nullptr && volume->damage_version <= request.map_version) {
@@ -148,10 +161,16 @@ IoStatus FlushCoordinator::check_flush(const FlushRequest& request, const Volume
 }
 
 void FlushCoordinator::finish_flush(const FlushRequest& request) {
-  if (!request.is_barrier) ++context_.metrics.flush_count;
   const ClusterMap& map = context_.get_map();
   const Volume* volume = map.find_volume(request.volume_id);
   const IoStatus status = check_flush(request, volume);
+  // A battery-backed flush asks no home, and a slice without one may have lost both caches.
+  if (status == IoStatus::kOk && volume != nullptr &&
+      volume->policy == WritePolicy::kBatteryBacked && !request.blocks && !request.is_barrier &&
+      get_all_ranges().contains(ShardId{}) && is_rule_enabled("flush_awaits_offline_ranges")) {
+    return offline_flushes_.push_back(request);
+  }
+  if (!request.is_barrier) ++context_.metrics.flush_count;
   if (volume == nullptr || !volume->has_unreported_damage || request.blocks || request.is_barrier ||
       (status != IoStatus::kOk && status != IoStatus::kDataLost)) {
     context_.router.send_reply(request.reply, status);

@@ -53,6 +53,7 @@ class FlushCoordinator {
   // Leaves out the slices whose epoch is at most `covered_version`.
   [[nodiscard]] RangesByShard group_ranges(const KeyRanges& ranges,
                                            MapVersion covered_version) const;
+  [[nodiscard]] const RangesByShard& get_all_ranges();
   void send_requests(const FlushPointer& flush, const RangesByShard& ranges_by_shard);
   void handle_reply(const FlushPointer& flush, const KeyRanges& ranges, MapVersion sent_version,
                     IoStatus status);
@@ -64,6 +65,7 @@ class FlushCoordinator {
   ShardContext& context_;
   std::vector<FlushPointer> deferred_flushes_;
   std::vector<FlushRequest> reporting_flushes_;  // Fail once the map shows the damage as reported.
+  std::vector<FlushRequest> offline_flushes_;  // Battery-backed. Wait until every slice has a home.
   RangesByShard all_ranges_;
   MapVersion all_ranges_version_ = 0;
 };

@@ -18,6 +18,8 @@ struct VolumeHandle {
   // The map version at which the user opened the volume. Requests fail with EIO once a later
   // version has accepted a loss of the volume.
   MapVersion open_version = 0;
+  // The open_version of an earlier NBD connection that may be the same user's.
+  MapVersion earlier_open_version = UINT32_MAX;
 };
 
 enum class RequestType : uint8_t {

@@ -282,7 +282,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     const Volume* volume = map->find_volume(flush.volume.id);
     // An NBD client outlasts the session. A library's handle may be used with ever new queues.
     const MapVersion open_version =
-        std::max(flush.volume.open_version,
+        std::max(std::min(flush.volume.open_version, flush.volume.earlier_open_version),
                  needs_barriers_ ? get_opening_version(router_.get_session_id()) : 0);
     if ((error != 0 && error != EIO) || volume == nullptr ||
         volume->damage_version <= open_version) {

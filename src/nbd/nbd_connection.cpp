@@ -174,7 +174,9 @@ Result<void> NbdConnection::check_export(const ClusterMap& map,
 }
 
 void NbdConnection::start_transmission(const Attachment& attachment, size_t unconsumed_size) {
-  const Export& target = negotiation_.get_export();
+  Export target = negotiation_.get_export();
+  target.volume.earlier_open_version = get_open_version(
+      find_first_attachment(*context_.store.get_map(), attachment, ClientMatch::kPossible));
   NbdSession& session = *context_.cluster.get_session();
   // A process that reconnects has had the volume open since its previous connection.
   const MapVersion open_version = get_open_version(

@@ -9,6 +9,8 @@ import nbd
 import pytest
 
 from harness import wait_until
+from harness.disk import Disk
+from host_agent import run_agent
 from node_metrics import list_values
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, empty_caches,
                          open_disk, overwrite_volume)
@@ -120,14 +122,29 @@ def test_a_flush_fails_for_a_block_that_is_damaged_in_both_caches(cluster, data,
     assert_contents(cluster, "disk", data)
 
 
+def assert_one_flush_fails(disk):
+    with pytest.raises(nbd.Error) as raised:
+        disk.wait_for_request(disk.handle.aio_flush())
+    assert raised.value.errnum == errno.EIO
+    disk.wait_for_request(disk.handle.aio_flush())
+
+
 def test_a_flush_of_each_open_connection_fails_once(cluster, data):
     corrupt_cached_block(cluster, cluster.locate_offset("disk", 0)["mirrors"][0], data, 1)
     disks = [open_disk(cluster, "disk", name) for name in ("controller-1", "agent")]
     for disk in disks:
-        with pytest.raises(nbd.Error) as raised:
-            disk.wait_for_request(disk.handle.aio_flush())
-        assert raised.value.errnum == errno.EIO
-        disk.wait_for_request(disk.handle.aio_flush())
+        open_disk(cluster, "disk").handle.shutdown()  # The agent fetches the newest map.
+        assert_one_flush_fails(disk)
+
+
+def test_a_flush_fails_again_after_a_reconnection(cluster, data):
+    """The cluster cannot know whether the killed agent has delivered the error."""
+    corrupt_cached_block(cluster, cluster.locate_offset("disk", 0)["mirrors"][0], data, 1)
+    config_path = cluster.create_host("host", "disk")
+    for _ in range(2):
+        with run_agent(config_path) as get_uri:
+            disk = Disk(get_uri("disk"))
+            assert_one_flush_fails(disk)
 
 
 def test_a_change_to_write_through_reports_a_damaged_write(cluster, data):

@@ -9,7 +9,11 @@ The digest that clears a sole replica was void once a second replica took writes
 the destruction was a loss even when the returned disk had just been made identical. The mark is now withdrawn
 at that moment, if no third replica is listed. It costs nothing. The simulator's checker excuses one destroyed disk only until then.
 
-Test: `PoolRestart.SoleReplicaIsNoLossOnceTheOtherDiskHasCaughtUp`.
+A replacement voided the digest too. It now stays, and the retained disk compares its own before it merges the
+replacement's writes. Later loads wait for the replacement's copy, so they show nothing that it lacks.
+
+Tests: `PoolRestart.SoleReplicaIsNoLossOnceTheOtherDiskHasCaughtUp`, `SoleReplicaIsNoLossBesideAReplacement`
+and `ShownWriteDoesNotVanishSilentlyBesideAReplacement`.
 
 ## Open
 
@@ -18,7 +22,7 @@ either show it or serve no reads, which one pool node's failure must not cause. 
 the other disk would take back what a host has read. Only an error is correct then, so no fix can remove
 this case. `Pool.InterruptedWriteThatANewHomeHasShownDoesNotVanishSilently` shows the wrong read.
 
-The loss is needless if no write was interrupted, and the digest shows that only until a replacement takes
-writes. Comparing the retained disk before its merge with the replacement would extend that, but each
-later load may show another interrupted write and voids the digest again. That was not built.
-`PoolRestart.SoleReplicaIsNoLossBesideAReplacement` is expected to fail.
+The loss is needless if no write was interrupted. No digest shows that once the replacement has failed, was
+reassigned, or had no space for a load's copy: the sole replica then has newer writes than the retained disk.
+A digest for each extent, stored on the replacement, would. That was not built, and
+`ReplicaPlacement.DestroyedDiskIsNoLossAfterALoadWithoutTheReplacement` is expected to fail.

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <functional>
 #include <optional>
+#include <utility>
 
 #include "base/test_hooks.hpp"
 #include "map/replica_planner.hpp"
@@ -181,6 +182,10 @@ void evict_pool_replicas(MapEditor& editor, NodeId node) {
     if (count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount) {
       base.may_use_sole_replica = false;
     }
+    // A home may now load from the sole replica what its digest does not cover.
+    if (!is_complete(*replica) && std::ranges::any_of(base.pool_replicas, is_complete)) {
+      base.sole_replica_digest.reset();
+    }
     replica->was_last_in_sync =
         is_complete(*replica) && count_pool_replicas(base, ReplicaState::kInSync) == 1;
     retain_replica(*replica, version);
@@ -303,7 +308,8 @@ Transition make_sole_replica_transition(const ReplicaReport& report) {
                                    map.find_node(replica.shard.node)->is_restarting
                              : !is_active(replica) && can_rejoin(map, base, replica);
     };
-    if (base.pool_epoch != report.pool_epoch || base.destroyed_replica_count != 0 ||
+    if (base.pool_epoch != report.pool_epoch ||
+        (base.destroyed_replica_count != 0 && !(has_replacement && base.sole_replica_digest)) ||
         count_pool_replicas(base, ReplicaState::kInSync) != 1 ||
         std::ranges::any_of(base.pool_replicas, is_catching_up)) {
       return make_error(ESTALE, "base slice {} has changed or will soon have a second replica",
@@ -311,10 +317,15 @@ Transition make_sole_replica_transition(const ReplicaReport& report) {
     }
     record_probe("pool.sole_replica_marked");
     BaseSlice& marked = editor.edit_pool_placement(report.base_index);
-    marked.destroyed_replica_count = 1;
-    if (!has_replacement) marked.sole_replica_digest = report.digest;
+    marked.destroyed_replica_count = std::max(marked.destroyed_replica_count, 1U);
+    marked.sole_replica_digest = has_replacement ? std::nullopt : std::optional(report.digest);
     return {};
   };
+}
+
+bool needs_digest_before_merge(const BaseSlice& base) {
+  return base.sole_replica_digest && count_active_replicas(base) != 0 &&
+         std::ranges::none_of(base.pool_replicas, is_complete);
 }
 
 bool is_sole_replica_unconfirmed(const BaseSlice& base) {
@@ -355,6 +366,13 @@ Transition make_caught_up_transition(ShardId shard, std::vector<ReplicaReport> r
     const auto state = get_next_state(map, *map.base_slices[report.base_index], shard);
     if (!state) return;
     BaseSlice& base = editor.edit_pool_placement(report.base_index);
+    if (needs_digest_before_merge(base)) {
+      if (std::exchange(base.sole_replica_digest, std::nullopt) != report.digest &&
+          is_rule_enabled("pool.compare_sole_replica")) {
+        declare_pool_loss(editor, report.base_index);
+      }
+      return;
+    }
     check_sole_replica_digest(editor, report.base_index, *find_pool_replica(base, shard),
                               report.digest);
     set_replica_state(map, base, shard, *state);

@@ -56,6 +56,9 @@ bool needs_sole_replica_mark(const BaseSlice& base);
 // Fails while a second replica is catching up, which the home then waits for. A replacement that
 // has no space proposes it too, and no digest is recorded then.
 Transition make_sole_replica_transition(const ReplicaReport& report);
+// Whether the sole replica was destroyed beside a replacement. The merging replica then reports its
+// digest first, because the replacement's writes would change it.
+bool needs_digest_before_merge(const BaseSlice& base);
 
 // Whether homes must wait for BaseSlice::may_use_sole_replica. The only active replica may be on a
 // machine that is off, and the others can replace it only if it has not served alone.

@@ -179,7 +179,11 @@ bool ReplicaPlanner::start_move(size_t base_index) {
 void ReplicaPlanner::add_replica(size_t base_index, ShardId shard, ReplicaState state) {
   BaseSlice& base = editor_.edit_pool_placement(base_index);
   base.pool_replicas.push_back({.shard = shard, .state = state, .since_epoch = map_.version});
-  base.sole_replica_digest.reset();
+  // With a replacement, the digest can be compared only with that of a single retained replica.
+  if (count_pool_replicas(base, ReplicaState::kRetained) != 1 ||
+      !is_rule_enabled("pool.keep_digest_beside_replacement")) {
+    base.sole_replica_digest.reset();
+  }
   drop_unneeded_retained_replicas(base);
   ++get_load(shard).count;
 }

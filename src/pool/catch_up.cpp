@@ -50,7 +50,7 @@ void CatchUp::handle_tick() {
 
 bool CatchUp::repeat_comparison(uint32_t base_index) {
   const auto job = jobs_.find(base_index);
-  if (job == jobs_.end()) return false;
+  if (job == jobs_.end() || context_.get_base(base_index).sole_replica_digest) return false;
   ++job->second.repeat_count;
   return true;
 }
@@ -160,6 +160,7 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
     record_probe("pool.partial_replica_resumed");
     co_return status;
   }
+  if (needs_digest_before_merge(context_.get_base(base_index))) co_return status;
   if (!has_in_sync) record_probe("pool.merge");
   const PullOptions options{
       .base_index = base_index,

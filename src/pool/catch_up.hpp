@@ -17,7 +17,7 @@ class CatchUp {
   void handle_map(const ClusterMap* previous);
   void handle_tick();
   // Makes the replica compare itself with the others again before it asks to be in sync. Returns
-  // false if it has asked already.
+  // false if it has asked already, or if the sole replica's digest relies on it for later loads.
   bool repeat_comparison(uint32_t base_index);
 
  private:

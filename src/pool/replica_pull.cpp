@@ -495,7 +495,12 @@ class ReplicaPull {
                                     resources_.pending_block_count + block_count;
     const bool would_fill =
         store_.is_almost_full() || expected_count * kBlockSize > context_.metrics.capacity_bytes;
-    return !(is_replacing && would_fill) && store_.can_grow(block_count, !options_.is_throttled);
+    // Dirty data keeps its space, unless writes or a recovery wait for this pull.
+    const uint64_t reserved_count = options_.is_throttled && is_active(*own)
+                                        ? context_.reservations.count_reserved_data_blocks()
+                                        : 0;
+    return !(is_replacing && would_fill) &&
+           store_.can_grow(block_count + reserved_count, !options_.is_throttled);
   }
 
   [[nodiscard]] bool is_current() const {

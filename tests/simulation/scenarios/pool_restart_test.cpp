@@ -1,5 +1,4 @@
 // Pool nodes that start while other nodes are absent.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "map/node_transitions.hpp"
@@ -120,27 +119,51 @@ TEST(PoolRestart, SoleReplicaIsNoLossOnceTheOtherDiskHasCaughtUp) {
   run_scenario("pool.withdraw_sole_replica_mark", script, make_two_pool_node_options());
 }
 
-// Expected to fail: no digest shows that the retained disk has all that the home has loaded.
+// A new home loads from one replica. A replacement then takes a write, and that replica is
+// destroyed.
+void destroy_sole_replica_beside_replacement(bool has_interrupted_write, Scenario& scenario) {
+  SimulatedNode& spare = scenario.get_spare_node(NodeRole::kPool);
+  SimulatedNode& failed = scenario.get_replica(0);
+  SimulatedNode& survivor = scenario.get_replica(1);
+  spare.kill();
+  scenario.wait_for_eviction(spare);
+  scenario.write(0);
+  scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+  if (has_interrupted_write) {
+    failed.get_process().set_paused(true);
+    scenario.submit(0, RequestType::kWrite);
+    scenario.run_for(kShortDelay);
+    scenario.get_host(0).kill();
+  }
+  failed.kill();
+  scenario.wait_for_eviction(failed);
+  scenario.destroy_node(scenario.get_home());
+  scenario.read(1);
+  spare.start();
+  spare.set_proposals_held(true);
+  scenario.write(1, kBlock - 1);
+  scenario.destroy_node(survivor);
+  scenario.destroy_node(scenario.get_home());
+  scenario.wait_for_eviction(survivor);
+  scenario.start_all();
+  scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+  scenario.end_faults();
+  scenario.submit(1, RequestType::kRead, kBlock - 1, 2);
+  scenario.wait_for_requests();
+  scenario.check_history();
+  if (!has_interrupted_write && is_block_lost(*scenario.get_map(), scenario.volume.id, kBlock)) {
+    throw SimulationFailure("false loss");
+  }
+}
+
 TEST(PoolRestart, SoleReplicaIsNoLossBesideAReplacement) {
-  const auto script = [](Scenario& scenario) {
-    SimulatedNode& spare = scenario.get_spare_node(NodeRole::kPool);
-    SimulatedNode& survivor = scenario.get_replica(1);
-    spare.kill();
-    scenario.wait_for_eviction(spare);
-    fail_replica_of_stopped_cluster(scenario, scenario.get_replica(0));
-    scenario.destroy_node(scenario.get_home());
-    scenario.read(1);
-    spare.start();
-    scenario.wait_until("a replacement is named", [&] {
-      return count_active_replicas(scenario.get_map()->get_base_slice(scenario.get_key())) == 2;
-    });
-    scenario.destroy_node(survivor);
-    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
-    scenario.end_faults();
-    if (scenario.get_map()->newest_losses != LossVersions()) throw SimulationFailure("false loss");
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_scenario_options(), 1), ""),
-                          "false loss");
+  run_scenario("pool.keep_digest_beside_replacement",
+               std::bind_front(destroy_sole_replica_beside_replacement, false));
+}
+
+TEST(PoolRestart, ShownWriteDoesNotVanishSilentlyBesideAReplacement) {
+  run_scenario("pool.compare_sole_replica",
+               std::bind_front(destroy_sole_replica_beside_replacement, true));
 }
 
 }  // namespace

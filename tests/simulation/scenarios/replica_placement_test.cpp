@@ -1,4 +1,5 @@
 // Restarts and failures of pool nodes while the pool has too little space for a complete rebuild.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "block/storage_limits.hpp"
@@ -190,6 +191,20 @@ TEST(ReplicaPlacement, DrainThatDoesNotFitStopsNoWrite) {
     scenario.run_admin_request({.operation = AdminOperation::kResumeNode, .name = "pool-1"});
   };
   run_scenario({}, make_script(drain_node, 85), make_machine_options(3));
+}
+
+// Expected to fail: no digest shows that the absent disk has all that the homes have loaded.
+TEST(ReplicaPlacement, DestroyedDiskIsNoLossAfterALoadWithoutTheReplacement) {
+  const auto script = [](Scenario& scenario) {
+    FilledPool pool(scenario, 85);
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    restart_cluster_without(scenario, pool, {"machine-3"});
+    scenario.destroy_node(scenario.get_node("pool-1"));
+    scenario.end_faults();
+    if (scenario.get_map()->newest_losses != LossVersions()) throw SimulationFailure("false loss");
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_machine_options(3), 1), ""),
+                          "false loss");
 }
 
 }  // namespace

@@ -153,8 +153,8 @@ struct BaseSlice {
   uint32_t destroyed_replica_count = 0;
   // The map version at which every pool replica of some data was last found destroyed.
   MapVersion pool_loss_version = 0;
-  // The digest of the only replica that a new home has loaded from, until a second one takes
-  // writes.
+  // The digest of the only replica that a new home has loaded from, until a retained one takes
+  // writes or a replacement ends.
   std::optional<uint64_t> sole_replica_digest;
   // False from the eviction of one of two in-sync replicas, until a replica that is alone reports
   // that it runs. Meanwhile no single replica takes a write or confirms a read.

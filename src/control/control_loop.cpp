@@ -32,7 +32,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   Result<void> start(NodeStorage storage) {
     context_.node.storage_id = storage.id;
     context_.node.cache_change_times = {storage.external_change_time, storage.external_change_time};
-    if (context_.node.role == NodeRole::kPool && !context_.metrics.empty()) {
+    if (!context_.metrics.empty()) {
       context_.node.shard_capacity = context_.metrics.front().capacity_bytes;
     }
     context_.storage = std::move(storage);

@@ -32,7 +32,7 @@ void fill_cache_with_completion_records(Scenario& scenario) {
   for (SimulatedNode* node : {&spare_node, &replica}) node->kill();
   for (const SimulatedNode* node : {&spare_node, &replica}) scenario.wait_for_eviction(*node);
   bool is_stalled = false;
-  for (size_t round = 0; round < 1000 && !is_stalled; ++round) {
+  for (size_t round = 0; round < 2000 && !is_stalled; ++round) {
     RequestPointer write;
     for (size_t host_index = 0; host_index < 3; ++host_index) {
       if (round % 64 == 0) scenario.submit_fua_write(host_index, round / 64 * kBlocksPerExtent);
@@ -46,10 +46,10 @@ void fill_cache_with_completion_records(Scenario& scenario) {
   Scenario::require(is_stalled, "that the completion records reach their limit");
   for (SimulatedNode& node : scenario.get_nodes()) {
     if (!node.is_controller()) continue;
-    const ShardMetrics& metrics = node.get_metrics().front();
-    Scenario::require(
-        metrics.used_bytes / kBlockSize < metrics.capacity_bytes / kBlockSize * 80 / 100,
-        "space for the oldest writes");
+    const std::span<StoredSlot> slots = locate_slots(get_shard_region(node.get_cache(), 1, 0));
+    const size_t page_count = std::ranges::count(
+        slots, SlotState::kCells, [](const StoredSlot& slot) { return slot.tag.get_kind(); });
+    Scenario::require(page_count <= slots.size() * 73 / 100, "space for the oldest writes");
   }
 }
 
@@ -59,11 +59,10 @@ TEST(CacheMetadata, WritesResumeAfterCompletionRecordsHaveFilledACache) {
     scenario.end_faults();
     for (size_t host_index = 0; host_index < 3; ++host_index) scenario.restart_host(host_index);
     scenario.open_volume(scenario.get_host(0), scenario.volume);
-    scenario.write(0, 0, 30);
+    scenario.write(0, 0, 60);
     scenario.finish_scenario();
   };
-  ClusterOptions options = make_scenario_options();
-  options.shard_cache_size = size_t{256} << 10;
+  const ClusterOptions options = make_scenario_options();
   run_scenario("cache.release_cell_pages", script, options, RuleKind::kLiveness);
   EXPECT_EQ(run_script(script, options, 1, "limit_completion_records"),
             "script: expected space for the oldest writes");

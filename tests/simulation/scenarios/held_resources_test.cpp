@@ -6,6 +6,32 @@
 namespace symblock::simulation {
 namespace {
 
+TEST(HeldResources, LocksOfManyTrimsDoNotFillTheSmallestCache) {
+  const auto script = [](Scenario& scenario) {
+    constexpr uint64_t kTrimCount = 400;
+    // This controller is alone in its failure domain, and so has a copy of every slice.
+    scenario.get_environment().options.shard_cache_size = size_t{256} << 10;
+    scenario.destroy_node(scenario.get_node("controller-2"));
+    scenario.end_faults();
+    scenario.volume =
+        scenario.create_volume("large", kTrimCount * kMaxRequestSize, WritePolicy::kWriteBack);
+    scenario.open_volume(scenario.get_host(0), scenario.volume);
+    constexpr uint64_t kBlockCount = kMaxRequestSize / kBlockSize;
+    std::vector<RequestPointer> trims(kTrimCount);
+    for (uint64_t index = 0; index < kTrimCount; ++index) {
+      trims[index] = scenario.submit(0, RequestType::kTrim, index * kBlockCount, kBlockCount);
+    }
+    for (const RequestPointer& trim : trims) scenario.wait_for(trim);
+  };
+  ClusterOptions options = make_scenario_options();
+  options.domain_count = 2;
+  options.shard_cache_size = size_t{128} << 20;
+  options.disk_size = uint64_t{1} << 30;
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_TRUE(
+      run_script(script, options, 1, "limit_intents_by_smallest_cache").starts_with("timeout"));
+}
+
 TEST(HeldResources, WritesThatWaitForThePoolLeaveCreditForOtherVolumes) {
   const auto script = [](Scenario& scenario) {
     const Volume other_volume = scenario.volume;

@@ -1,4 +1,5 @@
 // Host 0 is a library process that stops with a write in flight, and host 1 is its successor.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/scenarios/scenario.hpp"
@@ -75,6 +76,24 @@ TEST(LibraryRestart, SuccessorWaitsForAWriteThatSpansSlices) {
       scenario.finish_scenario();
     });
   }
+}
+
+// Expected to fail: nothing tells the cluster that the process has ended, or who succeeds it.
+TEST(LibraryRestart, DelayedWriteDoesNotReplaceThatOfAnOlderQueue) {
+  const auto script = [](Scenario& scenario) {
+    start_library(scenario, 1);
+    FrameTrap& trap = delay_write(scenario, false);
+    PromiseChecker& checker = scenario.get_checker();
+    checker.end_session_close(checker.begin_session_close(scenario.get_host(0).get_session_id()));
+    scenario.write(1);
+    scenario.release_trap(trap);
+    scenario.run_for(kShortDelay);
+    scenario.restart_host(0);
+    scenario.finish_scenario();
+  };
+  const std::string failure = run_script(script, make_scenario_options(), 1);
+  EXPECT_FALSE(failure.starts_with("script") || failure.starts_with("timeout")) << failure;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "failure");
 }
 
 TEST(LibraryRestart, RunningProcessRepeatsItsRefusedWrite) {

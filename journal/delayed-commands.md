@@ -14,7 +14,8 @@ may lag, so the guard could refuse a command that directly followed another.
 **Fix.** The reply says whether this delivery was certainly not executed, and only then is the token
 replaced. A guarded request never gets a newer map version. Instead it starts with a linearizable read of
 the map. The same guard now covers `cluster resume` after a newer stop, `host rekey` and `host delete`
-after a newer key, and the removal of a node that has started since.
+after a newer key, and the removal of a node that has started since. A rename or a resize carries the ID
+that its volume had in that map.
 
 **Cost.** One more etcd read for each of those commands.
 

@@ -37,13 +37,20 @@ AdminClient::AdminClient(Reactor& reactor, MapStore& store, Identity identity,
       messenger_(reactor, store, std::move(identity), *this) {}
 
 void AdminClient::submit(AdminRequest request, Duration timeout, Callback callback) {
-  if (!needs_current_map(request.operation)) {
+  const bool needs_volume_id = request.operation == AdminOperation::kRenameVolume ||
+                               request.operation == AdminOperation::kResizeVolume;
+  if (!needs_volume_id && !needs_current_map(request.operation)) {
     return enqueue_request(std::move(request), timeout, std::move(callback));
   }
   const Timestamp start_time = reactor_.get_time();
   enqueue_request({.operation = AdminOperation::kFetchMap}, timeout,
-                  [=, this](const Result<AdminReply>& reply) {
+                  [=, this](const Result<AdminReply>& reply) mutable {
                     if (!reply) return callback(reply);
+                    if (needs_volume_id) {
+                      const Volume* volume = messenger_.get_map()->find_volume(request.name);
+                      request.names = {request.name};
+                      request.ids = {volume != nullptr ? volume->id : 0};
+                    }
                     enqueue_request(request, timeout, callback);
                     requests_.back().start_time = start_time;
                   });

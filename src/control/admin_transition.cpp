@@ -57,6 +57,8 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
     case AdminOperation::kDeleteVolumes:
     case AdminOperation::kSealVolumes:
     case AdminOperation::kDeleteSealedVolumes:
+    case AdminOperation::kRenameVolume:
+    case AdminOperation::kResizeVolume:
     case AdminOperation::kAcceptLoss:
       return check_volume_ids(map, request);
     case AdminOperation::kSetVolumePolicy:

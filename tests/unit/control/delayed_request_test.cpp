@@ -10,6 +10,9 @@ namespace {
 
 using enum AdminOperation;
 
+// The header of an AdminRequest's array, its operation, and the length of its name.
+constexpr size_t kRequestPrefixSize = 5;
+
 AdminRequest make_request(AdminOperation operation) {
   return {.operation = operation, .names = {"disk"}, .size = kBlockSize, .host_name = "host"};
 }
@@ -40,7 +43,9 @@ class DelayedRequestTest : public testing::Test, public ControlCluster {
   int run_delayed_request(const AdminRequest& request,
                           const std::vector<AdminRequest>& newer_requests) {
     std::optional<simulation::StreamId> held_stream;
-    const ByteVector body = encode_value(request);
+    // Only the operation and the name, because the client may complete the other fields.
+    ByteVector body = encode_value(request);
+    body.resize(kRequestPrefixSize + request.name.size());
     network.set_send_observer([&](const simulation::StreamInfo& stream, ByteSpan bytes) {
       if (std::ranges::search(bytes, body).empty()) return;
       held_stream = stream.id;
@@ -90,6 +95,17 @@ TEST_F(DelayedRequestTest, DeletionAndRekeyKeepANewerHost) {
               ESTALE);
   }
   EXPECT_NE(get_map().find_host("host"), nullptr);
+}
+
+TEST_F(DelayedRequestTest, RenameAndResizeKeepANewerVolume) {
+  for (const AdminOperation operation : {kResizeVolume, kRenameVolume}) {
+    const AdminRequest request{
+        .operation = operation, .name = "disk", .new_name = "other", .size = kExtentSize};
+    ASSERT_EQ(
+        run_delayed_request(request, {make_request(kDeleteVolumes), make_request(kCreateVolumes)}),
+        ECANCELED);
+    EXPECT_EQ(get_map().find_volume("disk")->size, kBlockSize);
+  }
 }
 
 TEST_F(DelayedRequestTest, ClientWithAnOldMapCanUndoAnEarlierFence) {

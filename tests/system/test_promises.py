@@ -133,6 +133,16 @@ def test_checker_catches_partial_write_after_a_loss():
         check_history(remove_old_data([*history, make_read(21, 22, (8, 16, 3))], LOSS), [])
 
 
+def test_checker_allows_errors_only_in_lost_ranges_until_the_acceptance():
+    loss = dataclasses.replace(LOSS, lost_ranges=(("disk", 0, 8),))
+    intact_read = make_read(10, 11, (64, 72, ZEROS))
+    assert not loss.allows_error(intact_read, OLD_WRITES)
+    assert loss.allows_error(intact_read, [make_write(3, (0, 72), 9)])
+    for request in (make_read(10, 11, (0, 72, ZEROS)), make_read(11, 13, (64, 72, ZEROS)),
+                    make_flush(10, 11)):
+        assert loss.allows_error(request, [])
+
+
 def test_decoder_catches_changed_and_shifted_sectors():
     data = encode_sectors(8, 10, 5) + encode_sectors(10, 11, ZEROS)
     assert decode_sectors(8, data) == ((8, 10, 5), (10, 11, ZEROS))
@@ -180,7 +190,7 @@ def test_checker_separates_correct_from_lossy_disk(seed):
 def test_hosts_observe_no_violation(tmp_path, kinds):
     result = run_python("-m", "promise_check", f"--dir={tmp_path / 'cluster'}", "--controllers=3",
                         "--etcd-members=1", "--rate=100", "--queues=2", f"--rounds={len(kinds)}",
-                        "--kinds", *kinds)
+                        "--failure-timeout=500ms", "--kinds", *kinds)
     assert result.returncode == 0
     summary = json.loads(result.stdout)
     assert set(summary["faults"]) == set(kinds)

@@ -15,8 +15,7 @@ from promise_check.faults import FAULT_KINDS
 from promise_check.run import Run, RunOptions
 from promise_check.workload import WORKLOADS
 
-DEFAULT_CLUSTER = ClusterOptions(controllers=4, etcd_members=3, slices=64, destage_age="5s",
-                                 failure_timeout="500ms")
+DEFAULT_CLUSTER = ClusterOptions(controllers=4, etcd_members=3, slices=64, destage_age="5s")
 
 
 def parse_arguments() -> argparse.Namespace:

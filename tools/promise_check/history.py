@@ -84,6 +84,8 @@ class Loss:
     write_through_times: tuple[float, float] = (0, 0)
     # P7: the volumes that keep their flushed and FUA writes. None does in a loss of disks.
     durable_volume_names: tuple[str, ...] = ()
+    # What `recover` has listed, as (volume_name, first_sector, end_sector).
+    lost_ranges: tuple[tuple[str, int, int], ...] = ()
 
     def preserves_write(self, write: Request, last_flush_time: float = -math.inf) -> bool:
         first_time, last_time = self.write_through_times
@@ -93,9 +95,24 @@ class Loss:
             or (write.volume_name in self.durable_volume_names
                 and (write.is_fua or write.end_time < last_flush_time)))
 
-    def allows_error(self, request: Request) -> bool:
-        return (request.volume_name in self.volume_names and self.start_time < request.end_time
-                and request.connect_time < self.online_time)
+    def has_lost_sector(self, volume_name: str, first_sector: int, end_sector: int) -> bool:
+        return any(name == volume_name and first < end_sector and first_sector < end
+                   for name, first, end in self.lost_ranges)
+
+    def allows_error(self, request: Request, history: list[Request]) -> bool:
+        """A write that spans slices leaves all its blocks locked if its first block is lost."""
+        name, first, end = request.volume_name, request.first_sector, request.end_sector
+        if not (name in self.volume_names and self.start_time < request.end_time
+                and request.connect_time < self.online_time):
+            return False
+        return (request.kind == "flush" or self.accept_time < request.end_time
+                or self.has_lost_sector(name, first, end)
+                or any(write.is_modification() and write.volume_name == name
+                       and write.first_sector < end + SECTORS_PER_BLOCK
+                       and first - SECTORS_PER_BLOCK < write.end_sector
+                       and write.start_time < request.end_time
+                       and self.has_lost_sector(name, write.first_sector, write.first_sector + 1)
+                       for write in history))
 
     def requires_error(self, request: Request) -> bool:
         return (request.volume_name in self.volume_names and self.online_time < request.start_time

@@ -22,7 +22,7 @@ from promise_check.administration import FILLER_NAME, repeat_command, stop_and_d
 from promise_check.checker import Violation, check_history
 from promise_check.connections import Connection, LibraryConnection, NbdConnection
 from promise_check.faults import FAULT_KINDS
-from promise_check.history import SECTORS_PER_BLOCK, Kind, Loss, Request, Restriction
+from promise_check.history import SECTOR_SIZE, SECTORS_PER_BLOCK, Kind, Loss, Request, Restriction
 from promise_check.loss_checker import check_accepted_loss, remove_old_data
 from promise_check.operators import drain_node, repeat_in_background, restrict_host
 from promise_check.recorder import SESSION_ERRORS, HostProcess, Recorder
@@ -31,6 +31,7 @@ from promise_check.workload import KINDS, WORKLOADS, Volume, create_idle_volumes
 
 LIBRARY_HOST_NAMES = ("host-1", "host-2", "host-3")
 MAX_HOLD_SECONDS = 2.5
+MAX_RANGE_COUNT = 1 << 20
 RECOVERY_PROBABILITY = 0.25
 
 
@@ -93,9 +94,13 @@ class Run:
                     for _ in range(self.options.round_count):
                         self.run_round()
                 self.wait_for_idle_volumes()
-                self.destroy_random_copies("controller")
-                self.destroy_last_cache()
-                self.destroy_random_copies("pool")
+                # `recover` must refuse each loss because of these connections.
+                with contextlib.closing(self.scanner.connect()):
+                    self.destroy_random_copies("controller")
+                with contextlib.closing(self.scanner.connect()):
+                    self.destroy_last_cache()
+                with contextlib.closing(self.scanner.connect()):
+                    self.destroy_random_copies("pool")
             self.check_recovery()
             for host in self.hosts:
                 self.history += host.collect_history()
@@ -255,11 +260,19 @@ class Run:
             self.target.start_node(name)
         self.scan_volumes("read")
         self.scan_volumes("flush")
+        if "Accepted" in self.target.run_command("recover", "--all", "--accept-data-loss",
+                                                 expected_status=None).stdout:
+            raise Violation("a loss was accepted although a host had stayed attached")
         volume_names: set[str] = set()
+        lost_ranges: set[tuple[str, int, int]] = set()
 
         def try_recovery() -> bool:
             recovery = self.target.run_query("recover", "--all", "--accept-data-loss",
-                                             "--ignore-attached")
+                                             "--ignore-attached", "--max-ranges", MAX_RANGE_COUNT)
+            lost_ranges.update((volume["name"], entry["offset"] // SECTOR_SIZE,
+                                (entry["offset"] + entry["length"]) // SECTOR_SIZE)
+                               for volume in recovery["volumes"] for entry in volume["ranges"]
+                               if entry["state"] == "lost")
             volume_names.update(volume["name"] for volume in recovery["volumes"]
                                 if volume["has_lost_data"])
             return str(self.target.get_status()["health"]) != "offline"
@@ -286,7 +299,8 @@ class Run:
         self.losses.append(Loss(
             sorted(volume_names), start_time, accept_time, online_time, time.monotonic(),
             write_through_times, tuple(volume.name for volume in volumes
-                                       if role != "pool" and volume.policy == "write-back")))
+                                       if role != "pool" and volume.policy == "write-back"),
+            tuple(lost_ranges)))
 
     def use_old_connection(self, connection: Connection, connect_time: float,
                            volumes: list[Volume]) -> None:
@@ -310,7 +324,7 @@ class Run:
 
     def is_error_allowed(self, request: Request) -> bool:
         if request.result == errno.EIO:
-            return any(loss.allows_error(request) for loss in self.losses)
+            return any(loss.allows_error(request, self.history) for loss in self.losses)
         if request.result == errno.ENOSPC:
             is_aligned = not (request.first_sector | request.end_sector) % SECTORS_PER_BLOCK
             needs_space = not is_aligned if request.kind == "trim" else request.kind != "read"

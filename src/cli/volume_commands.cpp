@@ -208,10 +208,25 @@ void add_delete_command(CLI::App& noun, CommandOptions& client) {
                    "Delete the volumes even if they are attached or hold data");
 }
 
+// New connections wait for the writes of an interrupted attachment, so they must be final first.
+void apply_detachment(ClusterConnection& connection, const AdminRequest& request) {
+  const MapPointer map = connection.fetch_map();
+  std::set<VolumeId> volume_ids;
+  for (const Attachment* attachment : list_named_attachments(*map, request.names)) {
+    if (attachment->is_writable && !attachment->is_dropped && is_interrupted(*map, *attachment)) {
+      volume_ids.insert(attachment->volume_id);
+    }
+  }
+  for (const VolumeId id : volume_ids) {
+    connection.apply_change({.operation = AdminOperation::kCloseSessions, .awaited_volume_id = id});
+  }
+  connection.apply_change(request);
+}
+
 void add_detach_command(CLI::App& noun, CommandOptions& client) {
   const auto [command, request] = add_change_command(
       noun, "detach", "Forget the NBD clients that lost their connections and have been stopped",
-      client, AdminOperation::kDetachClients);
+      client, AdminOperation::kDetachClients, apply_detachment);
   command.add_option("NAME", request.names, "The volumes, or the names that the clients used")
       ->required();
 }

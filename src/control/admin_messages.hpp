@@ -14,6 +14,7 @@
 #include "map/attachments.hpp"
 #include "map/cluster_map.hpp"
 #include "map/host_transitions.hpp"
+#include "shard/revoked_write.hpp"
 #include "shard/shard_counters.hpp"
 
 namespace symblock {
@@ -58,7 +59,9 @@ enum class AdminOperation : uint8_t {
   // AdminReply::first_id. A library also sets is_library, and ids: its process's open sessions.
   kOpenSessions = 3,
   // ids, and every session of host_name whose owner is `name`. Returns once no write of theirs can
-  // take effect. names are for the audit log.
+  // take effect. With a name or without ids, that covers all closed sessions of host_name, or of
+  // everyone if it is empty. With awaited_volume_id, it covers exactly all closed sessions' writes
+  // to that volume, and with returns_at_commit none. names are for the audit log.
   kCloseSessions = 4,
   // ids. AdminClient sends it for the sessions that it opened.
   kRenewSessions = 5,
@@ -138,6 +141,8 @@ struct AdminRequest {
   std::vector<OpenVolume> open_volumes;
   OpenVolumeKey last_open_volume;
   MapVersion seal_version = 0;
+  VolumeId awaited_volume_id = 0;
+  bool returns_at_commit = false;
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it
@@ -174,8 +179,9 @@ struct NodeMetrics {
   // The map version of the last request that failed for each reason, or 0 if none did recently.
   MapVersion no_space_version = 0;
   MapVersion lost_data_version = 0;
-  std::vector<NodeId> slow_nodes;         // Only from the planner. They need not be draining.
-  int64_t pause_timeout_nanoseconds = 0;  // See ControlContext::pause_timeout.
+  std::vector<NodeId> slow_nodes;            // Only from the planner. They need not be draining.
+  int64_t pause_timeout_nanoseconds = 0;     // See ControlContext::pause_timeout.
+  std::vector<RevokedWrite> revoked_writes;  // Only for MetricsRequest::needs_revoked_writes.
 };
 
 // The body of kAdminReply.

@@ -26,9 +26,10 @@ std::vector<NodeId> list_reporting_nodes(const ClusterMap& map) {
 // Whether the request returns only once the writes that it forbids have finished or been undone.
 bool needs_fencing(const AdminRequest& request) {
   const AdminOperation operation = request.operation;
-  return operation == AdminOperation::kCloseSessions || operation == AdminOperation::kRekeyHost ||
-         operation == AdminOperation::kDeleteHost || operation == AdminOperation::kFenceHost ||
-         operation == AdminOperation::kRevokeVolumes || operation == AdminOperation::kSealVolumes ||
+  if (operation == AdminOperation::kCloseSessions) return !request.returns_at_commit;
+  return operation == AdminOperation::kRekeyHost || operation == AdminOperation::kDeleteHost ||
+         operation == AdminOperation::kFenceHost || operation == AdminOperation::kRevokeVolumes ||
+         operation == AdminOperation::kSealVolumes ||
          operation == AdminOperation::kSetVolumePolicy ||
          (operation == AdminOperation::kGrantVolumes && request.grant_mode == GrantMode::kReadOnly);
 }
@@ -228,7 +229,8 @@ void AdminService::propose_requests() {
 
 void AdminService::answer_requests() {
   audit_log_.log_outcomes(*context_.get_map());
-  awaited_fenced_version_ = 0;
+  fence_tracker_.handle_map(context_.get_map());
+  awaited_fenced_version_.reset();
   std::erase_if(requests_, [&](const PendingRequest& request) {
     std::optional<AdminReply> reply = find_outcome(request);
     if (!reply) return false;
@@ -255,8 +257,10 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
   }
   const AdminOperation operation = request.envelope.request.operation;
   if (needs_fencing(request.envelope.request) && receipt->error.code == 0 &&
-      receipt->version > fenced_version_ && is_rule_enabled("control.close_barrier")) {
-    awaited_fenced_version_ = std::max(awaited_fenced_version_, receipt->version);
+      !fence_tracker_.has_taken_effect(request.envelope.request, receipt->version) &&
+      is_rule_enabled("control.close_barrier")) {
+    awaited_fenced_version_ =
+        std::min(awaited_fenced_version_.value_or(map.version), receipt->version);
     return std::nullopt;
   }
   if (operation == AdminOperation::kSetVolumePolicy && receipt->error.code == 0) {
@@ -274,28 +278,15 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
 void AdminService::handle_tick() {
   context_.open_volumes.erase_expired_reports(context_.get_running_time());
   seal_expiry_.handle_tick();
-  if (is_collecting_ || awaited_fenced_version_ <= fenced_version_) return;
+  if (is_collecting_ || !awaited_fenced_version_) return;
   is_collecting_ = true;
+  const auto add_reports =
+      [this, version = *awaited_fenced_version_](const std::vector<NodeMetrics>& metrics) {
+        is_collecting_ = false;
+        fence_tracker_.add_reports(*context_.get_map(), metrics, version);
+      };
   collector_.collect_metrics(list_up_node_ids(*context_.get_map(), NodeRole::kController),
-                             [this](const std::vector<NodeMetrics>& metrics) {
-                               is_collecting_ = false;
-                               update_fenced_version(metrics);
-                             });
-}
-
-void AdminService::update_fenced_version(const std::vector<NodeMetrics>& metrics) {
-  const ClusterMap& map = *context_.get_map();
-  std::map<NodeId, MapVersion> node_versions;
-  std::map<NodeId, MapVersion> home_versions;
-  for (const NodeMetrics& report : metrics) {
-    node_versions[report.node] = report.fenced_map_version;
-    if (!report.is_ahead_of_reply) home_versions[report.node] = report.fenced_map_version;
-  }
-  MapVersion fenced_version = fenced_barrier_.add_reports(map, home_versions);
-  for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
-    fenced_version = std::min(fenced_version, node_versions[node->id]);
-  }
-  fenced_version_ = std::max(fenced_version_, fenced_version);
+                             add_reports, {.needs_revoked_writes = true});
 }
 
 }  // namespace symblock

@@ -7,11 +7,11 @@
 
 #include "control/audit_log.hpp"
 #include "control/control_context.hpp"
+#include "control/fence_tracker.hpp"
 #include "control/host_requests.hpp"
 #include "control/map_maintainer.hpp"
 #include "control/metrics_collector.hpp"
 #include "control/seal_expiry.hpp"
-#include "control/version_barrier.hpp"
 
 namespace symblock {
 
@@ -42,7 +42,6 @@ class AdminService {
   void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
   void propose_requests();
   std::optional<AdminReply> find_outcome(const PendingRequest& request);
-  void update_fenced_version(const std::vector<NodeMetrics>& metrics);
 
   ControlContext& context_;
   MapMaintainer& maintainer_;
@@ -54,10 +53,8 @@ class AdminService {
   bool is_proposing_ = false;
   bool needs_proposal_ = false;
 
-  // No write of a session that was closed up to this version can take effect.
-  MapVersion fenced_version_ = 0;
-  VersionBarrier fenced_barrier_;
-  MapVersion awaited_fenced_version_ = 0;
+  FenceTracker fence_tracker_;
+  std::optional<MapVersion> awaited_fenced_version_;  // The oldest.
   bool is_collecting_ = false;
 };
 

@@ -97,7 +97,10 @@ NodeMetrics MetricsCollector::read_counters() const {
       metrics.intact_copy_nodes.push_back(node);
     }
     // A shard that is ahead of the reply's map version may have given a slice to another home.
+    std::unique_lock fence_lock(source.fence_mutex);
     const MapVersion fenced_version = source.fenced_map_version.load();
+    std::ranges::copy(source.revoked_writes, std::back_inserter(metrics.revoked_writes));
+    fence_lock.unlock();
     metrics.is_ahead_of_reply |= fenced_version > map_version;
     metrics.fenced_map_version = std::min(metrics.fenced_map_version, fenced_version);
     const MapVersion stored_version = source.stored_map_version.load();
@@ -122,6 +125,7 @@ NodeMetrics MetricsCollector::read_metrics() const {
 
 NodeMetrics MetricsCollector::build_reply(const MetricsRequest& request) {
   NodeMetrics metrics = request.load_query ? read_counters() : read_metrics();
+  if (!request.needs_revoked_writes) metrics.revoked_writes.clear();
   if (request.load_query) {
     metrics.etcd_members.clear();  // The planner's frequent queries do not need them.
     metrics.load = load_reporter_.take_report(*request.load_query);

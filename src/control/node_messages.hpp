@@ -69,6 +69,7 @@ struct MetricsRequest {
   bool needs_volume_usage = false;
   uint32_t max_open_volume_count = 0;  // The size of the page that follows last_open_volume.
   OpenVolumeKey last_open_volume;
+  bool needs_revoked_writes = false;
 };
 
 // The round_id of a reply that a flooded controller sends to the planner without a request.

@@ -225,6 +225,20 @@ class ControllerShard::Implementation final : public MessageHandler {
     homes.clear();
   }
 
+  void update_fenced_version() {
+    constexpr size_t kMaxRevokedWriteCount = 4096;  // Bounds the size of the node's report.
+    ShardMetrics& metrics = context_.metrics;
+    const MapVersion map_version = context_.get_map().version;
+    if (metrics.fenced_map_version >= map_version && metrics.revoked_writes.empty()) return;
+    std::set<RevokedWrite> writes;
+    for (const auto& home : context_.slices.get_homes()) {
+      if (!home->add_revoked_writes(writes) || writes.size() > kMaxRevokedWriteCount) return;
+    }
+    const std::scoped_lock lock(metrics.fence_mutex);
+    metrics.fenced_map_version = map_version;
+    metrics.revoked_writes.swap(writes);
+  }
+
   void update_gauges() {
     ShardMetrics& metrics = context_.metrics;
     uint64_t single_copy_count = 0;
@@ -233,11 +247,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       if (!home->has_mirror()) single_copy_count += home->cache.get_dirty_count();
       if (!home->is_active()) ++inactive_count;
     }
-    const MapVersion map_version = context_.get_map().version;
-    if (metrics.fenced_map_version < map_version &&
-        std::ranges::none_of(context_.slices.get_homes(), &SliceHome::may_apply_revoked_write)) {
-      metrics.fenced_map_version = map_version;
-    }
+    update_fenced_version();
     metrics.dirty_bytes = context_.dirty_block_count * kBlockSize;
     metrics.single_copy_bytes = single_copy_count * kBlockSize;
     metrics.inactive_slice_count = inactive_count;

@@ -55,11 +55,13 @@ void IntentTable::close(RequestQueue& requests) {
   intents_.clear();
 }
 
-bool IntentTable::may_have_revoked_intent() const {
+void IntentTable::add_revoked_writes(std::set<RevokedWrite>& writes) const {
   const AccessTable& access = anchor_.home.shard.router.get_access_table();
-  return !unresumed_volumes_.empty() || std::ranges::any_of(intents_, [&](const auto& intent) {
-    return access.is_write_revoked(intent->get_id().session_id, intent->get_id().volume_id);
-  });
+  for (const VolumeId id : unresumed_volumes_) writes.insert({.volume_id = id});
+  for (const auto& intent : intents_) {
+    const RevokedWrite write{intent->get_id().session_id, intent->get_id().volume_id};
+    if (access.is_write_revoked(write.session_id, write.volume_id)) writes.insert(write);
+  }
 }
 
 bool IntentTable::is_anchor_free(const BlockAddress& anchor) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/intent.hpp"
+#include "shard/revoked_write.hpp"
 
 namespace symblock {
 
@@ -22,8 +23,8 @@ class IntentTable {
   void close(RequestQueue& requests);
 
   [[nodiscard]] bool is_idle() const { return intents_.empty() && unresumed_volumes_.empty(); }
-  // Whether an intent that may not be known yet, or that of a revoked session, is unfinished.
-  [[nodiscard]] bool may_have_revoked_intent() const;
+  // Adds the unfinished intents of revoked sessions, and those that may not be known yet.
+  void add_revoked_writes(std::set<RevokedWrite>& writes) const;
   // False while another intent may own the auxiliary blocks of `anchor`.
   [[nodiscard]] bool is_anchor_free(const BlockAddress& anchor) const;
   void start_intent(Request& request, IntentSpace space);

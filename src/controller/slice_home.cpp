@@ -29,12 +29,15 @@ void SliceHome::close(RequestQueue& requests) {
   executor_.close(requests);
 }
 
-bool SliceHome::may_apply_revoked_write() const {
-  const auto is_revoked = [this](const RecordHeader& header) {
-    return shard.router.get_access_table().is_write_revoked(header.session_id, header.volume_id);
-  };
-  return !is_active() || intents_.may_have_revoked_intent() ||
-         std::ranges::any_of(cache.get_log(), is_revoked, &LogRecord::header);
+bool SliceHome::add_revoked_writes(std::set<RevokedWrite>& writes) const {
+  if (!is_active()) return false;
+  intents_.add_revoked_writes(writes);
+  const AccessTable& access = shard.router.get_access_table();
+  for (const LogRecord& record : cache.get_log()) {
+    const RevokedWrite write{record.header.session_id, record.header.volume_id};
+    if (access.is_write_revoked(write.session_id, write.volume_id)) writes.insert(write);
+  }
+  return true;
 }
 
 bool SliceHome::is_destage_urgent() const {

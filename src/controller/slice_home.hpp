@@ -33,8 +33,8 @@ class SliceHome final : public HomeContext {
   [[nodiscard]] const CachedSlice* find_cache() const { return is_closed() ? nullptr : &cache; }
   // Starts loading the components that every request uses into the CPU's cache.
   void prefetch_request_path() const { prefetch_range(this, &writer_); }
-  // Whether a write of a closed session or without a grant may still take effect through this home.
-  [[nodiscard]] bool may_apply_revoked_write() const;
+  // Returns false if the home does not know its unfinished writes yet.
+  [[nodiscard]] bool add_revoked_writes(std::set<RevokedWrite>& writes) const;
   // Whether the cache or a mirror is short of space, or the slice is to be marked clean.
   [[nodiscard]] bool is_destage_urgent() const;
   // Whether requests wait until the slice is destaged.

@@ -13,14 +13,6 @@ namespace {
 
 constexpr HostId kDeletedHostId = std::numeric_limits<HostId>::max();
 
-void erase_attachments(MapEditor& editor, const std::function<bool(const Attachment&)>& predicate) {
-  std::vector<AttachmentId> ids;
-  for (const auto& [id, attachment] : *editor.get_map().attachments) {
-    if (predicate(attachment)) ids.push_back(id);
-  }
-  for (const AttachmentId id : ids) editor.erase_attachment(id);
-}
-
 // A host must not reserve a name by which it could not open the volume.
 bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& attachment) {
   const Volume* volume = map.find_volume(attachment.volume_id);
@@ -110,6 +102,20 @@ std::vector<const Attachment*> list_attachments(const ClusterMap& map, VolumeId 
   std::vector<const Attachment*> attachments;
   for (const auto& [id, attachment] : *map.attachments) {
     if (attachment.volume_id == volume_id) attachments.push_back(&attachment);
+  }
+  return attachments;
+}
+
+std::vector<const Attachment*> list_named_attachments(const ClusterMap& map,
+                                                      std::span<const std::string> names) {
+  const std::set<std::string_view> name_set(names.begin(), names.end());
+  std::vector<const Attachment*> attachments;
+  for (const auto& [id, attachment] : *map.attachments) {
+    const Volume* volume = map.find_volume(attachment.volume_id);
+    if (name_set.contains(attachment.export_name) ||
+        (volume != nullptr && name_set.contains(volume->name))) {
+      attachments.push_back(&attachment);
+    }
   }
   return attachments;
 }
@@ -216,25 +222,17 @@ Result<void> detach_interrupted_clients(MapEditor& editor, std::span<const std::
     return make_error(ENOENT, "no volume has the name {:?}, and no NBD client has used it",
                       name.substr(0, kMaxNameSize));
   }
-  const std::set<std::string_view> name_set(names.begin(), names.end());
-  const Attachment* open_attachment = nullptr;
-  bool has_erased = false;
-  erase_attachments(editor, [&](const Attachment& attachment) {
-    const Volume* volume = map.find_volume(attachment.volume_id);
-    if (!name_set.contains(attachment.export_name) &&
-        (volume == nullptr || !name_set.contains(volume->name))) {
-      return false;
-    }
-    const bool is_erased = is_interrupted(map, attachment);
-    if (!is_erased) open_attachment = &attachment;
-    has_erased |= is_erased;
-    return is_erased;
-  });
-  if (!has_erased && open_attachment != nullptr) {
-    return make_error(EBUSY, "nothing was detached: an NBD client of {:?} is still connected; {}",
-                      get_client_name(map, *open_attachment),
-                      describe_detachment(map, *open_attachment));
+  const std::vector<const Attachment*> attachments = list_named_attachments(map, names);
+  std::vector<AttachmentId> ids;
+  for (const Attachment* attachment : attachments) {
+    if (is_interrupted(map, *attachment)) ids.push_back(attachment->id);
   }
+  if (ids.empty() && !attachments.empty()) {
+    return make_error(EBUSY, "nothing was detached: an NBD client of {:?} is still connected; {}",
+                      get_client_name(map, *attachments.front()),
+                      describe_detachment(map, *attachments.front()));
+  }
+  for (const AttachmentId id : ids) editor.erase_attachment(id);
   return {};
 }
 

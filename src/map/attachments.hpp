@@ -35,6 +35,9 @@ struct AttachmentUpdate {
 // Whether the connection has ended, and its client may reconnect.
 bool is_interrupted(const ClusterMap& map, const Attachment& attachment);
 std::vector<const Attachment*> list_attachments(const ClusterMap& map, VolumeId volume_id);
+// Returns the attachments whose export name, or whose volume's name, is among `names`.
+std::vector<const Attachment*> list_named_attachments(const ClusterMap& map,
+                                                      std::span<const std::string> names);
 // Returns the host's name. For an administrator's client, returns the name of its server or, once
 // that session is closed, "administrator".
 std::string get_client_name(const ClusterMap& map, const Attachment& attachment);
@@ -68,7 +71,7 @@ Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::
 // Fails with ESHUTDOWN if the session is closed.
 Result<void> update_attachments(MapEditor& editor, SessionId session_id,
                                 const AttachmentUpdate& update);
-// Erases the interrupted attachments whose export name, or whose volume's name, is among `names`.
+// Erases the interrupted ones of list_named_attachments.
 // Fails with ENOENT if a name is neither a volume's nor an attachment's, and with EBUSY if the
 // names have attachments, but no interrupted one.
 Result<void> detach_interrupted_clients(MapEditor& editor, std::span<const std::string> names);

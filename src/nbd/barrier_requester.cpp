@@ -5,11 +5,19 @@
 #include "base/test_hooks.hpp"
 
 namespace symblock::nbd {
+namespace {
+
+// Stands for the host's sessions that were closed before this one opened. Those of earlier releases
+// may have had connections without attachments.
+constexpr SessionId kPredecessorId = 0;
+
+}  // namespace
 
 BarrierRequester::BarrierRequester(const SessionContext& context, AttachmentRecorder& recorder,
                                    WriteOrder::Registry& write_orders)
     : context_(context), recorder_(recorder), write_orders_(write_orders) {
   write_orders_.add_session(context_.session.id);
+  fence_predecessors();
 }
 
 BarrierRequester::~BarrierRequester() { write_orders_.remove_session(context_.session.id); }
@@ -30,7 +38,7 @@ void BarrierRequester::start_barrier(const Attachment& attachment,
 bool BarrierRequester::has_remote_siblings(VolumeId volume_id) {
   return is_rule_enabled("nbd.order_across_servers") &&
          !std::ranges::all_of(select_sessions(*context_.store.get_map(), volume_id),
-                              [this](SessionId id) { return has_close_taken_effect(id); });
+                              [&](SessionId id) { return has_close_taken_effect(id, volume_id); });
 }
 
 void BarrierRequester::announce_writes(BarrierMessage request, Barrier barrier) {
@@ -43,6 +51,7 @@ void BarrierRequester::start_wait(Wait wait) {
   for (const SessionId id : select_sessions(*map, wait.request.volume_id)) {
     wait.silent_times.try_emplace(id);
   }
+  wait.silent_times.try_emplace(kPredecessorId);
   if (advance_wait(map, wait)) return;
   send_requests(*map, wait);
   const AttachmentId id = wait.request.attachment_id;
@@ -85,37 +94,50 @@ void BarrierRequester::send_requests(const ClusterMap& map, const Wait& wait) co
 }
 
 bool BarrierRequester::advance_wait(const MapPointer& map, Wait& wait) {
-  std::erase_if(wait.silent_times,
-                [this](const auto& entry) { return has_close_taken_effect(entry.first); });
+  const VolumeId volume_id = wait.request.volume_id;
+  const auto is_final = [&](SessionId id) { return has_close_taken_effect(id, volume_id); };
+  std::erase_if(wait.silent_times, [&](const auto& entry) { return is_final(entry.first); });
   if (wait.silent_times.empty()) {
     if (wait.request.sequence == 0) {
-      recorder_.record_reconnection(wait.request.attachment_id,
-                                    [this](SessionId id) { return has_close_taken_effect(id); });
+      recorder_.record_reconnection(wait.request.attachment_id, is_final);
     }
     return true;
   }
   const auto is_closed = [&](SessionId id) { return map->find_session(id) == nullptr; };
-  if (!is_closing_ && std::ranges::any_of(std::views::keys(wait.silent_times), is_closed)) {
-    close_sessions(map, {});
+  if (std::ranges::any_of(std::views::keys(wait.silent_times), is_closed)) {
+    fence_volume(map, volume_id);
   }
   return false;
 }
 
-// The reply also means that every earlier close has taken effect.
-void BarrierRequester::close_sessions(MapPointer map, std::vector<SessionId> ids) {
-  is_closing_ = true;
-  context_.submit_request({.operation = AdminOperation::kCloseSessions, .ids = std::move(ids)},
-                          [this, map = std::move(map)](const Result<AdminReply>& reply) {
-                            is_closing_ = false;
-                            if (!reply) return;
-                            fenced_map_ = map;
+void BarrierRequester::fence_volume(MapPointer map, VolumeId volume_id) {
+  VolumeFence& fence = volume_fences_[volume_id];
+  if (std::exchange(fence.is_pending, true)) return;
+  context_.submit_request(
+      {.operation = AdminOperation::kCloseSessions, .awaited_volume_id = volume_id},
+      [this, &fence, map = std::move(map)](const Result<AdminReply>& reply) {
+        fence.is_pending = false;
+        if (!reply) return;
+        fence = {.version = map->version, .open_sessions = map->sessions};
+        handle_map();
+      });
+}
+
+// Afterward a volume's first connection needs no fence of its own.
+void BarrierRequester::fence_predecessors() {
+  context_.submit_request({.operation = AdminOperation::kCloseSessions},
+                          [this](const Result<AdminReply>& reply) {
+                            are_predecessors_fenced_ = reply.has_value();
                             handle_map();
                           });
 }
 
-bool BarrierRequester::has_close_taken_effect(SessionId id) const {
-  return fenced_map_ != nullptr && get_opening_version(id) <= fenced_map_->version &&
-         fenced_map_->find_session(id) == nullptr;
+bool BarrierRequester::has_close_taken_effect(SessionId id, VolumeId volume_id) const {
+  if (id == kPredecessorId && are_predecessors_fenced_) return true;
+  const auto entry = volume_fences_.find(volume_id);
+  if (entry == volume_fences_.end() || entry->second.open_sessions == nullptr) return false;
+  return get_opening_version(id) <= entry->second.version &&
+         !entry->second.open_sessions->contains(id);
 }
 
 void BarrierRequester::handle_reply(const BarrierMessage& reply) {
@@ -169,7 +191,10 @@ void BarrierRequester::handle_tick() {
       if (is_closing_ || silent_time < context_.options.agent_timeout) continue;
       spdlog::warn("closing session {:#x} of the unresponsive agent {:?}, which has volume {} open",
                    id, session->owner_name, wait.request.volume_id);
-      close_sessions(map, {id});
+      is_closing_ = true;
+      context_.submit_request(
+          {.operation = AdminOperation::kCloseSessions, .ids = {id}, .returns_at_commit = true},
+          [this](const Result<AdminReply>& /*reply*/) { is_closing_ = false; });
     }
   }
 }

@@ -34,6 +34,13 @@ class BarrierRequester {
   void handle_tick();
 
  private:
+  struct VolumeFence {
+    // No session that was closed in this version can still write the volume.
+    MapVersion version = 0;
+    decltype(ClusterMap::sessions) open_sessions;
+    bool is_pending = false;
+  };
+
   struct Wait {
     BarrierMessage request;
     std::weak_ptr<WriteOrder> order;  // Not set for an announcement.
@@ -49,8 +56,9 @@ class BarrierRequester {
   // Returns whether the wait has ended.
   bool advance_wait(const MapPointer& map, Wait& wait);
   void fetch_map();
-  void close_sessions(MapPointer map, std::vector<SessionId> ids);
-  [[nodiscard]] bool has_close_taken_effect(SessionId id) const;
+  void fence_volume(MapPointer map, VolumeId volume_id);
+  void fence_predecessors();
+  [[nodiscard]] bool has_close_taken_effect(SessionId id, VolumeId volume_id) const;
 
   const SessionContext& context_;
   AttachmentRecorder& recorder_;
@@ -60,7 +68,8 @@ class BarrierRequester {
   std::map<VolumeId, std::set<SessionId>> sibling_sessions_;
   decltype(ClusterMap::attachments) selected_attachments_;
   decltype(ClusterMap::sessions) selected_sessions_;
-  MapPointer fenced_map_;  // No write of a session that it has closed can take effect.
+  std::map<VolumeId, VolumeFence> volume_fences_;
+  bool are_predecessors_fenced_ = false;
   bool is_closing_ = false;
   bool is_fetching_ = false;
   bool has_fetched_ = false;  // Since the last tick.

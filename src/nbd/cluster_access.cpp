@@ -8,6 +8,11 @@
 #include "base/test_hooks.hpp"
 
 namespace symblock::nbd {
+namespace {
+
+constexpr Duration kSessionLimitRetryDelay = std::chrono::seconds(10);
+
+}  // namespace
 
 ClusterAccess::ClusterAccess(Reactor& reactor, MapStore& store, const NbdOptions& options,
                              std::string host_name, Startup& startup,
@@ -68,9 +73,9 @@ void ClusterAccess::maintain_session() {
   }
 }
 
-// The close returns once no write of those sessions can overwrite one of the next session.
+// Only the next session's writes wait for those of the closed ones, in BarrierRequester.
 void ClusterAccess::close_stale_sessions() {
-  AdminRequest request{.operation = AdminOperation::kCloseSessions};
+  AdminRequest request{.operation = AdminOperation::kCloseSessions, .returns_at_commit = true};
   if (closed_session_id_ != 0) {
     request.ids.push_back(closed_session_id_);
   } else if (is_rule_enabled("nbd.close_previous_sessions")) {
@@ -115,7 +120,9 @@ void ClusterAccess::submit(AdminRequest request,
           return maintain_session();
         }
         // The refusal may have made a map version, which must not cause the next attempt.
-        retry_time_ = reactor_.get_time() + options_.check_interval;
+        retry_time_ =
+            reactor_.get_time() +
+            (reply.error().code == ENOSPC ? kSessionLimitRetryDelay : options_.check_interval);
         if (std::exchange(last_failure_, reply.error().message) != reply.error().message) {
           spdlog::warn("cannot open an NBD session: {}", last_failure_);
         }

@@ -4,6 +4,8 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <mutex>
+#include <set>
 
 #include "base/counter.hpp"
 #include "base/request_metrics.hpp"
@@ -14,6 +16,7 @@
 #include "map/slice_report.hpp"
 #include "shard/link_latency.hpp"
 #include "shard/request_sampler.hpp"
+#include "shard/revoked_write.hpp"
 #include "shard/shard_counters.hpp"
 #include "shard/stored_block_counts.hpp"
 
@@ -41,8 +44,11 @@ struct ShardMetrics : ShardCounters<Counter> {
   StoredBlockCounts stored_blocks;
 
   // Controller shards.
-  // Every session closed up to this version is refused, and none has an unfinished write here.
+  // Every session closed up to this version is refused, and none has an unfinished write here that
+  // revoked_writes lacks. The two change together, under fence_mutex.
   std::atomic<MapVersion> fenced_map_version{0};
+  std::set<RevokedWrite> revoked_writes;
+  mutable std::mutex fence_mutex;
   // The homes of this version have stored all volumes that await destage in it.
   std::atomic<MapVersion> stored_map_version{0};
   // Set by the control loop: not 0 while the homes are to keep shutdown markers in the pool.

@@ -11,7 +11,7 @@ import pytest
 from harness import wait_until
 from harness.disk import Disk
 from host_agent import run_agent
-from volume_data import BLOCK_SIZE, MIB, open_disk
+from volume_data import BLOCK_SIZE, MIB, open_disk, run_tool
 
 NEW_BLOCK = b"b" * BLOCK_SIZE
 SO_ATTACH_FILTER = 26
@@ -106,3 +106,11 @@ def test_open_connections_overwrite_each_other(cluster):
             disk.submit_write(block, 0)
             disk.handle.shutdown()
             assert disks[0].read(BLOCK_SIZE) == block
+
+
+def test_qemu_accepts_replies_that_begin_early(cluster):
+    cluster.create_volume("disk", MIB)
+    sibling = open_disk(cluster, "disk", "controller-1")
+    run_tool("qemu-io", "--format=raw", "--cmd", f"write -P {NEW_BLOCK[0]} 0 4k",
+             cluster.get_volume_uri("disk"))
+    assert sibling.read(BLOCK_SIZE) == NEW_BLOCK

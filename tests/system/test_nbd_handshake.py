@@ -1,5 +1,6 @@
 """NBD handshakes that the cluster cannot confirm, or refuses."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -8,6 +9,7 @@ import pytest
 from harness import wait_until
 from harness.disk import Disk
 from host_agent import read_agent_log, run_agent
+from library_host import Host, open_handle
 from volume_data import BLOCK_SIZE, MIB, run_tool
 
 
@@ -47,3 +49,21 @@ def test_agent_with_a_revoked_key_closes_its_connections_and_logs_why(cluster, t
         wait_until(lambda: "access denied" in read_agent_log(config_path), "the log line")
         with pytest.raises(nbd.Error):
             idle_disk.write(bytes(BLOCK_SIZE))
+
+
+def test_agent_at_the_session_limit_makes_few_map_versions(cluster, library):
+    cluster.create_volume("disk", MIB)
+    config_path = cluster.create_host("host", "disk")
+    host = Host(library, config_path)
+    queues = [open_handle(library.symblock_open_queue, host.cluster, 1) for _ in range(255)]
+    with run_agent(config_path, "--threads", "4"):
+        wait_until(lambda: "its limit is" in read_agent_log(config_path), "the refusal")
+        start_time, first_version = time.monotonic(), cluster.get_status()["map_version"]
+        time.sleep(2)
+        version_count = cluster.get_status()["map_version"] - first_version
+        assert version_count < 20 + (time.monotonic() - start_time)
+    cluster.run_command("host", "fence", "host")
+    with ThreadPoolExecutor(32) as executor:
+        for queue in queues:
+            executor.submit(library.symblock_close_queue, queue, None)
+    host.close()

@@ -173,10 +173,8 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
             map.version, index, count_destroyed(holders));
       }
     }
-    if (count_pool_replicas(base, ReplicaState::kInSync) >= 2) {
-      holders.clear();
-      sole_replica_bases_.erase(index);
-    }
+    if (count_pool_replicas(base, ReplicaState::kInSync) >= 2) holders.clear();
+    if (base.destroyed_replica_count == 0) sole_replica_bases_.erase(index);
     for (const PoolReplica& replica : base.pool_replicas) {
       holders.insert(get_incarnation(map, replica.shard));
     }

@@ -12,12 +12,13 @@ space that a session's oldest write needs, and only that write's completion free
 ## Fix
 
 Each tick releases the empty pages, and new cells go to the lowest page, so that the others drain. Once
-cells take half of its cache, a home answers `kRetry` to a write whose ID is far above its watermark.
-At 70%, only the oldest write of each window is admitted.
+cells take a quarter of its cache, a home answers `kRetry` to a write whose ID is far above its watermark.
+At one half, only the oldest write of each window is admitted. The first thresholds were 50% and 70%.
+With those, the records of 92 exited processes still took 91% of two caches of 18 MiB.
 
 ## Cost
 
-Above that half, sessions have fewer writes in flight. The records of exited processes stay until their
+Above that quarter, sessions have fewer writes in flight. The records of exited processes stay until their
 sessions are closed or expire. A mirror has no limit of its own, so a cache that is much smaller than
 its partners' can still fill.
 

@@ -87,13 +87,14 @@ struct ShardCache {
   }
 
   // How far a write's ID may be above its watermark, which bounds a window's completion records.
-  // It falls to 0 as cells grow from 50% to 70% of the cache, so the oldest write of each window
-  // keeps the space that it needs to complete, and so to free the others' records.
+  // It falls to 0 as cells grow from 25% to 50% of the cache, so the oldest write of each window
+  // keeps the space that it needs to complete, and so to free the others' records. The rest is
+  // for the records that the cache takes as a mirror.
   [[nodiscard]] uint64_t get_max_request_distance() const {
     const size_t page_count = cells.get_page_count();
-    if (page_count <= arena.get_capacity() / 2) return UINT64_MAX;
-    const size_t limit = arena.get_capacity() * 70 / 100;
-    return limit - std::min(limit, page_count);
+    if (page_count <= arena.get_capacity() / 4) return UINT64_MAX;
+    const size_t limit = arena.get_capacity() / 2;
+    return (limit - std::min(limit, page_count)) / 8;
   }
 
   SlotArena arena;

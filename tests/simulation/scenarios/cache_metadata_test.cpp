@@ -24,6 +24,19 @@ TEST(CacheMetadata, FlippedChecksumBitInTheOnlyCacheIsCorrected) {
   });
 }
 
+// Returns the largest share of any cache that pages of cells take.
+size_t get_max_cell_percentage(Scenario& scenario) {
+  size_t percentage = 0;
+  for (const SimulatedNode& node : scenario.get_nodes()) {
+    if (!node.is_controller()) continue;
+    const std::span<StoredSlot> slots = locate_slots(get_shard_region(node.get_cache(), 1, 0));
+    const size_t page_count = std::ranges::count(
+        slots, SlotState::kCells, [](const StoredSlot& slot) { return slot.tag.get_kind(); });
+    percentage = std::max(percentage, 100 * page_count / slots.size());
+  }
+  return percentage;
+}
+
 // Each host has FUA writes that wait for the pool, and so keep its watermarks from advancing.
 void fill_cache_with_completion_records(Scenario& scenario) {
   SimulatedNode& spare_node = scenario.get_spare_node(NodeRole::kPool);
@@ -44,13 +57,7 @@ void fill_cache_with_completion_records(Scenario& scenario) {
     is_stalled = !write->is_complete;
   }
   Scenario::require(is_stalled, "that the completion records reach their limit");
-  for (SimulatedNode& node : scenario.get_nodes()) {
-    if (!node.is_controller()) continue;
-    const std::span<StoredSlot> slots = locate_slots(get_shard_region(node.get_cache(), 1, 0));
-    const size_t page_count = std::ranges::count(
-        slots, SlotState::kCells, [](const StoredSlot& slot) { return slot.tag.get_kind(); });
-    Scenario::require(page_count <= slots.size() * 73 / 100, "space for the oldest writes");
-  }
+  Scenario::require(get_max_cell_percentage(scenario) <= 55, "space for the oldest writes");
 }
 
 TEST(CacheMetadata, WritesResumeAfterCompletionRecordsHaveFilledACache) {
@@ -59,7 +66,9 @@ TEST(CacheMetadata, WritesResumeAfterCompletionRecordsHaveFilledACache) {
     scenario.end_faults();
     for (size_t host_index = 0; host_index < 3; ++host_index) scenario.restart_host(host_index);
     scenario.open_volume(scenario.get_host(0), scenario.volume);
-    scenario.write(0, 0, 60);
+    scenario.wait_until("the pages are released",
+                        [&] { return get_max_cell_percentage(scenario) < 10; });
+    scenario.write(0, 0, 72);
     scenario.finish_scenario();
   };
   const ClusterOptions options = make_scenario_options();

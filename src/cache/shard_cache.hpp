@@ -34,6 +34,7 @@ struct RecordState {
   bool is_in_pool = false;
   // The record is all of a host's write or trim, and has no data of an earlier record.
   bool is_self_contained = false;
+  bool has_damaged_edge = false;  // It covers only some of a damaged block, so its request fails.
   // If not 0, the reply also waits for a flush of this many blocks, from the record's first.
   uint32_t flush_block_count = 0;
 };

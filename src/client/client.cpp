@@ -49,7 +49,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
       return make_error(ESHUTDOWN, "session {:#x} is closed", router_.get_session_id());
     }
     request.progress = {};
-    if (needs_barriers_ && try_hold_request(request)) return {};
+    if (try_hold_request(request)) return {};
     if (request.type == RequestType::kFlush) issue_operation(request);
     issue_remaining_operations(request);
     return {};
@@ -58,21 +58,37 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   Router& get_router() { return router_; }
 
  private:
-  // A volume's writes and trims that wait for the reply to its kIoBarrier.
+  // A volume's requests that wait for the reply to its kIoBarrier.
   struct Barrier {
     BlockRequest request;
     std::vector<BlockRequest*> held_requests;
   };
 
-  bool try_hold_request(BlockRequest& request) {
-    if ((request.type != RequestType::kWrite && request.type != RequestType::kTrim) ||
-        writable_volumes_.contains(request.volume.id)) {
-      return false;
+  // A write that spans slices completes even after a loss is accepted and its host has an error.
+  bool may_have_write_before_recovery(const BlockRequest& request) {
+    MapVersion& settled_version = settled_versions_[request.volume.id];
+    if (request.volume.open_version <= settled_version) return false;
+    const MapPointer map = store_.get_map();
+    const Volume* volume = map->find_volume(request.volume.id);
+    if (volume != nullptr && volume->recovery_version > settled_version) {
+      return is_rule_enabled("client.await_writes_before_recovery");
     }
+    settled_version = map->version;
+    return false;
+  }
+
+  bool try_hold_request(BlockRequest& request) {
+    if (request.type == RequestType::kFlush) return false;
+    const bool is_first_mutation =
+        needs_barriers_ &&
+        (request.type == RequestType::kWrite || request.type == RequestType::kTrim) &&
+        !writable_volumes_.contains(request.volume.id);
+    if (!is_first_mutation && !may_have_write_before_recovery(request)) return false;
     Barrier& barrier = barriers_[request.volume.id];
     barrier.held_requests.push_back(&request);
     if (barrier.held_requests.size() == 1) {
       barrier.request = {.type = RequestType::kFlush, .volume = request.volume, .handler = this};
+      barrier.request.volume.open_version = store_.get_map()->version;
       ClientOperation& operation = allocate_operation(barrier.request);
       plan_operation(barrier.request, 0, operation);
       operation.is_barrier = true;
@@ -81,13 +97,16 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     return true;
   }
 
-  // Of a barrier, which fails only if its writes would.
+  // Of a barrier, which fails only if its held requests would.
   void handle_completion(BlockRequest& request, int error) override {
     const auto barrier = barriers_.extract(request.volume.id);
-    if (error == 0) writable_volumes_.insert(barrier.key());
+    if (error == 0) {
+      writable_volumes_.insert(barrier.key());
+      settled_versions_[barrier.key()] = request.volume.open_version;
+    }
     for (BlockRequest* held_request : barrier.mapped().held_requests) {
       if (error == 0) {
-        issue_remaining_operations(*held_request);
+        if (!try_hold_request(*held_request)) issue_remaining_operations(*held_request);
       } else {
         held_request->handler->handle_completion(*held_request, error);
       }
@@ -315,6 +334,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   bool needs_barriers_;
   std::map<VolumeId, Barrier> barriers_;
   std::set<VolumeId> writable_volumes_;  // Their barriers have completed.
+  // No write is left from before a loss that was accepted up to this map version.
+  tsl::robin_map<VolumeId, MapVersion, IntegerHash> settled_versions_;
   // The Volume::damage_version for which a flush has failed, by volume and open_version.
   std::map<std::pair<VolumeId, MapVersion>, MapVersion> reported_damage_;
   std::map<const BlockRequest*, ExtentCursor> cursors_;

@@ -110,9 +110,15 @@ bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t b
   const auto handle_reply = [this, &request](PoolStatus status, ByteSpan body) {
     finish_fetch(request, status, body);
   };
-  if (home_.is_pool_backing_off() ||
-      !home_.shard.pool.send_read(request.key, {0, volume_id, first_block, block_count, flags},
-                                  home_.bind_pool_callback(handle_reply))) {
+  // One replica may be unable to read the extent, so the attempts after a failure alternate.
+  std::optional<size_t> replica_index;
+  if (fetch.failure_count != 0 && is_rule_enabled("alternate_replicas")) {
+    replica_index = fetch.failure_count;
+  }
+  if (home_.is_pool_backing_off()) return false;
+  if (!home_.shard.pool.send_read(request.key, {0, volume_id, first_block, block_count, flags},
+                                  home_.bind_pool_callback(handle_reply), replica_index)) {
+    if (replica_index) ++fetch.failure_count;
     return false;
   }
   ++home_.shard.metrics.read_miss_count;
@@ -150,11 +156,16 @@ void BlockReader::invalidate_fetch(Request& request, const RecordHeader& header)
 
 void BlockReader::finish_fetch(Request& request, PoolStatus status, ByteSpan body) {
   Fetch& fetch = request.fetch;
-  // A part cannot fail, because other parts of its write may have been applied.
-  if (status == PoolStatus::kCorrupt && !request.is_part()) {
-    home_.shard.router.finish_request(request, IoStatus::kDataLost);
-    return;
+  // The request fails only if it uses a damaged block, which a cached version may have replaced.
+  fetch.has_damaged_block = status == PoolStatus::kCorrupt;
+  if (fetch.has_damaged_block &&
+      (!request.is_part() || request.part.operation == PartOperation::kCheckEdge)) {
+    if (!is_rule_enabled("use_intact_fetched_blocks")) {
+      return home_.shard.router.finish_request(request, IoStatus::kDataLost);
+    }
+    status = PoolStatus::kOk;
   }
+  // A part cannot fail, because other parts of its write may have been applied.
   // In a lost range it completes a partly written block with zeros. No host reads those until the
   // loss is accepted.
   const BlockBitmap no_blocks;
@@ -180,11 +191,13 @@ void BlockReader::finish_fetch(Request& request, PoolStatus status, ByteSpan bod
   if (status == PoolStatus::kOk && is_complete_reply(request, body)) {
     fetch.state = Fetch::State::kDone;
     fetch.reply.assign(body.begin(), body.end());
-    if (request.header.operation == IoOperation::kRead && !request.is_part()) {
+    if (request.header.operation == IoOperation::kRead && !request.is_part() &&
+        !fetch.has_damaged_block) {
       cache_fetched_blocks(request);
     }
   } else {
     fetch.state = Fetch::State::kNone;
+    ++fetch.failure_count;
     home_.start_pool_backoff();
   }
   home_.get_home().get_executor().resume_request(request);

@@ -7,6 +7,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/pool_replicas.hpp"
 #include "map/rollback.hpp"
 #include "map/write_damage.hpp"
 
@@ -15,21 +16,27 @@ namespace {
 
 constexpr size_t kCopySize = sizeof(uint32_t) + kBlockSize;
 
+BlockIntegrity get_integrity(const SlotArena& arena, const Slot& slot) {
+  return verify_block(arena.get_data(slot), slot.checksum);
+}
+
 bool is_damaged(const SlotArena& arena, const Slot& slot) {
-  return verify_block(arena.get_data(slot), slot.checksum) == BlockIntegrity::kChecksumMismatch;
+  return get_integrity(arena, slot) == BlockIntegrity::kChecksumMismatch;
 }
 
 }  // namespace
 
-bool BlockRepairer::verify_slot(Slot& slot) {
+BlockIntegrity BlockRepairer::check_slot(Slot& slot) {
   ShardContext& shard = home_.shard;
   if (slot.state != SlotState::kClean) shard.cache.arena.verify_header(slot);
-  if (!is_damaged(shard.cache.arena, slot) || !is_rule_enabled("repair_cached_blocks")) [[likely]] {
-    return true;
+  const BlockIntegrity integrity = get_integrity(shard.cache.arena, slot);
+  if (integrity != BlockIntegrity::kChecksumMismatch) [[likely]] {
+    return integrity;
   }
-  if (shard.cache.arena.repair_checksum(slot)) return true;
-  if (is_control_block(slot.address.block_index) && shard.cache.arena.repair_control_slot(slot)) {
-    return true;
+  if (!is_rule_enabled("repair_cached_blocks")) return BlockIntegrity::kIntact;
+  if (shard.cache.arena.repair_checksum(slot) ||
+      (is_control_block(slot.address.block_index) && shard.cache.arena.repair_control_slot(slot))) {
+    return get_integrity(shard.cache.arena, slot);
   }
   if (slot.state == SlotState::kClean) {
     record_probe("controller.damaged_clean_block_dropped");
@@ -42,7 +49,7 @@ bool BlockRepairer::verify_slot(Slot& slot) {
     start_attempt(entry->first, entry->second);
     home_.schedule_full_run();
   }
-  return false;
+  return integrity;
 }
 
 bool BlockRepairer::verify_record(LogRecord& record) {
@@ -82,7 +89,11 @@ void BlockRepairer::start_attempt(const BlockVersion& block, Repair& repair) {
   if (get_map_version(block.second) < slice.epoch) {
     for (const CacheCopy& copy : slice.retained) count_request(ask_cache(block, copy));
   }
-  count_request(ask_pool(block));
+  repair.replica_count = count_pool_replicas(home_.get_base_slice(), ReplicaState::kInSync);
+  repair.has_unreachable_copy |= repair.replica_count == 0;
+  for (size_t index = 0; index < repair.replica_count; ++index) {
+    count_request(ask_pool(block, index));
+  }
 }
 
 bool BlockRepairer::ask_cache(const BlockVersion& block, const CacheCopy& copy) {
@@ -109,8 +120,9 @@ bool BlockRepairer::ask_cache(const BlockVersion& block, const CacheCopy& copy) 
   return output != nullptr;
 }
 
-bool BlockRepairer::ask_pool(const BlockVersion& block) {
+bool BlockRepairer::ask_pool(const BlockVersion& block, size_t replica_index) {
   const auto handle_pool_reply = [this, block](PoolStatus status, ByteSpan body) {
+    if (status != PoolStatus::kOk) body = {};
     consume_value<BlockBitmap>(body);
     const bool is_answered = status == PoolStatus::kOk || status == PoolStatus::kCorrupt;
     handle_report(block, Source::kPool, is_answered ? std::optional(body) : std::nullopt);
@@ -118,7 +130,7 @@ bool BlockRepairer::ask_pool(const BlockVersion& block) {
   const auto [volume_id, block_index] = block.first;
   return home_.shard.pool.send_read(get_routing_key(volume_id, block_index),
                                     {0, volume_id, block_index, 1, kPoolReadVersion},
-                                    home_.bind_callback(handle_pool_reply));
+                                    home_.bind_callback(handle_pool_reply), replica_index);
 }
 
 void BlockRepairer::handle_report(const BlockVersion& block, Source source,
@@ -139,6 +151,7 @@ void BlockRepairer::handle_report(const BlockVersion& block, Source source,
   }
   Repair& repair = repairs_.at(block);
   repair.has_unreachable_copy |= !report;
+  if (source == Source::kPool && version > block.second) ++repair.newer_replica_count;
   WriteVersion& reported_version = repair.reported_versions.at(static_cast<size_t>(source));
   reported_version = std::max(reported_version, version);
   if (--repair.awaited_reply_count == 0) finish_attempt(block);
@@ -158,12 +171,15 @@ bool BlockRepairer::has_replacing_record(const BlockVersion& block) const {
 BlockRepairer::Verdict BlockRepairer::choose_verdict(const BlockVersion& block,
                                                      const LogRecord* record,
                                                      const Repair& repair) const {
-  // A recovering home only destages, and the pool keeps the higher version.
+  // A recovering home only destages, and the pool keeps the higher version. One that not every
+  // replica has is from an interrupted write, and may still be undone.
   const bool is_recovering = home_.slice.is_recovering;
-  if (has_replacing_record(block) ||
-      (is_recovering && repair.get_version(Source::kPool) > block.second &&
-       is_rule_enabled("ignore_replaced_damage"))) {
-    return Verdict::kReplaced;
+  if (has_replacing_record(block)) return Verdict::kReplaced;
+  if (is_recovering && repair.newer_replica_count != 0 &&
+      is_rule_enabled("ignore_replaced_damage")) {
+    if (!is_rule_enabled("require_replicated_replacement")) return Verdict::kReplaced;
+    if (repair.replica_count < 2) return Verdict::kUndecided;
+    if (repair.newer_replica_count == repair.replica_count) return Verdict::kReplaced;
   }
   const bool is_shared = std::ranges::max(repair.reported_versions) >= block.second &&
                          is_rule_enabled("keep_shared_records");
@@ -191,6 +207,10 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
       log, block.second, [](const LogRecord& record) { return record.header.version; });
   LogRecord* record = position == log.end() ? nullptr : &*position;
   const Verdict verdict = choose_verdict(block, record, repair);
+  if (verdict == Verdict::kUndecided) {
+    repairs_.emplace(block, repair);
+    return;
+  }
   if (verdict == Verdict::kReplaced) {
     record_probe("controller.damaged_block_replaced");
     return shard.cache.arena.set_checksum(*slot, damaged_checksum);

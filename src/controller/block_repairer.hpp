@@ -17,7 +17,11 @@ class BlockRepairer {
 
   // Returns whether the block may be used: it is intact, or marked as damaged on every copy.
   // Otherwise a clean slot is released, and any other is repaired. The home then runs again.
-  [[nodiscard]] bool verify_slot(Slot& slot);
+  [[nodiscard]] bool verify_slot(Slot& slot) {
+    return check_slot(slot) != BlockIntegrity::kChecksumMismatch;
+  }
+  // As verify_slot, but tells an intact block from a marked one.
+  [[nodiscard]] BlockIntegrity check_slot(Slot& slot);
   [[nodiscard]] bool verify_record(LogRecord& record);
   // Verifies the logged records above `version`.
   [[nodiscard]] bool verify_records_after(WriteVersion version);
@@ -31,12 +35,14 @@ class BlockRepairer {
 
   enum class Source : uint8_t { kTrustedCache, kDistrustedCache, kPool };
 
-  // One attempt asks every other cached copy and the pool. Each reports the newest version of the
-  // block that it has or may have had.
+  // One attempt asks every other cached copy and in-sync replica. Each reports the newest version
+  // of the block that it has or may have had.
   struct Repair {
     size_t awaited_reply_count = 0;
     bool has_unreachable_copy = false;
     std::array<WriteVersion, 3> reported_versions{};  // The highest of each Source, or 0.
+    size_t replica_count = 0;
+    size_t newer_replica_count = 0;  // Those that report a version above the damaged one.
     MapVersion loss_version = 0;  // The map version at which an attempt first found no intact copy.
 
     [[nodiscard]] WriteVersion get_version(Source source) const {
@@ -46,14 +52,15 @@ class BlockRepairer {
 
   // What becomes of a version that has no intact copy.
   enum class Verdict : uint8_t {
-    kReplaced,  // Nothing needs it, because a newer version is certain to remain.
-    kUnshared,  // Its record has never left this cache, and so was never acknowledged.
+    kReplaced,   // Nothing needs it, because a newer version is certain to remain.
+    kUnshared,   // Its record has never left this cache, and so was never acknowledged.
+    kUndecided,  // The only in-sync replica has a newer version, which a second one must get.
     kLost,
   };
 
   void start_attempt(const BlockVersion& block, Repair& repair);
   [[nodiscard]] bool ask_cache(const BlockVersion& block, const CacheCopy& copy);
-  [[nodiscard]] bool ask_pool(const BlockVersion& block);
+  [[nodiscard]] bool ask_pool(const BlockVersion& block, size_t replica_index);
   // `report` ends with a version, and starts with that version's checksum and contents if the
   // source has them. It is empty if the source has nothing, and missing if it was not reached.
   void handle_report(const BlockVersion& block, Source source, std::optional<ByteSpan> report);

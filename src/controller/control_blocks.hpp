@@ -28,28 +28,15 @@ inline bool has_lost_block(const ClusterMap& map, const BlockRange& range) {
   });
 }
 
-// Returns the outcome of the part of `intent` at `key`.
-inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent,
-                                        RoutingKey key) {
+// Only a loss in the range of its anchor ends an intent.
+inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent) {
   const Volume* volume = map.find_volume(intent.volume_id);
   if (volume == nullptr) return IntentOutcome::kAbandoned;
+  const RoutingKey key = get_routing_key(intent.volume_id, intent.anchor_block);
   const MapVersion loss_version = get_loss_version(map, key, *volume);
   if (loss_version <= intent.map_version) return IntentOutcome::kCompletes;
   return loss_version > volume->accepted_loss_version ? IntentOutcome::kLost
                                                       : IntentOutcome::kAbandoned;
-}
-
-// Whether the part of `intent` at `key` must be skipped. Once a loss of the volume is accepted, the
-// write's host has an error, and other hosts may have written the part's range.
-inline bool is_part_abandoned(const ClusterMap& map, const IntentId& intent, RoutingKey key) {
-  return get_intent_outcome(map, intent, key) == IntentOutcome::kAbandoned ||
-         is_opened_before_recovery(*map.find_volume(intent.volume_id),
-                                   static_cast<MapVersion>(intent.map_version));
-}
-
-// The intent as a whole has the outcome of its anchor.
-inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& intent) {
-  return get_intent_outcome(map, intent, get_routing_key(intent.volume_id, intent.anchor_block));
 }
 
 }  // namespace symblock

@@ -38,7 +38,11 @@ void FlushCoordinator::start_barrier(const ReplyTarget& reply, const IoRequest& 
                              .volume_id = header.volume_id,
                              .map_version = map_version,
                              .is_barrier = true};
-  const IoStatus status = check_flush(request, context_.get_map().find_volume(header.volume_id));
+  // A barrier must cover the writes from before its open_version.
+  const IoStatus status =
+      map_version < header.open_version
+          ? IoStatus::kRetry
+          : check_flush(request, context_.get_map().find_volume(header.volume_id));
   if (status == IoStatus::kOk) return start_flush(request);
   context_.router.send_reply(reply, status);
 }

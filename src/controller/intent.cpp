@@ -29,11 +29,10 @@ std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& reque
   const IntentId id{header.session_id, header.request_id, header.volume_id, request.first_block,
                     anchor.home.shard.get_map().version};
   const bool is_trim = header.operation == IoOperation::kTrim;
-  const bool needs_check =
-      !space.overwrite_extents.empty() && is_rule_enabled("check_space_of_parts");
-  std::unique_ptr<Intent> intent(
-      new Intent(anchor, {id, header.offset, header.length, is_trim ? 1U : 0U},
-                 needs_check ? Phase::kCheckingSpace : Phase::kStoringPayload));
+  if (!is_rule_enabled("check_space_of_parts")) space.overwrite_extents.clear();
+  std::unique_ptr<Intent> intent(new Intent(
+      anchor, {id, header.offset, header.length, is_trim ? 1U : 0U},
+      is_rule_enabled("check_edge_blocks") ? Phase::kCheckingEdges : Phase::kCheckingSpace));
   intent->request_ = &request;
   intent->space_ = std::move(space);
   intent->logical_time_ = header.logical_time;
@@ -103,6 +102,8 @@ bool Intent::take_step() {
   if (log_.has_uncommitted_record(get_volume_range(value_.id.volume_id), awaited_version_))
     return false;
   switch (phase_) {
+    case Phase::kCheckingEdges:
+      return run_parts(PartOperation::kCheckEdge, value_.length, Phase::kCheckingSpace);
     case Phase::kCheckingSpace:
       return run_parts(PartOperation::kCheckSpace, value_.length, Phase::kStoringPayload);
     case Phase::kStoringPayload:
@@ -173,16 +174,17 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
           make_pool_loss_transition(attempt_->key, home_.slice.epoch, value_.id.map_version));
       attempt_->status = std::nullopt;
     }
-    if (operation == PartOperation::kCheckSpace && attempt_->status == IoStatus::kNoSpace) {
+    const IoStatus refusal =
+        operation == PartOperation::kCheckEdge ? IoStatus::kDataLost : IoStatus::kNoSpace;
+    if (phase_ < Phase::kStoringPayload && attempt_->status == refusal) {
       record_probe("controller.intent_refused");
-      home_.shard.router.finish_request(*take_request(), IoStatus::kNoSpace);
+      home_.shard.router.finish_request(*take_request(), refusal);
       enter_phase(Phase::kDeleting);
       position_ = get_payload_size();  // None of it is stored.
       return true;
     }
     if (operation == PartOperation::kLockAndApply && attempt_->status == IoStatus::kDataLost) {
-      record_probe("controller.part_skipped");
-      has_lost_part_ = true;
+      has_damaged_edge_ = true;
       attempt_->status = IoStatus::kOk;
     }
     if (attempt_->status == IoStatus::kOk &&
@@ -200,12 +202,18 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
     const auto extent_offset = static_cast<uint32_t>((value_.offset + position_) % kExtentSize);
     position_ = std::min(position_ + kExtentSize - extent_offset, length);
   }
+  if (operation == PartOperation::kCheckEdge) skip_whole_blocks();
   if (position_ == length) {
     enter_phase(next_phase);
     return true;
   }
   send_part(operation);
   return false;
+}
+
+void Intent::skip_whole_blocks() {
+  if ((value_.offset + position_) % kBlockSize != 0) return;
+  position_ += (value_.length - position_) / kBlockSize * kBlockSize;
 }
 
 // A record at the part's first block can hold `max_block_count` blocks.
@@ -218,6 +226,7 @@ uint32_t Intent::choose_part_length(PartOperation operation, uint64_t max_block_
   const uint64_t offset = value_.offset + position_;
   const uint64_t first_block = offset / kBlockSize;
   uint64_t end = std::min(offset + remaining_length, (first_block + max_block_count) * kBlockSize);
+  if (operation == PartOperation::kCheckEdge) end = std::min(end, (first_block + 1) * kBlockSize);
   if (operation == PartOperation::kLockAndApply) {
     // The blocks of a part are either all damaged or all intact.
     uint64_t end_block = first_block + 1;
@@ -256,6 +265,8 @@ void Intent::send_part(PartOperation operation) {
   if (is_payload_read) {
     header.operation = IoOperation::kRead;
     header.offset = position_;
+  } else if (operation == PartOperation::kCheckEdge) {
+    header.operation = IoOperation::kTrim;
   } else if (operation != PartOperation::kLockAndApply) {
     header.operation = IoOperation::kTrim;
     header.offset = first_block * kBlockSize;
@@ -312,7 +323,7 @@ bool Intent::append_loaded_payload(const Attempt& attempt) {
 bool Intent::unlock_anchor() {
   if (request_ != nullptr) {
     home_.shard.router.finish_request(*take_request(),
-                                      has_lost_part_ ? IoStatus::kDataLost : IoStatus::kOk);
+                                      has_damaged_edge_ ? IoStatus::kDataLost : IoStatus::kOk);
   }
   loaded_payload_ = ByteVector();
   if (!log_.has_space(0)) return false;

@@ -47,6 +47,7 @@ class Intent {
 
  private:
   enum class Phase : uint8_t {
+    kCheckingEdges,
     kCheckingSpace,
     kStoringPayload,
     kAwaitingCommit,
@@ -82,6 +83,8 @@ class Intent {
   bool run_parts(PartOperation operation, uint32_t length, Phase next_phase);
   bool unlock_anchor();
   bool delete_blocks();
+  // Advances position_ to the next block that the write covers only partly, or to its end.
+  void skip_whole_blocks();
   [[nodiscard]] uint32_t choose_part_length(PartOperation operation,
                                             uint64_t max_block_count) const;
   void send_part(PartOperation operation);
@@ -96,7 +99,7 @@ class Intent {
   IntentSpace space_;
   LogicalTime logical_time_;  // Of the request. A resumed intent has only its map version.
   ByteVector loaded_payload_;
-  bool has_lost_part_ = false;  // A part was skipped, because the loss of its range is accepted.
+  bool has_damaged_edge_ = false;  // A partly covered block was found damaged after its check.
   // Up to this position, the payload is read a block at a time, to find the one that failed.
   uint32_t single_block_read_end_ = 0;
   std::set<uint64_t> damaged_blocks_;  // The volume's blocks whose payload is corrupt.

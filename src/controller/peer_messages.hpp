@@ -85,6 +85,7 @@ enum class PartOperation : uint16_t {
   kUnlock = 2,        // Releases the request's locks in the IoRequest's range.
   kReadPayload = 3,   // The IoRequest is a read of the intent's payload, by its offset in it.
   kCheckSpace = 4,    // Fails with kNoSpace unless every block of the range is allocated.
+  kCheckEdge = 5,     // Fails with kDataLost if the partly covered block is damaged in every copy.
 };
 
 // kPartRequest: an IoRequest, this, and then the IoRequest's payload. The answer is a kIoReply.

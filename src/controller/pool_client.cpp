@@ -91,14 +91,21 @@ void PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
   add_operation(std::move(*operation), request.slice_key, std::move(callback));
 }
 
-bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback callback) {
+bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback callback,
+                           std::optional<size_t> replica_index) {
   const auto get_rank = [this](const PoolLink& link) {
     return std::pair(is_drained_as_slow(messenger_.get_map()->find_node(link.get_shard().node)),
                      link.pending_count);
   };
   PoolOperation operation;
-  for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
+  const BaseSlice& base = messenger_.get_map()->get_base_slice(key);
+  size_t index = 0;
+  for (const PoolReplica& replica : base.pool_replicas) {
     if (replica.state != ReplicaState::kInSync) continue;
+    if (replica_index &&
+        *replica_index % count_pool_replicas(base, ReplicaState::kInSync) != index++) {
+      continue;
+    }
     PoolLink& link = get_link(replica.shard);
     if (link.get_channel() != nullptr &&
         (operation.source == nullptr || get_rank(link) < get_rank(*operation.source))) {

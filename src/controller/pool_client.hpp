@@ -38,7 +38,9 @@ class PoolClient {
   void send_write(PoolWriteRequest request, size_t payload_size, const PayloadWriter& write_payload,
                   Callback callback);
   // Each returns false, and drops `callback`, if the replicas that it needs cannot be reached now.
-  [[nodiscard]] bool send_read(RoutingKey key, PoolReadRequest request, Callback callback);
+  // `replica_index` selects an in-sync replica, modulo their count. The default is the least busy.
+  [[nodiscard]] bool send_read(RoutingKey key, PoolReadRequest request, Callback callback,
+                               std::optional<size_t> replica_index = std::nullopt);
   [[nodiscard]] bool send_ping(RoutingKey key, Callback callback);
   [[nodiscard]] bool send_recover(RoutingKey key, Callback callback);
   [[nodiscard]] bool send_listing(ShardId shard, PoolListRequest request,

@@ -105,7 +105,8 @@ void RecordCommitter::commit_record(LogRecord& record) {
          get_map_version(header.version), get_map_version(header.version),
          BlockRange{header.volume_id, header.first_block, state.flush_block_count}});
   } else {
-    home_.shard.router.send_reply(state.reply, IoStatus::kOk);
+    home_.shard.router.send_reply(state.reply,
+                                  state.has_damaged_edge ? IoStatus::kDataLost : IoStatus::kOk);
   }
 }
 

@@ -28,6 +28,8 @@ struct Fetch {
   // The blocks whose newest version was in the pool when the read was sent, and still is.
   BlockBitmap valid_blocks;
   ByteVector reply;
+  bool has_damaged_block = false;  // One in `reply` is damaged on every replica.
+  uint32_t failure_count = 0;
 };
 
 // The state of a write's kPoolCheckSpace. After kFailed the home asks again.

@@ -201,10 +201,6 @@ IoStatus RequestExecutor::check_part(const Request& request) const {
   const bool is_current = std::max(home_.slice.epoch, anchor_slice.epoch) <= request.map_version &&
                           home_.shard.router.is_connected(request.reply);
   if (!is_current && is_rule_enabled("refuse_stale_parts")) return IoStatus::kRetry;
-  if (request.part.operation == PartOperation::kLockAndApply &&
-      is_part_abandoned(map, intent, request.key) && is_rule_enabled("skip_parts_before_loss")) {
-    return IoStatus::kDataLost;
-  }
   return is_within_slice(request, home_.slice) || is_auxiliary_block(request.first_block)
              ? IoStatus::kOk
              : IoStatus::kRetry;
@@ -242,6 +238,7 @@ RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {
     const auto outcome = check_overwrite(request);
     return outcome ? *outcome : finish_request(request, IoStatus::kOk);
   }
+  if (request.part.operation == PartOperation::kCheckEdge) return check_edge_block(request);
   if (!locks_.get_locks().empty()) {
     if (const LockValue* lock = locks_.find_foreign_lock(request))
       return wait_for_lock(request, *lock);
@@ -306,8 +303,17 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
       if (request.is_part() && !block->is_stored && is_rule_enabled("require_payload")) {
         return finish_request(request, IoStatus::kDataLost);
       }
-      if (block->slot != nullptr && !repairer_.verify_slot(*block->slot))
-        return Outcome::kNeedsEvent;
+      BlockIntegrity integrity = BlockIntegrity::kIntact;
+      if (block->slot != nullptr) {
+        integrity = repairer_.check_slot(*block->slot);
+        if (integrity == BlockIntegrity::kChecksumMismatch) return Outcome::kNeedsEvent;
+      } else if (request.fetch.has_damaged_block) {
+        integrity = verify_block(block->data, block->checksum);
+      }
+      if (integrity != BlockIntegrity::kIntact && !request.is_part() &&
+          is_rule_enabled("fail_damaged_reads")) {
+        return finish_request(request, IoStatus::kDataLost);
+      }
       checksums.push_back(block->checksum);
       blocks.push_back(block->data);
       continue;
@@ -531,13 +537,19 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::load_edge_blocks(Reques
     if (!block) continue;
     if (block->slot != nullptr && !repairer_.verify_slot(*block->slot)) return Outcome::kNeedsEvent;
     edges.is_damaged[edge] = compute_checksum(block->data) != block->checksum;
-    if (edges.is_damaged[edge] && !request.is_part())
+    if (edges.is_damaged[edge] && request.part.operation != PartOperation::kLockAndApply)
       return finish_request(request, IoStatus::kDataLost);
     store_bytes(edges.contents[edge].data(), block->data);
   }
   if (!is_missing[0] && !is_missing[1]) return std::nullopt;
   return start_fetch(request, request.first_block + indexes[is_missing[0] ? 0 : 1],
                      is_missing[0] && is_missing[1] ? request.block_count : 1);
+}
+
+RequestExecutor::Outcome RequestExecutor::check_edge_block(Request& request) {
+  EdgeBlocks edges;
+  const auto outcome = load_edge_blocks(request, edges);
+  return outcome ? *outcome : finish_request(request, IoStatus::kOk);
 }
 
 // Such a part goes to the pool, so that a second loss cannot undo what `recover` brings online.
@@ -578,7 +590,9 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
                      [&](uint32_t index, MutableByteSpan block) {
                        return edges.fill_block(request, index, block);
                      })
-      .state = {.reply = request.reply, .is_self_contained = is_aligned && !request.is_part()};
+      .state = {.reply = request.reply,
+                .is_self_contained = is_aligned && !request.is_part(),
+                .has_damaged_edge = edges.is_damaged[0] || edges.is_damaged[1]};
   home_.space.update_accounts();
   home_.shard.router.release_request(request);
   return Outcome::kHandled;
@@ -681,8 +695,8 @@ RequestExecutor::Outcome RequestExecutor::try_unlock(Request& request) {
 // A coordinator repeats a part only after it has abandoned the previous attempt, which must then
 // not run after the unlock.
 void RequestExecutor::drop_superseded_parts(const Request& request) {
-  if (request.part.operation == PartOperation::kReadPayload ||
-      request.part.operation == PartOperation::kCheckSpace) {
+  if (request.part.operation != PartOperation::kLockAndApply &&
+      request.part.operation != PartOperation::kUnlock) {
     return;
   }
   const auto supersede = [&](Request& other) {

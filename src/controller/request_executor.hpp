@@ -58,6 +58,7 @@ class RequestExecutor {
   std::optional<Outcome> admit_write(Request& request);
   Outcome try_duplicate(Request& request);
   Outcome try_start_intent(Request& request);
+  Outcome check_edge_block(Request& request);
   Outcome try_unlock(Request& request);
   Outcome start_fetch(Request& request, uint64_t first_block, uint32_t block_count);
   Outcome wait_in_group(Request& request, WaitReason::Kind kind, uint64_t first_block = 0,

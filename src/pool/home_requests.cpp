@@ -372,7 +372,8 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
   const bool has_version = (request.flags & kPoolReadVersion) != 0;
   const size_t size = sizeof(BlockBitmap) + data_count * (sizeof(uint32_t) + kBlockSize) +
                       (has_version ? sizeof(WriteVersion) : 0);
-  if (status != PoolStatus::kOk) {
+  // With kCorrupt, the home can still use the blocks that match their checksums.
+  if (status != PoolStatus::kOk && status != PoolStatus::kCorrupt) {
     context_.send_reply(origin, status);
   } else if (std::byte* output = context_.append_reply(origin, status, size)) {
     BlockBitmap bitmap;

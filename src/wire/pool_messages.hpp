@@ -38,7 +38,8 @@ inline constexpr uint32_t kPoolReadBitmapOnly = 1U << 0;
 inline constexpr uint32_t kPoolReadVersion = 1U << 1;
 
 // kPoolRead: blocks of one extent, from an in-sync replica. The reply has a BlockBitmap of the
-// blocks that exist, then their checksums, then their data.
+// blocks that exist, then their checksums, then their data. So does a kCorrupt reply, in which the
+// damaged blocks do not match their checksums.
 struct PoolReadRequest {
   uint64_t tag = 0;
   VolumeId volume_id = 0;

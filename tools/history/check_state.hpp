@@ -48,7 +48,7 @@ class CheckState {
   // Lowers the deadline of `write` to the response of `evidence`.
   void limit_deadline(OperationIndex write, OperationIndex evidence);
   // As limit_deadline, where `evidence` also proves that `write` took effect. Ignores a read
-  // that follows a loss in the write's volume, which may have kept only some of its blocks.
+  // that follows a loss in the write's range, which may have kept only some of its blocks.
   void confirm_effect(OperationIndex write, OperationIndex evidence);
 
   // Notes that `read` saw `later` on a sector that `earlier` had written, and reports a violation

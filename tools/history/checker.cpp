@@ -16,7 +16,7 @@ namespace symblock::history {
 namespace {
 
 bool has_overlap(const RecordedOperation& operation, const Access& access) {
-  return operation.offset < access.end && access.begin < operation.offset + operation.length;
+  return operation.has_overlap(access.begin, access.end);
 }
 
 // Checks each operation by itself, and turns the history into accesses for the register check.

@@ -21,7 +21,9 @@ OperationIndex DurabilityIndex::find_next_loss(const RecordedOperation& write) c
   const auto entry = losses_.find(write.volume_id);
   if (entry == losses_.end()) return kNoOperation;
   const auto next = std::ranges::find_if(entry->second, [&](OperationIndex index) {
-    return operations_[index].response_time >= write.invocation_time;
+    const RecordedOperation& loss = operations_[index];
+    return loss.response_time >= write.invocation_time &&
+           loss.has_overlap(write.offset, write.offset + write.length);
   });
   return next == entry->second.end() ? kNoOperation : *next;
 }

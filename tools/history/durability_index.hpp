@@ -14,7 +14,7 @@ class DurabilityIndex {
  public:
   explicit DurabilityIndex(const History& history);
 
-  // Returns the first loss in the volume of `write` that did not precede it, or kNoOperation.
+  // Returns the first loss in the range of `write` that did not precede it, or kNoOperation.
   [[nodiscard]] OperationIndex find_next_loss(const RecordedOperation& write) const;
   // Whether a successful flush of the volume was invoked after `time` and before `loss`.
   [[nodiscard]] bool has_flush(EventTime time, const RecordedOperation& loss) const;

@@ -26,8 +26,8 @@ enum class OperationKind : uint8_t {
   kCloseSession = 4,  // Of `session_id`, by anyone. Has no range.
   kFlush = 5,  // Covers the volume's writes and trims that completed before it. Has no range.
   // The acceptance of a loss. Each sector of the range takes a value that it has held since its
-  // last durable write. Losses of one sector are not concurrent. An unfinished write anywhere in
-  // the volume may remain partial, even if the range is empty.
+  // last durable write. Losses of one sector are not concurrent. An unfinished write that
+  // overlaps the range may remain partial.
   kCacheLoss = 6,
   kPoolLoss = 7,  // The same with any earlier value, or zeros.
 };
@@ -58,6 +58,9 @@ struct RecordedOperation {
   }
   [[nodiscard]] bool is_loss() const {
     return kind == OperationKind::kCacheLoss || kind == OperationKind::kPoolLoss;
+  }
+  [[nodiscard]] bool has_overlap(uint64_t begin, uint64_t end) const {
+    return offset < end && begin < offset + length;
   }
 };
 

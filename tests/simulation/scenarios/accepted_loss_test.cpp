@@ -1,10 +1,12 @@
 // Requests from before an accepted loss must not affect the hosts that attach after it.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <set>
 
 #include "simulation/scenarios/scenario.hpp"
+#include "wire/io_messages.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -87,8 +89,9 @@ TEST(AcceptedLoss, DelayedPartOfAnOlderWriteDoesNotReplaceANewerWrite) {
     lose_block_and_accept(scenario, lost_block);
 
     const RequestPointer rewrite = scenario.submit(1, kWrite, kNextBlock);
-    scenario.wait_for(rewrite);
+    scenario.run_for(kFailureTimeout);
     scenario.release_trap(trap);
+    scenario.wait_for(rewrite);
     scenario.run_for(kFailureTimeout);
     const RequestPointer read = scenario.submit(1, kRead, kNextBlock);
     scenario.wait_for(read);
@@ -96,7 +99,65 @@ TEST(AcceptedLoss, DelayedPartOfAnOlderWriteDoesNotReplaceANewerWrite) {
     if (read->data != rewrite->data) throw SimulationFailure("an old write replaced a newer one");
     scenario.finish_scenario();
   };
-  run_scenario("skip_parts_before_loss", script, options);
+  run_scenario("client.await_writes_before_recovery", script, options);
+}
+
+// Interrupts a write of kBlock, the next extent and one more block, before that block's part.
+// Compares the last two parts once the loss of the anchor, or of an unrelated block, is accepted.
+void interrupt_write_by_loss(Scenario& scenario, bool is_anchor_lost) {
+  constexpr uint64_t kLastBlock = kNextBlock + kBlocksPerExtent;
+  uint64_t lost_block = 0;
+  for (;; scenario.use_new_volume(WritePolicy::kWriteBack)) {
+    lost_block = find_unrelated_block(scenario);
+    if (is_anchor_lost) lost_block = kBlock;
+    const Slice lost_slice = scenario.get_slice(lost_block);
+    const NodeId last_home = scenario.get_slice(kLastBlock).home->shard.node;
+    if (last_home != lost_slice.home->shard.node && last_home != lost_slice.mirror->shard.node)
+      break;
+  }
+  scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+  FrameTrap& trap = scenario.add_trap([](const Frame& frame) {
+    return frame.header.type == MessageType::kPartRequest &&
+           load_value<IoRequest>(frame.body.data()).offset == kLastBlock * kBlockSize;
+  });
+  scenario.submit(0, kWrite, kBlock, kLastBlock - kBlock + 1);
+  scenario.wait_until("a part is trapped", [&] { return !trap.held_streams.empty(); });
+  lose_block_and_accept(scenario, lost_block);
+  scenario.run_for(kShortDelay);
+  scenario.release_trap(trap);
+  scenario.end_faults();
+  const auto is_written = [&](uint64_t block) {
+    const RequestPointer read = scenario.submit(1, kRead, block);
+    scenario.wait_for(read);
+    return read->data != ByteVector(kBlockSize);
+  };
+  if (is_written(kNextBlock) != is_written(kLastBlock))
+    throw SimulationFailure("a write is partial");
+  scenario.finish_scenario();
+}
+
+ClusterOptions make_large_cluster_options() {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 8;
+  options.control.base_slice_count = 32;
+  options.shard_cache_size = size_t{8} << 20;
+  return options;
+}
+
+TEST(AcceptedLoss, UnfinishedWriteCompletesIfItsAnchorSurvives) {
+  const auto script = [](Scenario& scenario) {
+    interrupt_write_by_loss(scenario, /*is_anchor_lost=*/false);
+  };
+  run_scenario({}, script, make_large_cluster_options());
+}
+
+// Expected to fail: only the anchor's caches have the payload.
+TEST(AcceptedLoss, UnfinishedWriteIsAtomicOutsideTheLostRangeOfItsAnchor) {
+  const auto script = [](Scenario& scenario) {
+    interrupt_write_by_loss(scenario, /*is_anchor_lost=*/true);
+  };
+  const std::string failure = run_script(script, make_large_cluster_options(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "a write is partial");
 }
 
 TEST(AcceptedLoss, PartThatWasWrittenIntoALostRangeSurvivesASecondLoss) {

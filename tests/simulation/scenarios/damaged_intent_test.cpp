@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "simulation/scenarios/scenario.hpp"
+#include "wire/io_messages.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -19,8 +20,10 @@ constexpr uint64_t kTouchedBlockCount = 7;
 void interrupt_and_corrupt(Scenario& scenario, uint32_t auxiliary_index) {
   scenario.write(0, kAnchor - 1, kTouchedBlockCount + 2);
   scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
-  FrameTrap& trap = scenario.add_trap(
-      match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+  FrameTrap& trap = scenario.add_trap([](const Frame& frame) {
+    return frame.header.type == MessageType::kPartRequest &&
+           load_value<IoRequest>(frame.body.data()).offset == kNextBlock * kBlockSize;
+  });
   scenario.get_host(0).submit(make_request(kWrite, scenario.volume,
                                            kAnchor * kBlockSize + kBlockSize / 2,
                                            (kTouchedBlockCount - 1) * kBlockSize));

@@ -374,7 +374,6 @@ TEST(SpanningWrite, DelayedPartOfAnIntentThatThePoolLostIsRefused) {
     }
     delay_part_of_lost_intent(scenario, /*is_accepted_first=*/false);
   });
-  // After the acceptance, each of refuse_lost_parts and skip_parts_before_loss suffices.
   run_on_both_transports({}, [](Scenario& scenario) {
     delay_part_of_lost_intent(scenario, /*is_accepted_first=*/true);
   });
@@ -460,13 +459,15 @@ TEST(SpanningWrite, ResumedPartDoesNotOverwriteARangeWhoseLossWasAccepted) {
                                  [](const Slice& slice) { return slice.home.has_value(); });
     });
     scenario.accept_loss(scenario.volume);
-    scenario.write(1, kNextBlock);
+    const RequestPointer rewrite = scenario.submit(1, kWrite, kNextBlock);
+    scenario.run_for(kFailureTimeout);
     scenario.release_trap(parts);
+    scenario.wait_for(rewrite);
     scenario.read(2);
     scenario.read(2, kNextBlock);
     scenario.finish_scenario();
   };
-  run_on_both_transports("skip_parts_before_loss", script, options);
+  run_on_both_transports("client.await_writes_before_recovery", script, options);
 }
 
 TEST(SpanningWrite, RecoveryKeepsTheLockOfATrimThatReachedThePool) {

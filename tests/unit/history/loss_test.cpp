@@ -127,6 +127,13 @@ TEST_F(LossTest, InterruptedWriteMayBePartialButNotTorn) {
   EXPECT_THAT(list_violations(history, options), ElementsAre("torn_block"));
 }
 
+TEST_F(LossTest, InterruptedWriteOutsideTheLossIsAtomic) {
+  history.complete_operation(add_write(1, {10}, 8, 16), 20, Outcome::kUnknown, EIO);
+  add_loss();
+  add_read(1, {110, 111}, 8);
+  EXPECT_THAT(list_accepted_values(16), ElementsAre(1));
+}
+
 TEST_F(LossTest, WriteThatSucceedsAfterALossIsKeptOutsideItsRange) {
   add_write(1, {10, kLossTime + 1}, 0, 16);
   add_loss();

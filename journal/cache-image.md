@@ -9,7 +9,14 @@ As the last resort it is the only mechanism that depends on no other process, so
 may still need the cache. Waiting forever was the alternative, but a power-off does not wait.
 
 The image has the slots in use, and no clean blocks. A restored cache is the same state as one that survived its process,
-so the protocol has no new case. The image is deleted before the admission, and its sequence number exposes an old copy.
+so the protocol has no new case. It is trusted only as the [final state](final-cache-state.md) of the last admitted process.
+
+An independent test broke the first version in four ways:
+
+- It deleted the image before the admission, so a second power failure during the boot lost it. It now stays until its slices serve.
+- One flipped bit refused the whole image. Blocks and entries have their own checksums, so that is now a warning.
+- With exchanged `data_dir` values, a refused start left the other node's cache behind.
+- The unit did not wait for the `data_dir`'s mount. A start with an empty `data_dir` outside the unit still discards the copies.
 
 `up` deleted the caches that a failed start had created. It now keeps those that came from an image.
 

@@ -12,5 +12,6 @@ unaffected, because its `stop_version` is 0.
 Ignoring controllers that were down before the stop was considered. The pause can come first, so that has the same hole.
 
 Cost: while one controller stays away after a power cycle, writes go through to the pool until `cluster resume`.
+An independent test showed that they then also wait if only one pool domain is left.
 
 Test: `Shutdown.StopLastsWhileControllersThatHaveNotRestartedAreDown`, which also requires the failure without the rule.

@@ -54,6 +54,4 @@ MapVersion CacheHistory::get_exited_start_version() const {
   return fields_->exit_counter == fields_->counter ? fields_->start_version : 0;
 }
 
-void CacheHistory::reload_counter() { counter_ = fields_->counter; }
-
 }  // namespace symblock

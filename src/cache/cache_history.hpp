@@ -26,8 +26,6 @@ class CacheHistory {
   void record_exit(uint64_t change_time);
   // Returns the start version of the process whose final state the cache has, or 0 if unknown.
   [[nodiscard]] MapVersion get_exited_start_version() const;
-  // Continues from the header's sequence number, which this process has replaced.
-  void reload_counter();
 
  private:
   struct Fields;

@@ -260,6 +260,11 @@ void Admission::propose_admission() {
     if (entry != nullptr && entry->start_version == context_.storage.exited_start_version) {
       context_.node.cache_change_times.found = entry->cache_change_times.opened;
     }
+    // The final state of an earlier process proves a rollback, even if no record is newer yet.
+    if (entry != nullptr && !is_listed && context_.storage.exited_start_version != 0 &&
+        context_.node.cache_change_times.found != entry->cache_change_times.opened) {
+      raise_sequence_numbers(editor, entry->id, {entry->incarnation, {{entry->start_version, 0}}});
+    }
     context_.node.sequence_numbers = recorder_.read_current_record().numbers;
     return admit_node(editor, context_.node).map([&] {
       if (relapse_count_ >= kMinRelapseCount && context_.node.role == NodeRole::kController &&

@@ -26,21 +26,24 @@ std::optional<Result<void>> ReleaseProbe::get_result() {
   if (!refusal_) return refusal_;
   if (!pending_nodes_.empty()) return std::nullopt;
   if (silent_node_ == nullptr) return Result<void>();
-  return make_error(ETIMEDOUT,
-                    "{} does not answer, and may still run an earlier release; stop that process, "
-                    "or make its machine reachable",
-                    silent_node_->name);
+  return make_error(
+      ETIMEDOUT,
+      "{} does not answer, and may still run an earlier release; stop that process, "
+      "make its machine reachable, or first run 'symblock cluster stop' with that release",
+      silent_node_->name);
 }
 
 void ReleaseProbe::handle_close(Channel& channel, int error) {
   const auto entry = pending_nodes_.extract(channel.get_id());
   if (!entry) return;
+  const bool is_unreachable = error == ETIMEDOUT || error == ENETUNREACH || error == EHOSTUNREACH ||
+                              error == ENETDOWN || error == EADDRNOTAVAIL || error == EINVAL;
   if (error == EPROTONOSUPPORT) {
     // Release 0.N.0 has map format N.
     refusal_ =
         make_error(error, "{}; stop every node of 0.{}.0 before starting one of this release",
                    channel.get_close_reason(), map_->format_version);
-  } else if (error == ETIMEDOUT && entry.mapped()->is_up && !entry.mapped()->is_shutting_down &&
+  } else if (is_unreachable && entry.mapped()->is_up && !entry.mapped()->is_shutting_down &&
              !map_->settings.is_stopping) {
     silent_node_ = entry.mapped();
   }

@@ -17,6 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(50);
 constexpr size_t kMaxRangeSize = size_t{1} << 30;
 constexpr size_t kMagicSize = sizeof(uint64_t);
 // The shard count, the cluster ID, the cache ID and the size in a cache's header.
@@ -103,18 +104,15 @@ Result<std::vector<ImageRange>> read_range_table(std::istream& input, uint64_t c
   return ranges;
 }
 
-Result<void> read_range(std::istream& input, const ImageRange& range, MutableByteSpan output) {
-  if (read_bytes(input, output) && compute_checksum(output) == range.checksum) return {};
-  return make_error(EBADMSG, "its data for cache offset {} is damaged", range.offset);
-}
-
 Result<void> read_image(std::istream& input, CacheMapping& cache) {
   const MutableByteSpan memory = cache.get_memory();
   const auto ranges = read_range_table(input, memory.size());
   if (!ranges) return tl::unexpected(ranges.error());
   std::array<std::byte, kBlockSize> header_block{};
   const MutableByteSpan header = header_block;
-  if (auto read = read_range(input, ranges->front(), header); !read) return read;
+  if (!read_bytes(input, header) || compute_checksum(header) != ranges->front().checksum) {
+    return make_error(EBADMSG, "its copy of the cache's header is damaged");
+  }
   if (is_formatted(memory)) {
     if (std::ranges::equal(header.subspan(kIdentityOffset, kIdentitySize),
                            memory.subspan(kIdentityOffset, kIdentitySize))) {
@@ -123,8 +121,15 @@ Result<void> read_image(std::istream& input, CacheMapping& cache) {
     return make_error(EEXIST, "cache_path has another cache");
   }
   for (const ImageRange& range : std::span(*ranges).subspan(1)) {
-    auto read = read_range(input, range, memory.subspan(range.offset, range.size));
-    if (!read) return read;
+    const MutableByteSpan bytes = memory.subspan(range.offset, range.size);
+    if (!read_bytes(input, bytes)) {
+      return make_error(EBADMSG, "its data for cache offset {} cannot be read", range.offset);
+    }
+    // Each entry and block has its own check value, so damage affects only that one.
+    if (compute_checksum(bytes) != range.checksum) {
+      spdlog::warn("the cache image is damaged in the {} bytes from cache offset {}", range.size,
+                   range.offset);
+    }
   }
   // The magic string comes last, so the next start repeats an interrupted restore.
   store_bytes(&memory[kMagicSize], header.subspan(kMagicSize));
@@ -133,6 +138,14 @@ Result<void> read_image(std::istream& input, CacheMapping& cache) {
   store_bytes(memory.data(), header.first(kMagicSize));
   spdlog::info("restored the cache from its image");
   return {};
+}
+
+bool has_recovered_copies(const ClusterMap* map, std::string_view node_name, uint64_t incarnation) {
+  const Node* node = map == nullptr ? nullptr : map->find_node(node_name);
+  return node != nullptr && node->incarnation == incarnation &&
+         std::ranges::none_of(map->get_slices(), [&](const Slice& slice) {
+           return (!slice.home || slice.is_recovering) && has_copy_on_node(slice, node->id);
+         });
 }
 
 }  // namespace
@@ -194,6 +207,20 @@ Result<void> remove_cache_image(const fs::path& data_directory) {
   const fs::path path = get_cache_image_path(data_directory);
   if (unlink(path.c_str()) == 0) return sync_directory(data_directory);
   return errno == ENOENT ? Result<void>() : make_file_error("delete", path);
+}
+
+std::jthread start_cache_image_removal(const ControllerConfig& controller, const MapStore& store,
+                                       uint64_t incarnation) {
+  if (!exists(get_cache_image_path(controller.data_directory))) return {};
+  return std::jthread([&controller, &store, incarnation](const std::stop_token& stop_token) {
+    while (!has_recovered_copies(store.get_map().get(), controller.name, incarnation)) {
+      if (stop_token.stop_requested()) return;
+      std::this_thread::sleep_for(kRemovalPollInterval);
+    }
+    if (const auto removed = remove_cache_image(controller.data_directory); !removed) {
+      spdlog::warn("{}", removed.error().message);
+    }
+  });
 }
 
 }  // namespace symblock

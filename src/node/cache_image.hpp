@@ -3,9 +3,10 @@
 #pragma once
 
 #include <filesystem>
+#include <thread>
 
 #include "config/cluster_config.hpp"
-#include "map/cluster_map.hpp"
+#include "map/map_store.hpp"
 #include "node/cache_mapping.hpp"
 
 namespace symblock {
@@ -24,7 +25,10 @@ Result<void> save_cache_image(const std::filesystem::path& data_directory, Mutab
 // that of another cache.
 Result<void> restore_cache_image(const ControllerConfig& controller, CacheMapping& cache);
 
-// Deletes the image durably. Call it before the admission, which makes the image outdated.
 Result<void> remove_cache_image(const std::filesystem::path& data_directory);
+
+// The thread deletes the image once that process is admitted, and all its slices serve again.
+std::jthread start_cache_image_removal(const ControllerConfig& controller, const MapStore& store,
+                                       uint64_t incarnation);
 
 }  // namespace symblock

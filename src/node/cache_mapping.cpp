@@ -17,6 +17,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/time/clock.h>
 #include <absl/time/time.h>
 #include "base/files.hpp"
 #include "base/huge_pages.hpp"
@@ -141,7 +142,8 @@ SequenceNumber CacheMapping::update_header(MapVersion start_version) {
 }
 
 void CacheMapping::adopt_restored_header() {
-  history_->reload_counter();
+  // The image may be outdated, so it counts as modified, and is trusted only as a final state.
+  history_ = std::make_unique<CacheHistory>(memory_, absl::GetCurrentTimeNanos());
   update_header(0);
 }
 

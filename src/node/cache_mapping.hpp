@@ -37,11 +37,12 @@ class CacheMapping final : private CrashHandler {
   SequenceNumber update_header(MapVersion start_version);
   // Call it after this process has overwritten the header with that of a cache image.
   void adopt_restored_header();
+  // Marks the contents as final. No thread may change them afterward.
+  void record_exit();
 
  private:
   CacheMapping() = default;
   void handle_crash() override { record_exit(); }
-  void record_exit();
   Result<void> map_file(const std::filesystem::path& path, uint64_t size, bool is_new,
                         uint64_t change_time);
 

@@ -42,8 +42,7 @@ Result<const Entry*> get_config(const std::vector<Entry>& entries, std::string_v
 }
 
 Result<void> run_controller_shards(const ClusterConfig& config, const ControllerConfig& controller,
-                                   NodeRuntime& runtime, CacheMapping& cache, uint64_t cache_id,
-                                   bool& is_image_removed) {
+                                   NodeRuntime& runtime, CacheMapping& cache, uint64_t cache_id) {
   const MutableByteSpan memory = cache.get_memory();
   const ControllerOptions options{.max_dirty_age = config.max_dirty_age,
                                   .destage_threshold = config.destage_threshold,
@@ -80,8 +79,8 @@ Result<void> run_controller_shards(const ClusterConfig& config, const Controller
     runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
   disable_huge_page_faults();
-  if (auto removed = remove_cache_image(controller.data_directory); !removed) return removed;
-  is_image_removed = true;
+  const std::jthread image_removal = start_cache_image_removal(controller, runtime.get_map_store(),
+                                                               runtime.get_identity(0).incarnation);
   return runtime.serve_until_terminated(
       {.id = cache_id,
        .external_change_time = cache.get_external_change_time(),
@@ -97,6 +96,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   NodeRuntime& runtime = **created_runtime;
 
   if (auto checked = check_cache_owner(controller); !checked) return checked;
+  const bool is_cache_new = !exists(controller.cache_path);
   cache = CacheMapping::open(controller.cache_path, controller.cache_size);
   if (!cache) return tl::unexpected(cache.error());
   if (auto restored = restore_cache_image(controller, **cache); !restored) return restored;
@@ -113,21 +113,24 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   if (const MapPointer map = runtime.get_map_store().get_map()) {
     auto checked =
         check_storage_owner(*map, {.name = controller.name, .storage_id = identity->cache_id});
-    if (!checked) return checked;
+    if (!checked) {
+      if (is_cache_new) remove(controller.cache_path);  // It came from the other node's image.
+      return checked;
+    }
   }
   if (auto recorded = record_cache_owner(controller, memory); !recorded) return recorded;
 
-  bool is_image_removed = false;
-  Result<void> result = run_controller_shards(config, controller, runtime, **cache,
-                                              identity->cache_id, is_image_removed);
-  const bool needs_image =
-      is_image_removed && may_need_cache(runtime.get_map_store().get_map().get(), controller.name,
-                                         runtime.get_identity(0).incarnation);
+  if (auto served = run_controller_shards(config, controller, runtime, **cache, identity->cache_id);
+      !served) {
+    return served;
+  }
+  const bool needs_image = may_need_cache(runtime.get_map_store().get_map().get(), controller.name,
+                                          runtime.get_identity(0).incarnation);
   // Peers see the exit before the save, which may take minutes.
   created_runtime->reset();
-  if (!needs_image) return result;
-  Result<void> saved = save_cache_image(controller.data_directory, memory, controller.shard_count);
-  return result ? saved : result;
+  if (!needs_image) return remove_cache_image(controller.data_directory);
+  (*cache)->record_exit();
+  return save_cache_image(controller.data_directory, memory, controller.shard_count);
 }
 
 Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,

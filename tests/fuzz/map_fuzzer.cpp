@@ -31,7 +31,7 @@ bool apply_update(ByteSpan update) {
 
 // Lets a mutation change the size of a snapshot's body.
 ByteVector add_header(ByteSpan body) {
-  ByteVector update = pack_values(MapChangeHeader{.checksum = kConstantChecksum,
+  ByteVector update = pack_values(MapChangeHeader{.checksum = kConstantChecksum ^ kMapFormatVersion,
                                                   .body_size = static_cast<uint32_t>(body.size()),
                                                   .version = 1000});
   append_bytes(update, body);

@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from volume_data import LONG_DESTAGE_AGE, assert_contents, create_filled_volume, overwrite_volume
+from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, assert_contents, assert_read_fails,
+                         create_filled_volume, overwrite_volume, set_dirty_mark)
 
 
 @pytest.fixture
@@ -26,9 +27,7 @@ def shut_down_without_handover(cluster):
     for node in controllers:
         wait_until(lambda: "shutting down" in Path(node.log_path).read_text(), "the shutdown")
     cluster.terminate_nodes(*(node.name for node in controllers))
-    cluster.kill_nodes(*cluster.get_node_names())
-    for node in controllers:
-        Path(node.cache_path).unlink()
+    cut_power(cluster)
 
 
 def create_images(cluster):
@@ -45,7 +44,7 @@ def test_dirty_data_survives_a_shutdown_that_cannot_destage(cluster, killed_name
     shut_down_without_handover(cluster)
     cluster.start()
     assert_contents(cluster, "disk", data)
-    assert list_images(cluster) == []
+    wait_until(lambda: not list_images(cluster), "the images' deletion")
     assert_contents(cluster, "disk", overwrite_volume(cluster, "disk"))
 
 
@@ -67,8 +66,7 @@ def test_a_damaged_image_stops_the_start_and_is_kept(cluster):
     data = create_images(cluster)
     path = list_images(cluster)[0]
     image = path.read_bytes()
-    for contents, expected in [(image[:-1], "is damaged"),
-                               (image[:-1] + bytes([image[-1] ^ 1]), "is damaged"),
+    for contents, expected in [(image[:-1], "cannot be read"),
                                (image[:40] + b"\xff" + image[41:], "ranges is damaged"),
                                (image[:8] + b"\x63" + image[9:], "format version 99")]:
         path.write_bytes(contents)
@@ -78,5 +76,60 @@ def test_a_damaged_image_stops_the_start_and_is_kept(cluster):
         assert path.read_bytes() == contents
     # The failed starts have kept the other controllers' caches, which have every write.
     path.unlink()
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_damaged_block_of_an_image_is_repaired_from_the_other_copy(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_images(cluster)
+    for index, path in enumerate(list_images(cluster)):
+        image = bytearray(path.read_bytes())
+        image[image.index(data[index * BLOCK_SIZE:(index + 1) * BLOCK_SIZE])] ^= 1
+        path.write_bytes(image)
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def cut_power(cluster):
+    cluster.kill_nodes(*cluster.get_node_names())
+    for node in cluster.get_nodes("controller"):
+        Path(node.cache_path).unlink()
+
+
+def test_the_images_outlast_a_start_without_an_admission(cluster):
+    data = create_images(cluster)
+    for name in cluster.get_node_names("controller"):
+        cluster.start_node(name)
+    cut_power(cluster)
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_outdated_images_return_no_old_data(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    create_images(cluster)
+    images = {path: path.read_bytes() for path in list_images(cluster)}
+    cluster.start()
+    set_dirty_mark(cluster, "disk")
+    overwrite_volume(cluster, "disk")
+    cut_power(cluster)
+    for path, image in images.items():
+        path.write_bytes(image)
+    cluster.start()
+    assert_read_fails(cluster, "disk")
+
+
+@pytest.mark.xfail(reason="a start with an empty data_dir discards the image's copies", strict=True)
+def test_the_images_outlast_a_start_without_their_data_directories(start_cluster, tmp_path):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_images(cluster)
+    names = cluster.get_node_names("controller")
+    for name in names:
+        (cluster.directory / name).rename(tmp_path / name)
+    cluster.run_command("up", "--dir", cluster.directory, "--detach", expected_status=None)
+    cluster.destroy_nodes(*names)
+    for name in names:
+        (tmp_path / name).rename(cluster.directory / name)
     cluster.start()
     assert_contents(cluster, "disk", data)

@@ -101,3 +101,11 @@ def test_a_node_converts_no_file_beside_an_old_node(scratch_directory, role, rel
             capture_output=True, text=True)
         assert result.returncode == 1 and expected in result.stderr
         assert path.read_bytes() == contents
+
+
+def test_a_node_does_not_start_while_the_old_nodes_are_unreachable(scratch_directory):
+    with extract_cluster(ARCHIVE_DIRECTORY / "0.2.0.tar.gz", scratch_directory) as cluster:
+        result = subprocess.run(["unshare", "--map-root-user", "--net", find_binary(),
+                                 *cluster.get_run_arguments("controller", "controller-1")],
+                                capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        assert result.returncode == 1 and "may still run an earlier release" in result.stderr

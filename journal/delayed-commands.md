@@ -14,8 +14,12 @@ may lag, so the guard could refuse a command that directly followed another.
 **Fix.** The reply says whether this delivery was certainly not executed, and only then is the token
 replaced. A guarded request never gets a newer map version. Instead it starts with a linearizable read of
 the map. The same guard now covers `cluster resume` after a newer stop, `host rekey` and `host delete`
-after a newer key, and the removal of a node that has started since. A rename or a resize carries the ID
-that its volume had in that map.
+after a newer key, and the removal of a node that has started since.
+
+An independent test of that fix found two more flaws. A delayed grant, policy, rename or resize reached a
+newer volume of the same name, so each now carries the IDs from its map. And concurrent read-only grants of
+different volumes refused each other, because the host had one version for all restrictions. Such a grant
+now records only its own version. A revocation still refuses every concurrent grant to its host.
 
 **Cost.** One more etcd read for each of those commands.
 

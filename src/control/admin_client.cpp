@@ -15,6 +15,14 @@ constexpr size_t kMaxTimeoutExponent = 8;
 constexpr uint32_t kMaxResendExponent = 2;
 constexpr Duration kRelayCheckInterval = std::chrono::milliseconds(100);
 
+// Keeps a delayed request from changing other volumes that have taken over its names.
+void add_volume_ids(const ClusterMap& map, AdminRequest& request) {
+  for (const std::string& name : request.names) {
+    const Volume* volume = map.find_volume(name);
+    request.ids.push_back(volume != nullptr ? volume->id : 0);
+  }
+}
+
 // Whether `request` may be sent again with a new token and base_version after `reply`.
 bool can_replace_envelope(const AdminRequest& request, uint32_t send_count,
                           const AdminReply& reply) {
@@ -42,15 +50,12 @@ void AdminClient::submit(AdminRequest request, Duration timeout, Callback callba
   if (!needs_volume_id && !needs_current_map(request.operation)) {
     return enqueue_request(std::move(request), timeout, std::move(callback));
   }
+  if (needs_volume_id) request.names = {request.name};
   const Timestamp start_time = reactor_.get_time();
   enqueue_request({.operation = AdminOperation::kFetchMap}, timeout,
                   [=, this](const Result<AdminReply>& reply) mutable {
                     if (!reply) return callback(reply);
-                    if (needs_volume_id) {
-                      const Volume* volume = messenger_.get_map()->find_volume(request.name);
-                      request.names = {request.name};
-                      request.ids = {volume != nullptr ? volume->id : 0};
-                    }
+                    add_volume_ids(*messenger_.get_map(), request);
                     enqueue_request(request, timeout, callback);
                     requests_.back().start_time = start_time;
                   });

@@ -48,6 +48,20 @@ Result<void> check_policies_known(const ClusterMap& map, const AdminEnvelope& en
   return {};
 }
 
+Result<void> check_grants_known(const ClusterMap& map, const AdminEnvelope& envelope) {
+  const Host* host = map.find_host(envelope.request.host_name);
+  for (const std::string& name : envelope.request.names) {
+    const Volume* volume = map.find_volume(name);
+    if (host == nullptr || volume == nullptr) continue;
+    const Grant* grant = host->find_grant(volume->id);
+    if (grant == nullptr || grant->is_writable) continue;
+    auto result = check_change_known(envelope, grant->since_version,
+                                     fmt::format("volume {:?} was granted read-only", name));
+    if (!result) return result;
+  }
+  return check_volume_ids(map, envelope.request);
+}
+
 // A request whose sender has timed out may arrive after that administrator's later commands. It
 // must neither undo a newer policy, stop or restriction of a host, nor destroy anything that has
 // taken over a name. needs_current_map lists the operations whose base_version is checked.
@@ -62,9 +76,13 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
     case AdminOperation::kAcceptLoss:
       return check_volume_ids(map, request);
     case AdminOperation::kSetVolumePolicy:
-      return check_policies_known(map, envelope);
-    case AdminOperation::kUnfenceHost:
+      return check_volume_ids(map, request).and_then([&] {
+        return check_policies_known(map, envelope);
+      });
     case AdminOperation::kGrantVolumes:
+      if (auto result = check_grants_known(map, envelope); !result) return result;
+      [[fallthrough]];
+    case AdminOperation::kUnfenceHost:
       if (const Host* host = map.find_host(request.host_name)) {
         return check_change_known(envelope, host->restriction_version,
                                   fmt::format("host {:?} was created or restricted", host->name));

@@ -204,7 +204,7 @@ using HostId = uint32_t;  // Starts at 1 and is never reused.
 struct Grant {
   VolumeId volume_id = 0;
   bool is_writable = false;
-  MapVersion since_version = 0;  // The map version that last changed is_writable.
+  MapVersion since_version = 0;  // The map version that last made it writable or read-only.
   // The map version that created the grant, or last made it read-only. An older handle may still
   // hold a write that a revocation has forbidden.
   MapVersion min_open_version = 0;
@@ -222,7 +222,7 @@ struct Host {
   MapVersion key_version = 0;  // The map version that issued its key.
   bool is_fenced = false;      // It has no sessions, and can open none.
   std::vector<Grant> grants;   // Ordered by volume.
-  // The map version that created it, or last fenced it, revoked a grant or made one read-only.
+  // The map version that created it, or last fenced it or revoked a grant.
   MapVersion restriction_version = 0;
 
   [[nodiscard]] const Grant* find_grant(VolumeId volume_id) const;

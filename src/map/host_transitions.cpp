@@ -128,9 +128,9 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
         if (auto result = check_sole_writer(map, host.id, ids); !result) return result;
       }
       const bool is_writable = mode != GrantMode::kReadOnly;
-      if (!is_writable) host.restriction_version = map.version;
       for (Grant& grant : host.grants) {
-        if (ids.erase(grant.volume_id) != 0 && grant.is_writable != is_writable) {
+        // A repeated restriction gets a new version too, which refuses the delayed grants.
+        if (ids.erase(grant.volume_id) != 0 && !(grant.is_writable && is_writable)) {
           grant = {grant.volume_id, is_writable, map.version,
                    is_writable ? grant.min_open_version : map.version};
         }

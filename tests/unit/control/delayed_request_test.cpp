@@ -108,6 +108,26 @@ TEST_F(DelayedRequestTest, RenameAndResizeKeepANewerVolume) {
   }
 }
 
+TEST_F(DelayedRequestTest, GrantAndPolicyChangeKeepANewerVolume) {
+  for (const AdminOperation operation : {kGrantVolumes, kSetVolumePolicy}) {
+    EXPECT_EQ(run_delayed_request(make_request(operation),
+                                  {make_request(kDeleteVolumes), make_request(kCreateVolumes)}),
+              ECANCELED);
+  }
+  EXPECT_TRUE(get_map().find_host("host")->grants.empty());
+}
+
+TEST_F(DelayedRequestTest, ReadOnlyGrantRefusesOnlyOlderGrantsOfItsVolume) {
+  ASSERT_TRUE(run_request({.operation = kCreateVolumes, .names = {"other"}, .size = kBlockSize}));
+  AdminRequest restriction = make_request(kGrantVolumes);
+  restriction.grant_mode = GrantMode::kReadOnly;
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(run_delayed_request(make_request(kGrantVolumes), {restriction}), ESTALE);
+  }
+  restriction.names = {"other"};
+  EXPECT_EQ(run_delayed_request(make_request(kGrantVolumes), {restriction}), 0);
+}
+
 TEST_F(DelayedRequestTest, ClientWithAnOldMapCanUndoAnEarlierFence) {
   commit_request(make_request(kFenceHost));
   drop_receipts();

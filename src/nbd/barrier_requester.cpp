@@ -180,14 +180,15 @@ void BarrierRequester::handle_tick() {
         wait.request.sequence != 0 || (order != nullptr && order->has_held_write());
     for (auto& [id, silent_time] : wait.silent_times) {
       const Session* session = map->find_session(id);
-      // The failure detector evicts controllers, but knows no agents.
-      if (session == nullptr || session->owner_node != 0 || !has_held_write) continue;
+      if (session == nullptr || !has_held_write) continue;
       // This server or its relay may be the one that is cut off, so most of the silence counts only
-      // while the relay reaches etcd.
+      // while the relay reaches etcd. A fetch that stalls also makes the client try another relay.
       const bool needs_fetch = silent_time >= context_.options.agent_timeout / 4;
       if (needs_fetch) fetch_map();
       if (needs_fetch && !has_fetched) continue;
       silent_time += context_.options.check_interval;
+      // The failure detector evicts controllers, but knows no agents.
+      if (session->owner_node != 0) continue;
       if (is_closing_ || silent_time < context_.options.agent_timeout) continue;
       spdlog::warn("closing session {:#x} of the unresponsive agent {:?}, which has volume {} open",
                    id, session->owner_name, wait.request.volume_id);

@@ -8,7 +8,9 @@ namespace symblock::nbd {
 namespace {
 
 constexpr size_t kMaxIntervalCount = 1024;
-constexpr Duration kPollInterval = std::chrono::microseconds(200);
+constexpr Duration kFastPollInterval = std::chrono::microseconds(200);
+constexpr uint32_t kFastPollCount = 50;
+constexpr Duration kSlowPollInterval = std::chrono::milliseconds(10);
 // Linux delays the acknowledgement of one short segment by 40 ms, but not that of two.
 constexpr uint32_t kMaxProbeCount = 2;
 
@@ -111,7 +113,7 @@ void WriteGate::activate_batch() {
     announced_intervals_.clear();
   }
   stage_ = Stage::kClientCheck;
-  probe_count_ = 0;
+  poll_count_ = 0;
   stall_start_time_ = reactor_.get_time();
   socket_.start_peer_check();
   poll_client();
@@ -133,13 +135,12 @@ void WriteGate::poll_client() {
       reactor_.get_time() - stall_start_time_ >= kClientStallTimeout) {
     return handler_.revoke_connection();
   }
-  if (state == PeerState::kUnconfirmed && probe_count_ < kMaxProbeCount) {
-    ++probe_count_;
-    handler_.send_probe();
+  if (state == PeerState::kUnconfirmed && poll_count_ < kMaxProbeCount) handler_.send_probe();
+  if (poll_count_ == 0 || poll_count_ == kFastPollCount) {
+    poll_timer_ = reactor_.add_timer(poll_count_ == 0 ? kFastPollInterval : kSlowPollInterval,
+                                     [this] { poll_client(); });
   }
-  if (poll_timer_ == nullptr) {
-    poll_timer_ = reactor_.add_timer(kPollInterval, [this] { poll_client(); });
-  }
+  ++poll_count_;
 }
 
 void WriteGate::submit_batch() {

@@ -78,7 +78,7 @@ class WriteGate {
   // An older sibling announces nothing until its server has learned of this connection.
   bool needs_first_check_;
   bool is_disconnecting_ = false;
-  uint32_t probe_count_ = 0;  // Of the current check.
+  uint32_t poll_count_ = 0;  // Of the current check.
   Timestamp stall_start_time_{};
   BarrierListener listener_;
   std::unique_ptr<Registration> poll_timer_;

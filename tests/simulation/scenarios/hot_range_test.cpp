@@ -123,11 +123,18 @@ TEST(HotRange, DelayedLeaderThatWasAppliedAnswersNoFollower) {
 
 TEST(HotRange, RepeatedWriteGetsACompletionRecord) {
   const auto script = [](Scenario& scenario) {
-    make_range_hot(scenario, kWrite);
-    const RequestPointer delayed_write = submit_delayed_write(scenario).first;
-    send_leaders_until_complete(scenario, kWrite, delayed_write);
-    scenario.wait_for_requests();
-    scenario.write(2);
+    // The repetition has another combining shard only if the first attempt ends a run of requests.
+    for (uint32_t extra_count = 0; extra_count < 2 * kFullGroupSize; ++extra_count) {
+      make_range_hot(scenario, kWrite);
+      for (uint32_t count = 0; count < extra_count; ++count) scenario.write(0);
+      const auto [delayed_write, trap] = submit_delayed_write(scenario);
+      send_leaders_until_complete(scenario, kWrite, delayed_write);
+      scenario.wait_for_requests();
+      scenario.write(2);
+      scenario.release_trap(trap);
+      scenario.run_for(4 * kShortDelay);
+      scenario.read(2);
+    }
     scenario.finish_scenario();
   };
   run_scenario("client.combine_only_first_attempts", script, make_hot_range_options(3));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.hpp"
 #include "controller/copy_worker.hpp"
 #include "controller/link_monitor.hpp"
 #include "controller/shard_context.hpp"
@@ -194,16 +195,13 @@ class ControllerShard::Implementation final : public MessageHandler {
   void finish_batch() {
     if (!is_admitted_) return;
     context_.mirror_server.commit_records();
+    // Intents and parts that wait for space get it before the deferred writes of hosts.
+    if (context_.has_new_space && !context_.blocked_homes.empty() &&
+        is_rule_enabled("run_blocked_homes_first"))
+      run_homes();
     context_.router.finish_batch();
     context_.flusher.start_rounds();
-    if (std::exchange(context_.has_new_space, false)) wake_blocked_homes();
-    CachedSlice::prefetch_commits(context_.runnable_homes, &SliceHome::find_cache);
-    // NOLINTNEXTLINE(modernize-loop-convert): running a home may append to the vector.
-    for (size_t index = 0; index < context_.runnable_homes.size(); ++index) {
-      const HomePointer home = std::move(context_.runnable_homes[index]);
-      if (!home->is_closed()) home->run_components();
-    }
-    context_.runnable_homes.clear();
+    run_homes();
     context_.space_ledger.finish_batch();
     context_.destage_scheduler.send_batches();
     context_.sync_scheduler.advance_copies();
@@ -213,6 +211,17 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.barrier_links.clear();
     if (!context_.runnable_homes.empty()) context_.request_batch();
     if (!context_.ticking_homes.empty()) timer_.record_activity();
+  }
+
+  void run_homes() {
+    if (std::exchange(context_.has_new_space, false)) wake_blocked_homes();
+    CachedSlice::prefetch_commits(context_.runnable_homes, &SliceHome::find_cache);
+    // NOLINTNEXTLINE(modernize-loop-convert): running a home may append to the vector.
+    for (size_t index = 0; index < context_.runnable_homes.size(); ++index) {
+      const HomePointer home = std::move(context_.runnable_homes[index]);
+      if (!home->is_closed()) home->run_components();
+    }
+    context_.runnable_homes.clear();
   }
 
   // The slice that has gone longest without a write gets the space first.

@@ -34,17 +34,39 @@ bool DurableWriter::is_auxiliary_block_exposed(const BlockAddress& address) cons
 }
 
 void DurableWriter::release_tombstones() {
-  if (tombstone_version_ == 0 || !can_send()) return;
-  const auto handle_reply = [this, floor = get_version_floor()](PoolStatus status, ByteSpan) {
-    if (status == PoolStatus::kOk && tombstone_version_ <= floor) tombstone_version_ = 0;
+  const BaseSlice& base = home_.get_base_slice();
+  bool is_needed = tombstone_version_ != 0;
+  WriteVersion& last_version = home_.shard.last_write_version;
+  for (const SpaceAccount* account : home_.space.get_accounts()) {
+    // The other slices of a base slice may have tombstones.
+    is_needed |=
+        account->needs_floors() ||
+        (base.slices.size() > 1 && account->report.deletion_version > stored_floor_.second);
+    // Their shards' counters may be far ahead.
+    if (get_map_version(account->report.deletion_version) == get_map_version(last_version)) {
+      last_version = std::max(last_version, account->report.deletion_version);
+    }
+  }
+  const std::pair floor(base.pool_epoch, get_version_floor());
+  if (!is_needed || floor <= stored_floor_ || is_floor_in_flight_ || !can_send()) return;
+  const auto handle_reply = [this, floor](PoolStatus status, ByteSpan) {
+    is_floor_in_flight_ = false;
+    if (status != PoolStatus::kOk) return;
+    stored_floor_ = floor;
+    if (tombstone_version_ <= floor.second) tombstone_version_ = 0;
   };
+  is_floor_in_flight_ = true;
   send_records(false, 0, [](std::byte*) {}, home_.bind_pool_callback(handle_reply));
 }
 
 WriteVersion DurableWriter::get_version_floor() const {
-  if (!home_.is_active() || home_.get_base_slice().slices.size() > 1) return 0;
+  if (!home_.is_active()) return 0;
   if (!is_rule_enabled("floor_below_dirty_blocks")) return home_.cache.get_commit_version();
   WriteVersion floor = home_.cache.get_clean_version();
+  // An idle slice must not hold back the floor that it shares with others.
+  if (floor == home_.cache.get_last_version() && home_.get_base_slice().slices.size() > 1) {
+    floor = std::max(floor, home_.shard.last_write_version);
+  }
   for (const ControlCell& cell : home_.cache.list_control_cells()) {
     floor = std::min(floor, cell.version - 1);
   }

@@ -28,7 +28,7 @@ class DurableWriter {
   void add_tombstones(WriteVersion version) {
     tombstone_version_ = std::max(tombstone_version_, version);
   }
-  // Raises the floor, if tombstones wait for that. Any other write raises it too.
+  // Raises the floor, if tombstones may wait for that. Any other write raises it too.
   void release_tombstones();
 
  private:
@@ -39,6 +39,9 @@ class DurableWriter {
   const ReplicatedLog& log_;
   std::map<VolumeId, WriteVersion> exposed_versions_;  // Of auxiliary blocks.
   WriteVersion tombstone_version_ = 0;
+  // The last floor that release_tombstones has stored, and its pool epoch.
+  std::pair<MapVersion, WriteVersion> stored_floor_;
+  bool is_floor_in_flight_ = false;
 };
 
 }  // namespace symblock

@@ -99,7 +99,8 @@ void RecordCommitter::commit_record(LogRecord& record) {
     home_.space.add_credit(
         static_cast<int64_t>(unstored_count - home_.cache.count_unstored_blocks()));
   }
-  if (state.flush_block_count != 0) [[unlikely]] {
+  const bool are_blocks_durable = state.is_in_pool && header.block_count != 0;
+  if (state.flush_block_count != 0 && !are_blocks_durable && !state.has_damaged_edge) [[unlikely]] {
     home_.shard.flush_coordinator.start_flush(
         {state.reply, header.session_id, header.volume_id, get_map_version(header.version),
          get_map_version(header.version), get_map_version(header.version),

@@ -486,9 +486,9 @@ RequestExecutor::Outcome RequestExecutor::try_duplicate(Request& request) {
           return slot->checksum;
         });
   }
-  // The original may have spanned slices, and an intent that is resumed does not know of FUA.
-  const bool needs_flush =
-      request.block_count > 1 && request.is_fua() && is_rule_enabled("flush_fua_duplicate");
+  // The original may have been committed to the caches, and an intent that is resumed does not know
+  // of FUA.
+  const bool needs_flush = request.is_fua() && is_rule_enabled("flush_fua_duplicate");
   log_.append_without_data(make_request_header(request, 0)).state = {
       .reply = request.reply, .flush_block_count = needs_flush ? request.block_count : 0};
   home_.shard.router.release_request(request);
@@ -584,15 +584,22 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   RecordHeader record = make_request_header(request, request.block_count);
   // A block that keeps any data was allocated before, so a trim allocates nothing.
   const bool is_deletion = is_trim && (is_aligned || edges.is_emptied_by(request));
-  const bool needs_pool = needs_disks(request) || is_part_in_lost_range(request);
-  record.flags = (is_deletion ? kRecordDeletes : 0) | (needs_pool ? kRecordNeedsPool : 0);
+  // If the replicas become unwritable, such a record commits to the caches, so that its volume's
+  // later records can too. Its reply then waits for a flush.
+  const bool may_flush_later = request.is_fua() && !is_trim && !request.is_part() &&
+                               is_rule_enabled("cache_waiting_fua_write");
+  const bool needs_pool =
+      (needs_disks(request) && !may_flush_later) || is_part_in_lost_range(request);
+  record.flags = (is_deletion ? kRecordDeletes : 0) | (needs_pool ? kRecordNeedsPool : 0) |
+                 (may_flush_later ? kRecordNeedsMark : 0);
   log_.append_record(record,
                      [&](uint32_t index, MutableByteSpan block) {
                        return edges.fill_block(request, index, block);
                      })
       .state = {.reply = request.reply,
                 .is_self_contained = is_aligned && !request.is_part(),
-                .has_damaged_edge = edges.is_damaged[0] || edges.is_damaged[1]};
+                .has_damaged_edge = edges.is_damaged[0] || edges.is_damaged[1],
+                .flush_block_count = may_flush_later ? request.block_count : 0};
   home_.space.update_accounts();
   home_.shard.router.release_request(request);
   return Outcome::kHandled;

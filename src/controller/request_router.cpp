@@ -235,6 +235,12 @@ bool RequestRouter::is_space_low(const Request& request) const {
 bool RequestRouter::is_mirror_busy(const Request& request) const {
   SliceHome* home = context_.slices.find_home(request.key);
   if (home == nullptr || !home->has_mirror()) return false;
+  // The blocked homes have yet to get their turn.
+  if (context_.has_new_space && !context_.blocked_homes.empty() &&
+      is_rule_enabled("run_blocked_homes_first")) {
+    context_.request_batch();
+    return true;
+  }
   const PeerLink& link = home->get_log().get_mirror_link();
   return !context_.scheduler.can_send_bulk_record(link.get_unacknowledged_count()) &&
          link.get_silent_tick_count() < kMaxBusyTickCount;

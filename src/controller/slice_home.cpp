@@ -81,6 +81,10 @@ void SliceHome::handle_tick() {
 
 void SliceHome::handle_sweep() {
   log_.send_progress_if_stale();
+  if (std::ranges::any_of(space.get_accounts(), &SpaceAccount::needs_floors)) {
+    if (destager_.can_start_pass()) destager_.start_data_blocks_pass(SIZE_MAX);
+    writer_.release_tombstones();
+  }
   update_shard_state();
 }
 

@@ -14,6 +14,7 @@ class SliceLoader {
 
  private:
   [[nodiscard]] bool add_loaded_records(ByteSpan records);
+  void lock_orphaned_payload(const BlockAddress& anchor);
 
   HomeContext& home_;
   ReplicatedLog& log_;

@@ -96,7 +96,7 @@ void SpaceLedger::handle_report(ShardId shard, const PoolReply& reply) {
 
 void SpaceLedger::handle_disconnect(ShardId shard) {
   SpaceAccount& account = get_account(shard);
-  set_flags(account, account.report.flags & ~kPoolNeedsDestage);
+  set_flags(account, account.report.flags & kPoolIsFull);
   account.reported_held.reset();
 }
 
@@ -110,7 +110,7 @@ void SpaceLedger::handle_tick() {
       }
       schedule_account(account);
     } else if (std::exchange(account.checked_map_version, map.version) != map.version) {
-      set_flags(account, account.report.flags & ~kPoolNeedsDestage);
+      set_flags(account, account.report.flags & kPoolIsFull);
       for (SpaceReservation& waiter : account.waiters) waiter.wake_owner();
     }
   }

@@ -80,6 +80,7 @@ struct SpaceAccount {
     return credit >= static_cast<int64_t>(space.get_block_count());
   }
   [[nodiscard]] bool needs_destage() const { return (report.flags & kPoolNeedsDestage) != 0; }
+  [[nodiscard]] bool needs_floors() const { return (report.flags & kPoolNeedsFloors) != 0; }
 
   ShardId shard;
   PoolReply report;    // The last one that described the space.

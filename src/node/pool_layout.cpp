@@ -29,11 +29,13 @@ std::string describe_layout(const PoolLayout& layout) {
 
 // The free space that the node reports comes from its capacity, so no alert would precede ENOSPC.
 Result<void> check_file_system_size(const PoolConfig& pool) {
-  const uint64_t size = std::filesystem::space(pool.data_directory).capacity;
+  const auto space = std::filesystem::space(pool.data_directory);
+  const uint64_t size = space.capacity - (space.free - space.available);
   if (pool.capacity <= size) return {};
   return make_error(
       ENOSPC,
-      "capacity is {}, but the file system of data_dir {} has a size of {}; mount "
+      "capacity is {}, but the file system of data_dir {} has a size of {} without its reserved "
+      "blocks; mount "
       "the pool's disk there, or lower the capacity, whose suffixes are binary (TB is TiB)",
       format_size(pool.capacity), pool.data_directory.string(), format_size(size));
 }

@@ -44,9 +44,10 @@ Result<const Entry*> get_config(const std::vector<Entry>& entries, std::string_v
 Result<void> run_controller_shards(const ClusterConfig& config, const ControllerConfig& controller,
                                    NodeRuntime& runtime, CacheMapping& cache, uint64_t cache_id) {
   const MutableByteSpan memory = cache.get_memory();
-  const ControllerOptions options{.max_dirty_age = config.max_dirty_age,
-                                  .destage_threshold = config.destage_threshold,
-                                  .failure_timeout = config.failure_timeout};
+  const ControllerOptions options{
+      .max_dirty_age = config.max_dirty_age,
+      .destage_threshold = std::min(config.destage_threshold, kMaxDestageThreshold),
+      .failure_timeout = config.failure_timeout};
   PerThread<CopyWorker> copy_workers(runtime.get_copy_threads());
   (void)run_on_threads(runtime.get_copy_threads(), [&](UringReactor& reactor, uint32_t index) {
     copy_workers[index] = std::make_unique<CopyWorker>(

@@ -5,6 +5,9 @@
 namespace symblock::pool {
 namespace {
 
+// The copies of a page in the log, and in the space that is kept for two checkpoints.
+constexpr int64_t kReservedPageSize = int64_t{3} * kPageCopyCount * kSlotSize;
+
 // The memory of a full extent, including the allocator's overhead.
 constexpr size_t kMaxResidentSize = sizeof(ExpandedExtent) + sizeof(CachedExtent) + 80;
 
@@ -79,12 +82,20 @@ void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key
   if (entry.is_resident() && !is_pageable(*entry.cached)) {
     totals_.inline_size += sign * static_cast<int64_t>(sizeof(LogOperation) +
                                                        entry.cached->contents.get_encoded_size());
-    const size_t entry_count =
-        entry.cached->contents.get_block_count() + entry.cached->contents.get_tombstones().size();
-    totals_.excess_entry_count +=
-        sign * static_cast<int64_t>(entry_count -
-                                    std::min<size_t>(entry_count, max_inline_entry_count_ / 2));
+    const Extent& contents = entry.cached->contents;
+    const auto max_count = static_cast<int64_t>(max_inline_entry_count_);
+    const int64_t tombstone_count = std::ssize(contents.get_tombstones());
+    totals_.tombstone_size += sign * tombstone_count * (kReservedPageSize / (max_count + 1));
+    // An auxiliary extent never gets a page.
+    if (!is_auxiliary_block(key.first_block)) {
+      const int64_t entry_count =
+          static_cast<int64_t>(contents.get_block_count()) + tombstone_count;
+      totals_.excess_entry_count += sign * std::max<int64_t>(entry_count - max_count / 2, 0);
+    }
   } else {
+    if (entry.has_tombstones && entry.block_count <= max_inline_entry_count_) {
+      totals_.tombstone_size += sign * kReservedPageSize;
+    }
     totals_.pageable_count += sign;
   }
   if (!is_auxiliary_block(key.first_block)) {

@@ -78,6 +78,10 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
       return true;
     }
     write.has_auxiliary_block |= is_auxiliary_block(header.first_block);
+    write.first_version = std::min(write.first_version, header.version);
+    if (header.is_deletion() && !is_auxiliary_block(header.first_block)) {
+      write.last_trim_version = header.version;
+    }
     write.block_count += header.get_data_block_count();
     operation_count += (header.is_deletion() ? 1 : 0) + (header.session_id != 0 ? 1 : 0);
   }
@@ -146,9 +150,15 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
     }
   }
   context_.prepare_replica(write.base_index);
-  const WriteVersion floor = write.request.version_floor;
+  const WriteVersion floor =
+      context_.tombstones.combine_floors(write.request.slice_key, write.request.version_floor);
   store.raise_state(write.base_index, {.write_floor = floor,
                                        .complete_floor = is_in_sync(write.base_index) ? floor : 0});
+  if (write.last_trim_version != 0 &&
+      !context_.tombstones.admit_trims(write.first_version, write.last_trim_version)) {
+    context_.send_reply(write.origin, PoolStatus::kUnavailable);
+    return;
+  }
   const uint64_t new_count =
       needs_exact_count ? count_new_blocks(write.base_index, records) : write.block_count;
   const bool is_syncing = !is_in_sync(write.base_index);
@@ -166,7 +176,8 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
   pending_new_block_count_ += new_count;
   store.get_log().commit([this, origin = write.origin, new_count](int error) {
     pending_new_block_count_ -= new_count;
-    context_.send_reply(origin, get_commit_status(error));
+    context_.send_reply(origin,
+                        error == ENOSPC ? get_full_file_system_status() : get_commit_status(error));
   });
 }
 
@@ -289,16 +300,19 @@ Task<> HomeRequests::check_space(RequestOrigin origin, PoolSpaceRequest request)
   const ExtentId id{get_base_index(key), get_extent_key({request.volume_id, request.first_block})};
   const bool is_loaded = co_await context_.store.get_loader().load_extent(id);
   PoolStatus status = is_loaded ? check_home(origin, key) : PoolStatus::kUnavailable;
-  if (status == PoolStatus::kOk && !has_space_for(request, id.base_index)) {
+  if (status == PoolStatus::kOk && context_.store.is_file_system_full()) {
+    status = get_full_file_system_status();  // An overwrite needs space there too.
+  } else if (status == PoolStatus::kOk && !has_space_for(request, id.base_index)) {
     status = PoolStatus::kNoSpace;
   }
   context_.send_reply(origin, status);
 }
 
+PoolStatus HomeRequests::get_full_file_system_status() const {
+  return context_.store.is_eviction_expected() ? PoolStatus::kUnavailable : PoolStatus::kNoSpace;
+}
+
 bool HomeRequests::has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const {
-  PoolStore& store = context_.store;
-  // An overwrite needs space in the file system too.
-  if (store.get_log().get_error() == ENOSPC) return false;
   // A syncing replica cannot tell an overwrite from a new block, so the others decide.
   if (!is_in_sync(base_index)) return true;
   const Replica* replica = context_.find_stored_replica(base_index);
@@ -480,6 +494,22 @@ std::vector<StoredBlock> HomeRequests::list_control_blocks(uint32_t base_index,
   return blocks;
 }
 
+void HomeRequests::encode_stored_payloads(uint32_t base_index, KeyRange range,
+                                          ByteVector& output) const {
+  const auto& extents = context_.store.get_index().get_replica(base_index).get_extents();
+  for (auto extent = extents.lower_bound({kAuxiliaryFlag, 0}); extent != extents.end(); ++extent) {
+    const auto& [key, entry] = *extent;
+    const RoutingKey routing_key = get_routing_key(key.volume_id, key.first_block);
+    if (entry.block_count != 0 && !is_control_block(key.first_block) &&
+        routing_key >= range.first_key && routing_key <= range.last_key) {
+      append_value(output, RecordHeader{.volume_id = key.volume_id,
+                                        .first_block = key.first_block,
+                                        .block_count = 1,
+                                        .flags = kRecordDeletes});
+    }
+  }
+}
+
 Task<PoolStatus> HomeRequests::encode_recovered_state(RequestOrigin origin, RoutingKey slice_key,
                                                       ByteVector& output) {
   PoolStatus status = check_home(origin, slice_key);
@@ -514,6 +544,7 @@ Task<PoolStatus> HomeRequests::encode_recovered_state(RequestOrigin origin, Rout
     append_value(output, read.get_block(position).checksum);
     append_bytes(output, read.get_block(position).get_bytes());
   }
+  encode_stored_payloads(base_index, range, output);
   context_.encode_completions(range, output);
   co_await read.store_repairs();
   co_return status;

@@ -29,6 +29,8 @@ class HomeRequests {
     uint64_t block_count = 0;
     bool has_damaged_block = false;  // One that is BlockIntegrity::kMarkedDamaged.
     bool has_auxiliary_block = false;
+    WriteVersion first_version = UINT64_MAX;
+    WriteVersion last_trim_version = 0;
 
     [[nodiscard]] bool is_urgent() const { return (request.flags & kPoolWriteIsUrgent) != 0; }
   };
@@ -65,6 +67,7 @@ class HomeRequests {
   void append_marker(const Write& write);
 
   Task<> check_space(RequestOrigin origin, PoolSpaceRequest request);
+  [[nodiscard]] PoolStatus get_full_file_system_status() const;
   [[nodiscard]] bool has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const;
 
   Task<> read_blocks(RequestOrigin origin, PoolReadRequest request);
@@ -76,6 +79,7 @@ class HomeRequests {
   Task<PoolStatus> reconcile_replica(uint32_t base_index);
   [[nodiscard]] std::vector<StoredBlock> list_control_blocks(uint32_t base_index,
                                                              KeyRange range) const;
+  void encode_stored_payloads(uint32_t base_index, KeyRange range, ByteVector& output) const;
   Task<PoolStatus> encode_recovered_state(RequestOrigin origin, RoutingKey slice_key,
                                           ByteVector& output);
 

@@ -10,7 +10,8 @@ void SegmentTable::set_geometry(uint64_t file_size, uint32_t slots_per_segment) 
 }
 
 uint64_t SegmentTable::get_free_slot_count() const {
-  return (freed_segments_.size() + deallocated_segments_.size()) * slots_per_segment_;
+  return (freed_segments_.size() + deallocated_segments_.size() + initial_segments_.size()) *
+         slots_per_segment_;
 }
 
 void SegmentTable::mark_used(uint32_t first_slot, uint32_t slot_count) {
@@ -63,8 +64,7 @@ uint32_t SegmentTable::allocate_segment() {
   SYMBLOCK_CHECK(get_free_slot_count() != 0);
   uint32_t segment = 0;
   if (freed_segments_.empty()) {
-    segment = deallocated_segments_.back();
-    deallocated_segments_.pop_back();
+    segment = *take_deallocated_segment();
   } else {
     segment = freed_segments_.back().segment;
     freed_segments_.pop_back();
@@ -104,7 +104,7 @@ void SegmentTable::release_log(uint64_t checkpoint_sequence) {
   // Those that still hold disk space have the lowest numbers, and are reused first.
   for (auto segment = static_cast<uint32_t>(segments_.size()); segment-- > 0;) {
     if (segments_[segment].is_free) {
-      deallocated_segments_.push_back(segment);
+      initial_segments_.push_front(segment);
     } else {
       used_segment_end_ = std::max(used_segment_end_, segment + 1);
     }
@@ -145,7 +145,23 @@ std::optional<uint32_t> SegmentTable::take_idle_segment(Timestamp time) {
   return segment;
 }
 
+std::vector<uint32_t> SegmentTable::take_initial_segments(size_t max_count) {
+  std::vector<uint32_t> segments;
+  while (segments.size() < max_count && !initial_segments_.empty() &&
+         (segments.empty() || initial_segments_.front() == segments.back() + 1)) {
+    segments.push_back(initial_segments_.front());
+    initial_segments_.pop_front();
+  }
+  return segments;
+}
+
+// The lowest are still reused first, which keeps the search for victims short.
+void SegmentTable::return_initial_segments(const std::vector<uint32_t>& segments) {
+  std::ranges::copy(segments, std::front_inserter(deallocated_segments_));
+}
+
 std::optional<uint32_t> SegmentTable::take_deallocated_segment() {
+  if (deallocated_segments_.empty()) return_initial_segments(take_initial_segments(1));
   if (deallocated_segments_.empty()) return std::nullopt;
   const uint32_t segment = deallocated_segments_.back();
   deallocated_segments_.pop_back();

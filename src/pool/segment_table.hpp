@@ -55,6 +55,10 @@ class SegmentTable {
   // Removes and returns a segment that has been free, and has held disk space, since `time`.
   std::optional<uint32_t> take_idle_segment(Timestamp time);
   void return_deallocated_segment(uint32_t segment) { deallocated_segments_.push_back(segment); }
+  // Removes and returns consecutive segments that were free at the start, and may hold disk space.
+  std::vector<uint32_t> take_initial_segments(size_t max_count);
+  void return_initial_segments(const std::vector<uint32_t>& segments);
+  // Also one that was free at the start.
   std::optional<uint32_t> take_deallocated_segment();
   void return_allocated_segment(uint32_t segment) {
     freed_segments_.push_back({segment, scheduler_.get_time()});
@@ -93,7 +97,8 @@ class SegmentTable {
   std::optional<uint64_t> checkpoint_sequence_;
   // Reused newest first, because overwriting allocated space needs no file system metadata.
   std::deque<FreedSegment> freed_segments_;
-  std::vector<uint32_t> deallocated_segments_;
+  std::deque<uint32_t> deallocated_segments_;  // The last is reused first.
+  std::deque<uint32_t> initial_segments_;      // Free since the start, in ascending order.
 };
 
 }  // namespace symblock::pool

@@ -6,6 +6,7 @@
 #include "pool/pool_store.hpp"
 #include "pool/reservation_table.hpp"
 #include "pool/space_reporter.hpp"
+#include "pool/tombstone_limiter.hpp"
 #include "wire/messenger.hpp"
 #include "wire/pool_messages.hpp"
 
@@ -37,6 +38,7 @@ struct ShardContext {
   MapVersion corruption_log_version = 0;
   LogLimiter damaged_message_log_limiter{};
   ReservationTable reservations{*this};
+  TombstoneLimiter tombstones{*this};
   SpaceReporter space_reporter{*this};
 
   [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }

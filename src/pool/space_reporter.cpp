@@ -24,7 +24,9 @@ uint32_t clamp_count(uint64_t count) {
 void SpaceReporter::describe_space(PoolReply& reply) const {
   if (!context_.is_serving) return;
   reply.flags = (context_.store.is_full() ? kPoolIsFull : 0) |
-                (context_.reservations.needs_destage() ? kPoolNeedsDestage : 0);
+                (context_.reservations.needs_destage() ? kPoolNeedsDestage : 0) |
+                (context_.tombstones.needs_floors() ? kPoolNeedsFloors : 0);
+  reply.deletion_version = context_.tombstones.get_deletion_version();
   reply.max_data_block_count = clamp_count(context_.store.count_reservable_data_blocks());
   reply.max_block_count = clamp_count(context_.store.count_reservable_blocks());
   reply.credit_limit = context_.reservations.get_credit_limit();

@@ -24,8 +24,8 @@ inline constexpr uint32_t kPoolWriteIsUrgent = 1U << 0;
 struct PoolWriteRequest {
   uint64_t tag = 0;
   RoutingKey slice_key = 0;  // The slice's first key.
-  // If not 0, raises the base slice's version floor before the records are applied: every block
-  // whose newest version is at most this is durable on all replicas.
+  // If not 0, every block of the slice whose newest version is at most this is durable on all
+  // replicas. The lowest among its slices raises the base slice's version floor.
   WriteVersion version_floor = 0;
   uint32_t flags = 0;
   uint32_t reserved = 0;
@@ -55,8 +55,8 @@ struct PoolPingRequest {
 
 // kPoolRecover: sent to every in-sync and syncing replica by a home that has no cached state. The
 // replica durably copies what the others have and it lacks, including writes that they accepted
-// and are still syncing. The reply has records: the slice's control blocks with their versions, and
-// its completion records.
+// and are still syncing. The reply has records: the slice's control blocks with their versions, a
+// deletion for each stored extent of a payload, and its completion records.
 struct PoolRecoverRequest {
   uint64_t tag = 0;
   RoutingKey slice_key = 0;
@@ -125,6 +125,8 @@ enum class PoolStatus : uint32_t {
 inline constexpr uint32_t kPoolIsFull = 1U << 0;
 // Most of the shard's free space is reserved, so homes destage their dirty blocks.
 inline constexpr uint32_t kPoolNeedsDestage = 1U << 1;
+// Tombstones take much space, so homes destage and raise their version floors.
+inline constexpr uint32_t kPoolNeedsFloors = 1U << 2;
 
 struct PoolReply {
   uint64_t tag = 0;
@@ -136,7 +138,8 @@ struct PoolReply {
   // The largest demand that can be granted: its data blocks, and all its blocks. 0 if unknown.
   uint32_t max_data_block_count = 0;
   uint32_t max_block_count = 0;
-  uint64_t credit_limit = 0;  // The credit that each controller shard should have.
+  uint64_t credit_limit = 0;          // The credit that each controller shard should have.
+  WriteVersion deletion_version = 0;  // The floors must pass it to release all tombstones.
 };
 
 }  // namespace symblock

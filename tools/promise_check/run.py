@@ -19,10 +19,11 @@ from fault_campaign.target import Target
 from harness import Cluster, wait_until
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS
 from promise_check.administration import FILLER_NAME, repeat_command, stop_and_destroy_caches
+from promise_check.allocation import may_allocate_block
 from promise_check.checker import Violation, check_history
 from promise_check.connections import Connection, LibraryConnection, NbdConnection
 from promise_check.faults import FAULT_KINDS
-from promise_check.history import SECTOR_SIZE, SECTORS_PER_BLOCK, Kind, Loss, Request, Restriction
+from promise_check.history import SECTOR_SIZE, Kind, Loss, Request, Restriction
 from promise_check.loss_checker import check_accepted_loss, remove_old_data
 from promise_check.operators import drain_node, repeat_in_background, restrict_host
 from promise_check.recorder import SESSION_ERRORS, HostProcess, Recorder
@@ -326,10 +327,9 @@ class Run:
         if request.result == errno.EIO:
             return any(loss.allows_error(request, self.history) for loss in self.losses)
         if request.result == errno.ENOSPC:
-            is_aligned = not (request.first_sector | request.end_sector) % SECTORS_PER_BLOCK
-            needs_space = not is_aligned if request.kind == "trim" else request.kind != "read"
-            return needs_space and any(first < request.end_time and request.start_time < last
-                                       for first, last in self.full_pool_times)
+            return (any(first < request.end_time and request.start_time < last
+                        for first, last in self.full_pool_times)
+                    and may_allocate_block(request, self.history, self.losses))
         if request.result == errno.ENOTCONN:
             return request.host_name.startswith("nbd-")
         return request.result in (errno.EACCES, errno.ESHUTDOWN) and any(

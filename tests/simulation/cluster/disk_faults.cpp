@@ -67,7 +67,7 @@ FaultInjector::Undo FaultInjector::fill_pool() {
 }
 
 FaultInjector::Undo FaultInjector::fill_file_system() {
-  cluster_.get_environment().options.may_fill_pool = true;
+  cluster_.get_environment().options.may_fill_file_system = true;
   run_with_full_pool(change_disk_options(
       {.write_error_probability = random_.draw_value({0.3, 1.0}), .error_code = ENOSPC}));
   return nullptr;
@@ -93,6 +93,7 @@ void FaultInjector::run_with_full_pool(const Undo& free_space) {
   cluster_.wait_for_quiescence();
   cluster_.wait_for_requests();
   cluster_.get_environment().options.may_fill_pool = false;
+  cluster_.get_environment().options.may_fill_file_system = false;
 }
 
 }  // namespace symblock::simulation

@@ -48,7 +48,8 @@ struct ClusterOptions {
   size_t map_history_length = MapStore::kDefaultHistoryLength;
   bool has_shared_maps = false;  // Each version is decoded once, instead of in each process.
   // Otherwise ENOSPC, and a second history of the map, are failures.
-  bool may_fill_pool = false;
+  bool may_fill_pool = false;         // Only for writes to blocks that may be unallocated.
+  bool may_fill_file_system = false;  // For any write or flush.
   bool may_fork_map = false;
 
   ControlOptions control = make_control_options();

@@ -50,6 +50,30 @@ bool has_sole_replica_mark(const ClusterMap& previous, const ClusterMap& map, si
          base.destroyed_replica_count + found_count;
 }
 
+// Whether each block of `request` was written before it, and no trim or loss can have followed.
+bool is_overwrite(const history::History& history, const HostRequest& request) {
+  return std::ranges::all_of(
+      get_touched_blocks(request.offset, request.length), [&](uint64_t block) {
+        history::EventTime write_time = 0;
+        history::EventTime deletion_time = 0;
+        for (const RecordedOperation& operation : history.get_operations()) {
+          if (operation.volume_id != request.volume.id || operation.kind == OperationKind::kRead ||
+              !std::ranges::binary_search(get_touched_blocks(operation.offset, operation.length),
+                                          block)) {
+            continue;
+          }
+          if (operation.kind != OperationKind::kWrite) {
+            if (operation.outcome != Outcome::kOk) return false;
+            deletion_time = std::max(deletion_time, operation.response_time);
+          } else if (operation.outcome == Outcome::kOk &&
+                     operation.response_time < request.invocation_time) {
+            write_time = std::max(write_time, operation.invocation_time);
+          }
+        }
+        return write_time > deletion_time;
+      });
+}
+
 }  // namespace
 
 bool is_block_lost(const ClusterMap& map, VolumeId volume_id, uint64_t block_index) {
@@ -321,7 +345,11 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
     case ESHUTDOWN:
       return closed_sessions_.contains(request.session_id);
     case ENOSPC:
-      return environment_.options.may_fill_pool;
+      if (environment_.options.may_fill_file_system) {
+        return request.type == RequestType::kWrite || request.type == RequestType::kFlush;
+      }
+      return environment_.options.may_fill_pool && request.type == RequestType::kWrite &&
+             !is_overwrite(history_, request);
     case EIO:
       return is_io_error_justified(request);
     default:

@@ -107,8 +107,9 @@ TEST(Map, IsolatedNodeCatchesUpAfterItsDeltasAreDiscarded) {
 TEST(Map, RequestsCompleteWhenTheFirstMessageOfEachTypeIsLost) {
   run_scenario({}, [](Scenario& scenario) {
     const auto lost_types = std::make_shared<std::set<MessageType>>();
-    scenario.get_frame_tap().add_observer([&scenario, lost_types](const Frame& frame) {
-      if (!lost_types->insert(frame.header.type).second) return;
+    const auto is_armed = std::make_shared<bool>(true);
+    scenario.get_frame_tap().add_observer([&scenario, lost_types, is_armed](const Frame& frame) {
+      if (!*is_armed || !lost_types->insert(frame.header.type).second) return;
       scenario.get_network().set_held(frame.stream.id, true);
       scenario.get_world().schedule(
           1us, [&scenario, id = frame.stream.id] { scenario.get_network().reset_connection(id); });
@@ -119,9 +120,19 @@ TEST(Map, RequestsCompleteWhenTheFirstMessageOfEachTypeIsLost) {
     scenario.destroy_node(scenario.get_replica(0));
     scenario.restart_host(0);
     scenario.write(1, kBlock, 2);
-    scenario.finish_scenario();
+    // The recovery and the reads lose messages too, but the health is judged after the last fault.
+    const auto check_recovery = [&] {
+      scenario.end_faults();
+      scenario.wait_for_requests();
+      scenario.read_back(scenario.volume);
+      *is_armed = false;
+      scenario.run_for(5 * kFailureTimeout);
+      scenario.finish_scenario();
+      *is_armed = true;
+    };
+    check_recovery();
     scenario.empty_caches();
-    scenario.finish_scenario();
+    check_recovery();
     Scenario::require(lost_types->size() >= 20, "that most message types were lost once");
   });
 }

@@ -278,7 +278,7 @@ TEST(Rollback, FinishedWriteInAnOldCacheReplacesNoFlushedData) {
   options.controller.max_dirty_age = 2 * kFailureTimeout;
   options.control.mark_idle_timeout = 10 * kFailureTimeout;
   const auto script = [](Scenario& scenario) {
-    // A split slice raises no version floor in the pool, which would reject the intent too.
+    // The unwritten slice sends no version floor, so the pool's floor cannot reject the intent.
     scenario.split_slice();
     scenario.write(0);
     FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPartRequest));

@@ -99,8 +99,8 @@ TEST(SpaceReservation, WritesThatAllHashToOnePoolShardFit) {
     scenario.flush(0);
   };
   EXPECT_EQ(run_script(script, options, 1), "");
-  EXPECT_EQ(run_script(script, options, 1, "limit_dirty_blocks"),
-            fmt::format("script: expected errno 0, not {}", ENOSPC));
+  EXPECT_TRUE(run_script(script, options, 1, "limit_dirty_blocks")
+                  .starts_with(fmt::format("unexpected error: errno {}", ENOSPC)));
 }
 
 TEST(SpaceReservation, BlocksThatGiveTheirExtentsIndexPagesFit) {

@@ -60,8 +60,27 @@ TEST(VolumeIsolation, WaitingTrimDelaysNoOtherVolume) {
 }
 
 TEST(VolumeIsolation, WaitingFuaWriteDelaysNoOtherVolume) {
-  check_isolation({"commit_per_volume", "mirror_commits_per_volume"},
-                  [](Scenario& scenario) { return scenario.submit_fua_write(0); });
+  check_isolation({""}, [](Scenario& scenario) { return scenario.submit_fua_write(0); });
+}
+
+TEST(VolumeIsolation, WaitingFuaWriteDelaysNoPlainWriteOfItsVolume) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  for (const bool has_takeover : {false, true}) {
+    const auto script = [&](Scenario& scenario) {
+      SimulatedNode& replica = scenario.get_node("pool-1");
+      replica.get_process().set_paused(true);
+      const RequestPointer write = scenario.submit_fua_write(0);
+      scenario.wait_for_eviction(replica);
+      scenario.write(1, kBlock - 1);
+      if (has_takeover) scenario.destroy_node(scenario.get_home());
+      scenario.run_for(10 * kFailureTimeout);
+      Scenario::require(!write->is_complete, "that the FUA write waits for a second disk");
+      scenario.finish_scenario();
+      scenario.lose_all_caches();
+    };
+    run_scenario("cache_waiting_fua_write", script, options, RuleKind::kLiveness);
+  }
 }
 
 TEST(VolumeIsolation, WaitingFuaWriteAcrossSlicesDelaysNoOtherVolume) {

@@ -34,5 +34,27 @@ TEST_F(PoolFileAllocation, SmallUrgentWritesPreallocateOnlyFreeSegments) {
   expect_versions(0, expected);
 }
 
+TEST_F(PoolFileAllocation, SegmentsThatAreFreeAtARestartAreDeallocated) {
+  start_cluster({.capacity = 4 * kMinPoolShardCapacity});
+  const auto count_allocated_blocks = [&] {
+    return cluster->get_node(1).disk.list_allocated_offsets().size();
+  };
+  constexpr uint32_t kBlockCount = 24 * kBlocksPerExtent;
+  for (uint32_t block = 0; block < kBlockCount; block += kBlocksPerExtent) {
+    write_blocks(block, kBlocksPerExtent, ++version);
+  }
+  for (uint32_t block = 0; block < kBlockCount; block += kBlocksPerExtent) {
+    ASSERT_EQ(home->write_record(TestHome::make_trim(block, kBlocksPerExtent, ++version)),
+              PoolStatus::kOk);
+  }
+  // Checkpoints record the segments as free, and the requests keep them allocated.
+  for (int count = 0; count < 256; ++count) write_blocks(0, 8, ++version);
+  restart_all();
+  ASSERT_GT(count_allocated_blocks(), kBlockCount);
+  run_for(std::chrono::seconds(10));
+  EXPECT_LT(count_allocated_blocks(), kBlockCount / 2);
+  expect_versions(0, BlockVersions(8, version));
+}
+
 }  // namespace
 }  // namespace symblock

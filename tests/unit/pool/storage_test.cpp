@@ -95,6 +95,9 @@ TEST_F(PoolStorage, FailedSyncIsNotAcknowledgedAndLaterWritesAreDurable) {
 
 TEST_F(PoolStorage, FullFileSystemIsReportedAsNoSpace) {
   cluster->get_node(1).disk.get_options() = {.write_error_probability = 1, .error_code = ENOSPC};
+  // The write waits for the node's eviction first, which nothing proposes here.
+  EXPECT_EQ(home->write_to(1, {{TestHome::make_put(0, 1, 1)}}).status, PoolStatus::kUnavailable);
+  run_for(std::chrono::seconds(11));
   const TestReply reply = home->write_to(1, {{TestHome::make_put(0, 1, 1)}});
   EXPECT_EQ(reply.status, PoolStatus::kNoSpace);
   EXPECT_EQ(reply.flags, kPoolIsFull);
@@ -168,6 +171,7 @@ TEST_F(PoolStorage, RecoverReturnsControlBlocksAndUnprunedCompletions) {
   restart_all([&] { cluster->get_node(2).disk.erase(); });
 
   using Summary = std::tuple<uint64_t, uint64_t, uint64_t>;
+  const Summary payload{lock_block + kFirstPayloadIndex, 0, 0};
   const auto summarize_recovery = [&] {
     std::set<Summary> summaries;
     for (const RecordHeader& record : home->recover_all(0)) {
@@ -175,12 +179,13 @@ TEST_F(PoolStorage, RecoverReturnsControlBlocksAndUnprunedCompletions) {
     }
     return summaries;
   };
-  EXPECT_EQ(summarize_recovery(), (std::set<Summary>{{lock_block, 0, 0}, {0, 2, 2}, {0, 3, 2}}));
+  EXPECT_EQ(summarize_recovery(),
+            (std::set<Summary>{{lock_block, 0, 0}, payload, {0, 2, 2}, {0, 3, 2}}));
   ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
     close_sessions(editor, [](const Session&) { return true; });
     return Result<void>();
   }));
-  EXPECT_EQ(summarize_recovery(), (std::set<Summary>{{lock_block, 0, 0}}));
+  EXPECT_EQ(summarize_recovery(), (std::set<Summary>{{lock_block, 0, 0}, payload}));
 }
 
 TEST_F(PoolStorage, ShutdownMarkerSurvivesCheckpointsAndAPowerLoss) {

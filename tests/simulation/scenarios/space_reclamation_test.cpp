@@ -1,0 +1,164 @@
+// Tombstones, payloads and a full file system do not keep the pool from serving.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <cerrno>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+TEST(SpaceReclamation, TrimsOfASplitBaseSliceDoNotUseUpTheCapacity) {
+  ClusterOptions options = make_scenario_options();
+  options.disk_size = 2 * kMinPoolShardCapacity;
+  options.controller.max_dirty_age = std::chrono::hours(24);
+  const auto script = [](Scenario& scenario) {
+    scenario.split_slice();
+    scenario.swap_slice();
+    scenario.write(0);
+    const size_t base_index = scenario.get_map()->get_base_index(scenario.get_key());
+    const Counter& capacity = scenario.get_replica(0).get_metrics().front().capacity_bytes;
+    const uint64_t initial_capacity = capacity;
+    for (uint64_t block = kNextBlock, extent_count = 0; extent_count < 80;
+         block += kBlocksPerExtent) {
+      if (scenario.get_map()->get_base_index(scenario.get_key(block)) != base_index) continue;
+      for (uint64_t offset = 0; offset < 80; offset += 2) scenario.submit(0, kTrim, block + offset);
+      scenario.wait_for_requests();
+      ++extent_count;
+    }
+    scenario.run_for(1s);
+    Scenario::require(capacity > initial_capacity * 97 / 100, "that tombstones are collected");
+    scenario.finish_scenario();
+  };
+  options.control.base_slice_count = 8;
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "pool.limit_tombstones"),
+            "script: expected that tombstones are collected");
+}
+
+TEST(SpaceReclamation, FloorOfOneSliceSparesTheDirtyBlocksOfItsNeighbor) {
+  run_scenario("pool.combine_floors", [](Scenario& scenario) {
+    scenario.split_slice();
+    scenario.write(0, kBlock - 1);
+    scenario.trim(0);
+    scenario.empty_caches();
+    scenario.finish_scenario();
+  });
+}
+
+TEST(SpaceReclamation, PayloadOfAnIntentThatWasLostWithTheCachesIsDeleted) {
+  ClusterOptions options = make_scenario_options();
+  options.controller.max_dirty_age = kShortDelay;
+  options.control.mark_idle_timeout = 10s;
+  const auto script = [](Scenario& scenario) {
+    const auto has_stored_blocks = [&] {
+      return std::ranges::any_of(scenario.get_nodes(), [](const SimulatedNode& node) {
+        return !node.is_controller() && node.get_metrics().front().used_bytes != 0;
+      });
+    };
+    FrameTrap& trap = scenario.add_trap(
+        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    scenario.submit(0, kWrite, kBlock, 8);
+    scenario.wait_for_trap(trap);
+    scenario.run_for(3 * kShortDelay);
+    Scenario::require(has_stored_blocks(), "a destaged payload");
+    scenario.restart_host(0);
+    scenario.lose_all_caches();
+    scenario.wait_for(scenario.submit(1, kTrim, kBlock, 8));
+    scenario.wait_until("the pool is empty", [&] { return !has_stored_blocks(); });
+  };
+  run_scenario("delete_orphaned_payloads", script, options, RuleKind::kLiveness);
+}
+
+TEST(SpaceReclamation, NodeWithAFullFileSystemIsReplacedUntilItHasSpace) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& replica = scenario.get_replica(0);
+    DiskOptions& disk = replica.get_disks().front().get_options();
+    disk = {.write_error_probability = 1, .error_code = ENOSPC};
+    scenario.flush(0);
+    scenario.wait_for(scenario.submit_fua_write(0));
+    Scenario::require(!scenario.get_map()->find_node(replica.get_name())->is_up, "an eviction");
+    disk = {};
+    scenario.wait_until("the node rejoins",
+                        [&] { return scenario.get_map()->find_node(replica.get_name())->is_up; });
+    scenario.finish_scenario();
+  });
+}
+
+// Expected to fail: a recovering slice serves nothing until it is destaged. The disabled rule
+// accepts more than the pool can take, as release 0.1.0 did.
+TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  options.disk_size = kMinPoolShardCapacity;
+  options.shard_cache_size = 4 * kMinPoolShardCapacity;
+  options.may_fill_pool = true;
+  const auto script = [](Scenario& scenario) {
+    constexpr uint64_t kEndBlock = kMinPoolShardCapacity / kBlockSize;
+    for (uint64_t block = 0; block < kEndBlock; block += 64)
+      scenario.submit(block / 64 % 3, kWrite, block, 64);
+    scenario.wait_for_requests();
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (node.is_controller()) node.kill();
+    }
+    scenario.start_all();
+    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent) {
+      const RequestPointer read = scenario.submit(0, kRead, block);
+      Scenario::require(scenario.run_until([&] { return read->is_complete; }, 5s), "a read");
+    }
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1, "limit_dirty_blocks"), ""),
+                          "expected a read");
+}
+
+// Expected to fail: collection cannot work within the space that a file already has.
+TEST(SpaceReclamation, OverwritesSucceedWhileEveryFileSystemIsFull) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  const auto script = [](Scenario& scenario) {
+    scenario.wait_for(scenario.submit_fua_write(0));
+    for (const size_t index : {0, 1}) {
+      scenario.get_replica(index).get_disks().front().get_options() = {.write_error_probability = 1,
+                                                                       .error_code = ENOSPC};
+    }
+    scenario.write(0);
+    scenario.flush(0);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1), ""), "errno 28");
+}
+
+// Expected to fail: the payload needs space beside the blocks that it overwrites.
+TEST(SpaceReclamation, OverwriteSucceedsIfItsPayloadExceedsTheFreeSpace) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  options.disk_size = kMinPoolShardCapacity;
+  options.shard_cache_size = 4 * kMinPoolShardCapacity;
+  const auto script = [](Scenario& scenario) {
+    constexpr uint64_t kEndBlock = uint64_t{5} * kBlocksPerExtent;
+    for (uint64_t block = 0; block < kEndBlock; block += 64) scenario.write(0, block, 64);
+    scenario.flush(0);
+    scenario.write(0, 0, kEndBlock);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1), ""), "offset 0 length 5242880");
+}
+
+// Expected to fail: a volume's records commit in order, and a cache cannot hold a deletion.
+TEST(SpaceReclamation, WaitingTrimDelaysNoPlainWriteOfItsVolume) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& replica = scenario.get_replica(0);
+    replica.get_process().set_paused(true);
+    scenario.submit(0, kTrim);
+    scenario.wait_for_eviction(replica);
+    scenario.write(1, kBlock - 1);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1), ""), "timeout: the request");
+}
+
+}  // namespace
+}  // namespace symblock::simulation

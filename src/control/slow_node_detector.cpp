@@ -77,12 +77,11 @@ size_t SlowNodeDetector::count_slow_windows(NodeId node) const {
   return position == slow_windows_.end() ? 0 : position->second.count();
 }
 
-SlowNodeDetector::NodeLatencies SlowNodeDetector::sum_latencies(const ClusterMap& map,
-                                                                LinkRequestKind kind,
-                                                                NodeId excluded_sender) const {
+SlowNodeDetector::NodeLatencies SlowNodeDetector::sum_latencies(
+    const ClusterMap& map, LinkRequestKind kind, const std::set<NodeId>& excluded_senders) const {
   NodeLatencies sums;
   for (const auto& [sender, report] : reports_) {
-    if (sender == excluded_sender || is_drained_as_slow(map.find_node(sender))) continue;
+    if (excluded_senders.contains(sender) || is_drained_as_slow(map.find_node(sender))) continue;
     for (const auto& [key, summary] : report.latencies) {
       if (key.first == kind && summary.weight_seconds > 0 && summary.weighted_sum >= 0) {
         sums[key.second] += summary;
@@ -106,7 +105,7 @@ void SlowNodeDetector::find_slow_nodes(const ClusterMap& map, LinkRequestKind ki
   };
   // A node with a slow link measures high latencies to its partners, so only the worst one counts.
   std::pair<double, NodeId> worst;
-  for (const auto& [id, sum] : sum_latencies(map, kind, 0)) {
+  for (const auto& [id, sum] : sum_latencies(map, kind, {})) {
     // A few slow requests in an otherwise idle window are weak evidence.
     const double latency =
         sum.weighted_sum / std::max(sum.weight_seconds, Seconds(options_.window).count() / 2);
@@ -147,16 +146,29 @@ void SlowNodeDetector::find_lossy_controller(const ClusterMap& map, SlowNodes& s
 }
 
 // Returns the 75th percentile of the peers' mean latencies, if at least two have had requests.
+// The worst peer does not count if it is an outlier too, so two slow nodes do not hide each other.
 std::optional<double> SlowNodeDetector::compute_reference(const ClusterMap& map,
                                                           LinkRequestKind kind, NodeId node) const {
-  const NodeLatencies sums = sum_latencies(map, kind, node);
-  std::vector<double> latencies;
-  for (const Node* peer : list_peers(map, node)) {
-    const auto sum = sums.find(peer->id);
-    if (sum == sums.end()) continue;
-    latencies.push_back(sum->second.weighted_sum / sum->second.weight_seconds);
-  }
-  return compute_upper_quartile(std::move(latencies));
+  std::pair<double, NodeId> worst_peer;
+  const auto compute_without = [&](const std::set<NodeId>& excluded_nodes) {
+    const NodeLatencies sums = sum_latencies(map, kind, excluded_nodes);
+    std::vector<double> latencies;
+    for (const Node* peer : list_peers(map, node)) {
+      const auto sum = sums.find(peer->id);
+      if (sum == sums.end() || excluded_nodes.contains(peer->id)) continue;
+      latencies.push_back(sum->second.weighted_sum / sum->second.weight_seconds);
+      worst_peer = std::max(worst_peer, {latencies.back(), peer->id});
+    }
+    return compute_upper_quartile(std::move(latencies));
+  };
+  const std::optional<double> reference = compute_without({node});
+  const auto [worst_latency, worst_id] = worst_peer;
+  const std::optional<double> remainder = compute_without({node, worst_id});
+  if (!remainder || worst_latency < kMinOutlierRatio * *remainder) return reference;
+  // The node must be an outlier without that peer's reports too.
+  const LatencySummary own = sum_latencies(map, kind, {worst_id})[node];
+  return own.weighted_sum > kMinOutlierRatio * *remainder * own.weight_seconds ? remainder
+                                                                               : reference;
 }
 
 int SlowNodeDetector::get_latency_factor(const ClusterMap& map, NodeId node) const {

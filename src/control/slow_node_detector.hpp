@@ -5,6 +5,7 @@
 #include <bitset>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "control/control_options.hpp"
@@ -31,9 +32,9 @@ class SlowNodeDetector {
   static constexpr size_t kHistoryWindowCount = 25;
   using NodeLatencies = std::map<NodeId, LatencySummary>;
 
-  // Leaves out the reports of `excluded_sender`, and of nodes that are drained as slow.
+  // Leaves out the reports of `excluded_senders`, and of nodes that are drained as slow.
   [[nodiscard]] NodeLatencies sum_latencies(const ClusterMap& map, LinkRequestKind kind,
-                                            NodeId excluded_sender) const;
+                                            const std::set<NodeId>& excluded_senders) const;
   void find_slow_nodes(const ClusterMap& map, LinkRequestKind kind, SlowNodes& slow_nodes) const;
   void find_lossy_controller(const ClusterMap& map, SlowNodes& slow_nodes) const;
   [[nodiscard]] std::optional<double> compute_reference(const ClusterMap& map, LinkRequestKind kind,

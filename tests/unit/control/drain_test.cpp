@@ -187,6 +187,24 @@ TEST_F(DrainTest, AtMostAnEighthOfTheControllersIsDrainedAsSlow) {
   EXPECT_EQ(list_draining_nodes().size(), 1);
 }
 
+TEST_F(DrainTest, TwoSlowControllersOfFourDoNotHideEachOther) {
+  start_cluster(4);
+  set_lag("c2", 60ms);
+  set_lag("c3", 60ms);
+  world.run_for(10s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre(testing::AnyOf("c2", "c3")));
+}
+
+TEST_F(DrainTest, TwoSlowPoolNodesOfFiveDoNotHideEachOther) {
+  start_cluster();
+  for (const char* name : {"p4", "p5"}) start_node(name);
+  ASSERT_TRUE(wait_until_healthy());
+  set_lag("p2", 100ms);
+  set_lag("p3", 100ms);
+  world.run_for(10s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre(testing::AnyOf("p2", "p3")));
+}
+
 TEST_F(DrainTest, RecoveredControllerIsResumedEarlyForAnotherSlowOne) {
   start_cluster(8);
   set_lag("c3", 60ms);

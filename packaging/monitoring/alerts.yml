@@ -85,7 +85,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
       - alert: SymblockNoController
-        expr: max by (cluster) (symblock_node_info) unless max by (cluster) (symblock_cluster_health)
+        # A target that is down has only `up`, so its earlier samples name its cluster.
+        expr: >-
+          (max by (cluster) (symblock_node_info
+            or (last_over_time(symblock_node_info[6h]) and on (job, instance) up == 0))
+          unless max by (cluster) (symblock_cluster_health))
+          or on () max(up{job="symblock"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

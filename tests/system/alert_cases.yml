@@ -143,6 +143,32 @@ tests:
             exp_annotations:
               summary: "No controller that is up answers scrapes."
 
+  # Every target of cluster c goes down, and later every target of the job.
+  - interval: 1m
+    input_series:
+      - series: symblock_node_info{cluster="c",job="symblock",instance="a"}
+        values: 1x4 stale
+      - series: symblock_cluster_health{cluster="c",job="symblock",instance="a"}
+        values: 0x4 stale
+      - series: up{job="symblock",instance="a"}
+        values: 1x4 0x420
+      - series: up{job="symblock",instance="b"}
+        values: 1x20 0x400
+    alert_rule_test:
+      - {alertname: SymblockNoController, eval_time: 4m}
+      - alertname: SymblockNoController
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations:
+              summary: "No controller that is up answers scrapes."
+      - alertname: SymblockNoController
+        eval_time: 7h
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No controller that is up answers scrapes."
+
   - interval: 1m
     input_series:
       - series: symblock_cluster_nodes{cluster="c",node="a",role="pool",state="down"}

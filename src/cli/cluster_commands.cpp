@@ -10,11 +10,19 @@ namespace symblock {
 namespace {
 
 // A running node keeps the old key, which no file would have any longer.
-void require_stopped_nodes(const ClusterConfig& config) {
-  const std::vector<std::string> running_names = list_running_nodes(config);
-  if (running_names.empty()) return;
-  throw CommandError("the key is unchanged, because these nodes must be stopped first: {}",
-                     format_name_list(running_names));
+void require_stopped_nodes(const ClusterConfig& config, bool ignores_unreachable) {
+  auto names_by_state = probe_nodes(config);
+  if (const auto& names = names_by_state[EndpointState::kListening]; !names.empty()) {
+    throw CommandError("the key is unchanged, because these nodes must be stopped first: {}",
+                       format_name_list(names));
+  }
+  if (const auto& names = names_by_state[EndpointState::kUnreachable];
+      !names.empty() && !ignores_unreachable) {
+    throw CommandError(
+        "the key is unchanged, because these nodes are unreachable and may run: {}. If they are "
+        "stopped, add --ignore-unreachable",
+        format_name_list(names));
+  }
 }
 
 void add_rekey_command(CLI::App& noun) {
@@ -24,9 +32,12 @@ void add_rekey_command(CLI::App& noun) {
   command.add_flag("--revoke-all-keys")
       ->description("Confirm that all client files become invalid")
       ->required();
-  command.callback([path] {
+  const CLI::Option* ignore_option =
+      command.add_flag("--ignore-unreachable")
+          ->description("Confirm that unreachable nodes are stopped");
+  command.callback([path, ignore_option] {
     const ClusterConfig config = require_success(load_cluster_config(*path));
-    require_stopped_nodes(config);
+    require_stopped_nodes(config, ignore_option->as<bool>());
     require_success(save_cluster_key(config.key_path, config.cluster_id, generate_key()));
     fmt::print(
         "Wrote {}. Every node needs it before it starts, and every administrator and host needs a "

@@ -66,6 +66,19 @@ void check_pool_space(const ClusterStatus& status, const std::vector<std::string
   }
 }
 
+// Copies among the nodes of another role are no progress for the drain of `names`.
+uint64_t sum_copy_rates(const ClusterStatus& status, const std::vector<std::string>& names) {
+  uint64_t rate = 0;
+  for (const NodeRole role : {NodeRole::kController, NodeRole::kPool}) {
+    const auto has_copies = [&](const std::string& name) {
+      const Node* node = status.map->find_node(name);
+      return node != nullptr && node->role == role && count_node_copies(*status.map, *node) != 0;
+    };
+    if (std::ranges::any_of(names, has_copies)) rate += status.get_copy_rate(role);
+  }
+  return rate;
+}
+
 }  // namespace
 
 void start_drains(ClusterConnection& connection, const std::vector<std::string>& names) {
@@ -87,8 +100,7 @@ void wait_for_drains(ClusterConnection& connection, const std::vector<std::strin
     const ClusterStatus status = require_success(fetch_status(connection));
     const size_t count = count_remaining_copies(*status.map, names);
     if (count == 0) return;
-    const uint64_t copy_rate =
-        status.get_copy_rate(NodeRole::kController) + status.get_copy_rate(NodeRole::kPool);
+    const uint64_t copy_rate = sum_copy_rates(status, names);
     if (count < lowest_count || copy_rate != 0) progress_time = Clock::now();
     lowest_count = std::min(lowest_count, count);
     progress.report_progress(fmt::format("Draining {}: {} of {} slice copies left, copying {}/s",

@@ -1,5 +1,6 @@
 #include "cli/running_nodes.hpp"
 
+#include <cerrno>
 #include <future>
 #include <map>
 
@@ -7,19 +8,31 @@
 #include "io/sockets.hpp"
 
 namespace symblock {
+namespace {
 
-bool is_endpoint_listening(const Endpoint& endpoint) {
+EndpointState probe_endpoint(const Endpoint& endpoint) {
   const SocketAddress address = require_success(make_socket_address(endpoint));
   const FileDescriptor probe = require_success(create_socket(address, 0));
   constexpr timeval kConnectTimeout{.tv_sec = 1, .tv_usec = 0};
   setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
-  return connect(probe.get(), address.get(), address.size) == 0;
+  if (connect(probe.get(), address.get(), address.size) == 0) return EndpointState::kListening;
+  return errno == ECONNREFUSED ? EndpointState::kClosed : EndpointState::kUnreachable;
+}
+
+}  // namespace
+
+bool is_endpoint_listening(const Endpoint& endpoint) {
+  return probe_endpoint(endpoint) == EndpointState::kListening;
 }
 
 std::vector<std::string> list_running_nodes(const ClusterConfig& config) {
-  std::map<std::string, std::future<bool>> probes;
+  return probe_nodes(config)[EndpointState::kListening];
+}
+
+std::map<EndpointState, std::vector<std::string>> probe_nodes(const ClusterConfig& config) {
+  std::map<std::string, std::future<EndpointState>> probes;
   const auto start_probe = [&probes](const std::string& name, const Endpoint& endpoint) {
-    probes.emplace(name, std::async(std::launch::async, is_endpoint_listening, endpoint));
+    probes.emplace(name, std::async(std::launch::async, probe_endpoint, endpoint));
   };
   for (const NodeConfig& node : list_storage_nodes(config)) {
     start_probe(node.name, node.control_endpoint);
@@ -27,10 +40,8 @@ std::vector<std::string> list_running_nodes(const ClusterConfig& config) {
   for (const EtcdConfig& member : config.etcd_members) {
     start_probe(member.name, {member.address, member.client_port});
   }
-  std::vector<std::string> names;
-  for (auto& [name, probe] : probes) {
-    if (probe.get()) names.push_back(name);
-  }
+  std::map<EndpointState, std::vector<std::string>> names;
+  for (auto& [name, probe] : probes) names[probe.get()].push_back(name);
   return names;
 }
 

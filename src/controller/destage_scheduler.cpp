@@ -28,6 +28,9 @@ constexpr double kPressureCreditPerDirtiedBlock = 1.25;
 constexpr double kPressureCacheFractionPerTick = 1.0 / 16384;
 // A repair postpones background destage by at most this fraction of max_dirty_age.
 constexpr int kRepairPauseDivisor = 10;
+// In units of one dropped block of a deleted volume.
+constexpr size_t kDropWorkPerTick = 1024;
+constexpr size_t kDropWorkPerIndexEntry = 32;
 
 }  // namespace
 
@@ -65,6 +68,35 @@ void DestageScheduler::handle_tick() {
       kMinBatchSize, kBatchBlocksPerRequest * request_count / (std::exchange(run_count_, 0) + 1));
   check_pressure();
   start_age_passes();
+  if (is_rule_enabled("drop_deleted_blocks")) drop_deleted_blocks();
+}
+
+// Needs neither the pool nor the other copy, so a deletion also frees the caches while no destage
+// is possible.
+void DestageScheduler::drop_deleted_blocks() {
+  const DirtyVolumeIndex& index = context_.cache.dirty_volumes;
+  for (size_t work = 0; work < kDropWorkPerTick; work += kDropWorkPerIndexEntry) {
+    const auto entry = index.upper_bound(drop_position_);
+    drop_position_ = entry == index.end() ? DirtyVolumeIndex::value_type() : *entry;
+    if (entry == index.end()) return;
+    auto& [volume_id, key] = drop_position_;
+    if (context_.router.find_volume(volume_id) != nullptr) {
+      key = UINT64_MAX;
+      continue;
+    }
+    const LocalCopy* copy = context_.slices.find_copy(key);
+    SliceHome* home = context_.slices.find_home(key);
+    if (copy == nullptr ||
+        !(home != nullptr ? home->is_active() : copy->role == CopyRole::kMirror)) {
+      continue;
+    }
+    for (const BlockAddress& address : copy->cache->get_dirty_index().list_data_blocks(volume_id)) {
+      Slot* slot = context_.cache.arena.find(address);
+      if (slot != nullptr && slot->state == SlotState::kDirty) copy->cache->mark_clean(*slot);
+      ++work;
+    }
+    if (home != nullptr) home->schedule_full_run();
+  }
 }
 
 // A destaged block costs the shard as much as a copied one, and the disks serve write-through.

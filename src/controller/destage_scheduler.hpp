@@ -43,6 +43,7 @@ class DestageScheduler {
 
   [[nodiscard]] bool is_background_paused() const;
   void start_age_passes();
+  void drop_deleted_blocks();
   void send_flush_batches();
   // Returns false if no home is left, or its pass has to wait.
   bool start_pressure_passes();
@@ -50,6 +51,7 @@ class DestageScheduler {
   void start_dirty_limit_passes();
 
   ShardContext& context_;
+  std::pair<VolumeId, RoutingKey> drop_position_;  // The last visited entry of dirty_volumes.
   std::deque<HomePointer> queue_;
   std::deque<std::pair<HomePointer, std::weak_ptr<DestagePass>>> flush_queue_;
   std::vector<Candidate> candidates_;       // Only to reuse its memory.

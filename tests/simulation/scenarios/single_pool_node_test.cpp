@@ -1,0 +1,124 @@
+// With one pool node left, reads and plain writes must work.
+#include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+constexpr const char* kReplyDescription = "a reply without the stopped pool node";
+
+ClusterOptions make_two_pool_options(uint32_t controller_count) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = controller_count;
+  options.pool_count = 2;
+  return options;
+}
+
+void evict_node(Scenario& scenario, SimulatedNode& node) {
+  node.kill();
+  scenario.wait_for_eviction(node);
+}
+
+bool are_requests_answered(Scenario& scenario) {
+  return scenario.run_until([&] { return scenario.get_host(0).get_pending_requests().empty(); },
+                            5s);
+}
+
+// The recovery and the history are checked first, so that an expected failure hides neither.
+void require_replies(Scenario& scenario) {
+  const bool were_answered = are_requests_answered(scenario);
+  scenario.finish_scenario();
+  Scenario::require(were_answered, kReplyDescription);
+}
+
+TEST(SinglePoolNode, DeletedVolumeFreesTheCaches) {
+  const auto script = [](Scenario& scenario) {
+    const Volume kept_volume = scenario.volume;
+    // An older dirty block keeps the home's clean version from releasing the mirror's blocks.
+    for (uint64_t extent = 0; extent < 16; ++extent) scenario.write(0, extent * kBlocksPerExtent);
+    scenario.use_new_volume(WritePolicy::kWriteBack);
+    evict_node(scenario, scenario.get_replica(1));
+    uint64_t write_count = 0;
+    while (are_requests_answered(scenario))
+      scenario.submit(0, kWrite, write_count++ * kBlocksPerExtent);
+    scenario.restart_host(0);
+    scenario.wait_for_hosts();
+    scenario.run_admin_request(
+        {.operation = AdminOperation::kDeleteVolumes, .names = {scenario.volume.name}});
+    scenario.volume = kept_volume;
+    for (uint64_t extent = 0; extent < write_count * 3 / 4; ++extent) {
+      scenario.write(1, extent * kBlocksPerExtent + 1);
+    }
+    scenario.finish_scenario();
+  };
+  run_scenario("drop_deleted_blocks", script, make_two_pool_options(2), RuleKind::kLiveness);
+}
+
+// Expected to fail: a recovering home serves nothing until it has destaged to two replicas.
+TEST(SinglePoolNode, RestartedControllersServeReads) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.flush(0);
+    evict_node(scenario, scenario.get_replica(1));
+    scenario.write(0, kBlock - 1);
+    const std::array nodes{&scenario.get_home(), &scenario.get_mirror()};
+    for (SimulatedNode* node : nodes) node->kill();
+    for (SimulatedNode* node : nodes) node->start();
+    scenario.submit(0, kRead);
+    require_replies(scenario);
+  };
+  expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
+}
+
+// Expected to fail: the retained copy resyncs only after the new home's inherited records have
+// committed, which needs two replicas.
+TEST(SinglePoolNode, RestartedControllerBecomesAMirrorAgain) {
+  const auto script = [](Scenario& scenario) {
+    evict_node(scenario, scenario.get_replica(1));
+    scenario.write(0);
+    SimulatedNode& mirror = scenario.get_mirror();
+    mirror.kill();
+    scenario.submit(0, kWrite);
+    scenario.wait_for_eviction(mirror);
+    scenario.run_for(1s);
+    mirror.start();
+    require_replies(scenario);
+  };
+  expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
+}
+
+// Expected to fail: in a new epoch, the deletion of a lock or an intent needs two replicas.
+TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {
+  const auto script = [](Scenario& scenario) {
+    evict_node(scenario, scenario.get_replica(1));
+    scenario.write(0, kBlock, 2);
+    for (int move_count = 0; move_count < 8 && are_requests_answered(scenario); ++move_count) {
+      for (int count = 0; count < 16; ++count) scenario.submit(0, kWrite, kBlock, 2);
+      scenario.get_home().get_control_port().propose_urgently(make_forced_swap(scenario.get_key()));
+    }
+    require_replies(scenario);
+  };
+  ClusterOptions options = make_two_pool_options(3);
+  options.shard_cache_size = size_t{16} << 20;
+  expect_known_failure(kReplyDescription, script, options);
+}
+
+// Expected to fail: only a map change voids the shutdown markers that the pool node has requested.
+TEST(SinglePoolNode, PlainWritesContinueAfterAShutdownWithoutTheDatabase) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.get_network().set_isolated(MemoryDatabase::kHost, true);
+    scenario.write(0);
+    SimulatedNode& replica = scenario.get_replica(1);
+    replica.shut_down();
+    scenario.wait_until("the pool node exits", [&] { return !replica.is_running(); });
+    scenario.submit(0, kWrite);
+    require_replies(scenario);
+  };
+  expect_known_failure(kReplyDescription, script, make_two_pool_options(3));
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -13,6 +13,10 @@
 namespace symblock {
 namespace {
 
+// Per shard.
+constexpr size_t kMaxRunningListingCount = 4;
+constexpr size_t kMaxWaitingListingCount = 65536;
+
 // Merges the answers of its parts, and replies after the last one. Its start counts as a part.
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
@@ -198,19 +202,45 @@ bool is_well_formed(const IoRequest& request) {
 }
 
 template <typename Kind>
-void start_listing(ShardContext& context, const ReplyTarget& reply, const IoRequest& request) {
-  if (is_well_formed(request)) {
-    std::make_shared<Kind>(context, reply, request)->start();
-  } else {
+std::weak_ptr<void> start_listing(ShardContext& context, const ReplyTarget& reply,
+                                  const IoRequest& request) {
+  if (!is_well_formed(request)) {
     context.router.send_reply(reply, IoStatus::kInvalid);
+    return {};
   }
+  const auto listing = std::make_shared<Kind>(context, reply, request);
+  listing->start();
+  return listing;
 }
 
 }  // namespace
 
+void ListingQueue::add_request(const ReplyTarget& reply, const IoRequest& request) {
+  if (waiting_requests_.size() < kMaxWaitingListingCount) {
+    waiting_requests_.emplace_back(reply, request);
+    start_listings();
+  } else {
+    context_.router.send_reply(reply, IoStatus::kRetry);
+  }
+}
+
+void ListingQueue::start_listings() {
+  while (!waiting_requests_.empty()) {
+    std::erase_if(running_listings_, [](const auto& listing) { return listing.expired(); });
+    if (running_listings_.size() >= kMaxRunningListingCount && is_rule_enabled("limit_listings")) {
+      return;
+    }
+    const auto [reply, request] = waiting_requests_.front();
+    waiting_requests_.pop_front();
+    if (context_.router.is_connected(reply)) {
+      running_listings_.push_back(start_listing<VolumeListing>(context_, reply, request));
+    }
+  }
+}
+
 void list_volume_extents(ShardContext& context, const ReplyTarget& reply,
                          const IoRequest& request) {
-  start_listing<VolumeListing>(context, reply, request);
+  context.listing_queue.add_request(reply, request);
 }
 
 void list_shard_extents(ShardContext& context, const ReplyTarget& reply, const IoRequest& request) {

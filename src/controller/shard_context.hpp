@@ -12,6 +12,7 @@
 #include "controller/controller_shard.hpp"
 #include "controller/copy_receiver.hpp"
 #include "controller/destage_scheduler.hpp"
+#include "controller/extent_listing.hpp"
 #include "controller/flush_coordinator.hpp"
 #include "controller/intent_budget.hpp"
 #include "controller/mark_reporter.hpp"
@@ -72,8 +73,7 @@ struct ShardContext {
 
   // False if the counter of this map version is nearly exhausted.
   [[nodiscard]] bool has_write_version() const {
-    return get_map_version(last_write_version + (WriteVersion{1} << 32)) ==
-           get_map_version(last_write_version);
+    return last_write_version % get_first_write_version(1) < options.max_write_counter;
   }
   WriteVersion allocate_write_version() { return ++last_write_version; }
 
@@ -109,6 +109,7 @@ struct ShardContext {
   SyncScheduler sync_scheduler{*this};
   ShardFlusher flusher{*this};
   FlushCoordinator flush_coordinator{*this};
+  ListingQueue listing_queue{*this};
   MarkReporter mark_reporter{*this};
   MirrorServer mirror_server{*this};
   CopyReceiver copy_receiver;

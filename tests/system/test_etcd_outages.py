@@ -1,0 +1,137 @@
+"""Known ways in which etcd stays unusable or loses a change.
+
+Only pytest.fail counts as the expected failure, so an error in the setup fails the test.
+"""
+
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, ClusterOptions
+from harness.etcd import post_etcd_request, read_etcd_members, wait_for_etcd_member
+from harness.waiting import wait_until
+from test_etcd_exit import list_members_with_leader_last
+from test_etcd_membership import (replace_directory, restore_without_evidence,
+                                  roll_back_second_member, wait_for_members)
+from volume_data import MIB
+
+NO_COMMIT_EXIT_STATUS = 3
+
+
+def mark_known_issue(reason, strict=True):
+    return pytest.mark.xfail(reason=reason, strict=strict, raises=pytest.fail.Exception)
+
+
+def can_create_volumes(cluster, *names):
+    return cluster.run_command("volume", "create", *names, "--size", MIB,
+                               expected_status=None).returncode == 0
+
+
+@mark_known_issue("each start gives a member a new ID, and the quorum refuses the copies' IDs")
+def test_two_members_return_with_copies_from_before_their_restarts(start_cluster,
+                                                                   scratch_directory):
+    cluster = start_cluster(etcd_members=3)
+    directories = {name: Path(cluster.get_node(name).data_dir) for name in ("etcd-1", "etcd-2")}
+    for name, directory in directories.items():
+        cluster.kill_nodes(name)
+        shutil.copytree(directory, scratch_directory / name)
+        cluster.start_node(name)
+        wait_for_members(cluster, name)
+    cluster.kill_nodes(*directories)
+    for name, directory in directories.items():
+        replace_directory(scratch_directory / name, directory)
+        cluster.run_command("start", "--dir", cluster.directory, name, expected_status=None)
+    if not can_create_volumes(cluster, "disk"):
+        pytest.fail("etcd has no quorum, although every member was started")
+
+
+@mark_known_issue("a member that has removed its old ID needs both other members to join")
+def test_a_member_fails_while_another_joins(start_cluster):
+    cluster = start_cluster(etcd_members=3)
+    member_id = wait_for_etcd_member(cluster.directory, "etcd-1")["header"]["member_id"]
+    cluster.kill_nodes("etcd-1")
+
+    def remove_member():
+        """The first request of the two with which a member joins."""
+        post_etcd_request(cluster.directory, "etcd-3", "cluster/member/remove", {"ID": member_id})
+        response = post_etcd_request(cluster.directory, "etcd-3", "cluster/member/list", {})
+        return response and len(response["members"]) == 2
+
+    wait_until(remove_member, "the removal of etcd-1")
+    cluster.kill_nodes("etcd-2")
+    cluster.run_command("start", "--dir", cluster.directory, "etcd-1", expected_status=None)
+    if not can_create_volumes(cluster, "disk"):
+        pytest.fail("etcd has no quorum, although two of three members were started")
+
+
+@mark_known_issue("a reverted snapshot of a block device is not recognized")
+def test_a_reverted_member_forms_no_quorum_with_a_lagging_one(start_cluster, scratch_directory):
+    cluster = start_cluster(etcd_members=3)
+    roll_back_second_member(cluster, scratch_directory, restore_without_evidence)
+    cluster.start_node("etcd-2")
+    cluster.start_node("etcd-3")
+
+    def is_waiting():
+        if post_etcd_request(cluster.directory, "etcd-3", "kv/range", {"key": "AA=="}):
+            pytest.fail("two members with old data serve reads")
+        return "etcd-1 is down" in Path(cluster.get_node("etcd-2").log_path).read_text()
+
+    wait_until(is_waiting, "etcd-2 to wait for etcd-1")
+
+
+@mark_known_issue("nodes store the map up to 250 ms after they use it", strict=False)
+def test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes(cluster):
+    names = cluster.get_node_names("controller") + cluster.get_node_names("pool")
+    processes = [cluster.find_process(name) for name in names]
+    cluster.create_volume("stored", MIB)
+    for name in names:
+        path = cluster.directory / name / "map"
+        wait_until(lambda: path.exists() and b"stored" in path.read_bytes(), f"the map of {name}")
+    for volume_name in ("previous", "last"):
+        cluster.create_volume(volume_name, MIB)
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    cluster.kill_nodes(*cluster.get_node_names())
+    cluster.erase_storage("etcd-1")
+    cluster.start_node("etcd-1", "--bootstrap")
+    wait_for_members(cluster, "etcd-1")
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory)
+    cluster.start()
+    if "last" not in cluster.get_volume_names():
+        pytest.fail("the last volume is lost")
+
+
+def create_volumes_without_large_packets(cluster):
+    """The leader's large packets are lost, on the followers' connections and on its own."""
+    members = read_etcd_members(cluster.directory)
+    *follower_ports, leader_port = (members[name]["peer_port"]
+                                    for name in list_members_with_leader_last(cluster))
+    subprocess.run(["nft", "add table ip test { chain input { type filter hook input priority 0; "
+                    f"tcp sport {leader_port} meta length > 3000 drop; "
+                    f"tcp dport {set(follower_ports)} meta length > 3000 drop; }}; }}"], check=True)
+    return can_create_volumes(cluster, *(f"v{secrets.token_hex(24)}" for _ in range(256)))
+
+
+# An unrelated election may end the fault.
+@mark_known_issue("a leader whose heartbeats arrive stays the leader", strict=False)
+def test_a_leader_that_loses_its_large_packets_is_replaced(tmp_path):
+    result = subprocess.run(
+        ["unshare", "--map-root-user", "--net", sys.executable, __file__, tmp_path],
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
+    if result.returncode == NO_COMMIT_EXIT_STATUS:
+        pytest.fail("no map change commits")
+    result.check_returncode()
+
+
+if __name__ == "__main__":
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    with Cluster(Path(sys.argv[1]), ClusterOptions(etcd_members=3)) as isolated_cluster:
+        has_committed = create_volumes_without_large_packets(isolated_cluster)
+        isolated_cluster.kill_nodes(*isolated_cluster.get_node_names())
+    sys.exit(0 if has_committed else NO_COMMIT_EXIT_STATUS)

@@ -6,4 +6,9 @@ command, and another crashed. Every FUA write then waited until the drained node
 The planner never chose a draining node. It now chooses one for a missing replica if no other node is
 eligible, as it does for controllers. Cost: the node fills again, and is drained once another can take over.
 
-Test: `PoolPlacement.DrainedNodeTakesReplicasThatNoOtherCan`.
+The first version did that at every restart too. A system test then hung: during `up`, the drained node's
+copy won against the restarted node, and the test destroyed the drained disk with the other replica's. So
+a drained node is not chosen at an admission, beside a returning replica, or in a stopped cluster.
+
+Tests: `PoolPlacement.DrainedNodeTakesReplicasThatNoOtherCan` and
+`NodeRemovalTest.DrainedPoolNodeStaysEmptyWhileAnotherRestarts`.

@@ -250,7 +250,8 @@ Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_da
 void plan_pool_replicas(MapEditor& editor) {
   ReplicaPlanner planner(editor);
   for (size_t index = 0; index < editor.get_map().base_slices.size(); ++index) {
-    planner.add_missing_replicas(index);
+    // The nodes of a stopped cluster restart in any order, which must not refill a drained one.
+    planner.add_missing_replicas(index, !editor.get_map().settings.is_stopping);
   }
   planner.start_moves();
 }

@@ -56,12 +56,16 @@ ReplicaPlanner::ReplicaPlanner(MapEditor& editor) : editor_(editor), map_(editor
   }
 }
 
-void ReplicaPlanner::add_missing_replicas(size_t base_index) {
+void ReplicaPlanner::add_missing_replicas(size_t base_index, bool may_use_draining_node) {
   const bool is_empty = get_base(base_index).pool_replicas.empty();
   if (!is_empty && count_pool_replicas(get_base(base_index), ReplicaState::kInSync) == 0) return;
   while (count_active_replicas(get_base(base_index)) < kPoolReplicaCount) {
     const auto shard = choose_shard(base_index);
     if (!shard) return;
+    if (get_load(*shard).node->is_draining &&
+        (!may_use_draining_node || has_returning_replica(map_, get_base(base_index)))) {
+      return;
+    }
     add_replica(base_index, *shard, is_empty ? ReplicaState::kInSync : ReplicaState::kSyncing);
   }
 }

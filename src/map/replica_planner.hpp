@@ -15,7 +15,7 @@ class ReplicaPlanner {
   explicit ReplicaPlanner(MapEditor& editor);
 
   // A base slice without replicas has no data to copy, so its new replicas are in sync at once.
-  void add_missing_replicas(size_t base_index);
+  void add_missing_replicas(size_t base_index, bool may_use_draining_node = false);
   // A move adds a third replica. make_caught_up_transition completes it. First reassigns the
   // unfinished copies of shards that are draining or overloaded.
   void start_moves();

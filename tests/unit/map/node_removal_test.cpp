@@ -45,5 +45,13 @@ TEST_F(NodeRemovalTest, ControllerStaysUntilItsSlicesAreMirroredOrDestaged) {
   EXPECT_EQ(try_removal("c1"), 0);
 }
 
+TEST_F(NodeRemovalTest, DrainedPoolNodeStaysEmptyWhileAnotherRestarts) {
+  run_transition([](MapEditor& editor) { return set_node_draining(editor, "p3", true); });
+  converge();
+  restart("p1");
+  plan();
+  EXPECT_EQ(try_removal("p3"), 0);
+}
+
 }  // namespace
 }  // namespace symblock

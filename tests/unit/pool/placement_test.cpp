@@ -188,6 +188,7 @@ TEST_F(PoolPlacement, DrainedNodeTakesReplicasThatNoOtherCan) {
   plan_replicas();
   expect_even_spread(4, 2);
   evict(1);
+  plan_replicas();
   EXPECT_EQ(finish_copies(), kBaseSliceCount);
 }
 

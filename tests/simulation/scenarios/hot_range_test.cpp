@@ -121,6 +121,25 @@ TEST(HotRange, DelayedLeaderThatWasAppliedAnswersNoFollower) {
   run_scenario("refuse_duplicate_leader", script, make_hot_range_options(2));
 }
 
+// The second attempt goes to the home, because the link to the only combiner has just failed. That
+// link has recovered by the third.
+TEST(HotRange, RepeatedWriteIsNotCombinedAfterItsLinkHasRecovered) {
+  const auto script = [](Scenario& scenario) {
+    make_range_hot(scenario, kWrite);
+    const auto is_request = match_frames(MessageType::kIoRequest, scenario.get_host(0).get_name());
+    scenario.add_trap([is_request, attempt_count = 0](const Frame& frame) mutable {
+      return is_request(frame) &&
+             load_value<IoRequest>(frame.body.data()).operation == IoOperation::kWrite &&
+             ++attempt_count <= 2;
+    });
+    send_leaders_until_complete(scenario, kWrite, scenario.submit(0, kWrite));
+    scenario.wait_for_requests();
+    scenario.write(2);
+    scenario.finish_scenario();
+  };
+  run_scenario("client.combine_only_first_attempts", script, make_hot_range_options(2));
+}
+
 TEST(HotRange, RepeatedWriteGetsACompletionRecord) {
   const auto script = [](Scenario& scenario) {
     // The repetition has another combining shard only if the first attempt ends a run of requests.

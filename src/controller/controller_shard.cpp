@@ -201,16 +201,8 @@ class ControllerShard::Implementation final : public MessageHandler {
       run_homes();
     context_.router.finish_batch();
     context_.flusher.start_rounds();
-    run_homes();
     context_.listing_queue.start_listings();
-    if (std::exchange(context_.has_new_space, false)) wake_blocked_homes();
-    CachedSlice::prefetch_commits(context_.runnable_homes, &SliceHome::find_cache);
-    // NOLINTNEXTLINE(modernize-loop-convert): running a home may append to the vector.
-    for (size_t index = 0; index < context_.runnable_homes.size(); ++index) {
-      const HomePointer home = std::move(context_.runnable_homes[index]);
-      if (!home->is_closed()) home->run_components();
-    }
-    context_.runnable_homes.clear();
+    run_homes();
     context_.space_ledger.finish_batch();
     context_.destage_scheduler.send_batches();
     context_.sync_scheduler.advance_copies();

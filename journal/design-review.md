@@ -31,6 +31,7 @@ Neither was reproduced or fixed in this review.
 - A damaged cached block counts as replaced if one pool replica has a newer version. If that version
   is from an interrupted write or trim, and the replica is destroyed before the block is recovered,
   reads fail with EIO but no flush reports the damage. No read returns old data.
+  [Fixed later](damage-replaced-by-interrupted-write.md).
 
 ## Cleanups left
 

@@ -114,11 +114,6 @@ void PromiseChecker::record_accepted_loss(const ClusterMap& lost_map, const Volu
     }
   }
   acceptance_times_[volume.id] = ++event_time_;
-  history_.add_operation({.kind = OperationKind::kCacheLoss,
-                          .outcome = Outcome::kOk,
-                          .volume_id = volume.id,
-                          .invocation_time = event_time_,
-                          .response_time = event_time_});
   for (auto first = blocks.begin(); first != blocks.end();) {
     uint64_t end_block = *first + 1;
     while (end_block % kBlocksPerExtent != 0 && blocks.contains(end_block)) ++end_block;

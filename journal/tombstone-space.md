@@ -11,7 +11,10 @@ write counter to the shard's newest deletion. Once tombstones take 1% of the fil
 send floors. New trims wait at 10%, or at 3% in a full shard. A trim that is older than a stored one always passes,
 because it holds the floor below that one. Storing a floor per slice would have changed the log format and the digests.
 
+**What failed.** Stopping all new trims deadlocked a random simulation: a lock held the floor back, and its intent waited
+behind a trim. Above the limit, one write per 100 ms therefore passes.
+
 **Cost.** A flood of small trims runs at the speed of collection, and causes early destage. An offline slice can make
-trims of its pool shards wait once the limit is reached.
+trims of its pool shards slow once the limit is reached.
 
 **Tests.** `SpaceReclamation.TrimsOfASplitBaseSliceDoNotUseUpTheCapacity` and `FloorOfOneSliceSparesTheDirtyBlocksOfItsNeighbor`.

@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kFloorRequestPercent = 1;
 constexpr uint64_t kFullShardLimitPercent = 3;
 constexpr uint64_t kLimitPercent = 10;
+// Above the limit, one write passes per interval. A lock holds its slice's floor back, and its
+// intent may wait for any trim.
+constexpr Duration kAdmissionInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -43,8 +46,11 @@ bool TombstoneLimiter::admit_trims(WriteVersion first_record_version,
     // tombstones.
     const Node& node = *context_.get_map().find_node(context_.get_shard_id().node);
     if (first_record_version >
-        std::max(deletion_version_, get_first_write_version(node.start_version)))
-      return false;
+        std::max(deletion_version_, get_first_write_version(node.start_version))) {
+      const Timestamp now = context_.scheduler.get_time();
+      if (now < next_admission_time_) return false;
+      next_admission_time_ = now + kAdmissionInterval;
+    }
   }
   deletion_version_ = std::max(deletion_version_, last_trim_version);
   return true;

@@ -31,6 +31,7 @@ class TombstoneLimiter {
   ShardContext& context_;
   std::map<size_t, std::map<RoutingKey, SliceFloor>> slice_floors_;  // Of split base slices.
   WriteVersion deletion_version_ = 0;
+  Timestamp next_admission_time_{};  // Above the limit.
 };
 
 }  // namespace symblock::pool

@@ -101,6 +101,30 @@ TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedWhenTheOtherNodeR
   }
 }
 
+// Expected to fail: the extents that a scrub has skipped are only in memory.
+TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedAfterARestart) {
+  write_blocks(kBlock, 1, 1);
+  ASSERT_EQ(corrupt_data(1, kBlock), 1);
+  cluster->kill_node(2);
+  cluster->evict(2);
+  ASSERT_TRUE(run_scrub(1));
+  restart_all();
+  run_for(2s);
+  const uint64_t repaired_count = get_metrics(1).pool_repaired_block_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repaired_count, 1), "repaired_count");
+}
+
+// Expected to fail: the replay cannot tell whether that group is torn.
+TEST_F(DamageIsolation, NodeStartsWithAnUnreadableDataSectorInItsLastGroup) {
+  write_blocks(kBlock, 5, 1);
+  make_block_unreadable(1, kBlock + 2);
+  cluster->cut_power(1);
+  cluster->start_node(1);
+  run_for(1s);
+  const bool has_open_error = cluster->get_node(1).open_error.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_open_error), "has_open_error");
+}
+
 // Expected to fail: garbage collection reuses the slot of the only intact acknowledged version.
 TEST_F(DamageIsolation, InterruptedOverwriteKeepsTheOnlyIntactCopyThroughGarbageCollection) {
   start_cluster({.node_count = 3});

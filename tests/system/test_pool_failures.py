@@ -5,6 +5,9 @@ import os
 import shutil
 from pathlib import Path
 
+import nbd
+import pytest
+
 from volume_data import (BLOCK_SIZE, MIB, assert_contents, assert_read_fails, create_filled_volume,
                          empty_caches, open_disk, overwrite_volume, run_tool)
 
@@ -107,7 +110,7 @@ def test_a_corrupted_block_is_read_from_the_other_replica(start_cluster):
     assert_contents(cluster, "disk", data)
 
 
-def test_a_write_across_slices_completes_over_a_damaged_block(start_cluster):
+def test_a_write_across_slices_fails_whole_over_part_of_a_damaged_block(start_cluster):
     cluster = start_cluster(**SMALL_POOL)
     data = bytearray(create_filled_volume(cluster, "disk", 2 * MIB, "write-through"))
     empty_caches(cluster)
@@ -116,8 +119,8 @@ def test_a_write_across_slices_completes_over_a_damaged_block(start_cluster):
         corrupt_block(cluster, pool_name, get_block(data, damaged_offset))
 
     disk = open_disk(cluster, "disk")
-    data[MIB - 512:MIB + 512] = payload = os.urandom(1024)
-    disk.write(payload, MIB - 512)
+    with pytest.raises(nbd.Error, match="EIO"):
+        disk.write(os.urandom(1024), MIB - 512)
     for _ in range(2):
         assert_read_fails(cluster, "disk", damaged_offset)
         assert open_disk(cluster, "disk").read(BLOCK_SIZE, MIB) == get_block(data, MIB)

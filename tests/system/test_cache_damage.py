@@ -152,3 +152,13 @@ def test_a_change_to_write_through_reports_a_damaged_write(cluster, data):
     result = cluster.run_command("volume", "set", "disk", "--policy", "write-through",
                                  expected_status=1)
     assert "was damaged in every cache" in result.stderr
+
+
+@pytest.mark.xfail(reason="`cluster stop` ignores the damage that its destage records",
+                   strict=True, raises=pytest.fail.Exception)
+def test_a_cluster_stop_does_not_report_a_damaged_write_as_stored(cluster, data):
+    corrupt_cached_block(cluster, cluster.locate_offset("disk", 0)["mirrors"][0], data, 1)
+    result = cluster.run_command("cluster", "stop")
+    assert_one_flush_fails(open_disk(cluster, "disk"))
+    if "All data is in the pool" in result.stdout + result.stderr:
+        pytest.fail("`cluster stop` reported all data as stored, but block 1 is lost")

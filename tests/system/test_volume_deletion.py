@@ -1,15 +1,22 @@
 """`volume delete` refuses unless the cluster knows that no host is affected."""
 
 import contextlib
+import ctypes
 import errno
+import multiprocessing
+import os
+import signal
 import subprocess
+import time
 
 import nbd
 import pytest
 
 from harness import find_binary, wait_until
-from library_host import Host, expect_error, open_handle
+from library_host import LIBRARY_PATH, Host, expect_error, open_handle
 from volume_data import BLOCK_SIZE, MIB, open_disk
+
+REPORT_TIMEOUT_SECONDS = 3
 
 
 def test_no_host_attaches_between_the_check_and_the_deletion(cluster, library):
@@ -42,3 +49,33 @@ def test_deletion_refuses_a_host_with_thousands_of_handles(cluster, library):
                    == ["disk", *names], "the report of every handle")
         result = cluster.run_command("volume", "delete", names[-1], expected_status=1)
         assert "attached by backup" in result.stderr
+
+
+def hold_volume_open(config_path):
+    Host(ctypes.CDLL(str(LIBRARY_PATH)), config_path)
+    signal.pause()
+
+
+@pytest.mark.xfail(reason="a library process's report of its open volumes expires after 3 s",
+                   strict=True, raises=pytest.fail.Exception)
+def test_deletion_refuses_a_paused_library_process(cluster):
+    cluster.create_volume("disk", MIB)
+    process = multiprocessing.get_context("spawn").Process(
+        target=hold_volume_open, args=[cluster.create_host("web", "disk")])
+    process.start()
+    try:
+        wait_until(lambda: cluster.run_query("host", "show", "web")["attached_volumes"] == ["disk"],
+                   "the report of the handle")
+        os.kill(process.pid, signal.SIGSTOP)
+
+        def has_deletion_verdict():
+            result = cluster.run_command("volume", "delete", "disk", expected_status=None)
+            return result.returncode == 0 or "attached by web" in result.stderr
+
+        time.sleep(2 * REPORT_TIMEOUT_SECONDS)
+        wait_until(has_deletion_verdict, "a deletion attempt with every controller's reports")
+        if "disk" not in cluster.get_volume_names():
+            pytest.fail("volume 'disk' was deleted while host 'web' had it open")
+    finally:
+        process.kill()
+        process.join()

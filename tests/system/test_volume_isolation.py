@@ -4,6 +4,7 @@ import collections
 import os
 
 import nbd
+import pytest
 
 from harness.disk import Disk
 from host_agent import run_agent
@@ -55,3 +56,26 @@ def test_waiting_requests_delay_no_other_volume_of_the_agent(start_cluster):
             waiting_disk.wait_for_request(cookie)
     assert_contents(cluster, "waiting", bytes(BLOCK_SIZE) + waiting_data[BLOCK_SIZE:])
     assert_contents(cluster, "other", data)
+
+
+@pytest.mark.xfail(reason="a new connection's writes wait for those of older connections",
+                   strict=True, raises=pytest.fail.Exception)
+def test_waiting_fua_write_delays_no_plain_write_of_a_new_connection(start_cluster):
+    cluster = start_cluster(pool_nodes=2, destage_age=LONG_DESTAGE_AGE)
+    cluster.run_command("balancer", "pause")
+    cluster.wait_for_health()
+    create_filled_volume(cluster, "disk", MIB)
+    old_disk = Disk(cluster.get_volume_uri("disk"))
+    cluster.kill_nodes("pool-1")
+    zeros = nbd.Buffer.from_bytearray(bytearray(BLOCK_SIZE))
+    fua_cookie = old_disk.handle.aio_pwrite(zeros, 0, flags=nbd.CMD_FLAG_FUA)
+    old_disk.write(bytes(BLOCK_SIZE), BLOCK_SIZE)
+    new_disk = Disk(cluster.get_volume_uri("disk"))
+    cookie = new_disk.submit_write(bytes(BLOCK_SIZE), 2 * BLOCK_SIZE)
+    is_complete = new_disk.poll_request(cookie, 3)
+    assert not old_disk.poll_request(fua_cookie, 0.1)
+    if not is_complete:
+        cluster.start_node("pool-1")
+        old_disk.wait_for_request(fua_cookie)
+        new_disk.wait_for_request(cookie)
+        pytest.fail("the plain write of the new connection waited for pool-1")

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "block/storage_limits.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -205,6 +206,47 @@ TEST(ReplicaPlacement, DestroyedDiskIsNoLossAfterALoadWithoutTheReplacement) {
   };
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_machine_options(3), 1), ""),
                           "false loss");
+}
+
+// Expected to fail: after a crash, no record shows that the other replica has every write.
+TEST(ReplicaPlacement, SliceLoadsWithoutOneReplicaAfterACrashOfAllPoolNodes) {
+  const auto script = [](Scenario& scenario) {
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    scenario.write(0);
+    const SimulatedNode& absent_node = scenario.get_replica(0);
+    for (SimulatedNode& node : scenario.get_nodes()) node.kill();
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (&node != &absent_node) node.start();
+    }
+    scenario.wait_for_eviction(absent_node);
+    const RequestPointer read = scenario.submit(1, RequestType::kRead);
+    scenario.run_for(kLivenessTimeout);
+    const bool was_blocked = !read->is_complete;
+    scenario.finish_scenario();
+    if (was_blocked) throw SimulationFailure("the read waited for the absent node");
+  };
+  expect_known_failure("waited for the absent node", script, make_scenario_options());
+}
+
+// Expected to fail: the rebuild and the overwrites together fill a remaining pool node.
+TEST(ReplicaPlacement, AllDataCanBeOverwrittenWhileAMachineIsDown) {
+  const auto script = [](uint64_t percent, Scenario& scenario) {
+    FilledPool pool(scenario, percent);
+    scenario.cut_power("machine-3");
+    scenario.run_for(20 * kFailureTimeout);
+    try {
+      pool.write_extents(1);
+    } catch (const SimulationFailure& failure) {
+      for (const char* name : {"pool-1", "pool-2"}) {
+        const ShardMetrics& metrics = scenario.get_node(name).get_metrics().front();
+        if (metrics.used_bytes < metrics.capacity_bytes) continue;
+        throw SimulationFailure(fmt::format("{} is full: {}", name, failure.what()));
+      }
+      throw;
+    }
+  };
+  EXPECT_EQ(run_script(std::bind_front(script, 60), make_machine_options(3), 1), "");
+  expect_known_failure("is full: timeout", std::bind_front(script, 85), make_machine_options(3));
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "map/node_transitions.hpp"
 #include "map/resize_transitions.hpp"
 #include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -395,6 +396,32 @@ TEST(Shutdown, RebuiltReplicasKeepTheMarkers) {
     cycle_power(scenario);
   };
   run_scenario("pool.copy_markers", script, make_two_pool_options());
+}
+
+// Expected to fail: the stop lasts until every controller has restarted, so writes are not cached.
+TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& dead_controller = scenario.get_spare_node();
+    dead_controller.kill();
+    scenario.wait_for_eviction(dead_controller);
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (&node != &dead_controller) node.start();
+    }
+    scenario.run_for(20 * kFailureTimeout);
+    scenario.write(0);
+    SimulatedNode& crashed_node = scenario.get_replica(0);
+    crashed_node.kill();
+    scenario.wait_for_eviction(crashed_node);
+    const RequestPointer write = scenario.submit(0, RequestType::kWrite);
+    scenario.run_for(kLivenessTimeout);
+    const bool was_blocked = !write->is_complete;
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.wait_for(write);
+    if (was_blocked) throw SimulationFailure("the write waited for kResumeCluster");
+  };
+  expect_known_failure("waited for kResumeCluster", script, make_two_pool_options());
 }
 
 }  // namespace

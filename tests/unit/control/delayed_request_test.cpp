@@ -1,4 +1,6 @@
 // Admin requests that are delayed, outlast their receipts, or fail. All times are simulated.
+#include <gtest/gtest-spi.h>
+
 #include "base/serialization.hpp"
 #include "control/admin_transition.hpp"
 #include "control/host_requests.hpp"
@@ -158,6 +160,50 @@ TEST_F(DelayedRequestTest, FailedCloseIsRepeated) {
             ETIMEDOUT);
   for (const char* name : {"c1", "c2"}) start_node(name);
   EXPECT_TRUE(wait_until([&] { return get_map().find_session(session) == nullptr; }, 10s));
+}
+
+// Expected to fail: kResumeNode is not compared with the map version of the drain.
+TEST_F(DelayedRequestTest, NodeResumptionKeepsANewerDrain) {
+  start_node("c3");
+  for (const char* name : {"c3", "p3"}) {
+    ASSERT_TRUE(wait_until_healthy());
+    run_delayed_request({.operation = kResumeNode, .name = name},
+                        {{.operation = kDrainNode, .name = name}});
+    ASSERT_EQ(get_map().find_receipt(next_token - 1)->error.code, 0);
+    const bool is_draining = get_map().find_node(name)->is_draining;
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_draining), "is_draining");
+  }
+}
+
+// Expected to fail: kDetachClients is not compared with Attachment::since_version.
+TEST_F(DelayedRequestTest, DetachmentKeepsANewerAttachment) {
+  constexpr AttachmentId kAttachmentId = 7;
+  const SessionId session_id =
+      run_request({.operation = kOpenSessions, .name = "owner", .count = 1}).value().first_id;
+  AdminRequest update{.operation = kUpdateAttachments, .ids = {session_id}};
+  update.attachments.opened = {{.id = kAttachmentId,
+                                .volume_id = get_map().find_volume("disk")->id,
+                                .export_name = "disk",
+                                .is_writable = true}};
+  update.attachments.interrupted_ids = {kAttachmentId};
+  commit_request(update);
+  ASSERT_NE(get_map().find_attachment(kAttachmentId), nullptr);
+  commit_request(make_request(kDetachClients));
+  ASSERT_EQ(get_map().find_attachment(kAttachmentId), nullptr);
+
+  run_delayed_request(make_request(kDetachClients), {update});
+  const bool is_attached = get_map().find_attachment(kAttachmentId) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_attached), "is_attached");
+}
+
+// Expected to fail: Host::restriction_version does not identify the revoked volume.
+TEST_F(DelayedRequestTest, GrantIgnoresANewerRevocationOfAnotherVolume) {
+  ASSERT_TRUE(run_request({.operation = kCreateVolumes, .names = {"other"}, .size = kBlockSize}));
+  ASSERT_TRUE(run_request({.operation = kGrantVolumes, .names = {"other"}, .host_name = "host"}));
+  const int error_code =
+      run_delayed_request(make_request(kGrantVolumes),
+                          {{.operation = kRevokeVolumes, .names = {"other"}, .host_name = "host"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ESTALE), "error_code");
 }
 
 TEST(HostRequestFilterTest, HostAtItsRateLimitCanCloseEverySession) {

@@ -1,5 +1,6 @@
 #include "pool/pool_index.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "block/storage_limits.hpp"
@@ -40,6 +41,30 @@ TEST(PoolIndex, SweptDigestKeepsTheTombstoneThatRejectsAPendingRelocation) {
   IndexSweeper sweeper(scheduler, index, loader);
   sweeper.start_sweep();
   EXPECT_EQ(digest, replica.directory->digest);
+}
+
+// Expected to fail: an extent with few blocks has no page, so index_cache_bytes does not limit it.
+TEST(PoolIndex, SparseExtentsAreEvictable) {
+  const auto count_unevictable_extents = [](uint64_t blocks_per_extent) {
+    constexpr uint64_t kExtentCount = 1000;
+    simulation::World world(1);
+    simulation::Process process(world, "pool");
+    Scheduler scheduler(process.add_reactor(), std::chrono::milliseconds(1));
+    SegmentTable segments(scheduler);
+    segments.set_geometry(kMinPoolShardCapacity, kSlotsPerStripe);
+    PoolIndex index(segments, {.index_cache_bytes = 0});
+    index.end_replay();
+    for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+      for (uint64_t block = 0; block < blocks_per_extent; ++block) {
+        const BlockAddress address{1, extent * kBlocksPerExtent + block};
+        EXPECT_TRUE(index.apply_operation(1, {OperationType::kPut, 0, address, 1, 0, 1}, {}));
+      }
+    }
+    return kExtentCount - index.get_cache().get_totals().pageable_count;
+  };
+  EXPECT_EQ(count_unevictable_extents(40), 0);
+  const uint64_t unevictable_count = count_unevictable_extents(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unevictable_count, 0), "unevictable_count");
 }
 
 TEST(PoolSegments, RemovingAStaleSlotKeepsTheCountOfAReusedSegment) {

@@ -122,7 +122,9 @@ void ReservationTable::handle_map(const ClusterMap* previous) {
     if (map.is_node_up(shard.node)) return false;
     held_ -= reservation.held;
     credit_ -= reservation.credit;
-    orphaned_block_count_ += reservation.held.get_block_count() + reservation.credit;
+    const uint64_t block_count = reservation.held.get_block_count() + reservation.credit;
+    orphaned_block_count_ += block_count;
+    orphaned_counts_[previous == nullptr ? 0 : previous->version] += block_count;
     orphan_check_time_ =
         context_.scheduler.get_time() + kOrphanTimeoutFactor * context_.options.failure_timeout;
     return true;
@@ -131,13 +133,18 @@ void ReservationTable::handle_map(const ClusterMap* previous) {
 
 void ReservationTable::handle_tick() {
   const Timestamp now = context_.scheduler.get_time();
-  if (orphaned_block_count_ == 0 || now < orphan_check_time_) return;
+  if (orphaned_counts_.empty() || now < orphan_check_time_) return;
   orphan_check_time_ = now + kOrphanTimeoutFactor * context_.options.failure_timeout;
-  // The caches of the controllers that are down still have the dirty blocks of these slices.
-  const bool has_offline_blocks =
-      std::ranges::any_of(context_.get_map().get_slices(),
-                          [](const Slice& slice) { return !slice.home && slice.may_be_dirty; });
-  if (!has_offline_blocks) orphaned_block_count_ = 0;
+  // Controllers that are down still have the dirty blocks of the offline slices. One that was up
+  // after those slices last changed has none of them.
+  MapVersion offline_epoch = 0;
+  for (const Slice& slice : context_.get_map().get_slices()) {
+    if (!slice.home && slice.may_be_dirty) offline_epoch = std::max(offline_epoch, slice.epoch);
+  }
+  orphaned_counts_.erase(orphaned_counts_.lower_bound(offline_epoch), orphaned_counts_.end());
+  uint64_t block_count = 0;
+  for (const auto& [version, count] : orphaned_counts_) block_count += count;
+  orphaned_block_count_ = std::min(orphaned_block_count_, block_count);
 }
 
 }  // namespace symblock::pool

@@ -57,6 +57,8 @@ class ReservationTable {
   std::deque<Waiter> waiters_;  // In order of arrival, so a large demand does not starve.
   // What evicted controllers held, until the new homes of their slices have reported it.
   uint64_t orphaned_block_count_ = 0;
+  // The additions to that count, by the last map version in which their controllers were up.
+  std::map<MapVersion, uint64_t> orphaned_counts_;
   Timestamp orphan_check_time_{};
   uint64_t controller_shard_count_ = 0;  // Of the controllers that are up.
 };

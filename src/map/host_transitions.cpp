@@ -6,6 +6,7 @@
 #include "map/attachments.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/map_check.hpp"
+#include "map/session_barriers.hpp"
 
 namespace symblock {
 namespace {
@@ -122,7 +123,7 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
     return make_error(EINVAL, "grant mode {} is unknown", static_cast<int>(mode));
   }
   const ClusterMap& map = editor.get_map();
-  return edit_host(editor, host_name, [&](Host& host) {
+  Result<void> granted = edit_host(editor, host_name, [&](Host& host) {
     return get_volume_ids(map, volume_names).and_then([&](std::set<VolumeId> ids) {
       if (mode == GrantMode::kExclusive) {
         if (auto result = check_sole_writer(map, host.id, ids); !result) return result;
@@ -142,6 +143,10 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
       return check_grant_count(map, host);
     });
   });
+  if (granted && mode != GrantMode::kReadOnly) {
+    raise_barriers_of_other_writers(editor, map.find_host(host_name)->id);
+  }
+  return granted;
 }
 
 Result<void> revoke_volumes(MapEditor& editor, std::string_view host_name,

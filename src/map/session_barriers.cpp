@@ -21,20 +21,34 @@ std::set<HostId> list_sharing_hosts(const ClusterMap& map, HostId host_id) {
   return ids;
 }
 
+void raise_barriers_if(MapEditor& editor, const auto& predicate) {
+  const ClusterMap& map = editor.get_map();
+  std::vector<Session> sessions;
+  for (const auto& [id, session] : *map.sessions) {
+    if (predicate(session)) sessions.emplace_back(session).barrier_version = map.version;
+  }
+  for (const Session& session : sessions) editor.put_session(session);
+}
+
 }  // namespace
 
 void raise_session_barriers(MapEditor& editor, SessionId id, std::span<const SessionId> own_ids) {
   const ClusterMap& map = editor.get_map();
   const std::set<HostId> host_ids = list_sharing_hosts(map, map.find_session(id)->host_id);
   const std::set<SessionId> excluded_ids(own_ids.begin(), own_ids.end());
-  std::vector<Session> sessions;
-  for (const auto& [other_id, session] : *map.sessions) {
-    if (other_id == id || (session.barrier_version != 0 && host_ids.contains(session.host_id) &&
-                           !excluded_ids.contains(other_id))) {
-      sessions.emplace_back(session).barrier_version = map.version;
-    }
-  }
-  for (const Session& session : sessions) editor.put_session(session);
+  raise_barriers_if(editor, [&](const Session& session) {
+    return session.id == id ||
+           (session.barrier_version != 0 && host_ids.contains(session.host_id) &&
+            !excluded_ids.contains(session.id));
+  });
+}
+
+void raise_barriers_of_other_writers(MapEditor& editor, HostId host_id) {
+  const std::set<HostId> host_ids = list_sharing_hosts(editor.get_map(), host_id);
+  raise_barriers_if(editor, [&](const Session& session) {
+    return session.barrier_version != 0 && session.host_id != host_id &&
+           host_ids.contains(session.host_id);
+  });
 }
 
 }  // namespace symblock

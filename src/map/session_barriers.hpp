@@ -11,5 +11,7 @@ namespace symblock {
 // may write one of its volumes, except `own_ids`. Nobody needs to know which of those processes
 // have ended: a running one repeats its refused writes with the new map.
 void raise_session_barriers(MapEditor& editor, SessionId id, std::span<const SessionId> own_ids);
+// The same after a writable grant to `host_id`, whose open queues may precede it.
+void raise_barriers_of_other_writers(MapEditor& editor, HostId host_id);
 
 }  // namespace symblock

@@ -48,6 +48,22 @@ class HostTest : public testing::Test, public MapBuilder {
   size_t size_without_hosts = 0;
 };
 
+TEST_F(HostTest, SharedGrantRaisesTheBarriersOfTheVolumesOtherWriters) {
+  commit([](MapEditor& editor) {
+    for (const HostId id : {1, 2}) {
+      editor.put_session({.id = editor.allocate_session_ids(1),
+                          .owner_name = "library",
+                          .host_id = id,
+                          .barrier_version = 1});
+    }
+  });
+  ASSERT_EQ(grant(get_host_name(2), list_volume_names(0, 1), GrantMode::kShared), 0);
+  ASSERT_EQ(get_map().sessions->size(), 2U);
+  for (const auto& [id, session] : *get_map().sessions) {
+    EXPECT_EQ(session.barrier_version, session.host_id == 1 ? get_map().version : 1);
+  }
+}
+
 TEST_F(HostTest, HostsAndGrantsKeepTheMapSmall) {
   EXPECT_LT(encode_map_snapshot(get_map()).size() - size_without_hosts, 32768);
   commit([](MapEditor& editor) {

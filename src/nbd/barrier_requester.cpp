@@ -60,17 +60,16 @@ void BarrierRequester::start_wait(Wait wait) {
 
 // A client that reconnects stays on its host, so a host never waits for another host's session.
 // An administrator's client may run on any host.
-const std::set<SessionId>& BarrierRequester::select_sessions(const ClusterMap& map,
-                                                             VolumeId volume_id) {
-  if (map.attachments == selected_attachments_ && map.sessions == selected_sessions_) {
-    return sibling_sessions_[volume_id];
-  }
+void BarrierRequester::update_selection(const ClusterMap& map) {
+  if (map.attachments == selected_attachments_ && map.sessions == selected_sessions_) return;
   selected_attachments_ = map.attachments;
   selected_sessions_ = map.sessions;
   sibling_sessions_.clear();
+  writable_volume_ids_.clear();
   const HostId host_id = context_.session.host_id;
   for (const auto& [id, other] : *map.attachments) {
     if (!other.is_writable || other.is_dropped) continue;
+    if (other.session_id == context_.session.id) writable_volume_ids_.insert(other.volume_id);
     if (host_id != 0 && other.host_id != 0 && other.host_id != host_id) continue;
     if (const Session* session = map.find_session(other.session_id)) {
       // A host could not close the session of an administrator's agent.
@@ -79,6 +78,11 @@ const std::set<SessionId>& BarrierRequester::select_sessions(const ClusterMap& m
     }
     sibling_sessions_[other.volume_id].insert(other.session_id);
   }
+}
+
+const std::set<SessionId>& BarrierRequester::select_sessions(const ClusterMap& map,
+                                                             VolumeId volume_id) {
+  update_selection(map);
   return sibling_sessions_[volume_id];
 }
 
@@ -158,6 +162,18 @@ void BarrierRequester::handle_map() {
   for (auto position = waits_.begin(); position != waits_.end();) {
     position = advance_wait(map, position->second) ? waits_.erase(position) : std::next(position);
   }
+  // A fence needs etcd and every slice, which may be unavailable by the time of the next write.
+  update_selection(*map);
+  std::vector<VolumeId> unfenced_volume_ids;
+  for (const VolumeId volume_id : writable_volume_ids_) {
+    const auto needs_fence = [&](SessionId id) {
+      return map->find_session(id) == nullptr && !has_close_taken_effect(id, volume_id);
+    };
+    if (std::ranges::any_of(sibling_sessions_[volume_id], needs_fence)) {
+      unfenced_volume_ids.push_back(volume_id);
+    }
+  }
+  for (const VolumeId volume_id : unfenced_volume_ids) fence_volume(map, volume_id);
 }
 
 void BarrierRequester::fetch_map() {

@@ -49,6 +49,7 @@ class BarrierRequester {
     std::map<SessionId, Duration> silent_times;
   };
 
+  void update_selection(const ClusterMap& map);
   // Returns the sessions of the volume's remote siblings.
   const std::set<SessionId>& select_sessions(const ClusterMap& map, VolumeId volume_id);
   void start_wait(Wait wait);
@@ -64,8 +65,9 @@ class BarrierRequester {
   AttachmentRecorder& recorder_;
   WriteOrder::Registry& write_orders_;
   std::map<AttachmentId, Wait> waits_;
-  // The results of select_sessions, and the tables that they were computed from.
+  // The results of update_selection, and the tables that they were computed from.
   std::map<VolumeId, std::set<SessionId>> sibling_sessions_;
+  std::set<VolumeId> writable_volume_ids_;  // Of this session's attachments.
   decltype(ClusterMap::attachments) selected_attachments_;
   decltype(ClusterMap::sessions) selected_sessions_;
   std::map<VolumeId, VolumeFence> volume_fences_;

@@ -128,10 +128,11 @@ void send_block_status(ReplyOutput& output, const RequestHeader& header,
 
 }  // namespace
 
-void send_magic_byte(ReplyOutput& output, const Export& target) {
+bool send_magic_byte(ReplyOutput& output, const Export& target, size_t reserved_size) {
   const Uint32 magic = target.has_structured_replies ? kChunkMagic : kSimpleReplyMagic;
-  if (output.sent_magic_size == sizeof magic) return;
+  if (output.sent_magic_size + reserved_size >= sizeof magic) return false;
   *output.connection.append_output(1) = get_value_bytes(magic)[output.sent_magic_size++];
+  return true;
 }
 
 Result<void> check_command(const RequestHeader& header, const Export& target) {

@@ -16,8 +16,9 @@ struct ReplyOutput {
   size_t sent_magic_size = 0;  // Of the next reply.
 };
 
-// Sends another byte of the next reply's magic number in advance, if one is left.
-void send_magic_byte(ReplyOutput& output, const Export& target);
+// Sends another byte of the next reply's magic number in advance. Returns false instead if at most
+// `reserved_size` bytes are left.
+bool send_magic_byte(ReplyOutput& output, const Export& target, size_t reserved_size);
 
 // Fails with EINVAL for an unknown command or flag, or a length that no buffer is allocated for.
 // Fails with EOVERFLOW for an unfragmented read above kMaxPayloadSize, and with EACCES for a change

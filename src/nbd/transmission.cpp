@@ -149,8 +149,8 @@ void Transmission::submit_request(Request& request) {
   }
 }
 
-void Transmission::send_probe() {
-  if (output_) send_magic_byte(*output_, export_);
+bool Transmission::send_probe(size_t reserved_count) {
+  return output_ && send_magic_byte(*output_, export_, reserved_count);
 }
 
 void Transmission::handle_completion(BlockRequest& block_request, int error) {

@@ -61,7 +61,7 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   Step start_request();
   void submit_request(Request& request) override;
   void drop_request(Request& request) override;
-  void send_probe() override;
+  bool send_probe(size_t reserved_count) override;
   void revoke_connection() override { close_connection_(/*is_revoked=*/true); }
   void finish_request(Request& request, const Error& error);
   void handle_completion(BlockRequest& block_request, int error) override;

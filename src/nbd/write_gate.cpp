@@ -20,6 +20,8 @@ Request& pop_request(std::deque<Request*>& requests) {
   return request;
 }
 
+bool has_fua_flag(const Request* request) { return (request->header.flags & kFlagFua) != 0; }
+
 }  // namespace
 
 WriteGate::WriteGate(Reactor& reactor, Connection& socket, const Attachment& attachment,
@@ -114,6 +116,7 @@ void WriteGate::activate_batch() {
   }
   stage_ = Stage::kClientCheck;
   poll_count_ = 0;
+  probe_count_ = 0;
   stall_start_time_ = reactor_.get_time();
   socket_.start_peer_check();
   poll_client();
@@ -127,20 +130,42 @@ void WriteGate::poll_client() {
   // An unreachable client keeps its connection while it delays nobody. After a half-close, the
   // unread input may still end with NBD_CMD_DISC.
   const auto is_awaited = [](const Request* request) { return !request->held_barriers.empty(); };
-  if (state == PeerState::kUnconfirmed && !order_.holds_barrier() &&
-      std::ranges::none_of(batch_, is_awaited)) {
+  const bool is_delaying = order_.holds_barrier() || std::ranges::any_of(batch_, is_awaited);
+  if (state == PeerState::kUnconfirmed && (probe_count_ == 0 || !is_delaying)) {
     stall_start_time_ = reactor_.get_time();
   }
   if (state == PeerState::kClosed ||
       reactor_.get_time() - stall_start_time_ >= kClientStallTimeout) {
     return handler_.revoke_connection();
   }
-  if (state == PeerState::kUnconfirmed && poll_count_ < kMaxProbeCount) handler_.send_probe();
+  if (state == PeerState::kUnconfirmed && probe_count_ < kMaxProbeCount) {
+    // FUA writes may wait for the pool, so the last probe is reserved for a batch with a plain
+    // write, whose reply permits new probes.
+    if (handler_.send_probe(std::ranges::all_of(batch_, has_fua_flag) ? 1 : 0)) {
+      ++probe_count_;
+    } else if (probe_count_ == 0 && !queued_.empty() && batch_.size() < kMaxBarrierRangeCount) {
+      return requeue_batch();
+    }
+  }
   if (poll_count_ == 0 || poll_count_ == kFastPollCount) {
     poll_timer_ = reactor_.add_timer(poll_count_ == 0 ? kFastPollInterval : kSlowPollInterval,
                                      [this] { poll_client(); });
   }
   ++poll_count_;
+}
+
+// Announces the batch again with the queued writes, so that one check covers both.
+void WriteGate::requeue_batch() {
+  poll_timer_.reset();
+  for (Request* request : batch_) {
+    request->is_active_write = false;
+    request->held_barriers.clear();
+  }
+  queued_.insert(queued_.begin(), batch_.begin(), batch_.end());
+  batch_.clear();
+  needs_first_check_ = true;  // activate_batch may have cleared announced_intervals_.
+  stage_ = Stage::kIdle;
+  announce_writes();
 }
 
 void WriteGate::submit_batch() {

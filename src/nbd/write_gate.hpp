@@ -4,9 +4,8 @@
 //
 // 1. A connection announces the ranges of its writes to all siblings, and waits for their active
 //    writes that overlap those.
-// 2. The writes then become active. If a sibling has announced an overlapping range, they start
-// only
-//    once the client's machine has shown that the connection was still open after that.
+// 2. The writes then become active. If a sibling announced an overlapping range, they start
+//    only once the client's machine has shown that the connection was still open after that.
 //
 // An active write waits for no announcement, so no wait is circular.
 #pragma once
@@ -29,8 +28,9 @@ class WriteGate {
     virtual ~Handler() = default;
     virtual void submit_request(Request& request) = 0;
     virtual void drop_request(Request& request) = 0;
-    // Sends the client some output, if possible, for its machine to acknowledge.
-    virtual void send_probe() = 0;
+    // Sends the client some output for its machine to acknowledge. Only a few probes fit between
+    // two replies: it returns false if at most `reserved_count` are left.
+    virtual bool send_probe(size_t reserved_count) = 0;
     // Closes the connection, whose next write may be an abandoned one.
     virtual void revoke_connection() = 0;
   };
@@ -59,6 +59,7 @@ class WriteGate {
   void handle_barrier_release();
   void activate_batch();
   void poll_client();
+  void requeue_batch();
   void submit_batch();
 
   Reactor& reactor_;
@@ -78,7 +79,8 @@ class WriteGate {
   // An older sibling announces nothing until its server has learned of this connection.
   bool needs_first_check_;
   bool is_disconnecting_ = false;
-  uint32_t poll_count_ = 0;  // Of the current check.
+  uint32_t poll_count_ = 0;   // Of the current check.
+  uint32_t probe_count_ = 0;  // Of the current check.
   Timestamp stall_start_time_{};
   BarrierListener listener_;
   std::unique_ptr<Registration> poll_timer_;

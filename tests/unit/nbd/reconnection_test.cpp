@@ -209,6 +209,20 @@ TEST_F(ReconnectionTest, WriteInAPausedServersSocketDoesNotReplaceThatOfAnOpenCo
   EXPECT_EQ(read_first_byte(), 'b');
 }
 
+TEST_F(ReconnectionTest, ClosedSiblingIsFencedBeforeTheNextWriteNeedsTheDatabase) {
+  make_first_server_a_controller();
+  open_export();
+  RawClient& client = connect_to_second_server();
+  world.run_for(1s);
+  server_process.set_paused(true);
+  cluster.set_node_up(3, false);
+  world.run_for(5s);
+  cluster.ignored_operations = {AdminOperation::kFetchMap, AdminOperation::kCloseSessions};
+  send_write(client, 'b');
+  world.run_for(1s);
+  EXPECT_EQ(read_first_byte(), 'b');
+}
+
 TEST_F(ReconnectionTest, OpenConnectionWaitsForTheSubmittedWriteOfAnotherServer) {
   RawClient& closed_client = open_export();
   RawClient& client = connect_to_second_server();

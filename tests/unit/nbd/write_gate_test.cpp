@@ -1,0 +1,73 @@
+// Client checks of a TCP connection that has no reply to send, and so has few probes left.
+#include <gtest/gtest-spi.h>
+
+#include "nbd/write_order.hpp"
+#include "unit/nbd/nbd_fixture.hpp"
+
+namespace symblock::nbd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kWaitingWriteCount = 6;
+
+class WriteGateTest : public NbdFixture {
+ protected:
+  void send_write(RawClient& writer, uint64_t block_index, char value, uint16_t flags = 0) {
+    writer.send_command(kCommandWrite, block_index * kBlockSize, 512, std::string(512, value),
+                        flags);
+    world.run_for(1s);
+  }
+
+  [[nodiscard]] char read_first_byte(uint64_t block_index) const {
+    return convert_to_text(cluster.read_bytes(volume_id, block_index * kBlockSize, 512))[0];
+  }
+
+  // Each write of `client` needs a check of its own, and gets no reply.
+  void start_waiting_writes(uint16_t flags) {
+    for (uint64_t index = 0; index < kWaitingWriteCount; ++index) {
+      send_write(sibling, index, 'a');
+      cluster.choose_status = fake::hold_request;
+      send_write(client, index, 'b', flags);
+      cluster.choose_status = nullptr;
+    }
+  }
+
+  RawClient& client = open_export();
+  RawClient& sibling = open_export();
+};
+
+TEST_F(WriteGateTest, WaitingFuaWritesLeaveAProbeForAPlainWrite) {
+  start_waiting_writes(kFlagFua);
+  send_write(sibling, kWaitingWriteCount, 'a');
+  send_write(client, kWaitingWriteCount, 'b');
+  EXPECT_EQ(read_first_byte(kWaitingWriteCount), 'b');
+}
+
+TEST_F(WriteGateTest, RequeuedWriteStillNeedsItsCheck) {
+  start_waiting_writes(kFlagFua);
+  const size_t probe_count = client.get_received_size();
+  cluster.choose_status = fake::hold_request;
+  send_write(client, kWaitingWriteCount, 'b');
+  EXPECT_EQ(client.get_received_size(), probe_count + 1);
+}
+
+TEST_F(WriteGateTest, ClientThatGotNoProbeIsNotStalled) {
+  start_waiting_writes(0);
+  open_export();
+  world.run_for(2 * kClientStallTimeout);
+  cluster.answer_all();
+  for (uint64_t index = 0; index < kWaitingWriteCount; ++index) {
+    ASSERT_EQ(client.receive_simple_error(), 0U);
+  }
+}
+
+// Expected to fail: the waiting plain writes use all probes, so the gate waits for a reply.
+TEST_F(WriteGateTest, WaitingPlainWritesDelayNoOtherWrite) {
+  start_waiting_writes(0);
+  send_write(client, kWaitingWriteCount, 'b');
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_first_byte(kWaitingWriteCount), 'b'), "read_first_byte");
+}
+
+}  // namespace
+}  // namespace symblock::nbd

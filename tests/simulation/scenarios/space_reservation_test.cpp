@@ -1,4 +1,5 @@
 // Pool space is reserved before a write is acknowledged.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cerrno>
@@ -190,6 +191,48 @@ TEST(SpaceReservation, DestageRepliesDoNotRetryEveryWaitingWrite) {
                       fmt::format("at most one wait per write, not {}", wait_count));
   };
   EXPECT_EQ(run_script(script, make_reservation_options(), 1), "");
+}
+
+// Expected to fail: an intent does not return its claims to the credit.
+// Without the database the pool node is not evicted, so nothing refills its credit.
+TEST(SpaceReservation, OverwritesAcrossSlicesDoNotExhaustTheCreditOfAnUnreachableShard) {
+  const auto script = [](Scenario& scenario) {
+    constexpr uint64_t kWriteBlockCount = 16;
+    const uint64_t write_count = get_capacity_block_count(scenario) / kWriteBlockCount / 4;
+    scenario.write(0, kBlock, kWriteBlockCount);
+    scenario.run_for(kShortDelay);
+    scenario.get_network().set_isolated(MemoryDatabase::kHost, true);
+    scenario.get_replica(0).kill();
+    for (uint64_t index = 0; index < write_count; ++index) {
+      scenario.write(0, kBlock, kWriteBlockCount);
+    }
+    scenario.finish_scenario();
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_reservation_options(), 1), ""),
+                          "timeout: the request");
+}
+
+// Expected to fail: the replacements of a failed node's replicas use the space for payloads.
+TEST(SpaceReservation, OverwritesAcrossSlicesSucceedAfterAPoolNodeFailure) {
+  ClusterOptions options = make_reservation_options();
+  options.pool_count = 3;
+  const auto run_overwrites = [&](bool has_node_failure) {
+    const auto script = [&](Scenario& scenario) {
+      constexpr uint64_t kWriteBlockCount = 4 * kBlocksPerExtent;
+      // Each node stores two thirds of the blocks, which is 76% of its capacity.
+      const uint64_t end_block = fill_to_percent(scenario, 114);
+      scenario.flush(0);
+      if (has_node_failure) scenario.get_replica(0).kill();
+      scenario.run_for(5s);
+      for (uint64_t block = 0; block + kWriteBlockCount <= end_block; block += kWriteBlockCount) {
+        scenario.write(0, block, kWriteBlockCount);
+        scenario.flush(0);
+      }
+    };
+    return run_script(script, options, 1);
+  };
+  EXPECT_EQ(run_overwrites(false), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_overwrites(true), ""), "errno 28");
 }
 
 }  // namespace

@@ -101,6 +101,21 @@ def test_exited_unix_client_releases_its_name(cluster, does_agent_restart):
         wait_until(lambda: reuse_name(cluster, None).returncode == 0, "the name to be released")
 
 
+@pytest.mark.xfail(reason="any new connection of a process counts as its reconnection")
+def test_second_client_of_a_process_leaves_the_name_of_the_first_reserved(cluster):
+    cluster.create_volume("disk", MIB)
+    config_path = cluster.create_host("host", "disk")
+    with run_agent(config_path) as get_uri:
+        idle_disk = Disk(get_uri("disk"))
+        idle_disk.read(BLOCK_SIZE)
+    with run_agent(config_path) as get_uri:
+        for _ in range(2):
+            disk = Disk(get_uri("disk"))
+            disk.write(b"x" * BLOCK_SIZE)
+            disk.handle.shutdown()
+        assert_name_reserved_until_detach(cluster)
+
+
 def test_detach_names_the_session_of_a_dead_agent(cluster):
     cluster.create_volume("disk", MIB)
     with run_agent(cluster.create_host("host", "disk")) as get_uri:

@@ -148,6 +148,13 @@ class ControlLoop::Implementation final : private MessageHandler {
     return channel.get_peer().kind == PeerKind::kNode && handle_node_message(channel, message);
   }
 
+  // Otherwise two nodes would look silent to each other while one fetches a map version.
+  [[nodiscard]] bool is_independent_of_map(const Message& message) const override {
+    return (message.type == MessageType::kHeartbeat ||
+            message.type == MessageType::kHeartbeatReply) &&
+           context_.get_map() != nullptr;
+  }
+
   bool handle_node_message(Channel& channel, const Message& message) {
     const NodeId peer = channel.get_peer().shard.node;
     switch (message.type) {

@@ -311,7 +311,7 @@ Eviction FailureDetector::choose_link_eviction(NodeId node) const {
   if (const auto eviction = choose_exhausted_end(node)) return *eviction;
   const auto get_rank = [&](NodeId id, uint32_t late_link_count) {
     const int cost = get_eviction_cost(id);
-    const uint32_t eviction_count = history_.has_eviction_on_machine(*map_, id) ? 1 : 0;
+    const uint32_t eviction_count = history_.count_evictions_on_machine(*map_, id);
     return std::tuple(cost != kLastControllerCost, std::max(late_link_count, 1U) + eviction_count,
                       -cost);
   };

@@ -29,7 +29,7 @@ void LinkHistory::record_evictions(const ClusterMap& previous, const ClusterMap&
                                    Timestamp now) {
   for (const auto& [id, node] : *map.nodes) {
     if (node.is_up || !previous.is_node_up(id)) continue;
-    eviction_times_[id] = now;
+    eviction_times_.emplace(id, now);
     // The peer's failure explains its link, unless it was evicted because of that link.
     if (node.unreachable_peer != self) late_link_times_.erase(id);
   }
@@ -45,8 +45,11 @@ uint32_t LinkHistory::count_late_machines(const ClusterMap& map) const {
   return list_machines(map, late_link_times_).size();
 }
 
-bool LinkHistory::has_eviction_on_machine(const ClusterMap& map, NodeId node) const {
-  return list_machines(map, eviction_times_).contains(get_machine_key(*map.find_node(node)));
+uint32_t LinkHistory::count_evictions_on_machine(const ClusterMap& map, NodeId node) const {
+  return std::ranges::count_if(eviction_times_, [&](const auto& entry) {
+    const Node* evicted = map.find_node(entry.first);
+    return evicted != nullptr && get_machine_key(*evicted) == get_machine_key(*map.find_node(node));
+  });
 }
 
 }  // namespace symblock

@@ -16,11 +16,11 @@ class LinkHistory {
   void erase_before(Timestamp time);
 
   [[nodiscard]] uint32_t count_late_machines(const ClusterMap& map) const;
-  [[nodiscard]] bool has_eviction_on_machine(const ClusterMap& map, NodeId node) const;
+  [[nodiscard]] uint32_t count_evictions_on_machine(const ClusterMap& map, NodeId node) const;
 
  private:
   std::map<NodeId, Timestamp> late_link_times_;
-  std::map<NodeId, Timestamp> eviction_times_;
+  std::multimap<NodeId, Timestamp> eviction_times_;
 };
 
 }  // namespace symblock

@@ -56,6 +56,10 @@ TEST(Eviction, MachineWithASlowLinkEvictsNoHealthyNode) {
     scenario.finish_scenario();
   };
   run_scenario({}, script, make_congestion_options());
+  // With these seeds, peers fetch a map version over the slow link, or have a second late link.
+  for (const uint64_t seed : {13, 33, 298, 748}) {
+    EXPECT_EQ(run_script(script, make_congestion_options(), seed), "") << "seed " << seed;
+  }
 }
 
 TEST(Eviction, ReadmittedControllerDoesNotWaitForItsEarlierConnections) {

@@ -34,6 +34,9 @@ std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& reque
       anchor, {id, header.offset, header.length, is_trim ? 1U : 0U},
       is_rule_enabled("check_edge_blocks") ? Phase::kCheckingEdges : Phase::kCheckingSpace));
   intent->request_ = &request;
+  if (space.reservation && is_rule_enabled("return_intent_credit")) {
+    space.reservation->enable_credit_return();
+  }
   intent->space_ = std::move(space);
   intent->logical_time_ = header.logical_time;
   anchor.locks.append_lock(

@@ -22,8 +22,16 @@ SpaceReservation::SpaceReservation(SpaceLedger& ledger, SpaceClaims claims)
 
 SpaceReservation::~SpaceReservation() {
   for (size_t index = 0; index < acquired_count_; ++index) {
-    claims_[index].account->held -= claims_[index].space;
-    ledger_.schedule_account(*claims_[index].account);
+    const auto& [account, space] = claims_[index];
+    account->held -= space;
+    // The limit is 0 while a demand is queued in the pool shard, so that demand gets the space.
+    // An overdraft is left to handle_reply, which also wakes the parts that wait for its end.
+    const auto limit = static_cast<int64_t>(account->report.credit_limit);
+    if (returns_credit_ && account->credit >= 0 && account->credit < limit) {
+      account->credit =
+          std::min(account->credit + static_cast<int64_t>(space.get_block_count()), limit);
+    }
+    ledger_.schedule_account(*account);
   }
 }
 

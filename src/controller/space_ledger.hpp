@@ -46,6 +46,9 @@ class SpaceReservation {
   void wait_for_claims(std::function<void()> wake) { wake_ = std::move(wake); }
   // For a write that an earlier home has admitted.
   void force_claims();
+  // Makes the destructor return the claims to the credit, up to the credit limit. For claims that
+  // were not forced, and whose blocks take credit again when they are logged.
+  void enable_credit_return() { returns_credit_ = true; }
 
  private:
   friend class SpaceLedger;
@@ -63,6 +66,7 @@ class SpaceReservation {
   std::function<void()> wake_;
   ListHook hook_;             // In the waiters of the next claim's account.
   bool is_demanded_ = false;  // The next claim is part of the request in flight.
+  bool returns_credit_ = false;
 };
 
 // This shard's reservation in one pool shard.

@@ -193,7 +193,6 @@ TEST(SpaceReservation, DestageRepliesDoNotRetryEveryWaitingWrite) {
   EXPECT_EQ(run_script(script, make_reservation_options(), 1), "");
 }
 
-// Expected to fail: an intent does not return its claims to the credit.
 // Without the database the pool node is not evicted, so nothing refills its credit.
 TEST(SpaceReservation, OverwritesAcrossSlicesDoNotExhaustTheCreditOfAnUnreachableShard) {
   const auto script = [](Scenario& scenario) {
@@ -208,8 +207,9 @@ TEST(SpaceReservation, OverwritesAcrossSlicesDoNotExhaustTheCreditOfAnUnreachabl
     }
     scenario.finish_scenario();
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_reservation_options(), 1), ""),
-                          "timeout: the request");
+  EXPECT_EQ(run_script(script, make_reservation_options(), 1), "");
+  EXPECT_TRUE(run_script(script, make_reservation_options(), 1, "return_intent_credit")
+                  .starts_with("timeout: the request"));
 }
 
 // Expected to fail: the replacements of a failed node's replicas use the space for payloads.

@@ -6,14 +6,12 @@ reserved blocks. Overwrites failed or hung, and the node could not be drained al
 **Cause.** `ENOSPC` was the one commit error that did not count as a stall, so the node kept its replicas. A rebuild
 needs a commit on its source too.
 
-**Fix.** A new node's capacity must fit without the reserved blocks. A full file system counts as a stalled disk, so the
-node evicts itself, and writes wait for that instead of failing. The error of the last commit does not show the end of
-the condition, because an empty commit fits in allocated space. The node therefore stays out until it can allocate
-eight segments.
+**Fix.** A new node's capacity must fit without the reserved blocks.
 
-**Not built.** Collection within the space that the file already has. It needs a reserve of allocated segments. If most
-nodes' file systems are full, overwrites still get `ENOSPC`.
+**Undone.** 104af18 also counted a full file system as a stalled disk, so that the node evicted itself. An independent test showed
+that this was worse than the bug. The node left with the last in-sync replicas, so reads hung. It also stayed out after the volume
+that had filled it was deleted. With the eviction gone, the simulator again allows `ENOSPC` for unaligned trims on a full file system.
 
-**Cost.** The node serves no reads while it is out.
+**Still open.** A full node must keep serving reads and rebuilds without a commit, and collect within the space that its file has.
 
-**Tests.** `SpaceReclamation.NodeWithAFullFileSystemIsReplacedUntilItHasSpace` and `test_a_capacity_that_includes_reserved_blocks_is_refused`.
+**Tests.** `test_a_capacity_that_includes_reserved_blocks_is_refused`. `SpaceReclamation.FlushSucceedsWhileOneFileSystemIsFull` is expected to fail.

@@ -1,6 +1,5 @@
 #include "pool/file_allocator.hpp"
 
-#include <cerrno>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -15,9 +14,6 @@ constexpr uint64_t kMinGroupsPerTick = 3;
 constexpr uint64_t kMaxSmallGroupSlotCount = 8;
 // Punching a hole blocks the file's other I/O, and a busy shard soon needs the space again.
 constexpr int kBusyIdleTimeFactor = 12;
-// A small commit also succeeds on a full file system, in space that its segment already has.
-constexpr size_t kProbedSegmentCount = 8;
-constexpr int kProbesPerIdleTime = 5;
 // Bounds the duration of one hole punch.
 constexpr size_t kMaxPunchedSegmentCount = 64;
 
@@ -29,23 +25,12 @@ void FileAllocator::handle_tick(uint64_t reserved_slot_count) {
   const uint64_t group_count = log_.get_durable_position().sequence - durable_sequence_;
   committed_slot_count_ += slot_count;
   durable_sequence_ += group_count;
-  if (log_.get_error() == ENOSPC && !full_time_) full_time_ = scheduler_.get_time();
-  if (has_task_) return;
-  if (full_time_) {
-    if (scheduler_.get_time() >= next_probe_time_) scheduler_.add_task(probe_file_system());
-    return;
-  }
-  if (!can_take_segment()) return;
+  if (has_task_ || !can_take_segment()) return;
   const bool should_preallocate = host_activity_.has_urgent_writes() &&
                                   group_count >= kMinGroupsPerTick &&
                                   slot_count < group_count * kMaxSmallGroupSlotCount &&
                                   segments_.get_allocated_free_count() < kPreallocatedSegmentCount;
   scheduler_.add_task(should_preallocate ? preallocate_segment() : deallocate_idle_segments());
-}
-
-std::optional<Duration> FileAllocator::get_full_duration() const {
-  if (!full_time_ && log_.get_error() != ENOSPC) return std::nullopt;
-  return scheduler_.get_time() - full_time_.value_or(scheduler_.get_time());
 }
 
 bool FileAllocator::can_take_segment() const {
@@ -81,25 +66,6 @@ Task<> FileAllocator::preallocate_segment() {
   has_task_ = true;
   co_await write_zeros(*segment);  // A failure only leaves a hole.
   segments_.return_allocated_segment(*segment);
-  has_task_ = false;
-}
-
-Task<> FileAllocator::probe_file_system() {
-  has_task_ = true;
-  int error = log_.get_error();
-  while (error == 0 && segments_.get_allocated_free_count() < kProbedSegmentCount &&
-         can_take_segment()) {
-    const std::optional<uint32_t> segment = segments_.take_deallocated_segment();
-    if (!segment) break;
-    error = co_await write_zeros(*segment);
-    if (error == 0) {
-      segments_.return_allocated_segment(*segment);
-    } else {
-      segments_.return_deallocated_segment(*segment);
-    }
-  }
-  if (error == 0) full_time_.reset();
-  next_probe_time_ = scheduler_.get_time() + idle_time_ / kProbesPerIdleTime;
   has_task_ = false;
 }
 

@@ -20,15 +20,12 @@ class FileAllocator {
 
   // A segment is not free while it changes, so this leaves `reserved_slot_count` slots alone.
   void handle_tick(uint64_t reserved_slot_count);
-  // Returns the time since a commit got ENOSPC, until several segments could be allocated again.
-  [[nodiscard]] std::optional<Duration> get_full_duration() const;
 
  private:
   [[nodiscard]] bool can_take_segment() const;
   Task<int> write_zeros(uint32_t segment);
   Task<> deallocate_segments(uint32_t first_segment, size_t segment_count);
   Task<> preallocate_segment();
-  Task<> probe_file_system();
   Task<> deallocate_idle_segments();
 
   File& file_;
@@ -38,8 +35,6 @@ class FileAllocator {
   const HostActivity& host_activity_;
   Duration idle_time_;
   Timestamp start_time_ = scheduler_.get_time();
-  std::optional<Timestamp> full_time_;
-  Timestamp next_probe_time_{};
   bool has_task_ = false;
   // At the last tick.
   uint64_t reserved_slot_count_ = 0;

@@ -176,8 +176,7 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
   pending_new_block_count_ += new_count;
   store.get_log().commit([this, origin = write.origin, new_count](int error) {
     pending_new_block_count_ -= new_count;
-    context_.send_reply(origin,
-                        error == ENOSPC ? get_full_file_system_status() : get_commit_status(error));
+    context_.send_reply(origin, get_commit_status(error));
   });
 }
 
@@ -300,19 +299,15 @@ Task<> HomeRequests::check_space(RequestOrigin origin, PoolSpaceRequest request)
   const ExtentId id{get_base_index(key), get_extent_key({request.volume_id, request.first_block})};
   const bool is_loaded = co_await context_.store.get_loader().load_extent(id);
   PoolStatus status = is_loaded ? check_home(origin, key) : PoolStatus::kUnavailable;
-  if (status == PoolStatus::kOk && context_.store.is_file_system_full()) {
-    status = get_full_file_system_status();  // An overwrite needs space there too.
-  } else if (status == PoolStatus::kOk && !has_space_for(request, id.base_index)) {
+  if (status == PoolStatus::kOk && !has_space_for(request, id.base_index)) {
     status = PoolStatus::kNoSpace;
   }
   context_.send_reply(origin, status);
 }
 
-PoolStatus HomeRequests::get_full_file_system_status() const {
-  return context_.store.is_eviction_expected() ? PoolStatus::kUnavailable : PoolStatus::kNoSpace;
-}
-
 bool HomeRequests::has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const {
+  // An overwrite needs space in the file system too.
+  if (context_.store.get_log().get_error() == ENOSPC) return false;
   // A syncing replica cannot tell an overwrite from a new block, so the others decide.
   if (!is_in_sync(base_index)) return true;
   const Replica* replica = context_.find_stored_replica(base_index);

@@ -67,7 +67,6 @@ class HomeRequests {
   void append_marker(const Write& write);
 
   Task<> check_space(RequestOrigin origin, PoolSpaceRequest request);
-  [[nodiscard]] PoolStatus get_full_file_system_status() const;
   [[nodiscard]] bool has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const;
 
   Task<> read_blocks(RequestOrigin origin, PoolReadRequest request);

@@ -150,7 +150,7 @@ void PoolStore::publish_usage() {
 
 void PoolStore::handle_tick() {
   log_.handle_tick();
-  file_.set_store_failing(log_.get_error() != 0 || is_file_system_full() ||
+  file_.set_store_failing((log_.get_error() != 0 && log_.get_error() != ENOSPC) ||
                           (is_started_ && loader_.has_failed_pages()));
   if (scheduler_.get_time() >= next_probe_time_) scheduler_.add_task(probe_disk());
   is_maintenance_due_ = true;
@@ -271,12 +271,8 @@ bool PoolStore::can_grow(uint64_t block_count, bool is_urgent) const {
 
 bool PoolStore::is_almost_full() const { return is_usage_above(kAlmostFullPercent); }
 
-bool PoolStore::is_full() const { return is_usage_above(kFullPercent) || is_file_system_full(); }
-
-bool PoolStore::is_eviction_expected() const {
-  // At least two disk timeouts.
-  const Duration timeout = 10 * std::max(options_.disk_probe_interval, options_.failure_timeout);
-  return allocator_.get_full_duration().value_or(timeout) < timeout;
+bool PoolStore::is_full() const {
+  return is_usage_above(kFullPercent) || log_.get_error() == ENOSPC;
 }
 
 uint64_t PoolStore::count_reservable_data_blocks() const {

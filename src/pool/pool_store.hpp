@@ -59,12 +59,6 @@ class PoolStore {
   [[nodiscard]] bool is_almost_full() const;
   // Whether hosts may only overwrite.
   [[nodiscard]] bool is_full() const;
-  // Such a disk counts as stalled, so the node evicts itself unless most others are stalled too.
-  [[nodiscard]] bool is_file_system_full() const {
-    return allocator_.get_full_duration().has_value();
-  }
-  // Whether that eviction may still come. Until then, writes wait instead of failing.
-  [[nodiscard]] bool is_eviction_expected() const;
   // An upper bound of the share of the file that tombstones make unusable.
   [[nodiscard]] uint64_t get_tombstone_percent() const {
     return index_.get_cache().get_totals().tombstone_size * 100 / file_.get_size();

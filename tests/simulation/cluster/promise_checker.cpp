@@ -193,7 +193,10 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
       }
     }
     if (count_pool_replicas(base, ReplicaState::kInSync) >= 2) holders.clear();
-    if (base.destroyed_replica_count == 0) sole_replica_bases_.erase(index);
+    if (base.destroyed_replica_count == 0 ||
+        count_pool_replicas(base, ReplicaState::kInSync) >= 2) {
+      sole_replica_bases_.erase(index);
+    }
     for (const PoolReplica& replica : base.pool_replicas) {
       holders.insert(get_incarnation(map, replica.shard));
     }
@@ -341,7 +344,10 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
       return closed_sessions_.contains(request.session_id);
     case ENOSPC:
       if (environment_.options.may_fill_file_system) {
-        return request.type == RequestType::kWrite || request.type == RequestType::kFlush;
+        // A trim of part of a block writes that block.
+        return request.type == RequestType::kWrite || request.type == RequestType::kFlush ||
+               (request.type == RequestType::kTrim &&
+                (request.offset | request.length) % kBlockSize != 0);
       }
       return environment_.options.may_fill_pool && request.type == RequestType::kWrite &&
              !is_overwrite(history_, request);

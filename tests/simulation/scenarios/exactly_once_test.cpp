@@ -52,20 +52,14 @@ TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
 TEST(ExactlyOnce, WriteThatFailedForLackOfSpaceIsNotAppliedLater) {
   const auto script = [](Scenario& scenario) {
     scenario.write(1);
-    const auto set_disk_options = [&](const DiskOptions& options) {
-      for (SimulatedNode& node : scenario.get_nodes()) {
-        if (!node.is_controller()) node.get_disks().front().get_options() = options;
-      }
-    };
-    // A single full node would be replaced, so each gets a write that fails.
-    for (uint64_t extent = 1; extent <= 16; ++extent) scenario.write(1, extent * kBlocksPerExtent);
-    set_disk_options({.write_error_probability = 1, .error_code = ENOSPC});
+    DiskOptions& disk = scenario.get_replica(0).get_disks().front().get_options();
+    disk = {.write_error_probability = 1, .error_code = ENOSPC};
     scenario.wait_for(scenario.submit_flush(1), ENOSPC);
     RequestPointer write;
     FrameTrap& trap = trap_forwarded_write(scenario, write);
     scenario.get_network().unblock("host-1", scenario.get_home().get_host());
     scenario.wait_for(write, ENOSPC);
-    set_disk_options({});
+    disk = {};
     scenario.run_for(20 * kFailureTimeout);
     scenario.write(1);
     scenario.swap_slice();

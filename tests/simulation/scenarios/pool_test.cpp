@@ -199,20 +199,15 @@ TEST(Pool, DestageToAFullFileSystemIsRetriedOncePerSecond) {
     const auto count_written_blocks = [&] {
       return replica.get_metrics().front().pool_written_bytes / kBlockSize;
     };
-    // A single full node would be evicted.
-    const auto set_disk_options = [&](const DiskOptions& options) {
-      for (const size_t index : {0, 1})
-        scenario.get_replica(index).get_disks().front().get_options() = options;
-    };
-    set_disk_options({.write_error_probability = 1, .error_code = ENOSPC});
+    DiskOptions& disk = replica.get_disks().front().get_options();
+    const DiskOptions original_disk = disk;
+    disk.write_error_probability = 1;
+    disk.error_code = ENOSPC;
     scenario.write(0);
     scenario.wait_until("a destage", [&] { return count_written_blocks() != 0; });
-    scenario.run_for(3 * kDiskTimeout);
-    const uint64_t initial_count = count_written_blocks();
-    scenario.wait_until("a retry", [&] { return count_written_blocks() != initial_count; });
     scenario.run_for(2500ms);
-    Scenario::require(count_written_blocks() == initial_count + 3, "2 more retries");
-    set_disk_options({});
+    Scenario::require(count_written_blocks() == 3, "2 retries");
+    disk = original_disk;
     scenario.wait_for_destage();
     scenario.finish_scenario();
   };

@@ -73,20 +73,16 @@ TEST(SpaceReclamation, PayloadOfAnIntentThatWasLostWithTheCachesIsDeleted) {
   run_scenario("delete_orphaned_payloads", script, options, RuleKind::kLiveness);
 }
 
-TEST(SpaceReclamation, NodeWithAFullFileSystemIsReplacedUntilItHasSpace) {
-  run_scenario({}, [](Scenario& scenario) {
+// Expected to fail: the node keeps its replicas, although the other nodes have space.
+TEST(SpaceReclamation, FlushSucceedsWhileOneFileSystemIsFull) {
+  const auto script = [](Scenario& scenario) {
     scenario.write(0);
-    SimulatedNode& replica = scenario.get_replica(0);
-    DiskOptions& disk = replica.get_disks().front().get_options();
-    disk = {.write_error_probability = 1, .error_code = ENOSPC};
+    scenario.get_replica(0).get_disks().front().get_options() = {.write_error_probability = 1,
+                                                                 .error_code = ENOSPC};
     scenario.flush(0);
-    scenario.wait_for(scenario.submit_fua_write(0));
-    Scenario::require(!scenario.get_map()->find_node(replica.get_name())->is_up, "an eviction");
-    disk = {};
-    scenario.wait_until("the node rejoins",
-                        [&] { return scenario.get_map()->find_node(replica.get_name())->is_up; });
-    scenario.finish_scenario();
-  });
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_scenario_options(), 1), ""),
+                          "errno 28");
 }
 
 // Expected to fail: a recovering slice serves nothing until it is destaged. The disabled rule

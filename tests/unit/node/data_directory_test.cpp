@@ -85,8 +85,10 @@ TEST(PoolLayout, RefusesAChangedShardCountOrCapacity) {
 
 TEST(PoolLayout, RefusesACapacityAboveTheFileSystemSize) {
   const TemporaryDirectory directory;
+  const auto space = std::filesystem::space(directory.get_path());
+  const uint64_t reserved_size = space.free - space.available;
   PoolConfig pool{{.shard_count = 1, .data_directory = directory.get_path()},
-                  std::filesystem::space(directory.get_path()).capacity + 1};
+                  space.capacity - reserved_size + 1};
   EXPECT_THAT(check_pool_layout(7, pool).error().message, HasSubstr("mount the pool's disk"));
   --pool.capacity;
   EXPECT_TRUE(check_pool_layout(7, pool));

@@ -95,9 +95,6 @@ TEST_F(PoolStorage, FailedSyncIsNotAcknowledgedAndLaterWritesAreDurable) {
 
 TEST_F(PoolStorage, FullFileSystemIsReportedAsNoSpace) {
   cluster->get_node(1).disk.get_options() = {.write_error_probability = 1, .error_code = ENOSPC};
-  // The write waits for the node's eviction first, which nothing proposes here.
-  EXPECT_EQ(home->write_to(1, {{TestHome::make_put(0, 1, 1)}}).status, PoolStatus::kUnavailable);
-  run_for(std::chrono::seconds(11));
   const TestReply reply = home->write_to(1, {{TestHome::make_put(0, 1, 1)}});
   EXPECT_EQ(reply.status, PoolStatus::kNoSpace);
   EXPECT_EQ(reply.flags, kPoolIsFull);

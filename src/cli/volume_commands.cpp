@@ -172,7 +172,13 @@ void delete_unused_volumes(ClusterConnection& connection, AdminRequest request,
   request.seal_version =
       static_cast<MapVersion>(require_success(connection.send_request(request)).first_id);
   try {
-    require_unused_volumes(connection, volumes);
+    // A volume may have grown since the first check.
+    const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+    std::vector<const Volume*> sealed_volumes = volumes;
+    for (const Volume*& volume : sealed_volumes) {
+      if (const Volume* current = map->find_volume(volume->id)) volume = current;
+    }
+    require_unused_volumes(connection, sealed_volumes);
     warn_about_hosts(connection, volumes);
     request.operation = AdminOperation::kDeleteSealedVolumes;
     connection.apply_change(request);

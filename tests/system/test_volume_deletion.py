@@ -36,6 +36,22 @@ def test_no_host_attaches_between_the_check_and_the_deletion(cluster, library):
     assert (command.returncode, cluster.get_volume_names()) == (0, [])
 
 
+def test_deletion_finds_data_beyond_the_size_that_it_first_saw(cluster):
+    cluster.create_volume("disk", MIB)
+    attachment = nbd.NBD()
+    attachment.connect_uri(cluster.get_volume_uri("disk"))
+    with cluster.start_command("volume", "delete", "disk") as command:
+        time.sleep(0.3)  # It has read the size, and waits for the attachment to end.
+        command.send_signal(signal.SIGSTOP)
+        try:
+            cluster.run_command("volume", "resize", "disk", "--size", 2 * MIB)
+            open_disk(cluster, "disk").write(b"1" * BLOCK_SIZE, MIB)
+            attachment.shutdown()
+        finally:
+            command.send_signal(signal.SIGCONT)
+    assert (command.returncode, cluster.get_volume_names()) == (1, ["disk"])
+
+
 def test_deletion_refuses_a_host_with_thousands_of_handles(cluster, library):
     names = [f"v{index}" for index in range(2200)]
     cluster.run_command("volume", "create", "disk", *names, "--size", MIB)

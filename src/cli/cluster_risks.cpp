@@ -212,7 +212,7 @@ void add_limit_risks(const ClusterStatus& status, RiskList& risks) {
                                "'symblock session close' closes those of crashed processes.",
                                count, kMaxSessionCount));
   }
-  const uint64_t usable_bytes = status.compute_usable_bytes();
+  const uint64_t usable_bytes = status.estimate_storable_bytes();
   const uint64_t provisioned_bytes = compute_provisioned_bytes(*status.map);
   if (usable_bytes != 0 && provisioned_bytes > usable_bytes) {
     risks.add_risk(Health::kOk,

@@ -4,6 +4,7 @@
 
 #include "cli/cluster_risks.hpp"
 #include "map/drain_transitions.hpp"
+#include "map/pool_replicas.hpp"
 
 #include "map/failure_domains.hpp"
 
@@ -58,6 +59,17 @@ uint64_t ClusterStatus::compute_usable_bytes(const std::vector<std::string>& exc
     domain_bytes[node->failure_domain] += entry.total.capacity_bytes;
   }
   return compute_replicated_capacity(domain_bytes);
+}
+
+uint64_t ClusterStatus::estimate_storable_bytes() const {
+  // At worst, the two copies of an index page come with every 33 blocks.
+  constexpr uint64_t kPageSlotCount = 2;
+  constexpr uint64_t kExtentSlotCount = 33 + kPageSlotCount;
+  const uint64_t usable_bytes = compute_usable_bytes();
+  const uint64_t used_bytes =
+      sum_metric(NodeRole::kPool, &ShardSample::used_bytes) / kPoolReplicaCount;
+  const uint64_t free_bytes = usable_bytes - std::min(usable_bytes, used_bytes);
+  return usable_bytes - free_bytes / kExtentSlotCount * kPageSlotCount;
 }
 
 uint64_t ClusterStatus::get_copy_rate(NodeRole role) const {

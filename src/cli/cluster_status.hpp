@@ -30,6 +30,8 @@ struct ClusterStatus {
   // Returns the data that the pool nodes can store, without those that drain or are named.
   [[nodiscard]] uint64_t compute_usable_bytes(
       const std::vector<std::string>& excluded_names = {}) const;
+  // The usable bytes, less the index pages that further data may need.
+  [[nodiscard]] uint64_t estimate_storable_bytes() const;
   // Returns the bytes per second with which the nodes with `role` restore or move copies.
   [[nodiscard]] uint64_t get_copy_rate(NodeRole role) const;
   // Returns one text per risk for a terminal, each with the operator's action if any.

@@ -27,7 +27,7 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
           {"is_stopping", status.map->settings.is_stopping},
           {"volume_count", status.map->volumes->size()},
           {"provisioned_bytes", compute_provisioned_bytes(*status.map)},
-          {"usable_bytes", status.compute_usable_bytes()},
+          {"usable_bytes", status.estimate_storable_bytes()},
           {"session_count", status.map->sessions->size()},
           {"dirty_bytes", sum_controllers(&ShardSample::dirty_bytes)},
           {"single_copy_bytes", sum_controllers(&ShardSample::single_copy_bytes)},

@@ -133,3 +133,18 @@ def test_the_images_outlast_a_start_without_their_data_directories(start_cluster
         (tmp_path / name).rename(cluster.directory / name)
     cluster.start()
     assert_contents(cluster, "disk", data)
+
+
+@pytest.mark.xfail(reason="an image is trusted only until its controller's next admission",
+                   strict=True)
+def test_the_images_outlast_an_admission_without_the_pool(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_images(cluster)
+    cluster.start_node("etcd-1")
+    for node in cluster.get_nodes("controller"):
+        Path(node.log_path).unlink()
+        cluster.start_node(node.name)
+        wait_until(lambda: "is admitted" in Path(node.log_path).read_text(), "the admission")
+    cut_power(cluster)
+    cluster.start()
+    assert_contents(cluster, "disk", data)

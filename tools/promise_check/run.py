@@ -56,7 +56,7 @@ def connect_nbd(cluster_directory: Path, server_uri: str, volume_names: list[str
     try:
         return NbdConnection(server_uri, volume_names)
     except ConnectionError as error:
-        if "policy" in str(error):
+        if "policy" in str(error) and (cluster_directory / "loss-accepted").exists():
             Cluster(cluster_directory).run_command("volume", "detach", *volume_names,
                                                    expected_status=None)
         raise
@@ -282,6 +282,7 @@ class Run:
         with contextlib.closing(self.scanner.connect()) as old_connection:
             log_event("acceptance of the loss")
             accept_time = time.monotonic()
+            (self.target.directory / "loss-accepted").touch()
             wait_until(try_recovery, "every range to be online after the loss was accepted")
             online_time = time.monotonic()
             volumes = [volume for volume in self.volumes if volume.name in volume_names]

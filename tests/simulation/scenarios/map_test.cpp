@@ -124,6 +124,7 @@ TEST(Map, RequestsCompleteWhenTheFirstMessageOfEachTypeIsLost) {
     const auto check_recovery = [&] {
       scenario.end_faults();
       scenario.wait_for_requests();
+      scenario.run_for(kShortDelay);
       scenario.read_back(scenario.volume);
       *is_armed = false;
       scenario.run_for(5 * kFailureTimeout);

@@ -170,3 +170,19 @@ def test_recover_refuses_while_a_process_that_has_reconnected_twice_is_attached(
             result = cluster.run_command("recover", "--all", "--accept-data-loss",
                                          expected_status=1)
             assert "volume 'disk': host" in result.stderr
+
+
+@pytest.mark.xfail(reason="a TCP client that has reconnected counts as opened after the loss",
+                   raises=AssertionError)
+def test_recover_refuses_under_a_tcp_client_that_has_reconnected(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", MIB)
+    address = urlsplit(cluster.get_node("agent").nbd_uri)
+    with socket.create_connection((address.hostname, address.port)) as client:
+        exchange_handshake(client)
+        close_without_disconnect(client)
+    lose_all_caches(cluster)
+    with socket.create_connection((address.hostname, address.port)) as client:
+        exchange_handshake(client)
+        result = cluster.run_command("recover", "--all", "--accept-data-loss", expected_status=None)
+        assert result.returncode == 1

@@ -21,6 +21,11 @@ Duration estimate_application_cost(const LogOperation& operation) {
   return visits_extent ? kExtentCost : kLookupCost;
 }
 
+void store_slot(std::byte* slot_bytes, const StoredBlock& block, BlockData data) {
+  const SlotHeader header{block.address, block.version, block.base_index, data.checksum};
+  store_bytes(store_value(slot_bytes, header), data.get_bytes());
+}
+
 }  // namespace
 
 Task<int> write_superblock(File& file, Superblock superblock) {
@@ -133,8 +138,7 @@ void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data)
     append_operation(
         {OperationType::kPut, block.base_index, block.address, block.version, head.next_slot, 1});
   }
-  const SlotHeader header{block.address, block.version, block.base_index, data.checksum};
-  store_bytes(store_value(allocate_slot(head), header), data.get_bytes());
+  store_slot(allocate_slot(head), block, data);
 }
 
 void LogWriter::append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
@@ -146,11 +150,21 @@ void LogWriter::append_relocation(const StoredBlock& block, BlockData data, bool
   append_put(is_cold ? relocation_head_ : main_head_, block, data);
 }
 
+uint32_t LogWriter::append_overwritten_block(const StoredBlock& block, BlockData data) {
+  constexpr std::array kBitmap{std::byte{1}};
+  reserve_metadata(sizeof(LogOperation) + sizeof kBitmap);
+  const uint32_t slot = main_head_.next_slot;
+  append_operation(
+      {.type = OperationType::kListUsedSegments, .slot = slot / segments_.get_slots_per_segment()},
+      kBitmap);
+  store_slot(allocate_slot(main_head_), block, data);
+  return slot;
+}
+
 uint32_t LogWriter::append_page(BlockData data) {
   reserve_metadata(0);
   const uint32_t slot = main_head_.next_slot;
-  const SlotHeader header{.version = kPageVersionFlag | data.checksum, .checksum = data.checksum};
-  store_bytes(store_value(allocate_slot(main_head_), header), data.get_bytes());
+  store_slot(allocate_slot(main_head_), {.version = kPageVersionFlag | data.checksum}, data);
   return slot;
 }
 

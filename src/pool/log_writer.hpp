@@ -38,6 +38,8 @@ class LogWriter {
   // Stores a block that the index has in a new slot. Requires can_copy_index.
   // With `is_cold`, it may take one more segment than get_free_slot_count suggests.
   void append_relocation(const StoredBlock& block, BlockData data, bool is_cold = false);
+  // Copies a block that the index does not have, and returns its new slot.
+  uint32_t append_overwritten_block(const StoredBlock& block, BlockData data);
   // Returns the slot.
   uint32_t append_page(BlockData data);
   // `payload` describes the index as it is now. Requires can_copy_index.

@@ -31,6 +31,14 @@ bool PoolIndex::is_current(const StoredBlock& block) const {
          replica->second.get_entry(block.address) == BlockEntry{block.version, block.slot};
 }
 
+bool PoolIndex::may_restore(const StoredBlock& block) const {
+  if (is_volume_deleted(block.address.volume_id)) return false;
+  if (!is_resident(get_extent_id(block))) return true;
+  const Replica& replica = replicas_.at(block.base_index);
+  return replica.get_entry(block.address).version >
+         std::max(block.version, replica.state.complete_floor);
+}
+
 Replica& PoolIndex::get_replica(uint32_t base_index) {
   Replica& replica = replicas_[base_index];
   if (replica.directory == nullptr)

@@ -2,6 +2,7 @@
 
 #include "pool/extent_listing.hpp"
 #include "pool/home_requests.hpp"
+#include "pool/overwrite_confirmer.hpp"
 #include "pool/replica_source.hpp"
 #include "pool/scrubber.hpp"
 
@@ -117,6 +118,7 @@ class PoolShard::Implementation final : public MessageHandler {
     const Identity& identity = messenger_.get_identity();
     Result<uint64_t> disk_id = co_await store_.open(identity.cluster_id, identity.shard.index);
     is_open_ = disk_id.has_value();
+    if (is_open_) overwrite_confirmer_.start_tracking();
     context_.publish_sequence_number();
     handle_map(nullptr);
     callback(std::move(disk_id));
@@ -134,11 +136,13 @@ class PoolShard::Implementation final : public MessageHandler {
     peers_.handle_tick();
     catch_up_.handle_tick();
     scrubber_.handle_tick();
+    overwrite_confirmer_.handle_tick();
   }
 
   void finish_batch() {
     if (!is_open_) return;
     resume_waiting_work();
+    overwrite_confirmer_.confirm_large_batch();
     store_.flush();
     context_.publish_sequence_number();
     resume_waiting_work();  // Sealing a group frees space in the next.
@@ -163,6 +167,7 @@ class PoolShard::Implementation final : public MessageHandler {
   pool::CatchUp catch_up_{pull_resources_};
   pool::HomeRequests home_requests_{pull_resources_, catch_up_};
   pool::Scrubber scrubber_{context_, peers_};
+  pool::OverwriteConfirmer overwrite_confirmer_{context_, peers_};
   bool is_open_ = false;
   bool has_served_ = false;
   std::unique_ptr<Registration> timer_;

@@ -22,6 +22,7 @@ constexpr uint64_t kReservableDataPercent = 80;
 constexpr uint64_t kDestagePercent = 85;
 constexpr uint64_t kReservablePercent = 89;
 constexpr uint64_t kUrgentPercent = 90;
+constexpr uint64_t kOverwrittenPercent = 92;
 constexpr uint64_t kMinFreePercent = 2;
 constexpr uint32_t kMaxVictimPercent = 94;
 
@@ -284,6 +285,16 @@ uint64_t PoolStore::count_reservable_blocks() const {
   return std::max(count_blocks_below(kReservablePercent), count_reservable_data_blocks());
 }
 
+bool PoolStore::is_space_short() const {
+  return log_.get_free_slot_count() < get_reserved_slot_count() + get_headroom_slot_count();
+}
+
+uint64_t PoolStore::get_overwritten_block_limit() const {
+  if (!is_space_short()) return UINT64_MAX;
+  const uint64_t limit = get_usable_slot_count() * kOverwrittenPercent / 100;
+  return (limit - std::min(limit, index_.get_block_count())) / 2;
+}
+
 void PoolStore::raise_state(uint32_t base_index, const StoredReplicaState& minimum) {
   StoredReplicaState& state = index_.get_replica(base_index).pending_state;
   const StoredReplicaState previous = state;
@@ -307,21 +318,20 @@ void PoolStore::start_maintenance() {
   raise_restart_reserve();
   const uint32_t segment_size = segments_.get_slots_per_segment();
   const uint64_t free_count = log_.get_free_slot_count();
-  const bool is_space_short = free_count < get_reserved_slot_count() + get_headroom_slot_count();
   // Collecting mostly dead segments early keeps a sparse file near the size of its live data.
   const bool is_mostly_garbage =
       get_slot_count() - free_count >
       2 * (index_.get_block_count() + get_checkpoint_interval() + 4 * segment_size);
-  while ((is_space_short || is_mostly_garbage) && segments_.is_counted() &&
+  while ((is_space_short() || is_mostly_garbage) && segments_.is_counted() &&
          collection_count_ < kMaxCollectionCount &&
          reading_collection_count_ < kMaxReadingCollectionCount) {
     const auto victim = segments_.choose_victim(
-        is_space_short ? segment_size * kMaxVictimPercent / 100 : segment_size / 3);
+        is_space_short() ? segment_size * kMaxVictimPercent / 100 : segment_size / 3);
     if (!victim) break;
     scheduler_.add_task(run_collection(*victim));
   }
   // Without a victim, the garbage is in the part of the log that only a checkpoint releases.
-  const uint64_t interval = is_space_short && collection_count_ == 0 && segments_.has_no_victim()
+  const uint64_t interval = is_space_short() && collection_count_ == 0 && segments_.has_no_victim()
                                 ? segment_size
                                 : get_checkpoint_interval();
   if (!is_checkpointing_ && free_count >= get_checkpoint_slot_count() &&
@@ -363,14 +373,14 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   const MutableByteSpan buffer = segment_buffers_->acquire_buffer();
   SegmentCollection collection(scheduler_, segments_, index_, segment, buffer);
   ++reading_collection_count_;
-  const int error = co_await collection.read_segment(background_file_);
+  const bool is_readable = co_await collection.read_segment(background_file_);
   --reading_collection_count_;
   is_maintenance_due_ = true;
   bool is_relocated = false;
-  if (error == 0) {
+  if (collection.has_unreadable_slots()) ++metrics_.pool_disk_error_count;
+  if (is_readable) {
+    co_await collection.track_overwritten_blocks(loader_);
     is_relocated = co_await relocate_segment(segment, collection);
-  } else {
-    ++metrics_.pool_disk_error_count;
   }
   if (!is_relocated) co_await scheduler_.wait_for_tick();
   for (const StoredBlock& block : collection.get_damaged_blocks()) report_damaged_block(block);
@@ -427,6 +437,8 @@ Task<bool> PoolStore::relocate_segment(uint32_t segment, SegmentCollection& coll
       co_await scheduler_.wait_for_tick();
     } else if (!std::exchange(has_searched, true)) {
       co_await collection.search_index(sweeper_);
+      // Without its slot header, an overwritten block is of no use.
+      index_.get_cache().get_overwritten_blocks().release_segment(segment);
     } else {
       record_probe("pool.leaked_slot");
       co_return false;

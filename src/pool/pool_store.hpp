@@ -69,6 +69,9 @@ class PoolStore {
   // The same, together with the payloads of intents.
   [[nodiscard]] uint64_t count_reservable_blocks() const;
 
+  // The overwritten blocks that may stay without stopping garbage collection.
+  [[nodiscard]] uint64_t get_overwritten_block_limit() const;
+
   // The scrubber then repairs the block from another replica.
   void report_damaged_block(const StoredBlock& block) {
     suspect_extents_.insert(get_extent_id(block));
@@ -95,6 +98,7 @@ class PoolStore {
   [[nodiscard]] bool should_pace_log() const;
   [[nodiscard]] bool should_pace_background() const;
   [[nodiscard]] bool has_background_space() const;
+  [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] bool can_write_pages() const;
   [[nodiscard]] bool should_write_pages() const;
 

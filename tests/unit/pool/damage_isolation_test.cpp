@@ -23,6 +23,14 @@ class DamageIsolation : public PoolFixture {
     return cluster->get_world().run_until([&] { return get_metrics(node).pool_scrub_count == 1; });
   }
 
+  // Makes garbage collection reuse every segment.
+  void overwrite_log() {
+    for (WriteVersion version = 3; version < 90; ++version) {
+      write_blocks(256, 100, version);
+      write_blocks(512 + 4 * version, 4, version);
+    }
+  }
+
   // Flips a bit in each of the node's index pages, or in its metadata slot of the group `sequence`.
   void corrupt_index_pages(NodeId node) {
     corrupt_slots(node,
@@ -125,16 +133,12 @@ TEST_F(DamageIsolation, NodeStartsWithAnUnreadableDataSectorInItsLastGroup) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_open_error), "has_open_error");
 }
 
-// Expected to fail: garbage collection reuses the slot of the only intact acknowledged version.
 TEST_F(DamageIsolation, InterruptedOverwriteKeepsTheOnlyIntactCopyThroughGarbageCollection) {
   start_cluster({.node_count = 3});
   write_blocks(kBlock, 1, 1);
   const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
   ASSERT_EQ(home->write_to(nodes[1], {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
-  for (WriteVersion version = 3; version < 90; ++version) {
-    write_blocks(256, 100, version);
-    write_blocks(512 + 4 * version, 4, version);
-  }
+  overwrite_log();
   run_for(70s);  // Free segments return to the file system.
   ASSERT_GT(corrupt_data(nodes[0], kBlock), 0);
   cluster->cut_power(nodes[1]);
@@ -143,8 +147,47 @@ TEST_F(DamageIsolation, InterruptedOverwriteKeepsTheOnlyIntactCopyThroughGarbage
   run_for(200ms);
   cluster->start_node(nodes[1]);
   ASSERT_TRUE(cluster->wait_until_healthy());
-  const PoolStatus read_status = home->read_from(nodes[0], kBlock, 1).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_status, PoolStatus::kOk), "read_status");
+  EXPECT_EQ(home->read_from(nodes[0], kBlock, 1).versions, BlockVersions{1});
+}
+
+TEST_F(DamageIsolation, InterruptedTrimKeepsTheOnlyIntactCopyThroughARestart) {
+  constexpr uint64_t kDamagedBlock = 240;  // Its segment has only blocks that the trim removes.
+  for (const std::string_view disabled_rule : {"pool.find_overwritten_blocks", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    size_t lost_count = 0;
+    // The simulated disk ignores some hole punches.
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      start_cluster({.seed = seed});
+      write_blocks(0, kBlocksPerExtent, 1);
+      write_blocks(kBlocksPerExtent, kBlocksPerExtent, 1);
+      ASSERT_EQ(home->write_to(2, {{TestHome::make_trim(0, kBlocksPerExtent, 2)}}).status,
+                PoolStatus::kOk);
+      ASSERT_TRUE(run_scrub(2));  // Ends with a checkpoint.
+      ASSERT_EQ(corrupt_data(1, kDamagedBlock), 1);
+      cluster->cut_power(2);
+      home->take_over();
+      cluster->get_world().get_network().set_isolated("pool-2", true);
+      cluster->start_node(2);
+      run_for(2s);
+      cluster->get_world().get_network().set_isolated("pool-2", false);
+      ASSERT_TRUE(cluster->wait_until_healthy());
+      lost_count += home->read_from(1, kDamagedBlock, 1).versions != BlockVersions{1};
+    }
+    EXPECT_EQ(lost_count == 0, disabled_rule.empty());
+  }
+}
+
+TEST_F(DamageIsolation, CollectionFreesASegmentWithAnUnreadableSector) {
+  for (const std::string_view disabled_rule : {"pool.collect_readable_slots", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 5, 1);
+    make_block_unreadable(1, kBlock + 2);
+    overwrite_log();
+    run_for(1s);
+    EXPECT_EQ(get_metrics(1).pool_repaired_block_count != 0, disabled_rule.empty());
+  }
+  expect_versions(kBlock, BlockVersions(5, 1));
 }
 
 // Expected to fail: the extent is not rebuilt from the other replica.

@@ -163,8 +163,7 @@ struct NodeMetrics {
   std::string resource_shortage;        // The local resource that the node has run out of, if any.
   uint64_t disk_wait_milliseconds = 0;  // The longest current wait for the disk of data_dir.
   bool is_disk_stalled = false;         // See DiskState.
-  std::vector<NodeId> intact_copy_nodes;  // See ShardMetrics::intact_copy_node.
-  ShardSample total;                      // The sum over the shards.
+  ShardSample total;                    // The sum over the shards.
   std::vector<ShardSample> shards;
   // Sent to syncing cached copies, or received by pool replicas, over at most the last 5 s.
   uint64_t copy_bytes_per_second = 0;

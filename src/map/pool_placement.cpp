@@ -150,6 +150,41 @@ void drop_surplus_replicas(MapEditor& editor, BaseSlice& base) {
   std::erase_if(base.pool_replicas, make_node_predicate(source.node));
 }
 
+void evict_replica(MapEditor& editor, size_t index, NodeId node) {
+  const MapVersion version = editor.get_map().version;
+  BaseSlice& base = editor.edit_pool_placement(index);
+  const auto replica = std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
+  if (!is_active(*replica)) return;
+  if (count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount) {
+    base.may_use_sole_replica = false;
+  }
+  // A home may now load from the sole replica what its digest does not cover.
+  if (!is_complete(*replica) && std::ranges::any_of(base.pool_replicas, is_complete)) {
+    base.sole_replica_digest.reset();
+  }
+  replica->was_last_in_sync =
+      is_complete(*replica) && count_pool_replicas(base, ReplicaState::kInSync) == 1;
+  retain_replica(*replica, version);
+  if (replica->since_epoch == version ||
+      (!replica->was_last_in_sync && !is_rule_enabled("pool.retain_replica"))) {
+    base.pool_replicas.erase(replica);
+  }
+  cancel_move_within_domain(editor.get_map(), base);
+  drop_unneeded_retained_replicas(base);
+}
+
+void distrust_replica(MapEditor& editor, size_t index, ShardId shard) {
+  const PoolReplica* listed = find_pool_replica(*editor.get_map().base_slices[index], shard);
+  if (listed == nullptr || listed->is_rolled_back) return;
+  SYMBLOCK_CHECK(!is_active(*listed));
+  record_probe("pool.replica_rolled_back");
+  record_destroyed_replica(editor, index, shard.node);
+  PoolReplica& replica = *std::ranges::find(editor.edit_pool_placement(index).pool_replicas, shard,
+                                            &PoolReplica::shard);
+  replica.was_last_in_sync = false;
+  replica.is_rolled_back = true;
+}
+
 // Calls `apply_report` for each of `reports` whose pool epoch is unchanged. Fails unless that
 // edits.
 Transition make_replica_transition(
@@ -173,29 +208,8 @@ Transition make_replica_transition(
 }  // namespace
 
 void evict_pool_replicas(MapEditor& editor, NodeId node) {
-  const MapVersion version = editor.get_map().version;
   const std::vector<size_t> indexes = list_base_indexes(editor.get_map(), node);
-  for (const size_t index : indexes) {
-    BaseSlice& base = editor.edit_pool_placement(index);
-    const auto replica = std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
-    if (!is_active(*replica)) continue;
-    if (count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount) {
-      base.may_use_sole_replica = false;
-    }
-    // A home may now load from the sole replica what its digest does not cover.
-    if (!is_complete(*replica) && std::ranges::any_of(base.pool_replicas, is_complete)) {
-      base.sole_replica_digest.reset();
-    }
-    replica->was_last_in_sync =
-        is_complete(*replica) && count_pool_replicas(base, ReplicaState::kInSync) == 1;
-    retain_replica(*replica, version);
-    if (replica->since_epoch == version ||
-        (!replica->was_last_in_sync && !is_rule_enabled("pool.retain_replica"))) {
-      base.pool_replicas.erase(replica);
-    }
-    cancel_move_within_domain(editor.get_map(), base);
-    drop_unneeded_retained_replicas(base);
-  }
+  for (const size_t index : indexes) evict_replica(editor, index, node);
   add_missing_replicas(editor, indexes);
 }
 
@@ -211,16 +225,29 @@ void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new) {
 
 void distrust_pool_replicas(MapEditor& editor, ShardId shard) {
   for (const size_t index : list_base_indexes(editor.get_map(), shard.node)) {
-    const PoolReplica* listed = find_pool_replica(*editor.get_map().base_slices[index], shard);
-    if (listed == nullptr || listed->is_rolled_back) continue;
-    SYMBLOCK_CHECK(!is_active(*listed));
-    record_probe("pool.replica_rolled_back");
-    record_destroyed_replica(editor, index, shard.node);
-    PoolReplica& replica = *std::ranges::find(editor.edit_pool_placement(index).pool_replicas,
-                                              shard, &PoolReplica::shard);
-    replica.was_last_in_sync = false;
-    replica.is_rolled_back = true;
+    distrust_replica(editor, index, shard);
   }
+}
+
+bool can_distrust_replica(const ClusterMap& map, const BaseSlice& base, ShardId shard) {
+  const PoolReplica* replica = find_pool_replica(base, shard);
+  if (replica == nullptr || replica->is_rolled_back) return false;
+  const size_t own_count = replica->state == ReplicaState::kInSync ? 1 : 0;
+  if (count_pool_replicas(base, ReplicaState::kInSync) > own_count) return true;
+  const auto is_up = [&](const PoolReplica& other) { return map.is_node_up(other.shard.node); };
+  return base.pool_replicas.size() > 1 && std::ranges::all_of(base.pool_replicas, is_up) &&
+         !base.sole_replica_digest && !is_data_lost_without(base, shard.node);
+}
+
+Transition make_distrust_transition(ShardId shard, uint32_t base_index, MapVersion pool_epoch) {
+  const auto apply_report = [shard](MapEditor& editor, const ReplicaReport& report) {
+    const ClusterMap& map = editor.get_map();
+    if (!can_distrust_replica(map, *map.base_slices[report.base_index], shard)) return;
+    evict_replica(editor, report.base_index, shard.node);
+    distrust_replica(editor, report.base_index, shard);
+    add_missing_replicas(editor, {report.base_index});
+  };
+  return make_replica_transition({{base_index, pool_epoch}}, apply_report);
 }
 
 Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss) {

@@ -20,6 +20,11 @@ void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new);
 // but stay listed: each catches up with a trusted replica, or is what remains after a loss.
 void distrust_pool_replicas(MapEditor& editor, ShardId shard);
 
+// Whether the other replicas have every acknowledged write, and can serve without that of `shard`.
+bool can_distrust_replica(const ClusterMap& map, const BaseSlice& base, ShardId shard);
+// Treats one damaged replica like that of an old disk, if can_distrust_replica at `pool_epoch`.
+Transition make_distrust_transition(ShardId shard, uint32_t base_index, MapVersion pool_epoch);
+
 // Call before erasing `node`, which must be down or have no replicas. Drops its replicas as
 // destroyed. Fails, without edits, if one of their base slices has no in-sync replica and
 // `accept_data_loss` is false.

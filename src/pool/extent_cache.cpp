@@ -200,6 +200,7 @@ void ExtentCache::install_contents(CachedExtent& extent, Extent contents) {
 
 void ExtentCache::clear_extent(CachedExtent& extent) {
   extent.deferred_operations.clear();
+  has_leaked_slots_ |= !extent.is_resident && get_entry(extent).is_counted;
   if (!extent.is_resident) install_contents(extent, {});
   assign_entries(extent, {});
   set_page(extent, {});

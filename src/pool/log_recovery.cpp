@@ -12,6 +12,7 @@ namespace symblock::pool {
 namespace {
 
 constexpr size_t kVerifiedBlockCount = 512;
+constexpr int kReadAttemptCount = 3;
 
 tl::unexpected<Error> make_io_error(int error) {
   return make_error(error, "cannot open the pool log: {}", std::strerror(error));
@@ -138,7 +139,8 @@ class LogReplay {
         if (uint64_t{operation.slot} + offset >= segments_.get_slot_count()) return false;
         blocks.push_back({{operation.address.volume_id, operation.address.block_index + offset},
                           operation.version,
-                          operation.slot + offset});
+                          operation.slot + offset,
+                          operation.base_index});
       }
       return true;
     });
@@ -155,13 +157,20 @@ class LogReplay {
     for (std::span rest(blocks); !rest.empty();) {
       const auto part = rest.first(std::min(rest.size(), kVerifiedBlockCount));
       rest = rest.subspan(part.size());
-      error_ = co_await reader.read_blocks(file_, part);
+      int error = EIO;
+      for (int count = 0; count < kReadAttemptCount && error != 0; ++count) {
+        error = co_await reader.read_blocks(file_, part);
+      }
       for (size_t index = 0; index < part.size(); ++index) {
-        if (reader.get_block(index).is_torn()) {
+        // The group may have been acknowledged. If no other replica has it, a catch-up undoes it.
+        if (reader.has_read_failed(index)) {
+          log_.unreadable_blocks.push_back(part[index]);
+        } else if (reader.get_block(index).is_torn()) {
           record_probe("pool.torn_group");
           co_return false;
+        } else {
+          slots.push_back(part[index].slot);
         }
-        slots.push_back(part[index].slot);
       }
     }
     std::ranges::sort(slots);

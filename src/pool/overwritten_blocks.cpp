@@ -47,8 +47,14 @@ void OverwrittenBlocks::add_untracked_replica(uint32_t base_index) {
   segments_.set_keeps_old_segments(true);
 }
 
+void OverwrittenBlocks::add_dropped_extent(const ExtentId& id) {
+  add_untracked_replica(id.base_index);
+  dropped_ids_.insert(id);
+}
+
 void OverwrittenBlocks::remove_untracked_replica(uint32_t base_index) {
   untracked_base_indexes_.erase(base_index);
+  std::erase_if(dropped_ids_, [&](const ExtentId& id) { return id.base_index == base_index; });
   segments_.set_keeps_old_segments(!untracked_base_indexes_.empty());
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "pool/disk_access.hpp"
+#include "pool/extent_directory.hpp"
 #include "pool/segment_table.hpp"
 
 namespace symblock::pool {
@@ -35,6 +36,11 @@ class OverwrittenBlocks {
   }
   void add_untracked_replica(uint32_t base_index);
   void remove_untracked_replica(uint32_t base_index);
+  // The index has forgotten the blocks of this extent, which makes its replica untracked.
+  void add_dropped_extent(const ExtentId& id);
+  [[nodiscard]] bool is_extent_dropped(const ExtentId& id) const {
+    return dropped_ids_.contains(id);
+  }
 
  private:
   SegmentTable& segments_;
@@ -42,6 +48,7 @@ class OverwrittenBlocks {
   absl::btree_map<std::pair<BlockAddress, WriteVersion>, uint32_t> slots_;
   std::vector<StoredBlock> new_blocks_;
   std::set<uint32_t> untracked_base_indexes_;
+  std::set<ExtentId> dropped_ids_;
 };
 
 }  // namespace symblock::pool

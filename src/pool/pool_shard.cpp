@@ -93,8 +93,6 @@ class PoolShard::Implementation final : public MessageHandler {
     // Before the admission, maintenance would advance the sequence number of an old disk.
     has_served_ = has_served_ || context_.is_serving;
     if (has_served_) store_.set_map(map);
-    Counter& intact_copy_node = context_.metrics.intact_copy_node;
-    if (map->is_node_up(static_cast<NodeId>(intact_copy_node))) intact_copy_node = 0;
     if (!context_.is_serving) return;
     if (!was_serving) previous = nullptr;
     context_.reservations.handle_map(previous);
@@ -118,7 +116,10 @@ class PoolShard::Implementation final : public MessageHandler {
     const Identity& identity = messenger_.get_identity();
     Result<uint64_t> disk_id = co_await store_.open(identity.cluster_id, identity.shard.index);
     is_open_ = disk_id.has_value();
-    if (is_open_) overwrite_confirmer_.start_tracking();
+    if (is_open_) {
+      scrubber_.load_state();
+      overwrite_confirmer_.start_tracking();
+    }
     context_.publish_sequence_number();
     handle_map(nullptr);
     callback(std::move(disk_id));

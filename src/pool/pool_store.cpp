@@ -87,6 +87,7 @@ Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index
   log_.open(opened->superblock, opened->end);
   segment_buffers_.emplace(size_t{segments_.get_slots_per_segment()} * kSlotSize);
   checkpointed_slot_count_ = -static_cast<int64_t>(opened->replayed_slot_count);
+  for (const StoredBlock& block : opened->unreadable_blocks) report_damaged_block(block);
   publish_usage();
   co_return opened->superblock.disk_id;
 }
@@ -151,8 +152,13 @@ void PoolStore::publish_usage() {
 
 void PoolStore::handle_tick() {
   log_.handle_tick();
+  // Checkpoints and collection may wait for a page.
+  const bool is_blocked_by_page = is_started_ && loader_.has_failed_pages() &&
+                                  log_.get_free_slot_count() < get_reserved_slot_count() +
+                                                                   restart_slot_count_ +
+                                                                   get_max_append_slot_count() / 2;
   file_.set_store_failing((log_.get_error() != 0 && log_.get_error() != ENOSPC) ||
-                          (is_started_ && loader_.has_failed_pages()));
+                          is_blocked_by_page);
   if (scheduler_.get_time() >= next_probe_time_) scheduler_.add_task(probe_disk());
   is_maintenance_due_ = true;
   if (is_started_) sweeper_.start_sweep();
@@ -283,6 +289,28 @@ uint64_t PoolStore::count_reservable_data_blocks() const {
 
 uint64_t PoolStore::count_reservable_blocks() const {
   return std::max(count_blocks_below(kReservablePercent), count_reservable_data_blocks());
+}
+
+// This may use the reserve, because collection may wait for these extents.
+void PoolStore::drop_lost_extents(uint32_t base_index) {
+  for (const ExtentId& id : loader_.list_lost_pages()) {
+    if (id.base_index != base_index || log_.get_free_slot_count() < estimate_slot_count(0, 3)) {
+      continue;
+    }
+    record_probe("pool.drop_lost_extent");
+    spdlog::warn("rebuilding the extent at block {} of volume {} from another replica",
+                 id.key.first_block, id.key.volume_id);
+    index_.get_cache().get_overwritten_blocks().add_dropped_extent(id);
+    // The erasure covers the groups that the snapshot precedes, and a page that loads after all.
+    const BlockAddress address = id.key.get_address(0);
+    log_.append_operation(
+        {OperationType::kErase, base_index, address, UINT64_MAX, 0, kBlocksPerExtent});
+    log_.append_snapshot(OperationType::kStoreExtent, base_index, get_value_bytes(BlockBitmap()),
+                         address);
+    log_.commit([this, id](int error) {
+      if (error == 0) loader_.forget_failed_page(id);
+    });
+  }
 }
 
 bool PoolStore::is_space_short() const {
@@ -439,6 +467,8 @@ Task<bool> PoolStore::relocate_segment(uint32_t segment, SegmentCollection& coll
       co_await collection.search_index(sweeper_);
       // Without its slot header, an overwritten block is of no use.
       index_.get_cache().get_overwritten_blocks().release_segment(segment);
+    } else if (index_.get_cache().has_leaked_slots() && !collection.has_unreadable_slots()) {
+      segments_.clear_live_count(segment);
     } else {
       record_probe("pool.leaked_slot");
       co_return false;
@@ -450,20 +480,21 @@ Task<bool> PoolStore::relocate_segment(uint32_t segment, SegmentCollection& coll
 Task<> PoolStore::probe_disk() {
   next_probe_time_ = Timestamp::max();
   log_.request_superblock_write();
-  if (const int error = file_.get_read_error(); error != 0) {
+  int error = file_.get_read_error();
+  if (error != 0) {
     if (read_error_log_limiter_.try_acquire(scheduler_.get_time())) {
       spdlog::error("cannot read the pool log: {}", std::strerror(error));
     }
     // Distinguishes a bad sector from a disk on which all reads fail.
     const AlignedBuffer buffer(kBlockSize);
-    co_await read_bytes(file_, 0, buffer.get_bytes());
+    error = co_await read_bytes(file_, 0, buffer.get_bytes());
   }
-  co_await loader_.retry_failed_pages();
+  if (error == 0) co_await loader_.retry_failed_pages();
   if (is_started_ && loader_.has_failed_pages() &&
       read_error_log_limiter_.try_acquire(scheduler_.get_time())) {
     spdlog::error(
-        "no copy of a pool index page is readable and intact; if this persists, move this node's "
-        "data directory away to rebuild it from the other replicas");
+        "no copy of a pool index page is readable and intact; its extent is rebuilt once the "
+        "other replicas are up and known to have all its data");
   }
   next_probe_time_ = scheduler_.get_time() + options_.disk_probe_interval;
 }

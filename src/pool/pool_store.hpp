@@ -77,6 +77,9 @@ class PoolStore {
     suspect_extents_.insert(get_extent_id(block));
   }
   SuspectExtents take_suspect_extents() { return std::exchange(suspect_extents_, {}); }
+  [[nodiscard]] const SuspectExtents& get_suspect_extents() const { return suspect_extents_; }
+  // Appends what empties the replica's extents whose pages are lost.
+  void drop_lost_extents(uint32_t base_index);
 
   // Raises the fields of a replica's state. Appends one operation if any changes.
   void raise_state(uint32_t base_index, const StoredReplicaState& minimum);

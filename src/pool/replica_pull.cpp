@@ -7,6 +7,7 @@
 
 #include "base/test_hooks.hpp"
 #include "pool/extent_group.hpp"
+#include "pool/replica_distrust.hpp"
 #include "pool/verified_read.hpp"
 
 namespace symblock::pool {
@@ -365,17 +366,16 @@ class ReplicaPull {
       // A block without any intact copy is stored as corrupt, so that it never reads as old data.
       const PoolStatus status =
           co_await copies.fetch_copies(context_, resources_.peers, corrupt_blocks);
-      if (status == PoolStatus::kUnavailable) {
+      const bool is_loaded = co_await store_.get_loader().load_block_extents(corrupt_blocks);
+      if (!is_loaded) co_return PoolStatus::kUnavailable;
+      if (try_undo_damaged_write(corrupt_blocks, copies) || status == PoolStatus::kUnavailable) {
         is_awaiting_copy_ = true;
         co_return PoolStatus::kOk;
       }
       if (status == PoolStatus::kCorrupt && is_rule_enabled("pool.search_log")) {
-        const bool is_loaded = co_await store_.get_loader().load_block_extents(corrupt_blocks);
-        if (!is_loaded) co_return PoolStatus::kUnavailable;
         // The write that this pull undoes may have overwritten the only intact copy.
         std::erase_if(corrupt_blocks, [&](const StoredBlock& block) {
-          return !options_.is_reverting ||
-                 replica_.get_entry(block.address).version <= block.version;
+          return !options_.is_reverting || !store_.get_index().may_restore(block);
         });
         co_await copies.search_log(context_, corrupt_blocks);
       }
@@ -387,6 +387,16 @@ class ReplicaPull {
       replies.push_back(std::move(reply));
     }
     co_return PoolStatus::kOk;
+  }
+
+  // A damaged block of a write that only the source has must not replace the previous version.
+  bool try_undo_damaged_write(std::span<const StoredBlock> blocks, const IntactCopies& copies) {
+    const auto is_only_on_source = [&](const StoredBlock& block) {
+      return copies.is_unreplicated(block.address) &&
+             replica_.get_entry(block.address).version < block.version;
+    };
+    return std::ranges::any_of(blocks, is_only_on_source) && is_current() &&
+           propose_distrust(context_, options_.base_index, source_, initial_markers_);
   }
 
   // With `last_page`, a complete pass also stores all completion records and the floor.

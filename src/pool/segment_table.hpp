@@ -38,6 +38,7 @@ class SegmentTable {
 
   void add_live_slot(uint32_t slot);
   void remove_live_slot(uint32_t slot);
+  void clear_live_count(uint32_t segment) { segments_[segment].live_count = 0; }
 
   // Returns the first slot of a free segment, which must exist.
   uint32_t allocate_segment();

@@ -35,8 +35,6 @@ struct ShardMetrics : ShardCounters<Counter> {
   Counter progress_count;   // Advances at least every 50 ms while the shard's event loop runs.
   RequestMetrics requests;  // Of hosts for a controller shard, and of homes for a pool shard.
   WaitIndicator disk_wait;
-  // If not 0, a pool node that is down and may have the only intact copy of a block of this shard.
-  Counter intact_copy_node;
 
   // Pool shards: the fields of the log's durable SequenceNumber. Neither ever decreases.
   Counter log_start_version;

@@ -435,15 +435,4 @@ std::set<uint64_t> PromiseChecker::list_written_blocks(VolumeId volume_id) const
   return blocks;
 }
 
-std::vector<BlockAddress> PromiseChecker::list_blocks_in_flight() const {
-  std::vector<BlockAddress> blocks;
-  for (const RecordedOperation& operation : history_.get_operations()) {
-    if (!operation.is_modification() || operation.response_time != history::kNever) continue;
-    for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
-      blocks.push_back({operation.volume_id, block});
-    }
-  }
-  return blocks;
-}
-
 }  // namespace symblock::simulation

@@ -73,8 +73,6 @@ class PromiseChecker {
   void check_history();
   [[nodiscard]] const history::History& get_history() const { return history_; }
   [[nodiscard]] std::set<uint64_t> list_written_blocks(VolumeId volume_id) const;
-  // Returns the blocks of the writes and trims that have no response.
-  [[nodiscard]] std::vector<BlockAddress> list_blocks_in_flight() const;
   // Counts the flushes and FUA requests that have promised durability.
   [[nodiscard]] uint64_t get_durable_response_count() const { return durable_response_count_; }
 

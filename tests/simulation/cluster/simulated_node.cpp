@@ -327,22 +327,15 @@ void SimulatedNode::roll_back_storage(const StorageSnapshot& snapshot) {
   saved_map_ = snapshot.saved_map;
 }
 
-std::vector<BlockAddress> SimulatedNode::corrupt_random_block() {
+void SimulatedNode::corrupt_random_block() {
   Random& random = environment_.world.get_random();
   Disk& disk = random.draw_element(disks_);
   const std::vector<uint64_t> offsets = disk.list_allocated_offsets();
-  if (offsets.empty()) return {};
+  if (offsets.empty()) return;
   const uint64_t offset = random.draw_element(offsets);
   spdlog::info("corrupt offset {} of {}/{}", offset, get_name(), &disk - disks_.data());
-  std::vector<BlockAddress> addresses;
-  for (const uint64_t position : {offset, offset + kBlockSize - 1}) {
-    if (position < pool::kLogOffset) continue;
-    addresses.push_back(
-        read_slot_address(disk, position - (position - pool::kLogOffset) % pool::kSlotSize));
-  }
   disk.corrupt_block(offset);
   has_corrupt_blocks_ = true;
-  return addresses;
 }
 
 void SimulatedNode::corrupt_stored_block(const BlockAddress& address) {

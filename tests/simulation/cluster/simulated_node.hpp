@@ -50,8 +50,7 @@ class SimulatedNode {
 
   [[nodiscard]] StorageSnapshot take_storage_snapshot() const;
   // Flips a bit in one stored block of a pool node.
-  // Returns the addresses in the headers of the log slots that the disk block overlaps.
-  std::vector<BlockAddress> corrupt_random_block();
+  void corrupt_random_block();
   // Flips a bit in each version of the block at `address` that a pool node stores.
   void corrupt_stored_block(const BlockAddress& address);
   // Whether the storage has been erased or rolled back since `incarnation` of this node used it.

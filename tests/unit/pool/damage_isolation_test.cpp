@@ -15,7 +15,7 @@ class DamageIsolation : public PoolFixture {
  public:
   void make_block_unreadable(NodeId node, uint64_t block) {
     cluster->get_node(node).disk.get_options().unreadable_offset =
-        find_data_offsets(node, block).at(0);
+        find_data_offsets(node, block).back();
   }
 
   [[nodiscard]] bool run_scrub(NodeId node) {
@@ -109,7 +109,6 @@ TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedWhenTheOtherNodeR
   }
 }
 
-// Expected to fail: the extents that a scrub has skipped are only in memory.
 TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedAfterARestart) {
   write_blocks(kBlock, 1, 1);
   ASSERT_EQ(corrupt_data(1, kBlock), 1);
@@ -118,19 +117,46 @@ TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedAfterARestart) {
   ASSERT_TRUE(run_scrub(1));
   restart_all();
   run_for(2s);
-  const uint64_t repaired_count = get_metrics(1).pool_repaired_block_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repaired_count, 1), "repaired_count");
+  EXPECT_EQ(get_metrics(1).pool_repaired_block_count, 1);
 }
 
-// Expected to fail: the replay cannot tell whether that group is torn.
 TEST_F(DamageIsolation, NodeStartsWithAnUnreadableDataSectorInItsLastGroup) {
   write_blocks(kBlock, 5, 1);
   make_block_unreadable(1, kBlock + 2);
   cluster->cut_power(1);
   cluster->start_node(1);
   run_for(1s);
-  const bool has_open_error = cluster->get_node(1).open_error.has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_open_error), "has_open_error");
+  ASSERT_FALSE(cluster->get_node(1).open_error.has_value());
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  cluster->kill_node(2);
+  EXPECT_EQ(home->read_from(1, kBlock, 5).versions, BlockVersions(5, 1));
+}
+
+TEST_F(DamageIsolation, InterruptedWriteWithAnUnreadableSectorIsUndoneAfterAPowerFailure) {
+  for (const NodeId node : {1, 2}) {
+    start_cluster({});
+    write_blocks(kBlock, 5, 1);
+    ASSERT_EQ(home->write_to(node, {{TestHome::make_put(kBlock, 5, 2)}}).status, PoolStatus::kOk);
+    make_block_unreadable(node, kBlock + 2);
+    restart_all();
+    expect_versions(kBlock, BlockVersions(5, 1));
+  }
+}
+
+TEST_F(DamageIsolation, DamagedInterruptedWriteDoesNotReplaceTheIntactVersion) {
+  for (const std::string_view disabled_rule : {"pool.distrust_damaged_replica", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 2, 1);
+    ASSERT_EQ(home->write_to(2, {{TestHome::make_put(kBlock, 2, 2)}}).status, PoolStatus::kOk);
+    ASSERT_GT(corrupt_data(2, kBlock), 0);
+    home->take_over();
+    home->recover_all(kBlock);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    EXPECT_EQ(home->read_from(1, kBlock, 1).status,
+              disabled_rule.empty() ? PoolStatus::kOk : PoolStatus::kCorrupt);
+  }
+  expect_versions(kBlock, {1, 1});
 }
 
 TEST_F(DamageIsolation, InterruptedOverwriteKeepsTheOnlyIntactCopyThroughGarbageCollection) {
@@ -154,26 +180,23 @@ TEST_F(DamageIsolation, InterruptedTrimKeepsTheOnlyIntactCopyThroughARestart) {
   constexpr uint64_t kDamagedBlock = 240;  // Its segment has only blocks that the trim removes.
   for (const std::string_view disabled_rule : {"pool.find_overwritten_blocks", ""}) {
     test_hooks.disabled_rule = disabled_rule;
-    size_t lost_count = 0;
-    // The simulated disk ignores some hole punches.
-    for (uint64_t seed = 1; seed <= 4; ++seed) {
-      start_cluster({.seed = seed});
-      write_blocks(0, kBlocksPerExtent, 1);
-      write_blocks(kBlocksPerExtent, kBlocksPerExtent, 1);
-      ASSERT_EQ(home->write_to(2, {{TestHome::make_trim(0, kBlocksPerExtent, 2)}}).status,
-                PoolStatus::kOk);
-      ASSERT_TRUE(run_scrub(2));  // Ends with a checkpoint.
-      ASSERT_EQ(corrupt_data(1, kDamagedBlock), 1);
-      cluster->cut_power(2);
-      home->take_over();
-      cluster->get_world().get_network().set_isolated("pool-2", true);
-      cluster->start_node(2);
-      run_for(2s);
-      cluster->get_world().get_network().set_isolated("pool-2", false);
-      ASSERT_TRUE(cluster->wait_until_healthy());
-      lost_count += home->read_from(1, kDamagedBlock, 1).versions != BlockVersions{1};
-    }
-    EXPECT_EQ(lost_count == 0, disabled_rule.empty());
+    start_cluster({});
+    cluster->get_node(2).disk.get_options().is_deallocation_reliable = true;
+    write_blocks(0, kBlocksPerExtent, 1);
+    write_blocks(kBlocksPerExtent, kBlocksPerExtent, 1);
+    ASSERT_EQ(home->write_to(2, {{TestHome::make_trim(0, kBlocksPerExtent, 2)}}).status,
+              PoolStatus::kOk);
+    ASSERT_TRUE(run_scrub(2));  // Ends with a checkpoint.
+    ASSERT_EQ(corrupt_data(1, kDamagedBlock), 1);
+    cluster->cut_power(2);
+    home->take_over();
+    cluster->get_world().get_network().set_isolated("pool-2", true);
+    cluster->start_node(2);
+    run_for(2s);
+    cluster->get_world().get_network().set_isolated("pool-2", false);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    EXPECT_EQ(home->read_from(1, kDamagedBlock, 1).versions,
+              disabled_rule.empty() ? BlockVersions{1} : BlockVersions());
   }
 }
 
@@ -190,15 +213,45 @@ TEST_F(DamageIsolation, CollectionFreesASegmentWithAnUnreadableSector) {
   expect_versions(kBlock, BlockVersions(5, 1));
 }
 
-// Expected to fail: the extent is not rebuilt from the other replica.
 TEST_F(DamageIsolation, ExtentWithoutAnIntactIndexPageIsRebuilt) {
   write_blocks(kBlock, 40, 1);
   run_for(100ms);
   corrupt_index_pages(1);
   cluster->get_node(1).shard->start_scrub();
   run_for(5s);
-  const PoolStatus read_status = home->read_from(1, kBlock, 1).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_status, PoolStatus::kOk), "read_status");
+  EXPECT_EQ(home->read_from(1, kBlock, 40).versions, BlockVersions(40, 1));
+  overwrite_log();
+  EXPECT_EQ(test_hooks.probe_counts["pool.leaked_slot"], 0);
+  restart_all([&] { cluster->get_node(2).disk.erase(); });
+  expect_versions(kBlock, BlockVersions(40, 1));
+}
+
+TEST_F(DamageIsolation, ExtentWithWritesAfterItsLostPageIsRebuiltAfterAPowerFailure) {
+  for (const NodeId node : {1, 2}) {
+    start_cluster({});
+    write_blocks(kBlock, 40, 1);
+    run_for(100ms);
+    corrupt_index_pages(node);
+    write_blocks(kBlock, 1, 2);
+    ASSERT_EQ(home->write_record(TestHome::make_trim(kBlock + 1, 1, 3)), PoolStatus::kOk);
+    ASSERT_EQ(corrupt_data(3 - node, kBlock + 2), 1);  // The lost page names the only intact copy.
+    restart_all();
+    restart_all();
+    expect_versions(kBlock, {2, 0, 1, 1});
+  }
+}
+
+TEST_F(DamageIsolation, OnlyReplicaKeepsAnExtentWhosePageFails) {
+  write_blocks(kBlock, 40, 1);
+  run_for(100ms);
+  corrupt_index_pages(1);
+  cluster->kill_node(2);
+  cluster->get_node(2).disk.erase();
+  cluster->start_node(2);
+  run_for(5s);
+  corrupt_index_pages(1);  // Flips the bits back.
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  expect_versions(kBlock, BlockVersions(40, 1));
 }
 
 // Expected to fail: a metadata slot has one copy, so the replay cannot pass a damaged one.

@@ -12,8 +12,7 @@ bool SpacePlan::may_fit() const {
       claims, [](const SpaceClaim& claim) { return claim.account->may_grant(claim.space); });
 }
 
-SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range,
-                          uint32_t payload_block_count) {
+SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range, bool has_payload) {
   const ClusterMap& map = home.shard.get_map();
   SpacePlan plan;
   const auto get_claimed_space = [&claims = plan.claims](SpaceAccount* account) -> PoolSpace& {
@@ -31,12 +30,11 @@ SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range,
       }
     }
   };
-  for (SpaceAccount* account : home.space.get_accounts()) {
-    get_claimed_space(account).payload_block_count =
-        is_rule_enabled("reserve_payloads") ? payload_block_count : 0;
-  }
   for_each_replica([&](const RangePiece& piece, SpaceAccount* account) {
     get_claimed_space(account).data_block_count += piece.block_count;
+    if (has_payload && is_rule_enabled("reserve_payloads")) {
+      get_claimed_space(account).payload_block_count += piece.block_count;
+    }
   });
   for_each_replica([&](const RangePiece& piece, SpaceAccount* account) {
     if (account->requires_overwrite(get_claimed_space(account))) {

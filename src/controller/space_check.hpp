@@ -18,8 +18,9 @@ struct SpacePlan {
   std::set<uint64_t> overwrite_extents;
 };
 
-// Plans a write of `range`, whose payload of `payload_block_count` blocks `home` stores.
-SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range, uint32_t payload_block_count);
+// Plans a write of `range`. With `has_payload`, each slice first stores a second copy of its
+// blocks.
+SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range, bool has_payload);
 
 // Returns whether every block of `request`, which lies within the slice of `home`, is allocated.
 // While the result is kPending, the caller tries again after each event.

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "map/pool_replicas.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -281,7 +282,7 @@ TEST(Rollback, FinishedWriteInAnOldCacheReplacesNoFlushedData) {
     // The unwritten slice sends no version floor, so the pool's floor cannot reject the intent.
     scenario.split_slice();
     scenario.write(0);
-    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPartRequest));
+    FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kLockAndApply));
     const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
     scenario.wait_for_trap(trap);
     const auto [old, other] = snapshot_holders(scenario, kController);
@@ -297,7 +298,8 @@ TEST(Rollback, FinishedWriteInAnOldCacheReplacesNoFlushedData) {
     old.roll_back_storage();
     scenario.finish_scenario();
   };
-  run_scenario("pool.filter_distrusted_records", script, options);
+  run_with_both_write_kinds("pool.filter_distrusted_records",
+                            [&](std::string_view rule) { run_scenario(rule, script, options); });
 }
 
 // With the old cache's completion record and without its intent, the retry would be a duplicate.

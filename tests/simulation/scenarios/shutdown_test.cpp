@@ -10,6 +10,7 @@
 #include "map/resize_transitions.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/expected_failure.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -145,8 +146,8 @@ TEST(Shutdown, WriteThatSpansSlicesCompletesAfterThePowerOff) {
     write_to_caches(scenario);
     set_database_stopped(scenario, true);
     // The trap stays armed, so the second part never arrives.
-    const FrameTrap& part = scenario.add_trap(
-        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    const FrameTrap& part = scenario.add_trap(match_part_frames(
+        PartOperation::kLockAndApply, {}, scenario.get_home(kNextBlock).get_host()));
     scenario.submit(0, kWrite, kBlock, 2);
     scenario.wait_until("the part is trapped", [&] { return !part.held_streams.empty(); });
     scenario.get_host(0).kill();

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -59,8 +60,8 @@ TEST(SpaceReclamation, PayloadOfAnIntentThatWasLostWithTheCachesIsDeleted) {
         return !node.is_controller() && node.get_metrics().front().used_bytes != 0;
       });
     };
-    FrameTrap& trap = scenario.add_trap(
-        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    FrameTrap& trap = scenario.add_trap(match_part_frames(
+        PartOperation::kLockAndApply, {}, scenario.get_home(kNextBlock).get_host()));
     scenario.submit(0, kWrite, kBlock, 8);
     scenario.wait_for_trap(trap);
     scenario.run_for(3 * kShortDelay);

@@ -157,6 +157,18 @@ TEST_F(OpenVolumeTest, EvictedControllerThatStillAnswersHidesNoHandle) {
   EXPECT_FALSE(is_up("c3"));
 }
 
+TEST_F(OpenVolumeTest, ControllerThatOnlyHostsReachHidesNoHandle) {
+  open_volumes(1);
+  network.block("c3", simulation::MemoryDatabase::kHost);
+  for (const auto& [host, node] : nodes) {
+    if (host == "c3") continue;
+    network.block("c3", host);
+    network.block(host, "c3");
+  }
+  expect_handle_in_complete_pages();
+  EXPECT_FALSE(is_up("c3"));
+}
+
 TEST_F(OpenVolumeTest, ResetOfAConnectionHidesNoHandle) {
   open_volumes(1);
   for (const simulation::StreamInfo& stream : network.list_streams()) {

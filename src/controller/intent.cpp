@@ -484,10 +484,7 @@ bool Intent::delete_blocks() {
   if (!log_.has_space(0)) return false;
   const IntentId& id = value_.id;
   const auto delete_range = [&](uint32_t first_index, uint32_t block_count) {
-    log_.append_without_data({.volume_id = id.volume_id,
-                              .first_block = make_auxiliary_block(id.anchor_block, first_index),
-                              .block_count = block_count,
-                              .flags = kRecordDeletes});
+    locks_.append_deletion(id, make_auxiliary_block(id.anchor_block, first_index), block_count);
   };
   if (const uint32_t size = std::min(get_payload_size() - position_, kExtentSize); size != 0) {
     delete_range(kFirstPayloadIndex + position_ / kBlockSize, count_touched_blocks(0, size));

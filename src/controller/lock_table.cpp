@@ -135,17 +135,22 @@ void LockTable::append_unlock(LockValue lock) {
   erase_lock(locks_, lock.get_address());
   has_new_unlock_ = true;
   if (lock.has_staged_data()) {
-    log_.append_without_data(
-        {.volume_id = lock.intent.volume_id,
-         .first_block = make_auxiliary_block(lock.first_block, kFirstStagedIndex),
-         .block_count = lock.block_count,
-         .flags = kRecordDeletes});
+    append_deletion(lock.intent, make_auxiliary_block(lock.first_block, kFirstStagedIndex),
+                    lock.block_count);
   }
-  log_.append_without_data({.volume_id = lock.intent.volume_id,
-                            .first_block = lock.get_address().block_index,
-                            .block_count = 1,
-                            .flags = kRecordDeletes});
+  append_deletion(lock.intent, lock.get_address().block_index, 1);
   home_.schedule_run();
+}
+
+void LockTable::append_deletion(const IntentId& intent, uint64_t first_block,
+                                uint32_t block_count) {
+  // The lock of an orphaned payload has no session, and is newer than the payload.
+  const bool is_unstored =
+      intent.session_id != 0 && writer_.is_pool_unwritten_since(intent.map_version);
+  log_.append_without_data({.volume_id = intent.volume_id,
+                            .first_block = first_block,
+                            .block_count = block_count,
+                            .flags = kRecordDeletes | (is_unstored ? kRecordDeletesUnstored : 0)});
 }
 
 void LockTable::release_locks(const Request& request) {

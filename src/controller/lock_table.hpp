@@ -27,6 +27,8 @@ class LockTable {
   void append_staged_part(const Request& part);
   void append_lock(LockValue lock);
   void append_unlock(LockValue lock);
+  // Deletes auxiliary blocks of `intent`.
+  void append_deletion(const IntentId& intent, uint64_t first_block, uint32_t block_count);
   // Releases the locks of the request's intent in its range.
   void release_locks(const Request& request);
   void release_abandoned_locks(const std::set<VolumeId>& excluded_volumes);

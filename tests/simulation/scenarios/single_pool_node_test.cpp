@@ -89,7 +89,6 @@ TEST(SinglePoolNode, RestartedControllerBecomesAMirrorAgain) {
   expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
 }
 
-// Expected to fail: in a new epoch, the deletion of a lock or an intent needs two replicas.
 TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {
   const auto script = [](Scenario& scenario) {
     evict_node(scenario, scenario.get_replica(1));
@@ -102,7 +101,8 @@ TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {
   };
   ClusterOptions options = make_two_pool_options(3);
   options.shard_cache_size = size_t{16} << 20;
-  expect_known_failure(kReplyDescription, script, options);
+  run_scenario({}, script, options);
+  EXPECT_NE(run_script(script, options, 1, "delete_unstored_blocks"), "");
 }
 
 // Expected to fail: only a map change voids the shutdown markers that the pool node has requested.

@@ -83,6 +83,25 @@ Result<Superblock> choose_superblock(ByteSpan bytes, const Superblock& initial) 
   return *newest;
 }
 
+// An unreadable superblock counts as a damaged one, if the other has kPoolMagic.
+Task<int> read_superblocks(File& file, MutableByteSpan buffer) {
+  int last_error = 0;
+  bool has_superblock = false;
+  for (uint64_t offset = 0; offset < kLogOffset; offset += kBlockSize) {
+    const MutableByteSpan bytes = buffer.subspan(offset, kBlockSize);
+    int error = EIO;
+    for (int count = 0; count < kReadAttemptCount && error != 0; ++count) {
+      error = co_await read_bytes(file, offset, bytes);
+    }
+    if (error != 0) {
+      last_error = error;
+      std::ranges::fill(bytes, std::byte{0});
+    }
+    has_superblock |= load_value<Superblock>(bytes.data()).magic == kPoolMagic;
+  }
+  co_return has_superblock ? 0 : last_error;
+}
+
 class LogReplay {
  public:
   LogReplay(File& file, SegmentTable& segments, PoolIndex& index, OpenedLog& log,
@@ -244,6 +263,9 @@ Task<Result<OpenedLog>> open_log(File& file, Superblock initial, SegmentTable& s
                                  PoolIndex& index) {
   const AlignedBuffer buffer(kLogOffset);
   int error = co_await read_bytes(file, 0, buffer.get_bytes());
+  if (error != 0 && is_rule_enabled("pool.read_single_slots")) {
+    error = co_await read_superblocks(file, buffer.get_bytes());
+  }
   if (error != 0) co_return make_io_error(error);
   const Result<Superblock> superblock = choose_superblock(buffer.get_bytes(), initial);
   if (!superblock) co_return tl::unexpected(superblock.error());

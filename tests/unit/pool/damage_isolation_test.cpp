@@ -93,6 +93,20 @@ TEST_F(DamageIsolation, NodeStartsWithAnUnreadableDataSector) {
   expect_versions(kBlock, BlockVersions(10, 1));
 }
 
+TEST_F(DamageIsolation, NodeStartsWithAnUnreadableSuperblock) {
+  for (const std::string_view disabled_rule : {"pool.read_single_slots", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 1, 1);
+    cluster->get_node(1).disk.get_options().unreadable_offset = 0;
+    cluster->start_node(1);
+    run_for(1s);
+    EXPECT_EQ(cluster->get_node(1).open_error.has_value(), !disabled_rule.empty());
+  }
+  restart_all([&] { cluster->get_node(2).disk.erase(); });
+  expect_versions(kBlock, {1});
+}
+
 TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedWhenTheOtherNodeReturns) {
   for (const std::string_view disabled_rule : {"pool.retry_skipped_extents", ""}) {
     test_hooks.disabled_rule = disabled_rule;
@@ -252,6 +266,23 @@ TEST_F(DamageIsolation, OnlyReplicaKeepsAnExtentWhosePageFails) {
   corrupt_index_pages(1);  // Flips the bits back.
   ASSERT_TRUE(cluster->wait_until_healthy());
   expect_versions(kBlock, BlockVersions(40, 1));
+}
+
+// Expected to fail: hosts may have seen a write that only the lost page has.
+TEST_F(DamageIsolation, LostPageOfAReplicaThatHasServedAloneIsRebuilt) {
+  write_blocks(kBlock, 40, 1);
+  ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+  cluster->kill_node(2);
+  cluster->evict(2);
+  run_for(100ms);
+  home->take_over();
+  home->wait_for_reply(home->send_recover(1, kBlock));
+  run_for(100ms);
+  corrupt_index_pages(1);
+  cluster->start_node(2);
+  run_for(5s);
+  const bool is_healthy = cluster->is_healthy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
 }
 
 // Expected to fail: a metadata slot has one copy, so the replay cannot pass a damaged one.

@@ -70,6 +70,7 @@ class ControlLoop::Implementation final : private MessageHandler {
         [this, callback = std::move(callback)] { recorder_.store_final_record(callback); });
   }
   [[nodiscard]] NodeMetrics read_metrics() const { return collector_.read_metrics(); }
+  void request_peer_reads() { send_database_read_requests(context_); }
 
  private:
   [[nodiscard]] bool is_running() const { return timer_ != nullptr; }
@@ -192,6 +193,9 @@ class ControlLoop::Implementation final : private MessageHandler {
       case MessageType::kDestageReply:
         return handle_encoded<DestageReply>(
             message, [&](const DestageReply& body) { destage_.handle_reply(peer, body); });
+      case MessageType::kDatabaseReadRequest:
+        context_.proposer.request_read();
+        return true;
       case MessageType::kScrubRequest:
         if (context_.hooks.start_scrub) context_.hooks.start_scrub();
         return true;
@@ -265,6 +269,8 @@ void ControlLoop::shut_down(std::function<void()> callback) {
 }
 
 NodeMetrics ControlLoop::read_metrics() const { return implementation_->read_metrics(); }
+
+void ControlLoop::request_peer_reads() { implementation_->request_peer_reads(); }
 
 template <typename Method, typename... Arguments>
 void ControlLoop::post_call(Method method, Arguments... arguments) {

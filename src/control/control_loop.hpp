@@ -67,6 +67,8 @@ class ControlLoop final : public ControlPort {
   void shut_down(std::function<void()> callback);
   // Call it on the loop's thread.
   [[nodiscard]] NodeMetrics read_metrics() const;
+  // Asks some other nodes to read the database now. Call it on the loop's thread.
+  void request_peer_reads();
 
   void propose(Transition transition) override;
   void propose_urgently(Transition transition) override;

@@ -81,7 +81,8 @@ Result<std::vector<std::string>> fetch_maps(const ClusterConfig& config,
       });
       if (!result) {
         result.error().message +=
-            "; to discard one history, stop its nodes and delete the file 'map' in their data_dir";
+            "; to discard one history, stop its nodes and delete the file 'map' in their data_dir, "
+            "and any 'map-log'";
       }
     }
     if (!result) {

@@ -28,6 +28,10 @@ def mark_known_issue(reason, strict=True):
     return pytest.mark.xfail(reason=reason, strict=strict, raises=pytest.fail.Exception)
 
 
+def block_file_creation(path):
+    wait_until(lambda: subprocess.run(["mkdir", path]).returncode == 0, f"{path} to be unused")
+
+
 def can_create_volumes(cluster, *names):
     return cluster.run_command("volume", "create", *names, "--size", MIB,
                                expected_status=None).returncode == 0
@@ -85,14 +89,19 @@ def test_a_reverted_member_forms_no_quorum_with_a_lagging_one(start_cluster, scr
     wait_until(is_waiting, "etcd-2 to wait for etcd-1")
 
 
-@mark_known_issue("nodes store the map up to 250 ms after they use it", strict=False)
-def test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes(cluster):
+@pytest.mark.parametrize("can_controllers_store", [True, False])
+def test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes(cluster,
+                                                                           can_controllers_store):
     names = cluster.get_node_names("controller") + cluster.get_node_names("pool")
     processes = [cluster.find_process(name) for name in names]
     cluster.create_volume("stored", MIB)
     for name in names:
         path = cluster.directory / name / "map"
         wait_until(lambda: path.exists() and b"stored" in path.read_bytes(), f"the map of {name}")
+    if not can_controllers_store:
+        for name in cluster.get_node_names("controller"):
+            for file_name in (".map.tmp", ".map-log.tmp"):
+                block_file_creation(cluster.directory / name / file_name)
     for volume_name in ("previous", "last"):
         cluster.create_volume(volume_name, MIB)
     for process in processes:

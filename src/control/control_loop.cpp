@@ -13,6 +13,7 @@
 #include "control/metrics_collector.hpp"
 #include "control/node_shutdown.hpp"
 #include "control/peer_monitor.hpp"
+#include "control/peer_reads.hpp"
 #include "control/report_forwarder.hpp"
 #include "control/slow_node_monitor.hpp"
 #include "map/map_check.hpp"
@@ -70,7 +71,7 @@ class ControlLoop::Implementation final : private MessageHandler {
         [this, callback = std::move(callback)] { recorder_.store_final_record(callback); });
   }
   [[nodiscard]] NodeMetrics read_metrics() const { return collector_.read_metrics(); }
-  void request_peer_reads() { send_database_read_requests(context_); }
+  void request_peer_reads() { peer_reads_.send_requests(); }
 
  private:
   [[nodiscard]] bool is_running() const { return timer_ != nullptr; }
@@ -97,6 +98,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     if (context_.get_map() != nullptr) {
       admin_service_.answer_requests();
       announce_map();
+      peer_reads_.answer_requests();
     }
     context_.proposer.run_due_requests();
   }
@@ -146,6 +148,11 @@ class ControlLoop::Implementation final : private MessageHandler {
         barrier_relay_.handle_message(channel, std::move(body));
       });
     }
+    if (message.type == MessageType::kDatabaseReadRequest &&
+        channel.get_peer().credential.role == CredentialRole::kNode) {
+      peer_reads_.handle_request(channel);
+      return true;
+    }
     return channel.get_peer().kind == PeerKind::kNode && handle_node_message(channel, message);
   }
 
@@ -193,9 +200,6 @@ class ControlLoop::Implementation final : private MessageHandler {
       case MessageType::kDestageReply:
         return handle_encoded<DestageReply>(
             message, [&](const DestageReply& body) { destage_.handle_reply(peer, body); });
-      case MessageType::kDatabaseReadRequest:
-        context_.proposer.request_read();
-        return true;
       case MessageType::kScrubRequest:
         if (context_.hooks.start_scrub) context_.hooks.start_scrub();
         return true;
@@ -243,6 +247,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   NodeShutdown shutdown_{context_, maintainer_, destage_};
   AdminService admin_service_{context_, maintainer_, collector_};
   BarrierRelay barrier_relay_{context_};
+  PeerReads peer_reads_{context_};
   MapVersion announced_version_ = 0;
   MapVersion announced_commit_version_ = 0;
   MapVersion saved_version_ = 0;

@@ -8,7 +8,6 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMinGroupSize = 16;
-constexpr size_t kDatabaseReaderCount = 4;
 
 }  // namespace
 
@@ -48,21 +47,6 @@ void send_map_announcements(ControlContext& context, bool is_proposer) {
   for (const auto& [id, node] : *map.nodes) {
     Channel* channel = node.is_up && self != 0 ? nullptr : context.find_channel(id);
     if (channel != nullptr) context.messenger.announce_map(*channel);
-  }
-}
-
-void send_database_read_requests(ControlContext& context) {
-  if (context.get_map() == nullptr) return;
-  size_t request_count = 0;
-  for (const bool is_local : {false, true}) {
-    for (const auto& [id, node] : *context.get_map()->nodes) {
-      Channel* channel = node.is_up ? context.find_channel(id) : nullptr;
-      if (channel == nullptr || (node.failure_domain == context.node.failure_domain) != is_local) {
-        continue;
-      }
-      channel->append_frame(MessageType::kDatabaseReadRequest, 0);
-      if (++request_count == kDatabaseReaderCount) return;
-    }
   }
 }
 

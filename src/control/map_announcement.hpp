@@ -14,8 +14,4 @@ std::vector<NodeId> list_announcement_targets(const ClusterMap& map, NodeId self
 // Announces the adopted map. `is_proposer` is whether this node has committed a new version.
 void send_map_announcements(ControlContext& context, bool is_proposer);
 
-// Makes a few connected nodes, preferably of other failure domains, read the database. They then
-// distribute a version that this node cannot adopt yet.
-void send_database_read_requests(ControlContext& context);
-
 }  // namespace symblock

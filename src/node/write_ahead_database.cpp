@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(500);
 constexpr Duration kPeerReadDelay = std::chrono::milliseconds(10);
+constexpr Duration kPeerReadInterval = std::chrono::milliseconds(100);
 // Takeovers continue if no node can store the map. This exceeds the interval of the peers' own
 // reads.
 constexpr Duration kStorageTimeout = std::chrono::milliseconds(1500);
@@ -74,7 +75,7 @@ void WriteAheadDatabase::deliver_due_results() {
   std::erase_if(pending_results_, [&](PendingResult& result) {
     if (result.version > std::max(writer_.get_stored_version(), store_.get_version())) {
       result.wait_time += kPollInterval;
-      if (result.wait_time == kPeerReadDelay) request_peer_reads_();
+      if (result.wait_time % kPeerReadInterval == kPeerReadDelay) request_peer_reads_();
       if (result.wait_time < kStorageTimeout) return false;
       spdlog::warn("using map version {}, although no node is known to have stored it",
                    result.version);

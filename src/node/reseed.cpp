@@ -192,6 +192,14 @@ Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& 
   return {};
 }
 
+MapVersion fetch_newest_node_version(const ClusterConfig& config) {
+  MapStore store;
+  if (const auto result = collect_maps(config, store); !result) {
+    spdlog::warn("{}", result.error().message);
+  }
+  return store.get_version();
+}
+
 Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignores_unreachable) {
   MapStore store;
   auto unreachable_nodes = collect_maps(config, store);

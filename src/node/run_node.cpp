@@ -16,6 +16,7 @@
 #include "controller/controller_shard.hpp"
 #include "controller/copy_worker.hpp"
 #include "etcd/etcd_member.hpp"
+#include "etcd/member_watchdog.hpp"
 #include "node/cache_image.hpp"
 #include "node/cache_mapping.hpp"
 #include "node/cache_owner.hpp"
@@ -206,8 +207,10 @@ Result<void> execute_etcd(const ClusterConfig& config, const EtcdConfig& member,
   const auto lock = lock_data_directory(member.data_directory);
   if (!lock) return tl::unexpected(lock.error());
   auto command = prepare_etcd_member(config, member, is_bootstrap,
-                                     std::bind_front(restore_member_history, std::cref(config)));
+                                     std::bind_front(restore_member_history, std::cref(config)),
+                                     std::bind_front(fetch_newest_node_version, std::cref(config)));
   if (!command) return tl::unexpected(command.error());
+  if (auto started = start_member_watchdog(config, member); !started) return started;
   SYMBLOCK_CHECK(fcntl(lock->get(), F_SETFD, 0) == 0);
   return execute_etcd_command(std::move(*command));
 }

@@ -1,4 +1,4 @@
-"""Known ways in which etcd stays unusable or loses a change.
+"""Faults after which etcd could stay unusable or lose a change.
 
 Only pytest.fail counts as the expected failure, so an error in the setup fails the test.
 """
@@ -37,7 +37,6 @@ def can_create_volumes(cluster, *names):
                                expected_status=None).returncode == 0
 
 
-@mark_known_issue("each start gives a member a new ID, and the quorum refuses the copies' IDs")
 def test_two_members_return_with_copies_from_before_their_restarts(start_cluster,
                                                                    scratch_directory):
     cluster = start_cluster(etcd_members=3)
@@ -74,7 +73,6 @@ def test_a_member_fails_while_another_joins(start_cluster):
         pytest.fail("etcd has no quorum, although two of three members were started")
 
 
-@mark_known_issue("a reverted snapshot of a block device is not recognized")
 def test_a_reverted_member_forms_no_quorum_with_a_lagging_one(start_cluster, scratch_directory):
     cluster = start_cluster(etcd_members=3)
     roll_back_second_member(cluster, scratch_directory, restore_without_evidence)
@@ -116,6 +114,19 @@ def test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes(clust
         pytest.fail("the last volume is lost")
 
 
+def test_a_node_that_cannot_store_the_map_joins_and_changes_it_through_its_peers(cluster):
+    cluster.kill_nodes("controller-1")
+    for file_name in (".map.tmp", ".map-log.tmp"):
+        (cluster.directory / "controller-1" / file_name).unlink(missing_ok=True)
+        block_file_creation(cluster.directory / "controller-1" / file_name)
+    cluster.start()
+    cluster.kill_nodes("controller-2", "controller-3")
+    cluster.create_volume("disk", MIB)
+    log = Path(cluster.get_node("controller-1").log_path).read_text()
+    assert "cannot store the map" in log
+    assert "no node is known to have stored it" not in log
+
+
 def create_volumes_without_large_packets(cluster):
     """The leader's large packets are lost, on the followers' connections and on its own."""
     members = read_etcd_members(cluster.directory)
@@ -127,8 +138,6 @@ def create_volumes_without_large_packets(cluster):
     return can_create_volumes(cluster, *(f"v{secrets.token_hex(24)}" for _ in range(256)))
 
 
-# An unrelated election may end the fault.
-@mark_known_issue("a leader whose heartbeats arrive stays the leader", strict=False)
 def test_a_leader_that_loses_its_large_packets_is_replaced(tmp_path):
     result = subprocess.run(
         ["unshare", "--map-root-user", "--net", sys.executable, __file__, tmp_path],

@@ -5,8 +5,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from harness import Cluster, ClusterOptions, wait_until
 from harness.cluster import has_exited
 from harness.etcd import read_etcd_members, wait_for_etcd_member

@@ -202,7 +202,7 @@ Result<void> serve_agent(
 
 Result<void> execute_etcd(const ClusterConfig& config, const EtcdConfig& member,
                           bool is_bootstrap) {
-  configure_logging(member.name);
+  if (auto initialized = initialize_etcd_process(member.name); !initialized) return initialized;
   // etcd inherits the lock, which keeps a second start from replacing a running member.
   const auto lock = lock_data_directory(member.data_directory);
   if (!lock) return tl::unexpected(lock.error());

@@ -257,6 +257,12 @@ bool Intent::store_payload() {
 bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phase) {
   if (attempt_) {
     const ShardContext& context = home_.shard;
+    // A write waits for pool space in its host, because its lock would block reads.
+    if (operation == PartOperation::kCheckSpace && attempt_->status == IoStatus::kRetry &&
+        is_rule_enabled("return_deferred_intent")) {
+      refuse_request(IoStatus::kRetry);
+      return true;
+    }
     if (operation == PartOperation::kReadPayload && attempt_->status == IoStatus::kDataLost) {
       if (attempt_->length > kBlockSize) {
         single_block_read_end_ = position_ + attempt_->length;

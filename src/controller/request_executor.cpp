@@ -425,13 +425,17 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
 std::optional<RequestExecutor::Outcome> RequestExecutor::check_overwrite(Request& request) {
   const SpaceVerdict verdict = check_pool_space(home_, request);
   if (verdict == SpaceVerdict::kPending) return Outcome::kNeedsEvent;
+  // It waits in its host, where it holds no lock, reservation or share of a connection.
+  if (verdict == SpaceVerdict::kDeferred) return finish_request(request, IoStatus::kRetry);
   if (verdict == SpaceVerdict::kNoSpace) return finish_request(request, IoStatus::kNoSpace);
   return std::nullopt;
 }
 
 std::optional<RequestExecutor::Outcome> RequestExecutor::reserve_space(Request& request,
                                                                        const SpacePlan& plan) {
-  if (!plan.may_fit()) return finish_request(request, IoStatus::kNoSpace);
+  if (const IoStatus status = plan.check_claims(); status != IoStatus::kOk) {
+    return finish_request(request, status);
+  }
   if (!reservation_ || reservation_->get_claims() != plan.claims) {
     reservation_ = nullptr;  // The new one must not queue behind it.
     reservation_ = std::make_unique<SpaceReservation>(home_.shard.space_ledger, plan.claims);

@@ -10,8 +10,9 @@
 namespace symblock {
 
 struct SpacePlan {
-  // Whether the pool shards can grant the claims, once other writes have released theirs.
-  [[nodiscard]] bool may_fit() const;
+  // Returns kOk if the pool shards can grant the claims once other writes have released theirs,
+  // kRetry if they may once a fault has ended, and otherwise kNoSpace.
+  [[nodiscard]] IoStatus check_claims() const;
 
   SpaceClaims claims;
   // A replica of these extents has no space for the write's blocks, so all must be allocated.

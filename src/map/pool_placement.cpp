@@ -208,7 +208,10 @@ Transition make_replica_transition(
 }  // namespace
 
 void evict_pool_replicas(MapEditor& editor, NodeId node) {
-  const std::vector<size_t> indexes = list_base_indexes(editor.get_map(), node);
+  evict_pool_replicas(editor, node, list_base_indexes(editor.get_map(), node));
+}
+
+void evict_pool_replicas(MapEditor& editor, NodeId node, const std::vector<size_t>& indexes) {
   for (const size_t index : indexes) evict_replica(editor, index, node);
   add_missing_replicas(editor, indexes);
 }

@@ -11,6 +11,8 @@ namespace symblock {
 
 // Call after marking `node` down. Its replicas become retained, and replacements are named.
 void evict_pool_replicas(MapEditor& editor, NodeId node);
+// The same for the replicas of `node` in the base slices `indexes`. The node may be up.
+void evict_pool_replicas(MapEditor& editor, NodeId node, const std::vector<size_t>& indexes);
 
 // Call after marking `node` up; a new incarnation is evicted first. Its retained replicas catch up,
 // unless `is_storage_new`, in which case they are dropped as destroyed.

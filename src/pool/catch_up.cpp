@@ -1,6 +1,7 @@
 #include "pool/catch_up.hpp"
 
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/shutdown_transitions.hpp"
 
 namespace symblock::pool {
@@ -151,6 +152,11 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
                                           *context_.find_own_replica(base_index))) {
     record_probe("pool.rebuild_postponed");
     co_return PoolStatus::kStale;
+  }
+  // Hosts' writes would wait for the full file system again.
+  if (is_retained && count_active_replicas(context_.get_base(base_index)) >= kPoolReplicaCount &&
+      is_drained_as_full(context_.get_map().find_node(context_.get_shard_id().node))) {
+    co_return PoolStatus::kUnavailable;
   }
   // Writes wait for this replica, and the whole copy may not fit. It has nothing to revert, since
   // no home has loaded the base slice without it: that would have set the mark of a sole replica.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <cstring>
 
 #include "base/checksum.hpp"
@@ -356,6 +357,7 @@ Task<> LogWriter::apply_group(const LogPosition& end) {
 void LogWriter::abandon_groups(int error) {
   record_probe("pool.commit_failed");
   ++failure_count_;
+  if (error == ENOSPC) ++no_space_count_;
   if (std::exchange(error_, error) == 0) {
     spdlog::error("cannot write the pool log at offset {}: {}",
                   get_slot_offset(durable_position_.next_slot), std::strerror(error));

@@ -85,6 +85,8 @@ class LogWriter {
     return !open_group_.has_erasure && !sealed_group_.has_erasure && !is_applying_;
   }
   [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
+  // The failures with ENOSPC.
+  [[nodiscard]] uint64_t get_no_space_count() const { return no_space_count_; }
   // The errno value with which writes are failing, or 0.
   [[nodiscard]] int get_error() const { return error_; }
 
@@ -174,6 +176,7 @@ class LogWriter {
   uint64_t durable_start_version_ = 0;
 
   uint64_t failure_count_ = 0;
+  uint64_t no_space_count_ = 0;
   int error_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "pool/pool_shard.hpp"
 
 #include "pool/extent_listing.hpp"
+#include "pool/file_system_monitor.hpp"
 #include "pool/home_requests.hpp"
 #include "pool/overwrite_confirmer.hpp"
 #include "pool/replica_source.hpp"
@@ -134,6 +135,7 @@ class PoolShard::Implementation final : public MessageHandler {
         store_.get_index().get_cache().get_block_count_changes());
     context_.reservations.handle_tick();
     context_.space_reporter.handle_tick();
+    file_system_monitor_.handle_tick();
     peers_.handle_tick();
     catch_up_.handle_tick();
     scrubber_.handle_tick();
@@ -163,6 +165,7 @@ class PoolShard::Implementation final : public MessageHandler {
   pool::PoolStore store_;
   Messenger messenger_;
   pool::ShardContext context_;
+  pool::FileSystemMonitor file_system_monitor_{context_};
   pool::PeerLinks peers_{context_};
   pool::PullResources pull_resources_{context_, peers_};
   pool::CatchUp catch_up_{pull_resources_};

@@ -23,6 +23,7 @@ constexpr uint64_t kDestagePercent = 85;
 constexpr uint64_t kReservablePercent = 89;
 constexpr uint64_t kUrgentPercent = 90;
 constexpr uint64_t kOverwrittenPercent = 92;
+constexpr uint64_t kPromisedPercent = 93;
 constexpr uint64_t kMinFreePercent = 2;
 constexpr uint32_t kMaxVictimPercent = 94;
 
@@ -274,6 +275,12 @@ bool PoolStore::can_grow(uint64_t block_count, bool is_urgent) const {
   return (totals.block_count + block_count) * 100 <= usable_count * kUrgentPercent &&
          (is_urgent ||
           (totals.data_block_count + block_count) * 100 <= usable_count * kDestagePercent);
+}
+
+bool PoolStore::can_store_promised_blocks(uint64_t block_count) const {
+  const ExtentTotals& totals = index_.get_cache().get_totals();
+  return (totals.block_count + block_count) * 100 <=
+         get_usable_slot_count(totals.pageable_count) * kPromisedPercent;
 }
 
 bool PoolStore::is_almost_full() const { return is_usage_above(kAlmostFullPercent); }

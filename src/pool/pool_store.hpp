@@ -56,6 +56,8 @@ class PoolStore {
   // Whether the number of live blocks may grow by `block_count`. Urgent writes and auxiliary blocks
   // have a reserve.
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
+  // The limit beside partial replicas, which may take all that can_grow allows.
+  [[nodiscard]] bool can_store_promised_blocks(uint64_t block_count) const;
   [[nodiscard]] bool is_almost_full() const;
   // Whether hosts may only overwrite.
   [[nodiscard]] bool is_full() const;

@@ -94,7 +94,11 @@ Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareReque
   if (is_rule_enabled("pool.compare_barrier")) {
     const PoolStatus status =
         co_await context.synchronize_replica(request.base_index, origin.map_version);
-    if (status != PoolStatus::kOk) {
+    // After ENOSPC too, each accepted write is applied or has failed.
+    const bool is_full = status == PoolStatus::kNoSpace &&
+                         context.find_stored_replica(request.base_index) != nullptr &&
+                         is_rule_enabled("pool.compare_on_full_file_system");
+    if (status != PoolStatus::kOk && !is_full) {
       context.send_reply(origin, status);
       co_return;
     }

@@ -151,7 +151,8 @@ def test_unequal_disks_store_nine_tenths_of_the_reported_capacity(define_cluster
     cluster.create_volume("disk", "16G")
     disk = open_disk(cluster, "disk")
     # Partly written extents are more numerous, so the hash spreads them evenly in every run.
-    payload = os.urandom(MIB // 4)
+    # With 33 blocks each, they need all the index pages that usable_bytes subtracts.
+    payload = os.urandom(33 * BLOCK_SIZE)
     for extent in range(usable_bytes * 9 // 10 // len(payload)):
         disk.write(payload, extent * MIB)
     disk.handle.flush()

@@ -49,6 +49,9 @@ TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
 
 TEST(ExactlyOnce, WriteThatFailedForLackOfSpaceIsNotAppliedLater) {
   const auto script = [](Scenario& scenario) {
+    // Otherwise that node would replace the full one.
+    scenario.run_admin_request({.operation = AdminOperation::kDrainNode,
+                                .name = scenario.get_spare_node(NodeRole::kPool).get_name()});
     scenario.write(1);
     DiskOptions& disk = scenario.get_replica(0).get_disks().front().get_options();
     disk = {.write_error_probability = 1, .error_code = ENOSPC};

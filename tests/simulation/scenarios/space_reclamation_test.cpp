@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "map/pool_replicas.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -74,7 +75,6 @@ TEST(SpaceReclamation, PayloadOfAnIntentThatWasLostWithTheCachesIsDeleted) {
   run_scenario("delete_orphaned_payloads", script, options, RuleKind::kLiveness);
 }
 
-// Expected to fail: the node keeps its replicas, although the other nodes have space.
 TEST(SpaceReclamation, FlushSucceedsWhileOneFileSystemIsFull) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);
@@ -82,8 +82,57 @@ TEST(SpaceReclamation, FlushSucceedsWhileOneFileSystemIsFull) {
                                                                  .error_code = ENOSPC};
     scenario.flush(0);
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_scenario_options(), 1), ""),
-                          "errno 28");
+  EXPECT_EQ(run_script(script, make_scenario_options(), 1), "");
+}
+
+constexpr DiskOptions kFullFileSystem{.write_error_probability = 1, .error_code = ENOSPC};
+
+TEST(SpaceReclamation, LastReplicaOnAFullFileSystemServesReadsAndRebuilds) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 4;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.empty_caches();
+    SimulatedNode& full_node = scenario.get_replica(0);
+    SimulatedNode& destroyed_node = scenario.get_replica(1);
+    const auto is_draining = [&] {
+      return scenario.get_map()->find_node(full_node.get_name())->is_draining;
+    };
+    full_node.get_disks().front().get_options() = kFullFileSystem;
+    scenario.destroy_node(destroyed_node);
+    scenario.wait_for_eviction(destroyed_node);
+    scenario.read(1);
+    scenario.wait_for(scenario.submit_fua_write(0, kBlock - 1));
+    Scenario::require(is_draining(), "that the full node is draining");
+    full_node.get_disks().front().get_options() = {};
+    scenario.wait_until("the node is resumed", std::not_fn(is_draining));
+    scenario.finish_scenario();
+  };
+  run_scenario("pool.compare_on_full_file_system", script, options, RuleKind::kLiveness);
+}
+
+TEST(SpaceReclamation, ReplicasStayInSyncWhileEveryFileSystemIsFull) {
+  ClusterOptions options = make_scenario_options();
+  options.may_fill_file_system = true;
+  const auto script = [](Scenario& scenario) {
+    const auto set_disk_options = [&](const DiskOptions& disk_options) {
+      for (SimulatedNode& node : scenario.get_nodes()) {
+        if (!node.is_controller()) node.get_disks().front().get_options() = disk_options;
+      }
+    };
+    scenario.write(0);
+    set_disk_options(kFullFileSystem);
+    scenario.wait_for(scenario.submit_flush(0), ENOSPC);
+    scenario.run_for(2s);
+    for (const auto& base : scenario.get_map()->base_slices) {
+      Scenario::require(count_pool_replicas(*base, ReplicaState::kInSync) == 2, "two replicas");
+    }
+    scenario.read(1, kNextBlock);
+    set_disk_options({});
+    scenario.run_for(kFailureTimeout);
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, options);
 }
 
 // Expected to fail: a recovering slice serves nothing until it is destaged. The disabled rule

@@ -41,21 +41,23 @@ void SurplusReplicas::handle_tick() {
   lower_weight_if_blocked();
 }
 
-bool SurplusReplicas::is_rebuild_blocked() const {
-  const uint64_t reserved_count = context_.reservations.count_reserved_data_blocks();
-  if (context_.store.can_grow(uint64_t{2} * kBlocksPerExtent + reserved_count, false) ||
+bool SurplusReplicas::is_copy_blocked() const {
+  if (!context_.store.is_almost_full() ||
       static_cast<double>(partial_indexes_.size() + complete_indexes_.size()) > balanced_count_) {
     return false;
   }
   const ClusterMap& map = context_.get_map();
-  const auto is_only_replacement = [this](uint32_t index) {
+  // Unlike the replacement of a replica that may return.
+  const auto is_permanent_copy = [this](uint32_t index) {
     const BaseSlice& base = context_.get_base(index);
     const PoolReplica* own = context_.find_own_replica(index);
     return own != nullptr && is_active(*own) &&
-           std::ranges::count_if(base.pool_replicas, std::not_fn(is_partial)) == 1;
+           std::ranges::all_of(base.pool_replicas, [](const PoolReplica& replica) {
+             return is_active(replica) || is_partial(replica);
+           });
   };
   return check_drain_targets(map, *map.find_node(context_.get_shard_id().node)) &&
-         std::ranges::any_of(partial_indexes_, is_only_replacement);
+         std::ranges::any_of(partial_indexes_, is_permanent_copy);
 }
 
 // The planner counts replicas, and this shard's may be larger than the mean.
@@ -63,8 +65,8 @@ void SurplusReplicas::lower_weight_if_blocked() {
   const Timestamp now = context_.scheduler.get_time();
   if (!context_.is_serving || now < next_check_time_) return;
   next_check_time_ = now + kCheckIntervalFactor * context_.options.failure_timeout;
-  const bool is_blocked = is_rebuild_blocked() && is_rule_enabled("pool.lower_weight");
-  if (!std::exchange(was_rebuild_blocked_, is_blocked) || !is_blocked) return;
+  const bool is_blocked = is_copy_blocked() && is_rule_enabled("pool.lower_weight");
+  if (!std::exchange(was_copy_blocked_, is_blocked) || !is_blocked) return;
   const Node& node = *context_.get_map().find_node(context_.get_shard_id().node);
   const uint64_t capacity = node.shard_capacity * kWeightStepPercent / 100;
   if (capacity * 100 < context_.metrics.capacity_bytes * kMinWeightPercent) return;

@@ -27,8 +27,8 @@ class SurplusReplicas {
   }
 
  private:
-  // Whether a rebuild lacks space here, and balancing has no reason to move it to another node.
-  [[nodiscard]] bool is_rebuild_blocked() const;
+  // Whether a rebuild or a move lacks space here, and balancing has no reason to reassign it.
+  [[nodiscard]] bool is_copy_blocked() const;
   void lower_weight_if_blocked();
 
   ShardContext& context_;
@@ -38,7 +38,7 @@ class SurplusReplicas {
   double balanced_count_ = 0;
   double permanent_share_ = 1;
   Timestamp next_check_time_{};
-  bool was_rebuild_blocked_ = false;
+  bool was_copy_blocked_ = false;
 };
 
 }  // namespace symblock::pool

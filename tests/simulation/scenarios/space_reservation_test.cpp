@@ -352,16 +352,23 @@ TEST(SpaceReservation, WriteAcrossSlicesThatWaitsForSpaceDelaysNoRead) {
   expect_need_for_rule("return_deferred_intent", script, make_three_node_options());
 }
 
-TEST(SpaceReservation, RebuildMovesReplicasThatExceedTheNewDisk) {
+TEST(SpaceReservation, BalancingDoesNotFillANewDisk) {
   ClusterOptions options = make_three_node_options();
   options.control.base_slice_count = 256;
   const auto script = [](Scenario& scenario) {
     // The empty replicas are rebuilt first, which leaves the largest ones for the new disk.
-    fill_to_percent(scenario, 130);
+    fill_to_percent(scenario, 126);
     scenario.flush(0);
     scenario.destroy_node(scenario.get_replica(0));
     scenario.run_for(2s);
-    scenario.finish_scenario();
+    scenario.end_faults();
+    scenario.run_for(10s);
+    for (const auto& base : scenario.get_map()->base_slices) {
+      Scenario::require(are_all_replicas_in_sync(*base), "that every move has ended");
+    }
+    for (const SimulatedNode& node : scenario.get_nodes()) {
+      Scenario::require(node.get_metrics().front().pool_full_shard_count == 0, "no full shard");
+    }
   };
   expect_need_for_rule("pool.lower_weight", script, options);
 }

@@ -71,7 +71,7 @@ def main() -> int:
         load.wait_for_traffic()
         windows = measure_phases(cluster)
         load.interrupt()
-        result = load.collect_result(allows_errors=False)
+        result = load.collect_result()
     ratios = {phase: round(max(counts.values()) / statistics.mean(counts.values()), 3)
               for phase, counts in windows.items()}
     print(json.dumps({"ratios": ratios, "windows": windows, "load": result}))

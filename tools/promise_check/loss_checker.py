@@ -11,8 +11,25 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from promise_check.checker import Violation, VolumeChecker
+from promise_check.checker import Violation, VolumeChecker, get_deadline
 from promise_check.history import ZEROS, Loss, Request, Run
+
+
+def confirm_surviving_writes(history: list[Request], loss: Loss) -> Iterator[Request]:
+    """A write that a read saw in a lost range counts as acknowledged for its other sectors."""
+    read_times: dict[tuple[str, int], float] = {}
+    for read in sorted(filter(loss.allows_old_data, history), key=lambda read: read.end_time):
+        for _, _, write_id in read.runs:
+            read_times.setdefault((read.volume_name, write_id), read.end_time)
+    for request in history:
+        read_time = read_times.get((request.volume_name, request.request_id))
+        run = request.first_sector, request.end_sector, request.request_id
+        if (request.kind == "write" and request.result != 0 and read_time is not None
+                and any(loss.subtract_lost_ranges(request.volume_name, run))):
+            yield dataclasses.replace(request, result=0,
+                                      end_time=min(read_time, get_deadline(request, [])))
+        else:
+            yield request
 
 
 def remove_old_data(history: list[Request], loss: Loss) -> list[Request]:
@@ -28,7 +45,8 @@ def remove_old_data(history: list[Request], loss: Loss) -> list[Request]:
                 yield from loss.subtract_lost_ranges(read.volume_name, run)
 
     return [dataclasses.replace(request, runs=tuple(filter_runs(request)))
-            if loss.allows_old_data(request) else request for request in history]
+            if loss.allows_old_data(request) else request
+            for request in confirm_surviving_writes(history, loss)]
 
 
 def check_accepted_loss(history: list[Request], loss: Loss) -> None:

@@ -28,6 +28,13 @@ for the timeout, after which its admission would lose to any other change. It no
 Each map change waits for one file replacement, which is two syncs. If no reachable node can store the map, each waits 1.5 s and is
 then used without a stored copy, with a warning. Waiting longer would stop takeovers although etcd works.
 
+The median of 30 `volume create` commands, in two runs each of a development build on loopback, at a load average of 55 on 32 cores:
+
+| | Before | After |
+|---|---|---|
+| Working disks | 25 and 30 ms | 29 and 27 ms |
+| No controller can write `map-log` | 23 and 30 ms | 49 and 52 ms |
+
 ## Tests
 
 In `test_etcd_outages.py`, `test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes` failed before, with working

@@ -21,6 +21,9 @@ Two full shards could each wait for space for the writes that only the other has
 the newest unconfirmed versions beyond half of its unused space, at least 1% of the shard. Memory limits the table to 2^20
 versions. Beyond those limits the loss is still possible.
 
+The first version sent the slot numbers too, which a smaller shard refused as malformed, so healthy nodes were evicted. Simulated
+pools of unequal capacity showed that, as does `SmallerShardConfirmsTheOverwritesOfALargerOne`.
+
 Cost: about 8% of a pool node's CPU samples under 1 MiB overwrites, and at most 5% under 4 KiB ones, in one profile each of an `-O1`
 build on an overloaded machine. Pool nodes now exchange messages under plain overwrites, so a broken link between two evicts one sooner.
 

@@ -13,7 +13,7 @@ void OverwrittenBlocks::add_block(const StoredBlock& block) {
     return;
   }
   segments_.add_live_slot(block.slot);
-  new_blocks_.push_back(block);
+  new_blocks_.emplace_back(block).slot = kNoSlot;
 }
 
 bool OverwrittenBlocks::contains_block(const StoredBlock& block) const {

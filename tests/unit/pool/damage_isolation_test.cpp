@@ -214,6 +214,21 @@ TEST_F(DamageIsolation, InterruptedTrimKeepsTheOnlyIntactCopyThroughARestart) {
   }
 }
 
+TEST_F(DamageIsolation, SmallerShardConfirmsTheOverwritesOfALargerOne) {
+  restart_all([&] {
+    cluster->get_node(1).disk = simulation::Disk(cluster->get_world(), 64 * kMinPoolShardCapacity);
+  });
+  std::set<simulation::StreamId> stream_ids;
+  cluster->get_world().get_network().set_send_observer(
+      [&](const simulation::StreamInfo& stream, ByteSpan) { stream_ids.insert(stream.id); });
+  overwrite_log();
+  run_for(1s);
+  const size_t stream_count = stream_ids.size();
+  run_for(1s);
+  EXPECT_EQ(stream_ids.size(), stream_count) << "a refused request has closed a connection";
+  cluster->get_world().get_network().set_send_observer({});
+}
+
 TEST_F(DamageIsolation, CollectionFreesASegmentWithAnUnreadableSector) {
   for (const std::string_view disabled_rule : {"pool.collect_readable_slots", ""}) {
     test_hooks.disabled_rule = disabled_rule;

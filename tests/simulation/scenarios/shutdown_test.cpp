@@ -9,7 +9,6 @@
 #include "map/node_transitions.hpp"
 #include "map/resize_transitions.hpp"
 #include "simulation/cluster/slice_moves.hpp"
-#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -399,7 +398,6 @@ TEST(Shutdown, RebuiltReplicasKeepTheMarkers) {
   run_scenario("pool.copy_markers", script, make_two_pool_options());
 }
 
-// Expected to fail: the stop lasts until every controller has restarted, so writes are not cached.
 TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {
   const auto script = [](Scenario& scenario) {
     SimulatedNode& dead_controller = scenario.get_spare_node();
@@ -422,7 +420,7 @@ TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {
     scenario.wait_for(write);
     if (was_blocked) throw SimulationFailure("the write waited for kResumeCluster");
   };
-  expect_known_failure("waited for kResumeCluster", script, make_two_pool_options());
+  run_scenario("control.resume_after_site_restart", script, make_two_pool_options());
 }
 
 }  // namespace

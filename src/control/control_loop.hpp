@@ -13,6 +13,7 @@
 #include "control/map_proposer.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
+#include "map/rollback.hpp"
 #include "shard/control_port.hpp"
 
 namespace symblock {
@@ -46,6 +47,10 @@ struct NodeStorage {
   // Advances the cache's sequence number unless `start_version` is 0, and returns it. Runs on the
   // loop's thread, at least once per tick.
   std::function<SequenceNumber(MapVersion start_version)> update_cache_header;
+  MapVersion exit_map_version = 0;  // The newest map version of that final state, or 0 if unknown.
+  bool marks_final_state = false;   // As in Node.
+  // For a pool node: what its last process that exited in order has stored beside its files.
+  SequenceRecord final_record{};
 };
 
 // Needs a reactor that no shard shares, so that heartbeats never queue behind data.

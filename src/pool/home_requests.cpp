@@ -430,6 +430,9 @@ Task<> HomeRequests::recover_slice(RequestOrigin origin, RoutingKey slice_key) {
       status = co_await encode_recovered_state(origin, slice_key, output);
     }
   }
+  if (status == PoolStatus::kOk) {
+    status = co_await catch_up_.check_marked_digest(base_index, origin.map_version);
+  }
   const auto needs_mark = [&] {
     const BaseSlice& base = context_.get_base(base_index);
     return status == PoolStatus::kOk && base.pool_epoch <= origin.map_version &&

@@ -55,6 +55,13 @@ void restart_controllers(Scenario& scenario) {
   }
 }
 
+// The caches have the sequence numbers of the pool's replies, which would be further evidence.
+void erase_caches(Scenario& scenario) {
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    if (node.is_controller()) scenario.destroy_node(node);
+  }
+}
+
 void require_declared_loss(Scenario& scenario) {
   scenario.wait_for(scenario.submit(1, kRead), EIO);
 }
@@ -136,6 +143,7 @@ TEST(Rollback, DatabaseHasTheEvidenceAfterAllNodesCrash) {
       const auto [old, other] = overwrite_after_snapshot(scenario, role);
       scenario.run_for(kRecordDelay);
       kill_all_nodes(scenario);
+      if (role == kPool) erase_caches(scenario);
       old.node.roll_back_file(old.snapshot);
       other.node.erase_storage();
       scenario.start_all();
@@ -172,7 +180,7 @@ TEST(Rollback, HomeRecordsTheLastReplyOfAnEvictedPoolNode) {
     old.node.kill();
     scenario.destroy_node(other.node);
     scenario.run_for(3 * kFailureTimeout);
-    restart_controllers(scenario);
+    erase_caches(scenario);
     old.roll_back_storage();
     scenario.start_all();
     require_declared_loss(scenario);
@@ -191,6 +199,24 @@ TEST(Rollback, ShutdownRecordsTheLastDestage) {
     scenario.wait_until("the pool node exits", [&] { return !old.node.is_running(); });
     old.roll_back_storage();
     other.node.erase_storage();
+    scenario.start_all();
+    require_declared_loss(scenario);
+  };
+  run_scenario({}, script, make_rare_record_options());
+}
+
+TEST(Rollback, ShutdownRecordsTheLastWrite) {
+  const auto script = [](Scenario& scenario) {
+    use_volume_stored_by(scenario, kPool);
+    const auto [old, other] = overwrite_after_snapshot(scenario, kPool);
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (&node != &old.node) node.kill();
+    }
+    erase_caches(scenario);
+    other.node.erase_storage();
+    old.node.shut_down();
+    scenario.wait_until("the pool node exits", [&] { return !old.node.is_running(); });
+    old.roll_back_storage();
     scenario.start_all();
     require_declared_loss(scenario);
   };

@@ -12,3 +12,6 @@ that began in such a pool epoch. Its deletions carry a flag, and commit to the c
 the remaining replica alone would let the other one bring back the intent, if the first were destroyed.
 
 **Test.** `SinglePoolNode.WriteAcrossSlicesSurvivesAMove`.
+
+**A second cause.** The test failed for some seeds. The remaining replica's confirmation raises the pool epoch a few milliseconds after
+the eviction, so a write that began in between counted as older. The bound is now the eviction's version.

@@ -158,6 +158,20 @@ def test_unequal_disks_store_nine_tenths_of_the_reported_capacity(define_cluster
     disk.handle.flush()
 
 
+def test_a_small_pool_stores_its_reported_capacity_with_the_most_index_pages(start_cluster):
+    cluster = start_cluster(controllers=2, **SMALL_POOL)
+    usable_bytes = cluster.get_status()["usable_bytes"]
+    cluster.create_volume("disk", "1G", "write-through")
+    disk = open_disk(cluster, "disk")
+    payload = os.urandom(33 * BLOCK_SIZE)
+    extent_count = usable_bytes // len(payload)
+    for extent in range(extent_count):
+        disk.write(payload, extent * MIB)
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        for extent in range(extent_count, extent_count * 21 // 20):
+            disk.write(payload, extent * MIB)
+
+
 def test_a_machine_keeps_its_replicas_when_one_disk_fails_or_drains(define_cluster):
     cluster = start_cluster_with_disks(define_cluster, [("a", "512M"), ("a", "1G"), ("b", "1536M")])
     create_filled_volume(cluster, "disk")

@@ -21,7 +21,7 @@ void SurplusReplicas::handle_map(const ClusterMap* previous) {
   for (const size_t index : map.list_changed_bases(previous)) {
     const PoolReplica* own = context_.find_own_replica(index);
     if (own != nullptr && !is_partial(*own)) {
-      partial_indexes_.erase(index);
+      has_finished_copy_ |= partial_indexes_.erase(index) != 0;
       complete_indexes_.insert(index);
     } else if (complete_indexes_.erase(index) != 0 || own != nullptr) {
       partial_indexes_.insert(index);
@@ -38,10 +38,11 @@ void SurplusReplicas::handle_tick() {
     return context_.find_own_replica(index) == nullptr &&
            context_.store.get_index().get_replica(index).get_extents().empty();
   });
-  lower_weight_if_blocked();
+  has_finished_copy_ = has_finished_copy_ && context_.store.is_almost_full();
+  lower_weight_if_filled();
 }
 
-bool SurplusReplicas::is_copy_blocked() const {
+bool SurplusReplicas::is_filled_by_copies() const {
   if (!context_.store.is_almost_full() ||
       static_cast<double>(partial_indexes_.size() + complete_indexes_.size()) > balanced_count_) {
     return false;
@@ -57,16 +58,17 @@ bool SurplusReplicas::is_copy_blocked() const {
            });
   };
   return check_drain_targets(map, *map.find_node(context_.get_shard_id().node)) &&
-         std::ranges::any_of(partial_indexes_, is_permanent_copy);
+         ((has_finished_copy_ && context_.store.is_full()) ||
+          std::ranges::any_of(partial_indexes_, is_permanent_copy));
 }
 
 // The planner counts replicas, and this shard's may be larger than the mean.
-void SurplusReplicas::lower_weight_if_blocked() {
+void SurplusReplicas::lower_weight_if_filled() {
   const Timestamp now = context_.scheduler.get_time();
   if (!context_.is_serving || now < next_check_time_) return;
   next_check_time_ = now + kCheckIntervalFactor * context_.options.failure_timeout;
-  const bool is_blocked = is_copy_blocked() && is_rule_enabled("pool.lower_weight");
-  if (!std::exchange(was_copy_blocked_, is_blocked) || !is_blocked) return;
+  const bool is_filled = is_filled_by_copies() && is_rule_enabled("pool.lower_weight");
+  if (!std::exchange(was_filled_, is_filled) || !is_filled) return;
   const Node& node = *context_.get_map().find_node(context_.get_shard_id().node);
   const uint64_t capacity = node.shard_capacity * kWeightStepPercent / 100;
   if (capacity * 100 < context_.metrics.capacity_bytes * kMinWeightPercent) return;

@@ -27,9 +27,9 @@ class SurplusReplicas {
   }
 
  private:
-  // Whether a rebuild or a move lacks space here, and balancing has no reason to reassign it.
-  [[nodiscard]] bool is_copy_blocked() const;
-  void lower_weight_if_blocked();
+  // Whether rebuilds or moves have filled the shard, and balancing has no reason to relieve it.
+  [[nodiscard]] bool is_filled_by_copies() const;
+  void lower_weight_if_filled();
 
   ShardContext& context_;
   // The base slices whose replica is partial, or is dropped and still has blocks.
@@ -38,7 +38,8 @@ class SurplusReplicas {
   double balanced_count_ = 0;
   double permanent_share_ = 1;
   Timestamp next_check_time_{};
-  bool was_copy_blocked_ = false;
+  bool has_finished_copy_ = false;  // Since the shard became almost full.
+  bool was_filled_ = false;
 };
 
 }  // namespace symblock::pool

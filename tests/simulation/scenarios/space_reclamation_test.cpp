@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "base/test_hooks.hpp"
 #include "map/pool_replicas.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
@@ -135,14 +136,17 @@ TEST(SpaceReclamation, ReplicasStayInSyncWhileEveryFileSystemIsFull) {
   run_scenario({}, script, options);
 }
 
-// Expected to fail: a recovering slice serves nothing until it is destaged. The disabled rule
-// accepts more than the pool can take, as release 0.1.0 did.
-TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
+ClusterOptions make_overfilled_options() {
   ClusterOptions options = make_scenario_options();
   options.pool_count = 2;
   options.disk_size = kMinPoolShardCapacity;
   options.shard_cache_size = 4 * kMinPoolShardCapacity;
   options.may_fill_pool = true;
+  return options;
+}
+
+// The disabled rule accepts more than the pool can take, as release 0.1.0 did.
+TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
   const auto script = [](Scenario& scenario) {
     constexpr uint64_t kEndBlock = kMinPoolShardCapacity / kBlockSize;
     for (uint64_t block = 0; block < kEndBlock; block += 64)
@@ -157,8 +161,39 @@ TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
       Scenario::require(scenario.run_until([&] { return read->is_complete; }, 5s), "a read");
     }
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1, "limit_dirty_blocks"), ""),
-                          "expected a read");
+  EXPECT_EQ(run_script(script, make_overfilled_options(), 1, "limit_dirty_blocks"), "");
+}
+
+TEST(SpaceReclamation, CopyThatExceedsThePoolServesNoReplacedBlock) {
+  ClusterOptions options = make_overfilled_options();
+  options.controller_count = 2;
+  options.controller.max_dirty_age = std::chrono::hours(24);
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    constexpr uint64_t kEndBlock = kMinPoolShardCapacity / kBlockSize;
+    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent)
+      scenario.wait_for(scenario.submit_fua_write(0, block, 2));
+    for (uint64_t block = 0; block < kEndBlock; block += 64)
+      scenario.submit(block / 64 % 3, kWrite, block, 64);
+    scenario.wait_for_requests();
+    scenario.run_for(kFailureTimeout);
+    mirror.kill();
+    scenario.wait_for_eviction(mirror);
+    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent) {
+      scenario.write(0, block);
+      scenario.trim(0, block + 1);
+    }
+    scenario.destroy_node(home);
+    scenario.start_all();
+    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent)
+      scenario.wait_for(scenario.submit(1, kRead, block, kBlocksPerExtent));
+    scenario.wait_for(scenario.submit(1, kTrim, 0, kEndBlock));
+    scenario.finish_scenario();
+  };
+  missing_rule = "limit_dirty_blocks";
+  run_scenario("validate_versions", script, options);
+  missing_rule = {};
 }
 
 // Expected to fail: collection cannot work within the space that a file already has.

@@ -22,7 +22,7 @@ restarts, in case the source's copy of a block is damaged. Each segment with suc
 The first version also distrusted a source whose damaged block the copying replica had overwritten. That revived the interrupted write.
 
 The seeds draw other faults at later commits, so the page's recovery alone was applied to their own commits.
-The two at b2cf1c7 then pass, and fail once it is disabled.
+All five then pass, and fail once it is disabled.
 In another experiment each disk fault damaged every page of its node: 59 of 1,000 seeds rebuilt extents, and one timed out.
 
 That one is still open. A replica from which a home has loaded alone may have an interrupted write that hosts have seen, so it is

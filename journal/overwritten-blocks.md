@@ -19,7 +19,7 @@ first adds the slots whose successors are above the floor to the table.
 
 Two full shards could each wait for space for the writes that only the other has. A shard that is short of space therefore drops
 the newest unconfirmed versions beyond half of its unused space, at least 1% of the shard. Memory limits the table to 2^20
-versions. Beyond those limits the loss is still possible.
+versions. Beyond those limits the loss is still possible, and `FullShardKeepsEveryOverwrittenBlock` is expected to fail.
 
 The first version sent the slot numbers too, which a smaller shard refused as malformed, so healthy nodes were evicted. Simulated
 pools of unequal capacity showed that, as does `SmallerShardConfirmsTheOverwritesOfALargerOne`.

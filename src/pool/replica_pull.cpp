@@ -328,7 +328,7 @@ class ReplicaPull {
       }
       changes.blocks.push_back(
           {listed.key.get_address(index), source.version, source.slot, options_.base_index});
-      if (!own.has_data()) ++changes.new_block_count;
+      if (!own_entries[index].has_data()) ++changes.new_block_count;
     }
     const auto add_removals = [&](OperationType type, const std::vector<BlockRun>& runs) {
       for (const BlockRun& run : runs) {

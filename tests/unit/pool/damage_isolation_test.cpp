@@ -214,6 +214,33 @@ TEST_F(DamageIsolation, InterruptedTrimKeepsTheOnlyIntactCopyThroughARestart) {
   }
 }
 
+// Expected to fail: the unconfirmed overwrites exceed half of the shard's unused space.
+TEST_F(DamageIsolation, FullShardKeepsEveryOverwrittenBlock) {
+  const std::array<uint64_t, 5> first_blocks{1024, 1280, 1536, 1792, 0};
+  for (const uint64_t block : first_blocks) write_blocks(block, kBlocksPerExtent, 1);
+  for (const uint64_t block : first_blocks) {
+    ASSERT_EQ(home->write_to(2, {{TestHome::make_put(block, kBlocksPerExtent, 2)}}).status,
+              PoolStatus::kOk);
+  }
+  overwrite_log();
+  ASSERT_GT(corrupt_data(1, kBlock), 0);
+  cluster->cut_power(2);
+  home->take_over();
+  cluster->start_node(2);
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  const PoolStatus read_status = home->read_from(1, kBlock, 1).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_status, PoolStatus::kOk), "read_status");
+}
+
+TEST_F(DamageIsolation, FullShardUndoesAnInterruptedOverwrite) {
+  uint64_t block = 0;
+  while (home->write_record(TestHome::make_put(block, 32, 1)) == PoolStatus::kOk) block += 32;
+  ASSERT_EQ(home->write_to(2, {{TestHome::make_put(0, 100, 2)}}).status, PoolStatus::kOk);
+  cluster->start_node(2);
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  expect_versions(0, BlockVersions(100, 1));
+}
+
 TEST_F(DamageIsolation, SmallerShardConfirmsTheOverwritesOfALargerOne) {
   restart_all([&] {
     cluster->get_node(1).disk = simulation::Disk(cluster->get_world(), 64 * kMinPoolShardCapacity);

@@ -66,7 +66,7 @@ record also served old data.
 
 | Evidence | Covers | Cost |
 |---|---|---|
-| In a stopped cluster, a pool shard acknowledges only what etcd has recorded | `cluster stop` and a power failure, while hosts write | Those writes wait for a put in etcd, and for its quorum. |
+| In a stopped cluster, a pool shard acknowledges only what etcd has recorded | `cluster stop` and a power failure, while hosts write | Those writes wait for etcd's quorum. Their median latency rose from 1.6 to 14 ms, in one run on a busy machine. |
 | A record in the `data_dir`, stored after the shards have ended | An exit without etcd. An older copy of the directory lacks it, and then counts as a crash. | One small file |
 | Each controller shard keeps the number of each pool shard's last reply in its cache | Any crash that leaves that cache | A cell per pool shard, and 20 bytes per replica in the map after a crash |
 | Two agreeing caches without a final mark are no longer trusted | Cache files that were copied while in use | If the crash guards were killed too, copying both files is a declared loss. |

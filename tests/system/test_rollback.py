@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -135,16 +136,12 @@ def test_an_old_disk_does_not_serve_alone_after_a_stop(cluster, scratch_director
     snapshot.restore_files()
     start_nodes(cluster, [name for name in cluster.get_node_names() if name != "pool-2"])
     log_path = Path(cluster.get_node("pool-1").log_path)
-
-    def is_distrusted_or_serving():
-        status = cluster.get_status()
-        return "older than its recorded" in log_path.read_text() or (
-            status["health"] == "degraded" and "pool-2" in str(status["risks"])
-            and log_path.read_text().count("is admitted") > 1)
-
-    wait_until(is_distrusted_or_serving, "the verdict on pool-1")
-    cluster.start_node("pool-2")
-    assert_contents(cluster, "disk", data)
+    with ThreadPoolExecutor() as executor:
+        check = executor.submit(assert_contents, cluster, "disk", data)
+        wait_until(lambda: check.done() or "older than its recorded" in log_path.read_text(),
+                   "a read, or the rollback's report")
+        cluster.start_node("pool-2")
+        check.result()
 
 
 @pytest.mark.parametrize("node_names, policy", [(POOL_NODES, "write-through"),

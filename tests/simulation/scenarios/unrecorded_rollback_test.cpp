@@ -124,6 +124,24 @@ TEST(UnrecordedRollback, OldDiskDoesNotServeAloneAfterAStop) {
   run_scenario("pool.await_sequence_record", script, make_rare_record_options());
 }
 
+// Expected to fail: a write without a record would make the exact record false.
+TEST(UnrecordedRollback, StoppedClusterTakesWritesWithoutTheDatabase) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    scenario.get_network().set_isolated(MemoryDatabase::kHost, true);
+    scenario.read(1);
+    const RequestPointer write = scenario.submit(0, RequestType::kWrite);
+    scenario.run_for(kLivenessTimeout);
+    const bool has_waited = !write->is_complete;
+    scenario.get_network().heal();
+    scenario.wait_for(write);
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.finish_scenario();
+    if (has_waited) throw SimulationFailure("the write waited for the database");
+  };
+  expect_known_failure("waited for the database", script, make_scenario_options());
+}
+
 TEST(UnrecordedRollback, OldDiskDoesNotServeAloneAfterAPowerFailure) {
   const auto script = [](Scenario& scenario) {
     const Overwrite overwrite(scenario);

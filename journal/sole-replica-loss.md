@@ -32,3 +32,10 @@ The loss is needless if no write was interrupted. No digest shows that once the 
 reassigned, or had no space for a load that followed writes: the sole replica then has newer writes than the retained disk.
 A digest for each extent, stored on the replacement, would. That was not built, and
 `ReplicaPlacement.DestroyedDiskIsNoLossAfterWritesAndASecondLoad` is expected to fail.
+
+## Overlapping pool faults
+
+Four earlier runs of overlapping pool faults had ended in losses that nobody had examined, and their files were not available. Two new runs
+of 4 minutes with real processes had 185 faults, up to four at once and with at most one destroyed or old disk among those. They declared
+no loss. The simulator fails any loss with fewer than two destroyed disks, except after a sole replica's mark or damage, so the
+open case above is the only known cause.

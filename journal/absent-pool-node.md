@@ -49,3 +49,7 @@ its last write then look the same, so serving either one serves both.
 
 Tests: `ReplicaPlacement.SliceLoadsWithoutOneReplicaAfterACrashOfAllPoolNodes`.
 `UnrecordedRollback.CurrentDiskServesAloneAfterAPowerFailure` is expected to fail.
+
+A random seed showed another cost of the confirmation. If etcd stops before it commits, a shutdown cannot destage to the last replica,
+and only the [cache images](cache-image.md) keep the data. The simulator has none, so
+`Shutdown.DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed` is expected to fail.

@@ -9,6 +9,7 @@
 #include "map/node_transitions.hpp"
 #include "map/resize_transitions.hpp"
 #include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -396,6 +397,30 @@ TEST(Shutdown, RebuiltReplicasKeepTheMarkers) {
     cycle_power(scenario);
   };
   run_scenario("pool.copy_markers", script, make_two_pool_options());
+}
+
+// Expected to fail: the last replica takes no write until its confirmation is in the map. Real
+// controllers then save cache images, which the simulator lacks.
+TEST(Shutdown, DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed) {
+  const auto script = [](bool is_confirmed, Scenario& scenario) {
+    scenario.write(0);
+    scenario.get_replica(0).set_proposals_held(!is_confirmed);
+    SimulatedNode& evicted_node = scenario.get_replica(1);
+    evicted_node.kill();
+    scenario.wait_for_eviction(evicted_node);
+    scenario.run_for(kFailureTimeout);
+    scenario.get_network().set_isolated(MemoryDatabase::kHost, true);
+    for (SimulatedNode& node : scenario.get_nodes()) node.shut_down();
+    scenario.wait_until("the nodes exit", [&] {
+      return std::ranges::none_of(scenario.get_nodes(), &SimulatedNode::is_running);
+    });
+    for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+    scenario.end_faults();
+    if (scenario.get_map()->newest_losses != LossVersions())
+      throw SimulationFailure("the shutdown did not destage");
+  };
+  run_scenario({}, std::bind_front(script, true), make_two_pool_options());
+  expect_known_failure("did not destage", std::bind_front(script, false), make_two_pool_options());
 }
 
 TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {

@@ -6,7 +6,8 @@
 needed two replicas, and the volume's later records in that slice waited behind it.
 
 **Fix.** No home writes to a base slice with one active replica, except for a shutdown marker. So the pool holds nothing of a write
-that began in such a pool epoch. Its deletions carry a flag, and commit to the caches while that epoch lasts.
+that began after the last epoch with two, whose end the map records. Its deletions carry a flag, and commit to the caches until
+there are two again. The retained replicas' epochs would not do, because a replacement may have come and gone since.
 
 **Still open.** A write that began before the pool node's failure, and whose slice then moves, still waits. To delete its blocks on
 the remaining replica alone would let the other one bring back the intent, if the first were destroyed.

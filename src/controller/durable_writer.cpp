@@ -36,16 +36,8 @@ bool DurableWriter::is_auxiliary_block_exposed(const BlockAddress& address) cons
 
 bool DurableWriter::is_pool_unwritten_since(uint64_t version) const {
   const BaseSlice& base = home_.get_base_slice();
-  // The remaining replica's confirmation follows the eviction, and raises the pool epoch again.
-  MapVersion unwritable_epoch = 0;
-  for (const PoolReplica& replica : base.pool_replicas) {
-    unwritable_epoch = std::max(unwritable_epoch, replica.retained_epoch);
-  }
-  if (unwritable_epoch == 0 || base.destroyed_replica_count != 0)
-    unwritable_epoch = base.pool_epoch;
   // A shutdown marker is the only write to a single replica.
-  return count_active_replicas(base) < kPoolReplicaCount && version >= unwritable_epoch &&
-         !home_.is_caching_stopped() &&
+  return is_unwritable_since(base, version) && !home_.is_caching_stopped() &&
          get_first_write_version(static_cast<MapVersion>(version)) >=
              home_.slice.void_marker_version &&
          is_rule_enabled("delete_unstored_blocks");

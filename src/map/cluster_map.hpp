@@ -185,6 +185,8 @@ struct BaseSlice {
   uint32_t merge_destroyed_count = 0;
   // With sole_replica_digest: the replacement has no space, so a load copies nothing to it.
   bool loads_without_replacement = false;
+  // The map version that ended the last pool epoch with two active replicas, or 0 if unknown.
+  MapVersion writable_end_version = 0;
 };
 
 enum class WritePolicy : uint8_t { kWriteBack, kWriteThrough, kBatteryBacked };

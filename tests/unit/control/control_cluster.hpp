@@ -49,16 +49,18 @@ class TestNode {
   LinkLatencies latencies;            // The shard reports these at each tick.
   uint64_t operations_per_tick = 10;
   uint64_t retransmissions_per_tick = 0;
+  uint64_t received_bytes_per_tick = 0;
 
  private:
   void run_shard() {
     if (is_shard_hung) return;
     ++metrics.progress_count;
+    metrics.received_bytes += received_bytes_per_tick;
     for (const NodeId node : awaited_nodes) loop.report_unresponsive(node);
     if (!latencies.empty()) {
       loop.report_latencies(latencies);
       metrics.host_operation_count += operations_per_tick;
-      metrics.datagram_retransmission_count += retransmissions_per_tick;
+      metrics.datagram_loss_count += retransmissions_per_tick;
     }
     const MapPointer map = store.get_map();
     if (map == nullptr) return;

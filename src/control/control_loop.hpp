@@ -37,6 +37,8 @@ struct ControlHooks {
   std::function<void()> start_scrub;
   // Returns the local resource that the process has run out of, or "".
   std::function<std::string()> get_resource_shortage = [] { return std::string(); };
+  // Returns the CPU time of the shard's thread, which also advances within a batch.
+  std::function<Duration(uint32_t shard_index)> get_cpu_time = [](uint32_t) { return Duration(); };
 };
 
 struct NodeStorage {

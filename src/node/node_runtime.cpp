@@ -141,6 +141,7 @@ void NodeRuntime::create_control_loop() {
             if (start_scrub_) start_scrub_();
           }};
   hooks.get_resource_shortage = get_recent_resource_shortage;
+  hooks.get_cpu_time = [this](uint32_t index) { return shard_threads_[index]->read_cpu_time(); };
   control_thread_->run_and_wait([&] {
     Reactor& reactor = control_thread_->get_reactor();
     database_ = std::make_unique<EtcdMapDatabase>(reactor, config_);

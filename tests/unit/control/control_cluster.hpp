@@ -30,7 +30,8 @@ class TestNode {
                   [&saved_map](const MapPointer& map) { saved_map = encode_map_snapshot(*map); },
               .get_busy_time = [](uint32_t) { return 5ns; },
               .start_scrub = [this] { ++metrics.pool_scrub_count; },
-              .get_resource_shortage = [this] { return resource_shortage; }}) {
+              .get_resource_shortage = [this] { return resource_shortage; },
+              .get_cpu_time = [this](uint32_t) { return shard_cpu_time; }}) {
     SYMBLOCK_CHECK(store.apply_update(saved_map));
     SYMBLOCK_CHECK(loop.start({.id = node.storage_id}));
     timer_ = reactor.add_timer(20ms, [this] { run_shard(); });
@@ -43,6 +44,7 @@ class TestNode {
   std::optional<Error> fatal_error;
   std::string resource_shortage;
   bool is_shard_hung = false;
+  Duration shard_cpu_time = 1s;
   bool has_unfinished_write = false;
   bool has_unstored_volume = false;
   std::vector<NodeId> awaited_nodes;  // The shard reports these nodes as unresponsive.

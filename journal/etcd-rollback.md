@@ -68,6 +68,10 @@ IDs at its peer URL, and an etcd without data takes the listed one. A vote witho
 present, and the running ones know of a join that is newer than the newest waiting data. The other copy then joins as usual.
 With five members this needs two running ones, since a single one may have missed a join.
 
+An independent test of that change booted a reverted member first. It listed the *previous* IDs of both current members, which
+detached their data. Now the list counts only if its members have had a quorum since their starts, and have no older map. So two
+old copies still form no quorum if the third member has restarted too. Test: `test_a_reverted_member_that_starts_first_detaches_no_current_data`.
+
 **A member fails between another's removal and addition: open.** Raft then has two voters, one of them dead, and can commit
 nothing, not even the addition.
 

@@ -9,7 +9,10 @@ needed two replicas, and the volume's later records in that slice waited behind 
 that began after the last epoch with two, whose end the map records. Its deletions carry a flag, and commit to the caches until
 there are two again. The retained replicas' epochs would not do, because a replacement may have come and gone since.
 
-**Still open.** A write that began before the pool node's failure, and whose slice then moves, still waits. To delete its blocks on
+An independent test of staged writes then showed the wait without a move: a pass by age had stored a write's staged blocks just before
+the failure. Such a pass now leaves auxiliary blocks to the next one (`SinglePoolNode.WriteAcrossSlicesSurvivesAPassByAge`).
+
+**Still open.** A write that began before the pool node's failure still waits if its slice then moves, or if its blocks were destaged. To delete its blocks on
 the remaining replica alone would let the other one bring back the intent, if the first were destroyed.
 
 **Test.** `SinglePoolNode.WriteAcrossSlicesSurvivesAMove`.

@@ -175,7 +175,8 @@ bool AdminClient::handle_message(Channel& /*channel*/, const Message& message) {
   last_failure_.clear();
   is_failure_specific_ = false;
   denial_.clear();
-  const bool is_map_unconfirmed = reply->is_map_unconfirmed;
+  if (reply->is_map_confirmed == true) next_search_time_ = {};
+  const bool is_map_unconfirmed = reply->is_map_confirmed == false;
   if (reply->token != 0) handle_reply(std::move(*reply));
   if (is_map_unconfirmed) leave_unconfirmed_controller();
   send_requests();

@@ -193,8 +193,8 @@ struct AdminReply {
   // The envelope's base_version is older than the receipts, and this delivery was not executed.
   bool is_base_version_expired = false;
   OpenVolumePage open_volumes;
-  // For the periodic requests: the controller cannot read etcd, so it may not know its eviction.
-  bool is_map_unconfirmed = false;
+  // For the periodic requests: whether the controller reads etcd, and so would see its eviction.
+  std::optional<bool> is_map_confirmed;
 };
 
 }  // namespace symblock

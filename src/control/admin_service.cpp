@@ -82,7 +82,7 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
     send_reply(channel_id, {.token = envelope.token, .error = admitted.error()});
     return;
   }
-  const bool is_map_unconfirmed = !context_.proposer.get_database_error().empty();
+  const bool is_map_confirmed = context_.proposer.get_database_error().empty();
   switch (envelope.request.operation) {
     case AdminOperation::kGetMetrics:
       reply_with_metrics(channel_id, envelope.token, list_reporting_nodes(*context_.get_map()));
@@ -98,12 +98,12 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
       break;
     case AdminOperation::kRenewSessions:
       maintainer_.renew_sessions(std::move(envelope.request.ids));
-      send_reply(channel_id, {.token = envelope.token, .is_map_unconfirmed = is_map_unconfirmed});
+      send_reply(channel_id, {.token = envelope.token, .is_map_confirmed = is_map_confirmed});
       break;
     case AdminOperation::kReportOpenVolumes:
       context_.open_volumes.record_report(channel_id, *context_.get_map(), channel.get_peer(),
                                           envelope.request, context_.get_running_time());
-      send_reply(channel_id, {.token = envelope.token, .is_map_unconfirmed = is_map_unconfirmed});
+      send_reply(channel_id, {.token = envelope.token, .is_map_confirmed = is_map_confirmed});
       break;
     case AdminOperation::kFetchMap:
       requests_.push_back({channel_id, std::move(envelope), context_.proposer.request_read()});

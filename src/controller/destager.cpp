@@ -84,7 +84,18 @@ void Destager::check_deadline() {
     return;
   }
   age_pass_start_time_ = now;
-  start_oldest_blocks_pass(SIZE_MAX);
+  // A stored payload needs two replicas for its deletion. Most end before the next pass.
+  const WriteVersion old_version = std::exchange(age_pass_version_, home_.cache.get_last_version());
+  std::vector<BlockAddress> blocks;
+  blocks.reserve(home_.cache.get_dirty_count());
+  for (const Slot& slot : home_.cache.get_dirty_slots()) {
+    if (!is_auxiliary_block(slot.address.block_index) || slot.version <= old_version ||
+        !is_rule_enabled("keep_new_payloads")) {
+      blocks.push_back(slot.address);
+    }
+  }
+  std::ranges::reverse(blocks);
+  start_pass(std::move(blocks));
   writer_.release_tombstones();
 }
 

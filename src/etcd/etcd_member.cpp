@@ -71,15 +71,32 @@ class MemberStarter {
     return {.address = member_.address, .client_port = member_.peer_port};
   }
 
-  // A member records a commit only with its next write, so it may not show the last version of its
-  // log. One that does not answer has had no quorum since its start, at which it passed this check.
-  [[nodiscard]] bool is_behind_nodes(const EtcdConfig& member) const {
+  // A running member answers only if it has had a quorum since its start.
+  [[nodiscard]] auto read_applied_version(const EtcdConfig& member) const {
     ClusterConfig config = config_;
     config.etcd_members = {member};
     EtcdCluster cluster(config);
     cluster.request_timeout = kVersionTimeout;
-    const auto version = EtcdMapClient(cluster).read_applied_version();
+    return EtcdMapClient(cluster).read_applied_version();
+  }
+
+  // A member records a commit only with its next write, so it may not show the last version of its
+  // log. One that does not answer has passed this check at its start.
+  [[nodiscard]] bool is_behind_nodes(const EtcdConfig& member) const {
+    const auto version = read_applied_version(member);
     return version && *version + 1 < node_version_;
+  }
+
+  // IDs have no order, and a reverted peer lists this member's predecessor. So the peers' list
+  // counts only if each has had a quorum since its start, and has no older map than this member.
+  bool has_successor_id() {
+    if (!membership_.is_member_id_replaced() || !start_reader()) return false;
+    const auto own_version = read_applied_version(get_reader_config());
+    const auto peers = membership_.list_running_peers();
+    return own_version && !peers.empty() && std::ranges::all_of(peers, [&](const EtcdConfig& peer) {
+             const auto version = read_applied_version(peer);
+             return version && *version >= *own_version;
+           });
   }
 
   // A reverted snapshot of a block device leaves no evidence in the files.
@@ -124,7 +141,7 @@ class MemberStarter {
                         "address; only one member can change at a time",
                         data_.previous_peer_url, get_peer_url(member_), quorum_error.message);
     }
-    const bool is_id_replaced = membership_.is_member_id_replaced();
+    const bool is_id_replaced = has_successor_id();
     if (const auto evidence = get_rollback_evidence(is_id_replaced); !evidence.empty()) {
       const auto checked =
           start_reader().and_then([&] { return check_start_order(is_id_replaced); });

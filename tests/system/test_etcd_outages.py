@@ -17,7 +17,7 @@ from harness import Cluster, ClusterOptions
 from harness.etcd import post_etcd_request, read_etcd_members, wait_for_etcd_member
 from harness.waiting import wait_until
 from test_etcd_exit import list_members_with_leader_last
-from test_etcd_membership import (replace_directory, restore_without_evidence,
+from test_etcd_membership import (hide_node_maps, replace_directory, restore_without_evidence,
                                   roll_back_second_member, wait_for_members)
 from volume_data import MIB
 
@@ -52,6 +52,35 @@ def test_two_members_return_with_copies_from_before_their_restarts(start_cluster
         cluster.run_command("start", "--dir", cluster.directory, name, expected_status=None)
     if not can_create_volumes(cluster, "disk"):
         pytest.fail("etcd has no quorum, although every member was started")
+
+
+def test_a_reverted_member_that_starts_first_detaches_no_current_data(start_cluster,
+                                                                      scratch_directory):
+    cluster = start_cluster(etcd_members=3)
+    data_directory = Path(cluster.get_node("etcd-1").data_dir)
+    with cluster.pause_node("etcd-1"):
+        shutil.copytree(data_directory, scratch_directory / "backup")
+    current_names = ("etcd-2", "etcd-3")
+    for name in current_names:
+        cluster.kill_nodes(name)
+        cluster.start_node(name)
+        wait_for_members(cluster, name)
+    cluster.create_volume("disk", MIB)
+    cluster.kill_nodes("etcd-1", *current_names)
+    restore_without_evidence(scratch_directory / "backup", data_directory)
+
+    def count_starts_from_data(name):
+        log = Path(cluster.get_node(name).log_path).read_text()
+        assert "its member ID has been replaced" not in log
+        return log.count("starting from the stored data")
+
+    with hide_node_maps(cluster):
+        cluster.run_command("start", "--dir", cluster.directory, "etcd-1", expected_status=None)
+        wait_until(lambda: count_starts_from_data("etcd-1"), "the start of the reverted member")
+    cluster.run_command("start", "--dir", cluster.directory, *current_names, expected_status=None)
+    wait_until(lambda: all([count_starts_from_data(name) for name in current_names]),
+               "the start of the current members")
+    wait_until(lambda: can_create_volumes(cluster, secrets.token_hex(4)), "a current quorum")
 
 
 @mark_known_issue("a member that has removed its old ID needs both other members to join")

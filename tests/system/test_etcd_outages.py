@@ -77,7 +77,8 @@ def test_a_reverted_member_that_starts_first_detaches_no_current_data(start_clus
     with hide_node_maps(cluster):
         cluster.run_command("start", "--dir", cluster.directory, "etcd-1", expected_status=None)
         wait_until(lambda: count_starts_from_data("etcd-1"), "the start of the reverted member")
-    cluster.run_command("start", "--dir", cluster.directory, *current_names, expected_status=None)
+    for name in current_names:
+        cluster.run_command("start", "--dir", cluster.directory, name, expected_status=None)
     wait_until(lambda: all([count_starts_from_data(name) for name in current_names]),
                "the start of the current members")
     wait_until(lambda: can_create_volumes(cluster, secrets.token_hex(4)), "a current quorum")

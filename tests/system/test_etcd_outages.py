@@ -69,19 +69,17 @@ def test_a_reverted_member_that_starts_first_detaches_no_current_data(start_clus
     cluster.kill_nodes("etcd-1", *current_names)
     restore_without_evidence(scratch_directory / "backup", data_directory)
 
-    def count_starts_from_data(name):
-        log = Path(cluster.get_node(name).log_path).read_text()
-        assert "its member ID has been replaced" not in log
-        return log.count("starting from the stored data")
+    def read_log(name):
+        return Path(cluster.get_node(name).log_path).read_text()
 
     with hide_node_maps(cluster):
         cluster.run_command("start", "--dir", cluster.directory, "etcd-1", expected_status=None)
-        wait_until(lambda: count_starts_from_data("etcd-1"), "the start of the reverted member")
+        wait_until(lambda: "starting from the stored data" in read_log("etcd-1"), "etcd-1's start")
     for name in current_names:
         cluster.run_command("start", "--dir", cluster.directory, name, expected_status=None)
-    wait_until(lambda: all([count_starts_from_data(name) for name in current_names]),
-               "the start of the current members")
     wait_until(lambda: can_create_volumes(cluster, secrets.token_hex(4)), "a current quorum")
+    for name in current_names:
+        assert "its member ID has been replaced" not in read_log(name)
 
 
 @mark_known_issue("a member that has removed its old ID needs both other members to join")

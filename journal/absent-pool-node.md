@@ -37,3 +37,19 @@ replica is down, the merge no longer waits for that replica, and so cannot notic
 `FilledPoolTest.StartsWithoutOneMachine` and `ReplicaPlacement.MergeDoesNotWaitForAnAbsentDomain`.
 `PoolRestart.ReplicaThatHasServedAloneIsNotReplaced` shows a stale read without the confirmation, and
 `DiskThatTookAShutdownAloneIsAwaited` covers the shutdown.
+
+## After a crash
+
+Clean slices and markers were no evidence that a disk is current. The merge now skips down nodes only if the disks that are up
+are [verified](rollback-evidence.md#the-last-second): by an exact record, or by the caches of all controllers. The second also ends
+the wait after a crash of all pool nodes. It costs one map version per controller, and only while a merge waits for a down node.
+
+After a power failure without a stop, or while a controller is absent too, the merge still waits. A current disk and one that lacks
+its last write then look the same, so serving either one serves both.
+
+Tests: `ReplicaPlacement.SliceLoadsWithoutOneReplicaAfterACrashOfAllPoolNodes`.
+`UnrecordedRollback.CurrentDiskServesAloneAfterAPowerFailure` is expected to fail.
+
+A random seed showed another cost of the confirmation. If etcd stops before it commits, a shutdown cannot destage to the last replica,
+and only the [cache images](cache-image.md) keep the data. The simulator has none, so
+`Shutdown.DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed` is expected to fail.

@@ -30,3 +30,26 @@ A second signal no longer exits at once; SIGKILL does.
 
 Tests: `test_cache_image.py`, `Shutdown.StopDestagesToTheLastPoolNode`, and
 `test_a_further_disk_stops_after_the_controller_and_before_etcd`.
+
+## Three more losses
+
+Independent tests of the images and of the operator's tools found them.
+
+**An empty `data_dir`.** A controller whose disk was not mounted joined with a new cache, and the map dropped its copies.
+A storage ID file outside the `data_dir` now names that directory, as for a pool node. It exists only while there is an image,
+so an erased `data_dir` otherwise needs no step. Each start writes it once, so an unwritable path fails then and not at the exit.
+
+**A second power-off.** The image counted as a rollback after its controller's next admission. A power failure, or a second save
+without space, then made it a declared loss. But a copy takes acknowledged writes only in the process that it was added to.
+In later ones it is retained or recovering. So a final state stays current for the copies that it had. The header now has the
+map version of the exit, and an admission drops only the newer copies.
+
+Leaving the newer copies to the shard, which reports them as empty, was rejected: an admission resynchronizes a retained
+copy without a report, and it would have counted as complete.
+
+**An exit with an error** saved no image. It now does, unless the cache itself is corrupt.
+
+Cost: `run controller` needs a writable `--storage-id-file`. A `data_dir` needs space for two images.
+
+Tests: `test_the_images_outlast_a_start_without_their_data_directories`, `test_the_images_outlast_an_admission_without_the_pool`
+and `test_a_controller_that_exits_with_an_error_saves_its_image`.

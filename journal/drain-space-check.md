@@ -13,3 +13,9 @@ from a draining node at 74% of its usable space, as it does for a node that is d
 Cost: dirty overwrites count as new blocks, so a drain near the limit may be refused until they are destaged.
 
 Tests: `tests/system/test_pool_drain_space.py` and `ReplicaPlacement.DrainThatDoesNotFitStopsNoWrite`.
+
+Later tests of the commands found two more faults:
+
+- Beside a paused node, the refusal said that 0 B would remain. It now names the node that has not reported.
+- Two concurrent drains both passed. The command now repeats the check after its commit, and resumes its nodes if that fails.
+  Both may be refused. A command that is killed between the two steps leaves its drain in place.

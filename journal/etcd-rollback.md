@@ -51,3 +51,32 @@ with a load average of 76 on 32 cores, and before the query to the nodes was add
 any one that does not run and belongs to no other member of the cluster file, and it is replaced only if the
 others are a quorum afterward. Refusing every change would have been simpler, but a dead machine could then
 never be replaced at another address.
+
+## Reverted snapshots, old member IDs and interrupted joins
+
+A review of the known issues gave three cases tests, in `test_etcd_outages.py`. All three failed.
+
+**A reverted member and a lagging one.** The files have no evidence, but the nodes do. Without a quorum, a member now compares
+its map with theirs. It cannot tell a reverted disk from an ordinary lag, and waiting for all members would keep a site with
+one dead machine down. So one running member that is not behind suffices, and lagging members start one at a time, or two
+could elect each other. A lag of one version is no evidence, because the reader can hide one. The cost is a start of the
+reader, up to 3 s for unreachable nodes, and about 2 s more for a lagging member. Two tests of the later restore needed that bad
+quorum, and now hide the nodes while it forms.
+
+**Two copies from before their last join.** The remaining member had removed their IDs, so their processes exited. It lists the new
+IDs at its peer URL, and an etcd without data takes the listed one. A vote without a log is safe here: all members are
+present, and the running ones know of a join that is newer than the newest waiting data. The other copy then joins as usual.
+With five members this needs two running ones, since a single one may have missed a join.
+
+An independent test of that change booted a reverted member first. It listed the *previous* IDs of both current members, which
+detached their data. Now the list counts only if its members have had a quorum since their starts, and have no older map. So two
+old copies still form no quorum if the third member has restarted too. Test: `test_a_reverted_member_that_starts_first_detaches_no_current_data`.
+
+**A member fails between another's removal and addition: open.** Raft then has two voters, one of them dead, and can commit
+nothing, not even the addition.
+
+| Option | Why not |
+|---|---|
+| Add before removing | etcd refuses a second member with the same peer URL, and two of four voters are no quorum either. |
+| Keep the ID if the data shows no rollback | A reverted member would vote with an old log at every start, which is worse than this window of two requests. |
+| Restart the survivor with `--force-new-cluster` | It drops entries above the recorded commit index, which the dead member may have committed. It also needs a supervisor, and `run etcd` becomes etcd. |

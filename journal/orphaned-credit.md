@@ -6,6 +6,7 @@ controllers. Writes to healthy slices then hung, with the pool a quarter full.
 A pool shard kept every evicted controller's credit while any slice was offline, and added it again at each restart. It now
 keeps only the credit of controllers that were evicted no later than an offline slice last changed.
 
-The credit of the controllers that do hold those slices stays reserved, so a pool above about 80% can still stop writes meanwhile.
+The credit of the controllers that do hold those slices stays reserved, up to the size of their caches. Above about 80% of the pool
+that first stopped all writes. It now counts like stored data: overwrites continue, and only allocations wait.
 
-Test: `test_orphaned_credit.py`.
+Tests: `test_orphaned_credit.py` and `SpaceReservation.OverwritesContinueBesideAnOfflineSlice`.

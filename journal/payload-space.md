@@ -14,4 +14,9 @@ than a shard has left must be an overwrite.
 **Cost.** Large writes to a nearly full pool run one after another. A payload that is larger than the space left below 89%
 gets `ENOSPC`, even if it would have stayed in the caches.
 
+**Still open.** Keeping such a payload only in the caches was considered and not built. The loss of a mirror, a shutdown and a recovery
+each need it in the pool, so one fault would turn an error that has no effect into locked blocks or an offline slice. With write-through,
+an atomic overwrite needs both versions on disk in any case. `OverwriteSucceedsIfItsPayloadExceedsTheFreeSpace` and
+`OverwritesAcrossSlicesSucceedAfterAPoolNodeFailure`, in which the write now waits for the node, are expected to fail.
+
 **Test.** `SpaceReservation.PayloadsOfConcurrentOverwritesWaitForEachOther`.

@@ -23,7 +23,7 @@ undoes version 2, and finds no intact version 1.
 | Keep both versions in the index until the home confirms | A complete fix, but it changes the index, the checkpoint and collection. Not built. |
 | Search B's log for version 1 | Chosen. Slots name their address and version, and it costs nothing until the case occurs. |
 
-The search fails if the old slot's segment was freed and reused before it. The block then returns `EIO`.
+The search failed if the old slot's segment was reused before it, so [such slots are now kept](overwritten-blocks.md).
 
 ## The scrub schedule
 

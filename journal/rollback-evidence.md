@@ -57,3 +57,30 @@ An old disk needed no new loss rule: its replicas count as destroyed, and stay l
 A last record at exit seemed to cover planned stops, and did in the simulator. With real processes, two
 old disks after `symblock down` served old data, because `down` kills etcd first. A stop now waits for
 the pool nodes' records.
+
+## The last second
+
+A review of the known issues showed that [the merge without an absent node](absent-pool-node.md) had widened the unrecorded
+period: after a stop, one old disk was enough. With real processes, two disks or two caches that were copied after the last
+record also served old data.
+
+| Evidence | Covers | Cost |
+|---|---|---|
+| In a stopped cluster, a pool shard acknowledges only what etcd has recorded | `cluster stop` and a power failure, while hosts write | Those writes wait for etcd's quorum. Their median latency rose from 1.6 to 14 ms, in one run on a busy machine. |
+| A record in the `data_dir`, stored after the shards have ended | An exit without etcd. An older copy of the directory lacks it, and then counts as a crash. | One small file |
+| Each controller shard keeps the number of each pool shard's last reply in its cache | Any crash that leaves that cache | A cell per pool shard, and 20 bytes per replica in the map after a crash |
+| Two agreeing caches without a final mark are no longer trusted | Cache files that were copied while in use | If the crash guards were killed too, copying both files is a declared loss. |
+
+A controller may start after the old replicas were merged. Making the merge wait for it would stop rebuilds and sibling slices,
+so the map keeps what the merged disks had, and the loss is declared when the controller returns.
+
+Exact records start only once every slice is clean. From the start of the stop, a destage would hang if etcd exited during it.
+Going on without etcd after a timeout was rejected: that is the normal order of a power-off, and the record would be false.
+
+**What no fix can cover.** A write is acknowledged once two disks have it. If both are rolled back and every memory that saw it
+is erased, the cluster's state equals that of a run without the write, where the old data is the right answer. A third store in each
+write's path only makes it three rollbacks. A host that stays up has seen the write, but hosts never learn the pool's numbers, and
+most reads come from other hosts. That was not built. Neither was evidence against a snapshot of a controller's memory.
+
+Tests: `unrecorded_rollback_test.cpp`, `test_an_old_disk_does_not_serve_alone_after_a_stop` and
+`test_an_unrecorded_rollback_of_both_copies_is_a_loss`. `ReturnsNoOldDataAfterAPowerFailure` is expected to fail.

@@ -58,3 +58,7 @@ pool node of a site could leave the map before it sees the others' shutdown, and
   they were cached, and a power-off lost them.
 - In a pool of two failure domains, each restart of a pool node first destages every cache.
 - A controller that stops alone after the whole pool has left waits 30 s for a drain that cannot finish.
+
+The first cost was examined again and stays. A home may cache writes only once its marker is void, which takes the map or both replicas,
+and neither is available. Without the pool node's request, only [cache images](cache-image.md) would keep the data of a site that
+shuts down in that order, and the start would need those controllers' disks.

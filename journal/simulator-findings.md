@@ -162,4 +162,4 @@ it may hold the only replica of other data. Rebuilding just that extent would av
 An independent review found that condition still too loose. It counts both slots that a damaged disk block overlaps,
 although only one has the flipped bit, and it counts obsolete pages. It should require that the page is still referenced
 and that both copies fail validation. Until then, these seeds do not rule out a failed fallback to an intact copy.
-The operator step is therefore reverted, and the three seeds still fail.
+The operator step is therefore reverted, and the three seeds failed until [the extent was rebuilt](damaged-replicas.md).

@@ -12,7 +12,11 @@ at that moment, if no third replica is listed. It costs nothing. The simulator's
 A replacement voided the digest too. It now stays, and the retained disk compares its own before it merges the
 replacement's writes. Later loads wait for the replacement's copy, so they show nothing that it lacks.
 
-Tests: `PoolRestart.SoleReplicaIsNoLossOnceTheOtherDiskHasCaughtUp`, `SoleReplicaIsNoLossBesideAReplacement`
+A replacement without space marked the base slice with no digest at all, which is the normal start of a full pool without one
+machine. The sole replica now reports its digest before the first such load, and voids it before a load that finds another one.
+That costs one more map change per load.
+
+Tests: `ReplicaPlacement.DestroyedDiskIsNoLossAfterALoadWithoutTheReplacement`, `PoolRestart.SoleReplicaIsNoLossOnceTheOtherDiskHasCaughtUp`, `SoleReplicaIsNoLossBesideAReplacement`
 and `ShownWriteDoesNotVanishSilentlyBesideAReplacement`.
 
 ## Open
@@ -22,7 +26,16 @@ either show it or serve no reads, which one pool node's failure must not cause. 
 the other disk would take back what a host has read. Only an error is correct then, so no fix can remove
 this case. `Pool.InterruptedWriteThatANewHomeHasShownDoesNotVanishSilently` shows the wrong read.
 
-The loss is needless if no write was interrupted. No digest shows that once the replacement has failed, was
-reassigned, or had no space for a load's copy: the sole replica then has newer writes than the retained disk.
+The simulator's checker therefore keeps its exemption for a marked base slice.
+
+The loss is needless if no write was interrupted. No digest shows that once the replacement has failed or was
+reassigned, or had no space for a load that followed writes: the sole replica then has newer writes than the retained disk.
 A digest for each extent, stored on the replacement, would. That was not built, and
-`ReplicaPlacement.DestroyedDiskIsNoLossAfterALoadWithoutTheReplacement` is expected to fail.
+`ReplicaPlacement.DestroyedDiskIsNoLossAfterWritesAndASecondLoad` is expected to fail.
+
+## Overlapping pool faults
+
+Four earlier runs of overlapping pool faults had ended in losses that nobody had examined, and their files were not available. Two new runs
+of 4 minutes with real processes had 185 faults, up to four at once and with at most one destroyed or old disk among those. They declared
+no loss. The simulator fails any loss with fewer than two destroyed disks, except after a sole replica's mark or damage, so the
+open case above is the only known cause.

@@ -21,7 +21,22 @@ shard keeps the sum below its free space. A write takes credit before it is logg
 so the demand stayed first in the pool shard's queue.
 
 **Cost.** Every controller shard connects to the pool shards of its slices at once. Cached writes wait for a pool shard
-that has never answered. A restarted pool shard learns the accounts within a reconnection, and a new replica within a
-round trip. The space between 80% and 85% covers that.
+that has never answered.
 
 **Tests.** `SpaceReservation.ConcurrentWritesAcrossSlicesDoNotOverfillThePool` and `WritesThatAllHashToOnePoolShardFit`.
+
+## Restarts
+
+A restarted shard first relied on the space between 80% and 85% until the controllers had reported. A review of the code found two
+ways past that margin, and the simulator showed both.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A slice whose replicas were all down had no account, so its cached writes had no limit. | The replica that was last in sync keeps its account. | `WritesWhileThePoolIsDownFitAfterItsRestart` |
+| A restarted shard gave away the space of dirty blocks that nobody had reported, such as those of offline slices. | Until every home of a new replica has reported at the current epochs, the shard withholds the size of their caches. If that is all its free space, it admits only overwrites. | `RestartedShardKeepsSpaceForOfflineSlices` |
+
+Storing the accounts in the log was not built: each grant would wait for a commit. Granting nothing until all homes have reported
+would let one offline slice stop every write.
+
+**Cost.** While the whole pool is down, cached writes wait once the credit is used up. In a pool with less free space than a
+cache, writes to unallocated blocks wait after each replica change until the homes have reported, and so for any offline slice.

@@ -15,3 +15,10 @@ Cost: while one controller stays away after a power cycle, writes go through to 
 An independent test showed that they then also wait if only one pool domain is left.
 
 Test: `Shutdown.StopLastsWhileControllersThatHaveNotRestartedAreDown`, which also requires the failure without the rule.
+
+## One controller that stays away
+
+The stop now also ends once more than half of the controllers, more than half of the pool nodes, and every node that is up have
+restarted. Pauses cannot produce that, and a power cycle without one machine does.
+
+Test: `Shutdown.WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController`.

@@ -6,5 +6,11 @@ The empty pool reported 1,428 MiB. Nine tenths of that put 667 to 714 MiB on eac
 meanwhile lowered to 707 MiB. 0.2.0 ended at up to 710 MiB too, and passed six of six runs, presumably because it acknowledged more
 data beyond the capacity before the pool reported that it was full.
 
-`status` now subtracts the pages that the free space needs at worst: two slots per 33 blocks. The test is unchanged, and writes 5.7% less.
-A node's `capacity_bytes` still falls as pages appear. On a small pool the checkpoint's reserve grows too, which is not subtracted.
+`status` now subtracts the pages that the free space needs at worst: two slots per 33 blocks. An independent test then showed that a pool of
+128 MiB still stored 7% less, because each page also enlarges the reserve for checkpoints. That is subtracted too, for as many pages
+as the default index cache can have dirty. A node's `capacity_bytes` still falls as pages appear.
+
+**Cost.** With whole extents, a small pool stores about a tenth more than it reports.
+
+**Tests.** The test above now writes extents of 33 blocks, so its nine tenths are again those of what fits.
+`test_a_small_pool_stores_its_reported_capacity_with_the_most_index_pages` checks the estimate from both sides.

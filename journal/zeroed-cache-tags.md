@@ -11,8 +11,13 @@ The working copy of a header is now compared with the stored one, by the scrub a
 dirty block. If only the working copy is damaged, the controller aborts, and its mirrors take over. That
 costs one more cache line per use, which was not measured.
 
-Still open: until the scrub reaches it, a damaged address makes a lookup miss, and the pool's older
-version is read. Other structures in the process's memory have no check either. That needs ECC memory.
+Until the scrub reached it, a damaged address still made a lookup miss, and the pool's older version was
+read. A link of the index is now a slot index and a 32-bit check of the bucket and of that slot's address
+and version, in the 8 bytes of the former pointer. The state has an inverted copy. Each lookup verifies
+every link that it follows, and a commit verifies the pending header. A mismatch aborts, because memory
+that has failed once is not repaired and trusted. It costs five multiplications per link and no further
+cache line, which was not measured.
 
-Tests: `CacheDamageTest.ZeroedTagIsRefused` and `DamagedWorkingCopyOfAHeaderStopsTheProcess`.
-`DamagedWorkingCopyOfAHeaderHidesNoBlock` is expected to fail.
+Other structures in the process's memory, such as the completion table, have no check. That needs ECC memory.
+
+Tests: `CacheDamageTest.ZeroedTagIsRefused`, `DamagedWorkingCopy*` and `DamagedLinkEndsNoChain`.

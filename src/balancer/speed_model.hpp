@@ -33,7 +33,8 @@ class SpeedModel {
     uint32_t slow_round_count = 0;  // Consecutive, up to the latest round.
     uint32_t fast_round_count = 0;
 
-    void update(double latest_busy_ratio, double latest_operations_ratio);
+    void update(double latest_busy_ratio, double latest_operations_ratio,
+                double max_operations_ratio);
   };
 
   std::map<ShardId, Estimate> estimates_;

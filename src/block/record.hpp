@@ -19,6 +19,8 @@ inline constexpr uint32_t kRecordDeletes = 1U << 0;
 inline constexpr uint32_t kRecordNeedsPool = 1U << 1;
 // Likewise, unless the pool cannot be written and the volume's dirty mark has been set meanwhile.
 inline constexpr uint32_t kRecordNeedsMark = 1U << 2;
+// It deletes auxiliary blocks that were written after the slice's replicas became unwritable.
+inline constexpr uint32_t kRecordDeletesUnstored = 1U << 3;
 
 // Sets or deletes `block_count` consecutive blocks that share `first_block / kBlocksPerExtent`.
 // Unless it deletes, one checksum per block follows, and then the blocks.

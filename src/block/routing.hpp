@@ -19,6 +19,7 @@ inline constexpr unsigned kAuxiliaryIndexBits = 14;
 inline constexpr uint32_t kLockIndex = 0;
 inline constexpr uint32_t kIntentIndex = 1;
 inline constexpr uint32_t kFirstPayloadIndex = kBlocksPerExtent;
+inline constexpr uint32_t kFirstStagedIndex = kFirstPayloadIndex + kMaxRequestSize / kBlockSize;
 
 constexpr bool is_auxiliary_block(uint64_t block_index) {
   return (block_index & kAuxiliaryFlag) != 0;

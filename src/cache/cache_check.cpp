@@ -27,7 +27,7 @@ Result<void> check_cells(MutableByteSpan page) {
     if (!repair_entry(cell, counts))
       return make_corruption_error("a cell does not match its check value");
     const CellKind kind = cell.tag.get_kind();
-    if (kind > CellKind::kControl) {
+    if (kind > CellKind::kPoolSequence) {
       return make_corruption_error(fmt::format("a cell has the kind {}", static_cast<int>(kind)));
     }
     const RecordHeader& record = cell.record;

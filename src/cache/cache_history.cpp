@@ -19,6 +19,7 @@ struct CacheHistory::Fields {
   uint64_t counter;
   MapVersion start_version;
   uint64_t exit_counter;  // Equals `counter` once the process that advanced it last has exited.
+  MapVersion exit_map_version;
 };
 
 CacheHistory::CacheHistory(MutableByteSpan memory, uint64_t found_change_time)
@@ -44,14 +45,21 @@ SequenceNumber CacheHistory::update_sequence_number(MapVersion start_version) {
   return {fields_->start_version, counter_};
 }
 
-void CacheHistory::record_exit(uint64_t change_time) {
-  if (has_advanced_ && fields_->counter == counter_ && fields_->change_time == change_time) {
+void CacheHistory::record_exit(uint64_t change_time, MapVersion map_version) {
+  if (has_advanced_ && fields_->counter == counter_ && fields_->change_time == change_time &&
+      fields_->exit_counter != counter_) {
+    fields_->exit_map_version = map_version;
+    order_stores();
     fields_->exit_counter = counter_;
   }
 }
 
 MapVersion CacheHistory::get_exited_start_version() const {
   return fields_->exit_counter == fields_->counter ? fields_->start_version : 0;
+}
+
+MapVersion CacheHistory::get_exit_map_version() const {
+  return get_exited_start_version() != 0 ? fields_->exit_map_version : 0;
 }
 
 }  // namespace symblock

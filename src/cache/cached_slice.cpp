@@ -314,7 +314,10 @@ void CachedSlice::keep_clean_slot(Slot& slot) {
 }
 
 void CachedSlice::set_pool_loss_version(WriteVersion version) {
-  if (std::exchange(pool_loss_version_, version) == version) return;
+  if (std::exchange(pool_loss_version_, version) != version) release_clean_slots();
+}
+
+void CachedSlice::release_clean_slots() {
   clean_.clear_and_dispose([&](Slot* slot) { cache_.arena.release(*slot); });
 }
 

@@ -120,6 +120,7 @@ class CachedSlice {
   void mark_clean(Slot& slot);
   // For a mirror. Nothing reads its clean blocks, so they are the first to be evicted.
   void mark_clean_through(WriteVersion version);
+  void release_clean_slots();
   // The pool may have lost the blocks below `version`, so none of them stays cached as clean.
   void set_pool_loss_version(WriteVersion version);
 

@@ -18,6 +18,7 @@ enum class CellKind : uint8_t {
   kCompletion = 3,
   kWatermark = 4,
   kControl = 5,
+  kPoolSequence = 6,
 };
 
 struct SliceCell {

@@ -30,22 +30,29 @@ struct IntentId {
   friend bool operator==(const IntentId&, const IntentId&) = default;
 };
 
-// In an auxiliary block of the first locked block.
+// In an auxiliary block of the first locked block. Unless that is the anchor, the new data of the
+// locked blocks is staged in its auxiliary blocks from kFirstStagedIndex on.
 struct LockValue {
   IntentId intent;
   uint64_t first_block = 0;
-  uint64_t block_count = 0;
+  uint32_t block_count = 0;
+  // The bytes from the anchor block's start to the write's end, plus 1 for a trim. It is 0 in a
+  // write of 0.1.0 or 0.2.0, which stages nothing.
+  uint32_t write_span = 0;
   // A higher one, other than kIntentIndex, only if a lost intent's lock starts at the same block.
   uint64_t auxiliary_index = kLockIndex;
 
+  [[nodiscard]] bool has_staged_data() const {
+    return write_span != 0 && write_span % 2 == 0 && first_block != intent.anchor_block;
+  }
   [[nodiscard]] BlockAddress get_address() const {
     return {intent.volume_id,
             make_auxiliary_block(first_block, static_cast<uint32_t>(auxiliary_index))};
   }
 };
 
-// In auxiliary block kIntentIndex of the anchor. The payload is the write's `length` bytes, from
-// auxiliary block kFirstPayloadIndex on.
+// In auxiliary block kIntentIndex of the anchor. The payload is the write's bytes that are not
+// staged, from auxiliary block kFirstPayloadIndex on.
 struct IntentValue {
   IntentId id;
   uint64_t offset = 0;
@@ -55,19 +62,24 @@ struct IntentValue {
 
 // Stored format.
 struct ControlCell {
+  static constexpr uint32_t kLockTrimFlag = uint32_t{1} << 31;
+
   BlockAddress address;
   WriteVersion version;
   SessionId session_id;
   uint64_t request_id;
   uint64_t position;  // A lock's anchor block, or an intent's offset.
   MapVersion intent_map_version;
-  uint32_t size;  // A lock's block count, or an intent's length plus 1 for a trim.
+  // An intent's length, plus 1 for a trim. Or the sum of a lock's block count, the whole sectors of
+  // its write_span in bytes, and kLockTrimFlag for a trim.
+  uint32_t size;
 
   [[nodiscard]] bool is_lock() const { return is_lock_block(address.block_index); }
   [[nodiscard]] LockValue get_lock() const {
     return {{session_id, request_id, address.volume_id, position, intent_map_version},
             get_anchor_block(address.block_index),
-            size,
+            size % kSectorSize,
+            size % kLockTrimFlag - size % kSectorSize + size / kLockTrimFlag,
             get_auxiliary_index(address.block_index)};
   }
   [[nodiscard]] IntentValue get_intent() const {
@@ -112,7 +124,9 @@ inline ControlCell make_control_cell(const BlockAddress& address, WriteVersion v
   };
   if (is_lock_block(address.block_index)) {
     const auto lock = load_value<LockValue>(block.data());
-    return make_cell(lock.intent, lock.intent.anchor_block, lock.block_count);
+    return make_cell(lock.intent, lock.intent.anchor_block,
+                     lock.block_count + lock.write_span / kSectorSize * kSectorSize +
+                         lock.write_span % 2 * ControlCell::kLockTrimFlag);
   }
   const auto intent = load_value<IntentValue>(block.data());
   return make_cell(intent.id, intent.offset, intent.length + intent.is_trim);

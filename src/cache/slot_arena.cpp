@@ -35,6 +35,10 @@ SlotArena::SlotArena(MutableByteSpan region)
     : stored_slots_(locate_slots(region)),
       data_(region.last(stored_slots_.size() * kBlockSize).data()),
       buckets_(std::bit_ceil(stored_slots_.size())) {
+  SYMBLOCK_CHECK(stored_slots_.size() <= SlotLink::kEnd);
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    buckets_[index] = make_link(index, SlotLink::kEnd);
+  }
   slots_.reserve(stored_slots_.size());
   advise_huge_pages(slots_.data(), slots_.capacity() * sizeof(Slot));
   slots_.resize(stored_slots_.size());
@@ -47,7 +51,7 @@ SlotArena::SlotArena(MutableByteSpan region)
     slot.address = stored.identity.address;
     slot.version = stored.identity.version;
     slot.checksum = stored.checksum;
-    slot.state = stored.tag.get_kind();
+    slot.set_state(stored.tag.get_kind());
     if (slot.state == SlotState::kPending || slot.state == SlotState::kCells) continue;
     if (slot.state == SlotState::kDirty) {
       // A crash inside publish leaves two versions.
@@ -57,7 +61,7 @@ SlotArena::SlotArena(MutableByteSpan region)
         continue;
       }
     }
-    slot.state = SlotState::kFree;
+    slot.set_state(SlotState::kFree);
     stored.tag.clear();
     free_slots_.push_back(&slot);
   }
@@ -119,7 +123,7 @@ void SlotArena::store_slot(Slot& slot, SlotState state) {
   stored.identity = identity;
   stored.checksum = slot.checksum;
   stored.tag.store(state, identity);
-  slot.state = state;
+  slot.set_state(state);
 }
 
 void SlotArena::verify_header(Slot& slot) {
@@ -169,25 +173,28 @@ ByteSpan SlotArena::read_control_block(Slot& slot) {
 }
 
 SlotState SlotArena::publish(Slot& slot, SlotState state) {
+  if (slot.state != SlotState::kFree) verify_header(slot);
   // The slot stays dirty until its predecessor is free. Otherwise a crash would drop the clean slot
   // and recover the predecessor.
   store_slot(slot, SlotState::kDirty);
   SlotState previous_state = SlotState::kFree;
-  Slot*& link = find_link(slot.address);
-  if (Slot* previous = link) {
+  SlotLink& link = find_link(slot.address);
+  if (link.slot_index != SlotLink::kEnd) {
+    Slot* previous = &slots_[link.slot_index];
     previous_state = previous->state;
     slot.use_count = previous->use_count;
     slot.record_use();
     release(*previous);
   }
-  slot.next_in_bucket = std::exchange(link, &slot);
+  slot.next_in_bucket =
+      std::exchange(link, make_link(get_bucket_index(slot.address), &slot - slots_.data()));
   volume_counts_.add_block(slot.address.volume_id);
   if (state == SlotState::kClean) mark_clean(slot);
   return previous_state;
 }
 
 void SlotArena::mark_clean(Slot& slot) {
-  slot.state = SlotState::kClean;
+  slot.set_state(SlotState::kClean);
   get_stored_slot(slot).tag.clear();
   ++clean_count_;
   if (slot.use_count == 0) add_to_probation(slot);
@@ -196,12 +203,15 @@ void SlotArena::mark_clean(Slot& slot) {
 void SlotArena::release(Slot& slot) {
   if (slot.state == SlotState::kClean) --clean_count_;
   if (slot.state == SlotState::kClean || slot.state == SlotState::kDirty) {
-    find_link(slot.address) = slot.next_in_bucket;
+    SlotLink& link = find_link(slot.address);
+    const bool is_process_memory_intact = link.slot_index == &slot - slots_.data();
+    SYMBLOCK_CHECK(is_process_memory_intact);
+    link = slot.next_in_bucket;
     volume_counts_.remove_block(slot.address.volume_id);
   }
   slot.list_hook.unlink();
   if (slot.state != SlotState::kClean) get_stored_slot(slot).tag.clear();
-  slot.state = SlotState::kFree;
+  slot.set_state(SlotState::kFree);
   free_slots_.push_back(&slot);
 }
 

@@ -10,6 +10,7 @@
 #include "base/hash.hpp"
 #include "base/intrusive_list.hpp"
 #include "base/prefetch.hpp"
+#include "base/result.hpp"
 #include "block/routing.hpp"
 #include "cache/entry_tag.hpp"
 #include "cache/volume_block_counts.hpp"
@@ -41,18 +42,35 @@ struct StoredSlot {
 };
 static_assert(sizeof(StoredSlot) == 64);
 
+// Names the next slot of a bucket's chain. `check` also covers the bucket, and that slot's address
+// and version, so damage to the index cannot hide a block or return another one.
+struct SlotLink {
+  static constexpr uint32_t kEnd = UINT32_MAX;
+
+  uint32_t slot_index;
+  uint32_t check;
+};
+
 // In the process's own memory, so requests never depend on a StoredSlot.
 struct alignas(64) Slot {
   BlockAddress address;
   WriteVersion version;
   uint32_t checksum;
   SlotState state;
+  uint8_t inverted_state;
   uint8_t use_count;  // Reads and overwrites since the block was cached, less its decay.
   bool is_on_probation;
   ListHook list_hook;
-  Slot* next_in_bucket;
+  SlotLink next_in_bucket;
   Slot* next_on_probation;
 
+  void set_state(SlotState next_state) {
+    state = next_state;
+    inverted_state = ~static_cast<uint8_t>(next_state);
+  }
+  [[nodiscard]] bool is_state_intact() const {
+    return (static_cast<uint8_t>(state) ^ inverted_state) == UINT8_MAX;
+  }
   void record_use() {
     constexpr uint8_t kMaxUseCount = 3;
     if (use_count < kMaxUseCount) ++use_count;
@@ -92,20 +110,24 @@ class SlotArena {
     return slots_.size() - free_slots_.size() - clean_count_ - dropped_dirty_count_;
   }
 
-  // Returns the committed version of a block, or null.
-  Slot* find(const BlockAddress& address) { return find_link(address); }
+  // Returns the committed version of a block, or null. Aborts if the index is damaged.
+  Slot* find(const BlockAddress& address) {
+    const uint32_t slot_index = find_link(address).slot_index;
+    return slot_index == SlotLink::kEnd ? nullptr : &slots_[slot_index];
+  }
 
   // The two steps of find's memory accesses, the second of which waits for the first.
   void prefetch_bucket(const BlockAddress& address) const {
     prefetch_object(&buckets_[get_bucket_index(address)]);
   }
   void prefetch_slot(const BlockAddress& address) const {
-    prefetch_object(buckets_[get_bucket_index(address)]);
+    const uint32_t slot_index = buckets_[get_bucket_index(address)].slot_index;
+    if (slot_index < slots_.size()) prefetch_object(&slots_[slot_index]);
   }
   // Starts loading what a release of the slot of `address` writes.
   void prefetch_stored_slot(const BlockAddress& address) const {
-    if (const Slot* slot = buckets_[get_bucket_index(address)])
-      prefetch_object(&get_stored_slot(*slot));
+    const uint32_t slot_index = buckets_[get_bucket_index(address)].slot_index;
+    if (slot_index < slots_.size()) prefetch_object(&stored_slots_[slot_index]);
   }
   void prefetch_data(const Slot& slot) const {
     const MutableByteSpan block = get_data(slot);
@@ -177,11 +199,27 @@ class SlotArena {
         hash(hash(address.volume_id) ^ address.block_index / kBlocksPerExtent);
     return (extent_hash + address.block_index % kBlocksPerExtent) & (buckets_.size() - 1);
   }
-  // Returns the pointer to the indexed slot of `address`, or the null pointer that ends its chain.
-  Slot*& find_link(const BlockAddress& address) {
-    Slot** link = &buckets_[get_bucket_index(address)];
-    while (*link != nullptr && (*link)->address != address) link = &(*link)->next_in_bucket;
-    return *link;
+  [[nodiscard]] SlotLink make_link(size_t bucket_index, size_t slot_index) const {
+    uint64_t sum = (bucket_index + 1) * 0x9e3779b97f4a7c15U + slot_index * 0xbf58476d1ce4e5b9U;
+    if (slot_index < slots_.size()) {
+      const Slot& slot = slots_[slot_index];
+      sum += slot.address.volume_id * 0x94d049bb133111ebU +
+             slot.address.block_index * 0xc2b2ae3d27d4eb4fU + slot.version * 0x165667b19e3779f9U;
+    }
+    return {static_cast<uint32_t>(slot_index), static_cast<uint32_t>(sum >> 32)};
+  }
+  // Returns the link to the indexed slot of `address`, or the one that ends its chain.
+  SlotLink& find_link(const BlockAddress& address) {
+    const size_t bucket_index = get_bucket_index(address);
+    for (SlotLink* link = &buckets_[bucket_index];;) {
+      Slot* slot = link->slot_index < slots_.size() ? &slots_[link->slot_index] : nullptr;
+      const bool is_process_memory_intact =
+          link->check == make_link(bucket_index, link->slot_index).check &&
+          (slot == nullptr || slot->is_state_intact());
+      SYMBLOCK_CHECK(is_process_memory_intact);
+      if (slot == nullptr || slot->address == address) return *link;
+      link = &slot->next_in_bucket;
+    }
   }
 
   [[nodiscard]] StoredSlot& get_stored_slot(const Slot& slot) const {
@@ -197,7 +235,7 @@ class SlotArena {
   std::span<StoredSlot> stored_slots_;
   std::vector<Slot> slots_;
   std::byte* data_;
-  std::vector<Slot*> buckets_;  // The index: a power of two of chains.
+  std::vector<SlotLink> buckets_;  // The index: a power of two of chains.
   std::vector<Slot*> free_slots_;
   size_t clean_count_ = 0;
   std::vector<DroppedRange> dropped_ranges_;

@@ -1,13 +1,17 @@
 #include "cli/cluster_destage.hpp"
+#include "cli/cluster_status.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
 #include "cli/running_nodes.hpp"
 #include "config/cluster_config.hpp"
 #include "config/key_file.hpp"
+#include "map/data_loss.hpp"
 
 namespace symblock {
 namespace {
+
+constexpr Duration kMapTimeout = std::chrono::seconds(10);
 
 // A running node keeps the old key, which no file would have any longer.
 void require_stopped_nodes(const ClusterConfig& config, bool ignores_unreachable) {
@@ -46,6 +50,20 @@ void add_rekey_command(CLI::App& noun) {
   });
 }
 
+std::string describe_stored_data(const ClusterMap& map) {
+  std::vector<std::string> names;
+  for (const auto& [id, volume] : *map.volumes) {
+    // A flush during the destage has cleared has_unreported_damage.
+    if (volume.has_unreported_damage || volume.damage_version > map.settings.stop_version ||
+        has_unaccepted_loss(map, volume)) {
+      names.push_back(volume.name);
+    }
+  }
+  if (names.empty()) return "All data is in the pool.";
+  return fmt::format("Writes to {} are lost or damaged. The other data is in the pool.",
+                     format_name_list(names));
+}
+
 }  // namespace
 
 void add_cluster_commands(CLI::App& root, CommandOptions& client) {
@@ -53,7 +71,10 @@ void add_cluster_commands(CLI::App& root, CommandOptions& client) {
   add_client_command(noun, "stop", "Destage everything, so that all machines can be powered off",
                      client, [](ClusterConnection& connection) {
                        destage_cluster(connection);
-                       print_message("All data is in the pool. The machines can be powered off.");
+                       const MapPointer map =
+                           require_success(fetch_status(connection, kMapTimeout)).map;
+                       print_message(fmt::format("{} The machines can be powered off.",
+                                                 describe_stored_data(*map)));
                      });
   add_client_command(noun, "resume", "Cache writes again after a stop", client,
                      [](ClusterConnection& connection) {

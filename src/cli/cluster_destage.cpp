@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "base/units.hpp"
 #include "cli/cluster_status.hpp"
 #include "cli/command_error.hpp"
@@ -18,7 +16,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kProgressTimeout = std::chrono::seconds(30);
-constexpr Duration kRecordTimeout = std::chrono::seconds(3);
 
 std::vector<std::string> list_stall_causes(const ClusterStatus& status) {
   std::vector<std::string> causes = status.list_risks();
@@ -29,15 +26,6 @@ std::vector<std::string> list_stall_causes(const ClusterStatus& status) {
                               count));
   }
   return causes;
-}
-
-// etcd may stop next. After the timeout the destage is recorded, and garbage collection is not.
-void wait_for_sequence_records(ClusterConnection& connection) {
-  const auto are_writes_recorded = [&] {
-    const Result<ClusterStatus> status = fetch_status(connection, kRecordTimeout);
-    return !status || std::ranges::none_of(status->metrics, &NodeMetrics::has_unrecorded_writes);
-  };
-  wait_until(are_writes_recorded, kRecordTimeout);
 }
 
 }  // namespace
@@ -63,7 +51,6 @@ void destage_cluster(ClusterConnection& connection) {
     }
   }
   require_success(**reply);
-  wait_for_sequence_records(connection);
 }
 
 }  // namespace symblock

@@ -123,6 +123,10 @@ void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& 
   if (node.is_draining && node.drain_reason == DrainReason::kSlow) {
     risks.add_node_risk(Health::kOk, node.name, "Drained until they respond at normal speed");
   }
+  if (node.is_draining && node.drain_reason == DrainReason::kFileSystemFull) {
+    risks.add_node_risk(Health::kOk, node.name, "Drained because the file system is full",
+                        "Free space in the file system of data_dir.");
+  }
   if (total.pool_unrepairable_block_count + total.pool_disk_error_count != 0) {
     risks.add_node_risk(Health::kOk, node.name, "Disk errors or unrepairable blocks",
                         "See their logs.");

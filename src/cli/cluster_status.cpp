@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "block/storage_limits.hpp"
 #include "cli/cluster_risks.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/pool_replicas.hpp"
@@ -62,14 +63,24 @@ uint64_t ClusterStatus::compute_usable_bytes(const std::vector<std::string>& exc
 }
 
 uint64_t ClusterStatus::estimate_storable_bytes() const {
-  // At worst, the two copies of an index page come with every 33 blocks.
+  // At worst, the two copies of an index page come with every 33 blocks. The pages that can be
+  // dirty at once, with the default index cache, also enlarge the reserve for checkpoints.
+  constexpr uint64_t kBlocksPerPage = 33;
   constexpr uint64_t kPageSlotCount = 2;
-  constexpr uint64_t kExtentSlotCount = 33 + kPageSlotCount;
+  constexpr uint64_t kCheckpointSlotCount = 3;
+  constexpr uint64_t kMaxDirtyPageBytes = kDefaultIndexCacheSize * 3 / 2;
+  uint64_t shard_count = 0;
+  for (const Node* node : map->list_up_nodes(NodeRole::kPool)) shard_count += node->shard_count;
   const uint64_t usable_bytes = compute_usable_bytes();
   const uint64_t used_bytes =
       sum_metric(NodeRole::kPool, &ShardSample::used_bytes) / kPoolReplicaCount;
   const uint64_t free_bytes = usable_bytes - std::min(usable_bytes, used_bytes);
-  return usable_bytes - free_bytes / kExtentSlotCount * kPageSlotCount;
+  const uint64_t checkpoint_bytes =
+      kCheckpointSlotCount *
+      std::min(free_bytes / (kBlocksPerPage + kPageSlotCount + kCheckpointSlotCount),
+               kMaxDirtyPageBytes * shard_count / kPoolReplicaCount);
+  return usable_bytes - checkpoint_bytes -
+         (free_bytes - checkpoint_bytes) / (kBlocksPerPage + kPageSlotCount) * kPageSlotCount;
 }
 
 uint64_t ClusterStatus::get_copy_rate(NodeRole role) const {

@@ -25,14 +25,6 @@ void print_report(const ReseedReport& report) {
   }
 }
 
-// A machine's nodes record their shutdown before its member exits. So of two machines that power
-// off together, at least one knows of the other.
-bool is_machine_shutting_down(const ClusterMap& map, const std::string& address) {
-  return std::ranges::any_of(*map.nodes, [&](const auto& entry) {
-    return entry.second.is_shutting_down && entry.second.control_endpoint.host == address;
-  });
-}
-
 // Without etcd's quorum, the remaining controllers could neither drain nor stop the cluster, and
 // their machines' power-off would lose the dirty data (journal/planned-shutdown.md).
 void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
@@ -45,14 +37,10 @@ void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
       std::ranges::count_if(config.etcd_members, is_running) < quorum) {
     return;
   }
-  ClusterConnection connection(make_client_config(config));
-  const MapPointer map = connection.fetch_map();
-  std::vector<std::string> absent_names{name};
-  for (const EtcdConfig& member : config.etcd_members) {
-    if (is_machine_shutting_down(*map, member.address)) absent_names.push_back(member.name);
-  }
+  const std::vector<std::string> absent_names = announce_member_exit(config, name);
   if (std::cmp_greater_equal(count_linked_members(config, absent_names), quorum)) return;
   print_message(fmt::format("etcd has no quorum without {}, so the cluster stops.", name));
+  ClusterConnection connection(make_client_config(config));
   destage_cluster(connection);
 }
 

@@ -14,7 +14,7 @@
 #include "cli/output.hpp"
 #include "cli/polling.hpp"
 #include "config/key_file.hpp"
-#include "node/pool_layout.hpp"
+#include "node/storage_id.hpp"
 
 namespace symblock {
 namespace {
@@ -39,8 +39,6 @@ void create_cluster_file(const fs::path& directory, const LocalSettings& setting
   for (const char* name : kClusterFileNames) check_absent(directory / name);
   for (const NodeConfig& node : list_storage_nodes(config)) {
     check_absent(directory / node.data_directory);
-  }
-  for (const NodeConfig& node : config.pools) {
     check_absent(get_storage_id_path(directory, node.name));
   }
   for (const EtcdConfig& member : config.etcd_members)

@@ -78,7 +78,7 @@ void stop_local_cluster(const std::filesystem::path& directory, bool accept_data
   for (const LocalNode* node : cluster.get_nodes()) {
     if (node->has_cache_file()) require_success(remove_unused_cache_file(node->cache_path));
     if (!node->cache_path.empty() && !accept_data_loss) {
-      require_success(remove_cache_image(node->data_directory));
+      require_success(remove_cache_image(node->data_directory, node->storage_id_path));
     }
   }
 }

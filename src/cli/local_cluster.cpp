@@ -17,7 +17,7 @@
 #include "io/endpoint_text.hpp"
 #include "node/cache_image.hpp"
 #include "node/cache_owner.hpp"
-#include "node/pool_layout.hpp"
+#include "node/storage_id.hpp"
 
 namespace symblock {
 namespace {
@@ -132,6 +132,7 @@ LocalCluster::LocalCluster(std::filesystem::path directory)
       config_(require_success(load_cluster_config(get_cluster_file_path(directory_)))) {
   for (const ControllerConfig& controller : config_.controllers) {
     LocalNode& node = nodes_.emplace_back(make_storage_node(directory_, controller, "controller"));
+    node.storage_id_path = get_storage_id_path(directory_, controller.name);
     node.cache_path = controller.cache_path;
     node.cache_size = controller.cache_size;
     if (controller.nbd) set_nbd_endpoint(node, controller.nbd->endpoint);

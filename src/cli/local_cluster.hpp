@@ -25,7 +25,7 @@ struct LocalNode {
   std::string role;  // As in `symblock run`.
   NodeProcess process;
   std::vector<uint16_t> ports;
-  std::filesystem::path storage_id_path;  // Empty unless this is a pool node.
+  std::filesystem::path storage_id_path;  // Empty unless this is a controller or a pool node.
   std::filesystem::path data_directory;
   std::filesystem::path cache_path;
   uint64_t cache_size = 0;

@@ -9,6 +9,7 @@
 #include "config/cluster_config.hpp"
 #include "io/endpoint_text.hpp"
 #include "map/drain_transitions.hpp"
+#include "map/pool_replicas.hpp"
 #include "node/cache_file_removal.hpp"
 
 namespace symblock {
@@ -109,17 +110,22 @@ void add_drain_commands(CLI::App& noun, NodeRole role, CommandOptions& client) {
       ->required();
 }
 
-// The map does not know of damaged blocks, so it allows this removal.
-void check_intact_copies(const ClusterStatus& status, const Node& node) {
-  for (const NodeMetrics& metrics : status.metrics) {
-    if (std::ranges::count(metrics.intact_copy_nodes, node.id) == 0 ||
-        count_node_copies(*status.map, node) == 0)
-      continue;
-    throw CommandError(
-        "pool node '{}' may hold the only intact copy of blocks that are damaged on '{}'; start it "
-        "again, or remove it with --accept-data-loss",
-        node.name, status.map->find_node(metrics.node)->name);
+// Only a rebuild, which reads every block, shows that the remaining replica is intact.
+void check_intact_copies(const ClusterMap& map, const Node& node) {
+  const PoolReplica* sole_replica = nullptr;
+  for (const auto& base : map.base_slices) {
+    const std::vector<PoolReplica>& replicas = base->pool_replicas;
+    if (std::ranges::none_of(replicas, make_node_predicate(node.id))) continue;
+    const auto in_sync = std::ranges::find(replicas, ReplicaState::kInSync, &PoolReplica::state);
+    if (node.is_up || in_sync == replicas.end()) return;  // The map refuses these removals.
+    sole_replica = &*in_sync;
   }
+  if (sole_replica == nullptr) return;
+  throw CommandError(
+      "pool node '{}' is not rebuilt yet, and may hold the only intact copy of blocks that are "
+      "damaged on '{}'; start it again, let other pool nodes rebuild its replicas, or remove it "
+      "with --accept-data-loss",
+      node.name, map.find_node(sole_replica->shard.node)->name);
 }
 
 // A running controller deletes its own cache file when it is removed.
@@ -132,10 +138,9 @@ void remove_cache_of_stopped_controller(uint64_t cluster_id, const std::string& 
 }
 
 void apply_node_removal(NodeRole role, ClusterConnection& connection, const AdminRequest& request) {
-  const Node node = require_node(*connection.fetch_map(), request.name, role);
-  if (role == NodeRole::kPool && !request.accept_data_loss) {
-    check_intact_copies(require_success(fetch_status(connection)), node);
-  }
+  const MapPointer map = connection.fetch_map();
+  const Node& node = require_node(*map, request.name, role);
+  if (role == NodeRole::kPool && !request.accept_data_loss) check_intact_copies(*map, node);
   connection.apply_change(request);
   if (role == NodeRole::kController && !node.is_up) {
     remove_cache_of_stopped_controller(connection.get_map()->settings.cluster_id, node.name);

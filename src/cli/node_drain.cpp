@@ -50,10 +50,15 @@ uint64_t estimate_stored_bytes(const ClusterStatus& status) {
 
 // A drain that fills the remaining pool nodes would make hosts' writes fail.
 void check_pool_space(const ClusterStatus& status, const std::vector<std::string>& names) {
-  const bool is_pool_drained = std::ranges::any_of(names, [&](const std::string& name) {
-    return status.map->find_node(name)->role == NodeRole::kPool;
-  });
-  if (!is_pool_drained) return;
+  for (const Node* node : status.map->list_up_nodes(NodeRole::kPool)) {
+    if (status.find_metrics(node->id) == nullptr && !node->is_draining &&
+        std::ranges::count(names, node->name) == 0) {
+      throw CommandError(
+          "pool node {} is unresponsive, so the remaining capacity is unknown; repeat the command "
+          "once it is up or down",
+          node->name);
+    }
+  }
   const uint64_t remaining_capacity = kPoolReplicaCount * status.compute_usable_bytes(names);
   const uint64_t used_bytes = estimate_stored_bytes(status);
   if (used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
@@ -86,9 +91,23 @@ void start_drains(ClusterConnection& connection, const std::vector<std::string>&
   // A dry run, so that the refusal of one node leaves no other draining.
   MapEditor editor(status.map);
   for (const std::string& name : names) require_success(drain_node(editor, name));
-  check_pool_space(status, names);
+  const bool is_pool_drained = std::ranges::any_of(names, [&](const std::string& name) {
+    return status.map->find_node(name)->role == NodeRole::kPool;
+  });
+  if (is_pool_drained) check_pool_space(status, names);
   for (const std::string& name : names) {
     connection.apply_change({.operation = AdminOperation::kDrainNode, .name = name});
+  }
+  if (!is_pool_drained) return;
+  // Of concurrent drains, at least the last to commit sees the others here.
+  try {
+    check_pool_space(require_success(fetch_status(connection)), names);
+  } catch (const CommandError&) {
+    for (const std::string& name : names) {
+      if (status.map->find_node(name)->is_draining) continue;
+      connection.apply_change({.operation = AdminOperation::kResumeNode, .name = name});
+    }
+    throw;
   }
 }
 

@@ -1,8 +1,8 @@
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "io/endpoint_text.hpp"
-#include "node/pool_layout.hpp"
 #include "node/run_node.hpp"
+#include "node/storage_id.hpp"
 
 namespace symblock {
 namespace {
@@ -45,22 +45,23 @@ CLI::App& add_role_command(CLI::App& noun, const std::string& role, const std::s
   return command;
 }
 
-void add_pool_command(CLI::App& noun) {
+void add_storage_role_command(CLI::App& noun, const std::string& role,
+                              const std::string& description, decltype(&run_pool) run_role) {
   const auto node = std::make_shared<NodeArguments>();
   const auto storage_id_path = std::make_shared<std::filesystem::path>();
-  CLI::App& command = *noun.add_subcommand("pool", "Run a pool node");
+  CLI::App& command = *noun.add_subcommand(role, description);
   add_node_options(command, *node)->required();
   command
       .add_option("--storage-id-file", *storage_id_path,
-                  "A file outside the pool's disk; while it exists, other disks are refused "
+                  "A file outside the data_dir's disk; while it exists, other disks are refused "
                   "(default: NAME.id beside the cluster file)")
       ->type_name("FILE");
-  command.callback([node, storage_id_path] {
+  command.callback([node, storage_id_path, run_role] {
     if (storage_id_path->empty()) {
       *storage_id_path = get_storage_id_path(node->cluster_path.parent_path(), node->name);
     }
     run_role_of_cluster_file(*node, [&](const ClusterConfig& config, std::string_view name) {
-      return run_pool(config, name, *storage_id_path);
+      return run_role(config, name, *storage_id_path);
     });
   });
 }
@@ -111,8 +112,8 @@ void add_agent_command(CLI::App& noun) {
 
 void add_run_commands(CLI::App& root) {
   CLI::App& noun = add_noun(root, "run", "Run one node in the foreground");
-  add_role_command(noun, "controller", "Run a controller", run_controller);
-  add_pool_command(noun);
+  add_storage_role_command(noun, "controller", "Run a controller", run_controller);
+  add_storage_role_command(noun, "pool", "Run a pool node", run_pool);
   add_agent_command(noun);
   const auto is_bootstrap = std::make_shared<bool>();
   add_role_command(noun, "etcd", "Run an etcd member",

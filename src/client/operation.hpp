@@ -33,6 +33,7 @@ struct ClientOperation : OperationHook {
 
   // Set only by Router.
   uint32_t attempt_count = 0;
+  uint32_t forwarder_timeout_count = 0;
   MapVersion first_map_version = 0;  // Of the first attempt.
   MapVersion sent_map_version = 0;
   ShardId home;                  // As of the last routing.

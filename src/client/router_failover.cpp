@@ -269,8 +269,11 @@ bool Router::check_attempts() {
     // A home that answers pings is applying back-pressure, but a forwarder that does may be unable
     // to reach the home.
     if (operation == nullptr || attempt.link->get_shard() == operation->home) continue;
-    if (tick_ - attempt.sent_tick >=
-        kForwardingTimeoutFactor * get_timeout_ticks(operation->attempt_count)) {
+    // The second limit has no maximum, because each attempt of a flush starts over.
+    const uint64_t timeout_ticks = std::max(get_timeout_ticks(operation->attempt_count),
+                                            silence_ticks_ << operation->forwarder_timeout_count);
+    if (tick_ - attempt.sent_tick >= kForwardingTimeoutFactor * timeout_ticks) {
+      ++attempt.operation->forwarder_timeout_count;
       record_probe("client.forwarder_timeout");
       supersede(attempt);
     }

@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxTimeoutExponent = 8;
 constexpr uint32_t kMaxResendExponent = 2;
 constexpr Duration kRelayCheckInterval = std::chrono::milliseconds(100);
+constexpr Duration kSearchInterval = std::chrono::seconds(30);
+constexpr size_t kMaxSearchCount = 8;
 
 // Keeps a delayed request from changing other volumes that have taken over its names.
 void add_volume_ids(const ClusterMap& map, AdminRequest& request) {
@@ -173,7 +175,10 @@ bool AdminClient::handle_message(Channel& /*channel*/, const Message& message) {
   last_failure_.clear();
   is_failure_specific_ = false;
   denial_.clear();
+  if (reply->is_map_confirmed == true) next_search_time_ = {};
+  const bool is_map_unconfirmed = reply->is_map_confirmed == false;
   if (reply->token != 0) handle_reply(std::move(*reply));
+  if (is_map_unconfirmed) leave_unconfirmed_controller();
   send_requests();
   return true;
 }
@@ -287,6 +292,18 @@ void AdminClient::leave_evicted_controller() {
     messenger_.close(channel);
     next_ping_time_ = {};
   }
+}
+
+// The controller may be cut off from the other nodes, or etcd may be down for all. So the client
+// tries the next controllers, and then stays for kSearchInterval.
+void AdminClient::leave_unconfirmed_controller() {
+  if (reactor_.get_time() >= next_search_time_) {
+    next_search_time_ = reactor_.get_time() + kSearchInterval;
+    untried_count_ = std::min(list_endpoints().size() - 1, kMaxSearchCount);
+  }
+  if (untried_count_ == 0 || !is_connected()) return;
+  --untried_count_;
+  messenger_.close(*messenger_.find_channel(channel_id_));
 }
 
 // A silent controller is replaced when a request times out.

@@ -82,6 +82,7 @@ class AdminClient final : private MessageHandler {
   void schedule_close(const AdminRequest& failed_close);
   void schedule_relay_check();
   void leave_evicted_controller();
+  void leave_unconfirmed_controller();
   void check_relay();
   [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
 
@@ -107,6 +108,8 @@ class AdminClient final : private MessageHandler {
   SessionId barrier_session_id_ = 0;
   BarrierHandler barrier_handler_;
   Timestamp next_ping_time_{};
+  Timestamp next_search_time_{};
+  size_t untried_count_ = 0;  // The controllers that the current search may still try.
   std::unique_ptr<Registration> relay_timer_;
 };
 

@@ -163,8 +163,7 @@ struct NodeMetrics {
   std::string resource_shortage;        // The local resource that the node has run out of, if any.
   uint64_t disk_wait_milliseconds = 0;  // The longest current wait for the disk of data_dir.
   bool is_disk_stalled = false;         // See DiskState.
-  std::vector<NodeId> intact_copy_nodes;  // See ShardMetrics::intact_copy_node.
-  ShardSample total;                      // The sum over the shards.
+  ShardSample total;                    // The sum over the shards.
   std::vector<ShardSample> shards;
   // Sent to syncing cached copies, or received by pool replicas, over at most the last 5 s.
   uint64_t copy_bytes_per_second = 0;
@@ -194,6 +193,8 @@ struct AdminReply {
   // The envelope's base_version is older than the receipts, and this delivery was not executed.
   bool is_base_version_expired = false;
   OpenVolumePage open_volumes;
+  // For the periodic requests: whether the controller reads etcd, and so would see its eviction.
+  std::optional<bool> is_map_confirmed;
 };
 
 }  // namespace symblock

@@ -82,6 +82,7 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
     send_reply(channel_id, {.token = envelope.token, .error = admitted.error()});
     return;
   }
+  const bool is_map_confirmed = context_.proposer.get_database_error().empty();
   switch (envelope.request.operation) {
     case AdminOperation::kGetMetrics:
       reply_with_metrics(channel_id, envelope.token, list_reporting_nodes(*context_.get_map()));
@@ -97,12 +98,12 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
       break;
     case AdminOperation::kRenewSessions:
       maintainer_.renew_sessions(std::move(envelope.request.ids));
-      send_reply(channel_id, {.token = envelope.token});
+      send_reply(channel_id, {.token = envelope.token, .is_map_confirmed = is_map_confirmed});
       break;
     case AdminOperation::kReportOpenVolumes:
       context_.open_volumes.record_report(channel_id, *context_.get_map(), channel.get_peer(),
                                           envelope.request, context_.get_running_time());
-      send_reply(channel_id, {.token = envelope.token});
+      send_reply(channel_id, {.token = envelope.token, .is_map_confirmed = is_map_confirmed});
       break;
     case AdminOperation::kFetchMap:
       requests_.push_back({channel_id, std::move(envelope), context_.proposer.request_read()});
@@ -231,7 +232,7 @@ void AdminService::answer_requests() {
   audit_log_.log_outcomes(*context_.get_map());
   fence_tracker_.handle_map(context_.get_map());
   awaited_fenced_version_.reset();
-  std::erase_if(requests_, [&](const PendingRequest& request) {
+  std::erase_if(requests_, [&](PendingRequest& request) {
     std::optional<AdminReply> reply = find_outcome(request);
     if (!reply) return false;
     reply->token = request.envelope.token;
@@ -240,7 +241,7 @@ void AdminService::answer_requests() {
   });
 }
 
-std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& request) {
+std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
   const ClusterMap& map = *context_.get_map();
   if (request.read_sequence != 0) {
     if (!context_.proposer.is_read_complete(request.read_sequence)) return std::nullopt;
@@ -271,11 +272,34 @@ std::optional<AdminReply> AdminService::find_outcome(const PendingRequest& reque
       return AdminReply{.error = {ECANCELED, "the cluster was resumed before it had stopped"}};
     }
     if (std::ranges::any_of(map.get_slices(), &Slice::may_be_dirty)) return std::nullopt;
+    const Timestamp now = context_.get_running_time();
+    request.record_deadline = request.record_deadline.value_or(now + kMaxQueryWait);
+    if (now < *request.record_deadline) return std::nullopt;
   }
   return AdminReply{.error = receipt->error, .first_id = receipt->first_id};
 }
 
+// A pool node without an exact record may have to wait for the others after a power failure.
+void AdminService::poll_sequence_records() {
+  if (is_polling_records_ || std::ranges::none_of(requests_, [](const PendingRequest& request) {
+        return request.record_deadline.has_value();
+      })) {
+    return;
+  }
+  is_polling_records_ = true;
+  const auto end_wait_if_recorded = [this](const std::vector<NodeMetrics>& metrics) {
+    is_polling_records_ = false;
+    if (std::ranges::any_of(metrics, &NodeMetrics::has_unrecorded_writes)) return;
+    for (PendingRequest& request : requests_) {
+      if (request.record_deadline) request.record_deadline = context_.get_running_time();
+    }
+  };
+  collector_.collect_metrics(list_up_node_ids(*context_.get_map(), NodeRole::kPool),
+                             end_wait_if_recorded, {}, kMaxQueryWait);
+}
+
 void AdminService::handle_tick() {
+  poll_sequence_records();
   context_.open_volumes.erase_expired_reports(context_.get_running_time());
   seal_expiry_.handle_tick();
   if (is_collecting_ || !awaited_fenced_version_) return;

@@ -32,6 +32,8 @@ class AdminService {
     AdminEnvelope envelope;
     uint64_t read_sequence = 0;  // For kFetchMap.
     bool is_proposed = false;    // A proposal has executed it, and may have been committed.
+    // For kStopCluster, once every slice is clean: when the wait for the pool's records ends.
+    std::optional<Timestamp> record_deadline{};
   };
 
   Result<void> admit_request(const Identity& peer, AdminRequest& request);
@@ -41,7 +43,8 @@ class AdminService {
   void reply_with_open_volumes(ChannelId channel_id, const AdminEnvelope& envelope);
   void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
   void propose_requests();
-  std::optional<AdminReply> find_outcome(const PendingRequest& request);
+  std::optional<AdminReply> find_outcome(PendingRequest& request);
+  void poll_sequence_records();
 
   ControlContext& context_;
   MapMaintainer& maintainer_;
@@ -56,6 +59,7 @@ class AdminService {
   FenceTracker fence_tracker_;
   std::optional<MapVersion> awaited_fenced_version_;  // The oldest.
   bool is_collecting_ = false;
+  bool is_polling_records_ = false;
 };
 
 }  // namespace symblock

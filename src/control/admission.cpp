@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "control/node_selection.hpp"
 #include "io/endpoint_text.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/map_format.hpp"
@@ -38,12 +39,12 @@ std::vector<Endpoint> choose_peer_endpoints(const ControlContext& context) {
 }
 
 void log_rollback_evidence(const Node& node) {
-  if (node.rollback_version >= node.start_version) {
-    spdlog::warn("the {} of {} is older than its recorded sequence number: its data is distrusted",
-                 node.role == NodeRole::kPool ? "disk" : "cache", node.name);
-  } else if (node.cache_modified_version >= node.start_version) {
+  if (node.cache_modified_version >= node.start_version) {
     spdlog::warn("the cache of {} was modified by another program: its data is distrusted",
                  node.name);
+  } else if (node.rollback_version >= node.start_version) {
+    spdlog::warn("the {} of {} is older than its recorded sequence number: its data is distrusted",
+                 node.role == NodeRole::kPool ? "disk" : "cache", node.name);
   }
 }
 
@@ -190,12 +191,9 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
   // A predecessor at the same endpoint is dead, since this process listens there.
   if (entry != nullptr && entry->is_up &&
       entry->control_endpoint != context_.node.control_endpoint) {
-    const PeerProbe::Outcome outcome = probe_.poll_nodes({&entry->id, 1});
-    if (outcome == PeerProbe::Outcome::kPending) return {};
-    if (outcome == PeerProbe::Outcome::kAccepted) {
-      return make_error(EEXIST, "node {} is already running at {}", entry->name,
-                        format_endpoint_text(entry->control_endpoint));
-    }
+    const Result<bool> may_replace = probe_predecessor(map, *entry);
+    if (!may_replace) return tl::unexpected(may_replace.error());
+    if (!*may_replace) return {};
   }
   if (entry != nullptr && entry->role == NodeRole::kController && !entry->is_shutting_down &&
       entry->storage_id != context_.node.storage_id) {
@@ -206,6 +204,29 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
   }
   propose_admission();
   return {};
+}
+
+Result<bool> Admission::probe_predecessor(const ClusterMap& map, const Node& entry) {
+  std::vector<NodeId> nodes{entry.id};
+  if (is_probing_other_nodes_) {
+    nodes = list_up_node_ids(map, entry.role);
+    std::erase(nodes, entry.id);
+    nodes.resize(std::min(nodes.size(), kMaxProbedPeerCount));
+  }
+  const PeerProbe::Outcome outcome =
+      nodes.empty() ? PeerProbe::Outcome::kRefused : probe_.poll_nodes(nodes);
+  if (outcome == PeerProbe::Outcome::kPending) return false;
+  if (std::exchange(is_probing_other_nodes_, false))
+    return outcome != PeerProbe::Outcome::kAccepted;
+  if (outcome == PeerProbe::Outcome::kAccepted) {
+    return make_error(EEXIST, "node {} is already running at {}", entry.name,
+                      format_endpoint_text(entry.control_endpoint));
+  }
+  // Only this link may be broken. Other nodes evict a dead predecessor, except in a stopped
+  // cluster.
+  is_probing_other_nodes_ =
+      outcome == PeerProbe::Outcome::kUnreachable && !map.settings.is_stopping;
+  return !is_probing_other_nodes_;
 }
 
 void Admission::request_readmission(const ClusterMap& map, const Node& entry) {
@@ -253,8 +274,14 @@ void Admission::propose_admission() {
     const bool is_listed = entry != nullptr && entry->incarnation == context_.node.incarnation;
     if (was_admitted_ && !is_listed) return make_error(ESTALE, "the process has been replaced");
     if (auto result = check_admission(editor.get_map(), context_.node); !result) return result;
-    if (const auto& record = recorder_.get_previous_record(); record && entry != nullptr) {
-      raise_sequence_numbers(editor, entry->id, *record);
+    StorageEvidence evidence{.exit_map_version = context_.storage.exit_map_version};
+    for (const SequenceRecord& record : {recorder_.get_previous_record().value_or(SequenceRecord()),
+                                         context_.storage.final_record}) {
+      if (entry == nullptr || entry->incarnation != record.incarnation) continue;
+      evidence.has_exact_record |= record.is_exact;
+      evidence.recorded_version = std::max(evidence.recorded_version, record.map_version);
+      raise_sequence_numbers(editor, entry->id, record);
+      entry = editor.get_map().find_node(context_.node.name);
     }
     // Any copy of the predecessor's final state is current, whatever its change time.
     if (entry != nullptr && entry->start_version == context_.storage.exited_start_version) {
@@ -265,8 +292,9 @@ void Admission::propose_admission() {
         context_.node.cache_change_times.found != entry->cache_change_times.opened) {
       raise_sequence_numbers(editor, entry->id, {entry->incarnation, {{entry->start_version, 0}}});
     }
+    context_.node.marks_final_state = context_.storage.marks_final_state;
     context_.node.sequence_numbers = recorder_.read_current_record().numbers;
-    return admit_node(editor, context_.node).map([&] {
+    return admit_node(editor, context_.node, evidence).map([&] {
       if (relapse_count_ >= kMinRelapseCount && context_.node.role == NodeRole::kController &&
           drain_slow_node(editor, context_.get_admitted_id(editor.get_map()), false)) {
         record_probe("control.readmission_as_drained");

@@ -11,6 +11,8 @@ namespace {
 constexpr int kMaxCountedTicks = 3;
 // In rounds of load reports. It covers the replacement of a failed planner.
 constexpr int kPlannerTimeout = 3;
+// In failure timeouts. A thread that runs for longer without finishing a batch may be in a loop.
+constexpr int kMaxBusyPeriod = 3;
 
 Identity make_identity(const Node& node, const ControlOptions& options) {
   return {.cluster_id = options.cluster_id,
@@ -45,14 +47,23 @@ void ControlContext::handle_tick() {
   running_time_ += std::min(elapsed, kMaxCountedTicks * options.tick_interval);
   for (size_t index = 0; index < metrics.size(); ++index) {
     const uint64_t count = metrics[index].progress_count;
-    if (count != shard_progress_[index].count) shard_progress_[index] = {count, running_time_};
+    ShardProgress& progress = shard_progress_[index];
+    if (count != progress.count) progress = {count, running_time_};
+    const Duration period = running_time_ - progress.change_time;
+    if (period < options.failure_timeout / 4 || period > kMaxBusyPeriod * options.failure_timeout) {
+      continue;
+    }
+    const Duration previous_time = std::exchange(progress.cpu_time, hooks.get_cpu_time(index));
+    if (previous_time != Duration() && previous_time != progress.cpu_time) {
+      progress.busy_period = period;
+    }
   }
 }
 
 Duration ControlContext::get_shard_stall() const {
   Duration stall{};
   for (const ShardProgress& progress : shard_progress_) {
-    stall = std::max(stall, running_time_ - progress.change_time);
+    stall = std::max(stall, running_time_ - progress.change_time - progress.busy_period);
   }
   return stall;
 }

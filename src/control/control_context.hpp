@@ -36,7 +36,8 @@ class ControlContext {
   void handle_tick();
   // Counts only the time in which the loop ran, so that a pause of this process expires nothing.
   [[nodiscard]] Timestamp get_running_time() const { return running_time_; }
-  // Returns how long the slowest shard has made no progress.
+  // Returns how long the slowest shard has made no progress. A long batch counts as progress for a
+  // limited time.
   [[nodiscard]] Duration get_shard_stall() const;
 
   // The adopted map. Null at first.
@@ -77,6 +78,8 @@ class ControlContext {
   struct ShardProgress {
     uint64_t count = 0;
     Timestamp change_time{};
+    Duration cpu_time{};
+    Duration busy_period{};  // From change_time until the thread was last seen running.
   };
 
   Timestamp tick_time_;

@@ -13,6 +13,7 @@
 #include "control/metrics_collector.hpp"
 #include "control/node_shutdown.hpp"
 #include "control/peer_monitor.hpp"
+#include "control/peer_reads.hpp"
 #include "control/report_forwarder.hpp"
 #include "control/slow_node_monitor.hpp"
 #include "map/map_check.hpp"
@@ -70,6 +71,7 @@ class ControlLoop::Implementation final : private MessageHandler {
         [this, callback = std::move(callback)] { recorder_.store_final_record(callback); });
   }
   [[nodiscard]] NodeMetrics read_metrics() const { return collector_.read_metrics(); }
+  void request_peer_reads() { peer_reads_.send_requests(); }
 
  private:
   [[nodiscard]] bool is_running() const { return timer_ != nullptr; }
@@ -96,6 +98,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     if (context_.get_map() != nullptr) {
       admin_service_.answer_requests();
       announce_map();
+      peer_reads_.answer_requests();
     }
     context_.proposer.run_due_requests();
   }
@@ -144,6 +147,11 @@ class ControlLoop::Implementation final : private MessageHandler {
       return handle_encoded<BarrierMessage>(message, [&](BarrierMessage body) {
         barrier_relay_.handle_message(channel, std::move(body));
       });
+    }
+    if (message.type == MessageType::kDatabaseReadRequest &&
+        channel.get_peer().credential.role == CredentialRole::kNode) {
+      peer_reads_.handle_request(channel);
+      return true;
     }
     return channel.get_peer().kind == PeerKind::kNode && handle_node_message(channel, message);
   }
@@ -239,6 +247,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   NodeShutdown shutdown_{context_, maintainer_, destage_};
   AdminService admin_service_{context_, maintainer_, collector_};
   BarrierRelay barrier_relay_{context_};
+  PeerReads peer_reads_{context_};
   MapVersion announced_version_ = 0;
   MapVersion announced_commit_version_ = 0;
   MapVersion saved_version_ = 0;
@@ -265,6 +274,8 @@ void ControlLoop::shut_down(std::function<void()> callback) {
 }
 
 NodeMetrics ControlLoop::read_metrics() const { return implementation_->read_metrics(); }
+
+void ControlLoop::request_peer_reads() { implementation_->request_peer_reads(); }
 
 template <typename Method, typename... Arguments>
 void ControlLoop::post_call(Method method, Arguments... arguments) {

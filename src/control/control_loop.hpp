@@ -13,6 +13,7 @@
 #include "control/map_proposer.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
+#include "map/rollback.hpp"
 #include "shard/control_port.hpp"
 
 namespace symblock {
@@ -36,6 +37,8 @@ struct ControlHooks {
   std::function<void()> start_scrub;
   // Returns the local resource that the process has run out of, or "".
   std::function<std::string()> get_resource_shortage = [] { return std::string(); };
+  // Returns the CPU time of the shard's thread, which also advances within a batch.
+  std::function<Duration(uint32_t shard_index)> get_cpu_time = [](uint32_t) { return Duration(); };
 };
 
 struct NodeStorage {
@@ -46,6 +49,10 @@ struct NodeStorage {
   // Advances the cache's sequence number unless `start_version` is 0, and returns it. Runs on the
   // loop's thread, at least once per tick.
   std::function<SequenceNumber(MapVersion start_version)> update_cache_header;
+  MapVersion exit_map_version = 0;  // The newest map version of that final state, or 0 if unknown.
+  bool marks_final_state = false;   // As in Node.
+  // For a pool node: what its last process that exited in order has stored beside its files.
+  SequenceRecord final_record{};
 };
 
 // Needs a reactor that no shard shares, so that heartbeats never queue behind data.
@@ -67,6 +74,8 @@ class ControlLoop final : public ControlPort {
   void shut_down(std::function<void()> callback);
   // Call it on the loop's thread.
   [[nodiscard]] NodeMetrics read_metrics() const;
+  // Asks some other nodes to read the database now. Call it on the loop's thread.
+  void request_peer_reads();
 
   void propose(Transition transition) override;
   void propose_urgently(Transition transition) override;

@@ -169,6 +169,12 @@ void FailureDetector::record_shard_report(NodeId node) {
   if (is_responsive(*peer)) record_late_link(node);
 }
 
+void FailureDetector::record_congestion(NodeId node) {
+  Peer& peer = peers_.at(node);
+  peer.congestion_end =
+      std::min(now_, peer.progress_time + kCongestionPeriod * options_.failure_timeout);
+}
+
 HeartbeatReply FailureDetector::observe_suspects(std::span<const NodeId> suspects) {
   HeartbeatReply reply;
   // A sender that suspects most nodes was probably cut off itself.
@@ -197,7 +203,8 @@ bool FailureDetector::has_failed(const Peer& peer, Duration timeout) const {
 }
 
 bool FailureDetector::is_responsive(const Peer& peer) const {
-  return peer.has_replied && !has_failed(peer, timeout_ / 2);
+  return peer.has_replied && !has_failed(peer, timeout_ / 2) &&
+         now_ - peer.progress_time < timeout_ / 2;
 }
 
 // Observers last heard from a failed node up to one heartbeat interval apart.
@@ -331,7 +338,8 @@ std::optional<Eviction> FailureDetector::choose_stall_eviction(NodeId node,
   const uint32_t peer_count = peer.reply.late_link_count;
   // Many late links at both ends indicate an overloaded network, which an eviction makes worse.
   const auto [min_count, max_count] = std::minmax(own_count, peer_count);
-  const bool is_ambiguous = min_count > 1 && max_count < 2 * min_count;
+  const bool is_ambiguous =
+      (min_count > 1 && max_count < 2 * min_count) || peer.congestion_end > *peer.first_report_time;
   if (peer.last_report_time - *peer.first_report_time <
       (is_ambiguous ? kAmbiguousStallTimeout : kStallTimeout) * timeout_) {
     return std::nullopt;

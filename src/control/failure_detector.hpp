@@ -2,6 +2,7 @@
 // rules.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <span>
 #include <string_view>
@@ -22,6 +23,9 @@ struct Eviction {
   std::string_view reason;
 };
 
+// In failure timeouts: how long a congestion notice is valid, and the most silence that it excuses.
+inline constexpr int kCongestionPeriod = 3;
+
 class FailureDetector {
  public:
   explicit FailureDetector(const ControlOptions& options) : options_(options) {}
@@ -38,6 +42,8 @@ class FailureDetector {
   // A shard of this node has waited too long for `node`.
   void record_shard_report(NodeId node);
   void record_late_link(NodeId node) { history_.record_late_link(node, now_); }
+  // At this tick, heartbeats to `node` or their replies may be queued behind requests.
+  void record_congestion(NodeId node);
   // Monitors `suspects` for a while, and returns what is known of them.
   HeartbeatReply observe_suspects(std::span<const NodeId> suspects);
 
@@ -62,6 +68,7 @@ class FailureDetector {
     Timestamp monitoring_end{};  // For a peer that is not a neighbor.
     Timestamp suspicion_end{};   // From then on, it is monitored only for other nodes.
     Timestamp progress_time{};   // In the future while the peer may still be starting.
+    Timestamp congestion_end{};  // Silence until then is no evidence of a failure.
     bool is_refused = false;
     bool has_replied = false;
     HeartbeatReply reply;
@@ -83,7 +90,9 @@ class FailureDetector {
   Peer* monitor_node(NodeId id);
   void monitor_domains_of_late_neighbors();
   [[nodiscard]] size_t get_side_count() const;
-  [[nodiscard]] Duration get_silence(const Peer& peer) const { return now_ - peer.progress_time; }
+  [[nodiscard]] Duration get_silence(const Peer& peer) const {
+    return now_ - std::max(peer.progress_time, peer.congestion_end);
+  }
   [[nodiscard]] bool has_failed(const Peer& peer, Duration timeout) const;
   [[nodiscard]] bool is_responsive(const Peer& peer) const;
   static bool is_link_in_use(const Peer& peer) {

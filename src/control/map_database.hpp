@@ -13,7 +13,7 @@ namespace symblock {
 
 // Deltas and snapshots are opaque to the database and at most this large. The limits on slices,
 // volumes, sessions and attachments ensure that. It exceeds etcd's default --max-request-bytes.
-inline constexpr size_t kMaxMapValueSize = size_t{13} << 20;
+inline constexpr size_t kMaxMapValueSize = size_t{32} << 20;
 
 enum class AppendOutcome : uint8_t {
   kCommitted,

@@ -93,9 +93,6 @@ NodeMetrics MetricsCollector::read_counters() const {
       for (const Counter& count : latencies->bucket_counts) sample.request_count += count;
     }
     add_counters(sample, metrics.total);
-    if (const auto node = static_cast<NodeId>(source.intact_copy_node); node != 0) {
-      metrics.intact_copy_nodes.push_back(node);
-    }
     // A shard that is ahead of the reply's map version may have given a slice to another home.
     std::unique_lock fence_lock(source.fence_mutex);
     const MapVersion fenced_version = source.fenced_map_version.load();

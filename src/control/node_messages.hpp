@@ -13,6 +13,13 @@
 
 namespace symblock {
 
+// A controller gets requests, but no replies to its heartbeats.
+struct CongestionNotice {
+  NodeId node = 0;
+  uint64_t incarnation = 0;
+  uint64_t sequence = 0;
+};
+
 struct Heartbeat {
   std::vector<NodeId> suspects;  // The receiver monitors them too, and replies with what it sees.
   int64_t send_nanoseconds = 0;  // The sender's running time.
@@ -21,6 +28,7 @@ struct Heartbeat {
   // unanswered for min_silence_nanoseconds.
   std::vector<NodeId> late_nodes;
   int64_t min_silence_nanoseconds = 0;
+  std::vector<CongestionNotice> congestion_notices;  // The recent ones of all nodes.
 };
 
 struct HeartbeatReply {
@@ -59,7 +67,10 @@ struct LatencyReport {
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
   uint64_t host_operation_count = 0;
-  uint64_t retransmission_count = 0;  // Of datagram requests to the sender.
+  uint64_t loss_count = 0;     // Of datagram requests to the sender, and of their replies.
+  WorkSummary received_bytes;  // Only of a controller, like read_bytes.
+  WorkSummary read_bytes;
+  WorkSummary paused_nanoseconds;  // In which the sender's control loop did not run.
 };
 
 struct MetricsRequest {

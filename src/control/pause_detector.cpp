@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/node_selection.hpp"
 #include "map/move_transitions.hpp"
 
 namespace symblock {
@@ -12,11 +13,6 @@ constexpr int kPeakLatencyFactor = 4;
 constexpr int kPeakPeriod = 5;  // In failure timeouts.
 // A shard repeats its report at each of its ticks.
 constexpr int kReportLifetimeTickCount = 3;
-
-bool is_same_machine(const Node& first, const Node& second) {
-  return first.failure_domain == second.failure_domain &&
-         first.control_endpoint.host == second.control_endpoint.host;
-}
 
 }  // namespace
 

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "control/node_selection.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/node_transitions.hpp"
 
@@ -13,7 +14,8 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMinLargeEvictionNodeCount = 5;
-constexpr int kMaxDeferralPeriod = 3;  // In failure timeouts.
+constexpr int kMaxDeferralPeriod = 3;               // In failure timeouts.
+constexpr uint64_t kMinCongestionBytes = 16 << 10;  // Per tick.
 
 bool can_evict(const ClusterMap& map, const Eviction& eviction) {
   const Node* node = map.find_node(eviction.node);
@@ -35,6 +37,10 @@ void PeerMonitor::handle_tick() {
   context_.pause_timeout = std::min(pause_detector_.get_timeout(), detector_.get_timeout());
   detector_.set_exhausted(!context_.hooks.get_resource_shortage().empty() &&
                           is_rule_enabled("control.blame_exhausted_node"));
+  detect_own_congestion();
+  for (const NodeId node : detector_.list_monitored_nodes()) {
+    if (is_link_congested(node)) detector_.record_congestion(node);
+  }
   const Heartbeat heartbeat = make_heartbeat();
   defer_batches_to_eviction(heartbeat.suspects.size());
   if (context_.get_running_time() >= next_heartbeat_time_) {
@@ -77,10 +83,55 @@ void PeerMonitor::record_latencies(const LinkLatencies& latencies) {
   }
 }
 
+// A full incoming link delays all replies, but still lets this node's heartbeats out.
+void PeerMonitor::detect_own_congestion() {
+  uint64_t received_bytes = 0;
+  for (const ShardMetrics& shard : context_.metrics) received_bytes += shard.received_bytes;
+  const uint64_t previous_bytes = std::exchange(received_bytes_, received_bytes);
+  if (received_bytes - previous_bytes < kMinCongestionBytes || detector_.get_neighbors().empty()) {
+    return;
+  }
+  const ClusterMap& map = *context_.get_map();
+  const Node* self = map.find_node(context_.get_admitted_id(map));
+  if (self == nullptr) return;
+  std::vector<NodeId> neighbors = detector_.get_neighbors();
+  std::erase_if(neighbors, [&](NodeId id) {
+    return !map.is_node_up(id) || is_same_machine(*self, *map.find_node(id));
+  });
+  const auto is_late = [&](NodeId id) {
+    return pause_detector_.get_silence(id) > context_.options.tick_interval / 2;
+  };
+  if (!neighbors.empty() && std::ranges::all_of(neighbors, is_late)) {
+    record_congestion_notice({self->id, self->incarnation, received_bytes});
+  }
+}
+
+// The neighbors get the first notice of a node at the next tick, and pass it on likewise.
+void PeerMonitor::record_congestion_notice(const CongestionNotice& notice) {
+  if (congestion_.record_notice(*context_.get_map(), notice, context_.get_running_time(),
+                                get_min_notice_time())) {
+    next_heartbeat_time_ = {};
+  }
+}
+
+Timestamp PeerMonitor::get_min_notice_time() const {
+  return context_.get_running_time() - kCongestionPeriod * context_.options.failure_timeout;
+}
+
+bool PeerMonitor::is_link_congested(NodeId node) const {
+  const ClusterMap& map = *context_.get_map();
+  // This machine's own notices are renewed without a delay.
+  return congestion_.is_congested(map, node, get_min_notice_time()) ||
+         congestion_.is_congested(
+             map, context_.get_admitted_id(map),
+             context_.get_running_time() - 2 * context_.options.heartbeat_interval);
+}
+
 Heartbeat PeerMonitor::make_heartbeat() const {
   return {.suspects = detector_.list_suspects(),
           .late_nodes = pause_detector_.list_late_nodes(),
-          .min_silence_nanoseconds = pause_detector_.get_min_silence().count()};
+          .min_silence_nanoseconds = pause_detector_.get_min_silence().count(),
+          .congestion_notices = congestion_.list_notices(get_min_notice_time())};
 }
 
 void PeerMonitor::probe_nodes(std::span<const NodeId> nodes) {
@@ -102,7 +153,7 @@ void PeerMonitor::send_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   const Timestamp now = context_.get_running_time();
   Channel& channel = context_.get_channel(node);
   const Timestamp unanswered_time = unanswered_times_.try_emplace(node, now).first->second;
-  if (now - unanswered_time > detector_.get_timeout()) {
+  if (now - unanswered_time > detector_.get_timeout() && !is_link_congested(node)) {
     // After a partition, a new connection works long before the old one's next retransmission.
     context_.messenger.close(channel);
   } else {
@@ -115,6 +166,9 @@ void PeerMonitor::send_heartbeat(NodeId node, const Heartbeat& heartbeat) {
 }
 
 void PeerMonitor::handle_heartbeat(Channel& channel, const Heartbeat& heartbeat) {
+  for (const CongestionNotice& notice : heartbeat.congestion_notices) {
+    record_congestion_notice(notice);
+  }
   if (heartbeat.is_awaited) detector_.record_late_link(channel.get_peer().shard.node);
   defer_batches_to_eviction(heartbeat.suspects.size());
   HeartbeatReply reply = detector_.observe_suspects(heartbeat.suspects);
@@ -172,8 +226,11 @@ std::vector<Eviction> PeerMonitor::list_evictions() const {
   std::vector<Eviction> evictions = detector_.list_evictions();
   if (!evictions.empty()) return evictions;
   const ClusterMap& map = *context_.get_map();
-  return pause_detector_.list_evictions(map, context_.get_admitted_id(map),
-                                        detector_.get_neighbors());
+  evictions =
+      pause_detector_.list_evictions(map, context_.get_admitted_id(map), detector_.get_neighbors());
+  std::erase_if(evictions,
+                [&](const Eviction& eviction) { return is_link_congested(eviction.node); });
+  return evictions;
 }
 
 void PeerMonitor::propose_evictions() {

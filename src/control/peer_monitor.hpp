@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "control/congestion_tracker.hpp"
 #include "control/control_context.hpp"
 #include "control/failure_detector.hpp"
 #include "control/map_maintainer.hpp"
@@ -26,6 +27,12 @@ class PeerMonitor {
   void record_latencies(const LinkLatencies& latencies);
 
  private:
+  void detect_own_congestion();
+  void record_congestion_notice(const CongestionNotice& notice);
+  // Returns the time before which congestion notices have expired.
+  [[nodiscard]] Timestamp get_min_notice_time() const;
+  // Returns whether the machine of `node`, or this one, is congested.
+  [[nodiscard]] bool is_link_congested(NodeId node) const;
   [[nodiscard]] Heartbeat make_heartbeat() const;
   void send_heartbeats();
   // Sends a heartbeat to each of `nodes` that is up and has answered the previous one.
@@ -44,6 +51,8 @@ class PeerMonitor {
   std::map<NodeId, SequenceRecord> sequence_records_;
   UnansweredTimes unanswered_times_;
   PauseDetector pause_detector_{context_.options, unanswered_times_};
+  CongestionTracker congestion_;
+  uint64_t received_bytes_ = 0;  // By the shards, until the last tick.
   Timestamp next_heartbeat_time_{};
   // The current or last period in which many nodes were suspects.
   Timestamp first_deferral_time_{};

@@ -1,6 +1,7 @@
 #include "control/repair_planner.hpp"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "balancer/balancer.hpp"
@@ -20,18 +21,32 @@ bool is_waiting_for_first_nodes(const ClusterMap& map, const ControlOptions& opt
          map.nodes->size() < options.expected_node_count;
 }
 
-// The machines may be about to lose power until every controller has restarted, including those
-// that are down: they may only be paused or cut off.
+// Whether more than half of the nodes of each role, and all that are up, have started since the
+// stop.
+bool has_site_restarted(const ClusterMap& map) {
+  std::map<NodeRole, int> margins;
+  for (const auto& [id, node] : *map.nodes) {
+    const bool has_restarted = node.start_version > map.settings.stop_version;
+    if (node.is_up && !has_restarted) return false;
+    margins[node.role] += has_restarted ? 1 : -1;
+  }
+  return margins[NodeRole::kController] > 0 && margins[NodeRole::kPool] > 0 &&
+         is_rule_enabled("control.resume_after_site_restart");
+}
+
+// The machines may be about to lose power until the site or every controller has restarted. One
+// that is down may only be paused or cut off.
 void resume_if_restarted(MapEditor& editor) {
   const ClusterMap& map = editor.get_map();
+  if (!map.settings.is_stopping) return;
+  const bool awaits_down_controllers =
+      !has_site_restarted(map) && is_rule_enabled("control.stop_awaits_down_controllers");
   const auto prevents_resumption = [&](const Node& node) {
-    return node.role == NodeRole::kController &&
-           (node.is_up || is_rule_enabled("control.stop_awaits_down_controllers")) &&
+    return node.role == NodeRole::kController && (node.is_up || awaits_down_controllers) &&
            (node.start_version <= map.settings.stop_version ||
             (node.is_up && node.is_shutting_down));
   };
-  if (map.settings.is_stopping &&
-      std::ranges::none_of(std::views::values(*map.nodes), prevents_resumption)) {
+  if (std::ranges::none_of(std::views::values(*map.nodes), prevents_resumption)) {
     editor.edit_settings().is_stopping = false;
   }
 }

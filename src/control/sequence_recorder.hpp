@@ -1,5 +1,8 @@
 // Keeps the sequence numbers of this node's storage in the database, outside the map, so that the
 // node's next process finds out whether it has started on an old copy.
+//
+// The power may fail at any time in a stopped cluster, so a pool node's record is then exact: its
+// shards acknowledge only what is recorded.
 #pragma once
 
 #include <functional>
@@ -20,6 +23,7 @@ class SequenceRecorder {
   void store_final_record(std::function<void()> callback);
 
   [[nodiscard]] SequenceRecord read_current_record() const;
+  // Whether this is a pool node whose record is not exact.
   [[nodiscard]] bool has_unrecorded_writes() const;
   // What an earlier process stored, which may be an empty record. Nothing until it has been read.
   [[nodiscard]] const std::optional<SequenceRecord>& get_previous_record() const {
@@ -28,7 +32,11 @@ class SequenceRecorder {
 
  private:
   void load_previous_record();
-  void store_record_if_due();
+  // A controller also reports its check of the pool nodes' numbers.
+  void scan_new_map(const ClusterMap& map, NodeId id);
+  [[nodiscard]] bool is_record_due() const;
+  void store_record();
+  void handle_stored_record(const SequenceRecord& record);
 
   ControlContext& context_;
   MapDatabase& database_;
@@ -36,6 +44,8 @@ class SequenceRecorder {
   SequenceRecord stored_record_;
   std::optional<Timestamp> store_time_;  // Of the last attempt. Nothing before the admission.
   bool has_pending_request_ = false;
+  MapVersion scanned_version_ = 0;
+  bool is_cluster_stopped_ = false;  // Only on a pool node.
 };
 
 }  // namespace symblock

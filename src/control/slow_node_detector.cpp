@@ -22,6 +22,10 @@ constexpr int kIdleLatencyFactor = 10;
 constexpr int kFullCacheLatencyFactor = 5;
 constexpr Seconds kLoadedPeerLatency = std::chrono::microseconds(400);
 constexpr double kMaxWorkRatio = 1.5;
+// Of the median peer's traffic in both directions. A smaller surplus in one does not fill a link.
+constexpr double kMinSurplusFraction = 0.1;
+// A full link does not explain why a control loop is paused for this fraction of the time.
+constexpr double kMinPausedFraction = 0.1;
 // A verdict needs this many more slow windows for each one of an average peer.
 constexpr size_t kNoiseFactor = 8;
 
@@ -54,7 +58,10 @@ void SlowNodeDetector::record_report(NodeId sender, const LatencyReport& report)
   sum.used_bytes = report.used_bytes;
   sum.capacity_bytes = report.capacity_bytes;
   sum.host_operation_count += report.host_operation_count;
-  sum.retransmission_count += report.retransmission_count;
+  sum.loss_count += report.loss_count;
+  sum.received_bytes += report.received_bytes;
+  sum.read_bytes += report.read_bytes;
+  sum.paused_nanoseconds += report.paused_nanoseconds;
 }
 
 SlowNodes SlowNodeDetector::finish_window(const ClusterMap& map) {
@@ -128,9 +135,9 @@ void SlowNodeDetector::find_lossy_controller(const ClusterMap& map, SlowNodes& s
   std::pair<double, NodeId> worst;
   for (const auto& [id, report] : reports_) {
     if (report.host_operation_count == 0 || !map.is_node_up(id)) continue;
-    fractions.push_back(static_cast<double>(report.retransmission_count) /
+    fractions.push_back(static_cast<double>(report.loss_count) /
                         static_cast<double>(report.host_operation_count));
-    if (report.retransmission_count >= kMinRetransmissionCount) {
+    if (report.loss_count >= kMinRetransmissionCount) {
       worst = std::max(worst, {fractions.back(), id});
     }
   }
@@ -189,14 +196,29 @@ int SlowNodeDetector::get_latency_factor(const ClusterMap& map, NodeId node) con
 
 // A drain would only move a hot spot, or add to the work of a rebuild or a scrub.
 bool SlowNodeDetector::is_overloaded(const ClusterMap& map, NodeId node) const {
-  const auto get_work = [this](NodeId id) {
+  using Summary = WorkSummary LatencyReport::*;
+  const std::vector<const Node*> peers = list_peers(map, node);
+  if (peers.empty()) return false;
+  const auto get_rate = [this](NodeId id, Summary summary) {
     const auto report = reports_.find(id);
-    return report == reports_.end() ? 0.0 : report->second.work.get_rate();
+    return report == reports_.end() ? 0.0 : (report->second.*summary).get_rate();
   };
-  std::vector<double> rates;
-  for (const Node* peer : list_peers(map, node)) rates.push_back(get_work(peer->id));
-  std::ranges::sort(rates);
-  return !rates.empty() && get_work(node) > kMaxWorkRatio * rates[(rates.size() - 1) / 2];
+  const auto get_median = [&](Summary summary) {
+    std::vector<double> rates;
+    rates.reserve(peers.size());
+    for (const Node* peer : peers) rates.push_back(get_rate(peer->id, summary));
+    std::ranges::sort(rates);
+    return rates[(rates.size() - 1) / 2];
+  };
+  const auto get_surplus = [&](Summary summary) {
+    return get_rate(node, summary) - kMaxWorkRatio * get_median(summary);
+  };
+  if (get_surplus(&LatencyReport::work) > 0) return true;
+  constexpr Summary kInput = &LatencyReport::received_bytes;
+  constexpr Summary kOutput = &LatencyReport::read_bytes;
+  return get_rate(node, &LatencyReport::paused_nanoseconds) < kMinPausedFraction &&
+         std::max(get_surplus(kInput), get_surplus(kOutput)) >
+             kMinSurplusFraction * (get_median(kInput) + get_median(kOutput));
 }
 
 // Where all nodes have occasional delays, as with uniform packet loss, a verdict needs more.

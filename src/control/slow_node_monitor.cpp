@@ -63,15 +63,24 @@ void SlowNodeMonitor::send_report() {
   for (const ShardMetrics& shard : context_.metrics) {
     totals.work += get_work(shard);
     totals.host_operation_count += shard.host_operation_count;
-    totals.retransmission_count += shard.datagram_retransmission_count;
+    totals.loss_count += shard.datagram_loss_count;
+    totals.received_bytes += shard.received_bytes;
+    totals.read_bytes += shard.requested_read_bytes;
     report.used_bytes += shard.used_bytes;
     report.capacity_bytes += shard.capacity_bytes;
   }
   const Totals previous = std::exchange(reported_totals_, totals);
   report.host_operation_count = totals.host_operation_count - previous.host_operation_count;
-  report.retransmission_count = totals.retransmission_count - previous.retransmission_count;
+  report.loss_count = totals.loss_count - previous.loss_count;
   report.work = {totals.work - previous.work,
                  static_cast<uint64_t>((now - std::exchange(report_time_, now)).count())};
+  const uint64_t period = report.work.nanoseconds;
+  report.received_bytes = {totals.received_bytes - previous.received_bytes, period};
+  report.read_bytes = {totals.read_bytes - previous.read_bytes, period};
+  const Timestamp running_time = context_.get_running_time();
+  const uint64_t running_period =
+      (running_time - std::exchange(report_running_time_, running_time)).count();
+  report.paused_nanoseconds = {period - std::min(period, running_period), period};
   const NodeId self = context_.get_admitted_id(*context_.get_map());
   const NodeId planner = context_.get_planner_id();
   if (self == 0 || planner == 0) return;

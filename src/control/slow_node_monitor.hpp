@@ -29,7 +29,9 @@ class SlowNodeMonitor {
   struct Totals {
     uint64_t work = 0;
     uint64_t host_operation_count = 0;
-    uint64_t retransmission_count = 0;
+    uint64_t loss_count = 0;
+    uint64_t received_bytes = 0;
+    uint64_t read_bytes = 0;
   };
 
   void send_report();
@@ -44,6 +46,7 @@ class SlowNodeMonitor {
   // Since the last report.
   LinkLatencies latencies_;
   Timestamp report_time_{};
+  Timestamp report_running_time_{};
   Totals reported_totals_;
 
   // Only in the planner.

@@ -183,7 +183,7 @@ void BlockReader::finish_fetch(Request& request, PoolStatus status, ByteSpan bod
       record_probe("controller.part_in_damaged_block");
       status = PoolStatus::kOk;
       body = damaged_block_reply;
-    } else if (request.part.operation == PartOperation::kReadPayload) {
+    } else if (request.is_read_only()) {
       home_.shard.router.finish_request(request, IoStatus::kDataLost);
       return;
     }

@@ -16,8 +16,8 @@ namespace symblock {
 
 enum class IntentOutcome : uint8_t {
   kCompletes,
-  kLost,       // Its state was destroyed, so its locked blocks may be half written.
-  kAbandoned,  // Its loss was accepted or its volume deleted, so its locks are void.
+  kLost,       // Its anchor's state was destroyed, so its locked blocks may be half written.
+  kAbandoned,  // That loss was accepted, or its volume deleted.
 };
 
 // The volume of `range` must exist.
@@ -26,6 +26,19 @@ inline bool has_lost_block(const ClusterMap& map, const BlockRange& range) {
   return std::ranges::any_of(list_range_pieces(map, range), [&](const RangePiece& piece) {
     return is_range_lost(map, piece.key, volume);
   });
+}
+
+// Whether the range of `block_index` was lost, with its lock, after the start of `intent`.
+inline bool is_part_lost(const ClusterMap& map, const IntentId& intent, uint64_t block_index) {
+  const Volume* volume = map.find_volume(intent.volume_id);
+  return volume == nullptr || get_loss_version(map, get_routing_key(intent.volume_id, block_index),
+                                               *volume) > intent.map_version;
+}
+
+// Whether `lock` has survived its anchor, so that the homes of such locks must finish the write.
+inline bool is_orphaned(const ClusterMap& map, const LockValue& lock) {
+  return lock.write_span != 0 && is_part_lost(map, lock.intent, lock.intent.anchor_block) &&
+         !is_part_lost(map, lock.intent, lock.first_block);
 }
 
 // Only a loss in the range of its anchor ends an intent.
@@ -37,6 +50,11 @@ inline IntentOutcome get_intent_outcome(const ClusterMap& map, const IntentId& i
   if (loss_version <= intent.map_version) return IntentOutcome::kCompletes;
   return loss_version > volume->accepted_loss_version ? IntentOutcome::kLost
                                                       : IntentOutcome::kAbandoned;
+}
+
+// Whether `lock` stays until a loss is accepted, because only the lost anchor had its write's data.
+inline bool is_awaiting_acceptance(const ClusterMap& map, const LockValue& lock) {
+  return lock.write_span == 0 && get_intent_outcome(map, lock.intent) == IntentOutcome::kLost;
 }
 
 }  // namespace symblock

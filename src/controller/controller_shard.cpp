@@ -47,7 +47,9 @@ class ControllerShard::Implementation final : public MessageHandler {
     if (message.type != MessageType::kMirrorBarrier && message.type != MessageType::kMirrorAck) {
       timer_.record_activity();
     }
+    context_.metrics.received_bytes += message.body.size();
     if (message.type == MessageType::kIoRequest) {
+      count_read_bytes(message.body);
       return context_.router.handle_message(channel, message);
     }
     if (channel.get_peer().kind != PeerKind::kNode) return false;
@@ -114,6 +116,13 @@ class ControllerShard::Implementation final : public MessageHandler {
   }
 
  private:
+  void count_read_bytes(ByteSpan body) const {
+    const auto header = consume_value<IoRequest>(body);
+    if (header && header->operation == IoOperation::kRead) {
+      context_.metrics.requested_read_bytes += header->length;
+    }
+  }
+
   void for_each_link(auto&& visit) {
     for (auto& [shard, link] : context_.peer_links) visit(*link);
     context_.pool.for_each_link(visit);
@@ -265,6 +274,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     const DatagramMetrics& datagrams = messenger_.get_datagram_metrics();
     metrics.datagram_request_count = datagrams.received_request_count;
     metrics.datagram_retransmission_count = datagrams.retransmission_count;
+    metrics.datagram_loss_count = datagrams.loss_count;
     metrics.retransmitted_segment_count = datagrams.retransmitted_segment_count;
     metrics.rejected_datagram_count = datagrams.rejected_count;
     metrics.duplicate_datagram_count = datagrams.duplicate_count;

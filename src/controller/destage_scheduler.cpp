@@ -105,7 +105,7 @@ bool DestageScheduler::is_background_paused() const {
   return repair_time && *repair_time < context_.options.max_dirty_age / kRepairPauseDivisor;
 }
 
-// Each slice destages all of its dirty blocks once per max_dirty_age, which bounds their age.
+// Each slice destages all of its dirty blocks periodically, which bounds their age.
 void DestageScheduler::start_age_passes() {
   while (!deadlines_.empty() && deadlines_.begin()->first <= context_.reactor.get_time()) {
     const RoutingKey key = deadlines_.extract(deadlines_.begin()).value().second;

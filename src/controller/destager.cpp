@@ -15,6 +15,11 @@ constexpr Duration kFullPoolRetryDelay = std::chrono::seconds(1);
 // fraction of max_dirty_age, so no load can starve it.
 constexpr int kOverdueDivisor = 10;
 
+// Leaves a pass the time to become overdue, and as much again to finish within max_dirty_age.
+Duration get_pass_period(const ControllerOptions& options) {
+  return options.max_dirty_age - 2 * (options.max_dirty_age / kOverdueDivisor);
+}
+
 }  // namespace
 
 Destager::Destager(HomeContext& home, ReplicatedLog& log, DurableWriter& writer,
@@ -27,7 +32,7 @@ Destager::Destager(HomeContext& home, ReplicatedLog& log, DurableWriter& writer,
   if (home.cache.get_destage_deadline() == kNoDestageDeadline ||
       !is_rule_enabled("keep_destage_deadline")) {
     // The key sets the phase, which spreads the slices' passes evenly over time.
-    const Duration period = home.shard.options.max_dirty_age;
+    const Duration period = get_pass_period(home.shard.options);
     const Duration delay(home.get_first_key() / (UINT64_MAX / period.count()));
     home.cache.set_destage_deadline(home.shard.reactor.get_time() + delay);
   }
@@ -79,13 +84,24 @@ void Destager::check_deadline() {
     return;
   }
   age_pass_start_time_ = now;
-  start_oldest_blocks_pass(SIZE_MAX);
+  // A stored payload needs two replicas for its deletion. Most end before the next pass.
+  const WriteVersion old_version = std::exchange(age_pass_version_, home_.cache.get_last_version());
+  std::vector<BlockAddress> blocks;
+  blocks.reserve(home_.cache.get_dirty_count());
+  for (const Slot& slot : home_.cache.get_dirty_slots()) {
+    if (!is_auxiliary_block(slot.address.block_index) || slot.version <= old_version ||
+        !is_rule_enabled("keep_new_payloads")) {
+      blocks.push_back(slot.address);
+    }
+  }
+  std::ranges::reverse(blocks);
+  start_pass(std::move(blocks));
   writer_.release_tombstones();
 }
 
 // Only a finished pass moves the deadline, so the next home continues one that is interrupted.
 void Destager::finish_age_pass() {
-  const Duration period = home_.shard.options.max_dirty_age;
+  const Duration period = get_pass_period(home_.shard.options);
   const Timestamp start_time = *std::exchange(age_pass_start_time_, std::nullopt);
   const Duration lateness = (start_time - home_.cache.get_destage_deadline()) % period;
   home_.cache.set_destage_deadline(start_time - lateness + period);

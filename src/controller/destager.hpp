@@ -62,6 +62,7 @@ class Destager {
   PassPointer pass_;
   Timestamp overdue_time_{};  // From then on, the pass has the priority of a flush.
   std::optional<Timestamp> age_pass_start_time_;  // While the pass has every block of that time.
+  WriteVersion age_pass_version_ = 0;             // The last record before the newest pass by age.
 };
 
 }  // namespace symblock

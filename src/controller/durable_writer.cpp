@@ -5,6 +5,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/pool_replicas.hpp"
 
 namespace symblock {
 
@@ -31,6 +32,15 @@ bool DurableWriter::is_auxiliary_block_exposed(const BlockAddress& address) cons
   const auto exposed = exposed_versions_.find(address.volume_id);
   return !version || *version <= log_.get_inherited_version() ||
          (exposed != exposed_versions_.end() && *version <= exposed->second);
+}
+
+bool DurableWriter::is_pool_unwritten_since(uint64_t version) const {
+  const BaseSlice& base = home_.get_base_slice();
+  // A shutdown marker is the only write to a single replica.
+  return is_unwritable_since(base, version) && !home_.is_caching_stopped() &&
+         get_first_write_version(static_cast<MapVersion>(version)) >=
+             home_.slice.void_marker_version &&
+         is_rule_enabled("delete_unstored_blocks");
 }
 
 void DurableWriter::release_tombstones() {

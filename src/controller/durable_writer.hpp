@@ -23,6 +23,8 @@ class DurableWriter {
   // goes to the pool only then.
   void expose_block(const BlockAddress& address, WriteVersion version);
   [[nodiscard]] bool is_auxiliary_block_exposed(const BlockAddress& address) const;
+  // Whether no home of this slice has written to the pool with the map `version` or a later one.
+  [[nodiscard]] bool is_pool_unwritten_since(uint64_t version) const;
 
   // Records a deletion whose tombstones the pool keeps until its version floor has passed them.
   void add_tombstones(WriteVersion version) {

@@ -152,16 +152,39 @@ IoStatus FlushCoordinator::check_flush(const FlushRequest& request, const Volume
   if (status != IoStatus::kOk) return status;
   if (volume == nullptr) return IoStatus::kNoVolume;
   if (request.is_barrier) return IoStatus::kOk;
-  if (volume->damage_version > request.submit_version &&
+  if (!request.blocks && volume->damage_version > request.submit_version &&
       is_rule_enabled("retried_flush_reports_damage")) {
     return IoStatus::kDataLost;
   }
   if (!is_rule_enabled("flush_fails_after_loss")) return IoStatus::kOk;
-  const bool is_lost = request.blocks ? volume->has_unreported_damage ||
-                                            has_lost_block(context_.get_map(), *request.blocks)
+  const bool is_lost = request.blocks ? has_lost_block(context_.get_map(), *request.blocks)
                                       : has_unaccepted_loss(context_.get_map(), *volume);
   return is_lost || is_opened_before_recovery(*volume, request.open_version) ? IoStatus::kDataLost
                                                                              : IoStatus::kOk;
+}
+
+void FlushCoordinator::verify_blocks(const FlushRequest& request, const Volume& volume) {
+  const ClusterMap& map = context_.get_map();
+  const auto pieces = list_range_pieces(map, *request.blocks);
+  const auto flush = std::make_shared<PendingFlush>(PendingFlush{request, pieces.size()});
+  const auto handle_read_reply = [this, flush](const IoReply& reply, ByteSpan) {
+    if (--flush->awaited_reply_count == 0 || reply.status != IoStatus::kOk) {
+      context_.router.send_reply(std::exchange(flush->request.reply, {}), reply.status);
+    }
+  };
+  for (const RangePiece& piece : pieces) {
+    IoRequest header{.session_id = request.session_id, .volume_id = volume.id};
+    header.operation = IoOperation::kRead;
+    header.open_version = request.open_version;
+    header.offset = piece.first_block * kBlockSize;
+    header.length = std::min(piece.block_count * kBlockSize, volume.size - header.offset);
+    const auto& home = map.get_slice(piece.key).home;
+    if (!home ||
+        context_.get_peer_link(home->shard)
+                .send_request(MessageType::kIoRequest, header, 0, handle_read_reply) == nullptr) {
+      handle_read_reply({.status = IoStatus::kRetry}, {});
+    }
+  }
 }
 
 void FlushCoordinator::finish_flush(const FlushRequest& request) {
@@ -175,6 +198,11 @@ void FlushCoordinator::finish_flush(const FlushRequest& request) {
     return offline_flushes_.push_back(request);
   }
   if (!request.is_barrier) ++context_.metrics.flush_count;
+  // The map does not say which blocks were damaged.
+  if (status == IoStatus::kOk && request.blocks && volume != nullptr &&
+      volume->damage_version != 0) {
+    return verify_blocks(request, *volume);
+  }
   if (volume == nullptr || !volume->has_unreported_damage || request.blocks || request.is_barrier ||
       (status != IoStatus::kOk && status != IoStatus::kDataLost)) {
     context_.router.send_reply(request.reply, status);

@@ -59,6 +59,8 @@ class FlushCoordinator {
                     IoStatus status);
   void defer_ranges(const FlushPointer& flush, const KeyRanges& ranges);
   void finish_if_covered(const PendingFlush& flush);
+  // Answers `request` with success if none of its blocks is damaged.
+  void verify_blocks(const FlushRequest& request, const Volume& volume);
   // `volume` is null if it was deleted.
   [[nodiscard]] IoStatus check_flush(const FlushRequest& request, const Volume* volume) const;
 

@@ -14,12 +14,14 @@ HomeSpace::HomeSpace(HomeContext& home)
 }
 
 void HomeSpace::handle_map() {
-  set_accounts(home_.shard.space_ledger.list_accounts(home_.get_base_slice()));
+  const BaseSlice& base = home_.get_base_slice();
+  if (std::exchange(pool_epoch_, base.pool_epoch) == base.pool_epoch) return;
+  set_accounts(home_.shard.space_ledger.list_accounts(base));
 }
 
-// The blocks are acknowledged already, so they take no credit, and are reported at once.
+// The blocks are acknowledged already, so they take no credit, and are reported at once. A new
+// replica awaits that report even if there are none.
 void HomeSpace::set_accounts(AccountList accounts) {
-  if (accounts == accounts_) return;
   SpaceLedger& ledger = home_.shard.space_ledger;
   for (SpaceAccount* account : std::exchange(accounts_, std::move(accounts))) {
     account->held.data_block_count -= block_count_;
@@ -27,7 +29,7 @@ void HomeSpace::set_accounts(AccountList accounts) {
   }
   for (SpaceAccount* account : accounts_) {
     account->held.data_block_count += block_count_;
-    if (block_count_ != 0) account->reported_held.reset();
+    account->reported_held.reset();
     ledger.schedule_account(*account);
   }
 }
@@ -58,9 +60,8 @@ bool HomeSpace::has_credit(uint32_t block_count) const {
 }
 
 bool HomeSpace::is_overdrawn() const {
-  return std::ranges::any_of(accounts_, [&](const SpaceAccount* account) {
-    return account->credit < 0 && home_.shard.get_map().is_node_up(account->shard.node);
-  });
+  return std::ranges::any_of(accounts_,
+                             [](const SpaceAccount* account) { return account->credit < 0; });
 }
 
 void HomeSpace::add_credit(int64_t block_count) {

@@ -23,7 +23,7 @@ class HomeSpace {
   [[nodiscard]] bool needs_destage() const;
   // Whether every replica's credit covers `block_count` blocks, and no other write waits for it.
   [[nodiscard]] bool has_credit(uint32_t block_count) const;
-  // Whether a replica that is up has yet to learn of blocks that this shard holds.
+  // Whether a replica has yet to learn of blocks that this shard holds.
   [[nodiscard]] bool is_overdrawn() const;
   void add_credit(int64_t block_count);
 
@@ -32,7 +32,8 @@ class HomeSpace {
 
   HomeContext& home_;
   AccountList accounts_;
-  size_t block_count_;  // In each account.
+  MapVersion pool_epoch_ = 0;  // Of `accounts_`.
+  size_t block_count_;         // In each account.
 };
 
 }  // namespace symblock

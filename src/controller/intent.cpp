@@ -10,6 +10,15 @@
 #include "map/pool_placement.hpp"
 
 namespace symblock {
+namespace {
+
+// Returns the write of `lock`, extended to the start of its anchor block.
+IntentValue get_locked_write(const LockValue& lock) {
+  return {lock.intent, lock.intent.anchor_block * kBlockSize, lock.write_span - lock.write_span % 2,
+          lock.write_span % 2};
+}
+
+}  // namespace
 
 Intent::Intent(const IntentAnchor& anchor, const IntentValue& value, Phase phase)
     : home_(anchor.home),
@@ -17,6 +26,8 @@ Intent::Intent(const IntentAnchor& anchor, const IntentValue& value, Phase phase
       locks_(anchor.locks),
       value_(value),
       phase_(phase),
+      own_block_(value.id.anchor_block),
+      unstaged_length_(value.length),
       logical_time_(get_first_write_version(static_cast<MapVersion>(value.id.map_version))) {
   home_.shard.intent_budget.add_intent(value.id.volume_id);
 }
@@ -39,32 +50,68 @@ std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& reque
   }
   intent->space_ = std::move(space);
   intent->logical_time_ = header.logical_time;
-  anchor.locks.append_lock(
-      {id, request.first_block,
-       std::min(request.block_count, count_blocks_in_record(anchor.home.slice, request.key))});
+  const auto write_span =
+      static_cast<uint32_t>(header.offset % kBlockSize) + header.length + intent->value_.is_trim;
+  const LockValue lock{
+      id, request.first_block,
+      std::min(request.block_count, count_blocks_in_record(anchor.home.slice, request.key)),
+      is_rule_enabled("stage_parts") ? write_span : 0};
+  anchor.locks.append_lock(lock);
+  intent->adopt_lock(lock);
+  // A successor finds the staged parts only through this lock.
+  if (intent->unstaged_length_ < header.length && is_rule_enabled("commit_lock_before_staging")) {
+    intent->awaited_version_ = anchor.home.cache.get_last_version();
+  }
   return intent;
 }
 
 std::unique_ptr<Intent> Intent::resume(const IntentAnchor& anchor, const IntentValue& value) {
   std::unique_ptr<Intent> intent(new Intent(anchor, value, Phase::kLoadingPayload));
-  if (intent->find_anchor_lock() == nullptr && is_rule_enabled("apply_only_under_anchor_lock")) {
+  if (const LockValue* lock = intent->find_anchor_lock()) {
+    intent->adopt_lock(*lock);
+  } else if (is_rule_enabled("apply_only_under_anchor_lock")) {
     intent->phase_ = Phase::kUnlockingParts;
   }
-  if (value.is_trim == 0) {
-    const BlockRange range{value.id.volume_id, value.id.anchor_block,
-                           count_touched_blocks(value.offset, value.length)};
-    intent->space_.reservation = std::make_unique<SpaceReservation>(
-        anchor.home.shard.space_ledger,
-        plan_pool_space(anchor.home, range, count_touched_blocks(0, value.length)).claims);
-    intent->space_.reservation->force_claims();
-  }
+  intent->claim_pool_space();
   return intent;
 }
 
-std::unique_ptr<Intent> Intent::undo(const IntentAnchor& anchor, const IntentId& id) {
-  // The payload's size is unknown, so the largest is deleted.
-  return std::unique_ptr<Intent>(
-      new Intent(anchor, {.id = id, .length = kMaxRequestSize}, Phase::kDeleting));
+std::unique_ptr<Intent> Intent::undo(const IntentAnchor& anchor, const LockValue& anchor_lock) {
+  if (anchor_lock.write_span == 0) {
+    // The sizes are unknown, so the largest payload and the staged blocks behind it are deleted.
+    return std::unique_ptr<Intent>(
+        new Intent(anchor, {.id = anchor_lock.intent, .length = kMaxRequestSize + kExtentSize},
+                   Phase::kDeleting));
+  }
+  std::unique_ptr<Intent> intent(
+      new Intent(anchor, get_locked_write(anchor_lock), Phase::kStaging));
+  intent->adopt_lock(anchor_lock);
+  intent->enter_phase(Phase::kUnlockingParts);
+  return intent;
+}
+
+std::unique_ptr<Intent> Intent::resolve_orphan(const IntentAnchor& anchor, const LockValue& lock) {
+  std::unique_ptr<Intent> intent(
+      new Intent(anchor, get_locked_write(lock), Phase::kAwaitingFirstUnlock));
+  intent->adopt_lock(lock);
+  return intent;
+}
+
+void Intent::adopt_lock(const LockValue& lock) {
+  own_block_ = lock.first_block;
+  write_span_ = lock.write_span;
+  if (write_span_ == 0) return;
+  const uint64_t locked_length = get_range(lock).get_end_block() * kBlockSize - value_.offset;
+  unstaged_length_ =
+      is_orphan() ? 0 : static_cast<uint32_t>(std::min<uint64_t>(value_.length, locked_length));
+}
+
+void Intent::claim_pool_space() {
+  if (value_.is_trim != 0) return;
+  space_.reservation = std::make_unique<SpaceReservation>(
+      home_.shard.space_ledger,
+      plan_pool_space(home_, get_write_range(), /*has_payload=*/true).claims);
+  space_.reservation->force_claims();
 }
 
 ByteSpan Intent::get_payload() const {
@@ -72,33 +119,71 @@ ByteSpan Intent::get_payload() const {
 }
 
 const LockValue* Intent::find_anchor_lock() const {
-  const auto lock = std::ranges::find_if(locks_.get_locks(), [&](const LockValue& candidate) {
-    return candidate.intent == value_.id && candidate.first_block == value_.id.anchor_block;
-  });
+  const auto lock = std::ranges::find_if(
+      locks_.get_locks(), [&](const LockValue& candidate) { return is_owner_of(candidate); });
   return lock == locks_.get_locks().end() ? nullptr : &*lock;
 }
 
 void Intent::enter_phase(Phase phase) {
   phase_ = phase;
-  position_ = 0;
+  // The anchor's lock is taken and released without a part.
+  const bool skips_anchor =
+      phase == Phase::kStaging || (phase == Phase::kUnlockingParts && write_span_ != 0);
+  position_ = skips_anchor ? unstaged_length_ : 0;
   attempt_ = nullptr;
 }
 
 bool Intent::advance() {
-  const IntentOutcome outcome = get_intent_outcome(home_.shard.get_map(), value_.id);
-  if (outcome != IntentOutcome::kCompletes && phase_ < Phase::kDeleting) {
-    record_probe("controller.intent_dropped");
-    if (request_ != nullptr) {
-      RequestRouter& router = home_.shard.router;
-      const bool has_volume = router.find_volume(value_.id.volume_id) != nullptr;
-      router.finish_request(*take_request(),
-                            has_volume ? IoStatus::kDataLost : IoStatus::kNoVolume);
-    }
-    enter_phase(Phase::kDeleting);
-  }
+  handle_losses();
   while (phase_ != Phase::kFinished && take_step()) {
   }
   return phase_ == Phase::kFinished;
+}
+
+void Intent::handle_losses() {
+  const ClusterMap& map = home_.shard.get_map();
+  if (std::exchange(checked_map_version_, map.version) == map.version) return;
+  if (is_orphan()) return restart_orphan();
+  if (get_intent_outcome(map, value_.id) == IntentOutcome::kCompletes ||
+      phase_ >= Phase::kDeleting) {
+    return;
+  }
+  record_probe("controller.intent_dropped");
+  if (request_ != nullptr) {
+    RequestRouter& router = home_.shard.router;
+    const bool has_volume = router.find_volume(value_.id.volume_id) != nullptr;
+    router.finish_request(*take_request(), has_volume ? IoStatus::kDataLost : IoStatus::kNoVolume);
+  }
+  enter_phase(Phase::kDeleting);
+}
+
+// No part is applied before all are staged, and none is unlocked while only some are applied. So
+// the first surviving lock's home applies the write if every surviving part is still staged. In any
+// other case all are applied or none. The other homes keep their locks until it has finished.
+void Intent::restart_orphan() {
+  const ClusterMap& map = home_.shard.get_map();
+  const LockValue* lock = find_anchor_lock();
+  if (lock == nullptr || !is_orphaned(map, *lock)) return enter_phase(Phase::kUnlockingAnchor);
+  uint64_t lost_block_count = 0;
+  for (const RangePiece& piece : list_range_pieces(map, get_write_range())) {
+    if (is_part_lost(map, value_.id, piece.first_block)) lost_block_count += piece.block_count;
+  }
+  if (std::exchange(lost_block_count_, lost_block_count) == lost_block_count) return;
+  enter_phase(Phase::kAwaitingFirstUnlock);
+  skip_lost_blocks();
+  if (value_.offset + position_ < own_block_ * kBlockSize) return;
+  enter_phase(Phase::kCheckingLocks);
+  claim_pool_space();
+}
+
+// Ends a write whose intent is not stored yet.
+void Intent::refuse_request(IoStatus status) {
+  record_probe("controller.intent_refused");
+  home_.shard.router.finish_request(*take_request(), status);
+  // An earlier attempt may have locked the part at position_.
+  value_.length = std::min(value_.length, position_ + kBlockSize);
+  enter_phase(phase_ == Phase::kStaging ? Phase::kUnlockingParts : Phase::kDeleting);
+  unstaged_length_ = 0;  // No payload is stored.
 }
 
 bool Intent::take_step() {
@@ -108,14 +193,21 @@ bool Intent::take_step() {
     case Phase::kCheckingEdges:
       return run_parts(PartOperation::kCheckEdge, value_.length, Phase::kCheckingSpace);
     case Phase::kCheckingSpace:
-      return run_parts(PartOperation::kCheckSpace, value_.length, Phase::kStoringPayload);
+      return run_parts(PartOperation::kCheckSpace, value_.length, Phase::kStaging);
+    case Phase::kStaging:
+      return run_parts(PartOperation::kStage, value_.length, Phase::kStoringPayload);
     case Phase::kStoringPayload:
       return store_payload();
     case Phase::kAwaitingCommit:
       enter_phase(Phase::kApplying);
       return true;
+    case Phase::kAwaitingFirstUnlock:
+      return await_first_unlock();
+    case Phase::kCheckingLocks:
+      return run_parts(PartOperation::kCheckLock, value_.length, Phase::kLoadingPayload);
     case Phase::kLoadingPayload:
-      return run_parts(PartOperation::kReadPayload, get_payload_size(), Phase::kApplying);
+      return run_parts(PartOperation::kReadPayload, value_.is_trim != 0 ? 0 : value_.length,
+                       Phase::kApplying);
     case Phase::kApplying:
       return run_parts(PartOperation::kLockAndApply, value_.length, Phase::kUnlockingAnchor);
     case Phase::kUnlockingAnchor:
@@ -165,37 +257,46 @@ bool Intent::store_payload() {
 bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phase) {
   if (attempt_) {
     const ShardContext& context = home_.shard;
+    // A write waits for pool space in its host, because its lock would block reads.
+    if (operation == PartOperation::kCheckSpace && attempt_->status == IoStatus::kRetry &&
+        is_rule_enabled("return_deferred_intent")) {
+      refuse_request(IoStatus::kRetry);
+      return true;
+    }
     if (operation == PartOperation::kReadPayload && attempt_->status == IoStatus::kDataLost) {
       if (attempt_->length > kBlockSize) {
         single_block_read_end_ = position_ + attempt_->length;
         attempt_ = nullptr;
         return true;
       }
-      // Some parts may have been written, so the intent can neither complete nor be undone.
-      record_probe("controller.payload_missing");
-      context.control.propose(
-          make_pool_loss_transition(attempt_->key, home_.slice.epoch, value_.id.map_version));
-      attempt_->status = std::nullopt;
+      if (!is_orphan()) {
+        // Some parts may have been written, so the intent can neither complete nor be undone.
+        record_probe("controller.payload_missing");
+        context.control.propose(make_pool_loss_transition(
+            attempt_->key, context.get_map().get_slice(attempt_->key).epoch,
+            value_.id.map_version));
+        attempt_->status = std::nullopt;
+      }
+    }
+    if (is_orphan() && phase_ < Phase::kApplying && attempt_->status == IoStatus::kDataLost) {
+      record_probe("controller.orphan_not_staged");
+      enter_phase(Phase::kUnlockingAnchor);
+      return true;
     }
     const IoStatus refusal =
         operation == PartOperation::kCheckEdge ? IoStatus::kDataLost : IoStatus::kNoSpace;
     if (phase_ < Phase::kStoringPayload && attempt_->status == refusal) {
-      record_probe("controller.intent_refused");
-      home_.shard.router.finish_request(*take_request(), refusal);
-      enter_phase(Phase::kDeleting);
-      position_ = get_payload_size();  // None of it is stored.
+      refuse_request(refusal);
       return true;
     }
     if (operation == PartOperation::kLockAndApply && attempt_->status == IoStatus::kDataLost) {
-      has_damaged_edge_ = true;
+      has_failed_part_ = true;
       attempt_->status = IoStatus::kOk;
     }
     if (attempt_->status == IoStatus::kOk &&
         (operation != PartOperation::kReadPayload || append_loaded_payload(*attempt_))) {
       position_ += attempt_->length;
-    } else if (context.get_map().get_slice(attempt_->key).epoch <= attempt_->map_version &&
-               (!attempt_->status ||
-                context.reactor.get_time() - attempt_->start_time < kTickInterval)) {
+    } else if (is_attempt_pending()) {
       return false;
     }
     attempt_ = nullptr;
@@ -206,12 +307,49 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
     position_ = std::min(position_ + kExtentSize - extent_offset, length);
   }
   if (operation == PartOperation::kCheckEdge) skip_whole_blocks();
+  if (operation != PartOperation::kUnlock && position_ < length && skip_lost_blocks()) {
+    has_failed_part_ = true;
+    if (phase_ < Phase::kStoringPayload) refuse_request(IoStatus::kDataLost);
+    return true;
+  }
   if (position_ == length) {
     enter_phase(next_phase);
     return true;
   }
-  send_part(operation);
+  const bool is_staged_read =
+      operation == PartOperation::kReadPayload && position_ >= unstaged_length_;
+  send_part(is_staged_read ? PartOperation::kReadStaged : operation);
   return false;
+}
+
+bool Intent::is_attempt_pending() const {
+  const ClusterMap& map = home_.shard.get_map();
+  return std::max(map.get_slice(attempt_->key).epoch, get_range_losses(map, attempt_->key).pool) <=
+             attempt_->map_version &&
+         (!attempt_->status ||
+          home_.shard.reactor.get_time() - attempt_->start_time < kTickInterval);
+}
+
+bool Intent::await_first_unlock() {
+  if (attempt_ && attempt_->status == IoStatus::kDataLost) {
+    enter_phase(Phase::kUnlockingAnchor);
+    return true;
+  }
+  if (!attempt_ || !is_attempt_pending()) send_part(PartOperation::kCheckLock);
+  return false;
+}
+
+bool Intent::skip_lost_blocks() {
+  const ClusterMap& map = home_.shard.get_map();
+  const uint32_t start_position = position_;
+  while (position_ < value_.length && is_rule_enabled("skip_lost_parts")) {
+    const uint64_t block = (value_.offset + position_) / kBlockSize;
+    if (!is_part_lost(map, value_.id, block)) break;
+    const RoutingKey key = get_routing_key(value_.id.volume_id, block);
+    const uint64_t end = (block + count_blocks_in_slice(map.get_slice(key), key)) * kBlockSize;
+    position_ = static_cast<uint32_t>(std::min<uint64_t>(value_.length, end - value_.offset));
+  }
+  return position_ != start_position;
 }
 
 void Intent::skip_whole_blocks() {
@@ -223,13 +361,16 @@ void Intent::skip_whole_blocks() {
 uint32_t Intent::choose_part_length(PartOperation operation, uint64_t max_block_count) const {
   const uint32_t remaining_length = value_.length - position_;
   if (operation == PartOperation::kReadPayload) {
-    return std::min(remaining_length,
+    return std::min(unstaged_length_ - position_,
                     position_ < single_block_read_end_ ? kBlockSize : kExtentSize);
   }
   const uint64_t offset = value_.offset + position_;
   const uint64_t first_block = offset / kBlockSize;
   uint64_t end = std::min(offset + remaining_length, (first_block + max_block_count) * kBlockSize);
-  if (operation == PartOperation::kCheckEdge) end = std::min(end, (first_block + 1) * kBlockSize);
+  if (operation == PartOperation::kCheckEdge || phase_ == Phase::kAwaitingFirstUnlock ||
+      (operation == PartOperation::kReadStaged && position_ < single_block_read_end_)) {
+    end = std::min(end, (first_block + 1) * kBlockSize);
+  }
   if (operation == PartOperation::kLockAndApply) {
     // The blocks of a part are either all damaged or all intact.
     uint64_t end_block = first_block + 1;
@@ -268,9 +409,13 @@ void Intent::send_part(PartOperation operation) {
   if (is_payload_read) {
     header.operation = IoOperation::kRead;
     header.offset = position_;
+  } else if (operation == PartOperation::kReadStaged) {
+    header.operation = IoOperation::kRead;
+    header.length = block_count * kBlockSize;
   } else if (operation == PartOperation::kCheckEdge) {
     header.operation = IoOperation::kTrim;
-  } else if (operation != PartOperation::kLockAndApply) {
+  } else if (operation != PartOperation::kLockAndApply &&
+             (operation != PartOperation::kStage || value_.is_trim != 0)) {
     header.operation = IoOperation::kTrim;
     header.offset = first_block * kBlockSize;
     header.length = block_count * kBlockSize;
@@ -291,7 +436,7 @@ void Intent::send_part(PartOperation operation) {
   const bool is_damaged =
       damaged_blocks_.contains(first_block) && is_rule_enabled("mark_damaged_parts");
   const PartHeader part{id.anchor_block, static_cast<MapVersion>(id.map_version), operation,
-                        static_cast<uint16_t>(is_damaged)};
+                        static_cast<uint16_t>(is_damaged), write_span_};
   std::byte* output = context.get_peer_link(slice.home->shard)
                           .send_request(MessageType::kPartRequest, header,
                                         sizeof part + block_count * sizeof(uint32_t) + data.size(),
@@ -305,7 +450,11 @@ void Intent::send_part(PartOperation operation) {
   attempt_ = std::move(attempt);
 }
 
-bool Intent::append_loaded_payload(const Attempt& attempt) {
+bool Intent::append_loaded_payload(Attempt& attempt) {
+  // After a merge, a part's first lock can end before the part does.
+  const size_t body_block_count = attempt.body.size() / (sizeof(uint32_t) + kBlockSize);
+  if (body_block_count == 0) return false;
+  attempt.length = std::min(attempt.length, static_cast<uint32_t>(body_block_count * kBlockSize));
   const RecordView blocks{{.block_count = count_touched_blocks(0, attempt.length)},
                           attempt.body.data()};
   if (attempt.body.size() != blocks.header.get_encoded_size() - sizeof(RecordHeader)) return false;
@@ -313,11 +462,12 @@ bool Intent::append_loaded_payload(const Attempt& attempt) {
     if (compute_checksum(blocks.get_block(index)) == blocks.get_checksum(index)) continue;
     record_probe("controller.payload_damaged");
     const uint32_t first_byte = position_ + index * kBlockSize;
-    const uint32_t last_byte = std::min(first_byte + kBlockSize, value_.length) - 1;
+    const uint32_t last_byte = std::min(first_byte + kBlockSize, position_ + attempt.length) - 1;
     damaged_blocks_.insert(
         {(value_.offset + first_byte) / kBlockSize, (value_.offset + last_byte) / kBlockSize});
   }
   const std::byte* data = blocks.get_block(0).data();
+  loaded_payload_.resize(position_);  // Lost parts are not read.
   loaded_payload_.insert(loaded_payload_.end(), data, data + attempt.length);
   return true;
 }
@@ -326,13 +476,13 @@ bool Intent::append_loaded_payload(const Attempt& attempt) {
 bool Intent::unlock_anchor() {
   if (request_ != nullptr) {
     home_.shard.router.finish_request(*take_request(),
-                                      has_damaged_edge_ ? IoStatus::kDataLost : IoStatus::kOk);
+                                      has_failed_part_ ? IoStatus::kDataLost : IoStatus::kOk);
   }
   loaded_payload_ = ByteVector();
   if (!log_.has_space(0)) return false;
   if (const LockValue* lock = find_anchor_lock()) locks_.append_unlock(*lock);
   awaited_version_ = home_.cache.get_last_version();
-  enter_phase(Phase::kUnlockingParts);
+  enter_phase(is_orphan() ? Phase::kFinished : Phase::kUnlockingParts);
   return true;
 }
 
@@ -340,10 +490,7 @@ bool Intent::delete_blocks() {
   if (!log_.has_space(0)) return false;
   const IntentId& id = value_.id;
   const auto delete_range = [&](uint32_t first_index, uint32_t block_count) {
-    log_.append_without_data({.volume_id = id.volume_id,
-                              .first_block = make_auxiliary_block(id.anchor_block, first_index),
-                              .block_count = block_count,
-                              .flags = kRecordDeletes});
+    locks_.append_deletion(id, make_auxiliary_block(id.anchor_block, first_index), block_count);
   };
   if (const uint32_t size = std::min(get_payload_size() - position_, kExtentSize); size != 0) {
     delete_range(kFirstPayloadIndex + position_ / kBlockSize, count_touched_blocks(0, size));

@@ -20,6 +20,11 @@ void IntentTable::load_volumes() {
   }
 }
 
+bool IntentTable::has_owner(const LockValue& lock) const {
+  return std::ranges::any_of(intents_,
+                             [&](const auto& intent) { return intent->is_owner_of(lock); });
+}
+
 void IntentTable::resume_intents(VolumeId volume_id) {
   for (const ControlCell& cell : anchor_.home.cache.list_control_cells()) {
     if (cell.is_lock() || cell.address.volume_id != volume_id) continue;
@@ -27,11 +32,10 @@ void IntentTable::resume_intents(VolumeId volume_id) {
     intents_.push_back(Intent::resume(anchor_, cell.get_intent()));
   }
   for (const LockValue& lock : anchor_.locks.get_locks()) {
-    const auto is_owner = [&](const auto& intent) { return intent->get_id() == lock.intent; };
     if (lock.intent.volume_id == volume_id && lock.first_block == lock.intent.anchor_block &&
-        std::ranges::none_of(intents_, is_owner)) {
+        !has_owner(lock)) {
       record_probe("controller.intent_undone");
-      intents_.push_back(Intent::undo(anchor_, lock.intent));
+      intents_.push_back(Intent::undo(anchor_, lock));
     }
   }
 }
@@ -43,6 +47,13 @@ void IntentTable::advance_intents() {
     return true;
   });
   anchor_.locks.release_abandoned_locks(unresumed_volumes_);
+  for (const LockValue& lock : anchor_.locks.get_locks()) {
+    if (is_orphaned(anchor_.home.shard.get_map(), lock) &&
+        !unresumed_volumes_.contains(lock.intent.volume_id) && !has_owner(lock)) {
+      record_probe("controller.lock_orphaned");
+      intents_.push_back(Intent::resolve_orphan(anchor_, lock));
+    }
+  }
   const size_t finished_count =
       std::erase_if(intents_, [](const auto& intent) { return intent->advance(); });
   if (finished_count > 0) anchor_.home.shard.has_new_space = true;

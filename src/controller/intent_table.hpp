@@ -30,6 +30,7 @@ class IntentTable {
   void start_intent(Request& request, IntentSpace space);
 
  private:
+  [[nodiscard]] bool has_owner(const LockValue& lock) const;
   void resume_intents(VolumeId volume_id);
 
   IntentAnchor anchor_;

@@ -33,9 +33,11 @@ void LockTable::load_locks() {
 }
 
 void LockTable::release_abandoned_locks(const std::set<VolumeId>& excluded_volumes) {
+  const ClusterMap& map = home_.shard.get_map();
   for (size_t index = locks_.size(); index-- > 0;) {
     const LockValue& lock = locks_[index];
-    if (get_intent_outcome(home_.shard.get_map(), lock.intent) == IntentOutcome::kAbandoned &&
+    if (get_intent_outcome(map, lock.intent) != IntentOutcome::kCompletes &&
+        !is_awaiting_acceptance(map, lock) && !is_orphaned(map, lock) &&
         !excluded_volumes.contains(lock.intent.volume_id) && log_.has_space(0)) {
       record_probe("controller.lock_abandoned");
       append_unlock(lock);
@@ -53,13 +55,52 @@ const LockValue* LockTable::find_foreign_lock(const Request& request) const {
     if (!request.is_part()) return &lock;
     if (lock.intent == request.get_intent_id()) continue;
     // A part cannot fail, and must not keep its other locks until an operator accepts the loss.
-    if (get_intent_outcome(home_.shard.get_map(), lock.intent) != IntentOutcome::kLost ||
+    if (!is_awaiting_acceptance(home_.shard.get_map(), lock) ||
         !is_rule_enabled("pass_lost_locks")) {
       return &lock;
     }
     record_probe("controller.part_under_lost_lock");
   }
   return nullptr;
+}
+
+const LockValue* LockTable::find_lock(const IntentId& intent, uint64_t block_index) const {
+  const auto lock = std::ranges::find_if(locks_, [&](const LockValue& held) {
+    return held.intent == intent && block_index - held.first_block < held.block_count;
+  });
+  return lock == locks_.end() ? nullptr : &*lock;
+}
+
+bool LockTable::is_part_locked(const Request& part) const {
+  for (uint64_t block = part.first_block; block < part.get_range().get_end_block();) {
+    const LockValue* lock = find_lock(part.get_intent_id(), block);
+    if (lock == nullptr) return false;
+    block = get_range(*lock).get_end_block();
+  }
+  return true;
+}
+
+void LockTable::append_staged_part(const Request& part) {
+  const LockValue lock{part.get_intent_id(), part.first_block, part.block_count,
+                       part.part.write_span};
+  // An earlier attempt had another length if a split or a merge has followed it.
+  if (const LockValue* held = find_lock(lock.intent, lock.first_block);
+      held != nullptr && held->block_count != lock.block_count) {
+    append_unlock(*held);
+  }
+  append_lock(lock);
+  if (!lock.has_staged_data()) return;
+  const auto fill_block = [&](uint32_t index, MutableByteSpan block) {
+    const ByteSpan fragment = get_block_fragment(part.get_data(), part.header.offset, index);
+    const bool is_whole = fragment.size() == kBlockSize;
+    if (!is_whole) std::ranges::fill(block, std::byte{0});
+    store_bytes(block.data(), fragment);  // Only the anchor's part can start within a block.
+    return is_whole ? part.get_checksum(index) : compute_checksum(block);
+  };
+  log_.append_record({.volume_id = lock.intent.volume_id,
+                      .first_block = make_auxiliary_block(lock.first_block, kFirstStagedIndex),
+                      .block_count = lock.block_count},
+                     fill_block);
 }
 
 void LockTable::append_lock(LockValue lock) {
@@ -93,11 +134,23 @@ void LockTable::append_lock(LockValue lock) {
 void LockTable::append_unlock(LockValue lock) {
   erase_lock(locks_, lock.get_address());
   has_new_unlock_ = true;
-  log_.append_without_data({.volume_id = lock.intent.volume_id,
-                            .first_block = lock.get_address().block_index,
-                            .block_count = 1,
-                            .flags = kRecordDeletes});
+  if (lock.has_staged_data()) {
+    append_deletion(lock.intent, make_auxiliary_block(lock.first_block, kFirstStagedIndex),
+                    lock.block_count);
+  }
+  append_deletion(lock.intent, lock.get_address().block_index, 1);
   home_.schedule_run();
+}
+
+void LockTable::append_deletion(const IntentId& intent, uint64_t first_block,
+                                uint32_t block_count) {
+  // The lock of an orphaned payload has no session, and is newer than the payload.
+  const bool is_unstored =
+      intent.session_id != 0 && writer_.is_pool_unwritten_since(intent.map_version);
+  log_.append_without_data({.volume_id = intent.volume_id,
+                            .first_block = first_block,
+                            .block_count = block_count,
+                            .flags = kRecordDeletes | (is_unstored ? kRecordDeletesUnstored : 0)});
 }
 
 void LockTable::release_locks(const Request& request) {

@@ -81,11 +81,16 @@ struct MirrorAck {
 };
 
 enum class PartOperation : uint16_t {
-  kLockAndApply = 1,  // The IoRequest is a write or a trim within one slice.
-  kUnlock = 2,        // Releases the request's locks in the IoRequest's range.
-  kReadPayload = 3,   // The IoRequest is a read of the intent's payload, by its offset in it.
-  kCheckSpace = 4,    // Fails with kNoSpace unless every block of the range is allocated.
-  kCheckEdge = 5,     // Fails with kDataLost if the partly covered block is damaged in every copy.
+  // The IoRequest is a write or a trim within one slice. With a write_span it takes no lock, and
+  // has no effect unless kStage has locked its blocks.
+  kLockAndApply = 1,
+  kUnlock = 2,       // Releases the request's locks in the IoRequest's range.
+  kReadPayload = 3,  // The IoRequest is a read of the intent's payload, by its offset in it.
+  kCheckSpace = 4,   // Fails with kNoSpace unless every block of the range is allocated.
+  kCheckEdge = 5,    // Fails with kDataLost if the partly covered block is damaged in every copy.
+  kStage = 6,        // Locks the blocks of a write or a trim, and stores the data beside the lock.
+  kReadStaged = 7,   // Reads the staged data of the IoRequest's blocks, up to the end of one lock.
+  kCheckLock = 8,    // Fails with kDataLost unless the intent has locked every block of the range.
 };
 
 // kPartRequest: an IoRequest, this, and then the IoRequest's payload. The answer is a kIoReply.
@@ -94,6 +99,8 @@ struct PartHeader {
   MapVersion intent_map_version = 0;
   PartOperation operation{};
   uint16_t is_damaged = 0;  // The data of kLockAndApply is lost, so reads of its blocks must fail.
+  uint32_t write_span = 0;  // As in LockValue.
+  uint32_t reserved = 0;
 };
 
 }  // namespace symblock

@@ -7,7 +7,6 @@
 #include "controller/space_ledger.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/pool_placement.hpp"
-#include "map/rollback.hpp"
 
 namespace symblock {
 
@@ -16,7 +15,8 @@ bool PoolClient::PoolLink::handle_reply(const Message& message) {
   const auto reply = consume_value<PoolReply>(body);
   if (message.type != MessageType::kPoolReply || !reply) return false;
   client_.ledger_.handle_report(get_shard(), *reply);
-  sequence_number = {static_cast<MapVersion>(reply->log_start_version), reply->log_sequence};
+  client_.sequence_table_.record_reply(
+      get_shard(), {static_cast<MapVersion>(reply->log_start_version), reply->log_sequence});
   sampler.record_replies(reply->tag, reply->tag);
   client_.handle_reply(*this, *reply, body);
   return true;
@@ -53,7 +53,7 @@ std::optional<PoolClient::PoolOperation> PoolClient::address_all_replicas(Routin
       continue;
     }
     PoolLink& link = get_link(replica.shard);
-    if (link.get_channel() == nullptr) return std::nullopt;
+    if (get_trusted_channel(link) == nullptr) return std::nullopt;
     operation.pending_links.push_back(&link);
     if (replica.state == ReplicaState::kInSync) operation.source = &link;
   }
@@ -107,7 +107,7 @@ bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback cal
       continue;
     }
     PoolLink& link = get_link(replica.shard);
-    if (link.get_channel() != nullptr &&
+    if (get_trusted_channel(link) != nullptr &&
         (operation.source == nullptr || get_rank(link) < get_rank(*operation.source))) {
       operation.source = &link;
     }
@@ -145,7 +145,7 @@ bool PoolClient::send_recover(RoutingKey key, Callback callback) {
 bool PoolClient::send_listing(ShardId shard, PoolListRequest request,
                               std::span<const uint32_t> base_indexes, Callback callback) {
   PoolLink& link = get_link(shard);
-  Channel* channel = link.get_channel();
+  Channel* channel = get_trusted_channel(link);
   if (channel == nullptr) return false;
   const RoutingKey key =
       get_first_base_key(base_indexes.front(), messenger_.get_map()->base_slices.size());
@@ -216,14 +216,7 @@ void PoolClient::fail_operations(PoolStatus status,
 
 void PoolClient::handle_map(ControlPort& control) {
   const ClusterMap& map = *messenger_.get_map();
-  for (const auto& [shard, link] : links_) {
-    if (link->sequence_number == SequenceNumber() || map.is_node_up(shard.node) ||
-        !is_rule_enabled("record_sequence_of_replies")) {
-      continue;
-    }
-    control.propose(
-        make_sequence_number_transition(shard, std::exchange(link->sequence_number, {})));
-  }
+  sequence_table_.handle_map(map, control);
   fail_operations(PoolStatus::kStale, [&](const PoolOperation& operation) {
     return operation.pool_epoch &&
            map.get_base_slice(operation.key).pool_epoch != operation.pool_epoch;

@@ -10,6 +10,7 @@
 
 #include "base/hash.hpp"
 #include "controller/link.hpp"
+#include "controller/pool_sequence_table.hpp"
 #include "shard/control_port.hpp"
 #include "wire/pool_messages.hpp"
 
@@ -26,7 +27,8 @@ class PoolClient {
   // Writes a request's payload, of the announced size.
   using PayloadWriter = std::function<void(std::byte*)>;
 
-  PoolClient(Messenger& messenger, SpaceLedger& ledger) : messenger_(messenger), ledger_(ledger) {}
+  PoolClient(Messenger& messenger, SpaceLedger& ledger, CellTable& cells, ShardMetrics& metrics)
+      : messenger_(messenger), ledger_(ledger), sequence_table_(cells, metrics) {}
 
   // Whether every replica that takes writes can be reached now, and there are at least two.
   [[nodiscard]] bool can_write(RoutingKey key);
@@ -52,8 +54,7 @@ class PoolClient {
   // Whether a replica of the key's base slice is full.
   [[nodiscard]] bool is_full(RoutingKey key) const;
 
-  // Fails the operations whose pool epoch has ended, and records the last sequence numbers of
-  // evicted nodes, which cover every write that they have acknowledged to this shard.
+  // Fails the operations whose pool epoch has ended, and reports evidence of rollbacks.
   void handle_map(ControlPort& control);
   void for_each_link(auto&& visit) {
     for (auto& [shard, link] : links_) visit(*link);
@@ -64,8 +65,7 @@ class PoolClient {
    public:
     PoolLink(PoolClient& client, ShardId shard) : Link(client.messenger_, shard), client_(client) {}
 
-    size_t pending_count = 0;        // Operations that wait for this link.
-    SequenceNumber sequence_number;  // Of the last reply, until it is recorded.
+    size_t pending_count = 0;  // Operations that wait for this link.
 
    private:
     bool handle_reply(const Message& message) override;
@@ -88,6 +88,11 @@ class PoolClient {
   };
 
   PoolLink& get_link(ShardId shard);
+  // As Link::get_channel, but also null while the map relies on a file that is rolled back,
+  // which any replica may have copied.
+  Channel* get_trusted_channel(PoolLink& link) {
+    return sequence_table_.has_pending_rollback() ? nullptr : link.get_channel();
+  }
   // Returns an operation on every in-sync and syncing replica, if all of them have a channel.
   std::optional<PoolOperation> address_all_replicas(RoutingKey key);
   uint64_t add_operation(PoolOperation operation, RoutingKey key, Callback callback);
@@ -98,6 +103,7 @@ class PoolClient {
 
   Messenger& messenger_;
   SpaceLedger& ledger_;
+  PoolSequenceTable sequence_table_;
   std::map<ShardId, std::unique_ptr<PoolLink>> links_;
   tsl::robin_map<uint64_t, PoolOperation, IntegerHash> operations_;
   uint64_t next_tag_ = 1;

@@ -21,6 +21,10 @@ bool RecordCommitter::needs_pool(const RecordHeader& header) const {
   if ((header.flags & (kRecordNeedsPool | kRecordNeedsMark)) != 0) return true;
   if (!home_.has_mirror()) return is_rule_enabled("write_through_without_mirror");
   if (home_.is_caching_stopped() && is_rule_enabled("write_through_with_marker")) return true;
+  if ((header.flags & kRecordDeletesUnstored) != 0 &&
+      writer_.is_pool_unwritten_since(get_map_version(header.version))) {
+    return false;
+  }
   for (uint32_t index = 0; header.is_deletion() && index < header.block_count; ++index) {
     if (writer_.is_auxiliary_block_exposed({header.volume_id, header.first_block + index})) {
       return true;

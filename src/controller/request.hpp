@@ -33,7 +33,7 @@ struct Fetch {
 };
 
 // The state of a write's kPoolCheckSpace. After kFailed the home asks again.
-enum class SpaceVerdict : uint8_t { kPending, kFits, kNoSpace, kFailed };
+enum class SpaceVerdict : uint8_t { kPending, kFits, kNoSpace, kDeferred, kFailed };
 
 struct Request {
   using AgeHook =

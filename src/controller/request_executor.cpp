@@ -74,6 +74,17 @@ bool has_record_before_recovery(HomeContext& home, const ReplicatedLog& log,
   return log.has_uncommitted_record(request.get_range(), get_first_write_version(version));
 }
 
+// Turns a kReadStaged request into a read of auxiliary blocks. Returns false without its lock.
+bool locate_staged_blocks(const LockTable& locks, Request& request) {
+  if (is_auxiliary_block(request.first_block)) return true;
+  const LockValue* lock = locks.find_lock(request.get_intent_id(), request.first_block);
+  if (lock == nullptr) return false;
+  const auto index = static_cast<uint32_t>(request.first_block - lock->first_block);
+  request.first_block = make_auxiliary_block(lock->first_block, kFirstStagedIndex + index);
+  request.block_count = std::min(request.block_count, lock->block_count - index);
+  return true;
+}
+
 // A trim must lie within one block.
 ByteSpan get_fragment(const Request& request, uint32_t index) {
   if (request.header.operation == IoOperation::kTrim) {
@@ -192,9 +203,20 @@ RequestExecutor::Outcome RequestExecutor::finish_request(Request& request, IoSta
 IoStatus RequestExecutor::check_part(const Request& request) const {
   const ClusterMap& map = home_.shard.get_map();
   const IntentId intent = request.get_intent_id();
+  const PartOperation operation = request.part.operation;
+  // These take no lock, so the homes of orphaned locks may send them.
+  const bool uses_held_lock =
+      request.part.write_span != 0 &&
+      (operation == PartOperation::kCheckLock || operation == PartOperation::kReadStaged ||
+       operation == PartOperation::kLockAndApply);
   // A loss in the pool ends an intent without a new epoch.
-  if (get_intent_outcome(map, intent) != IntentOutcome::kCompletes &&
+  if (!uses_held_lock && get_intent_outcome(map, intent) != IntentOutcome::kCompletes &&
       is_rule_enabled("refuse_lost_parts")) {
+    return IoStatus::kRetry;
+  }
+  // The coordinator skips such a part once it has this reply's map.
+  if (operation != PartOperation::kUnlock && operation != PartOperation::kReadPayload &&
+      is_part_lost(map, intent, request.first_block) && is_rule_enabled("skip_lost_parts")) {
     return IoStatus::kRetry;
   }
   const Slice& anchor_slice = map.get_slice(get_routing_key(intent.volume_id, intent.anchor_block));
@@ -232,8 +254,17 @@ RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {
   }
   if (!home_.is_active()) return Outcome::kNeedsEvent;
   if (request.header.operation == IoOperation::kFlush) return try_flush(request);
+  if (request.part.operation == PartOperation::kReadStaged &&
+      !locate_staged_blocks(locks_, request)) {
+    return finish_request(request, IoStatus::kDataLost);
+  }
   if (request.is_read_only() && request.read_sequence == 0) return confirm_read(request);
   if (request.part.operation == PartOperation::kUnlock) return try_unlock(request);
+  if (request.part.operation == PartOperation::kCheckLock ||
+      (request.part.operation == PartOperation::kLockAndApply && request.part.write_span != 0 &&
+       !locks_.is_part_locked(request))) {
+    return report_lock(request);
+  }
   if (request.part.operation == PartOperation::kCheckSpace) {
     const auto outcome = check_overwrite(request);
     return outcome ? *outcome : finish_request(request, IoStatus::kOk);
@@ -394,13 +425,17 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
 std::optional<RequestExecutor::Outcome> RequestExecutor::check_overwrite(Request& request) {
   const SpaceVerdict verdict = check_pool_space(home_, request);
   if (verdict == SpaceVerdict::kPending) return Outcome::kNeedsEvent;
+  // It waits in its host, where it holds no lock, reservation or share of a connection.
+  if (verdict == SpaceVerdict::kDeferred) return finish_request(request, IoStatus::kRetry);
   if (verdict == SpaceVerdict::kNoSpace) return finish_request(request, IoStatus::kNoSpace);
   return std::nullopt;
 }
 
 std::optional<RequestExecutor::Outcome> RequestExecutor::reserve_space(Request& request,
                                                                        const SpacePlan& plan) {
-  if (!plan.may_fit()) return finish_request(request, IoStatus::kNoSpace);
+  if (const IoStatus status = plan.check_claims(); status != IoStatus::kOk) {
+    return finish_request(request, status);
+  }
   if (!reservation_ || reservation_->get_claims() != plan.claims) {
     reservation_ = nullptr;  // The new one must not queue behind it.
     reservation_ = std::make_unique<SpaceReservation>(home_.shard.space_ledger, plan.claims);
@@ -432,7 +467,7 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::admit_write(Request& re
     home_.space.add_credit(-int64_t{request.block_count});
     return std::nullopt;
   }
-  const SpacePlan plan = plan_pool_space(home_, request.get_range(), 0);
+  const SpacePlan plan = plan_pool_space(home_, request.get_range(), /*has_payload=*/false);
   if (const auto outcome = reserve_space(request, plan)) return outcome;
   // An overwrite has claimed less than it holds from now on.
   for (const auto& [account, space] : plan.claims) {
@@ -552,13 +587,6 @@ RequestExecutor::Outcome RequestExecutor::check_edge_block(Request& request) {
   return outcome ? *outcome : finish_request(request, IoStatus::kOk);
 }
 
-// Such a part goes to the pool, so that a second loss cannot undo what `recover` brings online.
-bool RequestExecutor::is_part_in_lost_range(const Request& request) const {
-  if (!request.is_part() || !is_rule_enabled("store_parts_in_lost_ranges")) return false;
-  const auto* volume = home_.shard.router.find_volume(request.header.volume_id);
-  return volume != nullptr && is_range_lost(losses_, volume->ignored_losses);
-}
-
 RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   const IoRequest& header = request.header;
   const bool is_trim = header.operation == IoOperation::kTrim;
@@ -568,6 +596,10 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   if (!log_.has_space(data_block_count + (request.is_part() ? 1 : 0))) {
     return Outcome::kNeedsSpace;
   }
+  if (request.part.operation == PartOperation::kStage) {
+    locks_.append_staged_part(request);
+    return answer_after_commit(request, /*is_failed=*/false);
+  }
   EdgeBlocks edges;
   if (!is_aligned) {
     if (const auto outcome = load_edge_blocks(request, edges)) return *outcome;
@@ -576,10 +608,10 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
     if (const auto outcome = admit_write(request)) return *outcome;
   }
   request.fetch_hook.unlink();
-  if (request.is_part()) {
-    locks_.append_lock({request.get_intent_id(), request.first_block, request.block_count});
-  } else {
+  if (!request.is_part()) {
     ++home_.shard.metrics.host_operation_count;
+  } else if (request.part.write_span == 0) {
+    locks_.append_lock({request.get_intent_id(), request.first_block, request.block_count});
   }
   RecordHeader record = make_request_header(request, request.block_count);
   // A block that keeps any data was allocated before, so a trim allocates nothing.
@@ -588,8 +620,7 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   // later records can too. Its reply then waits for a flush.
   const bool may_flush_later = request.is_fua() && !is_trim && !request.is_part() &&
                                is_rule_enabled("cache_waiting_fua_write");
-  const bool needs_pool =
-      (needs_disks(request) && !may_flush_later) || is_part_in_lost_range(request);
+  const bool needs_pool = needs_disks(request) && !may_flush_later;
   record.flags = (is_deletion ? kRecordDeletes : 0) | (needs_pool ? kRecordNeedsPool : 0) |
                  (may_flush_later ? kRecordNeedsMark : 0);
   log_.append_record(record,
@@ -606,8 +637,7 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
 }
 
 RequestExecutor::Outcome RequestExecutor::wait_for_lock(Request& request, const LockValue& lock) {
-  if (!request.is_part() &&
-      get_intent_outcome(home_.shard.get_map(), lock.intent) == IntentOutcome::kLost) {
+  if (!request.is_part() && is_awaiting_acceptance(home_.shard.get_map(), lock)) {
     return finish_request(request, IoStatus::kDataLost);
   }
   record_probe("controller.request_awaits_lock");
@@ -682,7 +712,7 @@ RequestExecutor::Outcome RequestExecutor::try_start_intent(Request& request) {
   if (!log_.has_space(1)) return Outcome::kNeedsSpace;
   SpacePlan plan;
   if (header.operation == IoOperation::kWrite) {
-    plan = plan_pool_space(home_, request.get_range(), count_touched_blocks(0, header.length));
+    plan = plan_pool_space(home_, request.get_range(), /*has_payload=*/true);
     if (const auto outcome = reserve_space(request, plan)) return *outcome;
   }
   intents_.start_intent(request, {std::move(reservation_), std::move(plan.overwrite_extents)});
@@ -694,7 +724,18 @@ RequestExecutor::Outcome RequestExecutor::try_unlock(Request& request) {
   if (!log_.has_space(0)) return Outcome::kNeedsEvent;
   locks_.release_locks(request);
   // The answer also waits for an unlock that an earlier attempt logged.
-  log_.append_without_data(make_request_header(request, 0)).state.reply = request.reply;
+  return answer_after_commit(request, /*is_failed=*/false);
+}
+
+// The lock table includes uncommitted records, which a takeover may drop.
+RequestExecutor::Outcome RequestExecutor::report_lock(Request& request) {
+  if (!log_.has_space(0)) return Outcome::kNeedsEvent;
+  return answer_after_commit(request, /*is_failed=*/!locks_.is_part_locked(request));
+}
+
+RequestExecutor::Outcome RequestExecutor::answer_after_commit(Request& request, bool is_failed) {
+  log_.append_without_data(make_request_header(request, 0)).state = {.reply = request.reply,
+                                                                     .has_damaged_edge = is_failed};
   home_.shard.router.release_request(request);
   return Outcome::kHandled;
 }
@@ -702,13 +743,13 @@ RequestExecutor::Outcome RequestExecutor::try_unlock(Request& request) {
 // A coordinator repeats a part only after it has abandoned the previous attempt, which must then
 // not run after the unlock.
 void RequestExecutor::drop_superseded_parts(const Request& request) {
-  if (request.part.operation != PartOperation::kLockAndApply &&
-      request.part.operation != PartOperation::kUnlock) {
-    return;
-  }
+  const auto takes_lock = [](const PartHeader& part) {
+    return part.operation ==
+           (part.write_span == 0 ? PartOperation::kLockAndApply : PartOperation::kStage);
+  };
+  if (!takes_lock(request.part) && request.part.operation != PartOperation::kUnlock) return;
   const auto supersede = [&](Request& other) {
-    if (other.part.operation == PartOperation::kLockAndApply &&
-        other.get_intent_id() == request.get_intent_id() &&
+    if (takes_lock(other.part) && other.get_intent_id() == request.get_intent_id() &&
         other.map_version <= request.map_version &&
         home_.shard.router.is_connected(request.reply)) {
       record_probe("controller.part_superseded");

@@ -60,13 +60,15 @@ class RequestExecutor {
   Outcome try_start_intent(Request& request);
   Outcome check_edge_block(Request& request);
   Outcome try_unlock(Request& request);
+  Outcome report_lock(Request& request);
+  // Answers kOk, or kDataLost if `is_failed`, once the volume's logged records have committed.
+  Outcome answer_after_commit(Request& request, bool is_failed);
   Outcome start_fetch(Request& request, uint64_t first_block, uint32_t block_count);
   Outcome wait_in_group(Request& request, WaitReason::Kind kind, uint64_t first_block = 0,
                         uint32_t block_count = 0);
   Outcome yield_request(Request& request);
   Outcome wait_for_lock(Request& request, const LockValue& lock);
   std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
-  [[nodiscard]] bool is_part_in_lost_range(const Request& request) const;
   Outcome append_request(Request& request);
   [[nodiscard]] std::optional<uint64_t> find_unwritable_extent(const Request& request) const;
   [[nodiscard]] bool must_yield(const Request& request) const;

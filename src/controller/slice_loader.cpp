@@ -69,7 +69,10 @@ bool SliceLoader::add_loaded_records(ByteSpan records) {
 // intent makes this home or the next one delete it.
 void SliceLoader::lock_orphaned_payload(const BlockAddress& anchor) {
   const auto is_owner = [&](const ControlCell& cell) {
-    if (cell.is_lock() && cell.get_lock().intent.anchor_block != anchor.block_index) return false;
+    if (cell.is_lock() && cell.get_lock().intent.anchor_block != anchor.block_index &&
+        !cell.get_lock().has_staged_data()) {
+      return false;
+    }
     return BlockAddress{cell.address.volume_id, get_anchor_block(cell.address.block_index)} ==
            anchor;
   };

@@ -7,13 +7,15 @@
 
 namespace symblock {
 
-bool SpacePlan::may_fit() const {
-  return std::ranges::all_of(
-      claims, [](const SpaceClaim& claim) { return claim.account->may_grant(claim.space); });
+IoStatus SpacePlan::check_claims() const {
+  for (const auto& [account, space] : claims) {
+    if (account->may_grant(space)) continue;
+    return account->expects_space() ? IoStatus::kRetry : IoStatus::kNoSpace;
+  }
+  return IoStatus::kOk;
 }
 
-SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range,
-                          uint32_t payload_block_count) {
+SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range, bool has_payload) {
   const ClusterMap& map = home.shard.get_map();
   SpacePlan plan;
   const auto get_claimed_space = [&claims = plan.claims](SpaceAccount* account) -> PoolSpace& {
@@ -31,12 +33,11 @@ SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range,
       }
     }
   };
-  for (SpaceAccount* account : home.space.get_accounts()) {
-    get_claimed_space(account).payload_block_count =
-        is_rule_enabled("reserve_payloads") ? payload_block_count : 0;
-  }
   for_each_replica([&](const RangePiece& piece, SpaceAccount* account) {
     get_claimed_space(account).data_block_count += piece.block_count;
+    if (has_payload && is_rule_enabled("reserve_payloads")) {
+      get_claimed_space(account).payload_block_count += piece.block_count;
+    }
   });
   for_each_replica([&](const RangePiece& piece, SpaceAccount* account) {
     if (account->requires_overwrite(get_claimed_space(account))) {
@@ -57,6 +58,9 @@ SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
   }
   if (home.is_pool_backing_off()) return SpaceVerdict::kPending;
   PoolSpaceRequest check{.volume_id = request.header.volume_id, .first_block = request.first_block};
+  if (std::ranges::any_of(home.space.get_accounts(), &SpaceAccount::expects_space)) {
+    check.flags = kPoolExpectsSpace;
+  }
   for (uint32_t index = 0; index < request.block_count; ++index) {
     // A dirty block has its space already.
     const Slot* slot = home.shard.cache.arena.find({check.volume_id, check.first_block + index});
@@ -66,6 +70,8 @@ SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
   const auto handle_reply = [&home, verdict](PoolStatus status, ByteSpan) {
     if (status == PoolStatus::kOk || status == PoolStatus::kNoSpace) {
       *verdict = status == PoolStatus::kOk ? SpaceVerdict::kFits : SpaceVerdict::kNoSpace;
+    } else if (status == PoolStatus::kDeferred) {
+      *verdict = SpaceVerdict::kDeferred;
     } else {
       *verdict = SpaceVerdict::kFailed;
       home.start_pool_backoff();

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/pool_replicas.hpp"
 
 namespace symblock {
 namespace {
@@ -12,6 +14,8 @@ namespace {
 constexpr uint64_t kReportDivisor = 4;
 // Several waiters share a demand, up to this fraction of the largest one that can be granted.
 constexpr uint64_t kDemandDivisor = 8;
+// The flags that stay valid while the pool shard is unreachable.
+constexpr uint32_t kAdmissionFlags = kPoolIsFull | kPoolIsRestricted | kPoolExpectsSpace;
 
 }  // namespace
 
@@ -75,7 +79,8 @@ SpaceAccount& SpaceLedger::get_account(ShardId shard) {
 AccountList SpaceLedger::list_accounts(const BaseSlice& base) {
   AccountList accounts;
   for (const PoolReplica& replica : base.pool_replicas) {
-    if (replica.state != ReplicaState::kRetained) accounts.push_back(&get_account(replica.shard));
+    if (is_active(replica) || (is_complete(replica) && is_rule_enabled("reserve_in_offline_pool")))
+      accounts.push_back(&get_account(replica.shard));
   }
   std::ranges::sort(accounts, {}, &SpaceAccount::shard);
   return accounts;
@@ -104,7 +109,7 @@ void SpaceLedger::handle_report(ShardId shard, const PoolReply& reply) {
 
 void SpaceLedger::handle_disconnect(ShardId shard) {
   SpaceAccount& account = get_account(shard);
-  set_flags(account, account.report.flags & kPoolIsFull);
+  set_flags(account, account.report.flags & kAdmissionFlags);
   account.reported_held.reset();
 }
 
@@ -118,7 +123,7 @@ void SpaceLedger::handle_tick() {
       }
       schedule_account(account);
     } else if (std::exchange(account.checked_map_version, map.version) != map.version) {
-      set_flags(account, account.report.flags & kPoolIsFull);
+      set_flags(account, account.report.flags & kAdmissionFlags);
       for (SpaceReservation& waiter : account.waiters) waiter.wake_owner();
     }
   }

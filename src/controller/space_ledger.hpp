@@ -74,7 +74,7 @@ struct SpaceAccount {
   [[nodiscard]] bool is_full() const { return (report.flags & kPoolIsFull) != 0; }
   // Whether a write of `space` fits only if it allocates no block.
   [[nodiscard]] bool requires_overwrite(const PoolSpace& space) const {
-    return is_full() || !may_grant(space);
+    return is_full() || (report.flags & kPoolIsRestricted) != 0 || !may_grant(space);
   }
   [[nodiscard]] bool may_grant(const PoolSpace& space) const {
     return report.max_block_count == 0 || (space.data_block_count <= report.max_data_block_count &&
@@ -83,6 +83,7 @@ struct SpaceAccount {
   [[nodiscard]] bool has_credit(const PoolSpace& space) const {
     return credit >= static_cast<int64_t>(space.get_block_count());
   }
+  [[nodiscard]] bool expects_space() const { return (report.flags & kPoolExpectsSpace) != 0; }
   [[nodiscard]] bool needs_destage() const { return (report.flags & kPoolNeedsDestage) != 0; }
   [[nodiscard]] bool needs_floors() const { return (report.flags & kPoolNeedsFloors) != 0; }
 
@@ -104,7 +105,7 @@ class SpaceLedger {
  public:
   explicit SpaceLedger(ShardContext& context) : context_(context) {}
 
-  // Returns those of the replicas that take writes, ordered by shard.
+  // Returns those of the replicas that take writes, or will be the first to, ordered by shard.
   AccountList list_accounts(const BaseSlice& base);
   // Makes finish_batch examine `account`, after a change of its fields.
   void schedule_account(SpaceAccount& account) {

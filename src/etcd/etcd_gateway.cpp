@@ -107,14 +107,15 @@ EtcdGateway::EtcdGateway(const Credential& node_credential, std::stop_token stop
   configure_tls(handle, issue_tls_identity(node_credential));
 }
 
-Result<std::string> EtcdGateway::post_text(const std::string& member_url, std::string_view path,
-                                           const std::string& body, Duration timeout) {
+Result<std::string> EtcdGateway::send_request(const std::string& member_url, std::string_view path,
+                                              const std::string& body, Duration timeout) {
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
   Transfer transfer{.stop_token = stop_token_};
   CURL* handle = handle_.get();
   curl_easy_setopt(handle, CURLOPT_URL, fmt::format("{}/{}", member_url, path).c_str());
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, body.c_str());
   curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
+  if (body.empty()) curl_easy_setopt(handle, CURLOPT_HTTPGET, 1L);
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout_ms));
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
   curl_easy_setopt(handle, CURLOPT_OPENSOCKETDATA, &transfer);
@@ -136,7 +137,7 @@ Result<std::string> EtcdGateway::post_text(const std::string& member_url, std::s
 
 Result<Json> EtcdGateway::post_request(const std::string& member_url, std::string_view method,
                                        const Json& request, Duration timeout) {
-  const auto text = post_text(member_url, fmt::format("v3/{}", method), request.dump(), timeout);
+  const auto text = send_request(member_url, fmt::format("v3/{}", method), request.dump(), timeout);
   if (!text) return tl::unexpected(text.error());
   long status = 0;
   curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);

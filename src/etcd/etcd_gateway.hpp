@@ -42,13 +42,19 @@ class EtcdGateway {
   // other error the request may take effect.
   Result<Json> post_request(const std::string& member_url, std::string_view method,
                             const Json& request, Duration timeout);
-  // The same for any path, and returns the response's body whatever its HTTP status.
-  Result<std::string> post_text(const std::string& member_url, std::string_view path,
-                                const std::string& body, Duration timeout);
+  // Returns the body of the response to a GET request, whatever its HTTP status.
+  Result<std::string> fetch_text(const std::string& member_url, std::string_view path,
+                                 Duration timeout) {
+    return send_request(member_url, path, "", timeout);
+  }
   // Posts make_linearizable_read().
   Result<Json> probe_quorum(const std::string& member_url, Duration timeout);
 
  private:
+  // The method is POST, or GET if `body` is empty.
+  Result<std::string> send_request(const std::string& member_url, std::string_view path,
+                                   const std::string& body, Duration timeout);
+
   std::stop_token stop_token_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_;
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_;

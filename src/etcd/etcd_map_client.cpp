@@ -176,6 +176,14 @@ Result<MapHistory> EtcdMapClient::read_history(MapVersion known_version) {
       .map([&history] { return std::move(history); });
 }
 
+Result<MapVersion> EtcdMapClient::read_applied_version() {
+  Transaction transaction(cluster_);
+  transaction.get_value(kHeadKey, {{"serializable", true}});
+  return transaction.commit()
+      .and_then([](const Json& response) { return parse_head(get_range_value(response, 0)); })
+      .map([](MapHead head) { return head.version; });
+}
+
 // Reads the deltas after `base_version` as of etcd's `revision`.
 Result<void> EtcdMapClient::download_history(const std::string& revision, MapVersion base_version,
                                              bool needs_snapshot, MapHistory& history) {

@@ -42,6 +42,8 @@ class EtcdMapClient {
 
   AppendOutcome append_delta(MapHead expected, MapHead next, ByteSpan delta);
   Result<MapHistory> read_history(MapVersion known_version);
+  // Returns the version that one member has applied. Needs no quorum.
+  Result<MapVersion> read_applied_version();
   // Also compacts etcd's own history up to the previous snapshot, which bounds its size.
   Result<void> store_snapshot(MapHead head, ByteSpan snapshot, MapVersion first_kept_version);
   // Atomically, if the head is `replaced_head`, sets the head and the snapshot and discards all

@@ -16,6 +16,11 @@ constexpr Duration kMaxRequestTimeout = std::chrono::seconds(8);
 // A joining etcd can wait 10 s for a member that does not answer.
 constexpr Duration kJoinLockTimeout = std::chrono::seconds(15);
 
+// At its peer URL, a waiting member's reader answers, and a running member has no such method.
+bool is_running_member(const Result<Json>& status) {
+  return !status && status.error().code == ENOENT;
+}
+
 }  // namespace
 
 std::vector<ListedMember> parse_member_list(const ClusterConfig& config, const Json& response) {
@@ -170,8 +175,7 @@ Result<std::map<std::string, std::string>> MembershipClient::add_member(const Qu
   return names;
 }
 
-// At its peer URL, a waiting member's reader answers, and a running member has no such method.
-Result<void> MembershipClient::check_start_order() {
+Result<void> MembershipClient::check_start_order(bool needs_all_members) {
   size_t running_count = 0;
   std::pair<uint64_t, std::string> newest;  // The commit index and the name of a waiting member.
   for (const EtcdConfig& peer : config_.etcd_members) {
@@ -180,9 +184,9 @@ Result<void> MembershipClient::check_start_order() {
       uint64_t commit_index = 0;
       std::istringstream(get_string_field(*status, "/raftIndex")) >> commit_index;
       newest = std::max(newest, {commit_index, peer.name});
-    } else if (status.error().code == ENOENT) {
+    } else if (is_running_member(status)) {
       ++running_count;
-    } else {
+    } else if (needs_all_members) {
       return make_error(EAGAIN, "{} is down or empty, and may have had newer data", peer.name);
     }
   }
@@ -191,6 +195,32 @@ Result<void> MembershipClient::check_start_order() {
   }
   if (newest.second != member_.name) return make_error(EAGAIN, "{} starts first", newest.second);
   return {};
+}
+
+std::vector<EtcdConfig> MembershipClient::list_running_peers() {
+  std::vector<EtcdConfig> peers = config_.etcd_members;
+  std::erase_if(peers, [this](const EtcdConfig& peer) {
+    return !is_running_member(post_request(get_peer_url(peer), "maintenance/status"));
+  });
+  return peers;
+}
+
+bool MembershipClient::is_member_id_replaced() {
+  const auto status = post_request(get_peer_url(member_), "maintenance/status");
+  if (!status) return false;
+  const auto is_successor = [&](const Json& entry) {
+    return get_string_field(entry, "/peerURLs/0") == get_peer_url(member_) &&
+           get_field(entry, "/id").dump() != get_string_field(*status, "/header/member_id");
+  };
+  // A member that has had no quorum since its start serves only its peer URL.
+  const auto lists_successor = [&](const EtcdConfig& peer) {
+    const auto text = gateway_.fetch_text(get_peer_url(peer), "members", request_timeout_);
+    const Json entries = Json::parse(text.value_or(""), nullptr, /*allow_exceptions=*/false);
+    return entries.is_array() && std::ranges::any_of(entries, is_successor);
+  };
+  const std::vector<EtcdConfig> peers = list_running_peers();
+  return peers.size() + 1 == get_quorum_size(config_.etcd_members.size()) &&
+         std::ranges::all_of(peers, lists_successor);
 }
 
 }  // namespace symblock

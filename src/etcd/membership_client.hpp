@@ -46,8 +46,14 @@ class MembershipClient {
   Result<std::map<std::string, std::string>> add_member(const Quorum& quorum);
   // For a member whose data may be old, and whose MemberDataReader runs. Succeeds if a quorum needs
   // such a member, every member is present, and no other such member has newer data. The first
-  // quorum then includes the newest data of all.
-  Result<void> check_start_order();
+  // quorum then includes the newest data of all. If a running member is known to have that data,
+  // `needs_all_members` is false.
+  Result<void> check_start_order(bool needs_all_members);
+  // Returns the other members whose etcd processes run.
+  std::vector<EtcdConfig> list_running_peers();
+  // For a member whose MemberDataReader runs. Whether a quorum lacks only this member, and all its
+  // other members list another ID for it than its data has. It has then joined since that data.
+  bool is_member_id_replaced();
 
  private:
   Result<Json> post_request(const std::string& url, std::string_view method,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <sstream>
 
 #include "etcd/etcd_gateway.hpp"
 
@@ -10,6 +11,16 @@ namespace symblock {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(4);
+
+// Returns a line of the member's metrics that changes at each start, or "" if it does not answer.
+std::string fetch_start_time(EtcdGateway& gateway, const EtcdConfig& member) {
+  std::istringstream metrics(
+      gateway.fetch_text(get_client_url(member), "metrics", kRequestTimeout).value_or(""));
+  for (std::string line; std::getline(metrics, line);) {
+    if (line.starts_with("process_start_time_seconds ")) return line;
+  }
+  return "";
+}
 
 }  // namespace
 
@@ -35,7 +46,7 @@ size_t count_linked_members(const ClusterConfig& config,
     const std::string url = get_client_url(member);
     const auto status =
         gateway.post_request(url, "maintenance/status", Json::object(), kRequestTimeout);
-    const auto metrics = gateway.post_text(url, "metrics", "", kRequestTimeout);
+    const auto metrics = gateway.fetch_text(url, "metrics", kRequestTimeout);
     if (!status || !metrics) continue;
     metrics_by_id[std::stoull(get_string_field(*status, "/header/member_id"))] = *metrics;
   }
@@ -53,6 +64,38 @@ size_t count_linked_members(const ClusterConfig& config,
     max_count = std::max<size_t>(max_count, std::ranges::count_if(ids, is_linked));
   }
   return max_count;
+}
+
+std::vector<std::string> announce_member_exit(const ClusterConfig& config,
+                                              const std::string& name) {
+  EtcdGateway gateway(config.credential);
+  const std::vector<EtcdConfig>& members = config.etcd_members;
+  const auto encode_key = [&config](const std::string& member_name) {
+    return encode_base64(fmt::format("/symblock/{:016x}/exit/{}", config.cluster_id, member_name));
+  };
+  Json request;
+  for (const EtcdConfig& member : members) {
+    request["success"].push_back({{"request_range", {{"key", encode_key(member.name)}}}});
+  }
+  const std::string value = encode_base64(fetch_start_time(gateway, *find_config(members, name)));
+  request["success"].push_back({{"request_put", {{"key", encode_key(name)}, {"value", value}}}});
+  Result<Json> response;
+  for (const EtcdConfig& member : members) {
+    response = gateway.post_request(get_client_url(member), "kv/txn", request, kRequestTimeout);
+    if (response) break;
+  }
+
+  const auto is_exiting = [&](size_t index) {
+    if (!response || members[index].name == name) return true;
+    const std::string start_time =
+        get_bytes_field(*response, fmt::format("/responses/{}/response_range/kvs/0/value", index));
+    return !start_time.empty() && start_time == fetch_start_time(gateway, members[index]);
+  };
+  std::vector<std::string> names;
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (is_exiting(index)) names.push_back(members[index].name);
+  }
+  return names;
 }
 
 }  // namespace symblock

@@ -15,4 +15,9 @@ std::vector<std::string> list_members_outside_quorum(const ClusterConfig& config
 size_t count_linked_members(const ClusterConfig& config,
                             const std::vector<std::string>& absent_names);
 
+// Records in etcd that the current process of member `name` is about to exit. Returns `name` and
+// the other members whose current processes have such a record, so of two concurrent callers at
+// least one sees the other. Returns all members if etcd has no quorum.
+std::vector<std::string> announce_member_exit(const ClusterConfig& config, const std::string& name);
+
 }  // namespace symblock

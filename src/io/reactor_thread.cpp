@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include <csignal>
+#include <ctime>
 #include <future>
 
 namespace symblock {
@@ -38,6 +39,13 @@ void ReactorThread::run_and_wait(const Reactor::Task& task) const {
   std::future<void> future = packaged_task->get_future();
   reactor_->post([packaged_task] { (*packaged_task)(); });
   future.get();  // Rethrows the task's exception, such as that of a thread that could not start.
+}
+
+Duration ReactorThread::read_cpu_time() {
+  clockid_t clock{};
+  timespec time{};
+  if (pthread_getcpuclockid(thread_.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 }  // namespace symblock

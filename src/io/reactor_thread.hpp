@@ -21,6 +21,7 @@ class ReactorThread {
   [[nodiscard]] UringReactor& get_reactor() const { return *reactor_; }
   // Runs `task` on the reactor's thread and returns after it. For other threads only.
   void run_and_wait(const Reactor::Task& task) const;
+  [[nodiscard]] Duration read_cpu_time();
 
  private:
   ReactorThread(std::unique_ptr<UringReactor> reactor, const std::string& name);

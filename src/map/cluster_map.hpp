@@ -25,7 +25,7 @@ namespace symblock {
 enum class NodeRole : uint8_t { kController, kPool };
 
 // Only an administrator's drain outlasts a restart of the node.
-enum class DrainReason : uint8_t { kAdministrator, kShutdown, kSlow };
+enum class DrainReason : uint8_t { kAdministrator, kShutdown, kSlow, kFileSystemFull };
 
 // Change times of a cache file. Another program has written or replaced the file if a process's
 // `found` differs from its predecessor's `opened`.
@@ -68,6 +68,10 @@ struct Node {
   std::vector<SequenceNumber> sequence_numbers;
   MapVersion rollback_version = 0;  // The last admission that found a lower sequence number.
   uint64_t shard_capacity = 0;  // The bytes of data that each pool shard can hold, or 0 if unknown.
+  // At its exit, this controller process or its crash guard marks the cache's contents as final.
+  bool marks_final_state = false;
+  // This controller's replies prove no rollback of a pool node that started up to this version.
+  MapVersion checked_version = 0;
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;
@@ -130,6 +134,21 @@ enum class ReplicaState : uint8_t {
   kRetained,  // Gets no requests from homes.
 };
 
+// A disk that has returned after a crash, and may have been rolled back to a moment after its last
+// record (map/replica_verification.hpp).
+struct UnverifiedDisk {
+  SequenceNumber found;             // Has the start version of the process that crashed.
+  MapVersion recorded_version = 0;  // The record covers the replies from before this map version.
+
+  friend bool operator==(const UnverifiedDisk&, const UnverifiedDisk&) = default;
+};
+
+// A replica that was unverified when it was merged.
+struct MergeSource {
+  ShardId shard;
+  SequenceNumber found;
+};
+
 struct PoolReplica {
   ShardId shard;
   ReplicaState state = ReplicaState::kSyncing;
@@ -141,6 +160,7 @@ struct PoolReplica {
   bool was_last_in_sync = false;   // Retained, and no write has been acknowledged without it.
   bool is_rolled_back = false;     // Retained, and counted as destroyed: its disk is an old copy.
   bool was_never_in_sync = false;  // Retained, and was an unfinished copy. See is_partial.
+  std::optional<UnverifiedDisk> unverified{};  // Only if it is retained.
 
   friend bool operator==(const PoolReplica&, const PoolReplica&) = default;
 };
@@ -159,6 +179,14 @@ struct BaseSlice {
   // False from the eviction of one of two in-sync replicas, until a replica that is alone reports
   // that it runs. Meanwhile no single replica takes a write or confirms a read.
   bool may_use_sole_replica = true;
+  // Of the last merge. The count is its destroyed_replica_count, plus the sources that have since
+  // been found rolled back.
+  std::vector<MergeSource> merge_sources{};
+  uint32_t merge_destroyed_count = 0;
+  // With sole_replica_digest: the replacement has no space, so a load copies nothing to it.
+  bool loads_without_replacement = false;
+  // The map version that ended the last pool epoch with two active replicas, or 0 if unknown.
+  MapVersion writable_end_version = 0;
 };
 
 enum class WritePolicy : uint8_t { kWriteBack, kWriteThrough, kBatteryBacked };
@@ -282,6 +310,8 @@ struct ClusterSettings {
   MapVersion dropped_receipt_version = 0;  // Receipts up to this version may have been dropped.
   bool is_balancer_paused = false;
   HostId next_host_id = 1;
+  // The map version that last removed a controller, or found its cache empty or perhaps old.
+  MapVersion cache_loss_version = 0;
 };
 
 // Ordered, so that iteration is deterministic.

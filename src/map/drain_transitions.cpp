@@ -5,7 +5,7 @@
 #include <set>
 
 #include "map/node_transitions.hpp"
-#include "map/pool_replicas.hpp"
+#include "map/pool_placement.hpp"
 
 namespace symblock {
 namespace {
@@ -25,6 +25,7 @@ size_t count_domains(const ClusterMap& map, NodeRole role, Predicate predicate) 
 
 std::string_view get_drain_reason_name(DrainReason reason) {
   if (reason == DrainReason::kSlow) return "slow";
+  if (reason == DrainReason::kFileSystemFull) return "file_system_full";
   return reason == DrainReason::kShutdown ? "shutdown" : "administrator";
 }
 
@@ -99,6 +100,55 @@ Result<void> resume_slow_node(MapEditor& editor, NodeId id) {
   const Node* node = editor.get_map().find_node(id);
   if (!is_drained_as_slow(node)) return make_error(ESTALE, "node {} is not drained as slow", id);
   return set_node_draining(editor, node->name, false);
+}
+
+bool is_drained_as_full(const Node* node) {
+  return node != nullptr && node->is_draining && node->drain_reason == DrainReason::kFileSystemFull;
+}
+
+Result<void> drain_full_node(MapEditor& editor, NodeId id) {
+  const ClusterMap& map = editor.get_map();
+  if (!map.is_node_up(id) || map.find_node(id)->is_draining) {
+    return make_error(ESTALE, "node {} is down or draining", id);
+  }
+  Node node = *map.find_node(id);
+  // Another full node must not give up its replicas for replacements on this one.
+  if (std::ranges::none_of(map.list_up_nodes(NodeRole::kPool), is_drained_as_full)) {
+    if (auto result = check_drain_targets(map, node); !result) return result;
+  }
+  node.is_draining = true;
+  node.drain_reason = DrainReason::kFileSystemFull;
+  editor.put_node(node);
+  return {};
+}
+
+Result<void> resume_full_node(MapEditor& editor, NodeId id) {
+  const Node* node = editor.get_map().find_node(id);
+  if (!is_drained_as_full(node)) return make_error(ESTALE, "node {} is not drained as full", id);
+  return set_node_draining(editor, node->name, false);
+}
+
+Result<void> retain_unwritable_replicas(MapEditor& editor, ShardId shard) {
+  const ClusterMap& map = editor.get_map();
+  if (!map.is_node_up(shard.node) || !map.find_node(shard.node)->is_draining) {
+    return make_error(ESTALE, "node {} is down or not draining", shard.node);
+  }
+  if (auto result = check_drain_targets(map, *map.find_node(shard.node)); !result) return result;
+  const auto is_in_sync_peer = [&](const PoolReplica& replica) {
+    return replica.shard != shard && replica.state == ReplicaState::kInSync;
+  };
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < map.base_slices.size(); ++index) {
+    const BaseSlice& base = *map.base_slices[index];
+    const PoolReplica* own = find_pool_replica(base, shard);
+    if (own != nullptr && is_active(*own) &&
+        std::ranges::any_of(base.pool_replicas, is_in_sync_peer)) {
+      indexes.push_back(index);
+    }
+  }
+  if (indexes.empty()) return make_error(ESTALE, "node {} has no redundant replica", shard.node);
+  evict_pool_replicas(editor, shard.node, indexes);
+  return {};
 }
 
 }  // namespace symblock

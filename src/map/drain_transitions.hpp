@@ -8,7 +8,7 @@
 
 namespace symblock {
 
-// Returns "administrator", "shutdown" or "slow".
+// Returns "administrator", "shutdown", "slow" or "file_system_full".
 std::string_view get_drain_reason_name(DrainReason reason);
 
 // Returns the number of cached copies or pool replicas on the node, in any state.
@@ -34,5 +34,16 @@ Result<void> check_slow_drain(const ClusterMap& map, NodeId id);
 Result<void> drain_slow_node(MapEditor& editor, NodeId id, bool is_backoff_reset);
 // Fails unless the node is draining with DrainReason::kSlow.
 Result<void> resume_slow_node(MapEditor& editor, NodeId id);
+
+// `node` may be null.
+bool is_drained_as_full(const Node* node);
+// Drains the node with DrainReason::kFileSystemFull. Fails if it is draining, or if
+// check_drain_targets fails and no other node is drained for that reason.
+Result<void> drain_full_node(MapEditor& editor, NodeId id);
+// Fails unless the node is draining with DrainReason::kFileSystemFull.
+Result<void> resume_full_node(MapEditor& editor, NodeId id);
+// Makes those replicas of `shard` retained that have an in-sync peer, so that writes go to their
+// replacements. Fails if there is none, the node is not draining, or check_drain_targets fails.
+Result<void> retain_unwritable_replicas(MapEditor& editor, ShardId shard);
 
 }  // namespace symblock

@@ -5,6 +5,8 @@
 #include "base/test_hooks.hpp"
 #include "map/map_format.hpp"
 
+#include "map/pool_replicas.hpp"
+
 namespace symblock {
 namespace {
 
@@ -79,6 +81,7 @@ Slice& MapEditor::merge_slices(RoutingKey key) {
 
 BaseSlice& MapEditor::edit_pool_placement(size_t base_index) {
   BaseSlice& base = edit_base_slice(base_index);
+  if (count_active_replicas(base) >= kPoolReplicaCount) base.writable_end_version = map_.version;
   base.pool_epoch = map_.version;
   return base;
 }

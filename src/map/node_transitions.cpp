@@ -8,6 +8,7 @@
 #include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
 #include "map/pool_placement.hpp"
+#include "map/replica_verification.hpp"
 #include "map/rollback.hpp"
 #include "map/slice_transitions.hpp"
 
@@ -53,9 +54,16 @@ void evict_cached_copy(MapEditor& editor, RoutingKey first_key, NodeId id) {
   }
 }
 
-void drop_retained_copies(MapEditor& editor, NodeId id) {
-  for (const RoutingKey key : select_slices_on_node(editor, id))
+// Drops the copies of node `id` that were added after the map version `kept_version`.
+void drop_retained_copies(MapEditor& editor, NodeId id, MapVersion kept_version = 0) {
+  const auto has_newer_copy = [=](const Slice& slice) {
+    return has_copy_if(slice, [=](const CacheCopy& copy) {
+      return copy.shard.node == id && copy.since_epoch > kept_version;
+    });
+  };
+  for (const RoutingKey key : editor.select_slices(has_newer_copy))
     drop_retained_copy(editor, key, id);
+  editor.edit_settings().cache_loss_version = editor.get_map().version;
 }
 
 // A retained copy is needed until it is dropped: the slice's other cache may be erased or damaged.
@@ -105,7 +113,7 @@ Result<void> check_admission(const ClusterMap& map, const Node& node) {
   return check_node(node);
 }
 
-Result<void> admit_node(MapEditor& editor, Node node) {
+Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evidence) {
   const ClusterMap& map = editor.get_map();
   if (auto result = check_admission(map, node); !result) return result;
   const Node* known = map.find_node(node.name);
@@ -129,13 +137,27 @@ Result<void> admit_node(MapEditor& editor, Node node) {
   node.start_version = is_same_process ? known->start_version : map.version;
   std::vector<uint32_t> rolled_back_indexes;
   node.cache_modified_version = node.rollback_version = 0;
+  node.checked_version = known == nullptr ? map.version : known->checked_version;
+  bool is_earlier_final_state = false;
   if (!is_storage_new) {
     const bool is_modified =
         !is_same_process && known->cache_change_times.opened != node.cache_change_times.found;
-    node.cache_modified_version = is_modified ? map.version : known->cache_modified_version;
     rolled_back_indexes = list_rolled_back_indexes(*known, node);
-    node.rollback_version = rolled_back_indexes.empty() ? known->rollback_version : map.version;
+    const bool is_rolled_back =
+        !rolled_back_indexes.empty() || (is_modified && known->marks_final_state);
+    node.cache_modified_version = known->cache_modified_version;
+    node.rollback_version = known->rollback_version;
+    // A copy takes acknowledged writes only in the process that it was added to.
+    is_earlier_final_state =
+        (is_modified || is_rolled_back) && !is_same_process && evidence.exit_map_version != 0;
+    if (!is_earlier_final_state && (is_modified || is_rolled_back)) {
+      if (is_modified) node.cache_modified_version = map.version;
+      if (is_rolled_back) node.rollback_version = map.version;
+      if (node.role == NodeRole::kController)
+        editor.edit_settings().cache_loss_version = map.version;
+    }
   }
+  const Node predecessor = known == nullptr ? Node() : *known;
   node.unreachable_peer = 0;
   if (known != nullptr && known->is_up && is_rule_enabled("map.evict_on_restart")) {
     evict_node(editor, node.id);
@@ -145,10 +167,15 @@ Result<void> admit_node(MapEditor& editor, Node node) {
     for (const uint32_t index : rolled_back_indexes) {
       distrust_pool_replicas(editor, {node.id, index});
     }
+    if (!is_storage_new && !is_same_process && !evidence.has_exact_record) {
+      mark_unverified_replicas(editor, predecessor, node,
+                               std::max(evidence.recorded_version, predecessor.start_version));
+    }
     admit_pool_replicas(editor, node.id, is_storage_new);
   } else if (is_storage_new) {
-    drop_retained_copies(editor, node.id);
+    if (predecessor.id != 0) drop_retained_copies(editor, node.id);
   } else {
+    if (is_earlier_final_state) drop_retained_copies(editor, node.id, evidence.exit_map_version);
     // Reports are refused while a node is down, and a new epoch makes its shards repeat them.
     for (const RoutingKey key : select_slices_on_node(editor, node.id)) {
       if (!map.get_slice(key).home) editor.edit_slice(key);

@@ -11,10 +11,20 @@ namespace symblock {
 // Fails if the map's node of the same name cannot become `node`.
 Result<void> check_admission(const ClusterMap& map, const Node& node);
 
+// What a starting process knows of its storage, besides the sequence numbers.
+struct StorageEvidence {
+  // If not 0, the cache is the final state of an earlier process, which had this map version.
+  MapVersion exit_map_version = 0;
+  // The predecessor's sequence numbers in the map cover every write that it acknowledged, or else
+  // those from before the map version `recorded_version`.
+  bool has_exact_record = false;
+  MapVersion recorded_version = 0;
+};
+
 // Marks the process `node` up, after evicting an earlier incarnation. Only its name, role,
-// failure_domain, control_endpoint, shard_count, incarnation, storage_id, cache_change_times and
-// sequence_numbers are used.
-Result<void> admit_node(MapEditor& editor, Node node);
+// failure_domain, control_endpoint, shard_count, incarnation, storage_id, cache_change_times,
+// sequence_numbers, shard_capacity and marks_final_state are used.
+Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evidence = {});
 
 // The node must be up.
 void evict_node(MapEditor& editor, NodeId id, NodeId unreachable_peer = 0);

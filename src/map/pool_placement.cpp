@@ -8,10 +8,14 @@
 
 #include "base/test_hooks.hpp"
 #include "map/replica_planner.hpp"
+#include "map/replica_verification.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
 namespace {
+
+// The sole_replica_digest from a replacement's mark until the sole replica reports its own.
+constexpr uint64_t kUnreportedDigest = UINT64_MAX;
 
 std::vector<size_t> list_base_indexes(const ClusterMap& map, NodeId node) {
   std::vector<size_t> indexes;
@@ -43,21 +47,6 @@ void add_missing_replicas(MapEditor& editor, const std::vector<size_t>& base_ind
   if (base_indexes.empty()) return;
   ReplicaPlanner planner(editor);
   for (const size_t index : base_indexes) planner.add_missing_replicas(index);
-}
-
-// A home and its mirror disagree on which blocks are clean, and so on which ones survive the loss.
-// Each home therefore gets a new mirror.
-void declare_pool_loss(MapEditor& editor, size_t base_index) {
-  record_probe("pool.data_lost");
-  BaseSlice& base = editor.edit_pool_placement(base_index);
-  base.pool_loss_version = editor.get_map().version;
-  base.sole_replica_digest.reset();
-  for (const Slice& current : base.slices) {
-    if (!current.may_be_dirty && !current.syncing) continue;
-    Slice& slice = editor.edit_slice(current.first_key);
-    if (is_rule_enabled("map.retain_mirror_at_pool_loss")) remove_mirrors(slice);
-    slice.has_pre_loss_copies = !slice.retained.empty();
-  }
 }
 
 void record_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node) {
@@ -150,6 +139,29 @@ void drop_surplus_replicas(MapEditor& editor, BaseSlice& base) {
   std::erase_if(base.pool_replicas, make_node_predicate(source.node));
 }
 
+void evict_replica(MapEditor& editor, size_t index, NodeId node) {
+  const MapVersion version = editor.get_map().version;
+  BaseSlice& base = editor.edit_pool_placement(index);
+  const auto replica = std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
+  if (!is_active(*replica)) return;
+  if (count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount) {
+    base.may_use_sole_replica = false;
+  }
+  // A home may now load from the sole replica what its digest does not cover.
+  if (!is_complete(*replica) && std::ranges::any_of(base.pool_replicas, is_complete)) {
+    base.sole_replica_digest.reset();
+  }
+  replica->was_last_in_sync =
+      is_complete(*replica) && count_pool_replicas(base, ReplicaState::kInSync) == 1;
+  retain_replica(*replica, version);
+  if (replica->since_epoch == version ||
+      (!replica->was_last_in_sync && !is_rule_enabled("pool.retain_replica"))) {
+    base.pool_replicas.erase(replica);
+  }
+  cancel_move_within_domain(editor.get_map(), base);
+  drop_unneeded_retained_replicas(base);
+}
+
 // Calls `apply_report` for each of `reports` whose pool epoch is unchanged. Fails unless that
 // edits.
 Transition make_replica_transition(
@@ -173,29 +185,11 @@ Transition make_replica_transition(
 }  // namespace
 
 void evict_pool_replicas(MapEditor& editor, NodeId node) {
-  const MapVersion version = editor.get_map().version;
-  const std::vector<size_t> indexes = list_base_indexes(editor.get_map(), node);
-  for (const size_t index : indexes) {
-    BaseSlice& base = editor.edit_pool_placement(index);
-    const auto replica = std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
-    if (!is_active(*replica)) continue;
-    if (count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount) {
-      base.may_use_sole_replica = false;
-    }
-    // A home may now load from the sole replica what its digest does not cover.
-    if (!is_complete(*replica) && std::ranges::any_of(base.pool_replicas, is_complete)) {
-      base.sole_replica_digest.reset();
-    }
-    replica->was_last_in_sync =
-        is_complete(*replica) && count_pool_replicas(base, ReplicaState::kInSync) == 1;
-    retain_replica(*replica, version);
-    if (replica->since_epoch == version ||
-        (!replica->was_last_in_sync && !is_rule_enabled("pool.retain_replica"))) {
-      base.pool_replicas.erase(replica);
-    }
-    cancel_move_within_domain(editor.get_map(), base);
-    drop_unneeded_retained_replicas(base);
-  }
+  evict_pool_replicas(editor, node, list_base_indexes(editor.get_map(), node));
+}
+
+void evict_pool_replicas(MapEditor& editor, NodeId node, const std::vector<size_t>& indexes) {
+  for (const size_t index : indexes) evict_replica(editor, index, node);
   add_missing_replicas(editor, indexes);
 }
 
@@ -209,18 +203,64 @@ void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new) {
   add_missing_replicas(editor, indexes);
 }
 
+// A home and its mirror disagree on which blocks are clean, and so on which ones survive the loss.
+// Each home therefore gets a new mirror.
+void declare_pool_loss(MapEditor& editor, size_t base_index) {
+  record_probe("pool.data_lost");
+  BaseSlice& base = editor.edit_pool_placement(base_index);
+  base.pool_loss_version = editor.get_map().version;
+  base.sole_replica_digest.reset();
+  base.merge_sources.clear();
+  for (const Slice& current : base.slices) {
+    if (!current.may_be_dirty && !current.syncing) continue;
+    Slice& slice = editor.edit_slice(current.first_key);
+    if (is_rule_enabled("map.retain_mirror_at_pool_loss")) remove_mirrors(slice);
+    slice.has_pre_loss_copies = !slice.retained.empty();
+  }
+}
+
+PoolReplica& edit_pool_replica(MapEditor& editor, size_t base_index, ShardId shard) {
+  return *std::ranges::find(editor.edit_pool_placement(base_index).pool_replicas, shard,
+                            &PoolReplica::shard);
+}
+
+void distrust_pool_replica(MapEditor& editor, size_t base_index, ShardId shard) {
+  const PoolReplica* listed = find_pool_replica(*editor.get_map().base_slices[base_index], shard);
+  if (listed == nullptr || listed->is_rolled_back) return;
+  SYMBLOCK_CHECK(!is_active(*listed));
+  record_probe("pool.replica_rolled_back");
+  record_destroyed_replica(editor, base_index, shard.node);
+  PoolReplica& replica = edit_pool_replica(editor, base_index, shard);
+  replica.was_last_in_sync = false;
+  replica.is_rolled_back = true;
+  replica.unverified.reset();
+}
+
 void distrust_pool_replicas(MapEditor& editor, ShardId shard) {
   for (const size_t index : list_base_indexes(editor.get_map(), shard.node)) {
-    const PoolReplica* listed = find_pool_replica(*editor.get_map().base_slices[index], shard);
-    if (listed == nullptr || listed->is_rolled_back) continue;
-    SYMBLOCK_CHECK(!is_active(*listed));
-    record_probe("pool.replica_rolled_back");
-    record_destroyed_replica(editor, index, shard.node);
-    PoolReplica& replica = *std::ranges::find(editor.edit_pool_placement(index).pool_replicas,
-                                              shard, &PoolReplica::shard);
-    replica.was_last_in_sync = false;
-    replica.is_rolled_back = true;
+    distrust_pool_replica(editor, index, shard);
   }
+}
+
+bool can_distrust_replica(const ClusterMap& map, const BaseSlice& base, ShardId shard) {
+  const PoolReplica* replica = find_pool_replica(base, shard);
+  if (replica == nullptr || replica->is_rolled_back) return false;
+  const size_t own_count = replica->state == ReplicaState::kInSync ? 1 : 0;
+  if (count_pool_replicas(base, ReplicaState::kInSync) > own_count) return true;
+  const auto is_up = [&](const PoolReplica& other) { return map.is_node_up(other.shard.node); };
+  return base.pool_replicas.size() > 1 && std::ranges::all_of(base.pool_replicas, is_up) &&
+         !base.sole_replica_digest && !is_data_lost_without(base, shard.node);
+}
+
+Transition make_distrust_transition(ShardId shard, uint32_t base_index, MapVersion pool_epoch) {
+  const auto apply_report = [shard](MapEditor& editor, const ReplicaReport& report) {
+    const ClusterMap& map = editor.get_map();
+    if (!can_distrust_replica(map, *map.base_slices[report.base_index], shard)) return;
+    evict_replica(editor, report.base_index, shard.node);
+    distrust_pool_replica(editor, report.base_index, shard);
+    add_missing_replicas(editor, {report.base_index});
+  };
+  return make_replica_transition({{base_index, pool_epoch}}, apply_report);
 }
 
 Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss) {
@@ -310,7 +350,8 @@ Transition make_sole_replica_transition(const ReplicaReport& report) {
                              : !is_active(replica) && can_rejoin(map, base, replica);
     };
     if (base.pool_epoch != report.pool_epoch ||
-        (base.destroyed_replica_count != 0 && !(has_replacement && base.sole_replica_digest)) ||
+        (base.destroyed_replica_count != 0 &&
+         !(has_replacement && base.sole_replica_digest && !base.loads_without_replacement)) ||
         count_pool_replicas(base, ReplicaState::kInSync) != 1 ||
         std::ranges::any_of(base.pool_replicas, is_catching_up)) {
       return make_error(ESTALE, "base slice {} has changed or will soon have a second replica",
@@ -319,9 +360,26 @@ Transition make_sole_replica_transition(const ReplicaReport& report) {
     record_probe("pool.sole_replica_marked");
     BaseSlice& marked = editor.edit_pool_placement(report.base_index);
     marked.destroyed_replica_count = std::max(marked.destroyed_replica_count, 1U);
-    marked.sole_replica_digest = has_replacement ? std::nullopt : std::optional(report.digest);
+    marked.sole_replica_digest =
+        has_replacement ? marked.sole_replica_digest.value_or(kUnreportedDigest) : report.digest;
+    marked.loads_without_replacement = has_replacement;
     return {};
   };
+}
+
+bool needs_digest_check_at_load(const BaseSlice& base) {
+  return base.sole_replica_digest && base.loads_without_replacement;
+}
+
+Transition make_changed_digest_transition(const ReplicaReport& sole_replica) {
+  return make_replica_transition({sole_replica}, [](MapEditor& editor,
+                                                    const ReplicaReport& report) {
+    std::optional<uint64_t>& digest =
+        editor.edit_pool_placement(report.base_index).sole_replica_digest;
+    digest = digest == kUnreportedDigest && is_rule_enabled("pool.digest_beside_full_replacement")
+                 ? std::optional(report.digest)
+                 : std::nullopt;
+  });
 }
 
 bool needs_digest_before_merge(const BaseSlice& base) {
@@ -376,6 +434,7 @@ Transition make_caught_up_transition(ShardId shard, std::vector<ReplicaReport> r
     }
     check_sole_replica_digest(editor, report.base_index, *find_pool_replica(base, shard),
                               report.digest);
+    if (count_pool_replicas(base, ReplicaState::kInSync) == 0) record_merge_sources(base);
     set_replica_state(map, base, shard, *state);
     drop_surplus_replicas(editor, base);
   };

@@ -11,6 +11,8 @@ namespace symblock {
 
 // Call after marking `node` down. Its replicas become retained, and replacements are named.
 void evict_pool_replicas(MapEditor& editor, NodeId node);
+// The same for the replicas of `node` in the base slices `indexes`. The node may be up.
+void evict_pool_replicas(MapEditor& editor, NodeId node, const std::vector<size_t>& indexes);
 
 // Call after marking `node` up; a new incarnation is evicted first. Its retained replicas catch up,
 // unless `is_storage_new`, in which case they are dropped as destroyed.
@@ -19,6 +21,19 @@ void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new);
 // The file of `shard`, whose replicas are all retained, is an old copy. They count as destroyed,
 // but stay listed: each catches up with a trusted replica, or is what remains after a loss.
 void distrust_pool_replicas(MapEditor& editor, ShardId shard);
+// The same for one base slice.
+void distrust_pool_replica(MapEditor& editor, size_t base_index, ShardId shard);
+
+// Makes requests for the base slice fail until an operator accepts the loss.
+void declare_pool_loss(MapEditor& editor, size_t base_index);
+
+// Returns the replica on `shard`, which must be listed, and raises the pool epoch.
+PoolReplica& edit_pool_replica(MapEditor& editor, size_t base_index, ShardId shard);
+
+// Whether the other replicas have every acknowledged write, and can serve without that of `shard`.
+bool can_distrust_replica(const ClusterMap& map, const BaseSlice& base, ShardId shard);
+// Treats one damaged replica like that of an old disk, if can_distrust_replica at `pool_epoch`.
+Transition make_distrust_transition(ShardId shard, uint32_t base_index, MapVersion pool_epoch);
 
 // Call before erasing `node`, which must be down or have no replicas. Drops its replicas as
 // destroyed. Fails, without edits, if one of their base slices has no in-sync replica and
@@ -54,8 +69,12 @@ bool is_awaiting_replacement(const BaseSlice& base);
 // unless the other replicas have the same blocks.
 bool needs_sole_replica_mark(const BaseSlice& base);
 // Fails while a second replica is catching up, which the home then waits for. A replacement that
-// has no space proposes it too, and no digest is recorded then.
+// has no space proposes it too, without a digest.
 Transition make_sole_replica_transition(const ReplicaReport& report);
+// After such a replacement's mark, a home loads only while the sole replica has the map's digest.
+bool needs_digest_check_at_load(const BaseSlice& base);
+// The sole replica has another digest. The first one is recorded, and a later one voids it.
+Transition make_changed_digest_transition(const ReplicaReport& sole_replica);
 // Whether the sole replica was destroyed beside a replacement. The merging replica then reports its
 // digest first, because the replacement's writes would change it.
 bool needs_digest_before_merge(const BaseSlice& base);

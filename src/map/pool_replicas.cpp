@@ -27,6 +27,12 @@ const PoolReplica* find_merging_replica(const ClusterMap& map, const BaseSlice& 
 
 bool can_merge_without_down_nodes(const ClusterMap& map, const BaseSlice& base) {
   if (!is_rule_enabled("pool.merge_without_down_nodes")) return false;
+  // Only the other replicas could show that such a disk lacks its last writes.
+  const auto may_be_rolled_back = [&](const PoolReplica& replica) {
+    return replica.unverified && map.is_node_up(replica.shard.node) &&
+           is_rule_enabled("pool.unverified_replica_awaits_others");
+  };
+  if (std::ranges::any_of(base.pool_replicas, may_be_rolled_back)) return false;
   std::set<std::string_view> down_domains;
   for (const PoolReplica& replica : base.pool_replicas) {
     const Node& node = *map.find_node(replica.shard.node);

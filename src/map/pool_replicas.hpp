@@ -42,6 +42,11 @@ bool are_trusted_replicas_sufficient(const BaseSlice& base);
 // A base slice is readable with one in-sync replica, and fully redundant with two.
 size_t count_pool_replicas(const BaseSlice& base, ReplicaState state);
 size_t count_active_replicas(const BaseSlice& base);
+// Whether no map from `version` on has given `base` two active replicas.
+inline bool is_unwritable_since(const BaseSlice& base, uint64_t version) {
+  return count_active_replicas(base) < kPoolReplicaCount &&
+         version >= (base.writable_end_version != 0 ? base.writable_end_version : base.pool_epoch);
+}
 
 // Whether every replica can be asked for its copy of a corrupt block.
 bool are_all_replicas_in_sync(const BaseSlice& base);

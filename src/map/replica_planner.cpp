@@ -6,6 +6,7 @@
 
 #include "base/hash.hpp"
 #include "base/test_hooks.hpp"
+#include "map/failure_domains.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -38,6 +39,24 @@ bool has_returning_replica(const ClusterMap& map, const BaseSlice& base) {
 }
 
 }  // namespace
+
+double estimate_balanced_replica_count(const ClusterMap& map, const Node& node) {
+  const auto get_shard_bytes = [](const Node& other) {
+    return static_cast<uint64_t>(compute_weight(other) * kExtentSize);
+  };
+  std::map<std::string_view, uint64_t> domain_bytes;
+  for (const auto& [id, other] : *map.nodes) {
+    const bool is_leaving = other.is_draining && other.drain_reason == DrainReason::kAdministrator;
+    if (other.role == NodeRole::kPool && (!is_leaving || id == node.id)) {
+      domain_bytes[other.failure_domain] += other.shard_count * get_shard_bytes(other);
+    }
+  }
+  const uint64_t replica_set_bytes =
+      std::max(compute_replicated_capacity(domain_bytes), domain_bytes[node.failure_domain]);
+  const double mean_count = static_cast<double>(map.base_slices.size() * get_shard_bytes(node)) /
+                            static_cast<double>(replica_set_bytes);
+  return (mean_count + 1) * kMoveThreshold * kMoveThreshold + 1;
+}
 
 ReplicaPlanner::ReplicaPlanner(MapEditor& editor) : editor_(editor), map_(editor.get_map()) {
   for (const Node* node : map_.list_up_nodes(NodeRole::kPool)) {

@@ -9,6 +9,10 @@
 
 namespace symblock {
 
+// Returns an upper bound of the replicas that balancing leaves on a shard of `node`, once every
+// pool node is up and only an administrator's drains are left.
+double estimate_balanced_replica_count(const ClusterMap& map, const Node& node);
+
 // Valid until a node entry is edited.
 class ReplicaPlanner {
  public:

@@ -18,6 +18,13 @@ void merge_copy(CacheCopy& copy, const CacheCopy& next) {
   copy.since_epoch = std::min(copy.since_epoch, next.since_epoch);
 }
 
+// Returns the number of slices after all requested splits.
+size_t count_requested_slices(const ClusterMap& map) {
+  size_t slice_count = 0;
+  for (const Slice& slice : map.get_slices()) slice_count += 1 + slice.split_keys.size();
+  return slice_count;
+}
+
 }  // namespace
 
 Result<void> request_split(MapEditor& editor, RoutingKey first_key,
@@ -32,6 +39,10 @@ Result<void> request_split(MapEditor& editor, RoutingKey first_key,
   if (base.slices.size() + split_keys.size() > kMaxSlicesPerBaseSlice) {
     return make_error(ENOSPC, "the base slice of {:016x} would have more than {} slices", first_key,
                       kMaxSlicesPerBaseSlice);
+  }
+  if (count_requested_slices(editor.get_map()) - current.split_keys.size() + split_keys.size() >
+      kMaxSliceCount) {
+    return make_error(ENOSPC, "the map would have more than {} slices", kMaxSliceCount);
   }
   Slice& slice = editor.edit_slice(first_key);
   slice.split_keys = std::move(split_keys);

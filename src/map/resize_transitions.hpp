@@ -8,6 +8,8 @@
 namespace symblock {
 
 inline constexpr size_t kMaxSlicesPerBaseSlice = 1024;
+// With the limits of map/map_check.hpp, this keeps a snapshot within the database's value size.
+inline constexpr size_t kMaxSliceCount = 65536;
 
 // `split_keys` must ascend, and lie in the slice after its first key.
 Result<void> request_split(MapEditor& editor, RoutingKey first_key,

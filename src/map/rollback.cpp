@@ -59,8 +59,9 @@ bool is_copy_distrusted(const ClusterMap& map, const CacheCopy& copy) {
           is_rule_enabled("map.compare_change_times"));
 }
 
-// Files that were copied after their controllers had stopped have only new change times. For both
-// to be old, they would have to be from one moment after the last record of either.
+// Files of 0.2.0 or earlier that were copied after their controllers had stopped have only new
+// change times. For both to be old, they would have to be from one moment after the last record of
+// either.
 bool is_copy_current(const ClusterMap& map, const Slice& slice, const CacheCopy& copy) {
   if (!is_copy_distrusted(map, copy)) return true;
   const auto is_agreeing = [&](const CacheCopy& other) {

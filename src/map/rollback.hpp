@@ -15,6 +15,8 @@ namespace symblock {
 struct SequenceRecord {
   uint64_t incarnation = 0;
   std::vector<SequenceNumber> numbers;
+  bool is_exact = false;       // The process acknowledges no write beyond the numbers.
+  MapVersion map_version = 0;  // The process had adopted it before it read the numbers.
 
   friend bool operator==(const SequenceRecord&, const SequenceRecord&) = default;
 };
@@ -36,7 +38,7 @@ bool is_copy_distrusted(const ClusterMap& map, const CacheCopy& copy);
 
 // Whether `copy`, a retained copy of `slice` that has reported, has every acknowledged write that
 // the pool lacks. That holds for a trusted copy, and for two that agree although both were
-// modified.
+// modified, if their processes could not mark them as final.
 bool is_copy_current(const ClusterMap& map, const Slice& slice, const CacheCopy& copy);
 
 // Whether `slice` was declared lost in spite of `copy`, which was distrusted.

@@ -104,12 +104,6 @@ void add_marker(ShutdownMarkers& markers, const ShutdownMarker& marker) {
       std::ranges::upper_bound(markers, marker.first_key, {}, &ShutdownMarker::first_key), marker);
 }
 
-bool is_fully_destaged(const BaseSlice& base, const ShutdownMarkers& markers) {
-  return std::ranges::all_of(base.slices, [&](const Slice& slice) {
-    return !slice.may_be_dirty || is_slice_covered(slice, markers, kPoolReplicaCount);
-  });
-}
-
 Transition plan_marker_report(
     const ClusterMap& map, const ClusterMap* previous, ShardId shard,
     const std::function<ShutdownMarkers(uint32_t base_index)>& get_markers) {

@@ -27,9 +27,6 @@ using ShutdownMarkers = std::vector<ShutdownMarker>;
 bool is_marker_redundant(const ShutdownMarkers& markers, const ShutdownMarker& marker);
 void add_marker(ShutdownMarkers& markers, const ShutdownMarker& marker);
 
-// Whether each slice of `base` is clean or covered by `markers`, as after a planned stop.
-bool is_fully_destaged(const BaseSlice& base, const ShutdownMarkers& markers);
-
 // Returns what a pool shard proposes for the dirty slices without a home, of which it has an
 // in-sync replica that has changed since `previous`: those that markers cover become clean, and the
 // others are lost if they have no cached copy left. Returns null if there is no such slice.

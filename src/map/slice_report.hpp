@@ -10,7 +10,15 @@
 
 namespace symblock {
 
-enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning, kResumption, kCatchUp };
+enum class SliceStep : uint8_t {
+  kCopy,
+  kSplit,
+  kMerge,
+  kCleaning,
+  kResumption,
+  kCatchUp,
+  kValidation
+};
 
 struct SliceReport {
   SliceStep step{};

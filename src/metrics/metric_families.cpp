@@ -171,8 +171,8 @@ void add_membership_metrics(FamilyBuilder& builder, const Node& node, const Clus
   const bool is_admitted =
       entry != nullptr && entry->is_up && entry->incarnation == node.incarnation;
   builder.add_value("node_admitted", "Whether the map lists this process as up.", is_admitted);
-  for (const DrainReason reason :
-       {DrainReason::kAdministrator, DrainReason::kShutdown, DrainReason::kSlow}) {
+  for (const DrainReason reason : {DrainReason::kAdministrator, DrainReason::kShutdown,
+                                   DrainReason::kSlow, DrainReason::kFileSystemFull}) {
     builder.add_value("node_draining", "Whether the node is draining or drained.",
                       is_admitted && entry->is_draining && entry->drain_reason == reason,
                       {{"reason", std::string(get_drain_reason_name(reason))}});

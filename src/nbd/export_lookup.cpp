@@ -19,8 +19,8 @@ Result<const Volume*> find_export(const VolumeView& view, std::string_view name)
                         "that client, and run 'symblock volume detach' with the name",
                         name);
     }
-    if (named_volume == nullptr && is_interrupted(map, attachment) &&
-        view.get_access(attachment.volume_id) != VolumeAccess::kNone) {
+    // The server of an open attachment may not have noticed its interruption yet.
+    if (named_volume == nullptr && view.get_access(attachment.volume_id) != VolumeAccess::kNone) {
       named_volume = map.find_volume(attachment.volume_id);
     }
   }

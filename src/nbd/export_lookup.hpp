@@ -6,8 +6,8 @@
 
 namespace symblock::nbd {
 
-// Returns the volume that the export `name` denotes for the view's host. For a client whose
-// connection was interrupted, that is the volume which it had, even after a rename.
+// Returns the volume that the export `name` denotes for the view's host. While the host has an
+// attachment of that name, that is the attachment's volume, even after a rename.
 Result<const Volume*> find_export(const VolumeView& view, std::string_view name);
 
 }  // namespace symblock::nbd

@@ -203,21 +203,28 @@ Result<void> restore_cache_image(const ControllerConfig& controller, CacheMappin
                     path.string(), restored.error().message);
 }
 
-Result<void> remove_cache_image(const fs::path& data_directory) {
-  const fs::path path = get_cache_image_path(data_directory);
-  if (unlink(path.c_str()) == 0) return sync_directory(data_directory);
-  return errno == ENOENT ? Result<void>() : make_file_error("delete", path);
+Result<void> remove_cache_image(const fs::path& data_directory, const fs::path& storage_id_path) {
+  for (const fs::path& path : {get_cache_image_path(data_directory), absolute(storage_id_path)}) {
+    if (unlink(path.c_str()) != 0) {
+      if (errno != ENOENT) return make_file_error("delete", path);
+    } else if (auto synced = sync_directory(path.parent_path()); !synced) {
+      return synced;
+    }
+  }
+  return {};
 }
 
-std::jthread start_cache_image_removal(const ControllerConfig& controller, const MapStore& store,
+std::jthread start_cache_image_removal(const ControllerConfig& controller,
+                                       const fs::path& storage_id_path, const MapStore& store,
                                        uint64_t incarnation) {
   if (!exists(get_cache_image_path(controller.data_directory))) return {};
-  return std::jthread([&controller, &store, incarnation](const std::stop_token& stop_token) {
+  return std::jthread([&, incarnation](const std::stop_token& stop_token) {
     while (!has_recovered_copies(store.get_map().get(), controller.name, incarnation)) {
       if (stop_token.stop_requested()) return;
       std::this_thread::sleep_for(kRemovalPollInterval);
     }
-    if (const auto removed = remove_cache_image(controller.data_directory); !removed) {
+    if (const auto removed = remove_cache_image(controller.data_directory, storage_id_path);
+        !removed) {
       spdlog::warn("{}", removed.error().message);
     }
   });

@@ -25,10 +25,13 @@ Result<void> save_cache_image(const std::filesystem::path& data_directory, Mutab
 // that of another cache.
 Result<void> restore_cache_image(const ControllerConfig& controller, CacheMapping& cache);
 
-Result<void> remove_cache_image(const std::filesystem::path& data_directory);
+// Also deletes the storage ID file, which a controller needs only while it has an image.
+Result<void> remove_cache_image(const std::filesystem::path& data_directory,
+                                const std::filesystem::path& storage_id_path);
 
 // The thread deletes the image once that process is admitted, and all its slices serve again.
-std::jthread start_cache_image_removal(const ControllerConfig& controller, const MapStore& store,
-                                       uint64_t incarnation);
+std::jthread start_cache_image_removal(const ControllerConfig& controller,
+                                       const std::filesystem::path& storage_id_path,
+                                       const MapStore& store, uint64_t incarnation);
 
 }  // namespace symblock

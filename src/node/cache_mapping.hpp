@@ -32,13 +32,15 @@ class CacheMapping final : private CrashHandler {
   [[nodiscard]] MapVersion get_exited_start_version() const {
     return history_->get_exited_start_version();
   }
+  [[nodiscard]] MapVersion get_exit_map_version() const { return history_->get_exit_map_version(); }
   // Records the file's change time, which a page fault after swapping also updates, and calls
   // CacheHistory::update_sequence_number.
   SequenceNumber update_header(MapVersion start_version);
   // Call it after this process has overwritten the header with that of a cache image.
   void adopt_restored_header();
   // Marks the contents as final. No thread may change them afterward.
-  void record_exit();
+  // `map_version` is the newest that the process has seen, or 0 if unknown.
+  void record_exit(MapVersion map_version = 0);
 
  private:
   CacheMapping() = default;

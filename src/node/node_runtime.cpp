@@ -9,6 +9,7 @@
 #include "map/map_format.hpp"
 #include "node/process.hpp"
 #include "node/storage_lock.hpp"
+#include "node/write_ahead_database.hpp"
 
 namespace symblock {
 namespace {
@@ -45,6 +46,7 @@ NodeRuntime::~NodeRuntime() {
   stop_open_timer();
   control_thread_->run_and_wait([this] {
     control_loop_.reset();
+    write_ahead_database_.reset();
     database_.reset();
   });
   // The control loop saves the map only at intervals, and a reseed must find the final version.
@@ -139,11 +141,14 @@ void NodeRuntime::create_control_loop() {
             if (start_scrub_) start_scrub_();
           }};
   hooks.get_resource_shortage = get_recent_resource_shortage;
+  hooks.get_cpu_time = [this](uint32_t index) { return shard_threads_[index]->read_cpu_time(); };
   control_thread_->run_and_wait([&] {
     Reactor& reactor = control_thread_->get_reactor();
     database_ = std::make_unique<EtcdMapDatabase>(reactor, config_);
-    control_loop_ = std::make_unique<ControlLoop>(reactor, store_, *database_, node_, metrics_,
-                                                  options, std::move(hooks));
+    write_ahead_database_ = std::make_unique<WriteAheadDatabase>(
+        reactor, *database_, store_, map_writer_, [this] { control_loop_->request_peer_reads(); });
+    control_loop_ = std::make_unique<ControlLoop>(reactor, store_, *write_ahead_database_, node_,
+                                                  metrics_, options, std::move(hooks));
   });
 }
 

@@ -15,6 +15,7 @@
 namespace symblock {
 
 class EtcdMapDatabase;
+class WriteAheadDatabase;
 
 // Use it in this order: create, construct the shards on get_shard_threads, serve_until_terminated.
 // Destroy the shards first.
@@ -77,6 +78,7 @@ class NodeRuntime {
   std::unique_ptr<Registration> open_timer_;
   std::function<void()> start_scrub_;
   std::unique_ptr<EtcdMapDatabase> database_;
+  std::unique_ptr<WriteAheadDatabase> write_ahead_database_;
   std::unique_ptr<ControlLoop> control_loop_;
 };
 

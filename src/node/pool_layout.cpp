@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/byte_string.hpp"
+#include "base/serialization.hpp"
 #include "base/units.hpp"
 #include "node/storage_lock.hpp"
 #include "node/stored_file.hpp"
@@ -12,6 +13,8 @@ namespace {
 
 constexpr StoredFileType kLayoutFile{
     .file_name = "layout", .magic = "SYMBLPOL", .format_version = 1};
+constexpr StoredFileType kFinalRecordFile{
+    .file_name = "final-record", .magic = "SYMBLSEQ", .format_version = 1};
 
 // The body of the layout file, where the node's name follows it.
 struct PoolLayout {
@@ -66,32 +69,14 @@ Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool) {
                     describe_layout(configured));
 }
 
-std::filesystem::path get_storage_id_path(const std::filesystem::path& cluster_directory,
-                                          std::string_view name) {
-  return cluster_directory / fmt::format("{}.id", name);
+Result<SequenceRecord> load_final_record(const PoolConfig& pool) {
+  return load_stored_file(pool.data_directory, kFinalRecordFile).and_then([](const auto& body) {
+    return body ? decode_value<SequenceRecord>(*body, "final record") : SequenceRecord();
+  });
 }
 
-Result<void> check_storage_id(const std::filesystem::path& path, const PoolConfig& pool,
-                              uint64_t storage_id) {
-  const std::filesystem::path directory = absolute(path).parent_path();
-  const std::string file_name = path.filename();
-  const StoredFileType type{.file_name = file_name, .magic = "SYMBLSID", .format_version = 1};
-  ByteVector expected(sizeof storage_id);
-  store_value(expected.data(), storage_id);
-  const auto body = load_stored_file(directory, type);
-  if (!body) return tl::unexpected(body.error());
-  if (!*body) {
-    const Result<void> saved = save_stored_file(directory, type, expected);
-    if (saved) return {};
-    return make_error(saved.error().code,
-                      "{}; pass --storage-id-file with a writable path outside the pool's disk",
-                      saved.error().message);
-  }
-  if (**body == expected) return {};
-  return make_error(ENODATA,
-                    "data_dir {} does not have the pool that this node last used; mount its disk, "
-                    "or if that was replaced or erased, delete {}",
-                    pool.data_directory.string(), path.string());
+Result<void> save_final_record(const PoolConfig& pool, const SequenceRecord& record) {
+  return save_stored_file(pool.data_directory, kFinalRecordFile, encode_value(record));
 }
 
 Result<std::unique_ptr<File>> open_shard_file(UringReactor& reactor, const PoolConfig& pool,

@@ -7,6 +7,7 @@
 
 #include "config/cluster_config.hpp"
 #include "io/uring_reactor.hpp"
+#include "map/rollback.hpp"
 
 namespace symblock {
 
@@ -15,16 +16,10 @@ namespace symblock {
 // discarded. The first start also refuses a capacity that exceeds the file system's size.
 Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool);
 
-// Returns the default path of pool node `name`'s storage ID. A node that could read its cluster
-// file finds this file too, whichever disks are mounted.
-std::filesystem::path get_storage_id_path(const std::filesystem::path& cluster_directory,
-                                          std::string_view name);
-
-// Records `storage_id` in the file `path`, which is outside the pool's disk, and refuses another ID
-// later. A node whose disk is not mounted would otherwise join as a new disk, and the real one
-// would be erased when it returns.
-Result<void> check_storage_id(const std::filesystem::path& path, const PoolConfig& pool,
-                              uint64_t storage_id);
+// The sequence numbers at which a process has exited, which need no etcd. The record is empty if no
+// process has stored one. A copy of the directory from before that exit lacks it.
+Result<SequenceRecord> load_final_record(const PoolConfig& pool);
+Result<void> save_final_record(const PoolConfig& pool, const SequenceRecord& record);
 
 // Opens or creates a shard's log file. Waits for a killed predecessor's writes to finish.
 Result<std::unique_ptr<File>> open_shard_file(UringReactor& reactor, const PoolConfig& pool,

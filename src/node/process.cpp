@@ -1,6 +1,7 @@
 #include "node/process.hpp"
 
 #include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <systemd/sd-daemon.h>
@@ -15,6 +16,7 @@
 #include "base/machine_resources.hpp"
 #include "base/resource_shortage.hpp"
 #include "node/crash_guard.hpp"
+#include "node/log_relay.hpp"
 #include "node/log_sink.hpp"
 
 namespace symblock {
@@ -31,24 +33,35 @@ sigset_t get_termination_signals() {
   return signals;
 }
 
-}  // namespace
-
+// The level is the one that SPDLOG_LEVEL names.
+template <typename Sink>
 void configure_logging(std::string_view node_name) {
-  spdlog::set_default_logger(spdlog::create<NonBlockingSink>(std::string(node_name)));
+  spdlog::set_default_logger(spdlog::create<Sink>(std::string(node_name)));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%f %n %l: %v");
   spdlog::set_level(spdlog::level::info);
   spdlog::cfg::load_env_levels();
   set_resource_shortage_logger([](std::string_view line) { spdlog::error("{}", line); });
 }
 
-Result<void> initialize_process(std::string_view node_name, uint16_t control_port) {
-  configure_logging(node_name);
+}  // namespace
+
+Result<void> initialize_etcd_process(std::string_view member_name) {
+  configure_logging<spdlog::sinks::stderr_sink_mt>(member_name);
+  return start_log_relay();
+}
+
+Result<void> initialize_process(std::string_view node_name, uint16_t control_port) try {
   raise_open_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A write past the file size limit fails with EFBIG instead.
   const sigset_t signals = get_termination_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return start_crash_guard(control_port).map([] { spdlog::flush_every(std::chrono::seconds(1)); });
+  return start_crash_guard(control_port).map([&] {
+    configure_logging<NonBlockingSink>(node_name);
+  });
+} catch (const std::system_error& error) {
+  const int code = error.code().value();
+  return make_error(code, "cannot start the log's thread: {}", describe_spawn_error(code));
 }
 
 void register_as_io_flusher() {

@@ -8,8 +8,8 @@
 
 namespace symblock {
 
-// Sends the log to stderr, at the level that SPDLOG_LEVEL names.
-void configure_logging(std::string_view node_name);
+// Configures logging for a process that will execute etcd. Call it before any thread starts.
+Result<void> initialize_etcd_process(std::string_view member_name);
 
 // Configures logging, raises the open-file limit, blocks the termination signals and starts the
 // crash guard. Call it before any thread starts.

@@ -81,7 +81,8 @@ Result<std::vector<std::string>> fetch_maps(const ClusterConfig& config,
       });
       if (!result) {
         result.error().message +=
-            "; to discard one history, stop its nodes and delete the file 'map' in their data_dir";
+            "; to discard one history, stop its nodes and delete the file 'map' in their data_dir, "
+            "and any 'map-log'";
       }
     }
     if (!result) {
@@ -189,6 +190,14 @@ Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& 
   spdlog::warn("the other members had rolled back to map version {}; restored version {}",
                history->head.version, store.get_version());
   return {};
+}
+
+MapVersion fetch_newest_node_version(const ClusterConfig& config) {
+  MapStore store;
+  if (const auto result = collect_maps(config, store); !result) {
+    spdlog::warn("{}", result.error().message);
+  }
+  return store.get_version();
 }
 
 Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignores_unreachable) {

@@ -30,4 +30,7 @@ Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignor
 Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& stored,
                                     EtcdMapClient& quorum);
 
+// The NodeVersionFetcher of a starting etcd member.
+MapVersion fetch_newest_node_version(const ClusterConfig& config);
+
 }  // namespace symblock

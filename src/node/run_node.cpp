@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -16,6 +17,7 @@
 #include "controller/controller_shard.hpp"
 #include "controller/copy_worker.hpp"
 #include "etcd/etcd_member.hpp"
+#include "etcd/member_watchdog.hpp"
 #include "node/cache_image.hpp"
 #include "node/cache_mapping.hpp"
 #include "node/cache_owner.hpp"
@@ -24,6 +26,7 @@
 #include "node/pool_layout.hpp"
 #include "node/process.hpp"
 #include "node/reseed.hpp"
+#include "node/storage_id.hpp"
 #include "node/storage_lock.hpp"
 #include "pool/pool_shard.hpp"
 
@@ -41,7 +44,40 @@ Result<const Entry*> get_config(const std::vector<Entry>& entries, std::string_v
                     name, role, fmt::join(names, ", "));
 }
 
+// Returns the first error, and logs the others.
+Result<void> combine_results(std::initializer_list<Result<void>> results) {
+  Result<void> combined;
+  for (const Result<void>& result : results) {
+    if (combined) {
+      combined = result;
+    } else if (!result) {
+      spdlog::error("{}", result.error().message);
+    }
+  }
+  return combined;
+}
+
+// Without an image, the controller may start with any data_dir.
+Result<void> remove_unneeded_storage_id(const ControllerConfig& controller,
+                                        const std::filesystem::path& storage_id_path) {
+  if (exists(get_cache_image_path(controller.data_directory))) return {};
+  return remove_cache_image(controller.data_directory, storage_id_path);
+}
+
+Result<void> check_cache_regions(const ControllerConfig& controller, const NodeRuntime& runtime,
+                                 MutableByteSpan memory) {
+  const auto check_region = [&](UringReactor& /*reactor*/, uint32_t index) -> Result<void> {
+    const auto checked =
+        check_cache_region(get_shard_region(memory, controller.shard_count, index));
+    if (checked) return {};
+    return make_error(checked.error().code, "cannot use shard {} of cache_path {}: {}", index,
+                      controller.cache_path.string(), checked.error().message);
+  };
+  return run_on_threads(runtime.get_shard_threads(), check_region);
+}
+
 Result<void> run_controller_shards(const ClusterConfig& config, const ControllerConfig& controller,
+                                   const std::filesystem::path& storage_id_path,
                                    NodeRuntime& runtime, CacheMapping& cache, uint64_t cache_id) {
   const MutableByteSpan memory = cache.get_memory();
   const ControllerOptions options{
@@ -58,10 +94,6 @@ Result<void> run_controller_shards(const ClusterConfig& config, const Controller
   PerThread<ControllerShard> shards(runtime.get_shard_threads());
   const auto start_shard = [&](UringReactor& reactor, uint32_t index) -> Result<void> {
     const MutableByteSpan region = get_shard_region(memory, controller.shard_count, index);
-    if (const auto checked = check_cache_region(region); !checked) {
-      return make_error(checked.error().code, "cannot use shard {} of cache_path {}: {}", index,
-                        controller.cache_path.string(), checked.error().message);
-    }
     shards[index] = std::make_unique<ControllerShard>(
         reactor, runtime.get_map_store(), runtime.get_control_port(), runtime.get_metrics(index),
         runtime.get_identity(index), region, *copy_workers[index], options);
@@ -80,16 +112,19 @@ Result<void> run_controller_shards(const ClusterConfig& config, const Controller
     runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
   disable_huge_page_faults();
-  const std::jthread image_removal = start_cache_image_removal(controller, runtime.get_map_store(),
-                                                               runtime.get_identity(0).incarnation);
+  const std::jthread image_removal = start_cache_image_removal(
+      controller, storage_id_path, runtime.get_map_store(), runtime.get_identity(0).incarnation);
   return runtime.serve_until_terminated(
       {.id = cache_id,
        .external_change_time = cache.get_external_change_time(),
        .exited_start_version = cache.get_exited_start_version(),
-       .update_cache_header = std::bind_front(&CacheMapping::update_header, &cache)});
+       .update_cache_header = std::bind_front(&CacheMapping::update_header, &cache),
+       .exit_map_version = cache.get_exit_map_version(),
+       .marks_final_state = true});
 }
 
-Result<void> serve_controller(const ClusterConfig& config, const ControllerConfig& controller) {
+Result<void> serve_controller(const ClusterConfig& config, const ControllerConfig& controller,
+                              const std::filesystem::path& storage_id_path) {
   // Declared first, so that the sockets close before the cache is unmapped.
   Result<std::unique_ptr<CacheMapping>> cache;
   auto created_runtime = NodeRuntime::create(config, controller, NodeRole::kController);
@@ -97,6 +132,10 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   NodeRuntime& runtime = **created_runtime;
 
   if (auto checked = check_cache_owner(controller); !checked) return checked;
+  // This also shows, long before the exit, that the file can be written.
+  if (auto checked = check_data_directory_id(storage_id_path, controller); !checked) return checked;
+  if (auto removed = remove_unneeded_storage_id(controller, storage_id_path); !removed)
+    return removed;
   const bool is_cache_new = !exists(controller.cache_path);
   cache = CacheMapping::open(controller.cache_path, controller.cache_size);
   if (!cache) return tl::unexpected(cache.error());
@@ -121,26 +160,30 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   }
   if (auto recorded = record_cache_owner(controller, memory); !recorded) return recorded;
 
-  if (auto served = run_controller_shards(config, controller, runtime, **cache, identity->cache_id);
-      !served) {
-    return served;
-  }
-  const bool needs_image = may_need_cache(runtime.get_map_store().get_map().get(), controller.name,
-                                          runtime.get_identity(0).incarnation);
+  if (auto checked = check_cache_regions(controller, runtime, memory); !checked) return checked;
+
+  const Result<void> served = run_controller_shards(config, controller, storage_id_path, runtime,
+                                                    **cache, identity->cache_id);
+  const MapPointer map = runtime.get_map_store().get_map();
+  const bool needs_image =
+      may_need_cache(map.get(), controller.name, runtime.get_identity(0).incarnation);
   // Peers see the exit before the save, which may take minutes.
   created_runtime->reset();
-  if (!needs_image) return remove_cache_image(controller.data_directory);
-  (*cache)->record_exit();
-  return save_cache_image(controller.data_directory, memory, controller.shard_count);
+  (*cache)->record_exit(map == nullptr ? 0 : map->version);
+  if (!needs_image) {
+    return combine_results(
+        {served, remove_cache_image(controller.data_directory, storage_id_path)});
+  }
+  return combine_results(
+      {served, check_data_directory_id(storage_id_path, controller),
+       save_cache_image(controller.data_directory, memory, controller.shard_count),
+       remove_unneeded_storage_id(controller, storage_id_path)});
 }
 
-Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
-                        const std::filesystem::path& storage_id_path) {
-  const auto created_runtime = NodeRuntime::create(config, pool, NodeRole::kPool);
-  if (!created_runtime) return tl::unexpected(created_runtime.error());
-  NodeRuntime& runtime = **created_runtime;
-  if (auto checked = check_pool_layout(config.cluster_id, pool); !checked) return checked;
-
+Result<void> run_pool_shards(const ClusterConfig& config, const PoolConfig& pool,
+                             const std::filesystem::path& storage_id_path, NodeRuntime& runtime) {
+  const Result<SequenceRecord> final_record = load_final_record(pool);
+  if (!final_record) return tl::unexpected(final_record.error());
   std::vector<std::promise<Result<uint64_t>>> disk_ids(pool.shard_count);
   PerThread<PoolShard> shards(runtime.get_shard_threads());
   const auto open_shard = [&](UringReactor& reactor, uint32_t index) {
@@ -178,8 +221,34 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
     }
   };
   return run_on_threads(runtime.get_shard_threads(), listen).and_then([&] {
-    return runtime.serve_until_terminated({.id = storage_id}, start_scrub);
+    return runtime.serve_until_terminated({.id = storage_id, .final_record = *final_record},
+                                          start_scrub);
   });
+}
+
+// No shard may be running. A process that was not admitted keeps its predecessor's record.
+void record_pool_exit(const PoolConfig& pool, NodeRuntime& runtime) {
+  SequenceRecord record{.incarnation = runtime.get_identity(0).incarnation, .is_exact = true};
+  const MapPointer map = runtime.get_map_store().get_map();
+  const Node* node = map == nullptr ? nullptr : map->find_node(pool.name);
+  if (node == nullptr || node->incarnation != record.incarnation) return;
+  for (uint32_t index = 0; index < pool.shard_count; ++index) {
+    record.numbers.push_back(runtime.get_metrics(index).get_sequence_number());
+  }
+  if (const auto saved = save_final_record(pool, record); !saved) {
+    spdlog::warn("the next start will treat this exit as a crash: {}", saved.error().message);
+  }
+}
+
+Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
+                        const std::filesystem::path& storage_id_path) {
+  const auto created_runtime = NodeRuntime::create(config, pool, NodeRole::kPool);
+  if (!created_runtime) return tl::unexpected(created_runtime.error());
+  NodeRuntime& runtime = **created_runtime;
+  if (auto checked = check_pool_layout(config.cluster_id, pool); !checked) return checked;
+  const Result<void> served = run_pool_shards(config, pool, storage_id_path, runtime);
+  record_pool_exit(pool, runtime);
+  return served;
 }
 
 Result<void> serve_agent(
@@ -201,22 +270,25 @@ Result<void> serve_agent(
 
 Result<void> execute_etcd(const ClusterConfig& config, const EtcdConfig& member,
                           bool is_bootstrap) {
-  configure_logging(member.name);
+  if (auto initialized = initialize_etcd_process(member.name); !initialized) return initialized;
   // etcd inherits the lock, which keeps a second start from replacing a running member.
   const auto lock = lock_data_directory(member.data_directory);
   if (!lock) return tl::unexpected(lock.error());
   auto command = prepare_etcd_member(config, member, is_bootstrap,
-                                     std::bind_front(restore_member_history, std::cref(config)));
+                                     std::bind_front(restore_member_history, std::cref(config)),
+                                     std::bind_front(fetch_newest_node_version, std::cref(config)));
   if (!command) return tl::unexpected(command.error());
+  if (auto started = start_member_watchdog(config, member); !started) return started;
   SYMBLOCK_CHECK(fcntl(lock->get(), F_SETFD, 0) == 0);
   return execute_etcd_command(std::move(*command));
 }
 
 }  // namespace
 
-Result<void> run_controller(const ClusterConfig& config, std::string_view name) {
+Result<void> run_controller(const ClusterConfig& config, std::string_view name,
+                            const std::filesystem::path& storage_id_path) {
   return get_config(config.controllers, "controller", name).and_then([&](const auto* controller) {
-    return serve_controller(config, *controller);
+    return serve_controller(config, *controller, storage_id_path);
   });
 }
 

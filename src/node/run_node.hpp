@@ -10,7 +10,8 @@
 
 namespace symblock {
 
-Result<void> run_controller(const ClusterConfig& config, std::string_view name);
+Result<void> run_controller(const ClusterConfig& config, std::string_view name,
+                            const std::filesystem::path& storage_id_path);
 // `storage_id_path` is for check_storage_id.
 Result<void> run_pool(const ClusterConfig& config, std::string_view name,
                       const std::filesystem::path& storage_id_path);

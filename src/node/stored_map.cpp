@@ -12,6 +12,8 @@ namespace symblock {
 namespace {
 
 constexpr StoredFileType kMapFile{.file_name = "map", .magic = "SYMBLMAP", .format_version = 1};
+// The versions after that of kMapFile.
+constexpr StoredFileType kLogFile{.file_name = "map-log", .magic = "SYMBLLOG", .format_version = 1};
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
 }  // namespace
@@ -20,10 +22,16 @@ Result<void> load_stored_map(const std::filesystem::path& data_directory, uint64
                              MapStore& store) {
   const auto snapshot = load_stored_file(data_directory, kMapFile);
   if (!snapshot) return tl::unexpected(snapshot.error());
-  if (!*snapshot) return {};
-  if (const auto applied = store.apply_update(**snapshot); !applied) {
+  if (const auto applied = store.apply_update(snapshot->value_or(ByteVector())); !applied) {
     return make_error(applied.error().code, "cannot use the map in data_dir {}: {}",
                       data_directory.string(), applied.error().message);
+  }
+  const auto log = load_stored_file(data_directory, kLogFile);
+  if (!log) return tl::unexpected(log.error());
+  // Deltas are stored before they are decoded. The node has never used one that does not apply.
+  if (const auto applied = store.apply_update(log->value_or(ByteVector())); !applied) {
+    spdlog::warn("ignoring the rest of {}: {}", (data_directory / kLogFile.file_name).string(),
+                 applied.error().message);
   }
   const MapPointer map = store.get_map();
   if (map != nullptr && map->settings.cluster_id != cluster_id) {
@@ -35,7 +43,7 @@ Result<void> load_stored_map(const std::filesystem::path& data_directory, uint64
 
 MapWriter::MapWriter(std::filesystem::path data_directory)
     : data_directory_(std::move(data_directory)),
-      thread_([this](const std::stop_token& stop_token) { write_snapshots(stop_token); }) {}
+      thread_([this](const std::stop_token& stop_token) { write_files(stop_token); }) {}
 
 void MapWriter::submit_map(MapPointer map) {
   // The snapshot would have this release's format, and the next start would not look for nodes of
@@ -46,31 +54,58 @@ void MapWriter::submit_map(MapPointer map) {
   map_condition_.notify_one();
 }
 
+void MapWriter::submit_extension(const MapStore& store, MapExtension extension) {
+  const std::scoped_lock lock(mutex_);
+  if (extension.version <= pending_extension_.extension.version) return;
+  pending_extension_ = {&store, std::move(extension)};
+  map_condition_.notify_one();
+}
+
 // A failure does not stop the node, because every other node stores the map too.
-void MapWriter::write_snapshots(const std::stop_token& stop_token) {
+void MapWriter::write_files(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "map-writer");
   std::unique_lock lock(mutex_);
-  const auto has_map = [this] { return pending_map_ != nullptr; };
-  int previous_error = 0;
-  while (map_condition_.wait(lock, stop_token, has_map)) {
+  const auto has_work = [this] { return pending_map_ || pending_extension_.store != nullptr; };
+  while (map_condition_.wait(lock, stop_token, has_work)) {
     MapPointer map = std::exchange(pending_map_, nullptr);
+    const PendingExtension pending = std::exchange(pending_extension_, {});
     lock.unlock();
-    const ByteVector snapshot = encode_map_snapshot(*map);
-    if (wait_indicator_.get_wait_id() == 0) wait_indicator_.begin_wait();
-    const auto saved = save_stored_file(data_directory_, kMapFile, snapshot);
-    const int error = saved ? 0 : saved.error().code;
-    if (error == 0 || error == ENOSPC || error == EDQUOT || error == EFBIG)
-      wait_indicator_.end_wait();
-    if (std::exchange(previous_error, error) != error && !saved) {
-      spdlog::error("cannot store the map: {}", saved.error().message);
-    }
-    if (saved) map.reset();
+    if (pending.extension.version > stored_version_) write_extension(pending);
+    if (map && write_snapshot(*map)) map.reset();
     lock.lock();
-    if (!saved && !map_condition_.wait_for(lock, stop_token, kRetryInterval, has_map) &&
-        !stop_token.stop_requested()) {
-      pending_map_ = std::move(map);
-    }
+    if (!map) continue;
+    map_condition_.wait_for(lock, stop_token, kRetryInterval, has_work);
+    if (!pending_map_ && !stop_token.stop_requested()) pending_map_ = std::move(map);
   }
+}
+
+void MapWriter::write_extension(const PendingExtension& pending) {
+  ByteVector update = pending.store->encode_update(snapshot_version_);
+  append_bytes(update, pending.extension.deltas);
+  if (write_file(kLogFile, update)) stored_version_ = pending.extension.version;
+}
+
+bool MapWriter::write_snapshot(const ClusterMap& map) {
+  if (!write_file(kMapFile, encode_map_snapshot(map))) return false;
+  snapshot_version_ = map.version;
+  if (map.version >= stored_version_) {
+    stored_version_ = map.version;
+    std::error_code error;  // The versions of a remaining log are skipped when it is loaded.
+    remove(data_directory_ / kLogFile.file_name, error);
+  }
+  return true;
+}
+
+bool MapWriter::write_file(const StoredFileType& type, ByteSpan body) {
+  if (wait_indicator_.get_wait_id() == 0) wait_indicator_.begin_wait();
+  const auto saved = save_stored_file(data_directory_, type, body);
+  const int error = saved ? 0 : saved.error().code;
+  if (error == 0 || error == ENOSPC || error == EDQUOT || error == EFBIG)
+    wait_indicator_.end_wait();
+  if (std::exchange(previous_error_, error) != error && !saved) {
+    spdlog::error("cannot store the map: {}", saved.error().message);
+  }
+  return saved.has_value();
 }
 
 }  // namespace symblock

@@ -2,6 +2,7 @@
 // rolled back.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <filesystem>
@@ -11,12 +12,19 @@
 #include "base/result.hpp"
 #include "base/wait_indicator.hpp"
 #include "map/map_store.hpp"
+#include "node/stored_file.hpp"
 
 namespace symblock {
 
 // Applies the directory's map, if it has one, to `store`. Fails for a map of another cluster.
 Result<void> load_stored_map(const std::filesystem::path& data_directory, uint64_t cluster_id,
                              MapStore& store);
+
+// Committed deltas that follow the map of a store.
+struct MapExtension {
+  ByteVector deltas;
+  MapVersion version = 0;  // Of the last delta.
+};
 
 // Encodes and writes snapshots on its own thread, since that takes milliseconds.
 // Destroying it writes the last one first.
@@ -26,16 +34,33 @@ class MapWriter {
 
   // Replaces a map that is still waiting. Thread-safe.
   void submit_map(MapPointer map);
+  // Stores `extension` without a new snapshot, together with the deltas that `store` has since the
+  // last one. A failure is not retried. `store` outlives the writer. Thread-safe.
+  void submit_extension(const MapStore& store, MapExtension extension);
+  // The newest version that this writer has made durable. Thread-safe.
+  [[nodiscard]] MapVersion get_stored_version() const { return stored_version_; }
   // A wait lasts until a map is stored, or the file system is found full.
   [[nodiscard]] const WaitIndicator& get_wait_indicator() const { return wait_indicator_; }
 
  private:
-  void write_snapshots(const std::stop_token& stop_token);
+  struct PendingExtension {
+    const MapStore* store = nullptr;
+    MapExtension extension;
+  };
+
+  void write_files(const std::stop_token& stop_token);
+  void write_extension(const PendingExtension& pending);
+  bool write_snapshot(const ClusterMap& map);
+  bool write_file(const StoredFileType& type, ByteSpan body);
 
   std::filesystem::path data_directory_;
   std::mutex mutex_;
   std::condition_variable_any map_condition_;
   MapPointer pending_map_;
+  PendingExtension pending_extension_;
+  MapVersion snapshot_version_ = 0;
+  std::atomic<MapVersion> stored_version_ = 0;
+  int previous_error_ = 0;
   WaitIndicator wait_indicator_;
   std::jthread thread_;
 };

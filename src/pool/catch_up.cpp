@@ -1,6 +1,7 @@
 #include "pool/catch_up.hpp"
 
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/shutdown_transitions.hpp"
 
 namespace symblock::pool {
@@ -50,9 +51,28 @@ void CatchUp::handle_tick() {
 
 bool CatchUp::repeat_comparison(uint32_t base_index) {
   const auto job = jobs_.find(base_index);
-  if (job == jobs_.end() || context_.get_base(base_index).sole_replica_digest) return false;
+  const BaseSlice& base = context_.get_base(base_index);
+  if (job == jobs_.end() || (base.sole_replica_digest && !base.loads_without_replacement))
+    return false;
   ++job->second.repeat_count;
   return true;
+}
+
+Task<PoolStatus> CatchUp::check_marked_digest(uint32_t base_index, MapVersion map_version) {
+  const PoolReplica* own = context_.find_own_replica(base_index);
+  if (own == nullptr || own->state != ReplicaState::kInSync ||
+      !needs_digest_check_at_load(context_.get_base(base_index))) {
+    co_return PoolStatus::kOk;
+  }
+  const std::optional<uint64_t> digest = co_await context_.compute_swept_digest(base_index);
+  if (context_.find_own_replica(base_index, map_version) == nullptr) co_return PoolStatus::kStale;
+  const BaseSlice& base = context_.get_base(base_index);
+  if (digest == base.sole_replica_digest) co_return PoolStatus::kOk;
+  if (digest) {
+    context_.control.propose(
+        make_changed_digest_transition({base_index, base.pool_epoch, *digest}));
+  }
+  co_return PoolStatus::kUnavailable;
 }
 
 void CatchUp::update_job(uint32_t base_index) {
@@ -108,6 +128,7 @@ Task<> CatchUp::run_worker() {
       digest = co_await context_.compute_swept_digest(base_index);
       if (!digest) status = PoolStatus::kUnavailable;
     }
+    if (status == PoolStatus::kOk) co_await context_.wait_for_sequence_record();
     if (status == PoolStatus::kNoSpace) cancel_move_if_full(base_index);
     if (status != PoolStatus::kOk && status != PoolStatus::kStale) {
       co_await context_.scheduler.wait_for_tick();
@@ -152,6 +173,11 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
     record_probe("pool.rebuild_postponed");
     co_return PoolStatus::kStale;
   }
+  // Hosts' writes would wait for the full file system again.
+  if (is_retained && count_active_replicas(context_.get_base(base_index)) >= kPoolReplicaCount &&
+      is_drained_as_full(context_.get_map().find_node(context_.get_shard_id().node))) {
+    co_return PoolStatus::kUnavailable;
+  }
   // Writes wait for this replica, and the whole copy may not fit. It has nothing to revert, since
   // no home has loaded the base slice without it: that would have set the mark of a sole replica.
   if (has_in_sync && is_retained && is_partial(*context_.find_own_replica(base_index)) &&
@@ -190,9 +216,7 @@ std::optional<std::vector<ShardId>> CatchUp::list_sources(uint32_t base_index) c
   // This disk may be an old one, but it has all that a replica retained before its own epoch has.
   const Replica& stored = context_.store.get_index().get_replica(base_index);
   const MapVersion in_sync_epoch = stored.state.in_sync_epoch;
-  // After a crash, only the other replicas can show that this disk lacks its last writes.
-  const bool skips_down_nodes =
-      is_fully_destaged(base, stored.markers) && can_merge_without_down_nodes(map, base);
+  const bool skips_down_nodes = can_merge_without_down_nodes(map, base);
   for (const PoolReplica& replica : base.pool_replicas) {
     if (&replica == own || replica.state != ReplicaState::kRetained ||
         replica.retained_epoch <= in_sync_epoch) {

@@ -19,6 +19,9 @@ class CatchUp {
   // Makes the replica compare itself with the others again before it asks to be in sync. Returns
   // false if it has asked already, or if the sole replica's digest relies on it for later loads.
   bool repeat_comparison(uint32_t base_index);
+  // Call it after a load has read the replica. Fails, and corrects the map, if the load may show
+  // what neither the replacement nor the map's sole_replica_digest covers.
+  Task<PoolStatus> check_marked_digest(uint32_t base_index, MapVersion map_version);
 
  private:
   struct Job {

@@ -149,12 +149,33 @@ void ExtentCache::put_blocks(CachedExtent& extent, const BlockOperation& operati
   });
 }
 
+void ExtentCache::keep_overwritten_blocks(const CachedExtent& extent,
+                                          const BlockOperation& operation) {
+  // The slots that a replayed operation has replaced may be free.
+  if (operation.type == OperationType::kErase || operation.sequence <= last_replayed_sequence_) {
+    return;
+  }
+  for (uint32_t offset = 0; offset < operation.run.block_count; ++offset) {
+    const uint32_t index = operation.run.first_index + offset;
+    if (!extent.contents.get_bitmap().test(index)) continue;
+    const BlockEntry entry = extent.contents.get_entry(index);
+    if (entry.version >= operation.run.version) continue;
+    overwritten_blocks_.add_block(
+        {extent.key.get_address(index), entry.version, entry.slot, extent.directory->base_index});
+  }
+}
+
 void ExtentCache::apply_operation(CachedExtent& extent, const BlockOperation& operation) {
   ++extent.change_count;
+  if (is_replaying_)
+    last_replayed_sequence_ = std::max(last_replayed_sequence_, operation.sequence);
   if (!extent.is_resident) {
     if (!is_replaying_) extent.directory->deferred_keys.insert(extent.key);
     extent.deferred_operations.push_back(operation);
-  } else if (operation.type == OperationType::kPut && extent.contents.get_tombstones().empty()) {
+    return;
+  }
+  keep_overwritten_blocks(extent, operation);
+  if (operation.type == OperationType::kPut && extent.contents.get_tombstones().empty()) {
     put_blocks(extent, operation);
   } else {
     ExpandedExtent entries = extent.contents.expand_entries();
@@ -179,6 +200,7 @@ void ExtentCache::install_contents(CachedExtent& extent, Extent contents) {
 
 void ExtentCache::clear_extent(CachedExtent& extent) {
   extent.deferred_operations.clear();
+  has_leaked_slots_ |= !extent.is_resident && get_entry(extent).is_counted;
   if (!extent.is_resident) install_contents(extent, {});
   assign_entries(extent, {});
   set_page(extent, {});

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "pool/extent_directory.hpp"
+#include "pool/overwritten_blocks.hpp"
 #include "pool/pool_options.hpp"
 #include "pool/segment_table.hpp"
 #include "shard/stored_block_counts.hpp"
@@ -24,6 +25,10 @@ class ExtentCache {
   ExtentCache(SegmentTable& segments, const PoolOptions& options);
 
   [[nodiscard]] const ExtentTotals& get_totals() const { return totals_; }
+  OverwrittenBlocks& get_overwritten_blocks() { return overwritten_blocks_; }
+  [[nodiscard]] const OverwrittenBlocks& get_overwritten_blocks() const {
+    return overwritten_blocks_;
+  }
   // Since the caller last cleared them. Auxiliary blocks do not count.
   BlockCountChanges& get_block_count_changes() { return block_count_changes_; }
   // Also counts a fraction of a page for each extent that is close to needing one, so that no new
@@ -51,8 +56,9 @@ class ExtentCache {
   // Makes the extent resident, and applies its deferred operations.
   void install_contents(CachedExtent& extent, Extent contents);
   // Empties the extent and forgets its page. If it is counted and not resident, its blocks' slots
-  // stay counted until a restart.
+  // leak: they stay counted until their segments are collected.
   void clear_extent(CachedExtent& extent);
+  [[nodiscard]] bool has_leaked_slots() const { return has_leaked_slots_; }
   void discard_directory(ExtentDirectory& directory) {
     directory.is_discarded = true;
     totals_.block_count -= directory.block_count;
@@ -85,11 +91,15 @@ class ExtentCache {
                      int64_t sign);
   void replace_slot(const DirectoryEntry& entry, uint32_t previous_slot, uint32_t next_slot);
   void put_blocks(CachedExtent& extent, const BlockOperation& operation);
+  void keep_overwritten_blocks(const CachedExtent& extent, const BlockOperation& operation);
 
   SegmentTable& segments_;
   size_t capacity_;
   size_t max_inline_entry_count_;
   bool is_replaying_ = true;
+  bool has_leaked_slots_ = false;
+  uint64_t last_replayed_sequence_ = 0;
+  OverwrittenBlocks overwritten_blocks_{segments_};
   ExtentTotals totals_;
   BlockCountChanges block_count_changes_;
   // The resident, pageable and unpinned extents, least recently used first.

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.hpp"
 #include "map/data_loss.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/rollback.hpp"
 
 namespace symblock::pool {
@@ -33,6 +34,15 @@ uint32_t HomeRequests::get_base_index(RoutingKey key) const {
 
 bool HomeRequests::is_in_sync(uint32_t base_index) const {
   return context_.find_own_replica(base_index)->state == ReplicaState::kInSync;
+}
+
+// FileSystemMonitor moves the replicas if other nodes can take them, and writes wait for that.
+PoolStatus HomeRequests::get_write_status(int error) const {
+  const ClusterMap& map = context_.get_map();
+  const bool is_replaceable =
+      error == ENOSPC && context_.is_serving &&
+      check_drain_targets(map, *map.find_node(context_.get_shard_id().node));
+  return is_replaceable ? PoolStatus::kUnavailable : get_commit_status(error);
 }
 
 PoolStatus HomeRequests::check_home(const RequestOrigin& origin, RoutingKey key) const {
@@ -162,21 +172,27 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
   const uint64_t new_count =
       needs_exact_count ? count_new_blocks(write.base_index, records) : write.block_count;
   const bool is_syncing = !is_in_sync(write.base_index);
-  const bool may_use_reserve = write.is_urgent() || write.has_auxiliary_block || is_syncing;
-  if (new_count != 0 && !store.can_grow(pending_new_block_count_ + new_count, may_use_reserve)) {
+  const auto can_grow = [&](uint64_t block_count) {
+    return is_syncing || write.has_auxiliary_block ||
+                   context_.reservations.get_surplus().has_replicas()
+               ? store.can_store_promised_blocks(block_count)
+               : store.can_grow(block_count, write.is_urgent());
+  };
+  if (new_count != 0 && !can_grow(pending_new_block_count_ + new_count)) {
     record_probe("pool.no_space");
     // The pending count is an upper bound, so the write may fit once those blocks have committed.
     // A syncing replica may be replaced, and must not fail the flush of an overwrite.
-    const bool may_fit = is_syncing || store.can_grow(new_count, may_use_reserve);
+    const bool may_fit = is_syncing || can_grow(new_count);
     context_.send_reply(write.origin, may_fit ? PoolStatus::kUnavailable : PoolStatus::kNoSpace);
     return;
   }
   append_records(write, records);
+  space_checker_.release_promises(write.base_index, records);
   if (write.request.marker_version != 0) append_marker(write);
   pending_new_block_count_ += new_count;
   store.get_log().commit([this, origin = write.origin, new_count](int error) {
     pending_new_block_count_ -= new_count;
-    context_.send_reply(origin, get_commit_status(error));
+    context_.send_reply(origin, get_write_status(error));
   });
 }
 
@@ -299,30 +315,13 @@ Task<> HomeRequests::check_space(RequestOrigin origin, PoolSpaceRequest request)
   const ExtentId id{get_base_index(key), get_extent_key({request.volume_id, request.first_block})};
   const bool is_loaded = co_await context_.store.get_loader().load_extent(id);
   PoolStatus status = is_loaded ? check_home(origin, key) : PoolStatus::kUnavailable;
-  if (status == PoolStatus::kOk && !has_space_for(request, id.base_index)) {
-    status = PoolStatus::kNoSpace;
+  if (status == PoolStatus::kOk) {
+    // An overwrite needs space in the file system too.
+    status = context_.store.get_log().get_error() == ENOSPC
+                 ? get_write_status(ENOSPC)
+                 : space_checker_.check_write(id, request, pending_new_block_count_);
   }
   context_.send_reply(origin, status);
-}
-
-bool HomeRequests::has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const {
-  // An overwrite needs space in the file system too.
-  if (context_.store.get_log().get_error() == ENOSPC) return false;
-  // A syncing replica cannot tell an overwrite from a new block, so the others decide.
-  if (!is_in_sync(base_index)) return true;
-  const Replica* replica = context_.find_stored_replica(base_index);
-  const Extent* extent =
-      replica == nullptr
-          ? nullptr
-          : replica->find_extent(get_extent_key({request.volume_id, request.first_block}));
-  const uint32_t first_index = request.first_block % kBlocksPerExtent;
-  for (uint32_t index = first_index; index < kBlocksPerExtent; ++index) {
-    if (request.blocks.test(index - first_index) &&
-        (extent == nullptr || !extent->get_bitmap().test(index))) {
-      return false;
-    }
-  }
-  return true;
 }
 
 bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {
@@ -430,6 +429,9 @@ Task<> HomeRequests::recover_slice(RequestOrigin origin, RoutingKey slice_key) {
     if (status == PoolStatus::kOk) {
       status = co_await encode_recovered_state(origin, slice_key, output);
     }
+  }
+  if (status == PoolStatus::kOk) {
+    status = co_await catch_up_.check_marked_digest(base_index, origin.map_version);
   }
   const auto needs_mark = [&] {
     const BaseSlice& base = context_.get_base(base_index);

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "pool/catch_up.hpp"
+#include "pool/space_checker.hpp"
 #include "pool/verified_read.hpp"
 
 namespace symblock::pool {
@@ -54,6 +55,9 @@ class HomeRequests {
   [[nodiscard]] uint32_t get_base_index(RoutingKey key) const;
   [[nodiscard]] bool is_in_sync(uint32_t base_index) const;
 
+  // Returns the status of a host's write whose commit has ended with the errno value `error`.
+  [[nodiscard]] PoolStatus get_write_status(int error) const;
+
   void start_waiting_writes();
   void start_write(const Write& write, ByteSpan records);
   Task<> load_and_start_write(WaitingWrite waiting, std::vector<ExtentId> ids);
@@ -67,7 +71,6 @@ class HomeRequests {
   void append_marker(const Write& write);
 
   Task<> check_space(RequestOrigin origin, PoolSpaceRequest request);
-  [[nodiscard]] bool has_space_for(const PoolSpaceRequest& request, uint32_t base_index) const;
 
   Task<> read_blocks(RequestOrigin origin, PoolReadRequest request);
   [[nodiscard]] PoolStatus list_read_blocks(const RequestOrigin& origin,
@@ -85,6 +88,7 @@ class HomeRequests {
   PullResources& resources_;
   ShardContext& context_;
   CatchUp& catch_up_;
+  SpaceChecker space_checker_{context_};
   std::deque<WaitingWrite> waiting_urgent_writes_;
   std::deque<WaitingWrite> waiting_destage_writes_;
   size_t waiting_size_ = 0;

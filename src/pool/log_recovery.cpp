@@ -12,6 +12,7 @@ namespace symblock::pool {
 namespace {
 
 constexpr size_t kVerifiedBlockCount = 512;
+constexpr int kReadAttemptCount = 3;
 
 tl::unexpected<Error> make_io_error(int error) {
   return make_error(error, "cannot open the pool log: {}", std::strerror(error));
@@ -82,6 +83,25 @@ Result<Superblock> choose_superblock(ByteSpan bytes, const Superblock& initial) 
   return *newest;
 }
 
+// An unreadable superblock counts as a damaged one, if the other has kPoolMagic.
+Task<int> read_superblocks(File& file, MutableByteSpan buffer) {
+  int last_error = 0;
+  bool has_superblock = false;
+  for (uint64_t offset = 0; offset < kLogOffset; offset += kBlockSize) {
+    const MutableByteSpan bytes = buffer.subspan(offset, kBlockSize);
+    int error = EIO;
+    for (int count = 0; count < kReadAttemptCount && error != 0; ++count) {
+      error = co_await read_bytes(file, offset, bytes);
+    }
+    if (error != 0) {
+      last_error = error;
+      std::ranges::fill(bytes, std::byte{0});
+    }
+    has_superblock |= load_value<Superblock>(bytes.data()).magic == kPoolMagic;
+  }
+  co_return has_superblock ? 0 : last_error;
+}
+
 class LogReplay {
  public:
   LogReplay(File& file, SegmentTable& segments, PoolIndex& index, OpenedLog& log,
@@ -138,7 +158,8 @@ class LogReplay {
         if (uint64_t{operation.slot} + offset >= segments_.get_slot_count()) return false;
         blocks.push_back({{operation.address.volume_id, operation.address.block_index + offset},
                           operation.version,
-                          operation.slot + offset});
+                          operation.slot + offset,
+                          operation.base_index});
       }
       return true;
     });
@@ -155,13 +176,20 @@ class LogReplay {
     for (std::span rest(blocks); !rest.empty();) {
       const auto part = rest.first(std::min(rest.size(), kVerifiedBlockCount));
       rest = rest.subspan(part.size());
-      error_ = co_await reader.read_blocks(file_, part);
+      int error = EIO;
+      for (int count = 0; count < kReadAttemptCount && error != 0; ++count) {
+        error = co_await reader.read_blocks(file_, part);
+      }
       for (size_t index = 0; index < part.size(); ++index) {
-        if (reader.get_block(index).is_torn()) {
+        // The group may have been acknowledged. If no other replica has it, a catch-up undoes it.
+        if (reader.has_read_failed(index)) {
+          log_.unreadable_blocks.push_back(part[index]);
+        } else if (reader.get_block(index).is_torn()) {
           record_probe("pool.torn_group");
           co_return false;
+        } else {
+          slots.push_back(part[index].slot);
         }
-        slots.push_back(part[index].slot);
       }
     }
     std::ranges::sort(slots);
@@ -235,6 +263,9 @@ Task<Result<OpenedLog>> open_log(File& file, Superblock initial, SegmentTable& s
                                  PoolIndex& index) {
   const AlignedBuffer buffer(kLogOffset);
   int error = co_await read_bytes(file, 0, buffer.get_bytes());
+  if (error != 0 && is_rule_enabled("pool.read_single_slots")) {
+    error = co_await read_superblocks(file, buffer.get_bytes());
+  }
   if (error != 0) co_return make_io_error(error);
   const Result<Superblock> superblock = choose_superblock(buffer.get_bytes(), initial);
   if (!superblock) co_return tl::unexpected(superblock.error());

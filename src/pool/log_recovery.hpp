@@ -10,6 +10,7 @@ struct OpenedLog {
   Superblock superblock;
   LogPosition end;
   uint64_t replayed_slot_count = 0;
+  std::vector<StoredBlock> unreadable_blocks;  // Of the last group.
 };
 
 // `initial` has the expected cluster, shard and size, and is stored if the file is empty. Fills the

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <cstring>
 
 #include "base/checksum.hpp"
@@ -19,6 +20,11 @@ Duration estimate_application_cost(const LogOperation& operation) {
   const bool visits_extent =
       operation.block_count > (operation.type == OperationType::kPut ? 8 : 0);
   return visits_extent ? kExtentCost : kLookupCost;
+}
+
+void store_slot(std::byte* slot_bytes, const StoredBlock& block, BlockData data) {
+  const SlotHeader header{block.address, block.version, block.base_index, data.checksum};
+  store_bytes(store_value(slot_bytes, header), data.get_bytes());
 }
 
 }  // namespace
@@ -133,8 +139,7 @@ void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data)
     append_operation(
         {OperationType::kPut, block.base_index, block.address, block.version, head.next_slot, 1});
   }
-  const SlotHeader header{block.address, block.version, block.base_index, data.checksum};
-  store_bytes(store_value(allocate_slot(head), header), data.get_bytes());
+  store_slot(allocate_slot(head), block, data);
 }
 
 void LogWriter::append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
@@ -146,11 +151,21 @@ void LogWriter::append_relocation(const StoredBlock& block, BlockData data, bool
   append_put(is_cold ? relocation_head_ : main_head_, block, data);
 }
 
+uint32_t LogWriter::append_overwritten_block(const StoredBlock& block, BlockData data) {
+  constexpr std::array kBitmap{std::byte{1}};
+  reserve_metadata(sizeof(LogOperation) + sizeof kBitmap);
+  const uint32_t slot = main_head_.next_slot;
+  append_operation(
+      {.type = OperationType::kListUsedSegments, .slot = slot / segments_.get_slots_per_segment()},
+      kBitmap);
+  store_slot(allocate_slot(main_head_), block, data);
+  return slot;
+}
+
 uint32_t LogWriter::append_page(BlockData data) {
   reserve_metadata(0);
   const uint32_t slot = main_head_.next_slot;
-  const SlotHeader header{.version = kPageVersionFlag | data.checksum, .checksum = data.checksum};
-  store_bytes(store_value(allocate_slot(main_head_), header), data.get_bytes());
+  store_slot(allocate_slot(main_head_), {.version = kPageVersionFlag | data.checksum}, data);
   return slot;
 }
 
@@ -342,6 +357,7 @@ Task<> LogWriter::apply_group(const LogPosition& end) {
 void LogWriter::abandon_groups(int error) {
   record_probe("pool.commit_failed");
   ++failure_count_;
+  if (error == ENOSPC) ++no_space_count_;
   if (std::exchange(error_, error) == 0) {
     spdlog::error("cannot write the pool log at offset {}: {}",
                   get_slot_offset(durable_position_.next_slot), std::strerror(error));

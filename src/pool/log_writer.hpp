@@ -38,6 +38,8 @@ class LogWriter {
   // Stores a block that the index has in a new slot. Requires can_copy_index.
   // With `is_cold`, it may take one more segment than get_free_slot_count suggests.
   void append_relocation(const StoredBlock& block, BlockData data, bool is_cold = false);
+  // Copies a block that the index does not have, and returns its new slot.
+  uint32_t append_overwritten_block(const StoredBlock& block, BlockData data);
   // Returns the slot.
   uint32_t append_page(BlockData data);
   // `payload` describes the index as it is now. Requires can_copy_index.
@@ -83,6 +85,8 @@ class LogWriter {
     return !open_group_.has_erasure && !sealed_group_.has_erasure && !is_applying_;
   }
   [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
+  // The failures with ENOSPC.
+  [[nodiscard]] uint64_t get_no_space_count() const { return no_space_count_; }
   // The errno value with which writes are failing, or 0.
   [[nodiscard]] int get_error() const { return error_; }
 
@@ -172,6 +176,7 @@ class LogWriter {
   uint64_t durable_start_version_ = 0;
 
   uint64_t failure_count_ = 0;
+  uint64_t no_space_count_ = 0;
   int error_ = 0;
 };
 

@@ -8,6 +8,7 @@ namespace symblock::pool {
 namespace {
 
 constexpr size_t kMaxActivePageReadCount = 48;
+constexpr uint64_t kLostPageRetryCount = 2;
 // Decoding the page, and submitting the next read.
 constexpr Duration kPageReadCost = 2 * kExtentCost;
 
@@ -75,9 +76,9 @@ Task<> PageLoader::read_page(CachedExtent& extent, PagePriority priority) {
   }
   if (!extent.is_resident && index_.is_obsolete(extent)) index_.get_cache().clear_extent(extent);
   if (extent.is_resident) {
-    failed_ids_.erase(id);
+    forget_failed_page(id);
   } else {
-    failed_ids_.insert(id);
+    retry_counts_.try_emplace(id);
   }
   extent.is_loading = false;
   if (extent.pin_count > 1) scheduler_.notify_change();
@@ -138,12 +139,24 @@ Task<> PageLoader::verify_page(ExtentId id) {
 }
 
 Task<> PageLoader::retry_failed_pages() {
-  while (!failed_ids_.empty()) {
-    const ExtentId id = *failed_ids_.begin();
+  for (auto entry = retry_counts_.begin(); entry != retry_counts_.end();) {
+    const ExtentId id = entry->first;
     const bool is_loaded = co_await load_extent(id);
-    if (!is_loaded) break;
-    failed_ids_.erase(id);
+    if (is_loaded) {
+      forget_failed_page(id);
+    } else if (++retry_counts_[id] == kLostPageRetryCount) {
+      ++metrics_.pool_disk_error_count;
+    }
+    entry = retry_counts_.upper_bound(id);
   }
+}
+
+std::vector<ExtentId> PageLoader::list_lost_pages() const {
+  std::vector<ExtentId> ids;
+  for (const auto& [id, retry_count] : retry_counts_) {
+    if (retry_count >= kLostPageRetryCount) ids.push_back(id);
+  }
+  return ids;
 }
 
 }  // namespace symblock::pool

@@ -1,7 +1,7 @@
 // Reads index pages into the extent cache.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "pool/pool_index.hpp"
 #include "shard/control_port.hpp"
@@ -29,8 +29,11 @@ class PageLoader {
   // Reads every copy of the extent's page, and schedules a rewrite if one is damaged.
   Task<> verify_page(ExtentId id);
 
-  [[nodiscard]] bool has_failed_pages() const { return !failed_ids_.empty(); }
+  [[nodiscard]] bool has_failed_pages() const { return !retry_counts_.empty(); }
+  // Call it periodically while the disk can be read. A page that keeps failing counts as lost.
   Task<> retry_failed_pages();
+  [[nodiscard]] std::vector<ExtentId> list_lost_pages() const;
+  void forget_failed_page(const ExtentId& id) { retry_counts_.erase(id); }
 
  private:
   Task<std::optional<Extent>> read_copy(ExtentId id, PageLocation page, size_t copy_index,
@@ -45,7 +48,7 @@ class PageLoader {
   ShardMetrics& metrics_;
   size_t active_read_count_ = 0;
   std::array<std::deque<Future<bool>*>, static_cast<size_t>(PagePriority::kCount)> waiting_reads_;
-  std::set<ExtentId> failed_ids_;
+  std::map<ExtentId, uint64_t> retry_counts_;  // Of the pages whose last read has failed.
 };
 
 }  // namespace symblock::pool

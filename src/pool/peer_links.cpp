@@ -61,6 +61,14 @@ Task<PeerReply> PeerLinks::fetch_blocks(ShardId peer, std::span<const StoredBloc
   co_return reply;
 }
 
+Task<ByteVector> PeerLinks::confirm_overwrites(ShardId peer, std::span<const StoredBlock> blocks) {
+  const FetchRequest request{.flags = kFetchConfirmsOverwrites};
+  PeerReply reply =
+      co_await send_request(peer, MessageType::kReplicaFetch, request, std::as_bytes(blocks));
+  reply.payload.resize(blocks.size(), std::byte{0});
+  co_return std::move(reply.payload);
+}
+
 // NOLINTNEXTLINE(readability-make-member-function-const): changes a link through the channel.
 bool PeerLinks::handle_reply(Channel& channel, ByteSpan body) {
   auto* link = find_link<Link>(channel);

@@ -31,6 +31,16 @@ bool PoolIndex::is_current(const StoredBlock& block) const {
          replica->second.get_entry(block.address) == BlockEntry{block.version, block.slot};
 }
 
+bool PoolIndex::may_restore(const StoredBlock& block) const {
+  if (is_volume_deleted(block.address.volume_id)) return false;
+  if (!is_resident(get_extent_id(block))) return true;
+  const Replica& replica = replicas_.at(block.base_index);
+  const WriteVersion version = replica.get_entry(block.address).version;
+  return version < block.version
+             ? cache_.get_overwritten_blocks().is_extent_dropped(get_extent_id(block))
+             : version > std::max(block.version, replica.state.complete_floor);
+}
+
 Replica& PoolIndex::get_replica(uint32_t base_index) {
   Replica& replica = replicas_[base_index];
   if (replica.directory == nullptr)
@@ -160,8 +170,10 @@ bool PoolIndex::apply_pages(const LogOperation& operation, ByteSpan payload) {
 
 bool PoolIndex::apply_inline_extent(const LogOperation& operation, ByteSpan payload) {
   if (!cache_.is_replaying()) {
-    edit_extent(operation.base_index, operation.address,
-                [&](CachedExtent& extent) { cache_.set_page(extent, {}); });
+    edit_extent(operation.base_index, operation.address, [&](CachedExtent& extent) {
+      if (!extent.is_resident) cache_.clear_extent(extent);  // Its page is lost.
+      cache_.set_page(extent, {});
+    });
     return true;
   }
   std::optional<Extent> contents = Extent::decode_entries(payload, get_slot_count());

@@ -61,6 +61,8 @@ class PoolIndex : private CompletionTable::Storage {
   [[nodiscard]] bool is_resident(const ExtentId& id) const;
   // Whether the index maps the block's address to its version and its slot. Requires is_resident.
   [[nodiscard]] bool is_current(const StoredBlock& block) const;
+  // Whether a catch-up may make that version current again. Also true unless is_resident.
+  [[nodiscard]] bool may_restore(const StoredBlock& block) const;
 
   // Applies an operation of the group `sequence`. Returns false if it is malformed.
   bool apply_operation(uint64_t sequence, const LogOperation& operation, ByteSpan payload);

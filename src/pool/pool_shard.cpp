@@ -1,7 +1,9 @@
 #include "pool/pool_shard.hpp"
 
 #include "pool/extent_listing.hpp"
+#include "pool/file_system_monitor.hpp"
 #include "pool/home_requests.hpp"
+#include "pool/overwrite_confirmer.hpp"
 #include "pool/replica_source.hpp"
 #include "pool/scrubber.hpp"
 
@@ -92,8 +94,6 @@ class PoolShard::Implementation final : public MessageHandler {
     // Before the admission, maintenance would advance the sequence number of an old disk.
     has_served_ = has_served_ || context_.is_serving;
     if (has_served_) store_.set_map(map);
-    Counter& intact_copy_node = context_.metrics.intact_copy_node;
-    if (map->is_node_up(static_cast<NodeId>(intact_copy_node))) intact_copy_node = 0;
     if (!context_.is_serving) return;
     if (!was_serving) previous = nullptr;
     context_.reservations.handle_map(previous);
@@ -117,6 +117,10 @@ class PoolShard::Implementation final : public MessageHandler {
     const Identity& identity = messenger_.get_identity();
     Result<uint64_t> disk_id = co_await store_.open(identity.cluster_id, identity.shard.index);
     is_open_ = disk_id.has_value();
+    if (is_open_) {
+      scrubber_.load_state();
+      overwrite_confirmer_.start_tracking();
+    }
     context_.publish_sequence_number();
     handle_map(nullptr);
     callback(std::move(disk_id));
@@ -131,14 +135,17 @@ class PoolShard::Implementation final : public MessageHandler {
         store_.get_index().get_cache().get_block_count_changes());
     context_.reservations.handle_tick();
     context_.space_reporter.handle_tick();
+    file_system_monitor_.handle_tick();
     peers_.handle_tick();
     catch_up_.handle_tick();
     scrubber_.handle_tick();
+    overwrite_confirmer_.handle_tick();
   }
 
   void finish_batch() {
     if (!is_open_) return;
     resume_waiting_work();
+    overwrite_confirmer_.confirm_large_batch();
     store_.flush();
     context_.publish_sequence_number();
     resume_waiting_work();  // Sealing a group frees space in the next.
@@ -158,11 +165,13 @@ class PoolShard::Implementation final : public MessageHandler {
   pool::PoolStore store_;
   Messenger messenger_;
   pool::ShardContext context_;
+  pool::FileSystemMonitor file_system_monitor_{context_};
   pool::PeerLinks peers_{context_};
   pool::PullResources pull_resources_{context_, peers_};
   pool::CatchUp catch_up_{pull_resources_};
   pool::HomeRequests home_requests_{pull_resources_, catch_up_};
   pool::Scrubber scrubber_{context_, peers_};
+  pool::OverwriteConfirmer overwrite_confirmer_{context_, peers_};
   bool is_open_ = false;
   bool has_served_ = false;
   std::unique_ptr<Registration> timer_;

@@ -22,6 +22,8 @@ constexpr uint64_t kReservableDataPercent = 80;
 constexpr uint64_t kDestagePercent = 85;
 constexpr uint64_t kReservablePercent = 89;
 constexpr uint64_t kUrgentPercent = 90;
+constexpr uint64_t kOverwrittenPercent = 92;
+constexpr uint64_t kPromisedPercent = 93;
 constexpr uint64_t kMinFreePercent = 2;
 constexpr uint32_t kMaxVictimPercent = 94;
 
@@ -86,6 +88,7 @@ Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index
   log_.open(opened->superblock, opened->end);
   segment_buffers_.emplace(size_t{segments_.get_slots_per_segment()} * kSlotSize);
   checkpointed_slot_count_ = -static_cast<int64_t>(opened->replayed_slot_count);
+  for (const StoredBlock& block : opened->unreadable_blocks) report_damaged_block(block);
   publish_usage();
   co_return opened->superblock.disk_id;
 }
@@ -150,8 +153,13 @@ void PoolStore::publish_usage() {
 
 void PoolStore::handle_tick() {
   log_.handle_tick();
+  // Checkpoints and collection may wait for a page.
+  const bool is_blocked_by_page = is_started_ && loader_.has_failed_pages() &&
+                                  log_.get_free_slot_count() < get_reserved_slot_count() +
+                                                                   restart_slot_count_ +
+                                                                   get_max_append_slot_count() / 2;
   file_.set_store_failing((log_.get_error() != 0 && log_.get_error() != ENOSPC) ||
-                          (is_started_ && loader_.has_failed_pages()));
+                          is_blocked_by_page);
   if (scheduler_.get_time() >= next_probe_time_) scheduler_.add_task(probe_disk());
   is_maintenance_due_ = true;
   if (is_started_) sweeper_.start_sweep();
@@ -269,6 +277,12 @@ bool PoolStore::can_grow(uint64_t block_count, bool is_urgent) const {
           (totals.data_block_count + block_count) * 100 <= usable_count * kDestagePercent);
 }
 
+bool PoolStore::can_store_promised_blocks(uint64_t block_count) const {
+  const ExtentTotals& totals = index_.get_cache().get_totals();
+  return (totals.block_count + block_count) * 100 <=
+         get_usable_slot_count(totals.pageable_count) * kPromisedPercent;
+}
+
 bool PoolStore::is_almost_full() const { return is_usage_above(kAlmostFullPercent); }
 
 bool PoolStore::is_full() const {
@@ -282,6 +296,38 @@ uint64_t PoolStore::count_reservable_data_blocks() const {
 
 uint64_t PoolStore::count_reservable_blocks() const {
   return std::max(count_blocks_below(kReservablePercent), count_reservable_data_blocks());
+}
+
+// This may use the reserve, because collection may wait for these extents.
+void PoolStore::drop_lost_extents(uint32_t base_index) {
+  for (const ExtentId& id : loader_.list_lost_pages()) {
+    if (id.base_index != base_index || log_.get_free_slot_count() < estimate_slot_count(0, 3)) {
+      continue;
+    }
+    record_probe("pool.drop_lost_extent");
+    spdlog::warn("rebuilding the extent at block {} of volume {} from another replica",
+                 id.key.first_block, id.key.volume_id);
+    index_.get_cache().get_overwritten_blocks().add_dropped_extent(id);
+    // The erasure covers the groups that the snapshot precedes, and a page that loads after all.
+    const BlockAddress address = id.key.get_address(0);
+    log_.append_operation(
+        {OperationType::kErase, base_index, address, UINT64_MAX, 0, kBlocksPerExtent});
+    log_.append_snapshot(OperationType::kStoreExtent, base_index, get_value_bytes(BlockBitmap()),
+                         address);
+    log_.commit([this, id](int error) {
+      if (error == 0) loader_.forget_failed_page(id);
+    });
+  }
+}
+
+bool PoolStore::is_space_short() const {
+  return log_.get_free_slot_count() < get_reserved_slot_count() + get_headroom_slot_count();
+}
+
+uint64_t PoolStore::get_overwritten_block_limit() const {
+  if (!is_space_short()) return UINT64_MAX;
+  const uint64_t limit = get_usable_slot_count() * kOverwrittenPercent / 100;
+  return (limit - std::min(limit, index_.get_block_count())) / 2;
 }
 
 void PoolStore::raise_state(uint32_t base_index, const StoredReplicaState& minimum) {
@@ -307,21 +353,20 @@ void PoolStore::start_maintenance() {
   raise_restart_reserve();
   const uint32_t segment_size = segments_.get_slots_per_segment();
   const uint64_t free_count = log_.get_free_slot_count();
-  const bool is_space_short = free_count < get_reserved_slot_count() + get_headroom_slot_count();
   // Collecting mostly dead segments early keeps a sparse file near the size of its live data.
   const bool is_mostly_garbage =
       get_slot_count() - free_count >
       2 * (index_.get_block_count() + get_checkpoint_interval() + 4 * segment_size);
-  while ((is_space_short || is_mostly_garbage) && segments_.is_counted() &&
+  while ((is_space_short() || is_mostly_garbage) && segments_.is_counted() &&
          collection_count_ < kMaxCollectionCount &&
          reading_collection_count_ < kMaxReadingCollectionCount) {
     const auto victim = segments_.choose_victim(
-        is_space_short ? segment_size * kMaxVictimPercent / 100 : segment_size / 3);
+        is_space_short() ? segment_size * kMaxVictimPercent / 100 : segment_size / 3);
     if (!victim) break;
     scheduler_.add_task(run_collection(*victim));
   }
   // Without a victim, the garbage is in the part of the log that only a checkpoint releases.
-  const uint64_t interval = is_space_short && collection_count_ == 0 && segments_.has_no_victim()
+  const uint64_t interval = is_space_short() && collection_count_ == 0 && segments_.has_no_victim()
                                 ? segment_size
                                 : get_checkpoint_interval();
   if (!is_checkpointing_ && free_count >= get_checkpoint_slot_count() &&
@@ -363,14 +408,14 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   const MutableByteSpan buffer = segment_buffers_->acquire_buffer();
   SegmentCollection collection(scheduler_, segments_, index_, segment, buffer);
   ++reading_collection_count_;
-  const int error = co_await collection.read_segment(background_file_);
+  const bool is_readable = co_await collection.read_segment(background_file_);
   --reading_collection_count_;
   is_maintenance_due_ = true;
   bool is_relocated = false;
-  if (error == 0) {
+  if (collection.has_unreadable_slots()) ++metrics_.pool_disk_error_count;
+  if (is_readable) {
+    co_await collection.track_overwritten_blocks(loader_);
     is_relocated = co_await relocate_segment(segment, collection);
-  } else {
-    ++metrics_.pool_disk_error_count;
   }
   if (!is_relocated) co_await scheduler_.wait_for_tick();
   for (const StoredBlock& block : collection.get_damaged_blocks()) report_damaged_block(block);
@@ -427,6 +472,10 @@ Task<bool> PoolStore::relocate_segment(uint32_t segment, SegmentCollection& coll
       co_await scheduler_.wait_for_tick();
     } else if (!std::exchange(has_searched, true)) {
       co_await collection.search_index(sweeper_);
+      // Without its slot header, an overwritten block is of no use.
+      index_.get_cache().get_overwritten_blocks().release_segment(segment);
+    } else if (index_.get_cache().has_leaked_slots() && !collection.has_unreadable_slots()) {
+      segments_.clear_live_count(segment);
     } else {
       record_probe("pool.leaked_slot");
       co_return false;
@@ -438,20 +487,21 @@ Task<bool> PoolStore::relocate_segment(uint32_t segment, SegmentCollection& coll
 Task<> PoolStore::probe_disk() {
   next_probe_time_ = Timestamp::max();
   log_.request_superblock_write();
-  if (const int error = file_.get_read_error(); error != 0) {
+  int error = file_.get_read_error();
+  if (error != 0) {
     if (read_error_log_limiter_.try_acquire(scheduler_.get_time())) {
       spdlog::error("cannot read the pool log: {}", std::strerror(error));
     }
     // Distinguishes a bad sector from a disk on which all reads fail.
     const AlignedBuffer buffer(kBlockSize);
-    co_await read_bytes(file_, 0, buffer.get_bytes());
+    error = co_await read_bytes(file_, 0, buffer.get_bytes());
   }
-  co_await loader_.retry_failed_pages();
+  if (error == 0) co_await loader_.retry_failed_pages();
   if (is_started_ && loader_.has_failed_pages() &&
       read_error_log_limiter_.try_acquire(scheduler_.get_time())) {
     spdlog::error(
-        "no copy of a pool index page is readable and intact; if this persists, move this node's "
-        "data directory away to rebuild it from the other replicas");
+        "no copy of a pool index page is readable and intact; its extent is rebuilt once the "
+        "other replicas are up and known to have all its data");
   }
   next_probe_time_ = scheduler_.get_time() + options_.disk_probe_interval;
 }

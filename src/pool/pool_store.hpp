@@ -56,6 +56,8 @@ class PoolStore {
   // Whether the number of live blocks may grow by `block_count`. Urgent writes and auxiliary blocks
   // have a reserve.
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
+  // The limit beside partial replicas, which may take all that can_grow allows.
+  [[nodiscard]] bool can_store_promised_blocks(uint64_t block_count) const;
   [[nodiscard]] bool is_almost_full() const;
   // Whether hosts may only overwrite.
   [[nodiscard]] bool is_full() const;
@@ -69,11 +71,17 @@ class PoolStore {
   // The same, together with the payloads of intents.
   [[nodiscard]] uint64_t count_reservable_blocks() const;
 
+  // The overwritten blocks that may stay without stopping garbage collection.
+  [[nodiscard]] uint64_t get_overwritten_block_limit() const;
+
   // The scrubber then repairs the block from another replica.
   void report_damaged_block(const StoredBlock& block) {
     suspect_extents_.insert(get_extent_id(block));
   }
   SuspectExtents take_suspect_extents() { return std::exchange(suspect_extents_, {}); }
+  [[nodiscard]] const SuspectExtents& get_suspect_extents() const { return suspect_extents_; }
+  // Appends what empties the replica's extents whose pages are lost.
+  void drop_lost_extents(uint32_t base_index);
 
   // Raises the fields of a replica's state. Appends one operation if any changes.
   void raise_state(uint32_t base_index, const StoredReplicaState& minimum);
@@ -95,6 +103,7 @@ class PoolStore {
   [[nodiscard]] bool should_pace_log() const;
   [[nodiscard]] bool should_pace_background() const;
   [[nodiscard]] bool has_background_space() const;
+  [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] bool can_write_pages() const;
   [[nodiscard]] bool should_write_pages() const;
 

@@ -17,6 +17,7 @@ inline constexpr size_t kMaxExtentDigestCount = 8192;
 // Of listing that many digests, or of comparing them and listing the extents that differ.
 inline constexpr Duration kComparisonCost = 30 * kExtentCost;
 inline constexpr size_t kMaxFetchedBlockCount = 512;
+inline constexpr Duration kConfirmationCost = kBlockCost / 4;  // Of one overwrite.
 
 // kReplicaCompare: followed by an ExtentDigest for each of the sender's extents in [first_key,
 // end_key), in order. The source answers kStale if its pool epoch is newer than the frame's map
@@ -56,7 +57,11 @@ struct ExtentListing {
 // finds a version that has been overwritten since. The reply has a FetchedBlock and 4 KiB for each.
 struct FetchRequest {
   uint64_t tag = 0;
+  uint64_t flags = 0;
 };
+
+// The reply has only one byte per block: 1 if the source has durably replaced that version.
+inline constexpr uint64_t kFetchConfirmsOverwrites = 1U << 0;
 
 enum class FetchOutcome : uint32_t {
   kIntact = 0,

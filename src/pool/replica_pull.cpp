@@ -7,6 +7,7 @@
 
 #include "base/test_hooks.hpp"
 #include "pool/extent_group.hpp"
+#include "pool/replica_distrust.hpp"
 #include "pool/verified_read.hpp"
 
 namespace symblock::pool {
@@ -327,7 +328,7 @@ class ReplicaPull {
       }
       changes.blocks.push_back(
           {listed.key.get_address(index), source.version, source.slot, options_.base_index});
-      if (!own.has_data()) ++changes.new_block_count;
+      if (!own_entries[index].has_data()) ++changes.new_block_count;
     }
     const auto add_removals = [&](OperationType type, const std::vector<BlockRun>& runs) {
       for (const BlockRun& run : runs) {
@@ -365,17 +366,16 @@ class ReplicaPull {
       // A block without any intact copy is stored as corrupt, so that it never reads as old data.
       const PoolStatus status =
           co_await copies.fetch_copies(context_, resources_.peers, corrupt_blocks);
-      if (status == PoolStatus::kUnavailable) {
+      const bool is_loaded = co_await store_.get_loader().load_block_extents(corrupt_blocks);
+      if (!is_loaded) co_return PoolStatus::kUnavailable;
+      if (try_undo_damaged_write(corrupt_blocks, copies) || status == PoolStatus::kUnavailable) {
         is_awaiting_copy_ = true;
         co_return PoolStatus::kOk;
       }
       if (status == PoolStatus::kCorrupt && is_rule_enabled("pool.search_log")) {
-        const bool is_loaded = co_await store_.get_loader().load_block_extents(corrupt_blocks);
-        if (!is_loaded) co_return PoolStatus::kUnavailable;
         // The write that this pull undoes may have overwritten the only intact copy.
         std::erase_if(corrupt_blocks, [&](const StoredBlock& block) {
-          return !options_.is_reverting ||
-                 replica_.get_entry(block.address).version <= block.version;
+          return !options_.is_reverting || !store_.get_index().may_restore(block);
         });
         co_await copies.search_log(context_, corrupt_blocks);
       }
@@ -387,6 +387,16 @@ class ReplicaPull {
       replies.push_back(std::move(reply));
     }
     co_return PoolStatus::kOk;
+  }
+
+  // A damaged block of a write that only the source has must not replace the previous version.
+  bool try_undo_damaged_write(std::span<const StoredBlock> blocks, const IntactCopies& copies) {
+    const auto is_only_on_source = [&](const StoredBlock& block) {
+      return copies.is_unreplicated(block.address) &&
+             replica_.get_entry(block.address).version < block.version;
+    };
+    return std::ranges::any_of(blocks, is_only_on_source) && is_current() &&
+           propose_distrust(context_, options_.base_index, source_, initial_markers_);
   }
 
   // With `last_page`, a complete pass also stores all completion records and the floor.
@@ -485,9 +495,7 @@ class ReplicaPull {
     const BaseSlice& base = context_.get_base(options_.base_index);
     const size_t in_sync_count = count_pool_replicas(base, ReplicaState::kInSync);
     const auto is_replaced = [&](const PoolReplica& replica) {
-      return in_sync_count >= kPoolReplicaCount
-                 ? context_.get_map().find_node(replica.shard.node)->is_draining
-                 : !is_active(replica) && !is_partial(replica);
+      return in_sync_count >= kPoolReplicaCount || (!is_active(replica) && !is_partial(replica));
     };
     const bool is_replacing = is_partial(*own) && in_sync_count != 0 &&
                               std::ranges::any_of(base.pool_replicas, is_replaced);

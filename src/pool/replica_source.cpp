@@ -94,7 +94,11 @@ Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareReque
   if (is_rule_enabled("pool.compare_barrier")) {
     const PoolStatus status =
         co_await context.synchronize_replica(request.base_index, origin.map_version);
-    if (status != PoolStatus::kOk) {
+    // After ENOSPC too, each accepted write is applied or has failed.
+    const bool is_full = status == PoolStatus::kNoSpace &&
+                         context.find_stored_replica(request.base_index) != nullptr &&
+                         is_rule_enabled("pool.compare_on_full_file_system");
+    if (status != PoolStatus::kOk && !is_full) {
       context.send_reply(origin, status);
       co_return;
     }
@@ -167,6 +171,26 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
   }
 }
 
+Task<> confirm_overwrites(ShardContext& context, RequestOrigin origin,
+                          std::vector<StoredBlock> blocks) {
+  PoolIndex& index = context.store.get_index();
+  co_await context.store.get_log().commit();
+  co_await context.scheduler.acquire_cpu_time(std::ssize(blocks) * kConfirmationCost);
+  co_await context.store.get_loader().load_block_extents(blocks);
+  ByteVector reply;
+  for (const StoredBlock& block : blocks) {
+    const Replica& replica = index.get_replica(block.base_index);
+    bool is_replaced = false;
+    if (index.is_resident(get_extent_id(block))) {
+      const WriteVersion version = replica.get_entry(block.address).version;
+      is_replaced =
+          version == 0 ? block.version <= replica.state.complete_floor : block.version < version;
+    }
+    reply.push_back(static_cast<std::byte>(is_replaced));
+  }
+  context.send_reply(origin, PoolStatus::kOk, reply);
+}
+
 }  // namespace
 
 bool handle_compare_request(ShardContext& context, const RequestOrigin& origin, ByteSpan body) {
@@ -180,15 +204,18 @@ bool handle_compare_request(ShardContext& context, const RequestOrigin& origin, 
 }
 
 bool handle_fetch_request(ShardContext& context, const RequestOrigin& origin, ByteSpan body) {
-  auto blocks = load_values<StoredBlock>(body.subspan(sizeof(FetchRequest)));
-  if (!blocks || blocks->size() > kMaxFetchedBlockCount) return false;
+  const auto request = consume_value<FetchRequest>(body);
+  auto blocks = load_values<StoredBlock>(body);
+  if (!request || !blocks || blocks->size() > kMaxFetchedBlockCount) return false;
   for (const StoredBlock& block : *blocks) {
     if (block.base_index >= context.get_map().base_slices.size() ||
         (block.slot != kNoSlot && block.slot >= context.store.get_slot_count())) {
       return false;
     }
   }
-  context.scheduler.add_task(fetch_blocks(context, origin, std::move(*blocks)));
+  const auto answer_request =
+      (request->flags & kFetchConfirmsOverwrites) != 0 ? confirm_overwrites : fetch_blocks;
+  context.scheduler.add_task(answer_request(context, origin, std::move(*blocks)));
   return true;
 }
 

@@ -17,6 +17,14 @@ constexpr uint64_t kDestagePercent = 75;
 constexpr int kOrphanTimeoutFactor = 2;
 // Far above any cache, and low enough that no sum overflows.
 constexpr uint64_t kMaxReportedBlockCount = uint64_t{1} << 40;
+// This fraction of the capacity is never withheld, so that overwrites continue.
+constexpr uint64_t kOverwriteDivisor = 40;
+
+uint64_t get_cache_block_count(const ClusterMap& map, ShardId shard) {
+  const Node* node = map.find_node(shard.node);
+  return node == nullptr || node->shard_capacity == 0 ? kMaxReportedBlockCount
+                                                      : node->shard_capacity / kBlockSize;
+}
 
 }  // namespace
 
@@ -34,14 +42,16 @@ bool ReservationTable::handle_request(const RequestOrigin& origin, ByteSpan body
   if (is_rule_enabled("pool.transfer_reservations")) {
     orphaned_block_count_ -= std::min(orphaned_block_count_, request->inherited_block_count);
   }
-  Reservation reservation{request->held, request->credit};
+  Reservation reservation{request->held, request->credit, origin.map_version};
+  const bool has_newer_map = reservations_[origin.sender].map_version < origin.map_version;
   set_reservation(origin.sender, reservation);
+  if (has_newer_map) update_unreported_count();
   const bool is_granted = update_demand(origin, request->demand);
   if (is_granted) reservation.held += request->demand;
   set_reservation(origin.sender, reservation);
 
   const uint64_t soft_limit = get_soft_limit();
-  const uint64_t reserved_count = count_reserved_data_blocks() + held_.payload_block_count;
+  const uint64_t reserved_count = held_.get_block_count() + credit_;
   const uint64_t added_credit =
       std::min(std::max(get_credit_limit(), reservation.credit) - reservation.credit,
                soft_limit - std::min(soft_limit, reserved_count));
@@ -70,29 +80,58 @@ void ReservationTable::set_reservation(ShardId shard, const Reservation& reserva
   credit_ += reservation.credit - previous.credit;
 }
 
+uint64_t ReservationTable::count_withheld_blocks() const {
+  return (orphaned_block_count_ + unreported_block_count_) * 100 / kSoftLimitPercent;
+}
+
+uint64_t ReservationTable::subtract_withheld_blocks(uint64_t block_count) const {
+  const uint64_t min_count =
+      is_rule_enabled("pool.keep_space_for_overwrites")
+          ? std::min(block_count, context_.metrics.capacity_bytes / kBlockSize / kOverwriteDivisor)
+          : 0;
+  return block_count - std::min(block_count - min_count, count_withheld_blocks());
+}
+
+uint64_t ReservationTable::count_reservable_data_blocks() const {
+  return subtract_withheld_blocks(context_.store.count_reservable_data_blocks());
+}
+
+uint64_t ReservationTable::count_reservable_blocks() const {
+  return subtract_withheld_blocks(context_.store.count_reservable_blocks());
+}
+
+bool ReservationTable::is_restricted() const {
+  const uint64_t count = context_.store.count_reservable_data_blocks();
+  return subtract_withheld_blocks(count) + count_withheld_blocks() > count;
+}
+
+bool ReservationTable::expects_space() const {
+  return surplus_.has_replicas() || count_withheld_blocks() != 0 ||
+         context_.scheduler.get_time() < withholding_end_time_;
+}
+
 uint64_t ReservationTable::get_soft_limit() const {
-  return context_.store.count_reservable_data_blocks() * kSoftLimitPercent / 100;
+  return count_reservable_data_blocks() * kSoftLimitPercent / 100;
 }
 
 bool ReservationTable::can_grant(const PoolSpace& demand) const {
-  const uint64_t data_count = count_reserved_data_blocks();
+  const uint64_t data_count = held_.data_block_count + credit_;
   return data_count <= get_soft_limit() &&
-         data_count + demand.data_block_count <= context_.store.count_reservable_data_blocks() &&
+         data_count + demand.data_block_count <= count_reservable_data_blocks() &&
          data_count + held_.payload_block_count + demand.get_block_count() <=
-             context_.store.count_reservable_blocks();
+             count_reservable_blocks();
 }
 
 // A controller shard returns credit only above twice its limit.
 uint64_t ReservationTable::get_credit_limit() const {
   const uint64_t soft_limit = get_soft_limit();
-  const uint64_t held_count = held_.get_block_count() + orphaned_block_count_;
+  const uint64_t held_count = held_.get_block_count();
   if (!waiters_.empty() || held_count >= soft_limit) return 0;
   return (soft_limit - held_count) / (2 * std::max<uint64_t>(controller_shard_count_, 1));
 }
 
 bool ReservationTable::needs_destage() const {
-  return !waiters_.empty() || (held_.data_block_count + orphaned_block_count_) * 100 >
-                                  get_soft_limit() * kDestagePercent;
+  return !waiters_.empty() || held_.data_block_count * 100 > get_soft_limit() * kDestagePercent;
 }
 
 void ReservationTable::notify_first_waiter() {
@@ -108,6 +147,56 @@ void ReservationTable::handle_close(ChannelId channel_id) {
 }
 
 void ReservationTable::handle_map(const ClusterMap* previous) {
+  surplus_.handle_map(previous);
+  orphan_reservations(previous);
+  record_new_replicas(previous);
+  update_unreported_count();
+}
+
+void ReservationTable::record_new_replicas(const ClusterMap* previous) {
+  const auto is_counted_by_homes = [this](const ClusterMap& map, size_t index) {
+    const PoolReplica* own = find_pool_replica(*map.base_slices[index], context_.get_shard_id());
+    return own != nullptr && (is_active(*own) || is_complete(*own));
+  };
+  for (const size_t index : context_.get_map().list_changed_bases(previous)) {
+    if (!is_counted_by_homes(context_.get_map(), index)) {
+      unreported_indexes_.erase(index);
+    } else if ((previous == nullptr || !is_counted_by_homes(*previous, index)) &&
+               is_rule_enabled("pool.await_reports")) {
+      unreported_indexes_.insert(index);
+    }
+  }
+}
+
+void ReservationTable::update_unreported_count() {
+  std::set<ShardId> holders;
+  std::erase_if(unreported_indexes_, [&](uint32_t index) {
+    const BaseSlice& base = context_.get_base(index);
+    bool is_reported = true;
+    for (const Slice& slice : base.slices) {
+      if (slice.home) {
+        const auto entry = reservations_.find(slice.home->shard);
+        if (entry != reservations_.end() &&
+            entry->second.map_version >= std::max(slice.epoch, base.pool_epoch)) {
+          continue;
+        }
+      } else if (slice.retained.empty()) {
+        continue;
+      }
+      holders.insert(slice.home ? slice.home->shard : slice.retained.back().shard);
+      is_reported = false;
+    }
+    return is_reported;
+  });
+  if (std::exchange(unreported_block_count_, 0) != 0) {
+    withholding_end_time_ = context_.scheduler.get_time() + context_.options.failure_timeout;
+  }
+  for (const ShardId shard : holders) {
+    unreported_block_count_ += get_cache_block_count(context_.get_map(), shard);
+  }
+}
+
+void ReservationTable::orphan_reservations(const ClusterMap* previous) {
   const ClusterMap& map = context_.get_map();
   if (previous != nullptr && previous->nodes == map.nodes) return;
   controller_shard_count_ = 0;
@@ -122,7 +211,8 @@ void ReservationTable::handle_map(const ClusterMap* previous) {
     if (map.is_node_up(shard.node)) return false;
     held_ -= reservation.held;
     credit_ -= reservation.credit;
-    const uint64_t block_count = reservation.held.get_block_count() + reservation.credit;
+    const uint64_t block_count = reservation.held.get_block_count() +
+                                 std::min(reservation.credit, get_cache_block_count(map, shard));
     orphaned_block_count_ += block_count;
     orphaned_counts_[previous == nullptr ? 0 : previous->version] += block_count;
     orphan_check_time_ =
@@ -132,7 +222,9 @@ void ReservationTable::handle_map(const ClusterMap* previous) {
 }
 
 void ReservationTable::handle_tick() {
+  surplus_.handle_tick();
   const Timestamp now = context_.scheduler.get_time();
+  if (orphaned_block_count_ != 0) withholding_end_time_ = now + context_.options.failure_timeout;
   if (orphaned_counts_.empty() || now < orphan_check_time_) return;
   orphan_check_time_ = now + kOrphanTimeoutFactor * context_.options.failure_timeout;
   // Controllers that are down still have the dirty blocks of the offline slices. One that was up

@@ -3,7 +3,9 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
+#include "pool/surplus_replicas.hpp"
 #include "wire/messenger.hpp"
 #include "wire/pool_messages.hpp"
 
@@ -29,6 +31,16 @@ class ReservationTable {
   [[nodiscard]] uint64_t count_reserved_data_blocks() const {
     return held_.data_block_count + credit_ + orphaned_block_count_;
   }
+  [[nodiscard]] const PoolSpace& get_held_space() const { return held_; }
+  [[nodiscard]] uint64_t get_credit() const { return credit_; }
+  // Those of PoolStore, without the space for dirty blocks that no home has reported.
+  [[nodiscard]] uint64_t count_reservable_data_blocks() const;
+  [[nodiscard]] uint64_t count_reservable_blocks() const;
+  // Whether such blocks may fill the shard, so that only overwrites are admitted.
+  [[nodiscard]] bool is_restricted() const;
+  [[nodiscard]] const SurplusReplicas& get_surplus() const { return surplus_; }
+  // Whether the end of a fault will raise the reservable space.
+  [[nodiscard]] bool expects_space() const;
   [[nodiscard]] uint64_t get_credit_limit() const;
   [[nodiscard]] bool needs_destage() const;
 
@@ -36,6 +48,7 @@ class ReservationTable {
   struct Reservation {
     PoolSpace held;
     uint64_t credit = 0;
+    MapVersion map_version = 0;  // Of the sender. `held` covers the slices that it had then.
   };
   struct Waiter {
     ShardId shard;
@@ -44,11 +57,16 @@ class ReservationTable {
     bool is_notified = false;
   };
 
+  [[nodiscard]] uint64_t count_withheld_blocks() const;
+  [[nodiscard]] uint64_t subtract_withheld_blocks(uint64_t block_count) const;
   [[nodiscard]] uint64_t get_soft_limit() const;
   [[nodiscard]] bool can_grant(const PoolSpace& demand) const;
   // Queues or removes the sender's demand. Returns whether it is granted.
   bool update_demand(const RequestOrigin& origin, const PoolSpace& demand);
   void set_reservation(ShardId shard, const Reservation& reservation);
+  void record_new_replicas(const ClusterMap* previous);
+  void orphan_reservations(const ClusterMap* previous);
+  void update_unreported_count();
 
   ShardContext& context_;
   std::map<ShardId, Reservation> reservations_;
@@ -60,6 +78,11 @@ class ReservationTable {
   // The additions to that count, by the last map version in which their controllers were up.
   std::map<MapVersion, uint64_t> orphaned_counts_;
   Timestamp orphan_check_time_{};
+  // The base slices whose replica has begun to take writes, until all their homes have reported.
+  std::set<uint32_t> unreported_indexes_;
+  uint64_t unreported_block_count_ = 0;  // The size of the caches that have their dirty blocks.
+  Timestamp withholding_end_time_{};     // Until then a home may act on an earlier restriction.
+  SurplusReplicas surplus_{context_};
   uint64_t controller_shard_count_ = 0;  // Of the controllers that are up.
 };
 

@@ -59,6 +59,11 @@ class Scheduler {
   Task<> wait_until(Timestamp time) {
     while (get_time() < time) co_await wait_for_change();
   }
+  // For a condition that another thread changes.
+  Task<> poll_until(auto condition, Duration interval) {
+    const auto timer = reactor_.add_timer(interval, [this] { notify_change(); });
+    while (!condition()) co_await wait_for_change();
+  }
   Task<> wait_for_tick() { return wait_until(get_time() + tick_interval_); }
 
   // Resumes in the first step of the event loop that has time for work of this `cost`, which may be

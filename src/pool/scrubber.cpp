@@ -1,6 +1,7 @@
 #include "pool/scrubber.hpp"
 
 #include "base/test_hooks.hpp"
+#include "pool/replica_distrust.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -17,7 +18,6 @@ void report_suspect_extent(PoolStore& store, const ExtentId& id) {
 Scrubber::Scrubber(ShardContext& context, PeerLinks& peers)
     : context_(context),
       peers_(peers),
-      state_(context.store.get_log().get_scrub_state()),
       limiter_(context.scheduler, context.options.scrub_bytes_per_second),
       tick_time_(context.scheduler.get_time()) {}
 
@@ -29,6 +29,7 @@ void Scrubber::handle_tick() {
     state_.age_nanoseconds = interval_nanoseconds;
     is_superseded_ = has_task_ || state_.is_running != 0;
   }
+  store_state();
   if (!context_.is_serving) return;
   if (now >= next_repair_time_ && is_rule_enabled("pool.repair_suspects")) {
     context_.scheduler.add_task(repair_suspect_extents());
@@ -40,6 +41,21 @@ void Scrubber::handle_tick() {
   if (state_.is_running != 0) context_.scheduler.add_task(run_scrub());
 }
 
+// Suspect extents are only in memory, so after a restart a scrub resumes at the first one.
+void Scrubber::store_state() {
+  ScrubState& stored = context_.store.get_log().get_scrub_state();
+  stored = state_;
+  for (const SuspectExtents* suspects :
+       {&std::as_const(repairing_extents_), &context_.store.get_suspect_extents()}) {
+    if (suspects->empty()) continue;
+    const ExtentId& id = *suspects->begin();
+    if (stored.is_running == 0 ||
+        id < ExtentId{stored.base_index, get_extent_key(stored.address)}) {
+      stored = {stored.age_nanoseconds, 1, id.base_index, id.key.get_address(0)};
+    }
+  }
+}
+
 Task<> Scrubber::run_scrub() {
   has_task_ = true;
   const auto& replicas = context_.store.get_index().get_replicas();
@@ -47,7 +63,8 @@ Task<> Scrubber::run_scrub() {
     if (std::exchange(state_.base_index, entry->first) != entry->first) state_.address = {};
     co_await scrub_replica(entry->second);
   }
-  state_.is_running = 0;  // The checkpoint stores this.
+  state_.is_running = 0;
+  store_state();  // The checkpoint writes it.
   // Corrupt metadata would otherwise show only at a restart, perhaps together with another failure.
   co_await context_.store.wait_for_new_checkpoint();
   // Whoever requested the next scrub waits for this count, and for all blocks to be read again.
@@ -57,8 +74,9 @@ Task<> Scrubber::run_scrub() {
 
 Task<> Scrubber::repair_suspect_extents() {
   next_repair_time_ = Timestamp::max();
-  const SuspectExtents suspects = context_.store.take_suspect_extents();
-  for (const ExtentId& id : suspects) {
+  distrust_replicas_with_lost_pages(context_);
+  repairing_extents_ = context_.store.take_suspect_extents();
+  for (const ExtentId& id : repairing_extents_) {
     std::vector<StoredBlock> blocks;
     VerifiedRead read(context_, peers_);
     const PoolStatus status = co_await verify_extents(std::vector(1, id), read, blocks);
@@ -66,6 +84,7 @@ Task<> Scrubber::repair_suspect_extents() {
       report_suspect_extent(context_.store, id);
     }
   }
+  repairing_extents_.clear();
   next_repair_time_ = context_.scheduler.get_time() + context_.options.failure_timeout;
 }
 

@@ -12,10 +12,12 @@ class Scrubber {
 
   // A scrub that is running starts over when it ends.
   void request_scrub() { is_requested_ = true; }
-  // Requires an open log.
+  // Both require an open log.
+  void load_state() { state_ = context_.store.get_log().get_scrub_state(); }
   void handle_tick();
 
  private:
+  void store_state();
   Task<> run_scrub();
   // Continues at state_.address.
   Task<> scrub_replica(const Replica& replica);
@@ -26,7 +28,8 @@ class Scrubber {
 
   ShardContext& context_;
   PeerLinks& peers_;
-  ScrubState& state_;
+  ScrubState state_;
+  SuspectExtents repairing_extents_;
   RateLimiter limiter_;
   Timestamp tick_time_;
   Timestamp next_repair_time_{0};

@@ -15,9 +15,19 @@ SegmentCollection::SegmentCollection(Scheduler& scheduler, const SegmentTable& s
       end_slot_(first_slot_ + segments.get_slots_per_segment()),
       buffer_(buffer) {}
 
-Task<int> SegmentCollection::read_segment(File& file) {
-  const int error = co_await read_bytes(file, get_slot_offset(first_slot_), buffer_);
-  for (uint32_t slot = first_slot_; error == 0 && slot < end_slot_; ++slot) {
+Task<bool> SegmentCollection::read_segment(File& file) {
+  const uint64_t first_offset = get_slot_offset(first_slot_);
+  const int error = co_await read_bytes(file, first_offset, buffer_);
+  if (error != 0 && !is_rule_enabled("pool.collect_readable_slots")) co_return false;
+  for (size_t offset = 0; error != 0 && offset < buffer_.size(); offset += kBlockSize) {
+    const MutableByteSpan bytes = buffer_.subspan(offset, kBlockSize);
+    const int retry_error = co_await read_bytes(file, first_offset + offset, bytes);
+    if (retry_error == 0) continue;
+    std::ranges::fill(bytes, std::byte{0});
+    unreadable_slots_.insert(first_slot_ + offset / kSlotSize);
+    unreadable_slots_.insert(first_slot_ + (offset + kBlockSize - 1) / kSlotSize);
+  }
+  for (uint32_t slot = first_slot_; slot < end_slot_; ++slot) {
     if (slot % kBlocksPerPart == 0)
       co_await scheduler_.acquire_cpu_time(kBlocksPerPart * kBlockCost);
     const auto header = load_value<SlotHeader>(get_slot_bytes(slot));
@@ -29,7 +39,31 @@ Task<int> SegmentCollection::read_segment(File& file) {
     const ExtentId id{page.base_index, get_extent_key(page.address)};
     if (contains_page(id)) page_ids_.insert(id);
   }
-  co_return error;
+  co_return unreadable_slots_.size() < end_slot_ - first_slot_;
+}
+
+Task<> SegmentCollection::track_overwritten_blocks(PageLoader& loader) {
+  OverwrittenBlocks& overwritten = index_.get_cache().get_overwritten_blocks();
+  std::vector<StoredBlock> blocks;
+  std::ranges::copy_if(blocks_, std::back_inserter(blocks), [&](const StoredBlock& block) {
+    return overwritten.get_untracked_replicas().contains(block.base_index);
+  });
+  bool has_added = false;
+  for (std::span<const StoredBlock> rest(blocks); !rest.empty();) {
+    const auto part = rest.first(std::min<size_t>(rest.size(), kBlocksPerPart));
+    rest = rest.subspan(part.size());
+    co_await scheduler_.acquire_cpu_time(kBlocksPerPart * kLookupCost);
+    co_await loader.load_block_extents(part);
+    for (const StoredBlock& block : part) {
+      if (!index_.may_restore(block)) continue;
+      overwritten.add_block(block);
+      has_added = true;
+    }
+  }
+  // The other replicas confirm most of the overwrites within a tick, which saves their relocation.
+  if (has_added) {
+    co_await scheduler_.wait_until(scheduler_.get_time() + 2 * scheduler_.get_tick_interval());
+  }
 }
 
 Task<> SegmentCollection::search_index(IndexSweeper& sweeper) {
@@ -73,8 +107,18 @@ size_t SegmentCollection::relocate_part(LogWriter& log, bool is_cold) {
   const size_t previous_count = relocated_blocks_.size();
   for (int count = 0; count < kBlocksPerPart && !blocks_.empty(); ++count, blocks_.pop_front()) {
     const StoredBlock& block = blocks_.front();
+    if (index_.get_cache().get_overwritten_blocks().contains_block(block)) {
+      relocate_overwritten_block(log, block);
+      relocated_blocks_.push_back(block);
+      continue;
+    }
     // The index ignores the relocation of a deleted volume's block.
     if (index_.is_volume_deleted(block.address.volume_id) || !index_.is_current(block)) continue;
+    // It may be intact, so it keeps its slot until it is repaired.
+    if (unreadable_slots_.contains(block.slot)) {
+      damaged_blocks_.push_back(block);
+      continue;
+    }
     const BlockData data = get_slot_contents(get_slot_bytes(block.slot), block);
     const BlockData stored_data = data.mark_if_damaged();
     if (stored_data.checksum != data.checksum) damaged_blocks_.push_back(block);
@@ -83,6 +127,17 @@ size_t SegmentCollection::relocate_part(LogWriter& log, bool is_cold) {
   }
   log.end_transaction();
   return relocated_blocks_.size() - previous_count;
+}
+
+void SegmentCollection::relocate_overwritten_block(LogWriter& log, const StoredBlock& block) {
+  OverwrittenBlocks& overwritten = index_.get_cache().get_overwritten_blocks();
+  const BlockData data = get_slot_contents(get_slot_bytes(block.slot), block);
+  if (!data.is_intact()) return overwritten.release_block(block);
+  record_probe("pool.relocate_overwritten_block");
+  const uint32_t slot = log.append_overwritten_block(block, data);
+  log.commit([&overwritten, block, slot](int error) {
+    if (error == 0) overwritten.move_block(block, slot);
+  });
 }
 
 void SegmentCollection::relocate_pages(LogWriter& log) {

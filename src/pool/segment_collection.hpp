@@ -15,8 +15,11 @@ class SegmentCollection {
   SegmentCollection(Scheduler& scheduler, const SegmentTable& segments, PoolIndex& index,
                     uint32_t segment, MutableByteSpan buffer);
 
-  // Also lists the blocks and pages that may be live.
-  Task<int> read_segment(File& file);
+  // Also lists the blocks and pages that may be live. Returns false if no slot is readable.
+  Task<bool> read_segment(File& file);
+  [[nodiscard]] bool has_unreadable_slots() const { return !unreadable_slots_.empty(); }
+  // Adds the listed blocks that untracked replicas may restore to the OverwrittenBlocks.
+  Task<> track_overwritten_blocks(PageLoader& loader);
   // Lists those with corrupt slot headers, at the cost of reading the whole index.
   Task<> search_index(IndexSweeper& sweeper);
 
@@ -28,7 +31,7 @@ class SegmentCollection {
   // Requires that those extents are resident. Includes corrupt blocks. Returns the number of
   // blocks.
   size_t relocate_part(LogWriter& log, bool is_cold);
-  // Those that relocate_part has marked as damaged.
+  // Those that relocate_part has marked as damaged, or has skipped as unreadable.
   [[nodiscard]] const std::vector<StoredBlock>& get_damaged_blocks() const {
     return damaged_blocks_;
   }
@@ -39,6 +42,7 @@ class SegmentCollection {
   }
   [[nodiscard]] bool contains_page(const ExtentId& id) const;
   void relocate_pages(LogWriter& log);
+  void relocate_overwritten_block(LogWriter& log, const StoredBlock& block);
   [[nodiscard]] const std::byte* get_slot_bytes(uint32_t slot) const;
 
   Scheduler& scheduler_;
@@ -46,6 +50,7 @@ class SegmentCollection {
   uint32_t first_slot_;
   uint32_t end_slot_;
   MutableByteSpan buffer_;
+  std::set<uint32_t> unreadable_slots_;
   // The rest of the pass. Blocks come first.
   std::deque<StoredBlock> blocks_;
   std::set<ExtentId> page_ids_;

@@ -51,6 +51,13 @@ Task<> SegmentTable::free_unused_segments() {
   }
 }
 
+void SegmentTable::set_keeps_old_segments(bool keeps_old_segments) {
+  if (std::exchange(keeps_old_segments_, keeps_old_segments) && !keeps_old_segments &&
+      is_counted_) {
+    scheduler_.add_task(free_unused_segments());
+  }
+}
+
 void SegmentTable::add_live_slot(uint32_t slot) {
   ++segments_[slot / slots_per_segment_].live_count;
 }
@@ -174,7 +181,7 @@ void SegmentTable::end_collection(uint32_t segment, bool has_read_failed) {
   if (has_read_failed && segments_[segment].read_failure_count < kMaxReadFailureCount) {
     ++segments_[segment].read_failure_count;
   }
-  free_if_unused(segment);
+  free_if_unused(segment, !has_read_failed);
 }
 
 bool SegmentTable::is_collectable(const Segment& segment) const {
@@ -182,7 +189,8 @@ bool SegmentTable::is_collectable(const Segment& segment) const {
          segment.last_sequence <= *checkpoint_sequence_;
 }
 
-void SegmentTable::free_if_unused(uint32_t segment) {
+void SegmentTable::free_if_unused(uint32_t segment, bool is_collected) {
+  if (keeps_old_segments_ && segments_[segment].allocation_number == 0 && !is_collected) return;
   if (segments_[segment].live_count != 0 || !is_collectable(segments_[segment])) return;
   segments_[segment].is_free = true;
   return_allocated_segment(segment);

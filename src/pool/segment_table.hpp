@@ -33,9 +33,12 @@ class SegmentTable {
   // Call it once the live counts are complete.
   Task<> free_unused_segments();
   [[nodiscard]] bool is_counted() const { return is_counted_; }
+  // While set, a segment that was written before the restart is freed only by its collection.
+  void set_keeps_old_segments(bool keeps_old_segments);
 
   void add_live_slot(uint32_t slot);
   void remove_live_slot(uint32_t slot);
+  void clear_live_count(uint32_t segment) { segments_[segment].live_count = 0; }
 
   // Returns the first slot of a free segment, which must exist.
   uint32_t allocate_segment();
@@ -83,12 +86,13 @@ class SegmentTable {
 
   [[nodiscard]] bool is_collectable(const Segment& segment) const;
   [[nodiscard]] double rate_victim(const Segment& segment) const;
-  void free_if_unused(uint32_t segment);
+  void free_if_unused(uint32_t segment, bool is_collected = false);
 
   Scheduler& scheduler_;
   uint32_t slots_per_segment_ = 0;
   std::vector<Segment> segments_;
   bool is_counted_ = false;
+  bool keeps_old_segments_ = false;
   uint32_t allocation_count_ = 0;
   uint32_t next_candidate_ = 0;
   uint64_t rejected_count_ = 0;

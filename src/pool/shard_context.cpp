@@ -9,6 +9,29 @@
 #include "wire/pool_reply_pages.hpp"
 
 namespace symblock::pool {
+namespace {
+
+constexpr Duration kRecordPollInterval = std::chrono::milliseconds(2);
+
+void send_reply_pages(const ShardContext& context, const RequestOrigin& origin, PoolStatus status,
+                      ByteSpan payload) {
+  Channel* channel = context.messenger.find_channel(origin.channel_id);
+  while (channel != nullptr && payload.size() > context.options.reply_page_size) {
+    channel->send(MessageType::kPoolReply, kReplyPageTag,
+                  payload.first(context.options.reply_page_size));
+    payload = payload.subspan(context.options.reply_page_size);
+  }
+  if (std::byte* output = context.append_reply(origin, status, payload.size())) {
+    store_bytes(output, payload);
+  }
+}
+
+Task<> send_recorded_reply(const ShardContext& context, RequestOrigin origin, ByteVector payload) {
+  co_await context.wait_for_sequence_record();
+  send_reply_pages(context, origin, PoolStatus::kOk, payload);
+}
+
+}  // namespace
 
 KeyRange ShardContext::get_key_range(uint32_t base_index) const {
   const std::vector<Slice>& slices = get_base(base_index).slices;
@@ -47,6 +70,12 @@ void ShardContext::prepare_replica(uint32_t base_index) const {
 
 Task<PoolStatus> ShardContext::synchronize_replica(uint32_t base_index,
                                                    MapVersion map_version) const {
+  // The catch-up that follows copies these extents again.
+  if (const PoolReplica* own = find_own_replica(base_index, map_version);
+      own != nullptr && own->is_rolled_back &&
+      count_pool_replicas(get_base(base_index), ReplicaState::kInSync) != 0) {
+    store.drop_lost_extents(base_index);
+  }
   co_await store.wait_for_space(estimate_slot_count(0, kStateOperationCount), kLookupCost);
   prepare_replica(base_index);
   const int error = co_await store.get_log().commit();
@@ -85,6 +114,22 @@ void ShardContext::publish_sequence_number() const {
   metrics.log_sequence = log.get_durable_position().sequence;
 }
 
+// The control loop lowers the limit and then reads awaited_sequence, so one sees the other's store.
+bool ShardContext::needs_sequence_record() const {
+  publish_sequence_number();
+  metrics.awaited_sequence = metrics.log_sequence;
+  return metrics.log_sequence > metrics.max_acknowledged_sequence &&
+         is_rule_enabled("pool.await_sequence_record");
+}
+
+Task<> ShardContext::wait_for_sequence_record() const {
+  if (!needs_sequence_record()) co_return;
+  const auto is_recorded = [this, sequence = uint64_t{metrics.log_sequence}] {
+    return sequence <= metrics.max_acknowledged_sequence;
+  };
+  co_await scheduler.poll_until(is_recorded, kRecordPollInterval);
+}
+
 std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus status,
                                       size_t payload_size) const {
   Channel* channel = messenger.find_channel(origin.channel_id);
@@ -103,13 +148,12 @@ std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus st
 
 void ShardContext::send_reply(const RequestOrigin& origin, PoolStatus status,
                               ByteSpan payload) const {
-  Channel* channel = messenger.find_channel(origin.channel_id);
-  while (channel != nullptr && payload.size() > options.reply_page_size) {
-    channel->send(MessageType::kPoolReply, kReplyPageTag, payload.first(options.reply_page_size));
-    payload = payload.subspan(options.reply_page_size);
-  }
-  if (std::byte* output = append_reply(origin, status, payload.size())) {
-    store_bytes(output, payload);
+  if (status == PoolStatus::kOk &&
+      (origin.type == MessageType::kPoolWrite || origin.type == MessageType::kPoolRecover) &&
+      needs_sequence_record()) {
+    scheduler.add_task(send_recorded_reply(*this, origin, {payload.begin(), payload.end()}));
+  } else {
+    send_reply_pages(*this, origin, status, payload);
   }
 }
 

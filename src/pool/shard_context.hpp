@@ -71,10 +71,16 @@ struct ShardContext {
 
   // Stores the log's durable sequence number in the metrics.
   void publish_sequence_number() const;
+  // Whether what is durable now must be in the node's record before it is acknowledged, as in a
+  // stopped cluster. Asks the control loop for that record.
+  [[nodiscard]] bool needs_sequence_record() const;
+  // Waits until it may be acknowledged.
+  [[nodiscard]] Task<> wait_for_sequence_record() const;
 
   // Returns the uninitialized payload of the reply, or null if the channel has closed.
   [[nodiscard]] std::byte* append_reply(const RequestOrigin& origin, PoolStatus status,
                                         size_t payload_size) const;
+  // The success of a write or a recovery waits for the sequence record.
   void send_reply(const RequestOrigin& origin, PoolStatus status, ByteSpan payload = {}) const;
 };
 

@@ -23,13 +23,16 @@ uint32_t clamp_count(uint64_t count) {
 
 void SpaceReporter::describe_space(PoolReply& reply) const {
   if (!context_.is_serving) return;
+  const ReservationTable& reservations = context_.reservations;
   reply.flags = (context_.store.is_full() ? kPoolIsFull : 0) |
-                (context_.reservations.needs_destage() ? kPoolNeedsDestage : 0) |
+                (reservations.is_restricted() ? kPoolIsRestricted : 0) |
+                (reservations.expects_space() ? kPoolExpectsSpace : 0) |
+                (reservations.needs_destage() ? kPoolNeedsDestage : 0) |
                 (context_.tombstones.needs_floors() ? kPoolNeedsFloors : 0);
   reply.deletion_version = context_.tombstones.get_deletion_version();
-  reply.max_data_block_count = clamp_count(context_.store.count_reservable_data_blocks());
-  reply.max_block_count = clamp_count(context_.store.count_reservable_blocks());
-  reply.credit_limit = context_.reservations.get_credit_limit();
+  reply.max_data_block_count = clamp_count(reservations.count_reservable_data_blocks());
+  reply.max_block_count = clamp_count(reservations.count_reservable_blocks());
+  reply.credit_limit = reservations.get_credit_limit();
 }
 
 void SpaceReporter::announce_changes() {

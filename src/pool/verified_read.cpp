@@ -16,7 +16,6 @@ bool may_return_block(ShardContext& context, const PoolReplica& replica, const S
       !is_rule_enabled("pool.await_intact_copy")) {
     return false;
   }
-  context.metrics.intact_copy_node = node->id;
   if (std::exchange(context.corruption_log_version, map.version) != map.version) {
     spdlog::warn(
         "block {} of volume {} is corrupt, and pool node {} may have a copy: start or remove it",
@@ -47,6 +46,9 @@ Task<PoolStatus> IntactCopies::fetch_copies(ShardContext& context, PeerLinks& pe
           continue;
         }
         missing_blocks.push_back(part[index]);
+        if (!has_answered || reply.get_outcome(index) != FetchOutcome::kAbsent) {
+          ++holder_counts_[part[index].address];
+        }
         if (has_answered ? (reply.get_outcome(index) == FetchOutcome::kSuperseded ||
                             reply.get_outcome(index) == FetchOutcome::kUnreadable)
                          : may_return_block(context, replica, part[index])) {
@@ -90,6 +92,11 @@ Task<> IntactCopies::search_log(ShardContext& context, std::vector<StoredBlock> 
   }
 }
 
+bool IntactCopies::is_unreplicated(const BlockAddress& address) const {
+  const auto entry = holder_counts_.find(address);
+  return !blocks_.contains(address) && entry != holder_counts_.end() && entry->second == 1;
+}
+
 BlockData IntactCopies::get_block(const BlockAddress& address) const {
   const auto entry = blocks_.find(address);
   return entry == blocks_.end() ? get_corrupt_block() : entry->second;
@@ -118,6 +125,9 @@ Task<PoolStatus> VerifiedRead::read_blocks(File& file, std::span<const StoredBlo
   for (const size_t index : corrupt_indexes) corrupt_blocks_.push_back(blocks[index]);
   copies_ = IntactCopies();
   const PoolStatus status = co_await copies_.fetch_copies(context_, peers_, corrupt_blocks_);
+  if (status == PoolStatus::kUnavailable && is_rule_enabled("pool.retry_skipped_extents")) {
+    for (const StoredBlock& block : corrupt_blocks_) context_.store.report_damaged_block(block);
+  }
   // A block that could not be read may be intact.
   if (status == PoolStatus::kCorrupt && error != 0) co_return PoolStatus::kUnavailable;
   for (const size_t index : corrupt_indexes) {

@@ -17,10 +17,13 @@ class IntactCopies {
   Task<> search_log(ShardContext& context, std::vector<StoredBlock> blocks);
   // Returns a corrupt block if none was found.
   [[nodiscard]] BlockData get_block(const BlockAddress& address) const;
+  // Whether no copy was found, and only one of the other replicas may have that version.
+  [[nodiscard]] bool is_unreplicated(const BlockAddress& address) const;
 
  private:
   std::vector<ByteVector> buffers_;
   std::map<BlockAddress, BlockData> blocks_;
+  std::map<BlockAddress, size_t> holder_counts_;
 };
 
 class VerifiedRead {

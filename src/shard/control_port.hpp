@@ -35,12 +35,13 @@ struct ShardMetrics : ShardCounters<Counter> {
   Counter progress_count;   // Advances at least every 50 ms while the shard's event loop runs.
   RequestMetrics requests;  // Of hosts for a controller shard, and of homes for a pool shard.
   WaitIndicator disk_wait;
-  // If not 0, a pool node that is down and may have the only intact copy of a block of this shard.
-  Counter intact_copy_node;
 
   // Pool shards: the fields of the log's durable SequenceNumber. Neither ever decreases.
   Counter log_start_version;
   Counter log_sequence;
+  // Set by the control loop: the highest log_sequence that the shard may acknowledge.
+  mutable std::atomic<uint64_t> max_acknowledged_sequence{UINT64_MAX};
+  std::atomic<uint64_t> awaited_sequence{0};  // The highest that it has compared with that limit.
   StoredBlockCounts stored_blocks;
 
   // Controller shards.
@@ -51,10 +52,16 @@ struct ShardMetrics : ShardCounters<Counter> {
   mutable std::mutex fence_mutex;
   // The homes of this version have stored all volumes that await destage in it.
   std::atomic<MapVersion> stored_map_version{0};
+  // The pool's replies to this shard prove no rollback that this version does not account for.
+  std::atomic<MapVersion> checked_map_version{0};
   // Set by the control loop: not 0 while the homes are to keep shutdown markers in the pool.
   mutable std::atomic<uint32_t> destage_request_number{0};
   std::atomic<DestageCompletion> destage_completion;
   mutable RequestSampler sampler;  // Draining it changes none of the figures above.
+
+  [[nodiscard]] SequenceNumber get_sequence_number() const {
+    return {static_cast<MapVersion>(log_start_version), log_sequence};
+  }
 };
 
 // The control loop's services. Thread-safe.

@@ -62,6 +62,11 @@ struct ShardCounters {
   Value rejected_datagram_count{};
   Value duplicate_datagram_count{};
   Value tcp_only_connection_count{};
+  Value datagram_loss_count{};
+
+  // Controller shards.
+  Value received_bytes{};        // The bodies of all messages.
+  Value requested_read_bytes{};  // By the reads among them.
 };
 
 // A reading of one shard's counters, or the sum of several readings. Serialized in replies.

@@ -86,7 +86,7 @@ IndexSet DatagramEndpoint::send_unsent_frames(DatagramLink& link, DatagramSocket
   const IndexSet slots = std::exchange(link.unsent_slots, {});
   if (std::exchange(link.has_stream_output, false)) {
     slots.for_each_index(
-        [&](uint8_t index) { send_on_stream(link, index, /*is_retransmission=*/false); });
+        [&](uint8_t index) { send_on_stream(link, index, RetransmissionCause::kNone); });
     return {};
   }
   // The small frames share the last datagram, which lets the socket send all datagrams at once.
@@ -117,16 +117,17 @@ IndexSet DatagramEndpoint::send_unsent_frames(DatagramLink& link, DatagramSocket
 }
 
 std::byte* DatagramEndpoint::append_stream_frame(DatagramLink& link, uint8_t slot_index,
-                                                 size_t frame_size, bool is_retransmission) const {
-  const SlotHeader header{link.slots[slot_index].sequence, slot_index, is_retransmission ? 1U : 0U};
+                                                 size_t frame_size,
+                                                 RetransmissionCause cause) const {
+  const SlotHeader header{link.slots[slot_index].sequence, slot_index, cause};
   const MessageType type = is_requester_ ? MessageType::kSlotRequest : MessageType::kSlotReply;
   return store_value(link.channel->append_frame(type, sizeof header + frame_size), header);
 }
 
 void DatagramEndpoint::send_on_stream(DatagramLink& link, uint8_t slot_index,
-                                      bool is_retransmission) {
+                                      RetransmissionCause cause) {
   const ByteSpan frame = link.slots[slot_index].sent->get_frame();
-  store_bytes(append_stream_frame(link, slot_index, frame.size(), is_retransmission), frame);
+  store_bytes(append_stream_frame(link, slot_index, frame.size(), cause), frame);
   link.unsent_slots.erase(slot_index);
   release_sent_frame(link, slot_index);
 }

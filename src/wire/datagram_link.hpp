@@ -108,10 +108,10 @@ class DatagramEndpoint {
   // Returns the slots that it has sent as datagrams.
   IndexSet send_unsent_frames(DatagramLink& link, DatagramSocket& socket);
   // Sends and releases the slot's `sent` frame.
-  void send_on_stream(DatagramLink& link, uint8_t slot_index, bool is_retransmission);
+  void send_on_stream(DatagramLink& link, uint8_t slot_index, RetransmissionCause cause);
   // Returns the `frame_size` bytes after the SlotHeader.
   std::byte* append_stream_frame(DatagramLink& link, uint8_t slot_index, size_t frame_size,
-                                 bool is_retransmission) const;
+                                 RetransmissionCause cause) const;
   void send_probe_packet(const DatagramLink& link, DatagramSocket& socket, uint64_t sequence,
                          uint8_t size_class) const;
   // `kind` is kQuery or kLossReport.

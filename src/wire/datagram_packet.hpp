@@ -119,11 +119,13 @@ struct DatagramReport {
   uint32_t is_blocked = 0;
 };
 
+enum class RetransmissionCause : uint32_t { kNone, kLoss, kTimeout };
+
 // kSlotRequest and kSlotReply: followed by a frame that may also have been sent in packets.
 struct SlotHeader {
   uint64_t sequence = 0;
   uint32_t slot_index = 0;
-  uint32_t is_retransmission = 0;
+  RetransmissionCause retransmission_cause = RetransmissionCause::kNone;
 };
 
 }  // namespace symblock

@@ -202,7 +202,7 @@ void DatagramRequester::handle_packet(ChannelState* channel, const Packet& packe
 
 void DatagramRequester::handle_loss_report(Link& link, uint8_t slot_index) {
   if (!link.timed_slots.contains(slot_index)) return;
-  retransmit_request(link, slot_index);
+  retransmit_request(link, slot_index, RetransmissionCause::kLoss);
   // The time until now says nothing about the shard's latency.
   link.send_times[slot_index] = reactor_.get_time();
 }
@@ -256,7 +256,9 @@ void DatagramRequester::handle_alarm() {
 
 void DatagramRequester::check_request(Link& link, uint8_t slot_index) {
   const Duration age = reactor_.get_time() - link.send_times[slot_index];
-  if (age >= get_timeout(link, kMaxQueryCount)) return retransmit_request(link, slot_index);
+  if (age >= get_timeout(link, kMaxQueryCount)) {
+    return retransmit_request(link, slot_index, RetransmissionCause::kTimeout);
+  }
   uint8_t& query_count = link.query_counts[slot_index];
   // With a backlog, the reply may be in this host's own socket.
   if (age >= get_timeout(link, query_count) && !link.socket->has_backlog()) {
@@ -267,10 +269,11 @@ void DatagramRequester::check_request(Link& link, uint8_t slot_index) {
   advance_alarm(link.send_times[slot_index] + get_timeout(link, query_count));
 }
 
-void DatagramRequester::retransmit_request(Link& link, uint8_t slot_index) {
+void DatagramRequester::retransmit_request(Link& link, uint8_t slot_index,
+                                           RetransmissionCause cause) {
   if (!is_rule_enabled("datagram.retransmit")) return;
   record_probe("datagram.request_retransmitted");
-  send_on_stream(link, slot_index, /*is_retransmission=*/true);
+  send_on_stream(link, slot_index, cause);
   stop_timing(link, slot_index);
   // Requests that were outstanding together count as one timeout.
   if (link.send_times[slot_index] < link.last_timeout_time) return;

@@ -72,7 +72,7 @@ class DatagramRequester final : private DatagramEndpoint {
   void advance_alarm(Timestamp deadline);
   void handle_alarm();
   void check_request(Link& link, uint8_t slot_index);
-  void retransmit_request(Link& link, uint8_t slot_index);
+  void retransmit_request(Link& link, uint8_t slot_index, RetransmissionCause cause);
 
   Reactor& reactor_;
   DatagramHandler& socket_handler_;

@@ -145,10 +145,16 @@ bool DatagramResponder::handle_stream_request(ChannelState& channel, ByteSpan bo
   Link* link = find_link(&channel);
   const auto header = consume_value<SlotHeader>(body);
   if (link == nullptr || !header || header->slot_index >= kDatagramSlotCount) return false;
-  if (header->is_retransmission != 0) ++get_metrics().retransmission_count;
+  const RetransmissionCause cause = header->retransmission_cause;
+  if (cause != RetransmissionCause::kNone) ++get_metrics().retransmission_count;
   const auto index = static_cast<uint8_t>(header->slot_index);
   const DatagramLink::Slot& slot = link->slots[index];
   if (header->sequence < slot.sequence) return true;
+  // A loss report can overtake a reply on the stream, whose frame is no longer kept.
+  if (cause == RetransmissionCause::kLoss &&
+      (header->sequence > slot.sequence || slot.sent != nullptr)) {
+    ++get_metrics().loss_count;
+  }
   if (header->sequence > slot.sequence) {
     if (link->busy_slots.contains(index)) return false;
     start_request(*link, index, header->sequence, body, /*is_datagram=*/false);
@@ -157,7 +163,7 @@ bool DatagramResponder::handle_stream_request(ChannelState& channel, ByteSpan bo
     link->stream_slots.insert(index);
   } else if (slot.sent != nullptr) {
     record_probe("datagram.reply_retransmitted");
-    send_on_stream(*link, index, /*is_retransmission=*/true);
+    send_on_stream(*link, index, cause);
   }
   return true;
 }
@@ -187,7 +193,7 @@ std::byte* DatagramResponder::try_append_reply(ChannelState& channel, uint64_t t
   link.busy_slots.erase(slot_index);
   if (link.stream_slots.erase(slot_index) || body_size > kMaxDatagramBodySize) {
     return store_value(append_stream_frame(link, slot_index, sizeof(FrameHeader) + body_size,
-                                           /*is_retransmission=*/false),
+                                           RetransmissionCause::kNone),
                        channel.make_header(MessageType::kIoReply, body_size));
   }
   link.answered_slots.insert(slot_index);

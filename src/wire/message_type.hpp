@@ -81,6 +81,7 @@ enum class MessageType : uint16_t {
   kScrubRequest = 103,
   kSliceReports = 104,
   kLatencyReport = 107,
+  kDatabaseReadRequest = 109,
   kDestageRequest = 110,
   kDestageReply = 111,
   kWriteBarrier = 112,  // control/barrier_message.hpp

@@ -246,6 +246,7 @@ struct DatagramMetrics {
   uint64_t sent_request_count = 0;
   uint64_t received_request_count = 0;
   uint64_t retransmission_count = 0;         // Requests that peers have repeated over TCP.
+  uint64_t loss_count = 0;                   // Those of them that were lost, and not only late.
   uint64_t retransmitted_segment_count = 0;  // By this end, as datagrams.
   // Discarded packets: malformed, damaged, without the key or for no open channel.
   uint64_t rejected_count = 0;

@@ -62,12 +62,15 @@ struct PoolRecoverRequest {
   RoutingKey slice_key = 0;
 };
 
-// kPoolCheckSpace: answered with kNoSpace unless a write of the blocks is an overwrite.
+// kPoolCheckSpace: answered with kOk if the replica has the blocks, or keeps space for them.
 struct PoolSpaceRequest {
   uint64_t tag = 0;
   VolumeId volume_id = 0;
   uint64_t first_block = 0;
   BlockBitmap blocks;  // From first_block, within its extent.
+  // Has kPoolExpectsSpace if any replica reports it. Otherwise the write is too large for a shard
+  // that is not full, unless it is an overwrite.
+  uint64_t flags = 0;
 };
 
 struct PoolSpace {
@@ -119,6 +122,7 @@ enum class PoolStatus : uint32_t {
   // A block of the write does not match its checksum, and nothing was applied. The home verifies
   // its own copy and sends the write again.
   kChecksumMismatch = 5,
+  kDeferred = 6,  // For kPoolCheckSpace: the blocks may fit once a fault has ended.
 };
 
 // The shard is full, so homes send kPoolCheckSpace before each write, until a reply lacks the flag.
@@ -127,6 +131,10 @@ inline constexpr uint32_t kPoolIsFull = 1U << 0;
 inline constexpr uint32_t kPoolNeedsDestage = 1U << 1;
 // Tombstones take much space, so homes destage and raise their version floors.
 inline constexpr uint32_t kPoolNeedsFloors = 1U << 2;
+// Dirty blocks that no home has reported may need all free space. Homes act as for kPoolIsFull.
+inline constexpr uint32_t kPoolIsRestricted = 1U << 3;
+// A fault has lowered the largest demand, so a write that exceeds it waits instead of failing.
+inline constexpr uint32_t kPoolExpectsSpace = 1U << 4;
 
 struct PoolReply {
   uint64_t tag = 0;

@@ -161,7 +161,8 @@ std::vector<ByteVector> generate_seeds() {
   }
   append_bytes(fragments, pack_host_step(StepKind::kRawDatagram, {}, header));
   return {fragments, make_segment_seed(),
-          pack_host_step(StepKind::kStreamFrame, MessageType::kSlotRequest, SlotHeader{2, 0, 1},
+          pack_host_step(StepKind::kStreamFrame, MessageType::kSlotRequest,
+                         SlotHeader{2, 0, RetransmissionCause::kLoss},
                          FrameHeader{sizeof(uint64_t), MessageType::kIoRequest}, uint64_t{1}),
           pack_values(Step{StepKind::kRequest, 1, 1, kBlockSize}, Step{StepKind::kWait, 0, 1},
                       Step{StepKind::kReply, 0, 1, kBlockSize})};

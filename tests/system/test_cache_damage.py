@@ -154,8 +154,6 @@ def test_a_change_to_write_through_reports_a_damaged_write(cluster, data):
     assert "was damaged in every cache" in result.stderr
 
 
-@pytest.mark.xfail(reason="`cluster stop` ignores the damage that its destage records",
-                   strict=True, raises=pytest.fail.Exception)
 def test_a_cluster_stop_does_not_report_a_damaged_write_as_stored(cluster, data):
     corrupt_cached_block(cluster, cluster.locate_offset("disk", 0)["mirrors"][0], data, 1)
     result = cluster.run_command("cluster", "stop")

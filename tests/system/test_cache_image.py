@@ -1,6 +1,9 @@
 """Shutdowns that cannot destage, followed by a power-off."""
 
+import shutil
 import signal
+import socket
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -120,7 +123,6 @@ def test_outdated_images_return_no_old_data(start_cluster):
     assert_read_fails(cluster, "disk")
 
 
-@pytest.mark.xfail(reason="a start with an empty data_dir discards the image's copies", strict=True)
 def test_the_images_outlast_a_start_without_their_data_directories(start_cluster, tmp_path):
     cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
     data = create_images(cluster)
@@ -130,13 +132,12 @@ def test_the_images_outlast_a_start_without_their_data_directories(start_cluster
     cluster.run_command("up", "--dir", cluster.directory, "--detach", expected_status=None)
     cluster.destroy_nodes(*names)
     for name in names:
+        shutil.rmtree(cluster.directory / name, ignore_errors=True)
         (tmp_path / name).rename(cluster.directory / name)
     cluster.start()
     assert_contents(cluster, "disk", data)
 
 
-@pytest.mark.xfail(reason="an image is trusted only until its controller's next admission",
-                   strict=True)
 def test_the_images_outlast_an_admission_without_the_pool(start_cluster):
     cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
     data = create_images(cluster)
@@ -145,6 +146,20 @@ def test_the_images_outlast_an_admission_without_the_pool(start_cluster):
         Path(node.log_path).unlink()
         cluster.start_node(node.name)
         wait_until(lambda: "is admitted" in Path(node.log_path).read_text(), "the admission")
+    cut_power(cluster)
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_controller_that_exits_with_an_error_saves_its_image(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    cluster.kill_nodes(*cluster.get_node_names())
+    path = cluster.directory / "cluster.toml"
+    for entry in tomllib.loads(path.read_text())["controller"]:
+        with socket.create_server(("127.0.0.1", entry["port"])):
+            cluster.run_command("run", "controller", "--cluster-file", path, entry["name"],
+                                expected_status=1)
     cut_power(cluster)
     cluster.start()
     assert_contents(cluster, "disk", data)

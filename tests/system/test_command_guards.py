@@ -38,8 +38,6 @@ def test_cluster_rekey_is_refused_while_a_node_is_unreachable(deployment):
     assert key_path.read_bytes() != key
 
 
-@pytest.mark.xfail(reason="one stopped node counts as the start of its machine's power-off",
-                   strict=True, raises=pytest.fail.Exception)
 def test_prepare_exit_ignores_a_stopped_controller_beside_a_running_member(deployment):
     deployment.start()
     deployment.wait_until_ready()

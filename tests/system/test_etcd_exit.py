@@ -5,8 +5,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from harness import Cluster, ClusterOptions, wait_until
 from harness.cluster import has_exited
 from harness.etcd import read_etcd_members, wait_for_etcd_member
@@ -28,13 +26,26 @@ def test_prepare_exit_stops_the_cluster_if_another_member_hangs(start_cluster):
         assert cluster.get_status()["is_stopping"]
 
 
+def test_prepare_exit_counts_a_member_that_has_restarted_since_its_own(start_cluster):
+    cluster = start_cluster(etcd_members=3)
+    command = ("etcd", "prepare-exit", "--cluster-file", cluster.directory / "cluster.toml")
+    cluster.run_command(*command, "etcd-1")
+    cluster.kill_nodes(*cluster.get_node_names("etcd"))
+    cluster.start()
+    for name in cluster.get_node_names("etcd"):
+        wait_for_etcd_member(cluster.directory, name)
+    wait_until(lambda: cluster.run_command("etcd", "check-stop", *command[2:], "etcd-2",
+                                           expected_status=None).returncode == 0, "all links")
+    cluster.run_command(*command, "etcd-2")
+    assert not cluster.get_status()["is_stopping"]
+
+
 def test_the_unit_restarts_a_member_after_any_exit():
     """etcd exits with 0 after its removal, and dies of SIGPIPE. systemd calls both clean."""
     unit_path = Path(__file__).parents[2] / "packaging" / "systemd" / "symblock-etcd@.service"
     assert "Restart=always" in unit_path.read_text().splitlines()
 
 
-@pytest.mark.xfail(reason="after SIGTERM, etcd's leader waits for a hung follower")
 def test_the_leader_exits_on_sigterm_while_a_follower_hangs(start_cluster):
     cluster = start_cluster(etcd_members=3)
     follower, _, leader = list_members_with_leader_last(cluster)

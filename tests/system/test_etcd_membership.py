@@ -1,5 +1,6 @@
 """etcd members return with old, copied or damaged data, and lose no version of the map."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -57,10 +58,22 @@ def roll_back_second_member(cluster, scratch_directory, restore_backup):
     return data
 
 
+@contextlib.contextmanager
+def hide_node_maps(cluster):
+    """To a starting member, this has the effect of nodes on unreachable machines."""
+    with contextlib.ExitStack() as stack:
+        for name in cluster.get_node_names("controller") + cluster.get_node_names("pool"):
+            stack.enter_context(cluster.pause_node(name))
+            directory = cluster.directory / name
+            stack.callback(directory.rename(directory.with_suffix(".hidden")).rename, directory)
+        yield
+
+
 def start_current_member_last(cluster):
-    cluster.start_node("etcd-2")
-    cluster.start_node("etcd-3")
-    wait_for_members(cluster, "etcd-2", "etcd-3")
+    with hide_node_maps(cluster):
+        cluster.start_node("etcd-2")
+        cluster.start_node("etcd-3")
+        wait_for_members(cluster, "etcd-2", "etcd-3")
     cluster.start_node("etcd-1")
     wait_for_members(cluster, "etcd-1")
 

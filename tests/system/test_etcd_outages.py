@@ -1,4 +1,4 @@
-"""Known ways in which etcd stays unusable or loses a change.
+"""Faults after which etcd could stay unusable or lose a change.
 
 Only pytest.fail counts as the expected failure, so an error in the setup fails the test.
 """
@@ -17,7 +17,7 @@ from harness import Cluster, ClusterOptions
 from harness.etcd import post_etcd_request, read_etcd_members, wait_for_etcd_member
 from harness.waiting import wait_until
 from test_etcd_exit import list_members_with_leader_last
-from test_etcd_membership import (replace_directory, restore_without_evidence,
+from test_etcd_membership import (hide_node_maps, replace_directory, restore_without_evidence,
                                   roll_back_second_member, wait_for_members)
 from volume_data import MIB
 
@@ -28,12 +28,15 @@ def mark_known_issue(reason, strict=True):
     return pytest.mark.xfail(reason=reason, strict=strict, raises=pytest.fail.Exception)
 
 
+def block_file_creation(path):
+    wait_until(lambda: subprocess.run(["mkdir", path]).returncode == 0, f"{path} to be unused")
+
+
 def can_create_volumes(cluster, *names):
     return cluster.run_command("volume", "create", *names, "--size", MIB,
                                expected_status=None).returncode == 0
 
 
-@mark_known_issue("each start gives a member a new ID, and the quorum refuses the copies' IDs")
 def test_two_members_return_with_copies_from_before_their_restarts(start_cluster,
                                                                    scratch_directory):
     cluster = start_cluster(etcd_members=3)
@@ -49,6 +52,34 @@ def test_two_members_return_with_copies_from_before_their_restarts(start_cluster
         cluster.run_command("start", "--dir", cluster.directory, name, expected_status=None)
     if not can_create_volumes(cluster, "disk"):
         pytest.fail("etcd has no quorum, although every member was started")
+
+
+def test_a_reverted_member_that_starts_first_detaches_no_current_data(start_cluster,
+                                                                      scratch_directory):
+    cluster = start_cluster(etcd_members=3)
+    data_directory = Path(cluster.get_node("etcd-1").data_dir)
+    with cluster.pause_node("etcd-1"):
+        shutil.copytree(data_directory, scratch_directory / "backup")
+    current_names = ("etcd-2", "etcd-3")
+    for name in current_names:
+        cluster.kill_nodes(name)
+        cluster.start_node(name)
+        wait_for_members(cluster, name)
+    cluster.create_volume("disk", MIB)
+    cluster.kill_nodes("etcd-1", *current_names)
+    restore_without_evidence(scratch_directory / "backup", data_directory)
+
+    def read_log(name):
+        return Path(cluster.get_node(name).log_path).read_text()
+
+    with hide_node_maps(cluster):
+        cluster.run_command("start", "--dir", cluster.directory, "etcd-1", expected_status=None)
+        wait_until(lambda: "starting from the stored data" in read_log("etcd-1"), "etcd-1's start")
+    for name in current_names:
+        cluster.run_command("start", "--dir", cluster.directory, name, expected_status=None)
+    wait_until(lambda: can_create_volumes(cluster, secrets.token_hex(4)), "a current quorum")
+    for name in current_names:
+        assert "its member ID has been replaced" not in read_log(name)
 
 
 @mark_known_issue("a member that has removed its old ID needs both other members to join")
@@ -70,7 +101,6 @@ def test_a_member_fails_while_another_joins(start_cluster):
         pytest.fail("etcd has no quorum, although two of three members were started")
 
 
-@mark_known_issue("a reverted snapshot of a block device is not recognized")
 def test_a_reverted_member_forms_no_quorum_with_a_lagging_one(start_cluster, scratch_directory):
     cluster = start_cluster(etcd_members=3)
     roll_back_second_member(cluster, scratch_directory, restore_without_evidence)
@@ -85,14 +115,19 @@ def test_a_reverted_member_forms_no_quorum_with_a_lagging_one(start_cluster, scr
     wait_until(is_waiting, "etcd-2 to wait for etcd-1")
 
 
-@mark_known_issue("nodes store the map up to 250 ms after they use it", strict=False)
-def test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes(cluster):
+@pytest.mark.parametrize("can_controllers_store", [True, False])
+def test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes(cluster,
+                                                                           can_controllers_store):
     names = cluster.get_node_names("controller") + cluster.get_node_names("pool")
     processes = [cluster.find_process(name) for name in names]
     cluster.create_volume("stored", MIB)
     for name in names:
         path = cluster.directory / name / "map"
         wait_until(lambda: path.exists() and b"stored" in path.read_bytes(), f"the map of {name}")
+    if not can_controllers_store:
+        for name in cluster.get_node_names("controller"):
+            for file_name in (".map.tmp", ".map-log.tmp"):
+                block_file_creation(cluster.directory / name / file_name)
     for volume_name in ("previous", "last"):
         cluster.create_volume(volume_name, MIB)
     for process in processes:
@@ -107,6 +142,19 @@ def test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes(clust
         pytest.fail("the last volume is lost")
 
 
+def test_a_node_that_cannot_store_the_map_joins_and_changes_it_through_its_peers(cluster):
+    cluster.kill_nodes("controller-1")
+    for file_name in (".map.tmp", ".map-log.tmp"):
+        (cluster.directory / "controller-1" / file_name).unlink(missing_ok=True)
+        block_file_creation(cluster.directory / "controller-1" / file_name)
+    cluster.start()
+    cluster.kill_nodes("controller-2", "controller-3")
+    cluster.create_volume("disk", MIB)
+    log = Path(cluster.get_node("controller-1").log_path).read_text()
+    assert "cannot store the map" in log
+    assert "no node is known to have stored it" not in log
+
+
 def create_volumes_without_large_packets(cluster):
     """The leader's large packets are lost, on the followers' connections and on its own."""
     members = read_etcd_members(cluster.directory)
@@ -118,8 +166,6 @@ def create_volumes_without_large_packets(cluster):
     return can_create_volumes(cluster, *(f"v{secrets.token_hex(24)}" for _ in range(256)))
 
 
-# An unrelated election may end the fault.
-@mark_known_issue("a leader whose heartbeats arrive stays the leader", strict=False)
 def test_a_leader_that_loses_its_large_packets_is_replaced(tmp_path):
     result = subprocess.run(
         ["unshare", "--map-root-user", "--net", sys.executable, __file__, tmp_path],

@@ -55,10 +55,11 @@ def test_single_faults_cause_no_error_and_no_violation(tmp_path, kinds):
             } == {kind: (1, 0) for kind in kinds}
 
 
-def test_overlapping_faults_cause_no_violation(tmp_path):
+def test_overlapping_faults_cause_no_error_and_no_violation(tmp_path):
     kinds = ["controller_crash", "controller_pause", "pool_crash", "etcd_member_crash"]
     report = run_campaign(tmp_path / "cluster", kinds, "--overlap")
     assert any(len(entry["faults"]) > 1 for entry in report["rounds"])
+    assert all(load["io_errors"] == 0 for load in report["loads"])
 
 
 def test_faults_during_slice_moves_cause_no_error_and_no_violation(tmp_path):

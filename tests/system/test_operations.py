@@ -277,9 +277,9 @@ def test_a_stop_with_one_pool_node_fails_and_keeps_both_cached_copies(start_clus
 
 
 def test_a_member_on_a_machine_that_shuts_down_does_not_count(start_cluster):
-    """All nodes of a local cluster have one address."""
+    """Two machines power off together, and both members still run."""
     cluster = start_cluster(etcd_members=3)
-    cluster.send_signal("controller-1", signal.SIGTERM)
-    cluster.wait_for_state("controller-1", "down")
+    prepare_exit(cluster, "etcd-2")
+    assert not cluster.get_status()["is_stopping"]
     prepare_exit(cluster, "etcd-1")
     assert cluster.get_status()["is_stopping"]

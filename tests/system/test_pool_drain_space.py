@@ -1,5 +1,7 @@
 """The space check of `pool drain`."""
 
+import time
+
 from harness import wait_until
 from volume_data import MIB, create_filled_volume
 
@@ -37,3 +39,24 @@ def test_drain_counts_dirty_data(start_cluster):
 
     wait_until(is_all_data_reported, "current metrics")
     assert_drain_refused(cluster)
+
+
+def test_drain_beside_a_paused_node_names_that_node(start_cluster):
+    cluster = start_cluster(failure_timeout="20s", **SMALL_POOL)
+    with cluster.pause_node("pool-2"):
+        result = cluster.run_command("pool", "drain", "--detach", "pool-1", expected_status=1)
+    assert "pool-2 is unresponsive" in result.stderr
+
+
+def test_concurrent_drains_are_checked_together(start_cluster):
+    cluster = start_cluster(pool_nodes=4, **SMALL_POOL)
+    create_filled_volume(cluster, "disk", get_capacity_mib(cluster) * 11 // 10 * MIB,
+                         "write-through")
+    with cluster.pause_node(cluster.get_node_names("etcd")[0]):
+        commands = [cluster.start_command("pool", "drain", "--detach", name)
+                    for name in ("pool-1", "pool-2")]
+        time.sleep(1)
+    statuses = [command.wait() for command in commands]
+    assert 1 in statuses
+    drain_reasons = [node["drain_reason"] for node in cluster.get_status()["pool_nodes"]]
+    assert drain_reasons.count("administrator") == statuses.count(0)

@@ -138,13 +138,15 @@ def test_scrub_repairs_a_corrupted_block(start_cluster):
     assert_contents_without_node(cluster, "pool-2", "disk", data)
 
 
-def test_the_only_intact_copy_of_a_block_is_not_removed(start_cluster):
+@pytest.mark.parametrize("is_scrubbed", [False, True])
+def test_the_only_intact_copy_of_a_block_is_not_removed(start_cluster, is_scrubbed):
     cluster = start_cluster(**SMALL_POOL)
     data = create_filled_volume(cluster, "disk", 4 * MIB, "write-through")
     corrupt_block(cluster, "pool-1", get_block(data, MIB))
     cluster.kill_nodes("pool-2")
     cluster.wait_for_state("pool-2", "down")
-    cluster.run_command("pool", "scrub", expected_status=1)
+    if is_scrubbed:
+        cluster.run_command("pool", "scrub", expected_status=1)
     result = cluster.run_command("pool", "remove", "pool-2", expected_status=1)
     assert "only intact copy of blocks that are damaged on 'pool-1'" in result.stderr
     cluster.start()

@@ -151,10 +151,25 @@ def test_unequal_disks_store_nine_tenths_of_the_reported_capacity(define_cluster
     cluster.create_volume("disk", "16G")
     disk = open_disk(cluster, "disk")
     # Partly written extents are more numerous, so the hash spreads them evenly in every run.
-    payload = os.urandom(MIB // 4)
+    # With 33 blocks each, they need all the index pages that usable_bytes subtracts.
+    payload = os.urandom(33 * BLOCK_SIZE)
     for extent in range(usable_bytes * 9 // 10 // len(payload)):
         disk.write(payload, extent * MIB)
     disk.handle.flush()
+
+
+def test_a_small_pool_stores_its_reported_capacity_with_the_most_index_pages(start_cluster):
+    cluster = start_cluster(controllers=2, **SMALL_POOL)
+    usable_bytes = cluster.get_status()["usable_bytes"]
+    cluster.create_volume("disk", "1G", "write-through")
+    disk = open_disk(cluster, "disk")
+    payload = os.urandom(33 * BLOCK_SIZE)
+    extent_count = usable_bytes // len(payload)
+    for extent in range(extent_count):
+        disk.write(payload, extent * MIB)
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        for extent in range(extent_count, extent_count * 21 // 20):
+            disk.write(payload, extent * MIB)
 
 
 def test_a_machine_keeps_its_replicas_when_one_disk_fails_or_drains(define_cluster):

@@ -80,7 +80,8 @@ def test_checker_catches_write_after_restriction(restriction, history):
 
 
 LOSS = Loss(["disk"], start_time=10, accept_time=12, online_time=13, end_time=30,
-            write_through_times=(5, 11), durable_volume_names=("disk",))
+            write_through_times=(5, 11), durable_volume_names=("disk",),
+            lost_ranges=(("disk", 0, 16),))
 OLD_WRITES = [make_write(1, (0, 16), 0, 1), make_write(2, (0, 16), 2, 3)]
 P7_VIOLATIONS = {
     "lost flushed write": [make_flush(3.5, 4), make_read(14, 15, (0, 8, 1))],
@@ -131,6 +132,20 @@ def test_checker_catches_partial_write_after_a_loss():
     check_history(remove_old_data(history, LOSS), [])
     with pytest.raises(Violation):
         check_history(remove_old_data([*history, make_read(21, 22, (8, 16, 3))], LOSS), [])
+
+
+@pytest.mark.parametrize("end_time", [5, math.inf], ids=["acknowledged", "unfinished"])
+@pytest.mark.parametrize("runs", [((16, 24, 3), (24, 32, ZEROS)), ((0, 16, 3), (16, 32, ZEROS)),
+                                  ((0, 32, 3), (32, 48, ZEROS))])
+def test_checker_catches_write_that_is_missing_outside_the_lost_ranges(end_time, runs):
+    loss = dataclasses.replace(LOSS, lost_ranges=(("disk", 32, 40), ("disk", 0, 16)))
+    history = [*OLD_WRITES, make_write(3, (0, 48), 4, end_time)]
+    valid_read = make_read(14, 15, (0, 8, 1), (8, 32, 3), (32, 40, ZEROS), (40, 48, 3))
+    check_history(remove_old_data([*history, valid_read], loss), [])
+    # One read is no snapshot, so the write could take effect during the first.
+    reads = [make_read(time, time + 1, *runs) for time in (14, 16)]
+    with pytest.raises(Violation):
+        check_history(remove_old_data(history + reads, loss), [])
 
 
 def test_checker_allows_errors_only_in_lost_ranges_until_the_acceptance():
@@ -190,7 +205,7 @@ def test_checker_separates_correct_from_lossy_disk(seed):
 def test_hosts_observe_no_violation(tmp_path, kinds):
     result = run_python("-m", "promise_check", f"--dir={tmp_path / 'cluster'}", "--controllers=3",
                         "--etcd-members=1", "--rate=100", "--queues=2", f"--rounds={len(kinds)}",
-                        "--failure-timeout=500ms", "--kinds", *kinds)
+                        "--kinds", *kinds)
     assert result.returncode == 0
     summary = json.loads(result.stdout)
     assert set(summary["faults"]) == set(kinds)

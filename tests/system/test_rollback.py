@@ -2,10 +2,12 @@
 
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+from harness import wait_until
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, assert_read_fails,
                          create_filled_volume, empty_caches, open_disk, run_tool)
 
@@ -116,3 +118,44 @@ def test_a_start_without_etcd_leaves_the_only_cache_trusted(cluster):
     start_nodes(cluster, [*etcd_names, *CONTROLLERS])
     cluster.wait_for_health()
     assert_contents(cluster, "disk", data)
+
+
+@pytest.mark.parametrize("is_power_cut", [True, False], ids=["power_cut", "sigterm"])
+def test_an_old_disk_does_not_serve_alone_after_a_stop(cluster, scratch_directory, is_power_cut):
+    data = create_volume_data(cluster, "write-through")
+    cluster.run_command("cluster", "stop")
+    disk = open_disk(cluster, "disk")
+    disk.write(bytes(BLOCK_SIZE), 0)
+    snapshot = StorageSnapshot(cluster, "pool-1", scratch_directory)
+    disk.write(data[:BLOCK_SIZE], 0)
+    cluster.kill_nodes("etcd-1")
+    if not is_power_cut:
+        cluster.terminate_nodes(*CONTROLLERS, *POOL_NODES)
+    cluster.kill_nodes(*cluster.get_node_names())
+    cluster.destroy_nodes(*CONTROLLERS)
+    snapshot.restore_files()
+    start_nodes(cluster, [name for name in cluster.get_node_names() if name != "pool-2"])
+    log_path = Path(cluster.get_node("pool-1").log_path)
+    with ThreadPoolExecutor() as executor:
+        check = executor.submit(assert_contents, cluster, "disk", data)
+        wait_until(lambda: check.done() or "older than its recorded" in log_path.read_text(),
+                   "a read, or the rollback's report")
+        cluster.start_node("pool-2")
+        check.result()
+
+
+@pytest.mark.parametrize("node_names, policy", [(POOL_NODES, "write-through"),
+                                                (CONTROLLERS, "write-back")])
+def test_an_unrecorded_rollback_of_both_copies_is_a_loss(cluster, scratch_directory, node_names,
+                                                         policy):
+    data = create_volume_data(cluster, policy)
+    disk = open_disk(cluster, "disk")
+    disk.write(data[:BLOCK_SIZE], 0)
+    cluster.kill_nodes("etcd-1")
+    snapshots = [StorageSnapshot(cluster, name, scratch_directory) for name in node_names]
+    disk.write(bytes(BLOCK_SIZE), 0)
+    cluster.kill_nodes(*cluster.get_node_names())
+    for snapshot in snapshots:
+        snapshot.restore_files()
+    start_nodes(cluster, cluster.get_node_names())
+    assert_read_fails(cluster, "disk")

@@ -23,7 +23,7 @@ def run_verified_loads(cluster, load_options, bench_arguments):
             load.check_running()
             load.interrupt()
         for load in loads:
-            result = load.collect_result(allows_errors=False)
+            result = load.collect_result()
             assert result["violations"] == []
             assert result["exit_status"] == result["io_errors"] == result["wrong_answers"] == 0
             assert result["operations"] > 0

@@ -39,7 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--kinds", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS), metavar="KIND",
         help="the kinds of fault")
     add("--no-partitions", action="store_true", help="omit the kinds that need root")
-    add("--overlap", action="store_true", help="inject up to 3 faults at once; allow I/O errors")
+    add("--overlap", action="store_true", help="inject up to 3 faults at once")
     add("--moves", action="store_true", help="move, split and merge slices all the time")
     add("--hold", type=float, nargs=2, default=[0.05, 3.0], metavar=("MIN", "MAX"),
         help="the seconds from a fault to its repair")

@@ -72,7 +72,7 @@ class Campaign:
             failures = self.inject_faults()
             for load in self.loads:
                 load.interrupt()
-            results = [load.collect_result(self.options.allows_overlap) for load in self.loads]
+            results = [load.collect_result() for load in self.loads]
         for load, result in zip(self.loads, results):
             failures += [f"{load.name}: {entry['message']}" for entry in result["violations"]]
             if result["exit_status"] != 0:

@@ -77,12 +77,11 @@ class Load:
         self.report = json.loads(self.report_path.read_text() or "{}")
         return exit_status
 
-    def collect_result(self, allows_errors: bool) -> dict[str, Any]:
+    def collect_result(self) -> dict[str, Any]:
         """Waits for the exit and checks the history."""
         exit_status = self.wait_for_report()
         output = self.cluster.run_command(
-            "bench", "--check-history", self.history_path, "--json",
-            *["--allow-errors"] * allows_errors, expected_status=None,
+            "bench", "--check-history", self.history_path, "--json", expected_status=None,
             timeout_seconds=10 * COMMAND_TIMEOUT_SECONDS)
         check = json.loads(output.stdout) if output.stdout else {
             "operations": 0, "violations": [{"kind": "invalid_history", "message": output.stderr}]}

@@ -24,12 +24,23 @@ void CheckState::limit_deadline(OperationIndex write, OperationIndex evidence) {
 
 void CheckState::confirm_effect(OperationIndex write, OperationIndex evidence) {
   const OperationIndex loss = durability_.find_next_loss(get_operation(write));
-  if (loss != kNoOperation && evidence != write &&
-      get_operation(evidence).response_time >= get_operation(loss).invocation_time) {
+  const EventTime time = get_operation(evidence).response_time;
+  if (loss != kNoOperation && evidence != write && time >= get_operation(loss).invocation_time) {
+    TimeBound& first_read = reads_after_loss_[write];
+    if (time < first_read.time) first_read = {time, evidence};
     return;
   }
   effect_flags_[write] = true;
   limit_deadline(write, evidence);
+}
+
+TimeBound CheckState::find_read_after_loss(OperationIndex write, uint64_t begin,
+                                           uint64_t end) const {
+  const auto entry = reads_after_loss_.find(write);
+  if (entry == reads_after_loss_.end()) return {};
+  const OperationIndex loss = durability_.find_next_loss(get_operation(write), begin, end);
+  if (loss != kNoOperation && get_operation(loss).invocation_time <= entry->second.time) return {};
+  return entry->second;
 }
 
 void CheckState::add_order(OperationIndex earlier, OperationIndex later, OperationIndex read,

@@ -45,10 +45,14 @@ class CheckState {
     return deadlines_[write];
   }
   [[nodiscard]] bool has_effect(OperationIndex write) const { return effect_flags_[write]; }
+  // Returns the first read that saw `write` after a loss in its range, if that proves its effect on
+  // the bytes [begin, end), because they had no loss until then. Otherwise the time is kNever.
+  [[nodiscard]] TimeBound find_read_after_loss(OperationIndex write, uint64_t begin,
+                                               uint64_t end) const;
   // Lowers the deadline of `write` to the response of `evidence`.
   void limit_deadline(OperationIndex write, OperationIndex evidence);
-  // As limit_deadline, where `evidence` also proves that `write` took effect. Ignores a read
-  // that follows a loss in the write's range, which may have kept only some of its blocks.
+  // As limit_deadline, where `evidence` also proves that `write` took effect. A read that
+  // follows a loss in the write's range counts only for find_read_after_loss.
   void confirm_effect(OperationIndex write, OperationIndex evidence);
 
   // Notes that `read` saw `later` on a sector that `earlier` had written, and reports a violation
@@ -68,6 +72,7 @@ class CheckState {
   size_t max_violation_count_;
   std::vector<TimeBound> deadlines_;
   std::vector<bool> effect_flags_;
+  tsl::robin_map<OperationIndex, TimeBound, IntegerHash> reads_after_loss_;  // By write.
   tsl::robin_map<uint64_t, OperationIndex, IntegerHash> reads_by_order_;
   std::vector<Violation> violations_;
 };

@@ -17,13 +17,13 @@ DurabilityIndex::DurabilityIndex(const History& history) : operations_(history.g
   }
 }
 
-OperationIndex DurabilityIndex::find_next_loss(const RecordedOperation& write) const {
+OperationIndex DurabilityIndex::find_next_loss(const RecordedOperation& write, uint64_t begin,
+                                               uint64_t end) const {
   const auto entry = losses_.find(write.volume_id);
   if (entry == losses_.end()) return kNoOperation;
   const auto next = std::ranges::find_if(entry->second, [&](OperationIndex index) {
     const RecordedOperation& loss = operations_[index];
-    return loss.response_time >= write.invocation_time &&
-           loss.has_overlap(write.offset, write.offset + write.length);
+    return loss.response_time >= write.invocation_time && loss.has_overlap(begin, end);
   });
   return next == entry->second.end() ? kNoOperation : *next;
 }

@@ -15,7 +15,12 @@ class DurabilityIndex {
   explicit DurabilityIndex(const History& history);
 
   // Returns the first loss in the range of `write` that did not precede it, or kNoOperation.
-  [[nodiscard]] OperationIndex find_next_loss(const RecordedOperation& write) const;
+  [[nodiscard]] OperationIndex find_next_loss(const RecordedOperation& write) const {
+    return find_next_loss(write, write.offset, write.offset + write.length);
+  }
+  // The same for only the bytes [begin, end).
+  [[nodiscard]] OperationIndex find_next_loss(const RecordedOperation& write, uint64_t begin,
+                                              uint64_t end) const;
   // Whether a successful flush of the volume was invoked after `time` and before `loss`.
   [[nodiscard]] bool has_flush(EventTime time, const RecordedOperation& loss) const;
   // Whether the write or trim had to be on disk at `loss`.

@@ -26,8 +26,8 @@ enum class OperationKind : uint8_t {
   kCloseSession = 4,  // Of `session_id`, by anyone. Has no range.
   kFlush = 5,  // Covers the volume's writes and trims that completed before it. Has no range.
   // The acceptance of a loss. Each sector of the range takes a value that it has held since its
-  // last durable write. Losses of one sector are not concurrent. An unfinished write that
-  // overlaps the range may remain partial.
+  // last durable write. Losses of one sector are not concurrent. A write that overlaps the
+  // range stays atomic outside it.
   kCacheLoss = 6,
   kPoolLoss = 7,  // The same with any earlier value, or zeros.
 };

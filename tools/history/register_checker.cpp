@@ -68,6 +68,17 @@ class SegmentChecker {
     record_write_order();
   }
 
+  // CheckState::get_deadline and has_effect for the current segment.
+  TimeBound get_deadline(OperationIndex write) const {
+    return std::ranges::min(
+        {state_.get_deadline(write), state_.find_read_after_loss(write, begin_, end_)}, {},
+        &TimeBound::time);
+  }
+  bool has_effect(OperationIndex write) const {
+    return state_.has_effect(write) ||
+           state_.find_read_after_loss(write, begin_, end_).time != kNever;
+  }
+
   // A read that is concurrent with a loss is in neither period, and such a write is in both.
   bool is_in_period(OperationIndex index) const {
     const RecordedOperation& operation = state_.get_operation(index);
@@ -77,7 +88,7 @@ class SegmentChecker {
              (next_loss_ == nullptr || operation.response_time < next_loss_->invocation_time);
     }
     return (previous_loss_ == nullptr ||
-            state_.get_deadline(index).time > previous_loss_->response_time) &&
+            get_deadline(index).time > previous_loss_->response_time) &&
            (next_loss_ == nullptr || operation.invocation_time <= next_loss_->response_time);
   }
 
@@ -127,7 +138,7 @@ class SegmentChecker {
 
   bool has_taken_effect(const Zone& zone) const {
     return zone.is_seen || zone.is_survivor ||
-           (zone.write != kNoOperation && state_.has_effect(zone.write));
+           (zone.write != kNoOperation && has_effect(zone.write));
   }
 
   std::set<OperationIndex> list_pool_loss_survivors(std::span<const Access> accesses) const {
@@ -160,8 +171,7 @@ class SegmentChecker {
   }
 
   Zone make_zone(OperationIndex write) const {
-    return {
-        write, state_.get_deadline(write), {state_.get_operation(write).invocation_time, write}};
+    return {write, get_deadline(write), {state_.get_operation(write).invocation_time, write}};
   }
 
   static void extend_zone(Zone& zone, const Access& read) {
@@ -234,7 +244,7 @@ class SegmentChecker {
     std::ranges::sort(trims_, {}, [](const Zone& trim) { return trim.last_start.time; });
     candidates_.assign(1, {&initial_zeros_, nullptr});
     for (Zone& trim : trims_) {
-      if (state_.has_effect(trim.write)) check_successor(trim);
+      if (has_effect(trim.write)) check_successor(trim);
       auto [first, second] = candidates_.back();
       if (second == nullptr || trim.deadline.time > second->deadline.time) second = &trim;
       if (second->deadline.time > first->deadline.time) std::swap(first, second);
@@ -271,7 +281,7 @@ class SegmentChecker {
     spanning_zones_.clear();
     for (const auto* zones : {&zones_, &trims_}) {
       for (const Zone& zone : *zones) {
-        if (!zone.is_survivor && state_.has_effect(zone.write) &&
+        if (!zone.is_survivor && has_effect(zone.write) &&
             state_.get_operation(zone.write).length > end_ - begin_) {
           spanning_zones_.emplace_back(state_.get_operation(zone.write).invocation_time, &zone);
         }

@@ -14,7 +14,7 @@ from harness import Cluster, ClusterOptions
 PROMISE_SECONDS = 30
 WINDOW_SECONDS = 5
 MAX_RATIO = 1.25
-# Keys of `symblock bench`. None has a block with more than a controller's share.
+# Keys of `symblock bench`. No placement balances the last two on 6 controllers.
 SKEWS = {
     "one-volume": "volumes = 12\nvolume_zipf_exponent = 3.0\nwrite_fraction = 0.5\n"
                   "hot_access_fraction = 0.9\nhot_data_fraction = 0.05",
@@ -22,6 +22,9 @@ SKEWS = {
                  'hot_spot_size = "64K"',
     "log-and-hot-spot": 'volumes = 40\nlog_fraction = 0.45\nlog_size = "256K"\n'
                         'log_write_size = "16K"\nhot_spot_fraction = 0.4\nmin_request_size = 512',
+    "small-appends": 'volumes = 40\nlog_fraction = 0.25\nlog_size = "32M"\nlog_write_size = 512',
+    "four-hot-blocks": 'volumes = 40\nhot_spot_fraction = 0.9\nhot_spot_size = "16K"',
+    "eight-hot-blocks": 'volumes = 40\nhot_spot_fraction = 0.9\nhot_spot_size = "32K"',
 }
 DEFAULT_CLUSTER = ClusterOptions(controllers=6, shards=2, cache_size="128M", slices=256)
 
@@ -55,7 +58,7 @@ def main() -> int:
     parser.add_argument("--dir", type=Path, required=True, help="a new directory for data and logs")
     parser.add_argument("--skew", choices=SKEWS, required=True)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--rate", type=int, default=6000, help="requests per second")
+    parser.add_argument("--rate", type=int, default=40000, help="requests per second")
     DEFAULT_CLUSTER.add_arguments(parser)
     arguments = parser.parse_args()
     if arguments.dir.exists():
@@ -71,7 +74,7 @@ def main() -> int:
         load.wait_for_traffic()
         windows = measure_phases(cluster)
         load.interrupt()
-        result = load.collect_result(allows_errors=False)
+        result = load.collect_result()
     ratios = {phase: round(max(counts.values()) / statistics.mean(counts.values()), 3)
               for phase, counts in windows.items()}
     print(json.dumps({"ratios": ratios, "windows": windows, "load": result}))

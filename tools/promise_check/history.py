@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from collections.abc import Iterator
 from typing import Literal
 
 SECTOR_SIZE = 512
@@ -98,6 +99,17 @@ class Loss:
     def has_lost_sector(self, volume_name: str, first_sector: int, end_sector: int) -> bool:
         return any(name == volume_name and first < end_sector and first_sector < end
                    for name, first, end in self.lost_ranges)
+
+    def subtract_lost_ranges(self, volume_name: str, run: Run) -> Iterator[Run]:
+        first_sector, end_sector, write_id = run
+        for first, end in sorted(
+                (first, end) for name, first, end in self.lost_ranges
+                if name == volume_name and first < end_sector and first_sector < end):
+            if first_sector < first:
+                yield first_sector, first, write_id
+            first_sector = max(first_sector, end)
+        if first_sector < end_sector:
+            yield first_sector, end_sector, write_id
 
     def allows_error(self, request: Request, history: list[Request]) -> bool:
         """A write that spans slices leaves all its blocks locked if its first block is lost."""

@@ -1,7 +1,7 @@
 """Checks the reads between the acceptance of a loss and the trim that follows it.
 
-They may return old data, which the history checker does not see. They must still return every write
-that the loss cannot have affected, and the old data of a sector must not change.
+In a lost range they may return old data, which the history checker does not see. They must still
+return every write that the loss cannot have affected, and the old data of a sector must not change.
 """
 
 import bisect
@@ -9,18 +9,44 @@ import collections
 import dataclasses
 import itertools
 import math
+from collections.abc import Iterator
 
-from promise_check.checker import Violation, VolumeChecker
-from promise_check.history import ZEROS, Loss, Request
+from promise_check.checker import Violation, VolumeChecker, get_deadline
+from promise_check.history import ZEROS, Loss, Request, Run
+
+
+def confirm_surviving_writes(history: list[Request], loss: Loss) -> Iterator[Request]:
+    """A write that a read saw in a lost range counts as acknowledged for its other sectors."""
+    read_times: dict[tuple[str, int], float] = {}
+    for read in sorted(filter(loss.allows_old_data, history), key=lambda read: read.end_time):
+        for _, _, write_id in read.runs:
+            read_times.setdefault((read.volume_name, write_id), read.end_time)
+    for request in history:
+        read_time = read_times.get((request.volume_name, request.request_id))
+        run = request.first_sector, request.end_sector, request.request_id
+        if (request.kind == "write" and request.result != 0 and read_time is not None
+                and any(loss.subtract_lost_ranges(request.volume_name, run))):
+            yield dataclasses.replace(request, result=0,
+                                      end_time=min(read_time, get_deadline(request, [])))
+        else:
+            yield request
 
 
 def remove_old_data(history: list[Request], loss: Loss) -> list[Request]:
-    """Returns the history in which those reads show only the writes that followed the loss."""
+    """Returns the history in which lost ranges show only the writes that followed the loss."""
     new_writes = {(request.volume_name, request.request_id) for request in history
                   if request.kind == "write" and loss.online_time < request.start_time}
-    return [dataclasses.replace(request, runs=tuple(
-        run for run in request.runs if (request.volume_name, run[2]) in new_writes))
-        if loss.allows_old_data(request) else request for request in history]
+
+    def filter_runs(read: Request) -> Iterator[Run]:
+        for run in read.runs:
+            if (read.volume_name, run[2]) in new_writes:
+                yield run
+            else:
+                yield from loss.subtract_lost_ranges(read.volume_name, run)
+
+    return [dataclasses.replace(request, runs=tuple(filter_runs(request)))
+            if loss.allows_old_data(request) else request
+            for request in confirm_surviving_writes(history, loss)]
 
 
 def check_accepted_loss(history: list[Request], loss: Loss) -> None:

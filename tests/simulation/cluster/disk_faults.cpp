@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.hpp"
 #include "block/storage_limits.hpp"
+#include "map/failure_domains.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 
 namespace symblock::simulation {
@@ -38,25 +39,45 @@ FaultInjector::Undo FaultInjector::stall_all_disks() {
   return stall_disks(nodes);
 }
 
-FaultInjector::Undo FaultInjector::fill_pool() {
-  constexpr uint64_t kMaxPoolSize = 6 * kMinPoolShardCapacity;  // Bounds the time per seed.
+// Stops early if the pool is full.
+Volume FaultInjector::write_filler_volume(uint64_t size) {
   ClusterOptions& options = cluster_.get_environment().options;
-  uint64_t pool_size = 0;
-  for (SimulatedNode& node : cluster_.get_nodes())
-    pool_size += node.get_disks().size() * options.disk_size;
-  if (pool_size > kMaxPoolSize) return nullptr;
-
-  const Volume filler = cluster_.create_volume("filler", pool_size, WritePolicy::kWriteBack);
+  Volume filler = cluster_.create_volume("filler", size, WritePolicy::kWriteBack);
   SimulatedHost& host = random_.draw_element(cluster_.get_hosts());
   cluster_.open_volume(host, filler);
   options.may_fill_pool = true;
   const uint64_t length = uint64_t{options.get_max_write_block_count()} * kBlockSize;
-  for (uint64_t offset = 0;; offset += length) {
+  for (uint64_t offset = 0; offset + length <= size; offset += length) {
     const RequestPointer write = make_request(RequestType::kWrite, filler, offset, length);
     host.submit(write);
     // A write waits if the caches are full of data that the pool has no space for.
     if (!cluster_.run_until([&] { return write->is_complete; }, 2s) || write->error != 0) break;
   }
+  return filler;
+}
+
+void FaultInjector::prefill_pool(double utilization) {
+  cluster_.wait_for_quiescence();
+  const MapPointer map = cluster_.get_map();
+  std::map<std::string_view, uint64_t> domain_capacities;
+  for (const auto& [id, node] : *map->nodes) {
+    domain_capacities[node.failure_domain] += node.shard_capacity * node.shard_count;
+  }
+  const auto capacity = static_cast<double>(compute_replicated_capacity(domain_capacities));
+  const auto size = static_cast<uint64_t>(utilization * capacity / kBlockSize) * kBlockSize;
+  spdlog::info("prefill {} of {} bytes", size, capacity);
+  write_filler_volume(size);
+}
+
+FaultInjector::Undo FaultInjector::fill_pool() {
+  constexpr uint64_t kMaxPoolSize = 6 * kMinPoolShardCapacity;  // Bounds the time per seed.
+  const ClusterOptions& options = cluster_.get_environment().options;
+  uint64_t pool_size = 0;
+  for (SimulatedNode& node : cluster_.get_nodes())
+    pool_size += node.get_disks().size() * options.disk_size;
+  if (pool_size > kMaxPoolSize) return nullptr;
+
+  const Volume filler = write_filler_volume(pool_size);
   record_probe("simulation.pool_filled");
   run_with_full_pool([&] {
     cluster_.get_checker().begin_volume_deletion(filler.id);

@@ -235,12 +235,23 @@ void FaultInjector::restore_lost_volumes() {
   }
 }
 
-SimulatedNode& FaultInjector::draw_node() { return random_.draw_element(cluster_.get_nodes()); }
-
-SimulatedNode& FaultInjector::draw_node(NodeRole role) {
+const FaultInjector::FaultKind& FaultInjector::draw_tolerated_kind() {
   for (;;) {
-    SimulatedNode& node = draw_node();
-    if (node.is_controller() == (role == NodeRole::kController)) return node;
+    const FaultKind& kind = random_.draw_element(get_fault_kinds());
+    if (kind.severity == Severity::kTolerated) return kind;
+  }
+}
+
+SimulatedNode& FaultInjector::draw_node(std::optional<NodeRole> role) {
+  SimulatedNode& node = draw_any_node(role);
+  faulty_hosts_.insert(node.get_host());
+  return node;
+}
+
+SimulatedNode& FaultInjector::draw_any_node(std::optional<NodeRole> role) {
+  for (;;) {
+    SimulatedNode& node = random_.draw_element(cluster_.get_nodes());
+    if (!role || node.is_controller() == (role == NodeRole::kController)) return node;
   }
 }
 

@@ -3,7 +3,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <set>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -19,6 +22,13 @@ class FaultInjector {
   void run_single_faults(int fault_count);
   // Injects faults that overlap each other and the recovery from them.
   void run_overlapping_faults(int fault_count);
+  // Injects one tolerated fault at a time. I/O must complete while it lasts, and no node of another
+  // machine may be evicted or drained.
+  void run_isolated_faults(int fault_count);
+  // Combines each shutdown and power-off of all nodes with one fault. No data may be lost.
+  void run_shutdowns(int shutdown_count);
+  // Writes a volume of `utilization` times the pool's capacity, which stays until the end.
+  void prefill_pool(double utilization);
   // Ends every fault, waits for full redundancy, and restores the volumes that lost data.
   void recover_cluster();
   // After a planned stop, cutting the power of every machine loses nothing.
@@ -54,10 +64,22 @@ class FaultInjector {
   void wait_for_trigger();
   void set_noise(bool is_enabled);
   void restore_lost_volumes();
-  SimulatedNode& draw_node();
-  SimulatedNode& draw_node(NodeRole role);
+  const FaultKind& draw_tolerated_kind();
+  // Draws a fault's victim, and adds its machine to faulty_hosts_.
+  SimulatedNode& draw_node(std::optional<NodeRole> role = {});
+  SimulatedNode& draw_any_node(std::optional<NodeRole> role);
   std::string draw_host();
   Process* draw_process();
+
+  // single_faults.cpp
+  void check_healthy_nodes(const ClusterMap& previous, const ClusterMap& map);
+  [[nodiscard]] bool has_two_healthy_pool_domains() const;
+  void require_progress();
+
+  // shutdown_faults.cpp
+  void shut_down_and_cut_power(double signal_probability);
+  void shut_down_degraded_cluster();
+  void restart_without_one_machine();
 
   // process_faults.cpp
   Undo crash_controller();
@@ -79,7 +101,7 @@ class FaultInjector {
   Undo crash_node(SimulatedNode& node, bool erases_storage);
   static Undo pause_reactors(const std::vector<std::shared_ptr<SimulatedReactor>>& reactors);
   Undo change_disk_options(const DiskOptions& options);
-  void restart_nodes_gradually();
+  void restart_nodes_gradually(std::string_view absent_host = {});
 
   // cache_losses.cpp
   Undo lose_slice_caches();
@@ -101,6 +123,7 @@ class FaultInjector {
   Undo fill_pool();
   Undo fill_file_system();
   Undo stall_disks(const std::vector<SimulatedNode*>& nodes);
+  Volume write_filler_volume(uint64_t size);
   void run_with_full_pool(const Undo& free_space);
 
   // network_faults.cpp
@@ -152,6 +175,8 @@ class FaultInjector {
   Random& random_;
   std::vector<const FaultKind*> weighted_kinds_;
   std::vector<ActiveFault> active_faults_;
+  std::set<std::string> faulty_hosts_;
+  std::string isolated_host_;  // The faulty machine, if all its links are or were broken.
   NetworkOptions noisy_network_;
   DatabaseOptions noisy_database_;
   const double resize_probability_ = random_.draw_value({0.0, 0.5, 0.5, 0.9});

@@ -236,30 +236,13 @@ FaultInjector::Undo FaultInjector::roll_back_database() {
 
 FaultInjector::Undo FaultInjector::corrupt_disk() {
   SimulatedNode& node = draw_node(NodeRole::kPool);
-  std::set<BlockAddress> corrupt_blocks;
-  for (int count = random_.draw_logarithmic(1, 30); count > 0; --count) {
-    for (const BlockAddress& address : node.corrupt_random_block()) corrupt_blocks.insert(address);
-  }
+  for (int count = random_.draw_logarithmic(1, 30); count > 0; --count) node.corrupt_random_block();
   workload_.submit_burst();
   cluster_.run_for(random_.draw_duration(1ms, 2 * kFailureTimeout));
   // The only intact copy of a block may then be on a node that is down.
-  std::vector<BlockAddress> interrupted_blocks;
-  bool has_pool_crashed = false;
   for (int count = random_.draw_between(0, 3); count > 0; --count) {
     SimulatedNode& other = draw_node();
-    if (&other != &node) {
-      if (other.is_controller()) {
-        std::ranges::copy(cluster_.get_checker().list_blocks_in_flight(),
-                          std::back_inserter(interrupted_blocks));
-      }
-      has_pool_crashed |= !other.is_controller();
-      other.kill();
-    }
-    // An interrupted write may have replaced the only intact copy, and is undone after that crash.
-    for (const BlockAddress& address : interrupted_blocks) {
-      if (has_pool_crashed && corrupt_blocks.contains(address))
-        cluster_.get_checker().allow_block_damage(address);
-    }
+    if (&other != &node) other.kill();
     workload_.submit_burst();
     cluster_.run_for(random_.draw_duration(1ms, 4 * kFailureTimeout));
   }

@@ -68,10 +68,10 @@ FaultInjector::Undo FaultInjector::cut_site_power() {
   return [this] { restart_nodes_gradually(); };
 }
 
-void FaultInjector::restart_nodes_gradually() {
+void FaultInjector::restart_nodes_gradually(std::string_view absent_host) {
   const Duration max_delay = random_.draw_value<Duration>({1ms, kMaxRestartDelay});
   for (SimulatedNode& node : cluster_.get_nodes()) {
-    if (node.is_running()) continue;
+    if (node.is_running() || node.get_host() == absent_host) continue;
     cluster_.get_world().schedule(random_.draw_duration(max_delay / 16, max_delay),
                                   [&node] { node.start(); });
   }

@@ -184,9 +184,19 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
             map.version, index);
       }
     }
+    const size_t min_destroyed_count = sole_replica_bases_.contains(index) ? 1 : 2;
+    const BaseSlice& previous =
+        map.version > 1 ? *maps_[map.version - 2]->base_slices[index] : base;
+    if (count_pool_replicas(previous, ReplicaState::kInSync) == 0) {
+      merged_holders_[index] = {holders, min_destroyed_count};
+    }
     if (base.pool_loss_version == map.version && !damaged_bases_.contains(index)) {
       record_probe("simulation.pool_loss");
-      if (count_destroyed(holders) < (sole_replica_bases_.contains(index) ? 1 : 2)) {
+      // A controller that returns may prove that the merged disks were old.
+      const auto& [merged_holders, min_merged_count] = merged_holders_[index];
+      const bool is_merge_lost = base.merge_destroyed_count > previous.merge_destroyed_count &&
+                                 count_destroyed(merged_holders) >= min_merged_count;
+      if (count_destroyed(holders) < min_destroyed_count && !is_merge_lost) {
         environment_.report_failure(
             "false loss: version {} declares base slice {} lost, with {} replicas destroyed",
             map.version, index, count_destroyed(holders));
@@ -430,17 +440,6 @@ std::set<uint64_t> PromiseChecker::list_written_blocks(VolumeId volume_id) const
     if (operation.kind != OperationKind::kWrite || operation.volume_id != volume_id) continue;
     for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
       blocks.insert(block);
-    }
-  }
-  return blocks;
-}
-
-std::vector<BlockAddress> PromiseChecker::list_blocks_in_flight() const {
-  std::vector<BlockAddress> blocks;
-  for (const RecordedOperation& operation : history_.get_operations()) {
-    if (!operation.is_modification() || operation.response_time != history::kNever) continue;
-    for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
-      blocks.push_back({operation.volume_id, block});
     }
   }
   return blocks;

@@ -73,8 +73,6 @@ class PromiseChecker {
   void check_history();
   [[nodiscard]] const history::History& get_history() const { return history_; }
   [[nodiscard]] std::set<uint64_t> list_written_blocks(VolumeId volume_id) const;
-  // Returns the blocks of the writes and trims that have no response.
-  [[nodiscard]] std::vector<BlockAddress> list_blocks_in_flight() const;
   // Counts the flushes and FUA requests that have promised durability.
   [[nodiscard]] uint64_t get_durable_response_count() const { return durable_response_count_; }
 
@@ -108,6 +106,8 @@ class PromiseChecker {
   std::map<RoutingKey, Incarnations> cache_holders_;
   // By base slice: the replicas that it has had since it last had two in sync.
   std::vector<Incarnations> pool_holders_;
+  // By base index: the holders at the last merge, and how many destroyed ones justified a loss.
+  std::map<size_t, std::pair<Incarnations, size_t>> merged_holders_;
   // The base slices in which a home has since loaded its state from a single replica.
   std::set<size_t> sole_replica_bases_;
   std::set<size_t> damaged_bases_;

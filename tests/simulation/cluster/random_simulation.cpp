@@ -78,6 +78,11 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   if (seed % 4 < 2) options.client.min_listed_length = 1;
   options.has_unequal_disks = seed % 7 < 2;
   options.datagrams = draw_datagram_options(random);
+  if (seed >= kFirstIsolatedFaultSeed) {
+    // Thresholds that follow the noise drain healthy nodes on purpose.
+    options.control.slow_drain = make_control_options().slow_drain;
+  }
+  if (seed >= kFirstPrefilledPoolSeed) options.disk_size = 2 * kMinPoolShardCapacity;
   return options;
 }
 
@@ -120,6 +125,13 @@ void run_simulation(SimulatedCluster& cluster, bool has_faults) {
   if (are_faults_single || random.draw_chance(0.9)) cluster.wait_for_redundancy();
   if (!has_faults) {
     cluster.run_for(1s);
+  } else if (options.seed >= kFirstPrefilledPoolSeed) {
+    faults.prefill_pool(random.draw_between(60, 85) / 100.0);
+    faults.run_isolated_faults(random.draw_between(2, 5));
+  } else if (options.seed >= kFirstShutdownSeed) {
+    faults.run_shutdowns(random.draw_between(1, 3));
+  } else if (options.seed >= kFirstIsolatedFaultSeed) {
+    faults.run_isolated_faults(random.draw_between(3, 8));
   } else if (are_faults_single) {
     faults.run_single_faults(random.draw_between(3, 10));
   } else {

@@ -9,6 +9,11 @@
 
 namespace symblock::simulation {
 
+// A seed's range selects its kind of fault schedule, so a new kind changes no existing seed.
+inline constexpr uint64_t kFirstIsolatedFaultSeed = 1'000'000'000;
+inline constexpr uint64_t kFirstShutdownSeed = 2'000'000'000;
+inline constexpr uint64_t kFirstPrefilledPoolSeed = 3'000'000'000;
+
 struct SeedOptions {
   uint64_t seed = 1;
   TraceLevel trace_level = TraceLevel::kOff;

@@ -66,6 +66,7 @@ void SimulatedCluster::handle_commit(MapHead head, ByteSpan delta) {
   if (spdlog::should_log(spdlog::level::info)) {
     spdlog::info(describe_map_change(previous.get(), *map));
   }
+  if (map_observer_ && previous != nullptr) map_observer_(*previous, *map);
   std::vector<const Node*> removed_nodes;
   for (const SimulatedNode& node : nodes_) {
     const Node* entry = previous == nullptr ? nullptr : previous->find_node(node.get_name());

@@ -36,6 +36,10 @@ class SimulatedCluster {
   // The newest version that the database has ever committed.
   [[nodiscard]] MapPointer get_map() const { return checker_.get_map(); }
 
+  // Calls `observer` with the previous and the new map at each later commit.
+  using MapObserver = std::function<void(const ClusterMap&, const ClusterMap&)>;
+  void set_map_observer(MapObserver observer) { map_observer_ = std::move(observer); }
+
   // Starts the nodes and hosts that are not running.
   void start_all();
   // Cuts the power of every node on the machine `host`.
@@ -87,6 +91,7 @@ class SimulatedCluster {
   LogCapture log_capture_;
   std::optional<FrameTap> frame_tap_;
   MapStore committed_maps_;
+  MapObserver map_observer_;
   PromiseChecker checker_;
   std::deque<SimulatedNode> nodes_;
   std::deque<SimulatedHost> hosts_;

@@ -79,7 +79,14 @@ class SimulatedNode::Instance final : public ControlPort {
     if (control_loop_ == nullptr || std::exchange(is_shutting_down_, true)) return;
     control_loop_->shut_down([this] {
       environment_.world.schedule(1us, [&node = node_, reactor = process.get_reactors().front()] {
-        if (!reactor->is_stopped()) node.kill();
+        if (reactor->is_stopped()) return;
+        if (!node.is_controller()) {
+          node.final_record_ = {.incarnation = node.get_incarnation(), .is_exact = true};
+          for (const ShardMetrics& shard : node.get_metrics()) {
+            node.final_record_.numbers.push_back(shard.get_sequence_number());
+          }
+        }
+        node.kill();
       });
     });
   }
@@ -144,7 +151,8 @@ class SimulatedNode::Instance final : public ControlPort {
     if (!disk_id) return handle_open_failure(disk_id.error());
     check_result(pool_shards_[index]->listen(node_.description_.get_endpoint(index)));
     storage_id_ ^= *disk_id;
-    if (++open_disk_count_ == pool_shards_.size()) start_control_loop({.id = storage_id_});
+    if (++open_disk_count_ == pool_shards_.size())
+      start_control_loop({.id = storage_id_, .final_record = node_.final_record_});
   }
 
   // The service manager restarts a node after disk errors, and the operator replaces a corrupt
@@ -291,7 +299,8 @@ void SimulatedNode::abandon_storage(uint64_t removed_incarnation) {
 
 SimulatedNode::StorageSnapshot SimulatedNode::take_storage_snapshot() const {
   const ByteSpan cache = get_cache();
-  StorageSnapshot snapshot{{cache.begin(), cache.end()}, cache_change_time_, disks_, saved_map_};
+  StorageSnapshot snapshot{
+      {cache.begin(), cache.end()}, cache_change_time_, disks_, saved_map_, final_record_};
   const MapPointer map = is_running() ? get_map() : nullptr;
   if (map == nullptr || !is_admitted(*map)) return snapshot;
   if (is_controller()) {
@@ -325,24 +334,18 @@ void SimulatedNode::roll_back_storage(const StorageSnapshot& snapshot) {
   for (size_t index = 0; index < file_count; ++index) roll_back_file(snapshot, index);
   touch_cache();
   saved_map_ = snapshot.saved_map;
+  final_record_ = snapshot.final_record;
 }
 
-std::vector<BlockAddress> SimulatedNode::corrupt_random_block() {
+void SimulatedNode::corrupt_random_block() {
   Random& random = environment_.world.get_random();
   Disk& disk = random.draw_element(disks_);
   const std::vector<uint64_t> offsets = disk.list_allocated_offsets();
-  if (offsets.empty()) return {};
+  if (offsets.empty()) return;
   const uint64_t offset = random.draw_element(offsets);
   spdlog::info("corrupt offset {} of {}/{}", offset, get_name(), &disk - disks_.data());
-  std::vector<BlockAddress> addresses;
-  for (const uint64_t position : {offset, offset + kBlockSize - 1}) {
-    if (position < pool::kLogOffset) continue;
-    addresses.push_back(
-        read_slot_address(disk, position - (position - pool::kLogOffset) % pool::kSlotSize));
-  }
   disk.corrupt_block(offset);
   has_corrupt_blocks_ = true;
-  return addresses;
 }
 
 void SimulatedNode::corrupt_stored_block(const BlockAddress& address) {

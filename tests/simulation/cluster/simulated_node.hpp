@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "map/rollback.hpp"
 #include "shard/control_port.hpp"
 #include "simulation/cluster/environment.hpp"
 #include "simulation/engine/disk.hpp"
@@ -20,6 +21,7 @@ class SimulatedNode {
     uint64_t cache_change_time = 0;
     std::vector<Disk> disks;
     ByteVector saved_map;
+    SequenceRecord final_record;
     // Upper bounds of its sequence numbers. Empty unless the node was admitted.
     std::vector<SequenceNumber> max_sequence_numbers;
   };
@@ -50,8 +52,7 @@ class SimulatedNode {
 
   [[nodiscard]] StorageSnapshot take_storage_snapshot() const;
   // Flips a bit in one stored block of a pool node.
-  // Returns the addresses in the headers of the log slots that the disk block overlaps.
-  std::vector<BlockAddress> corrupt_random_block();
+  void corrupt_random_block();
   // Flips a bit in each version of the block at `address` that a pool node stores.
   void corrupt_stored_block(const BlockAddress& address);
   // Whether the storage has been erased or rolled back since `incarnation` of this node used it.
@@ -93,6 +94,7 @@ class SimulatedNode {
   uint64_t last_change_time_ = 0;
   std::vector<Disk> disks_;
   ByteVector saved_map_;
+  SequenceRecord final_record_;
   bool has_corrupt_blocks_ = false;
   std::vector<uint64_t> storage_incarnations_;  // Those that have used the current storage.
   std::unique_ptr<Instance> instance_;

@@ -7,8 +7,9 @@
 namespace symblock::simulation {
 
 void FaultInjector::change_slice(const std::set<RoutingKey>& keys) {
-  SimulatedNode& proposer = draw_node(NodeRole::kController);
-  const Node* target = cluster_.get_map()->find_node(draw_node(NodeRole::kController).get_name());
+  SimulatedNode& proposer = draw_any_node(NodeRole::kController);
+  const Node* target =
+      cluster_.get_map()->find_node(draw_any_node(NodeRole::kController).get_name());
   if (!proposer.is_running() || target == nullptr) return;
   ControlPort& port = proposer.get_control_port();
   const RoutingKey key = *keys.begin();
@@ -55,6 +56,7 @@ FaultInjector::Undo FaultInjector::interrupt_slice_change() {
   if (!victim) return nullptr;
   SimulatedNode& node = cluster_.get_node(victim->shard);
   if (!node.is_running()) return nullptr;
+  faulty_hosts_.insert(node.get_host());
   if (random_.draw_chance(0.3)) return pause_reactors(node.get_process().get_reactors());
   if (random_.draw_chance(0.3)) return reset_host_connections(node.get_host());
   return crash_node(node, random_.draw_chance(0.5));

@@ -68,7 +68,8 @@ class Disk::SimulatedFile final : public File {
   void deallocate(uint64_t offset, uint64_t size, Callback callback) override {
     check_range(offset, size);
     schedule_completion(kDiskDeallocate, [this, offset, size, callback = std::move(callback)] {
-      const double erase_probability = random_.draw_value({0.0, 0.5, 1.0});
+      const double erase_probability =
+          disk_.options_.is_deallocation_reliable ? 1 : random_.draw_value({0.0, 0.5, 1.0});
       auto entry = disk_.visible_blocks_.lower_bound(offset);
       while (entry != disk_.visible_blocks_.end() && entry->first < offset + size) {
         const uint64_t block_offset = (entry++)->first;

@@ -26,6 +26,7 @@ struct DiskOptions {
   Duration max_delay = std::chrono::microseconds(500);
   double read_error_probability = 0;
   uint64_t unreadable_offset = UINT64_MAX;  // Each read that includes this offset fails.
+  bool is_deallocation_reliable = false;    // Otherwise it erases a random subset of its blocks.
   // A failed write changes a random subset of its blocks.
   double write_error_probability = 0;
   // A failed sync loses a random subset of the blocks that it covers, which no later sync saves.

@@ -1,10 +1,10 @@
 // Requests from before an accepted loss must not affect the hosts that attach after it.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <set>
 
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 #include "wire/io_messages.hpp"
 
@@ -104,7 +104,7 @@ TEST(AcceptedLoss, DelayedPartOfAnOlderWriteDoesNotReplaceANewerWrite) {
 
 // Interrupts a write of kBlock, the next extent and one more block, before that block's part.
 // Compares the last two parts once the loss of the anchor, or of an unrelated block, is accepted.
-void interrupt_write_by_loss(Scenario& scenario, bool is_anchor_lost) {
+void interrupt_write_by_loss(Scenario& scenario, bool is_anchor_lost, PartOperation operation) {
   constexpr uint64_t kLastBlock = kNextBlock + kBlocksPerExtent;
   uint64_t lost_block = 0;
   for (;; scenario.use_new_volume(WritePolicy::kWriteBack)) {
@@ -116,10 +116,7 @@ void interrupt_write_by_loss(Scenario& scenario, bool is_anchor_lost) {
       break;
   }
   scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
-  FrameTrap& trap = scenario.add_trap([](const Frame& frame) {
-    return frame.header.type == MessageType::kPartRequest &&
-           load_value<IoRequest>(frame.body.data()).offset == kLastBlock * kBlockSize;
-  });
+  FrameTrap& trap = scenario.add_trap(match_part_at(operation, kLastBlock));
   scenario.submit(0, kWrite, kBlock, kLastBlock - kBlock + 1);
   scenario.wait_until("a part is trapped", [&] { return !trap.held_streams.empty(); });
   lose_block_and_accept(scenario, lost_block);
@@ -133,6 +130,8 @@ void interrupt_write_by_loss(Scenario& scenario, bool is_anchor_lost) {
   };
   if (is_written(kNextBlock) != is_written(kLastBlock))
     throw SimulationFailure("a write is partial");
+  Scenario::require(operation == PartOperation::kStage || is_written(kLastBlock),
+                    "that a staged write completes");
   scenario.finish_scenario();
 }
 
@@ -145,29 +144,33 @@ ClusterOptions make_large_cluster_options() {
 }
 
 TEST(AcceptedLoss, UnfinishedWriteCompletesIfItsAnchorSurvives) {
-  const auto script = [](Scenario& scenario) {
-    interrupt_write_by_loss(scenario, /*is_anchor_lost=*/false);
-  };
-  run_scenario({}, script, make_large_cluster_options());
+  for (const auto operation : {PartOperation::kStage, PartOperation::kLockAndApply}) {
+    const auto script = [operation](Scenario& scenario) {
+      interrupt_write_by_loss(scenario, /*is_anchor_lost=*/false, operation);
+    };
+    run_scenario({}, script, make_large_cluster_options());
+  }
 }
 
-// Expected to fail: only the anchor's caches have the payload.
 TEST(AcceptedLoss, UnfinishedWriteIsAtomicOutsideTheLostRangeOfItsAnchor) {
-  const auto script = [](Scenario& scenario) {
-    interrupt_write_by_loss(scenario, /*is_anchor_lost=*/true);
-  };
-  const std::string failure = run_script(script, make_large_cluster_options(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "a write is partial");
+  for (const auto operation :
+       {PartOperation::kStage, PartOperation::kLockAndApply, PartOperation::kUnlock}) {
+    const auto script = [operation](Scenario& scenario) {
+      interrupt_write_by_loss(scenario, /*is_anchor_lost=*/true, operation);
+    };
+    run_scenario(operation == PartOperation::kLockAndApply ? "stage_parts" : "", script,
+                 make_large_cluster_options());
+  }
 }
 
-TEST(AcceptedLoss, PartThatWasWrittenIntoALostRangeSurvivesASecondLoss) {
+TEST(AcceptedLoss, RangeWithALostPartIsUnchangedByASecondLoss) {
   ClusterOptions options = make_scenario_options();
   options.controller_count = 8;
   options.control.base_slice_count = 32;
   const auto script = [](Scenario& scenario) {
     find_unrelated_block(scenario);
     scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
-    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPartRequest));
+    FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kLockAndApply));
     const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
     scenario.wait_until("a part is trapped", [&] { return !trap.held_streams.empty(); });
     lose_block(scenario, kNextBlock);
@@ -175,13 +178,14 @@ TEST(AcceptedLoss, PartThatWasWrittenIntoALostRangeSurvivesASecondLoss) {
                         [&] { return scenario.get_slice(kNextBlock).mirror.has_value(); });
     scenario.run_for(kShortDelay);
     scenario.release_trap(trap);
-    scenario.wait_for(write);
+    scenario.wait_for(write, EIO);
     scenario.accept_loss(scenario.volume);
     scenario.read(1, kNextBlock);
     lose_block_and_accept(scenario, kNextBlock);
     scenario.finish_scenario();
   };
-  run_scenario("store_parts_in_lost_ranges", script, options);
+  run_with_both_write_kinds({},
+                            [&](std::string_view rule) { run_scenario(rule, script, options); });
 }
 
 }  // namespace

@@ -142,6 +142,31 @@ TEST(DamagedBlock, ReadUsesTheOtherReplicaAfterAFailure) {
 }
 
 // The mirror's overwrite reaches one replica, and the former home recovers its damaged version.
+TEST(DamagedBlock, RepeatedFuaWriteFailsOnlyForItsOwnBlocks) {
+  for (const uint64_t damaged_block : {kBlock - 1, kBlock}) {
+    run_scenario("", [damaged_block](Scenario& scenario) {
+      const BlockAddress address{scenario.volume.id, damaged_block};
+      scenario.get_checker().allow_block_damage(address);
+      const auto damage_block = [&] {
+        scenario.write(1, damaged_block);
+        scenario.run_for(kShortDelay);
+        corrupt_cached_block(scenario.get_home(), address);
+        corrupt_cached_block(scenario.get_mirror(), address);
+        scenario.wait_for(scenario.submit(1, kRead, damaged_block), EIO);
+      };
+      // The write is applied, but its host has no reply when the slice moves.
+      FrameTrap& trap = scenario.add_trap(
+          match_frames(MessageType::kIoReply, scenario.get_home().get_host(), "host-1"));
+      const RequestPointer write = scenario.submit_fua_write(0);
+      scenario.wait_for_trap(trap);
+      damage_block();
+      scenario.swap_slice();
+      expect_result(scenario, write, damaged_block == kBlock ? EIO : 0);
+      expect_result(scenario, scenario.submit_flush(1), EIO);
+    });
+  }
+}
+
 TEST(DamagedBlock, FlushReportsDamageThatOnlyAnInterruptedWriteHasReplaced) {
   run_scenario("require_replicated_replacement", [](Scenario& scenario) {
     const BlockAddress address{scenario.volume.id, kBlock};

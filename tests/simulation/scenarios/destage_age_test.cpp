@@ -45,6 +45,25 @@ TEST(DestageAge, HoldsThroughMoves) {
       [](Scenario& scenario) { scenario.move_slice(scenario.get_spare_node()); });
 }
 
+TEST(DestageAge, IncludesTheTimeOfThePass) {
+  ClusterOptions options = make_scenario_options();
+  options.controller.max_dirty_age = kMaxDirtyAge;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    const uint64_t initial_byte_count = count_destaged_bytes(scenario);
+    scenario.wait_until("a pass",
+                        [&] { return count_destaged_bytes(scenario) > initial_byte_count; });
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (!node.is_controller()) node.get_disks().front().get_options() = {30ms, 30ms};
+    }
+    const uint64_t previous_byte_count = count_destaged_bytes(scenario);
+    scenario.write(0);
+    scenario.run_for(kMaxDirtyAge);
+    Scenario::require(count_destaged_bytes(scenario) > previous_byte_count, "a destaged block");
+  };
+  run_scenario({}, script, options);
+}
+
 TEST(DestagePressure, FollowsTheWrites) {
   constexpr uint64_t kSlotCount = 4096;
   constexpr uint64_t kStepBlockCount = 8;

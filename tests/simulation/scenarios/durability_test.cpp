@@ -3,6 +3,7 @@
 
 #include <cerrno>
 
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -250,13 +251,17 @@ TEST(Durability, WriteThatSpansSlicesPassesTheLockOfALostIntent) {
     scenario.destroy_node(lost_mirror);
     lose_last_copy(scenario, lost_home);
     scenario.wait_for_requests();
-    Scenario::require(write->error == 0, "that the second write succeeds");
+    Scenario::require(write->error == EIO, "that the second write reports its lost block");
     scenario.read(2, kBlock - 1);
-    scenario.wait_for(scenario.submit(2, kRead, kNextBlock), EIO);
+    // The home of a staged part finishes its write without the anchor.
+    scenario.wait_for(scenario.submit(2, kRead, kNextBlock),
+                      is_rule_enabled("stage_parts") ? 0 : EIO);
     scenario.restore_volume(scenario.volume);
     scenario.finish_scenario();
   };
-  run_scenario("pass_lost_locks", script, options, RuleKind::kLiveness);
+  run_with_both_write_kinds("pass_lost_locks", [&](std::string_view rule) {
+    run_scenario(rule, script, options, RuleKind::kLiveness);
+  });
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "controller/peer_messages.hpp"
 #include "map/pool_placement.hpp"
 #include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 #include "wire/pool_messages.hpp"
 
@@ -31,10 +32,7 @@ FrameTrap& trap_forwarded_write(Scenario& scenario, RequestPointer& write) {
 
 std::function<bool(const Frame&)> match_parts(PartOperation operation,
                                               const SimulatedNode& destination) {
-  return [operation, host = destination.get_host()](const Frame& frame) {
-    return match_frames(MessageType::kPartRequest, {}, host)(frame) &&
-           load_value<PartHeader>(frame.body.data() + sizeof(IoRequest)).operation == operation;
-  };
+  return match_part_frames(operation, {}, destination.get_host());
 }
 
 TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
@@ -51,6 +49,9 @@ TEST(ExactlyOnce, WriteThatAForwarderDeliversLateIsNotAppliedAgain) {
 
 TEST(ExactlyOnce, WriteThatFailedForLackOfSpaceIsNotAppliedLater) {
   const auto script = [](Scenario& scenario) {
+    // Otherwise that node would replace the full one.
+    scenario.run_admin_request({.operation = AdminOperation::kDrainNode,
+                                .name = scenario.get_spare_node(NodeRole::kPool).get_name()});
     scenario.write(1);
     DiskOptions& disk = scenario.get_replica(0).get_disks().front().get_options();
     disk = {.write_error_probability = 1, .error_code = ENOSPC};
@@ -285,22 +286,24 @@ TEST(SpanningWrite, NoPartIsVisibleUntilAllAreWritten) {
 }
 
 TEST(SpanningWrite, CompletesBeforeTheCloseOfItsSessionReturns) {
-  run_on_both_transports("control.close_barrier", [](Scenario& scenario) {
-    FrameTrap& trap =
-        scenario.add_trap(match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
-    scenario.submit(0, kWrite, kBlock, 2);
-    scenario.wait_for_trap(trap);
-    scenario.restart_host(0);
-    scenario.run_for(3 * kShortDelay);
-    const bool was_closed_early = scenario.get_host(0).is_ready();
-    if (was_closed_early) scenario.write(0, kNextBlock);
-    scenario.release_trap(trap);
-    scenario.wait_for_hosts();
-    scenario.read(1, kBlock);
-    scenario.read(1, kNextBlock);
-    scenario.write(0, kNextBlock);
-    scenario.finish_scenario();
-    Scenario::require(!was_closed_early, "that the close waits for the intent");
+  run_with_both_write_kinds("control.close_barrier", [&](std::string_view rule) {
+    run_on_both_transports(rule, [](Scenario& scenario) {
+      FrameTrap& trap = scenario.add_trap(
+          match_parts(PartOperation::kLockAndApply, scenario.get_home(kNextBlock)));
+      scenario.submit(0, kWrite, kBlock, 2);
+      scenario.wait_for_trap(trap);
+      scenario.restart_host(0);
+      scenario.run_for(3 * kShortDelay);
+      const bool was_closed_early = scenario.get_host(0).is_ready();
+      if (was_closed_early) scenario.write(0, kNextBlock);
+      scenario.release_trap(trap);
+      scenario.wait_for_hosts();
+      scenario.read(1, kBlock);
+      scenario.read(1, kNextBlock);
+      scenario.write(0, kNextBlock);
+      scenario.finish_scenario();
+      Scenario::require(!was_closed_early, "that the close waits for the intent");
+    });
   });
 }
 
@@ -319,8 +322,9 @@ TEST(SpanningWrite, DelayedPartOfAReplacedCoordinatorIsRefused) {
     scenario.wait_for(write);
     scenario.finish_scenario();
   };
-  run_on_both_transports("refuse_stale_parts", script, make_scenario_options(),
-                         RuleKind::kLiveness);
+  run_with_both_write_kinds("refuse_stale_parts", [&](std::string_view rule) {
+    run_on_both_transports(rule, script, make_scenario_options(), RuleKind::kLiveness);
+  });
 }
 
 TEST(SpanningWrite, ResumedIntentDoesNotRewriteAnUnlockedPart) {
@@ -365,14 +369,16 @@ void delay_part_of_lost_intent(Scenario& scenario, bool is_accepted_first) {
 }
 
 TEST(SpanningWrite, DelayedPartOfAnIntentThatThePoolLostIsRefused) {
-  run_on_both_transports("refuse_lost_parts", [](Scenario& scenario) {
-    // kNextBlock must survive the loss, so it needs a replica on the third pool node.
-    while (find_pool_replica(scenario.get_map()->get_base_slice(scenario.get_key(kNextBlock)),
-                             scenario.get_shard(scenario.get_spare_node(NodeRole::kPool))) ==
-           nullptr) {
-      scenario.use_new_volume(WritePolicy::kWriteBack);
-    }
-    delay_part_of_lost_intent(scenario, /*is_accepted_first=*/false);
+  run_with_both_write_kinds("refuse_lost_parts", [&](std::string_view rule) {
+    run_on_both_transports(rule, [](Scenario& scenario) {
+      // kNextBlock must survive the loss, so it needs a replica on the third pool node.
+      while (find_pool_replica(scenario.get_map()->get_base_slice(scenario.get_key(kNextBlock)),
+                               scenario.get_shard(scenario.get_spare_node(NodeRole::kPool))) ==
+             nullptr) {
+        scenario.use_new_volume(WritePolicy::kWriteBack);
+      }
+      delay_part_of_lost_intent(scenario, /*is_accepted_first=*/false);
+    });
   });
   run_on_both_transports({}, [](Scenario& scenario) {
     delay_part_of_lost_intent(scenario, /*is_accepted_first=*/true);
@@ -433,9 +439,13 @@ TEST(SpanningWrite, ResumedPartDoesNotOverwriteARangeWhoseLossWasAccepted) {
       scenario.use_new_volume(WritePolicy::kWriteBack);
     }
     const std::string anchor_host = scenario.get_home().get_host();
+    FrameTrap& last_part =
+        scenario.add_trap(match_part_at(PartOperation::kLockAndApply, kNextBlock));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(last_part);
     FrameTrap& reply = scenario.add_trap(
         match_frames(MessageType::kIoReply, scenario.get_home(kNextBlock).get_host(), anchor_host));
-    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.release_trap(last_part);
     scenario.wait_for_trap(reply);
     // The write is acknowledged, but the anchor's mirror never sees the unlock.
     FrameTrap& unlock = scenario.add_trap(match_frames(MessageType::kMirrorRecord, anchor_host));
@@ -467,7 +477,8 @@ TEST(SpanningWrite, ResumedPartDoesNotOverwriteARangeWhoseLossWasAccepted) {
     scenario.read(2, kNextBlock);
     scenario.finish_scenario();
   };
-  run_on_both_transports("client.await_writes_before_recovery", script, options);
+  run_on_both_transports("skip_lost_parts", script, options);
+  run_with_unstaged_writes([&] { run_on_both_transports({}, script, options); });
 }
 
 TEST(SpanningWrite, RecoveryKeepsTheLockOfATrimThatReachedThePool) {
@@ -512,7 +523,9 @@ TEST(SpanningWrite, RecoveryKeepsTheLockOfATrimThatReachedThePool) {
     scenario.release_trap(parts);
     scenario.finish_scenario();
   };
-  run_on_both_transports("share_before_write_through", script, options);
+  run_with_both_write_kinds("share_before_write_through", [&](std::string_view rule) {
+    run_on_both_transports(rule, script, options);
+  });
 }
 
 TEST(SpanningWrite, MissingPayloadIsALossInsteadOfZeros) {

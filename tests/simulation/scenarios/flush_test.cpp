@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -262,7 +263,10 @@ TEST(Fua, WriteSurvivesWithinASliceAndAcrossSlices) {
 
 // Swaps the first block's slice while frames of `delayed_type` are in transit.
 void retry_fua_write(Scenario& scenario, uint64_t block_count, MessageType delayed_type) {
-  FrameTrap& trap = scenario.add_trap(match_frames(delayed_type, scenario.get_home().get_host()));
+  const std::string home = scenario.get_home().get_host();
+  FrameTrap& trap = scenario.add_trap(delayed_type == MessageType::kPartRequest
+                                          ? match_part_frames(PartOperation::kLockAndApply, home)
+                                          : match_frames(delayed_type, home));
   const RequestPointer write = scenario.submit_fua_write(0, kBlock, block_count);
   scenario.wait_for_trap(trap);
   scenario.swap_slice();

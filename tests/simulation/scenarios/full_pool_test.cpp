@@ -109,11 +109,12 @@ TEST(Pool, AcknowledgedWritesFitAfterEveryControllerRestarts) {
     scenario.start_all();
     Scenario::require(scenario.run_until([&] { return scenario.is_redundant(); }, 5s),
                       "that every slice recovers");
+    scenario.flush(0);
     scenario.finish_scenario();
   };
   EXPECT_EQ(run_script(script, make_large_cache_options(), 1), "");
   EXPECT_EQ(run_script(script, make_large_cache_options(), 1, "limit_dirty_blocks"),
-            "script: expected that every slice recovers");
+            fmt::format("unexpected error: errno {} for volume 1 offset 0 length 0", ENOSPC));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -57,23 +58,25 @@ TEST(LibraryRestart, DelayedWriteDoesNotReplaceTheSuccessors) {
 
 TEST(LibraryRestart, SuccessorWaitsForAWriteThatSpansSlices) {
   for (const bool is_coordinator_destroyed : {false, true}) {
-    run_on_both_transports("client.await_barrier", [=](Scenario& scenario) {
-      start_library(scenario, 0);
-      FrameTrap& trap = scenario.add_trap(
-          match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
-      scenario.submit(0, kWrite, kBlock, 2);
-      scenario.wait_for_trap(trap);
-      scenario.get_host(0).get_process().set_paused(true);
-      const RequestPointer write = submit_successor_write(scenario, kNextBlock);
-      scenario.run_for(kShortDelay);
-      if (is_coordinator_destroyed) {
-        scenario.destroy_node(scenario.get_home());
-      } else {
-        scenario.release_trap(trap);
-      }
-      scenario.wait_for(write);
-      scenario.restart_host(0);
-      scenario.finish_scenario();
+    run_with_both_write_kinds("client.await_barrier", [&](std::string_view rule) {
+      run_on_both_transports(rule, [=](Scenario& scenario) {
+        start_library(scenario, 0);
+        FrameTrap& trap = scenario.add_trap(
+            match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+        scenario.submit(0, kWrite, kBlock, 2);
+        scenario.wait_for_trap(trap);
+        scenario.get_host(0).get_process().set_paused(true);
+        const RequestPointer write = submit_successor_write(scenario, kNextBlock);
+        scenario.run_for(kShortDelay);
+        if (is_coordinator_destroyed) {
+          scenario.destroy_node(scenario.get_home());
+        } else {
+          scenario.release_trap(trap);
+        }
+        scenario.wait_for(write);
+        scenario.restart_host(0);
+        scenario.finish_scenario();
+      });
     });
   }
 }

@@ -1,5 +1,7 @@
 // Load alone must neither evict nor drain a node. All machines are equal, and none has a fault.
-#include "simulation/scenarios/expected_failure.hpp"
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -46,21 +48,19 @@ void run_skewed_load(Scenario& scenario, size_t queue_depth, uint64_t block_coun
   }
 }
 
-// Expected to fail: the latency of a full link counts as slowness.
 TEST(LoadVerdict, LogDrainsNoController) {
   const auto script = [](Scenario& scenario) { run_skewed_load(scenario, 16, 4); };
-  expect_known_failure("no drain", script, make_load_options(2));
+  EXPECT_EQ(run_script(script, make_load_options(2), 1), "");
 }
 
-// Expected to fail: a large write counts as no more work than a small one.
 TEST(LoadVerdict, BulkWriterDrainsNoController) {
   const auto script = [](Scenario& scenario) {
     run_skewed_load(scenario, 2, kBlocksPerExtent / 4);
   };
-  expect_known_failure("no drain", script, make_load_options(2));
+  EXPECT_EQ(run_script(script, make_load_options(2), 1), "");
 }
 
-// Expected to fail: the hosts' initial credits exceed what 100 Mbit/s carry in a failure timeout.
+// The hosts' initial credits exceed what 100 Mbit/s carry in a failure timeout.
 TEST(LoadVerdict, HostsThatStartTogetherEvictNoController) {
   const auto script = [](Scenario& scenario) {
     limit_all_links(scenario, 12'500'000);
@@ -72,7 +72,7 @@ TEST(LoadVerdict, HostsThatStartTogetherEvictNoController) {
       require_no_verdict(scenario);
     }
   };
-  expect_known_failure("no eviction", script, make_load_options(600));
+  EXPECT_EQ(run_script(script, make_load_options(600), 1), "");
 }
 
 // The simulator charges no CPU time, so this counts the listings that a shard may get in one batch.

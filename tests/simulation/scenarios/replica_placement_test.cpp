@@ -1,5 +1,4 @@
 // Restarts and failures of pool nodes while the pool has too little space for a complete rebuild.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "block/storage_limits.hpp"
@@ -194,7 +193,6 @@ TEST(ReplicaPlacement, DrainThatDoesNotFitStopsNoWrite) {
   run_scenario({}, make_script(drain_node, 85), make_machine_options(3));
 }
 
-// Expected to fail: no digest shows that the absent disk has all that the homes have loaded.
 TEST(ReplicaPlacement, DestroyedDiskIsNoLossAfterALoadWithoutTheReplacement) {
   const auto script = [](Scenario& scenario) {
     FilledPool pool(scenario, 85);
@@ -204,11 +202,26 @@ TEST(ReplicaPlacement, DestroyedDiskIsNoLossAfterALoadWithoutTheReplacement) {
     scenario.end_faults();
     if (scenario.get_map()->newest_losses != LossVersions()) throw SimulationFailure("false loss");
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_machine_options(3), 1), ""),
-                          "false loss");
+  run_scenario("pool.digest_beside_full_replacement", script, make_machine_options(3));
 }
 
-// Expected to fail: after a crash, no record shows that the other replica has every write.
+// Expected to fail: after the first overwrites, no digest shows that no write was interrupted.
+TEST(ReplicaPlacement, DestroyedDiskIsNoLossAfterWritesAndASecondLoad) {
+  const auto script = [](Scenario& scenario) {
+    FilledPool pool(scenario, 85);
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    restart_cluster_without(scenario, pool, {"machine-3"});
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    scenario.get_node("controller-1").kill();
+    pool.check_service();
+    scenario.destroy_node(scenario.get_node("pool-1"));
+    scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
+    scenario.end_faults();
+    if (scenario.get_map()->newest_losses != LossVersions()) throw SimulationFailure("false loss");
+  };
+  expect_known_failure("false loss", script, make_machine_options(3));
+}
+
 TEST(ReplicaPlacement, SliceLoadsWithoutOneReplicaAfterACrashOfAllPoolNodes) {
   const auto script = [](Scenario& scenario) {
     scenario.use_new_volume(WritePolicy::kWriteThrough);
@@ -225,7 +238,7 @@ TEST(ReplicaPlacement, SliceLoadsWithoutOneReplicaAfterACrashOfAllPoolNodes) {
     scenario.finish_scenario();
     if (was_blocked) throw SimulationFailure("the read waited for the absent node");
   };
-  expect_known_failure("waited for the absent node", script, make_scenario_options());
+  run_scenario("map.verify_replicas", script);
 }
 
 // Expected to fail: the rebuild and the overwrites together fill a remaining pool node.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/cache_damage.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -155,7 +156,8 @@ TEST(Resync, DropsALockThatWasReleased) {
     start_resync(scenario, mirror);
     read_through_mirror(scenario, mirror);
   };
-  run_scenario("resync.drop_control_blocks", script);
+  run_with_both_write_kinds("resync.drop_control_blocks",
+                            [&](std::string_view rule) { run_scenario(rule, script); });
 }
 
 TEST(Resync, DropsTheCompletionOfARecordThatWasNeverShared) {

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "map/pool_replicas.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -51,6 +52,13 @@ void restart_controllers(Scenario& scenario) {
     if (!node.is_controller()) continue;
     node.kill();
     node.start();
+  }
+}
+
+// The caches have the sequence numbers of the pool's replies, which would be further evidence.
+void erase_caches(Scenario& scenario) {
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    if (node.is_controller()) scenario.destroy_node(node);
   }
 }
 
@@ -135,6 +143,7 @@ TEST(Rollback, DatabaseHasTheEvidenceAfterAllNodesCrash) {
       const auto [old, other] = overwrite_after_snapshot(scenario, role);
       scenario.run_for(kRecordDelay);
       kill_all_nodes(scenario);
+      if (role == kPool) erase_caches(scenario);
       old.node.roll_back_file(old.snapshot);
       other.node.erase_storage();
       scenario.start_all();
@@ -171,7 +180,7 @@ TEST(Rollback, HomeRecordsTheLastReplyOfAnEvictedPoolNode) {
     old.node.kill();
     scenario.destroy_node(other.node);
     scenario.run_for(3 * kFailureTimeout);
-    restart_controllers(scenario);
+    erase_caches(scenario);
     old.roll_back_storage();
     scenario.start_all();
     require_declared_loss(scenario);
@@ -190,6 +199,24 @@ TEST(Rollback, ShutdownRecordsTheLastDestage) {
     scenario.wait_until("the pool node exits", [&] { return !old.node.is_running(); });
     old.roll_back_storage();
     other.node.erase_storage();
+    scenario.start_all();
+    require_declared_loss(scenario);
+  };
+  run_scenario({}, script, make_rare_record_options());
+}
+
+TEST(Rollback, ShutdownRecordsTheLastWrite) {
+  const auto script = [](Scenario& scenario) {
+    use_volume_stored_by(scenario, kPool);
+    const auto [old, other] = overwrite_after_snapshot(scenario, kPool);
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (&node != &old.node) node.kill();
+    }
+    erase_caches(scenario);
+    other.node.erase_storage();
+    old.node.shut_down();
+    scenario.wait_until("the pool node exits", [&] { return !old.node.is_running(); });
+    old.roll_back_storage();
     scenario.start_all();
     require_declared_loss(scenario);
   };
@@ -281,7 +308,7 @@ TEST(Rollback, FinishedWriteInAnOldCacheReplacesNoFlushedData) {
     // The unwritten slice sends no version floor, so the pool's floor cannot reject the intent.
     scenario.split_slice();
     scenario.write(0);
-    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPartRequest));
+    FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kLockAndApply));
     const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
     scenario.wait_for_trap(trap);
     const auto [old, other] = snapshot_holders(scenario, kController);
@@ -297,7 +324,8 @@ TEST(Rollback, FinishedWriteInAnOldCacheReplacesNoFlushedData) {
     old.roll_back_storage();
     scenario.finish_scenario();
   };
-  run_scenario("pool.filter_distrusted_records", script, options);
+  run_with_both_write_kinds("pool.filter_distrusted_records",
+                            [&](std::string_view rule) { run_scenario(rule, script, options); });
 }
 
 // With the old cache's completion record and without its intent, the retry would be a duplicate.

@@ -10,6 +10,7 @@
 #include "map/resize_transitions.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/expected_failure.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -145,8 +146,8 @@ TEST(Shutdown, WriteThatSpansSlicesCompletesAfterThePowerOff) {
     write_to_caches(scenario);
     set_database_stopped(scenario, true);
     // The trap stays armed, so the second part never arrives.
-    const FrameTrap& part = scenario.add_trap(
-        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    const FrameTrap& part = scenario.add_trap(match_part_frames(
+        PartOperation::kLockAndApply, {}, scenario.get_home(kNextBlock).get_host()));
     scenario.submit(0, kWrite, kBlock, 2);
     scenario.wait_until("the part is trapped", [&] { return !part.held_streams.empty(); });
     scenario.get_host(0).kill();
@@ -398,7 +399,30 @@ TEST(Shutdown, RebuiltReplicasKeepTheMarkers) {
   run_scenario("pool.copy_markers", script, make_two_pool_options());
 }
 
-// Expected to fail: the stop lasts until every controller has restarted, so writes are not cached.
+// Expected to fail: the last replica takes no write until its confirmation is in the map. Real
+// controllers then save cache images, which the simulator lacks.
+TEST(Shutdown, DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed) {
+  const auto script = [](bool is_confirmed, Scenario& scenario) {
+    scenario.write(0);
+    scenario.get_replica(0).set_proposals_held(!is_confirmed);
+    SimulatedNode& evicted_node = scenario.get_replica(1);
+    evicted_node.kill();
+    scenario.wait_for_eviction(evicted_node);
+    scenario.run_for(kFailureTimeout);
+    scenario.get_network().set_isolated(MemoryDatabase::kHost, true);
+    for (SimulatedNode& node : scenario.get_nodes()) node.shut_down();
+    scenario.wait_until("the nodes exit", [&] {
+      return std::ranges::none_of(scenario.get_nodes(), &SimulatedNode::is_running);
+    });
+    for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+    scenario.end_faults();
+    if (scenario.get_map()->newest_losses != LossVersions())
+      throw SimulationFailure("the shutdown did not destage");
+  };
+  run_scenario({}, std::bind_front(script, true), make_two_pool_options());
+  expect_known_failure("did not destage", std::bind_front(script, false), make_two_pool_options());
+}
+
 TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {
   const auto script = [](Scenario& scenario) {
     SimulatedNode& dead_controller = scenario.get_spare_node();
@@ -421,7 +445,7 @@ TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {
     scenario.wait_for(write);
     if (was_blocked) throw SimulationFailure("the write waited for kResumeCluster");
   };
-  expect_known_failure("waited for kResumeCluster", script, make_two_pool_options());
+  run_scenario("control.resume_after_site_restart", script, make_two_pool_options());
 }
 
 }  // namespace

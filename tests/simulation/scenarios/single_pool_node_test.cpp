@@ -1,6 +1,7 @@
 // With one pool node left, reads and plain writes must work.
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/expected_failure.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -89,7 +90,6 @@ TEST(SinglePoolNode, RestartedControllerBecomesAMirrorAgain) {
   expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
 }
 
-// Expected to fail: in a new epoch, the deletion of a lock or an intent needs two replicas.
 TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {
   const auto script = [](Scenario& scenario) {
     evict_node(scenario, scenario.get_replica(1));
@@ -102,7 +102,40 @@ TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {
   };
   ClusterOptions options = make_two_pool_options(3);
   options.shard_cache_size = size_t{16} << 20;
-  expect_known_failure(kReplyDescription, script, options);
+  run_scenario({}, script, options);
+  EXPECT_NE(run_script(script, options, 1, "delete_unstored_blocks"), "");
+}
+
+// Holds a write across slices for `duration`, and then stops a pool node.
+void stop_pool_node_during_write(Duration duration, Scenario& scenario) {
+  FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kLockAndApply));
+  scenario.submit(0, kWrite, kBlock, 2);
+  scenario.wait_for_trap(trap);
+  scenario.run_for(duration);
+  scenario.get_replica(1).kill();
+  scenario.release_trap(trap);
+  scenario.run_for(kShortDelay);
+  for (const uint64_t block : {kBlock, kNextBlock}) scenario.submit(0, kWrite, block);
+  require_replies(scenario);
+}
+
+ClusterOptions make_short_age_options() {
+  ClusterOptions options = make_two_pool_options(3);
+  options.controller.max_dirty_age = 50ms;
+  options.control.mark_idle_timeout = 60s;
+  return options;
+}
+
+TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAPassByAge) {
+  const auto script = std::bind_front(stop_pool_node_during_write, 28ms);
+  run_scenario({}, script, make_short_age_options());
+  EXPECT_NE(run_script(script, make_short_age_options(), 1, "keep_new_payloads"), "");
+}
+
+// Expected to fail: the deletion of a destaged payload needs two replicas.
+TEST(SinglePoolNode, WriteAcrossSlicesSurvivesItsDestage) {
+  expect_known_failure(kReplyDescription, std::bind_front(stop_pool_node_during_write, 120ms),
+                       make_short_age_options());
 }
 
 // Expected to fail: only a map change voids the shutdown markers that the pool node has requested.

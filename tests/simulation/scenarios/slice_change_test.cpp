@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -116,9 +117,8 @@ INSTANTIATE_TEST_SUITE_P(SliceChange, InterruptedChange, testing::ValuesIn(list_
                          testing::PrintToStringParamName());
 
 TEST(SliceChange, SplitWaitsForALockThatCrossesItsKey) {
-  run_scenario("split_awaits_records", [](Scenario& scenario) {
-    FrameTrap& trap = scenario.add_trap(
-        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+  const auto script = [](uint64_t delayed_block, Scenario& scenario) {
+    FrameTrap& trap = scenario.add_trap(match_part_at(PartOperation::kLockAndApply, delayed_block));
     scenario.submit(0, kWrite, kBlock - 1, 3);
     scenario.wait_for_trap(trap);
     scenario.propose(make_forced_split({scenario.get_key()}));
@@ -130,7 +130,10 @@ TEST(SliceChange, SplitWaitsForALockThatCrossesItsKey) {
     }
     scenario.finish_scenario();
     Scenario::require(scenario.get_slice().first_key == scenario.get_key(), "a completed split");
-  });
+  };
+  run_scenario("split_awaits_records", std::bind_front(script, kBlock - 1));
+  run_with_unstaged_writes(
+      [&] { run_scenario("split_awaits_records", std::bind_front(script, kNextBlock)); });
 }
 
 TEST(SliceChange, DelayedRequestsOfAStaleHostFollowTheSlice) {
@@ -179,8 +182,8 @@ TEST(SliceChange, LockThatGrowsAfterAMergeIsDeletedFromThePool) {
       return {};
     });
     scenario.wait_for_probe("controller.copy_completed");
-    FrameTrap& trap = scenario.add_trap(
-        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    FrameTrap& trap = scenario.add_trap(match_part_frames(
+        PartOperation::kLockAndApply, {}, scenario.get_home(kNextBlock).get_host()));
     scenario.submit(0, kWrite, kBlock - 2, 4);
     scenario.wait_for_trap(trap);
     scenario.get_home().set_proposals_held(false);
@@ -196,7 +199,9 @@ TEST(SliceChange, LockThatGrowsAfterAMergeIsDeletedFromThePool) {
     scenario.empty_caches();
     scenario.finish_scenario();
   };
-  run_scenario("expose_replaced_lock", script, options, RuleKind::kLiveness);
+  run_with_both_write_kinds("expose_replaced_lock", [&](std::string_view rule) {
+    run_scenario(rule, script, options, RuleKind::kLiveness);
+  });
 }
 
 // Trims 70 slices of one block each from `first_block` on, which are more than a cache has blocks.

@@ -4,6 +4,9 @@
 
 #include <cerrno>
 
+#include "base/test_hooks.hpp"
+#include "map/pool_replicas.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -59,8 +62,8 @@ TEST(SpaceReclamation, PayloadOfAnIntentThatWasLostWithTheCachesIsDeleted) {
         return !node.is_controller() && node.get_metrics().front().used_bytes != 0;
       });
     };
-    FrameTrap& trap = scenario.add_trap(
-        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    FrameTrap& trap = scenario.add_trap(match_part_frames(
+        PartOperation::kLockAndApply, {}, scenario.get_home(kNextBlock).get_host()));
     scenario.submit(0, kWrite, kBlock, 8);
     scenario.wait_for_trap(trap);
     scenario.run_for(3 * kShortDelay);
@@ -73,7 +76,6 @@ TEST(SpaceReclamation, PayloadOfAnIntentThatWasLostWithTheCachesIsDeleted) {
   run_scenario("delete_orphaned_payloads", script, options, RuleKind::kLiveness);
 }
 
-// Expected to fail: the node keeps its replicas, although the other nodes have space.
 TEST(SpaceReclamation, FlushSucceedsWhileOneFileSystemIsFull) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);
@@ -81,18 +83,70 @@ TEST(SpaceReclamation, FlushSucceedsWhileOneFileSystemIsFull) {
                                                                  .error_code = ENOSPC};
     scenario.flush(0);
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_scenario_options(), 1), ""),
-                          "errno 28");
+  EXPECT_EQ(run_script(script, make_scenario_options(), 1), "");
 }
 
-// Expected to fail: a recovering slice serves nothing until it is destaged. The disabled rule
-// accepts more than the pool can take, as release 0.1.0 did.
-TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
+constexpr DiskOptions kFullFileSystem{.write_error_probability = 1, .error_code = ENOSPC};
+
+TEST(SpaceReclamation, LastReplicaOnAFullFileSystemServesReadsAndRebuilds) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 4;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.empty_caches();
+    SimulatedNode& full_node = scenario.get_replica(0);
+    SimulatedNode& destroyed_node = scenario.get_replica(1);
+    const auto is_draining = [&] {
+      return scenario.get_map()->find_node(full_node.get_name())->is_draining;
+    };
+    full_node.get_disks().front().get_options() = kFullFileSystem;
+    scenario.destroy_node(destroyed_node);
+    scenario.wait_for_eviction(destroyed_node);
+    scenario.read(1);
+    scenario.wait_for(scenario.submit_fua_write(0, kBlock - 1));
+    Scenario::require(is_draining(), "that the full node is draining");
+    full_node.get_disks().front().get_options() = {};
+    scenario.wait_until("the node is resumed", std::not_fn(is_draining));
+    scenario.finish_scenario();
+  };
+  run_scenario("pool.compare_on_full_file_system", script, options, RuleKind::kLiveness);
+}
+
+TEST(SpaceReclamation, ReplicasStayInSyncWhileEveryFileSystemIsFull) {
+  ClusterOptions options = make_scenario_options();
+  options.may_fill_file_system = true;
+  const auto script = [](Scenario& scenario) {
+    const auto set_disk_options = [&](const DiskOptions& disk_options) {
+      for (SimulatedNode& node : scenario.get_nodes()) {
+        if (!node.is_controller()) node.get_disks().front().get_options() = disk_options;
+      }
+    };
+    scenario.write(0);
+    set_disk_options(kFullFileSystem);
+    scenario.wait_for(scenario.submit_flush(0), ENOSPC);
+    scenario.run_for(2s);
+    for (const auto& base : scenario.get_map()->base_slices) {
+      Scenario::require(count_pool_replicas(*base, ReplicaState::kInSync) == 2, "two replicas");
+    }
+    scenario.read(1, kNextBlock);
+    set_disk_options({});
+    scenario.run_for(kFailureTimeout);
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, options);
+}
+
+ClusterOptions make_overfilled_options() {
   ClusterOptions options = make_scenario_options();
   options.pool_count = 2;
   options.disk_size = kMinPoolShardCapacity;
   options.shard_cache_size = 4 * kMinPoolShardCapacity;
   options.may_fill_pool = true;
+  return options;
+}
+
+// The disabled rule accepts more than the pool can take, as release 0.1.0 did.
+TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
   const auto script = [](Scenario& scenario) {
     constexpr uint64_t kEndBlock = kMinPoolShardCapacity / kBlockSize;
     for (uint64_t block = 0; block < kEndBlock; block += 64)
@@ -107,8 +161,39 @@ TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
       Scenario::require(scenario.run_until([&] { return read->is_complete; }, 5s), "a read");
     }
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1, "limit_dirty_blocks"), ""),
-                          "expected a read");
+  EXPECT_EQ(run_script(script, make_overfilled_options(), 1, "limit_dirty_blocks"), "");
+}
+
+TEST(SpaceReclamation, CopyThatExceedsThePoolServesNoReplacedBlock) {
+  ClusterOptions options = make_overfilled_options();
+  options.controller_count = 2;
+  options.controller.max_dirty_age = std::chrono::hours(24);
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    constexpr uint64_t kEndBlock = kMinPoolShardCapacity / kBlockSize;
+    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent)
+      scenario.wait_for(scenario.submit_fua_write(0, block, 2));
+    for (uint64_t block = 0; block < kEndBlock; block += 64)
+      scenario.submit(block / 64 % 3, kWrite, block, 64);
+    scenario.wait_for_requests();
+    scenario.run_for(kFailureTimeout);
+    mirror.kill();
+    scenario.wait_for_eviction(mirror);
+    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent) {
+      scenario.write(0, block);
+      scenario.trim(0, block + 1);
+    }
+    scenario.destroy_node(home);
+    scenario.start_all();
+    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent)
+      scenario.wait_for(scenario.submit(1, kRead, block, kBlocksPerExtent));
+    scenario.wait_for(scenario.submit(1, kTrim, 0, kEndBlock));
+    scenario.finish_scenario();
+  };
+  missing_rule = "limit_dirty_blocks";
+  run_scenario("validate_versions", script, options);
+  missing_rule = {};
 }
 
 // Expected to fail: collection cannot work within the space that a file already has.

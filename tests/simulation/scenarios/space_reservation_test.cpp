@@ -212,6 +212,187 @@ TEST(SpaceReservation, OverwritesAcrossSlicesDoNotExhaustTheCreditOfAnUnreachabl
                   .starts_with("timeout: the request"));
 }
 
+void expect_need_for_rule(std::string_view rule, const std::function<void(Scenario&)>& script,
+                          const ClusterOptions& options) {
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_NE(run_script(script, options, 1, rule), "");
+}
+
+// Returns the first blocks of the first `count` extents whose slice satisfies `is_selected`.
+std::vector<uint64_t> select_extents(Scenario& scenario, uint64_t count,
+                                     const std::function<bool(const Slice&)>& is_selected) {
+  std::vector<uint64_t> blocks;
+  for (uint64_t block = 0; blocks.size() < count; block += kBlocksPerExtent) {
+    if (is_selected(scenario.get_slice(block))) blocks.push_back(block);
+  }
+  return blocks;
+}
+
+bool has_home(const Slice& slice) { return slice.home.has_value(); }
+
+void kill_together(Scenario& scenario, SimulatedNode& first, SimulatedNode& second) {
+  first.kill();
+  second.kill();
+  scenario.wait_for_eviction(first);
+  scenario.wait_for_eviction(second);
+}
+
+TEST(SpaceReservation, WritesWhileThePoolIsDownFitAfterItsRestart) {
+  ClusterOptions options = make_reservation_options();
+  options.may_fill_pool = true;
+  const auto script = [](Scenario& scenario) {
+    const uint64_t end_block = get_capacity_block_count(scenario) * 13 / 10;
+    kill_together(scenario, scenario.get_replica(0), scenario.get_replica(1));
+    scenario.write(0);
+    for (uint64_t block = 0; block < end_block; block += kBlocksPerExtent) {
+      scenario.submit(0, kWrite, block, kBlocksPerExtent);
+    }
+    scenario.run_for(1s);
+    scenario.end_faults();
+    scenario.flush(0);
+  };
+  expect_need_for_rule("reserve_in_offline_pool", script, options);
+}
+
+TEST(SpaceReservation, RestartedShardKeepsSpaceForOfflineSlices) {
+  ClusterOptions options = make_reservation_options();
+  options.may_fill_pool = true;
+  const auto script = [](Scenario& scenario) {
+    const uint64_t extent_count = get_capacity_block_count(scenario) / kBlocksPerExtent;
+    const auto list_holders = [](const Slice& slice) {
+      return std::set{slice.home->shard.node, slice.mirror->shard.node};
+    };
+    const auto has_same_holders = [&](const Slice& slice) {
+      return list_holders(slice) == list_holders(scenario.get_slice());
+    };
+    for (const uint64_t block : select_extents(scenario, extent_count / 3, has_same_holders)) {
+      scenario.write(0, block, kBlocksPerExtent);
+    }
+    kill_together(scenario, scenario.get_home(), scenario.get_mirror());
+    kill_together(scenario, scenario.get_replica(0), scenario.get_replica(1));
+    for (const size_t index : {0, 1}) scenario.get_replica(index).start();
+    scenario.run_for(1s);
+    for (const uint64_t block : select_extents(scenario, extent_count, has_home)) {
+      scenario.submit_fua_write(0, block, kBlocksPerExtent);
+    }
+    scenario.run_for(2s);
+    scenario.end_faults();
+    scenario.flush(0);
+  };
+  expect_need_for_rule("pool.await_reports", script, options);
+}
+
+TEST(SpaceReservation, OverwritesContinueBesideAnOfflineSlice) {
+  ClusterOptions options = make_reservation_options();
+  options.may_fill_pool = true;
+  const auto script = [](Scenario& scenario) {
+    const uint64_t extent_count = get_capacity_block_count(scenario) / kBlocksPerExtent;
+    scenario.write(0);
+    kill_together(scenario, scenario.get_home(), scenario.get_mirror());
+    const std::vector<uint64_t> blocks = select_extents(scenario, extent_count, has_home);
+    scenario.wait_for(scenario.submit_fua_write(0, blocks.front(), kBlocksPerExtent));
+    for (const uint64_t block : blocks) scenario.submit(0, kWrite, block, kBlocksPerExtent);
+    scenario.run_for(2s);
+    scenario.write(1, blocks.front(), kBlocksPerExtent);
+    scenario.finish_scenario();
+  };
+  expect_need_for_rule("pool.keep_space_for_overwrites", script, options);
+}
+
+ClusterOptions make_three_node_options() {
+  ClusterOptions options = make_reservation_options();
+  options.pool_count = 3;
+  return options;
+}
+
+// Small writes to many extents fill three nodes evenly.
+constexpr uint64_t kSpreadBlockCount = 16;
+
+// Fills three nodes to `percent` of their capacity, kills one, and returns the end block.
+uint64_t fill_pool_and_kill_node(Scenario& scenario, uint64_t percent) {
+  const uint64_t end_block = get_capacity_block_count(scenario) * 3 / 2 * percent / 100 /
+                             kSpreadBlockCount * kBlocksPerExtent;
+  for (uint64_t block = 0; block < end_block; block += kBlocksPerExtent) {
+    scenario.write(0, block, kSpreadBlockCount);
+  }
+  scenario.flush(0);
+  scenario.get_spare_node(NodeRole::kPool).kill();
+  scenario.run_for(2s);
+  return end_block;
+}
+
+TEST(SpaceReservation, OverwritesThatExceedTheReplacementsDelayNoOtherRequest) {
+  const auto script = [](Scenario& scenario) {
+    const uint64_t end_block = fill_pool_and_kill_node(scenario, 88);
+    for (uint64_t block = 0; block < end_block; block += kBlocksPerExtent) {
+      scenario.submit(0, kWrite, block, kSpreadBlockCount);
+    }
+    scenario.run_for(3s);
+    scenario.write(1, 0, kSpreadBlockCount);
+    scenario.flush(1);
+    scenario.finish_scenario();
+  };
+  expect_need_for_rule("pool.promise_space", script, make_three_node_options());
+}
+
+TEST(SpaceReservation, WriteAcrossSlicesThatWaitsForSpaceDelaysNoRead) {
+  const auto script = [](Scenario& scenario) {
+    const uint64_t end_block = fill_pool_and_kill_node(scenario, 72);
+    for (uint64_t block = 0; block < end_block; block += kBlocksPerExtent) {
+      scenario.write(0, block, kSpreadBlockCount);
+    }
+    scenario.flush(0);
+    scenario.run_for(1s);
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.run_for(1s);
+    scenario.read(1);
+    Scenario::require(!write->is_complete, "that the write waits");
+    scenario.finish_scenario();
+  };
+  expect_need_for_rule("return_deferred_intent", script, make_three_node_options());
+}
+
+TEST(SpaceReservation, BalancingDoesNotFillANewDisk) {
+  ClusterOptions options = make_three_node_options();
+  options.control.base_slice_count = 256;
+  const auto script = [](Scenario& scenario) {
+    // The empty replicas are rebuilt first, which leaves the largest ones for the new disk.
+    fill_to_percent(scenario, 126);
+    scenario.flush(0);
+    scenario.destroy_node(scenario.get_replica(0));
+    scenario.run_for(2s);
+    scenario.end_faults();
+    scenario.run_for(10s);
+    for (const auto& base : scenario.get_map()->base_slices) {
+      Scenario::require(are_all_replicas_in_sync(*base), "that every move has ended");
+    }
+    for (const SimulatedNode& node : scenario.get_nodes()) {
+      Scenario::require(node.get_metrics().front().pool_full_shard_count == 0, "no full shard");
+    }
+  };
+  expect_need_for_rule("pool.lower_weight", script, options);
+}
+
+TEST(SpaceReservation, ReplacementsMakeNoAllocationFail) {
+  const auto script = [](Scenario& scenario) {
+    const uint64_t end_block = fill_pool_and_kill_node(scenario, 72);
+    const auto overwrite_extents = [&](uint64_t block_count) {
+      for (uint64_t block = 0; block < end_block; block += kBlocksPerExtent) {
+        scenario.write(0, block, block_count);
+      }
+      scenario.flush(0);
+    };
+    overwrite_extents(kSpreadBlockCount - 1);
+    scenario.write(0, end_block);
+    // This completes the replacements, and the next allocation waits until they have moved back.
+    overwrite_extents(kSpreadBlockCount);
+    scenario.run_for(1s);
+    scenario.submit(0, kWrite, end_block + 1);
+    scenario.finish_scenario();
+  };
+  expect_need_for_rule("pool.exclude_surplus_blocks", script, make_three_node_options());
+}
+
 // Expected to fail: the replacements of a failed node's replicas use the space for payloads.
 TEST(SpaceReservation, OverwritesAcrossSlicesSucceedAfterAPoolNodeFailure) {
   ClusterOptions options = make_reservation_options();
@@ -232,7 +413,7 @@ TEST(SpaceReservation, OverwritesAcrossSlicesSucceedAfterAPoolNodeFailure) {
     return run_script(script, options, 1);
   };
   EXPECT_EQ(run_overwrites(false), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_overwrites(true), ""), "errno 28");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_overwrites(true), ""), "timeout: the request");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -48,8 +49,11 @@ TEST(SpanningWrite, DoesNotStarveBesideAlignedBulkWrites) {
     }
   };
   EXPECT_EQ(run_script(script, options, 1), "");
-  EXPECT_EQ(run_script(script, options, 1, "run_blocked_homes_first"),
-            "script: expected that the write gets its turn");
+  run_with_unstaged_writes([&] {
+    EXPECT_EQ(run_script(script, options, 1), "");
+    EXPECT_EQ(run_script(script, options, 1, "run_blocked_homes_first"),
+              "script: expected that the write gets its turn");
+  });
 }
 
 // Expected to fail: the intent starts again at each epoch.

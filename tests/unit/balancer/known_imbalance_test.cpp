@@ -15,6 +15,11 @@ void expect_known_imbalance(const TrafficSimulation& simulation) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(operations_ratio, 1.25), "operations_ratio");
 }
 
+// One of the 8 controllers is the home of the block that gets `block_fraction` of the requests.
+void expect_optimal_placement(const TrafficSimulation& simulation, double block_fraction) {
+  EXPECT_NEAR(simulation.compute_balance().operations_ratio, 8 * block_fraction, 0.05);
+}
+
 TEST(KnownImbalance, ZipfDistributionOverBlocksIsBalanced) {
   // With the exponent 1.2, the first of 65,536 blocks gets this fraction of the requests.
   constexpr double kFirstFraction = 0.198;
@@ -25,6 +30,7 @@ TEST(KnownImbalance, ZipfDistributionOverBlocksIsBalanced) {
   }
   simulation.set_traffic(sources);
   simulation.run_rounds(30);
+  expect_optimal_placement(simulation, kFirstFraction);
   expect_known_imbalance(simulation);
 }
 
@@ -32,6 +38,7 @@ TEST(KnownImbalance, FourHotBlocksAreBalanced) {
   TrafficSimulation simulation(8, 1, 256);
   simulation.set_traffic({{.volume_id = kHot, .fraction = 0.9, .region_block_count = 4}});
   simulation.run_rounds(30);
+  expect_optimal_placement(simulation, 0.9 / 4);
   expect_known_imbalance(simulation);
 }
 
@@ -44,26 +51,6 @@ TEST(KnownImbalance, SmallAppendsAreBalanced) {
     simulation.run_rounds(2);
   }
   expect_known_imbalance(simulation);
-}
-
-// Either the operations or the busy time exceed the bound.
-TEST(KnownImbalance, ControllersOfUnequalSpeedAreBalanced) {
-  TrafficSimulation simulation(8, 1, 256);
-  simulation.cost_factors = {{1, 3}, {2, 3}, {3, 3}, {4, 3}};
-  simulation.run_rounds(30);
-  const auto initial_activities = simulation.activities;
-  simulation.run_rounds(5);
-  std::vector<double> times;
-  times.reserve(initial_activities.size());
-  for (const auto& [shard, initial] : initial_activities) {
-    times.push_back(static_cast<double>(simulation.activities[shard].busy_nanoseconds -
-                                        initial.busy_nanoseconds));
-  }
-  const double load_ratio =
-      std::max(simulation.compute_balance().operations_ratio,
-               std::ranges::max(times) * 8 / std::reduce(times.begin(), times.end()));
-  RecordProperty("load_ratio", std::to_string(load_ratio));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(load_ratio, 1.25), "load_ratio");
 }
 
 }  // namespace

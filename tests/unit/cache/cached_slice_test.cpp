@@ -170,7 +170,7 @@ TEST_F(CachedSliceTest, RestartKeepsDirtyBlocksLogAndCompletions) {
 }
 
 void commit_lock(CachedSlice& slice, WriteVersion version, uint64_t first_block,
-                 uint64_t block_count) {
+                 uint32_t block_count) {
   const LockValue lock{
       {.session_id = 5, .request_id = 6, .volume_id = kVolume}, first_block, block_count};
   slice.append({.version = version,

@@ -1,7 +1,7 @@
 // Flipped bits in the stored slot headers, cells and pending locks of a region.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include <bit>
 #include <string>
 
 #include "cache/cache_check.hpp"
@@ -127,10 +127,27 @@ TEST_F(CacheDamageTest, DamagedWorkingCopyOfAHeaderStopsTheProcess) {
   EXPECT_DEATH(scrub_slots(), "is_process_memory_intact");
 }
 
-// Expected to fail: a lookup that misses does not notice the damage before the scrub does.
 TEST_F(CacheDamageTest, DamagedWorkingCopyOfAHeaderHidesNoBlock) {
-  cache.arena.find({kVolume, 0})->address.block_index ^= 8;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(cache, 0), 1), "read_block");
+  Slot& slot = *cache.arena.find({kVolume, 0});
+  for (void* field : std::initializer_list<void*>{
+           &slot.address.volume_id, &slot.address.block_index, &slot.version, &slot.state}) {
+    *static_cast<std::byte*>(field) ^= std::byte{1};
+    EXPECT_DEATH(read_block(cache, 0), "is_process_memory_intact");
+    *static_cast<std::byte*>(field) ^= std::byte{1};
+  }
+  EXPECT_EQ(read_block(cache, 0), 1);
+}
+
+TEST_F(CacheDamageTest, DamagedLinkEndsNoChain) {
+  cache.arena.find({kVolume, 0})->next_in_bucket = {SlotLink::kEnd, 0};
+  const uint64_t colliding_block = std::bit_ceil(kSlotCount);
+  EXPECT_DEATH(read_block(cache, colliding_block), "is_process_memory_intact");
+}
+
+TEST_F(CacheDamageTest, DamagedWorkingCopyOfAPendingHeaderIsNotCommitted) {
+  LogRecord& record = slice.get_log().front();
+  record.slots.front().address.block_index ^= 8;
+  EXPECT_DEATH(slice.commit_record(record, false), "is_process_memory_intact");
 }
 
 TEST_F(CacheDamageTest, TwoFlippedBitsInOneEntryAreRefused) {

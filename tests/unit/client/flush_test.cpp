@@ -40,6 +40,15 @@ TEST_F(FlushTest, FlushIsSentAgainAfterATakeover) {
   EXPECT_EQ(cluster.requests.back().node, 2U);
 }
 
+TEST_F(FlushTest, SlowFlushThroughAForwarderCompletes) {
+  cluster.get_process(1).kill();
+  cluster.choose_status = [this](const fake::ReceivedRequest& request) {
+    world.schedule(20s, [this, &held = cluster.requests.back()] { cluster.answer(held); });
+    return fake::hold_request(request);
+  };
+  EXPECT_EQ(wait_for_completion(submit(kFlush, 0, 0), 200s), 0);
+}
+
 TEST_F(FlushTest, FuaCoversEveryOperationOfALongTrimAndItsRetries) {
   start_client({.min_listed_length = UINT64_MAX});
   cluster.choose_status = [this](const auto& /*request*/) {

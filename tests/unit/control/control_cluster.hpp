@@ -30,7 +30,8 @@ class TestNode {
                   [&saved_map](const MapPointer& map) { saved_map = encode_map_snapshot(*map); },
               .get_busy_time = [](uint32_t) { return 5ns; },
               .start_scrub = [this] { ++metrics.pool_scrub_count; },
-              .get_resource_shortage = [this] { return resource_shortage; }}) {
+              .get_resource_shortage = [this] { return resource_shortage; },
+              .get_cpu_time = [this](uint32_t) { return shard_cpu_time; }}) {
     SYMBLOCK_CHECK(store.apply_update(saved_map));
     SYMBLOCK_CHECK(loop.start({.id = node.storage_id}));
     timer_ = reactor.add_timer(20ms, [this] { run_shard(); });
@@ -43,22 +44,25 @@ class TestNode {
   std::optional<Error> fatal_error;
   std::string resource_shortage;
   bool is_shard_hung = false;
+  Duration shard_cpu_time = 1s;
   bool has_unfinished_write = false;
   bool has_unstored_volume = false;
   std::vector<NodeId> awaited_nodes;  // The shard reports these nodes as unresponsive.
   LinkLatencies latencies;            // The shard reports these at each tick.
   uint64_t operations_per_tick = 10;
   uint64_t retransmissions_per_tick = 0;
+  uint64_t received_bytes_per_tick = 0;
 
  private:
   void run_shard() {
     if (is_shard_hung) return;
     ++metrics.progress_count;
+    metrics.received_bytes += received_bytes_per_tick;
     for (const NodeId node : awaited_nodes) loop.report_unresponsive(node);
     if (!latencies.empty()) {
       loop.report_latencies(latencies);
       metrics.host_operation_count += operations_per_tick;
-      metrics.datagram_retransmission_count += retransmissions_per_tick;
+      metrics.datagram_loss_count += retransmissions_per_tick;
     }
     const MapPointer map = store.get_map();
     if (map == nullptr) return;

@@ -249,6 +249,29 @@ TEST_F(DrainTest, ControllerWithAHotSpotIsNotSlow) {
   EXPECT_THAT(list_draining_nodes(), ElementsAre());
 }
 
+TEST_F(DrainTest, ControllerWithMoreTrafficIsDrainedOnlyIfItPauses) {
+  start_cluster();
+  nodes["c2"]->received_bytes_per_tick = 1 << 20;
+  set_lag("c2", 60ms);
+  world.run_for(10s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+  for (int step = 0; step < 60; ++step) {
+    nodes["c2"]->process.set_paused(step % 2 == 0);
+    world.run_for(50ms);
+  }
+  EXPECT_THAT(list_draining_nodes(), ElementsAre("c2"));
+}
+
+TEST_F(DrainTest, RetransmissionsWithoutLossDrainNoController) {
+  start_cluster();
+  set_lag("c2", 0ms);
+  for (int step = 0; step < 50; ++step) {
+    nodes["c2"]->metrics.datagram_retransmission_count += 10;
+    world.run_for(100ms);
+  }
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+}
+
 TEST_F(DrainTest, ModerateLagIsIgnoredUntilHostsSendRequests) {
   start_cluster();
   const auto operations_per_tick = nodes["c2"]->operations_per_tick;

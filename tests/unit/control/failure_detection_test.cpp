@@ -351,6 +351,18 @@ TEST_F(FailureDetectionTest, SecondProcessOfARunningNodeIsRefused) {
   EXPECT_FALSE(nodes["c1"]->fatal_error);
 }
 
+TEST_F(FailureDetectionTest, SecondProcessThatCannotReachTheRunningNodeWaits) {
+  start_cluster();
+  network.block("other-host", "c1");
+  start_node("c1", "other-host");
+  world.run_for(5s);
+  EXPECT_FALSE(nodes["c1"]->fatal_error);
+  EXPECT_EQ(get_map().find_node("c1")->control_endpoint.host, "c1");
+  nodes["c1"]->process.cut_power();
+  world.run_for(5s);
+  EXPECT_EQ(get_map().find_node("c1")->control_endpoint.host, "other-host");
+}
+
 TEST_F(FailureDetectionTest, ReplacedProcessStops) {
   start_cluster();
   nodes["c1"]->process.set_paused(true);

@@ -157,6 +157,23 @@ TEST_F(OpenVolumeTest, EvictedControllerThatStillAnswersHidesNoHandle) {
   EXPECT_FALSE(is_up("c3"));
 }
 
+TEST_F(OpenVolumeTest, ControllerThatOnlyHostsReachHidesNoHandle) {
+  open_volumes(1);
+  // The search during an earlier outage of the database tries 3 others, and ends on c2.
+  for (const bool is_isolated : {true, false}) {
+    network.set_isolated(simulation::MemoryDatabase::kHost, is_isolated);
+    world.run_for(5s);
+  }
+  network.block("c2", simulation::MemoryDatabase::kHost);
+  for (const auto& [host, node] : nodes) {
+    if (host == "c2") continue;
+    network.block("c2", host);
+    network.block(host, "c2");
+  }
+  expect_handle_in_complete_pages();
+  EXPECT_FALSE(is_up("c2"));
+}
+
 TEST_F(OpenVolumeTest, ResetOfAConnectionHidesNoHandle) {
   open_volumes(1);
   for (const simulation::StreamInfo& stream : network.list_streams()) {

@@ -26,7 +26,8 @@ inline Result<CommandLine> prepare_test_member(const ClusterConfig& config, size
     SYMBLOCK_CHECK(stored_history->head.version <= history->head.version);
     return {};
   };
-  return prepare_etcd_member(config, config.etcd_members[index], is_bootstrap, check_history);
+  return prepare_etcd_member(config, config.etcd_members[index], is_bootstrap, check_history,
+                             [] { return MapVersion{0}; });
 }
 
 // Real etcd members, on a loopback address that is derived from the test's process ID.

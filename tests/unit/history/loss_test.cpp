@@ -117,14 +117,52 @@ TEST_F(LossTest, RollbackBeforeTheAcceptanceIsAStaleRead) {
   EXPECT_THAT(list_violations(history), ElementsAre("stale_read"));
 }
 
-TEST_F(LossTest, InterruptedWriteMayBePartialButNotTorn) {
+TEST_F(LossTest, InterruptedWriteMayBeMissingOnlyInTheLostRangeAndIsNotTorn) {
   history.complete_operation(add_write(1, {10}, 0, 24), 20, Outcome::kUnknown, EIO);
   add_loss();
   add_read(1, {110, 111}, 8);
   EXPECT_THAT(list_accepted_values(8), ElementsAre(1));
-  EXPECT_THAT(list_accepted_values(16), ElementsAre(0, 1));
+  EXPECT_THAT(list_accepted_values(16), ElementsAre(1));
+  EXPECT_THAT(list_accepted_values(0), ElementsAre(0, 1));
   add_mixed_read({{1, 4}, {kZeroSector, 4}}, {120, 121});
   EXPECT_THAT(list_violations(history, options), ElementsAre("torn_block"));
+}
+
+TEST_F(LossTest, InterruptedWriteThatSurvivesInTheLostRangeIsCompleteOutsideIt) {
+  add_write(1, {10}, 0, 24);
+  add_loss();
+  EXPECT_THAT(list_accepted_values(16), ElementsAre(0, 1));
+  add_read(1, {110, 111});
+  EXPECT_THAT(list_accepted_values(16), ElementsAre(1));
+}
+
+TEST_F(LossTest, InterruptedWriteMayBeMissingInEachLostRange) {
+  add_write(1, {10}, 0, 32);
+  add_loss();
+  history.add_operation(make_operation(kCacheLoss, {105, 105}, 16, 8));
+  add_read(1, {110, 111}, 8);
+  EXPECT_THAT(list_accepted_values(16), ElementsAre(0, 1));
+  add_read(kZeroSector, {120, 121}, 24);
+  EXPECT_THAT(list_violations(history), ElementsAre("partial_write"));
+}
+
+TEST_F(LossTest, InterruptedTrimIsAtomicOutsideTheLostRange) {
+  add_write(1, {10, 11}, 0, 24);
+  add_trim({20}, 0, 24);
+  add_loss();
+  add_read(kZeroSector, {110, 111}, 8);
+  EXPECT_THAT(list_accepted_values(0), ElementsAre(0, 1));
+  EXPECT_THAT(list_accepted_values(16), ElementsAre(0));
+}
+
+TEST_F(LossTest, InterruptedWritesHaveOneOrderOutsideTheLostRange) {
+  add_write(1, {10}, 0, 24);
+  add_write(2, {10}, 0, 24);
+  add_loss();
+  add_mixed_read({{1, 8}, {2, 8}}, {110, 111}, 8);
+  EXPECT_THAT(list_violations(history), IsEmpty());
+  add_mixed_read({{1, 8}, {2, 8}}, {120, 121}, 8);
+  EXPECT_THAT(list_violations(history), ElementsAre("write_order"));
 }
 
 TEST_F(LossTest, InterruptedWriteOutsideTheLossIsAtomic) {

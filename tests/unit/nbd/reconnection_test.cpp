@@ -249,11 +249,18 @@ TEST_F(ReconnectionTest, SecondAgentOfTheSameNameIsAnotherServer) {
   EXPECT_EQ(overwrite_buffered_write(), 'b');
 }
 
-TEST_F(ReconnectionTest, OnlyAnInterruptedClientKeepsTheFormerName) {
+TEST_F(ReconnectionTest, FormerNameEndsWithTheLastAttachment) {
+  RawClient& client = open_export();
+  cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "new")); });
+  client.send_command(kCommandDisconnect, 0, 0);
+  world.run_for(1s);
+  EXPECT_EQ(start_negotiation().exchange_go("volume").back().type, kReplyUnknown);
+}
+
+TEST_F(ReconnectionTest, InterruptedClientKeepsTheFormerName) {
   make_first_server_a_controller();
   open_export();
   cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(rename_volume(editor, "volume", "new")); });
-  EXPECT_EQ(start_negotiation().exchange_go("volume").back().type, kReplyUnknown);
   cluster.set_node_up(3, false);
   RawClient& client = connect_to_second_server();
   send_write(client, 'b');

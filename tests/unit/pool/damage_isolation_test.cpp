@@ -15,12 +15,20 @@ class DamageIsolation : public PoolFixture {
  public:
   void make_block_unreadable(NodeId node, uint64_t block) {
     cluster->get_node(node).disk.get_options().unreadable_offset =
-        find_data_offsets(node, block).at(0);
+        find_data_offsets(node, block).back();
   }
 
   [[nodiscard]] bool run_scrub(NodeId node) {
     cluster->get_node(node).shard->start_scrub();
     return cluster->get_world().run_until([&] { return get_metrics(node).pool_scrub_count == 1; });
+  }
+
+  // Makes garbage collection reuse every segment.
+  void overwrite_log() {
+    for (WriteVersion version = 3; version < 90; ++version) {
+      write_blocks(256, 100, version);
+      write_blocks(512 + 4 * version, 4, version);
+    }
   }
 
   // Flips a bit in each of the node's index pages, or in its metadata slot of the group `sequence`.
@@ -85,6 +93,20 @@ TEST_F(DamageIsolation, NodeStartsWithAnUnreadableDataSector) {
   expect_versions(kBlock, BlockVersions(10, 1));
 }
 
+TEST_F(DamageIsolation, NodeStartsWithAnUnreadableSuperblock) {
+  for (const std::string_view disabled_rule : {"pool.read_single_slots", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 1, 1);
+    cluster->get_node(1).disk.get_options().unreadable_offset = 0;
+    cluster->start_node(1);
+    run_for(1s);
+    EXPECT_EQ(cluster->get_node(1).open_error.has_value(), !disabled_rule.empty());
+  }
+  restart_all([&] { cluster->get_node(2).disk.erase(); });
+  expect_versions(kBlock, {1});
+}
+
 TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedWhenTheOtherNodeReturns) {
   for (const std::string_view disabled_rule : {"pool.retry_skipped_extents", ""}) {
     test_hooks.disabled_rule = disabled_rule;
@@ -101,7 +123,6 @@ TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedWhenTheOtherNodeR
   }
 }
 
-// Expected to fail: the extents that a scrub has skipped are only in memory.
 TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedAfterARestart) {
   write_blocks(kBlock, 1, 1);
   ASSERT_EQ(corrupt_data(1, kBlock), 1);
@@ -110,31 +131,54 @@ TEST_F(DamageIsolation, BlockThatAScrubCouldNotRepairIsRepairedAfterARestart) {
   ASSERT_TRUE(run_scrub(1));
   restart_all();
   run_for(2s);
-  const uint64_t repaired_count = get_metrics(1).pool_repaired_block_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repaired_count, 1), "repaired_count");
+  EXPECT_EQ(get_metrics(1).pool_repaired_block_count, 1);
 }
 
-// Expected to fail: the replay cannot tell whether that group is torn.
 TEST_F(DamageIsolation, NodeStartsWithAnUnreadableDataSectorInItsLastGroup) {
   write_blocks(kBlock, 5, 1);
   make_block_unreadable(1, kBlock + 2);
   cluster->cut_power(1);
   cluster->start_node(1);
   run_for(1s);
-  const bool has_open_error = cluster->get_node(1).open_error.has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_open_error), "has_open_error");
+  ASSERT_FALSE(cluster->get_node(1).open_error.has_value());
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  cluster->kill_node(2);
+  EXPECT_EQ(home->read_from(1, kBlock, 5).versions, BlockVersions(5, 1));
 }
 
-// Expected to fail: garbage collection reuses the slot of the only intact acknowledged version.
+TEST_F(DamageIsolation, InterruptedWriteWithAnUnreadableSectorIsUndoneAfterAPowerFailure) {
+  for (const NodeId node : {1, 2}) {
+    start_cluster({});
+    write_blocks(kBlock, 5, 1);
+    ASSERT_EQ(home->write_to(node, {{TestHome::make_put(kBlock, 5, 2)}}).status, PoolStatus::kOk);
+    make_block_unreadable(node, kBlock + 2);
+    restart_all();
+    expect_versions(kBlock, BlockVersions(5, 1));
+  }
+}
+
+TEST_F(DamageIsolation, DamagedInterruptedWriteDoesNotReplaceTheIntactVersion) {
+  for (const std::string_view disabled_rule : {"pool.distrust_damaged_replica", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 2, 1);
+    ASSERT_EQ(home->write_to(2, {{TestHome::make_put(kBlock, 2, 2)}}).status, PoolStatus::kOk);
+    ASSERT_GT(corrupt_data(2, kBlock), 0);
+    home->take_over();
+    home->recover_all(kBlock);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    EXPECT_EQ(home->read_from(1, kBlock, 1).status,
+              disabled_rule.empty() ? PoolStatus::kOk : PoolStatus::kCorrupt);
+  }
+  expect_versions(kBlock, {1, 1});
+}
+
 TEST_F(DamageIsolation, InterruptedOverwriteKeepsTheOnlyIntactCopyThroughGarbageCollection) {
   start_cluster({.node_count = 3});
   write_blocks(kBlock, 1, 1);
   const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
   ASSERT_EQ(home->write_to(nodes[1], {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
-  for (WriteVersion version = 3; version < 90; ++version) {
-    write_blocks(256, 100, version);
-    write_blocks(512 + 4 * version, 4, version);
-  }
+  overwrite_log();
   run_for(70s);  // Free segments return to the file system.
   ASSERT_GT(corrupt_data(nodes[0], kBlock), 0);
   cluster->cut_power(nodes[1]);
@@ -143,19 +187,144 @@ TEST_F(DamageIsolation, InterruptedOverwriteKeepsTheOnlyIntactCopyThroughGarbage
   run_for(200ms);
   cluster->start_node(nodes[1]);
   ASSERT_TRUE(cluster->wait_until_healthy());
-  const PoolStatus read_status = home->read_from(nodes[0], kBlock, 1).status;
+  EXPECT_EQ(home->read_from(nodes[0], kBlock, 1).versions, BlockVersions{1});
+}
+
+TEST_F(DamageIsolation, InterruptedTrimKeepsTheOnlyIntactCopyThroughARestart) {
+  constexpr uint64_t kDamagedBlock = 240;  // Its segment has only blocks that the trim removes.
+  for (const std::string_view disabled_rule : {"pool.find_overwritten_blocks", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    cluster->get_node(2).disk.get_options().is_deallocation_reliable = true;
+    write_blocks(0, kBlocksPerExtent, 1);
+    write_blocks(kBlocksPerExtent, kBlocksPerExtent, 1);
+    ASSERT_EQ(home->write_to(2, {{TestHome::make_trim(0, kBlocksPerExtent, 2)}}).status,
+              PoolStatus::kOk);
+    ASSERT_TRUE(run_scrub(2));  // Ends with a checkpoint.
+    ASSERT_EQ(corrupt_data(1, kDamagedBlock), 1);
+    cluster->cut_power(2);
+    home->take_over();
+    cluster->get_world().get_network().set_isolated("pool-2", true);
+    cluster->start_node(2);
+    run_for(2s);
+    cluster->get_world().get_network().set_isolated("pool-2", false);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    EXPECT_EQ(home->read_from(1, kDamagedBlock, 1).versions,
+              disabled_rule.empty() ? BlockVersions{1} : BlockVersions());
+  }
+}
+
+// Expected to fail: the unconfirmed overwrites exceed half of the shard's unused space.
+TEST_F(DamageIsolation, FullShardKeepsEveryOverwrittenBlock) {
+  const std::array<uint64_t, 5> first_blocks{1024, 1280, 1536, 1792, 0};
+  for (const uint64_t block : first_blocks) write_blocks(block, kBlocksPerExtent, 1);
+  for (const uint64_t block : first_blocks) {
+    ASSERT_EQ(home->write_to(2, {{TestHome::make_put(block, kBlocksPerExtent, 2)}}).status,
+              PoolStatus::kOk);
+  }
+  overwrite_log();
+  ASSERT_GT(corrupt_data(1, kBlock), 0);
+  cluster->cut_power(2);
+  home->take_over();
+  cluster->start_node(2);
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  const PoolStatus read_status = home->read_from(1, kBlock, 1).status;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_status, PoolStatus::kOk), "read_status");
 }
 
-// Expected to fail: the extent is not rebuilt from the other replica.
+TEST_F(DamageIsolation, FullShardUndoesAnInterruptedOverwrite) {
+  uint64_t block = 0;
+  while (home->write_record(TestHome::make_put(block, 32, 1)) == PoolStatus::kOk) block += 32;
+  ASSERT_EQ(home->write_to(2, {{TestHome::make_put(0, 100, 2)}}).status, PoolStatus::kOk);
+  cluster->start_node(2);
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  expect_versions(0, BlockVersions(100, 1));
+}
+
+TEST_F(DamageIsolation, SmallerShardConfirmsTheOverwritesOfALargerOne) {
+  restart_all([&] {
+    cluster->get_node(1).disk = simulation::Disk(cluster->get_world(), 64 * kMinPoolShardCapacity);
+  });
+  std::set<simulation::StreamId> stream_ids;
+  cluster->get_world().get_network().set_send_observer(
+      [&](const simulation::StreamInfo& stream, ByteSpan) { stream_ids.insert(stream.id); });
+  overwrite_log();
+  run_for(1s);
+  const size_t stream_count = stream_ids.size();
+  run_for(1s);
+  EXPECT_EQ(stream_ids.size(), stream_count) << "a refused request has closed a connection";
+  cluster->get_world().get_network().set_send_observer({});
+}
+
+TEST_F(DamageIsolation, CollectionFreesASegmentWithAnUnreadableSector) {
+  for (const std::string_view disabled_rule : {"pool.collect_readable_slots", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 5, 1);
+    make_block_unreadable(1, kBlock + 2);
+    overwrite_log();
+    run_for(1s);
+    EXPECT_EQ(get_metrics(1).pool_repaired_block_count != 0, disabled_rule.empty());
+  }
+  expect_versions(kBlock, BlockVersions(5, 1));
+}
+
 TEST_F(DamageIsolation, ExtentWithoutAnIntactIndexPageIsRebuilt) {
   write_blocks(kBlock, 40, 1);
   run_for(100ms);
   corrupt_index_pages(1);
   cluster->get_node(1).shard->start_scrub();
   run_for(5s);
-  const PoolStatus read_status = home->read_from(1, kBlock, 1).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_status, PoolStatus::kOk), "read_status");
+  EXPECT_EQ(home->read_from(1, kBlock, 40).versions, BlockVersions(40, 1));
+  overwrite_log();
+  EXPECT_EQ(test_hooks.probe_counts["pool.leaked_slot"], 0);
+  restart_all([&] { cluster->get_node(2).disk.erase(); });
+  expect_versions(kBlock, BlockVersions(40, 1));
+}
+
+TEST_F(DamageIsolation, ExtentWithWritesAfterItsLostPageIsRebuiltAfterAPowerFailure) {
+  for (const NodeId node : {1, 2}) {
+    start_cluster({});
+    write_blocks(kBlock, 40, 1);
+    run_for(100ms);
+    corrupt_index_pages(node);
+    write_blocks(kBlock, 1, 2);
+    ASSERT_EQ(home->write_record(TestHome::make_trim(kBlock + 1, 1, 3)), PoolStatus::kOk);
+    ASSERT_EQ(corrupt_data(3 - node, kBlock + 2), 1);  // The lost page names the only intact copy.
+    restart_all();
+    restart_all();
+    expect_versions(kBlock, {2, 0, 1, 1});
+  }
+}
+
+TEST_F(DamageIsolation, OnlyReplicaKeepsAnExtentWhosePageFails) {
+  write_blocks(kBlock, 40, 1);
+  run_for(100ms);
+  corrupt_index_pages(1);
+  cluster->kill_node(2);
+  cluster->get_node(2).disk.erase();
+  cluster->start_node(2);
+  run_for(5s);
+  corrupt_index_pages(1);  // Flips the bits back.
+  ASSERT_TRUE(cluster->wait_until_healthy());
+  expect_versions(kBlock, BlockVersions(40, 1));
+}
+
+// Expected to fail: hosts may have seen a write that only the lost page has.
+TEST_F(DamageIsolation, LostPageOfAReplicaThatHasServedAloneIsRebuilt) {
+  write_blocks(kBlock, 40, 1);
+  ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+  cluster->kill_node(2);
+  cluster->evict(2);
+  run_for(100ms);
+  home->take_over();
+  home->wait_for_reply(home->send_recover(1, kBlock));
+  run_for(100ms);
+  corrupt_index_pages(1);
+  cluster->start_node(2);
+  run_for(5s);
+  const bool is_healthy = cluster->is_healthy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
 }
 
 // Expected to fail: a metadata slot has one copy, so the replay cannot pass a damaged one.

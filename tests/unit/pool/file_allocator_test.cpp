@@ -36,6 +36,7 @@ TEST_F(PoolFileAllocation, SmallUrgentWritesPreallocateOnlyFreeSegments) {
 
 TEST_F(PoolFileAllocation, SegmentsThatAreFreeAtARestartAreDeallocated) {
   start_cluster({.capacity = 4 * kMinPoolShardCapacity});
+  cluster->get_node(1).disk.get_options().is_deallocation_reliable = true;
   const auto count_allocated_blocks = [&] {
     return cluster->get_node(1).disk.list_allocated_offsets().size();
   };

@@ -85,7 +85,14 @@ TEST_F(IndexPaging, PageWithoutAnIntactCopyFailsReadsAndReportsTheDisk) {
   for (const uint64_t offset : list_page_offsets()) corrupt_page(offset);
   EXPECT_EQ(home->read_from(1, 0, kBlockCount).status, PoolStatus::kUnavailable);
   EXPECT_EQ(home->read_from(2, 0, kBlockCount).versions, expected);
-  run_for(50ms);
+  cluster->kill_node(2);
+  cluster->evict(2);
+  run_for(3s);
+  EXPECT_GT(get_metrics(1).pool_disk_error_count, 0);
+  // No checkpoint can pass the extent, so these fill the log.
+  for (WriteVersion version = 2; version < 120; ++version) {
+    if (home->write_to(1, {{TestHome::make_put(0, kBlockCount, version)}}).is_closed) break;
+  }
   const uint64_t wait_id = get_metrics(1).disk_wait.get_wait_id();
   EXPECT_NE(wait_id, 0);
   run_for(2s);

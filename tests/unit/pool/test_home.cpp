@@ -11,6 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 using Block = std::array<uint64_t, kBlockSize / sizeof(uint64_t)>;
 
+// A TestHome sends no kPoolReserve, so every reply has these.
+constexpr uint32_t kReservationFlags = kPoolIsRestricted | kPoolExpectsSpace;
+
 Block make_block(uint64_t block_index, WriteVersion version) {
   Block block;
   block.fill(block_index);
@@ -233,7 +236,8 @@ bool TestHome::handle_message(Channel& channel, const Message& message) {
     const PoolReply reply = consume_value<PoolReply>(body).value();
     if (reply.tag == 0) return true;
     SYMBLOCK_CHECK(requests_.erase(reply.tag) == 1);
-    replies_[reply.tag] = {reply.status, reply.flags, {body.begin(), body.end()}};
+    replies_[reply.tag] = {
+        reply.status, reply.flags & ~kReservationFlags, {body.begin(), body.end()}};
     return true;
   });
 }

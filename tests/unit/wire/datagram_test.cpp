@@ -127,6 +127,7 @@ TEST_F(DatagramTest, WaitingRequestIsRetransmittedOnceAndDeliveredOnce) {
   world.run_for(10s);
   EXPECT_TRUE(receive_body(node, 1));
   EXPECT_EQ(node.get_metrics().retransmission_count, 1);
+  EXPECT_EQ(node.get_metrics().loss_count, 0);
   muted_host = "node";
   send_reply(1);
   EXPECT_TRUE(receive_body(host, 1));
@@ -147,6 +148,7 @@ TEST_F(DatagramTest, LatencyBeyondTheLongestTimeoutSuspendsDatagrams) {
   world.get_network().set_link_speed("node", 100ms, 0);
   exchange_for(5s);
   EXPECT_EQ(node.get_metrics().retransmission_count, 1);
+  EXPECT_EQ(node.get_metrics().loss_count, 0);
   world.get_network().heal();
   EXPECT_FALSE(exchange_datagrams());
   EXPECT_TRUE(exchange_datagrams());
@@ -197,6 +199,7 @@ TEST_F(DatagramTest, QueryRepairsALossBeforeTheLongestTimeout) {
     datagrams.set_filter(nullptr);
   }
   EXPECT_EQ(node.get_metrics().retransmission_count, 2);
+  EXPECT_EQ(node.get_metrics().loss_count, 2);
 }
 
 TEST_F(DatagramTest, IdleChannelHasNoEvents) {

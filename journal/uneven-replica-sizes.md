@@ -1,0 +1,14 @@
+# Balancing filled a new disk
+
+**Found by** a test of disk replacement on real processes. At 85% of the capacity, the new disk ended at 108% and the others at 75%.
+It was full, and six moves never finished.
+
+**Cause.** The planner counts replicas. While the node was down, the others completed only the empty replacements, so the new disk
+got the largest replicas. Moves for balance then copied up to the limit of a rebuild.
+
+**Fix.** Every move stops at 74% of the usable space. A shard that copies have filled, or on which one stays blocked, although it has no more replicas than its
+share, lowers its node's weight in the map by 8% at a time, down to 60%. The planner then cancels or reassigns copies.
+
+**Cost.** The weight stays lowered until the node restarts.
+
+**Test.** `SpaceReservation.BalancingDoesNotFillANewDisk`.

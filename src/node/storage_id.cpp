@@ -1,0 +1,62 @@
+#include "node/storage_id.hpp"
+
+#include <cerrno>
+
+#include "node/process.hpp"
+#include "node/stored_file.hpp"
+
+namespace symblock {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Returns the ID in the file `path`, which is created with `new_id` if it does not exist.
+Result<uint64_t> load_or_record_id(const fs::path& path, uint64_t new_id) {
+  const fs::path directory = absolute(path).parent_path();
+  const std::string file_name = path.filename();
+  const StoredFileType type{.file_name = file_name, .magic = "SYMBLSID", .format_version = 1};
+  const auto body = load_stored_file(directory, type);
+  if (!body) return tl::unexpected(body.error());
+  if (!*body) {
+    return save_stored_file(directory, type, std::as_bytes(std::span(&new_id, 1))).map([=] {
+      return new_id;
+    });
+  }
+  ByteSpan input = **body;
+  return consume_value<uint64_t>(input).value_or(0);
+}
+
+Result<void> check_id(const fs::path& path, const NodeConfig& node, uint64_t id,
+                      std::string_view contents) {
+  const Result<uint64_t> recorded_id = load_or_record_id(path, id);
+  if (recorded_id == id) return {};
+  if (recorded_id) {
+    return make_error(ENODATA,
+                      "data_dir {} does not have {}; mount its disk, or if that was replaced or "
+                      "erased, delete {}",
+                      node.data_directory.string(), contents, path.string());
+  }
+  if (std::error_code error; exists(path, error)) return tl::unexpected(recorded_id.error());
+  return make_error(recorded_id.error().code,
+                    "{}; pass --storage-id-file with a writable path outside the data_dir's disk",
+                    recorded_id.error().message);
+}
+
+}  // namespace
+
+fs::path get_storage_id_path(const fs::path& cluster_directory, std::string_view name) {
+  return cluster_directory / fmt::format("{}.id", name);
+}
+
+Result<void> check_storage_id(const fs::path& path, const PoolConfig& pool, uint64_t storage_id) {
+  return check_id(path, pool, storage_id, "the pool that this node last used");
+}
+
+Result<void> check_data_directory_id(const fs::path& path, const ControllerConfig& controller) {
+  return load_or_record_id(controller.data_directory / "id", generate_identifier())
+      .and_then([&](uint64_t id) {
+        return check_id(path, controller, id, "the cache image that this controller saved");
+      });
+}
+
+}  // namespace symblock

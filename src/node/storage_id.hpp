@@ -1,0 +1,25 @@
+// A file outside a node's data_dir that names what the directory must hold. A node whose disk is
+// not mounted would otherwise join as an empty one, and the map would drop its copies.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "config/cluster_config.hpp"
+
+namespace symblock {
+
+// Returns the default path of node `name`'s storage ID. A node that could read its cluster file
+// finds this file too, whichever disks are mounted.
+std::filesystem::path get_storage_id_path(const std::filesystem::path& cluster_directory,
+                                          std::string_view name);
+
+// Records `storage_id` in the file `path`, and refuses another ID later.
+Result<void> check_storage_id(const std::filesystem::path& path, const PoolConfig& pool,
+                              uint64_t storage_id);
+
+// The same for the ID of the controller's data_dir, which is created if it has none.
+Result<void> check_data_directory_id(const std::filesystem::path& path,
+                                     const ControllerConfig& controller);
+
+}  // namespace symblock

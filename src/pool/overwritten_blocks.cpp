@@ -1,0 +1,61 @@
+#include "pool/overwritten_blocks.hpp"
+
+namespace symblock::pool {
+namespace {
+
+constexpr size_t kMaxKeptBlockCount = size_t{1} << 20;  // Bounds the memory.
+
+}  // namespace
+
+void OverwrittenBlocks::add_block(const StoredBlock& block) {
+  if (!is_enabled_ || slots_.size() == kMaxKeptBlockCount ||
+      !slots_.try_emplace({block.address, block.version}, block.slot).second) {
+    return;
+  }
+  segments_.add_live_slot(block.slot);
+  new_blocks_.emplace_back(block).slot = kNoSlot;
+}
+
+bool OverwrittenBlocks::contains_block(const StoredBlock& block) const {
+  const auto entry = slots_.find({block.address, block.version});
+  return entry != slots_.end() && entry->second == block.slot;
+}
+
+void OverwrittenBlocks::move_block(const StoredBlock& block, uint32_t slot) {
+  const auto entry = slots_.find({block.address, block.version});
+  if (entry == slots_.end()) return;
+  segments_.add_live_slot(slot);
+  segments_.remove_live_slot(std::exchange(entry->second, slot));
+}
+
+void OverwrittenBlocks::release_block(const StoredBlock& block) {
+  if (const auto entry = slots_.extract({block.address, block.version})) {
+    segments_.remove_live_slot(entry.mapped());
+  }
+}
+
+void OverwrittenBlocks::release_segment(uint32_t segment) {
+  absl::erase_if(slots_, [&](const auto& entry) {
+    const bool is_in_segment = entry.second / segments_.get_slots_per_segment() == segment;
+    if (is_in_segment) segments_.remove_live_slot(entry.second);
+    return is_in_segment;
+  });
+}
+
+void OverwrittenBlocks::add_untracked_replica(uint32_t base_index) {
+  untracked_base_indexes_.insert(base_index);
+  segments_.set_keeps_old_segments(true);
+}
+
+void OverwrittenBlocks::add_dropped_extent(const ExtentId& id) {
+  add_untracked_replica(id.base_index);
+  dropped_ids_.insert(id);
+}
+
+void OverwrittenBlocks::remove_untracked_replica(uint32_t base_index) {
+  untracked_base_indexes_.erase(base_index);
+  std::erase_if(dropped_ids_, [&](const ExtentId& id) { return id.base_index == base_index; });
+  segments_.set_keeps_old_segments(!untracked_base_indexes_.empty());
+}
+
+}  // namespace symblock::pool

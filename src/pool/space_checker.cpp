@@ -1,0 +1,108 @@
+#include "pool/space_checker.hpp"
+
+#include "base/test_hooks.hpp"
+
+namespace symblock::pool {
+namespace {
+
+// In failure timeouts. By then the write is refused, or its home has reported it as held.
+constexpr int kPromiseTimeoutFactor = 10;
+// Allocations leave complete replicas small enough for a rebuild.
+constexpr uint64_t kMaxCapacityPercent = 105;
+
+}  // namespace
+
+PoolStatus SpaceChecker::check_write(const ExtentId& id, const PoolSpaceRequest& request,
+                                     uint64_t pending_count) {
+  refresh_counts();
+  const Replica* replica = context_.find_stored_replica(id.base_index);
+  const Extent* extent = replica == nullptr ? nullptr : replica->find_extent(id.key);
+  const auto entry = promises_.find(id);
+  BlockBitmap promised_blocks = entry == promises_.end() ? BlockBitmap() : entry->second.blocks;
+  bool is_overwrite = true;
+  uint64_t new_count = 0;
+  const uint32_t first_index = request.first_block % kBlocksPerExtent;
+  for (uint32_t index = first_index; index < kBlocksPerExtent; ++index) {
+    if (request.blocks.test(index - first_index) &&
+        (extent == nullptr || !extent->get_bitmap().test(index))) {
+      is_overwrite = false;
+      new_count += promised_blocks.test(index) ? 0 : 1;
+      promised_blocks.set(index);
+    }
+  }
+  if (is_overwrite) return PoolStatus::kOk;
+  // A syncing replica cannot tell an overwrite from a new block, so only the others refuse one.
+  if (context_.find_own_replica(id.base_index)->state == ReplicaState::kInSync) {
+    const PoolStatus status = check_allocation(new_count, (request.flags & kPoolExpectsSpace) != 0);
+    if (status != PoolStatus::kOk) return status;
+  }
+  const uint64_t count = count_expected_blocks() + pending_count + new_count;
+  const uint64_t payload_count = context_.reservations.get_held_space().payload_block_count;
+  const bool has_space = context_.store.can_grow(count, true) &&
+                         context_.store.can_store_promised_blocks(count + payload_count);
+  if (new_count != 0 && !has_space && is_rule_enabled("pool.promise_space")) {
+    record_probe("pool.write_deferred");
+    return PoolStatus::kDeferred;
+  }
+  promises_[id] = {promised_blocks, context_.scheduler.get_time() +
+                                        kPromiseTimeoutFactor * context_.options.failure_timeout};
+  promised_block_count_ += new_count;
+  return PoolStatus::kOk;
+}
+
+// Surplus replicas are dropped when a failed node returns, so they make no allocation fail.
+PoolStatus SpaceChecker::check_allocation(uint64_t block_count, bool is_shortage_temporary) const {
+  const uint64_t capacity = context_.metrics.capacity_bytes / kBlockSize;
+  const uint64_t permanent_count =
+      context_.reservations.get_surplus().estimate_permanent_blocks(complete_block_count_);
+  const bool is_filled_by_surplus = permanent_count < data_block_count_ &&
+                                    permanent_count <= capacity &&
+                                    is_rule_enabled("pool.exclude_surplus_blocks");
+  if (!(context_.store.is_full() ? is_filled_by_surplus : is_shortage_temporary)) {
+    return PoolStatus::kNoSpace;
+  }
+  const uint64_t count = complete_block_count_ + count_expected_blocks() + block_count;
+  return context_.reservations.is_restricted() || count * 100 > capacity * kMaxCapacityPercent
+             ? PoolStatus::kDeferred
+             : PoolStatus::kOk;
+}
+
+// In a full shard, every write that takes credit is an overwrite or has a promise.
+uint64_t SpaceChecker::count_expected_blocks() const {
+  const ReservationTable& reservations = context_.reservations;
+  return promised_block_count_ + reservations.count_reserved_data_blocks() -
+         (context_.store.is_full() ? reservations.get_credit() : 0);
+}
+
+void SpaceChecker::refresh_counts() {
+  const Timestamp now = context_.scheduler.get_time();
+  if (now < refresh_time_) return;
+  refresh_time_ = now + context_.scheduler.get_tick_interval();
+  std::erase_if(promises_, [&](const auto& entry) {
+    if (now < entry.second.expiry_time) return false;
+    promised_block_count_ -= entry.second.blocks.count_below(kBlocksPerExtent);
+    return true;
+  });
+  data_block_count_ = context_.store.get_index().get_cache().get_totals().data_block_count;
+  complete_block_count_ =
+      data_block_count_ - context_.reservations.get_surplus().count_partial_blocks();
+}
+
+void SpaceChecker::release_promises(uint32_t base_index, ByteSpan records) {
+  if (promises_.empty()) return;
+  while (const auto record = consume_record(records)) {
+    const RecordHeader& header = record->header;
+    const auto entry =
+        promises_.find({base_index, get_extent_key({header.volume_id, header.first_block})});
+    if (entry == promises_.end()) continue;
+    BlockBitmap& blocks = entry->second.blocks;
+    for (uint32_t offset = 0; offset < header.get_data_block_count(); ++offset) {
+      const uint32_t index = header.first_block % kBlocksPerExtent + offset;
+      promised_block_count_ -= blocks.test(index) ? 1 : 0;
+      blocks.reset(index);
+    }
+    if (blocks.count_below(kBlocksPerExtent) == 0) promises_.erase(entry);
+  }
+}
+
+}  // namespace symblock::pool

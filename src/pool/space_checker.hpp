@@ -1,0 +1,41 @@
+// Decides kPoolCheckSpace, which homes send before writes that their credit does not cover.
+#pragma once
+
+#include <map>
+
+#include "pool/shard_context.hpp"
+
+namespace symblock::pool {
+
+class SpaceChecker {
+ public:
+  explicit SpaceChecker(ShardContext& context) : context_(context) {}
+
+  // The extent `id` must be resident. With kOk, space is promised for the blocks that it lacks.
+  // `pending_count` new blocks are appended to the log and not committed.
+  PoolStatus check_write(const ExtentId& id, const PoolSpaceRequest& request,
+                         uint64_t pending_count);
+  // Ends the promises for the blocks of `records`, which are appended to the log.
+  void release_promises(uint32_t base_index, ByteSpan records);
+
+ private:
+  struct Promise {
+    BlockBitmap blocks;
+    Timestamp expiry_time{};
+  };
+
+  void refresh_counts();
+  // Returns kOk if the blocks of an in-sync replica may grow by `block_count`.
+  [[nodiscard]] PoolStatus check_allocation(uint64_t block_count, bool is_shortage_temporary) const;
+  [[nodiscard]] uint64_t count_expected_blocks() const;
+
+  ShardContext& context_;
+  std::map<ExtentId, Promise> promises_;
+  uint64_t promised_block_count_ = 0;
+  // The blocks of volumes in all replicas, and in those that are not partial, at the last refresh.
+  uint64_t data_block_count_ = 0;
+  uint64_t complete_block_count_ = 0;
+  Timestamp refresh_time_{};
+};
+
+}  // namespace symblock::pool

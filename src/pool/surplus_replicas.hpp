@@ -1,0 +1,45 @@
+// The replicas that a shard is to give up: those of failed nodes, and those that do not fit.
+#pragma once
+
+#include <set>
+
+#include "map/cluster_map.hpp"
+
+namespace symblock::pool {
+
+struct ShardContext;
+
+class SurplusReplicas {
+ public:
+  explicit SurplusReplicas(ShardContext& context) : context_(context) {}
+
+  void handle_map(const ClusterMap* previous);
+  void handle_tick();
+
+  [[nodiscard]] bool has_replicas() const {
+    return !partial_indexes_.empty() || permanent_share_ < 1;
+  }
+  // The blocks of volumes in the partial replicas.
+  [[nodiscard]] uint64_t count_partial_blocks() const;
+  // Returns how many of the `block_count` blocks of the other replicas balancing will leave.
+  [[nodiscard]] uint64_t estimate_permanent_blocks(uint64_t block_count) const {
+    return static_cast<uint64_t>(static_cast<double>(block_count) * permanent_share_);
+  }
+
+ private:
+  // Whether rebuilds or moves have filled the shard, and balancing has no reason to relieve it.
+  [[nodiscard]] bool is_filled_by_copies() const;
+  void lower_weight_if_filled();
+
+  ShardContext& context_;
+  // The base slices whose replica is partial, or is dropped and still has blocks.
+  std::set<uint32_t> partial_indexes_;
+  std::set<uint32_t> complete_indexes_;  // Those of the other replicas.
+  double balanced_count_ = 0;
+  double permanent_share_ = 1;
+  Timestamp next_check_time_{};
+  bool has_finished_copy_ = false;  // Since the shard became almost full.
+  bool was_filled_ = false;
+};
+
+}  // namespace symblock::pool

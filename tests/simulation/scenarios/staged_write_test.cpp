@@ -1,0 +1,146 @@
+// A write that spans slices is interrupted at each of its parts' requests.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "map/data_loss.hpp"
+#include "simulation/scenarios/part_frames.hpp"
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+using enum RequestType;
+
+constexpr uint64_t kBlockCount = 2 * kBlocksPerExtent + 2;
+// Three parts are staged, four are applied, and three are unlocked.
+constexpr int kPartRequestCount = 10;
+
+void destroy_caches(Scenario& scenario, uint64_t block) {
+  const Slice slice = scenario.get_slice(block);
+  for (const auto& copy : {slice.home, slice.mirror}) {
+    if (copy) scenario.destroy_node(scenario.get_node(copy->shard));
+  }
+  scenario.start_all();
+}
+
+// Traps the part request that follows `request_count` others.
+FrameTrap& trap_part_request(Scenario& scenario, int request_count) {
+  return scenario.add_trap([request_count](const Frame& frame) mutable {
+    return frame.header.type == MessageType::kPartRequest && request_count-- == 0;
+  });
+}
+
+void check_surviving_parts(Scenario& scenario, const RequestPointer& old_write) {
+  scenario.run_for(2 * kFailureTimeout);
+  scenario.wait_for_redundancy();
+  const auto map = scenario.get_map();
+  scenario.accept_loss(scenario.volume);
+  std::set<bool> states;
+  for (const uint64_t index : {uint64_t{0}, uint64_t{1}, kBlockCount - 2, kBlockCount - 1}) {
+    const uint64_t block = kBlock + index;
+    if (is_range_lost(*map, scenario.get_key(block), *map->find_volume(scenario.volume.id)))
+      continue;
+    const RequestPointer read = scenario.submit(1, kRead, block);
+    scenario.wait_for(read);
+    states.insert(std::ranges::equal(
+        read->data, ByteSpan(old_write->data).subspan(index * kBlockSize, kBlockSize)));
+  }
+  if (states.size() > 1) throw SimulationFailure("a write is partial");
+  scenario.finish_scenario();
+}
+
+// Loses the anchor at the given part request, and then calls `add_fault`.
+void interrupt_request(Scenario& scenario, RequestType type, int request_count,
+                       const std::function<void()>& add_fault) {
+  scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+  const RequestPointer old_write = scenario.submit(0, kWrite, kBlock, kBlockCount);
+  scenario.wait_for(old_write);
+  scenario.flush(0);
+  scenario.run_for(kShortDelay);
+  FrameTrap& trap = trap_part_request(scenario, request_count);
+  scenario.submit(0, type, kBlock, kBlockCount);
+  scenario.wait_for_trap(trap);
+  scenario.restart_host(0);
+  destroy_caches(scenario, kBlock);
+  scenario.release_trap(trap);
+  add_fault();
+  check_surviving_parts(scenario, old_write);
+}
+
+ClusterOptions make_options() {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 8;
+  options.control.base_slice_count = 32;
+  options.shard_cache_size = size_t{16} << 20;
+  return options;
+}
+
+class StagedWrite : public testing::TestWithParam<int> {};
+
+TEST_P(StagedWrite, IsAtomicOutsideTheLostRanges) {
+  for (const RequestType type : {kWrite, kTrim}) {
+    run_scenario(
+        {}, [type](Scenario& scenario) { interrupt_request(scenario, type, GetParam(), [] {}); },
+        make_options());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AtEachPart, StagedWrite, testing::Range(0, kPartRequestCount));
+
+TEST(OrphanedWrite, IsAtomicAfterAFaultOfItsNewCoordinator) {
+  for (const bool is_second_loss : {false, true}) {
+    const auto script = [is_second_loss](Scenario& scenario) {
+      interrupt_request(scenario, kWrite, 4, [&] {
+        FrameTrap& trap = scenario.add_trap(
+            match_part_at(PartOperation::kLockAndApply, kBlock + kBlockCount - 1));
+        // The last part is not sent if it was lost with the anchor.
+        scenario.run_until([&] { return !trap.held_streams.empty(); }, 4 * kFailureTimeout);
+        trap.is_armed = false;
+        if (is_second_loss) {
+          destroy_caches(scenario, kNextBlock);
+        } else {
+          scenario.get_home(kNextBlock).kill();
+          scenario.start_all();
+        }
+        scenario.run_for(kFailureTimeout);
+        scenario.release_trap(trap);
+      });
+    };
+    run_scenario({}, script, make_options());
+  }
+}
+
+TEST(StagedPart, IsUnlockedIfItsAnchorFailsBeforeTheIntent) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& home = scenario.get_home();
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kMirrorRecord, home.get_host()));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    scenario.run_for(kShortDelay);
+    scenario.destroy_node(home);
+    scenario.wait_for(write);
+    scenario.finish_scenario();
+  };
+  run_scenario("commit_lock_before_staging", script, make_scenario_options(), RuleKind::kLiveness);
+}
+
+TEST(StagedPart, OfAReplacedCoordinatorIsRefused) {
+  const auto script = [](Scenario& scenario) {
+    FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kStage));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    scenario.swap_slice();
+    scenario.run_for(3 * kShortDelay);
+    scenario.release_trap(trap);
+    scenario.run_for(kShortDelay);
+    scenario.wait_for(write);
+    scenario.finish_scenario();
+  };
+  run_on_both_transports("refuse_stale_parts", script, make_scenario_options(),
+                         RuleKind::kLiveness);
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -25,3 +25,8 @@ After one shard's timeout, requests for the node's idle shards are forwarded for
 ## Tests
 
 `HostPath.UnreachableControllerCostsOneTimeout` and `HostPath.LossOfLargePacketsCostsOneTimeout`.
+
+## Repeated faults
+
+A path that failed every few seconds doubled each stall, because the estimate only halved every 8 s. A timeout's increase is now undone after
+three estimates with only fast replies. A congested link times out after two, so its estimate still grows (`CongestionDecayTest`).

@@ -19,7 +19,11 @@ after a newer key, and the removal of a node that has started since.
 An independent test of that fix found two more flaws. A delayed grant, policy, rename or resize reached a
 newer volume of the same name, so each now carries the IDs from its map. And concurrent read-only grants of
 different volumes refused each other, because the host had one version for all restrictions. Such a grant
-now records only its own version. A revocation still refuses every concurrent grant to its host.
+now records only its own version.
+
+A revocation likewise refused every concurrent grant to its host. The volume now records its last revocation, and passes it to
+that host only when another host's replaces it. A list in each host exceeded the limit of the map's size test.
+A node records its last drain, against a delayed `resume`. A delayed `volume detach` fails if a client has lost its connection since.
 
 **Cost.** One more etcd read for each of those commands.
 

@@ -18,5 +18,12 @@ and a write-through needs no map change.
 **Cost.** One more map version, and the check runs twice. If the command is killed under the seal, the
 empty volume is unavailable for 30 s.
 
+**A silent library process,** found by an independent test, stopped counting as attached after 3 s. Keeping its report while its connection
+is open would fail after a keepalive timeout or a controller's restart. So the command now refuses while a library session that could
+reach the volume has no current report. The cost is a `session close` after a process was killed. A process without a queue has no
+session, and is still missed.
+
+**A seal that timed out,** found by reading, stayed for 30 s. The command now unseals then too.
+
 **Tests.** `tests/system/test_volume_deletion.py` and
 `tests/simulation/scenarios/sealed_volume_test.cpp`.

@@ -38,6 +38,7 @@ gives it up, writes B elsewhere, and A arrives late. In another it writes B, and
 second live connection. The server gets the same bytes and acknowledgements at the same times, and
 must drop A in the first history and execute it in the second. Only giving up multi-connection would
 decide it. A client that only shuts down its output is covered once that end has arrived.
+A second review confirmed this. Any probe is acknowledged by the proxy's machine, and NBD has no message that a client must answer.
 `test_write_that_a_proxy_delays_replaces_no_later_write` is expected to fail.
 
 ## Cost

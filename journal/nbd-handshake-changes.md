@@ -9,3 +9,6 @@ Found by an independent test of the clients.
 | Of five refused names, one was logged. | One line per 100 ms had only the last reason. | One line per reason, for up to 64 reasons per thread and 100 ms. | `test_each_refused_export_is_logged` |
 
 `nbdinfo --list` now costs one read of etcd per export.
+
+Reading the code showed that `GO` reused everything from the `INFO` before it, so its writes got `EPERM` if the grant had been
+replaced in between. It now keeps only the size (`test_connection_uses_a_grant_that_follows_its_info_option`).

@@ -17,3 +17,10 @@ too, since its session is still open. It now fails, and names `session close`.
 
 Tests, in `test_nbd_returning_clients.py`: `test_tcp_client_that_only_closes_keeps_its_name_beside_other_clients`,
 `test_running_unix_client_that_only_closes_keeps_its_name` and `test_detach_names_the_session_of_a_dead_agent`.
+
+## Clients that share a process
+
+Any new connection of a process counted as the reconnection of its interrupted one. Behind a proxy, one client's
+`NBD_CMD_DISC` therefore released another's name. Now an attachment that has replaced another is only interrupted by
+`NBD_CMD_DISC`. The cost: a QEMU that has reconnected keeps the name of an unplugged disk until it exits, or until `volume detach`.
+Test: `test_second_client_of_a_process_leaves_the_name_of_the_first_reserved`.

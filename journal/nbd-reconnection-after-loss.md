@@ -27,6 +27,9 @@ first reconnection erased the only record of its age. The successor now inherits
 again (same tester). They now stay, and match the clients of any host
 (`AttachmentTest.ClientOfADeletedHostMayReturnAsAnotherHosts`).
 
+`recover` also missed a TCP client that had reconnected since the loss, because only a certain match passed its age on.
+A possible match now does (`test_recover_refuses_under_a_tcp_client_that_has_reconnected`).
+
 ## Cost
 
 After an accepted loss, a host whose TCP client or `nbd-client` ended without disconnecting needs

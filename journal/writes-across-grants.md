@@ -15,6 +15,9 @@ write from its socket. Only the handle's `open_version` is known to precede ever
 `min_open_version`, set when it is created or made read-only, and older handles get `EACCES` for writes
 and trims. A session that was opened later holds no older write, and is exempt.
 
+A later independent test opened the handle under a read-only grant. Its delayed write passed once the grant became
+writable. That change now sets `min_open_version` too (`HostTest.HandleOfAReadOnlyGrantCannotWriteUnderALaterGrant`).
+
 ## Cost
 
 After a revocation and a new grant, a library user must open the volume again, and an NBD client must

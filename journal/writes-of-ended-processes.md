@@ -16,22 +16,31 @@ so the library closed none, and a dead process's session stayed valid for 24 hou
 | Close the sessions whose process ID has exited | Not built. It fails across containers and machines. |
 | Close the sessions that do not answer in time | Not built. A paused process would get errors. |
 | Wait for the fence of `session close` | Not built. It would make an open queue depend on etcd and on other volumes. |
-| Refuse the other sessions' older frames | Chosen. A running process repeats its writes, and a dead one cannot. |
+| Refuse the other sessions' frames from before a queue's opening | Built first, and removed: see below. |
+| Refuse a write if another process has written its blocks since its sender last heard from the home | Chosen. A running process repeats the write, and a dead one cannot. |
 
-The map version that opens a queue becomes the `barrier_version` of the other library sessions that may
-write the same volumes. An intent that has already started must complete, so the new queue's first write
-to each volume also waits for a barrier, which travels like a flush.
+The first fix stored the map version of each new queue in the other library sessions. Independent tests found that it missed
+successors that were already open, NBD successors, and a write across slices that started between an open and a grant.
+Five opens per second also kept a 32 MiB write at 1 Gbit/s from ever completing, and each queue's first write waited for every slice.
+
+The second fix (`controller/recent_writes.hpp`) needs no event that names a successor, and covers agents too. A write across
+slices is checked while its parts are staged, so all its blocks are locked before it can no longer be refused.
+
+## What remains
+
+The exact rule starves a write whose blocks others rewrite within each round trip. Holding those writers until the sender has
+answered would limit a hot block to one write per round trip, and end combining. So after two refusals a write needs only recent
+evidence: 50 ms, doubling. If its process ends in that time, it can replace a write that followed the end.
+
+An intent that release 0.2.0 left has no staged parts. If its slice is the last to recover after the upgrade, it can replace a newer write.
 
 ## Cost
 
-- That first write takes one more round trip to every controller shard, and waits while any slice is offline.
-- Other library processes repeat the writes that they have in flight. One that takes longer to reach its
-  home than the interval between other processes' opens is repeated until they pause.
-- The map change has one entry per affected session.
-
-A queue that was open before the other process ended is not ordered after it, and neither is an NBD
-connection. They need `session close`.
+- A request has 16 more bytes, and a reply 8.
+- A queue's first write to each shard takes one more round trip. So does the first after a slice's new epoch.
+- A write to a block that another process has just written is sent two or three times.
 
 ## Tests
 
-`LibraryRestart.*`, and `test_write_of_an_exited_process_does_not_replace_that_of_its_successor`.
+`LibraryRestart.*`, `RecentWritesTest.*`, and `test_write_of_an_exited_process_does_not_replace_that_of_its_successor`.
+The rule hides several older ones from their scenarios, so `run_scenario` repeats those without it.

@@ -77,6 +77,7 @@ int run_request(symblock_queue* queue, const symblock_volume* volume, BlockReque
     }
     request.volume = {volume->id, volume->size.load(std::memory_order_relaxed),
                       volume->open_volume->open_version};
+    request.volume.handle_id = reinterpret_cast<uintptr_t>(volume);
     return user_data ? requests.submit(request, *user_data) : requests.execute(request);
   });
 }

@@ -25,14 +25,15 @@ Result<std::unique_ptr<ClusterHandle>> ClusterHandle::open(
 
 ClusterHandle::ClusterHandle(const ClientConfig& config, std::unique_ptr<ReactorThread> thread)
     : identity_(make_client_identity(config)),
+      owner_name_(fmt::format("{}/{}", identity_.name, getpid())),
       control_endpoints_(config.controller_endpoints),
       thread_(std::move(thread)) {
   thread_->run_and_wait([&] {
     admin_client_ =
         std::make_unique<AdminClient>(thread_->get_reactor(), store_, identity_,
                                       AdminClientOptions{.endpoints = config.controller_endpoints});
-    open_volume_reporter_ =
-        std::make_unique<OpenVolumeReporter>(thread_->get_reactor(), *admin_client_, "");
+    open_volume_reporter_ = std::make_unique<OpenVolumeReporter>(thread_->get_reactor(),
+                                                                 *admin_client_, "", owner_name_);
   });
 }
 
@@ -49,20 +50,14 @@ Result<MapPointer> ClusterHandle::fetch_map() {
 }
 
 Result<SessionId> ClusterHandle::open_session() {
-  std::unique_lock lock(mutex_);
-  const MapPointer map = store_.get_map();
-  std::erase_if(session_ids_, [&](SessionId id) { return map->find_session(id) == nullptr; });
-  std::vector<SessionId> own_ids = session_ids_;
-  lock.unlock();
-  // The process ID keeps the name apart from the host agent's, which closes sessions by name.
   return send_request({.operation = AdminOperation::kOpenSessions,
-                       .name = fmt::format("{}/{}", identity_.name, getpid()),
-                       .ids = std::move(own_ids),
+                       .name = owner_name_,
                        .count = 1,
                        .is_library = true})
       .map([&](const AdminReply& reply) {
-        lock.lock();
-        return session_ids_.emplace_back(reply.first_id);
+        SessionId expected_id = 0;
+        first_session_id_.compare_exchange_strong(expected_id, reply.first_id);
+        return reply.first_id;
       });
 }
 

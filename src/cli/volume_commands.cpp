@@ -126,6 +126,25 @@ void add_rename_command(CLI::App& noun, CommandOptions& client) {
   command.add_option("NEW_NAME", request.new_name, "Its new name")->required();
 }
 
+// A process that is paused or cut off cannot be told from one that has ended.
+Result<void> check_library_reports(const ClusterMap& map,
+                                   const std::set<std::string>& library_names,
+                                   const std::vector<const Volume*>& volumes) {
+  for (const auto& [id, session] : *map.sessions) {
+    if (!session.is_library || library_names.contains(session.owner_name)) continue;
+    const Host* host = map.find_host(session.host_id);
+    for (const Volume* volume : volumes) {
+      if (host != nullptr && host->find_grant(volume->id) == nullptr) continue;
+      return make_error(
+          EBUSY,
+          "volume '{0}' may be attached by {1}, a process that does not answer (if it "
+          "has ended, run 'symblock session close {1}')",
+          volume->name, session.owner_name);
+    }
+  }
+  return {};
+}
+
 Result<void> check_volumes_detached(ClusterConnection& connection,
                                     const std::vector<const Volume*>& volumes) {
   return wait_for_detachment([&]() -> Result<void> {
@@ -135,7 +154,8 @@ Result<void> check_volumes_detached(ClusterConnection& connection,
       return make_error(EBUSY, "volume '{}' is attached by {}", volume->name,
                         fmt::join(usage.attached_hosts.at(volume->id), ", "));
     }
-    return usage.report_completeness;
+    return usage.report_completeness.and_then(
+        [&] { return check_library_reports(*connection.get_map(), usage.library_names, volumes); });
   });
 }
 
@@ -169,9 +189,12 @@ void delete_unused_volumes(ClusterConnection& connection, AdminRequest request,
                            const std::vector<const Volume*>& volumes) {
   require_unused_volumes(connection, volumes);
   request.operation = AdminOperation::kSealVolumes;
-  request.seal_version =
-      static_cast<MapVersion>(require_success(connection.send_request(request)).first_id);
+  const Result<AdminReply> seal = connection.send_request(request);
+  if (!seal && seal.error().code != ETIMEDOUT) require_success(seal);
+  // A seal that has timed out may have been committed, in an unknown version.
+  request.seal_version = seal ? static_cast<MapVersion>(seal->first_id) : UINT32_MAX;
   try {
+    require_success(seal);
     // A volume may have grown since the first check.
     const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
     std::vector<const Volume*> sealed_volumes = volumes;
@@ -215,11 +238,13 @@ void add_delete_command(CLI::App& noun, CommandOptions& client) {
 }
 
 // New connections wait for the writes of an interrupted attachment, so they must be final first.
-void apply_detachment(ClusterConnection& connection, const AdminRequest& request) {
+void apply_detachment(ClusterConnection& connection, AdminRequest& request) {
   const MapPointer map = connection.fetch_map();
   std::set<VolumeId> volume_ids;
   for (const Attachment* attachment : list_named_attachments(*map, request.names)) {
-    if (attachment->is_writable && !attachment->is_dropped && is_interrupted(*map, *attachment)) {
+    if (!is_interrupted(*map, *attachment)) {
+      request.ids.push_back(attachment->id);
+    } else if (attachment->is_writable && !attachment->is_dropped) {
       volume_ids.insert(attachment->volume_id);
     }
   }

@@ -20,6 +20,7 @@ struct VolumeHandle {
   MapVersion open_version = 0;
   // The open_version of an earlier NBD connection that may be the same user's.
   MapVersion earlier_open_version = UINT32_MAX;
+  uint64_t handle_id = 0;  // Distinguishes the handles with one open_version.
 };
 
 enum class RequestType : uint8_t {

@@ -3,7 +3,7 @@
 #include <cerrno>
 #include <deque>
 #include <map>
-#include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -24,10 +24,9 @@ uint64_t get_shared_window_size(const ClientOptions& options) {
   return std::min<uint64_t>(options.request_id_window / 8, 512);
 }
 
-bool has_barrier_version(const ClusterMap& map, SessionId id) {
+bool is_library_session(const ClusterMap& map, SessionId id) {
   const Session* session = map.find_session(id);
-  return session != nullptr && session->barrier_version != 0 &&
-         is_rule_enabled("client.await_barrier");
+  return session != nullptr && session->is_library;
 }
 
 }  // namespace
@@ -39,7 +38,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
                  const ClientOptions& options)
       : store_(store),
         min_listed_length_(options.min_listed_length),
-        needs_barriers_(has_barrier_version(*store.get_map(), session_id)),
+        is_library_(is_library_session(*store.get_map(), session_id)),
         request_ids_(options.request_id_window, get_shared_window_size(options)),
         router_(reactor, store, std::move(identity), session_id, options, request_ids_, *this) {}
 
@@ -78,12 +77,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   }
 
   bool try_hold_request(BlockRequest& request) {
-    if (request.type == RequestType::kFlush) return false;
-    const bool is_first_mutation =
-        needs_barriers_ &&
-        (request.type == RequestType::kWrite || request.type == RequestType::kTrim) &&
-        !writable_volumes_.contains(request.volume.id);
-    if (!is_first_mutation && !may_have_write_before_recovery(request)) return false;
+    if (request.type == RequestType::kFlush || !may_have_write_before_recovery(request))
+      return false;
     Barrier& barrier = barriers_[request.volume.id];
     barrier.held_requests.push_back(&request);
     if (barrier.held_requests.size() == 1) {
@@ -100,10 +95,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   // Of a barrier, which fails only if its held requests would.
   void handle_completion(BlockRequest& request, int error) override {
     const auto barrier = barriers_.extract(request.volume.id);
-    if (error == 0) {
-      writable_volumes_.insert(barrier.key());
-      settled_versions_[barrier.key()] = request.volume.open_version;
-    }
+    if (error == 0) settled_versions_[barrier.key()] = request.volume.open_version;
     for (BlockRequest* held_request : barrier.mapped().held_requests) {
       if (error == 0) {
         if (!try_hold_request(*held_request)) issue_remaining_operations(*held_request);
@@ -212,6 +204,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
         return finish_operation(operation, operation.deferred_error);
       case IoStatus::kRetry:
         return router_.retry(operation);
+      case IoStatus::kUnconfirmed:
+        return router_.confirm_write(operation);
       case IoStatus::kChecksumMismatch:
         return handle_checksum_failure(operation, BlockIntegrity::kChecksumMismatch);
       case IoStatus::kNoVolume:
@@ -302,12 +296,13 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     // An NBD client outlasts the session. A library's handle may be used with ever new queues.
     const MapVersion open_version =
         std::max(std::min(flush.volume.open_version, flush.volume.earlier_open_version),
-                 needs_barriers_ ? get_opening_version(router_.get_session_id()) : 0);
+                 is_library_ ? get_opening_version(router_.get_session_id()) : 0);
     if ((error != 0 && error != EIO) || volume == nullptr ||
         volume->damage_version <= open_version) {
       return error;
     }
-    MapVersion& reported_version = reported_damage_[{volume->id, flush.volume.open_version}];
+    MapVersion& reported_version =
+        reported_damage_[{volume->id, flush.volume.open_version, flush.volume.handle_id}];
     return std::exchange(reported_version, volume->damage_version) == volume->damage_version ? error
                                                                                              : EIO;
   }
@@ -331,13 +326,13 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
 
   MapStore& store_;
   uint64_t min_listed_length_;
-  bool needs_barriers_;
+  bool is_library_;
   std::map<VolumeId, Barrier> barriers_;
-  std::set<VolumeId> writable_volumes_;  // Their barriers have completed.
   // No write is left from before a loss that was accepted up to this map version.
   tsl::robin_map<VolumeId, MapVersion, IntegerHash> settled_versions_;
-  // The Volume::damage_version for which a flush has failed, by volume and open_version.
-  std::map<std::pair<VolumeId, MapVersion>, MapVersion> reported_damage_;
+  // The Volume::damage_version for which a flush has failed, by the handle's id, open_version and
+  // handle_id.
+  std::map<std::tuple<VolumeId, MapVersion, uint64_t>, MapVersion> reported_damage_;
   std::map<const BlockRequest*, ExtentCursor> cursors_;
   std::deque<ClientOperation> operations_;  // Grows to the highest concurrency seen.
   OperationList unused_;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 namespace symblock {
 
@@ -17,15 +18,25 @@ class CongestionEstimate {
   [[nodiscard]] uint64_t get_ticks() const { return ticks_; }
 
   void record_reply(uint64_t latency_ticks) {
-    if (2 * latency_ticks <= ticks_) return;
-    ticks_ = std::clamp(latency_ticks, ticks_, kMaxFactor * min_ticks_);
-    quiet_tick_count_ = 0;
+    if (timeout_age_ticks_)
+      max_latency_ticks_ = std::max(max_latency_ticks_.value_or(0), latency_ticks);
+    raise_estimate(latency_ticks);
   }
 
   // Call it after a wait of twice the estimate, which the other connections then get more time for.
-  void record_timeout() { record_reply(2 * ticks_); }
+  void record_timeout() {
+    if (!timeout_age_ticks_) ticks_before_timeouts_ = ticks_;
+    timeout_age_ticks_ = 0;
+    max_latency_ticks_.reset();
+    raise_estimate(2 * ticks_);
+  }
 
   void handle_tick() {
+    // By then, a congested connection would have had a slow reply or another timeout.
+    if (timeout_age_ticks_ && ++*timeout_age_ticks_ >= 3 * ticks_ && max_latency_ticks_) {
+      ticks_ = std::min(ticks_, std::max(ticks_before_timeouts_, 2 * *max_latency_ticks_));
+      timeout_age_ticks_.reset();
+    }
     if (++quiet_tick_count_ < kHalfLifeFactor * min_ticks_) return;
     quiet_tick_count_ = 0;
     ticks_ = std::max(min_ticks_, ticks_ / 2);
@@ -35,9 +46,19 @@ class CongestionEstimate {
   static constexpr uint64_t kMaxFactor = 32;
   static constexpr uint64_t kHalfLifeFactor = 40;
 
+  void raise_estimate(uint64_t latency_ticks) {
+    if (2 * latency_ticks <= ticks_) return;
+    ticks_ = std::clamp(latency_ticks, ticks_, kMaxFactor * min_ticks_);
+    quiet_tick_count_ = 0;
+  }
+
   uint64_t min_ticks_;
   uint64_t ticks_;
   uint64_t quiet_tick_count_ = 0;
+  // These describe the timeouts that later replies may still show to have had another cause.
+  uint64_t ticks_before_timeouts_ = 0;
+  std::optional<uint64_t> timeout_age_ticks_;
+  std::optional<uint64_t> max_latency_ticks_;  // Since the last one.
 };
 
 }  // namespace symblock

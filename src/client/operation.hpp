@@ -34,6 +34,7 @@ struct ClientOperation : OperationHook {
   // Set only by Router.
   uint32_t attempt_count = 0;
   uint32_t forwarder_timeout_count = 0;
+  uint32_t refusal_count = 0;        // As in IoRequest.
   MapVersion first_map_version = 0;  // Of the first attempt.
   MapVersion sent_map_version = 0;
   ShardId home;                  // As of the last routing.

@@ -7,14 +7,27 @@
 #include "block/routing.hpp"
 
 namespace symblock {
+namespace {
+
+constexpr uint64_t kRaceTickCount = 500;
+// A refused leader sends all of its followers to the home, so it tolerates a saturated one's queue.
+constexpr uint32_t kCombinedRefusalCount = kRacingRefusalCount + 4;
+
+uint64_t get_shard_key(ShardId shard) { return uint64_t{shard.node} << 32 | shard.index << 1; }
+
+}  // namespace
 
 Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
                const ClientOptions& options, const RequestIdAllocator& request_ids,
                RouterHandler& handler)
     : session_id_(session_id),
+      writer_id_(static_cast<WriterId>(IntegerHash()(
+                     options.first_session_id != 0 ? options.first_session_id : session_id)) |
+                 1),
       request_ids_(request_ids),
       handler_(handler),
       max_credit_(options.max_credit),
+      extra_refusal_count_(options.extra_refusal_count),
       reactor_(reactor),
       retry_interval_(options.retry_interval),
       silence_ticks_(std::max<uint64_t>(2, options.silence_timeout / options.retry_interval)),
@@ -27,6 +40,18 @@ void Router::dispatch(ClientOperation& operation) {
   operation.logical_time = logical_time_;
   if (timer_ == nullptr) timer_ = reactor_.add_timer(retry_interval_, [this] { handle_tick(); });
   route_operation(operation);
+}
+
+void Router::confirm_write(ClientOperation& operation) {
+  record_probe("client.write_confirmed");
+  if (++operation.refusal_count >= kRacingRefusalCount) race_expiry_tick_ = tick_ + kRaceTickCount;
+  route_operation(operation);
+}
+
+uint32_t Router::get_refusal_count(const ClientOperation& operation) const {
+  return operation.may_be_combined && tick_ < race_expiry_tick_
+             ? kCombinedRefusalCount
+             : operation.refusal_count + extra_refusal_count_;
 }
 
 void Router::connect_all() {
@@ -78,8 +103,7 @@ void Router::split_at_slice(ClientOperation& operation, uint32_t block_count) {
 }
 
 Router::Link& Router::get_link(ShardId shard, bool is_bulk) {
-  Link*& link =
-      links_by_shard_[uint64_t{shard.node} << 32 | shard.index << 1 | (is_bulk ? 1U : 0U)];
+  Link*& link = links_by_shard_[get_shard_key(shard) | (is_bulk ? 1U : 0U)];
   if (link != nullptr) return *link;
   link = &links_.emplace_back(shard, flow_pool_);
   const auto is_failed_link_of_node = [&](const Link& other) {
@@ -124,9 +148,17 @@ void Router::send_waiting(Link& link, Flow& flow) {
   send_ready_flows(link);
 }
 
+// Without a time of its home, a bulk write would have to be sent twice.
+bool Router::needs_shard_time(const Link& link, const Flow& flow) const {
+  if (link.has_replied || flow.waiting.empty()) return false;
+  const ClientOperation& operation = flow.waiting.front();
+  return operation.is_mutation() && operation.is_bulk() && operation.home == link.get_shard();
+}
+
 void Router::send_ready_flows(Link& link) {
   while (!link.ready_flows.empty() && !link.is_full()) {
     Flow& flow = link.ready_flows.front();
+    if (needs_shard_time(link, flow)) return send_ping(link);
     link.ready_flows.pop_front();
     if (flow.can_send()) send_operation(link, flow);
     if (flow.can_send()) link.ready_flows.push_back(flow);
@@ -156,7 +188,11 @@ void Router::send_operation(Link& link, Flow& flow) {
   if (link.get_shard() != operation.home) ++metrics_.indirect_count;
 
   uint64_t watermark = operation.type == IoOperation::kFlush ? operation.first_map_version : 0;
-  if (operation.is_mutation()) watermark = request_ids_.get_watermark(operation.request_id);
+  ShardTime shard_time = 0;
+  if (operation.is_mutation()) {
+    watermark = request_ids_.get_watermark(operation.request_id);
+    shard_time = shard_times_[get_shard_key(operation.home)];
+  }
   const uint16_t flags =
       operation.get_flags() | flow.get_flags() | (link.is_full() ? kIoNeedsConnectionCredit : 0);
   const IoRequest header{.tag = attempt.tag,
@@ -170,7 +206,10 @@ void Router::send_operation(Link& link, Flow& flow) {
                          .flags = flags,
                          .logical_time = operation.logical_time,
                          .open_version = operation.request->volume.open_version,
-                         .outstanding_cost = flow.outstanding_cost};
+                         .outstanding_cost = flow.outstanding_cost,
+                         .shard_time = shard_time,
+                         .writer_id = writer_id_,
+                         .refusal_count = get_refusal_count(operation)};
   Channel& channel = link.get_or_connect(messenger_);
   std::byte* body = channel.append_request(sizeof header + get_request_payload_size(operation),
                                            sizeof(IoReply) + get_reply_payload_size(operation),
@@ -218,6 +257,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   logical_time_ = std::max(logical_time_, reply->logical_time);
   link.credit = std::min(reply->connection_credit, kMaxConnectionCost);
   if (reply->tag == kPing.tag) {
+    shard_times_[get_shard_key(link.get_shard())] = reply->shard_time;
     link.has_replied = true;
     link.is_ping_outstanding = false;
     link.answered_ping_tick = link.ping_tick;
@@ -263,6 +303,10 @@ bool Router::handle_message(Channel& channel, const Message& message) {
     link.flows.erase_flow(flow);
   }
   if (operation == nullptr) return true;
+  // A forwarder may be the source of any other status.
+  if (reply->status == IoStatus::kOk || reply->status == IoStatus::kUnconfirmed) {
+    shard_times_[get_shard_key(operation->home)] = reply->shard_time;
+  }
   // The home has returned a write that waits for the pool, and so probably for a new map.
   if (was_half_full && reply->status == IoStatus::kRetry && link.get_shard() == operation->home &&
       map_->version == operation->sent_map_version) {

@@ -44,6 +44,8 @@ class Router final : private MessageHandler {
   void dispatch(ClientOperation& operation);
   // Dispatches at once if the map has changed since the last attempt, otherwise after a back-off.
   void retry(ClientOperation& operation);
+  // Repeats a write after IoStatus::kUnconfirmed.
+  void confirm_write(ClientOperation& operation);
   void connect_all();
 
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
@@ -60,6 +62,10 @@ class Router final : private MessageHandler {
     // A single large request does not exhaust the credit, and so needs no pending reply.
     [[nodiscard]] bool is_full() const {
       return outstanding_cost >= (outstanding_count > 1 ? credit : kMaxConnectionCost);
+    }
+
+    [[nodiscard]] bool has_requests() const {
+      return outstanding_count != 0 || !ready_flows.empty();
     }
 
     uint32_t outstanding_count = 0;
@@ -100,8 +106,10 @@ class Router final : private MessageHandler {
   void set_credit(Flow& flow, uint32_t credit) const;
   void send_waiting(Link& link, Flow& flow);
   void send_ready_flows(Link& link);
+  [[nodiscard]] bool needs_shard_time(const Link& link, const Flow& flow) const;
   // Sends the first waiting operation of `flow`.
   void send_operation(Link& link, Flow& flow);
+  [[nodiscard]] uint32_t get_refusal_count(const ClientOperation& operation) const;
   Attempt& allocate_attempt();
   void release_attempt(Attempt& attempt);
 
@@ -134,12 +142,15 @@ class Router final : private MessageHandler {
 
   const ClusterMap* map_ = nullptr;  // The adopted map, once it is new enough to have the session.
   const SessionId session_id_;
+  const WriterId writer_id_;
   const RequestIdAllocator& request_ids_;
   RouterHandler& handler_;
   const uint32_t max_credit_;
+  const uint32_t extra_refusal_count_;
   LogicalTime logical_time_ = 0;
   uint64_t tick_ = 0;
-  uint64_t active_tick_ = 0;  // Of the last dispatch or unfinished operation.
+  uint64_t active_tick_ = 0;       // Of the last dispatch or unfinished operation.
+  uint64_t race_expiry_tick_ = 0;  // Until then, writes to hot ranges count as racing with others'.
   uint32_t tag_sequence_ = 0;
   uint32_t free_attempt_index_ = kNoIndex;
   uint32_t used_attempt_count_ = 0;
@@ -148,6 +159,7 @@ class Router final : private MessageHandler {
   std::vector<Attempt> attempts_;
   ObjectPool<Flow> flow_pool_;
   tsl::robin_map<uint64_t, Link*, IntegerHash> links_by_shard_;
+  tsl::robin_map<uint64_t, ShardTime, IntegerHash> shard_times_;  // Of each shard's last reply.
   std::unique_ptr<Registration> timer_;
   HotRangeTable hot_ranges_{IntegerHash()(session_id_)};
 

@@ -103,7 +103,7 @@ void Router::fail_link(Link& link) {
 void Router::fail_node_links(NodeId node, uint64_t min_silence_ticks) {
   for (Link& link : links_) {
     if (link.get_shard().node != node || link.has_failed()) continue;
-    if (link.outstanding_count == 0) {
+    if (!link.has_requests()) {
       record_failure(link);
       send_ping(link);
     } else if (link.get_silence(tick_) >= min_silence_ticks) {
@@ -208,7 +208,8 @@ Router::Link* Router::choose_forwarder(const ClientOperation& operation) {
 void Router::handle_tick() {
   ++tick_;
   congestion_.handle_tick();
-  const bool is_idle = used_attempt_count_ == 0 && deferred_.empty();
+  const bool is_idle = used_attempt_count_ == 0 && deferred_.empty() &&
+                       std::ranges::none_of(links_, &Link::has_requests);
   if (is_idle) {
     stalled_tick_count_ = 0;
     close_map_channel();
@@ -219,7 +220,11 @@ void Router::handle_tick() {
   if (map_ == nullptr) return;
 
   for (Link& link : links_) check_link(link);
-  const bool is_stalled = check_attempts() || !deferred_.empty();
+  const auto is_silent = [this](const Link& link) {
+    return link.has_requests() && link.get_silence(tick_) >= silence_ticks_;
+  };
+  const bool is_stalled =
+      check_attempts() || !deferred_.empty() || std::ranges::any_of(links_, is_silent);
   route_deferred(tick_);
   if (is_stalled) return poll_map();
   stalled_tick_count_ = 0;
@@ -249,7 +254,7 @@ void Router::check_link(Link& link) {
 
   if (link.claim_timeout(tick_, 2 * get_timeout_ticks(link.get_failure_count()))) {
     record_probe("client.shard_silent");
-    const bool had_requests = link.outstanding_count != 0;
+    const bool had_requests = link.has_requests();
     fail_link(link);
     if (!had_requests) return;
     fail_node_links(link.get_shard().node, get_timeout_ticks(0));

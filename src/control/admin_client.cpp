@@ -35,7 +35,7 @@ bool can_replace_envelope(const AdminRequest& request, uint32_t send_count,
     return reply.error.code == ESTALE;
   }
   return reply.is_base_version_expired && send_count == 1 && !needs_current_map(operation) &&
-         operation != AdminOperation::kAcceptLoss;
+         operation != AdminOperation::kAcceptLoss && operation != AdminOperation::kDetachClients;
 }
 
 }  // namespace

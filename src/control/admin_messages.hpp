@@ -46,6 +46,7 @@ struct OpenVolumePage {
   bool has_more = false;
   // Whether every host that can reach a controller has had the time to report.
   bool has_all_reports = false;
+  std::vector<std::string> library_names;  // The library processes whose reports are current.
 };
 
 // Each operation names the fields of AdminRequest that it uses.
@@ -56,7 +57,7 @@ enum class AdminOperation : uint8_t {
   // within half of the failure timeout. It needs no map database.
   kGetMetrics = 2,
   // name (the owner), count, owner_node, host_name. The IDs are consecutive, from
-  // AdminReply::first_id. A library also sets is_library, and ids: its process's open sessions.
+  // AdminReply::first_id. A library also sets is_library.
   kOpenSessions = 3,
   // ids, and every session of host_name whose owner is `name`. Returns once no write of theirs can
   // take effect. With a name or without ids, that covers all closed sessions of host_name, or of
@@ -84,7 +85,7 @@ enum class AdminOperation : uint8_t {
   // WritePolicy::kWriteThrough, all earlier writes are in the pool.
   kSetVolumePolicy = 24,
   // open_volumes, host_name, ids (a first and a last volume ID). Replaces that range of the
-  // connection's previous reports, and changes no map.
+  // connection's previous reports, and changes no map. A library sets name to its sessions' owner.
   kReportOpenVolumes = 25,
   // As kGetMetrics, with AdminReply::stored_block_counts.
   kGetVolumeUsage = 26,
@@ -111,7 +112,9 @@ enum class AdminOperation : uint8_t {
   kRevokeVolumes = 54,  // names. All or none.
 
   kUpdateAttachments = 80,  // ids (one session), attachments.
-  kDetachClients = 81,      // names of volumes or exports. Erases their interrupted attachments.
+  // names of volumes or exports, and ids: their attachments that the sender saw as open. Erases
+  // their interrupted attachments, unless one is among ids or newer than the request.
+  kDetachClients = 81,
 };
 
 // Whether the request is refused if it would undo a change that its sender has not seen.
@@ -119,7 +122,7 @@ constexpr bool needs_current_map(AdminOperation operation) {
   using enum AdminOperation;
   return operation == kUnfenceHost || operation == kGrantVolumes || operation == kRekeyHost ||
          operation == kDeleteHost || operation == kSetVolumePolicy || operation == kResumeCluster ||
-         operation == kRemoveNode;
+         operation == kRemoveNode || operation == kResumeNode;
 }
 
 struct AdminRequest {

@@ -10,7 +10,6 @@
 #include "map/mark_transitions.hpp"
 #include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
-#include "map/session_barriers.hpp"
 #include "map/volume_seals.hpp"
 
 namespace symblock {
@@ -53,6 +52,11 @@ Result<void> check_grants_known(const ClusterMap& map, const AdminEnvelope& enve
   for (const std::string& name : envelope.request.names) {
     const Volume* volume = map.find_volume(name);
     if (host == nullptr || volume == nullptr) continue;
+    if (volume->revoked_host_id == host->id) {
+      auto result = check_change_known(envelope, volume->revocation_version,
+                                       fmt::format("volume {:?} was revoked", name));
+      if (!result) return result;
+    }
     const Grant* grant = host->find_grant(volume->id);
     if (grant == nullptr || grant->is_writable) continue;
     auto result = check_change_known(envelope, grant->since_version,
@@ -62,9 +66,31 @@ Result<void> check_grants_known(const ClusterMap& map, const AdminEnvelope& enve
   return check_volume_ids(map, envelope.request);
 }
 
+Result<void> check_interruptions_known(const ClusterMap& map, const AdminEnvelope& envelope) {
+  const std::set<AttachmentId> open_ids(envelope.request.ids.begin(), envelope.request.ids.end());
+  for (const Attachment* attachment : list_named_attachments(map, envelope.request.names)) {
+    if (is_interrupted(map, *attachment) &&
+        (attachment->since_version > envelope.base_version || open_ids.contains(attachment->id))) {
+      return make_error(ESTALE,
+                        "an NBD client of {:?} lost its connection after the request was made; "
+                        "repeat the command if it still applies",
+                        attachment->export_name);
+    }
+  }
+  return {};
+}
+
+Result<void> execute_drain(MapEditor& editor, std::string_view name) {
+  return drain_node(editor, name).map([&] {
+    Node node = *editor.get_map().find_node(name);
+    node.drain_version = editor.get_map().version;
+    editor.put_node(node);
+  });
+}
+
 // A request whose sender has timed out may arrive after that administrator's later commands. It
-// must neither undo a newer policy, stop or restriction of a host, nor destroy anything that has
-// taken over a name. needs_current_map lists the operations whose base_version is checked.
+// must neither undo a newer policy, stop, drain or restriction of a host, nor destroy anything that
+// has taken over a name. needs_current_map lists the operations whose base_version is checked.
 Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& envelope) {
   const AdminRequest& request = envelope.request;
   switch (request.operation) {
@@ -101,6 +127,14 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
                                   fmt::format("node {:?} started", node->name));
       }
       return {};
+    case AdminOperation::kResumeNode:
+      if (const Node* node = map.find_node(request.name); node != nullptr && node->is_draining) {
+        return check_change_known(envelope, node->drain_version,
+                                  fmt::format("node {:?} was drained", node->name));
+      }
+      return {};
+    case AdminOperation::kDetachClients:
+      return check_interruptions_known(map, envelope);
     case AdminOperation::kResumeCluster:
       return check_change_known(envelope, map.settings.stop_version, "the cluster was stopped");
     default:
@@ -131,7 +165,10 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
                            request.host_name)
           .map([&](SessionId id) {
             first_id = id;
-            if (request.is_library) raise_session_barriers(editor, id, request.ids);
+            if (!request.is_library) return;
+            Session session = *editor.get_map().find_session(id);
+            session.is_library = true;
+            editor.put_session(session);
           });
     case AdminOperation::kCloseSessions: {
       const std::set<SessionId> ids(request.ids.begin(), request.ids.end());
@@ -171,7 +208,7 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       editor.edit_settings().is_stopping = false;
       return {};
     case AdminOperation::kDrainNode:
-      return drain_node(editor, request.name);
+      return execute_drain(editor, request.name);
     case AdminOperation::kResumeNode:
       return set_node_draining(editor, request.name, false);
     case AdminOperation::kRemoveNode:

@@ -14,9 +14,11 @@ constexpr size_t kMaxReportPageSize = kMaxHostControlBodySize / 20;
 
 }  // namespace
 
-OpenVolumeReporter::OpenVolumeReporter(Reactor& reactor, AdminClient& client, std::string host_name)
+OpenVolumeReporter::OpenVolumeReporter(Reactor& reactor, AdminClient& client, std::string host_name,
+                                       std::string library_name)
     : client_(client),
       host_name_(std::move(host_name)),
+      library_name_(std::move(library_name)),
       timer_(reactor.add_timer(kOpenVolumeReportInterval, [this] { send_report(); })) {}
 
 OpenVolumePointer OpenVolumeReporter::add_open_volume(VolumeId volume_id, MapVersion open_version) {
@@ -45,7 +47,8 @@ std::vector<OpenVolume> OpenVolumeReporter::list_open_volumes() {
 void OpenVolumeReporter::send_report() {
   const std::vector<OpenVolume> open_volumes = list_open_volumes();
   if (pending_page_count_ != 0 || (open_volumes.empty() && was_last_report_empty_)) return;
-  was_last_report_empty_ = open_volumes.empty();
+  // A library that does not report may have any of its host's volumes open.
+  was_last_report_empty_ = open_volumes.empty() && library_name_.empty();
   std::span remaining(open_volumes);
   for (VolumeId last_id = 0; last_id != UINT64_MAX;) {
     const auto page = remaining.first(std::min(remaining.size(), kMaxReportPageSize));
@@ -54,6 +57,7 @@ void OpenVolumeReporter::send_report() {
     last_id = remaining.empty() ? UINT64_MAX : page.back().volume_id;
     ++pending_page_count_;
     client_.submit({.operation = AdminOperation::kReportOpenVolumes,
+                    .name = library_name_,
                     .ids = {first_id, last_id},
                     .host_name = host_name_,
                     .open_volumes = {page.begin(), page.end()}},

@@ -19,7 +19,7 @@ class AccessTable {
                                   [&](SessionId id, const Session* session) {
                                     sessions_.erase(id);
                                     if (session == nullptr) return;
-                                    sessions_[id] = {session->host_id, session->barrier_version};
+                                    sessions_[id] = session->host_id;
                                   });
     map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes),
                                  [&](VolumeId id, const Volume* volume) {
@@ -43,12 +43,12 @@ class AccessTable {
   // Whether the session is open and belongs to `host_id`.
   [[nodiscard]] bool is_session_of(SessionId id, HostId host_id) const {
     const auto entry = sessions_.find(id);
-    return entry != sessions_.end() && entry->second.host_id == host_id;
+    return entry != sessions_.end() && entry->second == host_id;
   }
 
-  // Returns kOk, kSessionClosed, kAccessDenied, or kRetry if the grant or the session's barrier is
-  // newer than the frame's `map_version`: since it was sent, the request may have been refused
-  // under a revocation, or its process may have ended. `open_version` is that of a write's handle.
+  // Returns kOk, kSessionClosed, kAccessDenied, or kRetry if the grant is newer than the frame's
+  // `map_version`: since it was sent, the request may have been refused under a revocation.
+  // `open_version` is that of a write's handle.
   [[nodiscard]] IoStatus check_request(SessionId session_id, VolumeId volume_id, bool is_mutation,
                                        MapVersion map_version,
                                        MapVersion open_version = UINT32_MAX) const {
@@ -56,10 +56,7 @@ class AccessTable {
     if (session == sessions_.end()) [[unlikely]] {
       return is_rule_enabled("refuse_closed_sessions") ? IoStatus::kSessionClosed : IoStatus::kOk;
     }
-    const auto [host_id, barrier_version] = session->second;
-    if (is_mutation && map_version < barrier_version && is_rule_enabled("refuse_before_barrier")) {
-      return IoStatus::kRetry;
-    }
+    const HostId host_id = session->second;
     // The write waits in its host until the volume is unsealed or deleted.
     if (!sealed_volumes_.empty() && is_mutation && sealed_volumes_.contains(volume_id))
         [[unlikely]] {
@@ -89,17 +86,13 @@ class AccessTable {
 
  private:
   using GrantKey = std::pair<VolumeId, HostId>;
-  struct SessionEntry {
-    HostId host_id = 0;
-    MapVersion barrier_version = 0;
-  };
   struct GrantHash {
     size_t operator()(const GrantKey& key) const {
       return IntegerHash()(key.first ^ (uint64_t{key.second} << 32));
     }
   };
 
-  tsl::robin_map<SessionId, SessionEntry, IntegerHash> sessions_;
+  tsl::robin_map<SessionId, HostId, IntegerHash> sessions_;
   tsl::robin_map<GrantKey, Grant, GrantHash> grants_;
   tsl::robin_set<VolumeId, IntegerHash> sealed_volumes_;
 };

@@ -283,6 +283,15 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
       enter_phase(Phase::kUnlockingAnchor);
       return true;
     }
+    if (attempt_->status == IoStatus::kUnconfirmed) {
+      attempt_ = nullptr;
+      // The first refusal may be due to an old estimate of that shard's clock, which it has
+      // renewed.
+      if (std::exchange(unconfirmed_position_, position_) == position_) {
+        refuse_request(IoStatus::kUnconfirmed);
+      }
+      return true;
+    }
     const IoStatus refusal =
         operation == PartOperation::kCheckEdge ? IoStatus::kDataLost : IoStatus::kNoSpace;
     if (phase_ < Phase::kStoringPayload && attempt_->status == refusal) {
@@ -397,7 +406,8 @@ void Intent::send_part(PartOperation operation) {
                    .offset = value_.offset + position_,
                    .operation = value_.is_trim != 0 ? IoOperation::kTrim : IoOperation::kWrite,
                    .flags = request_ != nullptr && request_->is_fua() ? kIoFua : uint16_t{0},
-                   .logical_time = logical_time_};
+                   .logical_time = logical_time_,
+                   .writer_id = request_ != nullptr ? request_->header.writer_id : 0};
   const bool is_payload_read = operation == PartOperation::kReadPayload;
   const uint64_t first_block = is_payload_read ? id.anchor_block : header.offset / kBlockSize;
   const RoutingKey key = get_routing_key(id.volume_id, first_block);
@@ -437,8 +447,12 @@ void Intent::send_part(PartOperation operation) {
       damaged_blocks_.contains(first_block) && is_rule_enabled("mark_damaged_parts");
   const PartHeader part{id.anchor_block, static_cast<MapVersion>(id.map_version), operation,
                         static_cast<uint16_t>(is_damaged), write_span_};
-  std::byte* output = context.get_peer_link(slice.home->shard)
-                          .send_request(MessageType::kPartRequest, header,
+  PeerLink& link = context.get_peer_link(slice.home->shard);
+  if (operation == PartOperation::kStage) {
+    header.shard_time = link.convert_time(request_->header.shard_time);
+    header.refusal_count = request_->header.refusal_count;
+  }
+  std::byte* output = link.send_request(MessageType::kPartRequest, header,
                                         sizeof part + block_count * sizeof(uint32_t) + data.size(),
                                         home_.bind_callback(handle_reply));
   if (output == nullptr) return;

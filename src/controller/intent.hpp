@@ -135,6 +135,7 @@ class Intent {
   uint32_t single_block_read_end_ = 0;
   std::set<uint64_t> damaged_blocks_;  // The volume's blocks whose payload is corrupt.
   uint32_t position_ = 0;              // The bytes of the write that the phase has finished.
+  uint32_t unconfirmed_position_ = 0;  // Of the last part that got IoStatus::kUnconfirmed.
   WriteVersion awaited_version_ = 0;
   std::shared_ptr<Attempt> attempt_;
 };

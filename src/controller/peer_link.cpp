@@ -120,7 +120,15 @@ void PeerLink::handle_ack(const MirrorAck& ack) {
   if (!had_window && has_window()) context_.has_new_space = true;
 }
 
+ShardTime PeerLink::convert_time(ShardTime own_time) const {
+  // The rates of the two clocks may differ by a sixteenth.
+  const auto interval = static_cast<int64_t>(own_time - own_reply_time_);
+  return peer_reply_time_ + interval - std::abs(interval / 16);
+}
+
 void PeerLink::handle_io_reply(const IoReply& reply, ByteSpan body) {
+  peer_reply_time_ = reply.shard_time;
+  own_reply_time_ = context_.router.get_recent_writes().read_clock();
   context_.router.observe_logical_time(reply.logical_time);
   auto entry = requests_.extract(reply.tag);
   if (!entry) return;

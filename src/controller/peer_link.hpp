@@ -69,6 +69,8 @@ class PeerLink final : public Link {
   // to fill. Returns null, without calling `callback`, if there is no channel.
   std::byte* send_request(MessageType type, IoRequest header, size_t extra_size,
                           ReplyCallback callback);
+  // Returns a time that the peer's clock had reached when this shard's showed `own_time`.
+  [[nodiscard]] ShardTime convert_time(ShardTime own_time) const;
 
  private:
   struct PendingRequest {
@@ -102,6 +104,9 @@ class PeerLink final : public Link {
   std::map<uint64_t, PendingRequest> requests_;
   uint64_t next_tag_ = 1;
   size_t request_bytes_ = 0;
+  // The clocks at the sending and at the receipt of the last IoReply.
+  ShardTime peer_reply_time_ = 0;
+  ShardTime own_reply_time_ = 0;
 };
 
 }  // namespace symblock

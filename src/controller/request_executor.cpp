@@ -159,6 +159,7 @@ RequestExecutor::Outcome RequestExecutor::execute_request(Request& request) {
 }
 
 void RequestExecutor::run_requests() {
+  get_activation_time();
   if (!home_.is_blocked_on_space()) {
     while (!blocked_requests_.empty()) {
       if (execute_request(take_oldest(blocked_requests_)) == Outcome::kNeedsSpace) break;
@@ -404,6 +405,7 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
     }
     return try_duplicate(request);
   }
+  if (!is_sender_confirmed(request)) return finish_request(request, IoStatus::kUnconfirmed);
   if (header.operation == IoOperation::kWrite &&
       home_.space.requires_overwrite(request.block_count) && !needs_intent(request, home_.slice))
       [[unlikely]] {
@@ -420,6 +422,17 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   }
   if (needs_intent(request, home_.slice)) return try_start_intent(request);
   return append_request(request);
+}
+
+ShardTime RequestExecutor::get_activation_time() {
+  if (activation_time_ == 0) activation_time_ = home_.shard.router.get_recent_writes().read_clock();
+  return activation_time_;
+}
+
+bool RequestExecutor::is_sender_confirmed(const Request& request) {
+  RequestRouter& router = home_.shard.router;
+  return router.get_recent_writes().is_sender_confirmed(
+      router.find_volume(request.header.volume_id)->writers, request.header, get_activation_time());
 }
 
 std::optional<RequestExecutor::Outcome> RequestExecutor::check_overwrite(Request& request) {
@@ -597,6 +610,9 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
     return Outcome::kNeedsSpace;
   }
   if (request.part.operation == PartOperation::kStage) {
+    if (!locks_.is_part_locked(request) && !is_sender_confirmed(request)) {
+      return finish_request(request, IoStatus::kUnconfirmed);
+    }
     locks_.append_staged_part(request);
     return answer_after_commit(request, /*is_failed=*/false);
   }
@@ -612,6 +628,10 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
     ++home_.shard.metrics.host_operation_count;
   } else if (request.part.write_span == 0) {
     locks_.append_lock({request.get_intent_id(), request.first_block, request.block_count});
+  }
+  if (const auto* volume = home_.shard.router.find_volume(header.volume_id)) {
+    home_.shard.router.get_recent_writes().record_write(volume->writers, request.get_range(),
+                                                        header.writer_id);
   }
   RecordHeader record = make_request_header(request, request.block_count);
   // A block that keeps any data was allocated before, so a trim allocates nothing.
@@ -639,6 +659,13 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
 RequestExecutor::Outcome RequestExecutor::wait_for_lock(Request& request, const LockValue& lock) {
   if (!request.is_part() && is_awaiting_acceptance(home_.shard.get_map(), lock)) {
     return finish_request(request, IoStatus::kDataLost);
+  }
+  // The lock's write would cause this refusal after the wait, which would then start again.
+  if (request.header.refusal_count < kRacingRefusalCount &&
+      lock.intent.session_id != request.header.session_id &&
+      (request.is_part() ? request.part.operation == PartOperation::kStage
+                         : needs_intent(request, home_.slice))) {
+    return finish_request(request, IoStatus::kUnconfirmed);
   }
   record_probe("controller.request_awaits_lock");
   if (request.is_part()) return Outcome::kNeedsEvent;

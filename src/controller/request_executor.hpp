@@ -49,6 +49,9 @@ class RequestExecutor {
   Outcome try_query(Request& request);
   Outcome try_flush(Request& request);
   Outcome try_write(Request& request);
+  ShardTime get_activation_time();
+  // False if the request's process may have ended before another one wrote its blocks.
+  bool is_sender_confirmed(const Request& request);
   // Returns the outcome unless the pool has confirmed that all blocks of the write are allocated.
   std::optional<Outcome> check_overwrite(Request& request);
   // Returns the outcome unless `reservation_` now holds the claims of `plan`. It must be the last
@@ -82,6 +85,7 @@ class RequestExecutor {
   IntentTable& intents_;
   LossVersions losses_;  // Those of the pool change without a new epoch.
   uint32_t request_count_ = 0;
+  ShardTime activation_time_ = 0;  // Earlier writes may have had another home.
   RequestQueue unconfirmed_reads_;
   RequestsByAge blocked_requests_;                 // Outcome::kNeedsSpace.
   RequestsByAge reserving_requests_;               // Each is woken by its reservation.

@@ -93,7 +93,10 @@ void recycle_buffer(Buffer& buffer) {
 }  // namespace
 
 RequestRouter::RequestRouter(ShardContext& context)
-    : context_(context), hot_ranges_(context.options.hot_range_rate) {}
+    : context_(context),
+      hot_ranges_(context.options.hot_range_rate),
+      recent_writes_(context.reactor, IntegerHash()(context.messenger.get_identity().incarnation +
+                                                    context.get_shard_id().index)) {}
 
 bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   ByteSpan body = message.body;
@@ -124,8 +127,7 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
       header->operation == IoOperation::kFlush && (header->flags & kIoBarrier) != 0;
   if (message.type == MessageType::kShardFlush) {
     if (is_barrier) {
-      context_.flusher.add_barrier(reply, header->volume_id,
-                                   get_opening_version(header->session_id));
+      context_.flusher.add_barrier(reply, header->volume_id);
     } else {
       context_.flusher.add_request(reply, header->volume_id);
     }
@@ -293,7 +295,8 @@ IoReply RequestRouter::make_reply(Requester& requester, const ReplyTarget& targe
   IoReply reply{.tag = target.tag,
                 .status = status,
                 .logical_time = logical_time_,
-                .is_range_hot = static_cast<uint32_t>(target.is_range_hot)};
+                .is_range_hot = static_cast<uint32_t>(target.is_range_hot),
+                .shard_time = recent_writes_.read_clock()};
   if (!requester.is_host) return reply;
   const CreditTable& credits = context_.scheduler.get_credits();
   reply.credit = credits.get_credit(target, requester.cost);
@@ -375,7 +378,10 @@ IoStatus RequestRouter::send_to_home(const Request& request, IoRequest header,
 
 void RequestRouter::relay_reply(ReplyTarget target, const IoReply& reply, ByteSpan body) {
   target.is_range_hot = reply.is_range_hot != 0 ? 1 : 0;
-  if (std::byte* output = send_reply(target, reply.status, body.size())) store_bytes(output, body);
+  std::byte* output = send_reply(target, reply.status, body.size());
+  if (output == nullptr) return;
+  store_value(output - sizeof(IoReply) + offsetof(IoReply, shard_time), reply.shard_time);
+  store_bytes(output, body);
 }
 
 inline void RequestRouter::record_host_reply(Requester& requester, const ReplyTarget& target,
@@ -487,7 +493,8 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
              volume->policy,
              get_ignored_losses(*volume),
              needs_mark(*volume),
-             entry.has_unreported_write};
+             entry.has_unreported_write,
+             entry.writers};
   };
   map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes), update_volume);
   if (previous == nullptr || previous->nodes != map.nodes) {

@@ -7,6 +7,7 @@
 #include "controller/access_table.hpp"
 #include "controller/hot_key_detector.hpp"
 #include "controller/peer_link.hpp"
+#include "controller/recent_writes.hpp"
 #include "controller/request.hpp"
 #include "controller/scheduler.hpp"
 #include "wire/messenger.hpp"
@@ -27,6 +28,7 @@ class RequestRouter final : public ScheduledRequestHandler {
     LossVersions ignored_losses;
     bool needs_mark = false;
     mutable bool has_unreported_write = false;  // Belongs to MarkReporter.
+    mutable VolumeWriters writers;
   };
 
   explicit RequestRouter(ShardContext& context);
@@ -58,6 +60,7 @@ class RequestRouter final : public ScheduledRequestHandler {
   void finish_request(Request& request, IoStatus status);
   void release_request(Request& request);
 
+  RecentWrites& get_recent_writes() { return recent_writes_; }
   void observe_logical_time(LogicalTime time) { logical_time_ = std::max(logical_time_, time); }
   void advance_logical_time() { ++logical_time_; }
 
@@ -130,6 +133,7 @@ class RequestRouter final : public ScheduledRequestHandler {
   // Flat copies of the map's tables.
   tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;
   AccessTable access_;
+  RecentWrites recent_writes_;
 };
 
 }  // namespace symblock

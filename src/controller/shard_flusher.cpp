@@ -15,11 +15,9 @@ void ShardFlusher::add_request(const ReplyTarget& reply, VolumeId volume_id) {
   if (is_new) ready_volumes_.push_back(volume_id);
 }
 
-void ShardFlusher::add_barrier(const ReplyTarget& reply, VolumeId volume_id, MapVersion version) {
-  if (const Volume* volume = context_.get_map().find_volume(volume_id)) {
-    version = std::max(version, volume->recovery_version);
-  }
-  const Barrier barrier{reply, volume_id, version};
+void ShardFlusher::add_barrier(const ReplyTarget& reply, VolumeId volume_id) {
+  const Volume* volume = context_.get_map().find_volume(volume_id);
+  const Barrier barrier{reply, volume_id, volume != nullptr ? volume->recovery_version : 0};
   if (!try_answer_barrier(barrier)) barriers_.push_back(barrier);
 }
 

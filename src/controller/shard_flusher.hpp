@@ -29,8 +29,8 @@ class ShardFlusher {
 
   void add_request(const ReplyTarget& reply, VolumeId volume_id);
   // Answers once no home can apply a write of the volume that spans slices and that started before
-  // the map version `version`.
-  void add_barrier(const ReplyTarget& reply, VolumeId volume_id, MapVersion version);
+  // its last accepted loss.
+  void add_barrier(const ReplyTarget& reply, VolumeId volume_id);
   // Runs at each tick.
   void answer_barriers();
   // Runs at the end of each batch, before the homes.

@@ -57,7 +57,8 @@ void add_attachments(MapEditor& editor, const Session& session,
   }
 }
 
-// Unknown clients of one export cannot be told apart, so the oldest attachment stands for them all.
+// Unknown clients of one export cannot be told apart, so one attachment stands for them all. It is
+// the last to end, which an earlier `volume detach` does not erase.
 void drop_attachment(MapEditor& editor, Attachment attachment) {
   attachment.is_dropped = true;
   editor.put_attachment(attachment);
@@ -65,8 +66,9 @@ void drop_attachment(MapEditor& editor, Attachment attachment) {
   for (const Attachment* other : list_attachments(editor.get_map(), attachment.volume_id)) {
     if (other->id != attachment.id && other->is_dropped && !is_process_known(*other) &&
         other->host_id == attachment.host_id && other->export_name == attachment.export_name) {
-      const bool is_other_older = get_open_version(*other) <= get_open_version(attachment);
-      return editor.erase_attachment(is_other_older ? attachment.id : other->id);
+      attachment.first_version = std::min(get_open_version(*other), get_open_version(attachment));
+      editor.erase_attachment(other->id);
+      return editor.put_attachment(attachment);
     }
   }
 }
@@ -149,12 +151,11 @@ ClientMatch compare_clients(const Attachment& left, const Attachment& right) {
   return left.process_id == right.process_id ? ClientMatch::kCertain : ClientMatch::kDifferent;
 }
 
-const Attachment& find_first_attachment(const ClusterMap& map, const Attachment& attachment,
-                                        ClientMatch min_match) {
+const Attachment& find_first_attachment(const ClusterMap& map, const Attachment& attachment) {
   const Attachment* first = &attachment;
   for (const Attachment* other : list_attachments(map, attachment.volume_id)) {
     if (other->export_name == attachment.export_name &&
-        compare_clients(*other, attachment) >= min_match &&
+        compare_clients(*other, attachment) != ClientMatch::kDifferent &&
         get_open_version(*other) < get_open_version(*first)) {
       first = other;
     }

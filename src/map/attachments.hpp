@@ -58,9 +58,8 @@ constexpr MapVersion get_open_version(const Attachment& attachment) {
 }
 
 // Returns the attachment with the oldest open version among `attachment` and those of the same
-// export and volume whose client matches at least as well as `min_match`.
-const Attachment& find_first_attachment(const ClusterMap& map, const Attachment& attachment,
-                                        ClientMatch min_match);
+// export and volume whose client may be the same.
+const Attachment& find_first_attachment(const ClusterMap& map, const Attachment& attachment);
 // Returns the instruction by which an operator ends the attachment.
 std::string describe_detachment(const ClusterMap& map, const Attachment& attachment);
 

@@ -72,6 +72,7 @@ struct Node {
   bool marks_final_state = false;
   // This controller's replies prove no rollback of a pool node that started up to this version.
   MapVersion checked_version = 0;
+  MapVersion drain_version = 0;  // The map version of an administrator's last drain.
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;
@@ -198,6 +199,8 @@ enum class DirtyMark : uint8_t {
   kClearing,  // They may hold some. Writes go through to the pool.
 };
 
+using HostId = uint32_t;  // Starts at 1 and is never reused.
+
 struct Volume {
   VolumeId id = 0;
   std::string name;
@@ -217,6 +220,9 @@ struct Volume {
   bool has_unreported_damage = false;
   MapVersion damage_version = 0;  // The map version that last recorded or reported such damage.
   MapVersion seal_version = 0;    // The map version that sealed it for its deletion, or 0.
+  // The last revocation of a grant of this volume.
+  HostId revoked_host_id = 0;
+  MapVersion revocation_version = 0;
 };
 
 // A map version for each kind of loss (map/data_loss.hpp).
@@ -227,14 +233,12 @@ struct LossVersions {
   friend bool operator==(const LossVersions&, const LossVersions&) = default;
 };
 
-using HostId = uint32_t;  // Starts at 1 and is never reused.
-
 struct Grant {
   VolumeId volume_id = 0;
   bool is_writable = false;
   MapVersion since_version = 0;  // The map version that last made it writable or read-only.
-  // The map version that created the grant, or last made it read-only. An older handle may still
-  // hold a write that a revocation has forbidden.
+  // The map version that created the grant or last changed its access. An older handle may still
+  // hold a forbidden write.
   MapVersion min_open_version = 0;
 
   // Whether a handle or an NBD connection that was opened at `open_version` may write.
@@ -250,7 +254,8 @@ struct Host {
   MapVersion key_version = 0;  // The map version that issued its key.
   bool is_fenced = false;      // It has no sessions, and can open none.
   std::vector<Grant> grants;   // Ordered by volume.
-  // The map version that created it, or last fenced it or revoked a grant.
+  // The map version that created it or last fenced it, or of a revocation that its volume no longer
+  // records.
   MapVersion restriction_version = 0;
 
   [[nodiscard]] const Grant* find_grant(VolumeId volume_id) const;
@@ -261,8 +266,7 @@ struct Session {
   std::string owner_name;  // The host, for display and for closing a restarted agent's sessions.
   NodeId owner_node = 0;   // If not 0, the controller whose eviction closes the session.
   HostId host_id = 0;      // The host whose grants apply. With 0, it reaches every volume.
-  // Not 0 for a library's session, whose writes are refused in frames of an older map version.
-  MapVersion barrier_version = 0;
+  bool is_library = false;
 };
 
 using AttachmentId = uint64_t;  // Random.

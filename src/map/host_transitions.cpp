@@ -6,7 +6,6 @@
 #include "map/attachments.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/map_check.hpp"
-#include "map/session_barriers.hpp"
 
 namespace symblock {
 namespace {
@@ -55,6 +54,21 @@ Result<void> check_grant_count(const ClusterMap& map, const Host& changed_host) 
   if (grant_count <= kMaxGrantCount) return {};
   return make_error(ENOSPC, "the cluster would have {} grants, and the limit is {}", grant_count,
                     kMaxGrantCount);
+}
+
+void record_revocation(MapEditor& editor, HostId host_id, VolumeId volume_id) {
+  const ClusterMap& map = editor.get_map();
+  Volume volume = *map.find_volume(volume_id);
+  if (const Host* other = map.find_host(volume.revoked_host_id);
+      other != nullptr && other->id != host_id &&
+      other->restriction_version < volume.revocation_version) {
+    Host host = *other;
+    host.restriction_version = volume.revocation_version;
+    editor.put_host(host);
+  }
+  volume.revoked_host_id = host_id;
+  volume.revocation_version = map.version;
+  editor.put_volume(volume);
 }
 
 }  // namespace
@@ -123,7 +137,7 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
     return make_error(EINVAL, "grant mode {} is unknown", static_cast<int>(mode));
   }
   const ClusterMap& map = editor.get_map();
-  Result<void> granted = edit_host(editor, host_name, [&](Host& host) {
+  return edit_host(editor, host_name, [&](Host& host) {
     return get_volume_ids(map, volume_names).and_then([&](std::set<VolumeId> ids) {
       if (mode == GrantMode::kExclusive) {
         if (auto result = check_sole_writer(map, host.id, ids); !result) return result;
@@ -132,8 +146,7 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
       for (Grant& grant : host.grants) {
         // A repeated restriction gets a new version too, which refuses the delayed grants.
         if (ids.erase(grant.volume_id) != 0 && !(grant.is_writable && is_writable)) {
-          grant = {grant.volume_id, is_writable, map.version,
-                   is_writable ? grant.min_open_version : map.version};
+          grant = {grant.volume_id, is_writable, map.version, map.version};
         }
       }
       for (const VolumeId id : ids) {
@@ -143,17 +156,13 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
       return check_grant_count(map, host);
     });
   });
-  if (granted && mode != GrantMode::kReadOnly) {
-    raise_barriers_of_other_writers(editor, map.find_host(host_name)->id);
-  }
-  return granted;
 }
 
 Result<void> revoke_volumes(MapEditor& editor, std::string_view host_name,
                             std::span<const std::string> volume_names) {
   return edit_host(editor, host_name, [&](Host& host) {
     return get_volume_ids(editor.get_map(), volume_names).map([&](const std::set<VolumeId>& ids) {
-      host.restriction_version = editor.get_map().version;
+      for (const VolumeId id : ids) record_revocation(editor, host.id, id);
       std::erase_if(host.grants, [&](const Grant& grant) { return ids.contains(grant.volume_id); });
     });
   });

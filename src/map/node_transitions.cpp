@@ -127,6 +127,7 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
   node.is_up = true;
   node.failure_domain = choose_failure_domain(map, node).value();
   node.drain_reason = known == nullptr ? DrainReason::kAdministrator : known->drain_reason;
+  node.drain_version = known == nullptr ? 0 : known->drain_version;
   node.is_draining = known != nullptr && known->is_draining &&
                      (is_same_process || known->drain_reason == DrainReason::kAdministrator);
   node.is_shutting_down = is_same_process && known->is_shutting_down;

@@ -45,6 +45,9 @@ void AttachmentRecorder::record_reconnection(
         (other->is_dropped && !(is_process_known(*other) && is_process_known(*attachment)));
     if (is_settled && !has_exited) continue;
     add_event().reconnections.push_back({id, other->id, has_exited});
+    if (!has_exited && compare_clients(*other, *attachment) == ClientMatch::kCertain) {
+      successor_ids_.insert(id);
+    }
     if (++count == kMaxPredecessorCount) break;
   }
   send_update();
@@ -56,9 +59,15 @@ void AttachmentRecorder::record_orphan(AttachmentId id) {
 }
 
 void AttachmentRecorder::record_interruption(AttachmentId id, uint32_t process_id) {
+  successor_ids_.erase(id);
   if (process_id != 0) interrupted_process_ids_.emplace(id, process_id);
   add_event().interrupted_ids.push_back(id);
   send_update();
+}
+
+void AttachmentRecorder::record_disconnection(AttachmentId id, uint32_t process_id) {
+  if (successor_ids_.erase(id) != 0 && process_id != 0) return record_interruption(id, process_id);
+  record_close(id);
 }
 
 void AttachmentRecorder::record_close(AttachmentId id) {

@@ -25,6 +25,8 @@ class AttachmentRecorder {
   void record_orphan(AttachmentId id);
   // Keeps the attachment until `process_id` has exited, or for good if that is 0.
   void record_interruption(AttachmentId id, uint32_t process_id);
+  // After NBD_CMD_DISC, by which only one client of the process has detached.
+  void record_disconnection(AttachmentId id, uint32_t process_id);
   void record_close(AttachmentId id);
 
   // Call it once per NbdOptions::check_interval.
@@ -44,6 +46,8 @@ class AttachmentRecorder {
   const SessionContext& context_;
   std::deque<Batch> batches_;
   std::set<AttachmentId> pending_ids_;
+  // Each has replaced an interrupted attachment, which may be another client's in its process.
+  std::set<AttachmentId> successor_ids_;
   std::map<AttachmentId, uint32_t> interrupted_process_ids_;
   bool is_sending_ = false;
 };

@@ -165,7 +165,7 @@ Result<void> NbdConnection::check_export(const ClusterMap& map,
                       target.name, kMaxAttachmentCount, kMaxHostAttachmentCount);
   }
   // An open attachment counts too, because its server may not have noticed that it has ended.
-  const Attachment& first = find_first_attachment(map, *attachment, ClientMatch::kPossible);
+  const Attachment& first = find_first_attachment(map, *attachment);
   if (!is_opened_before_recovery(**volume, get_open_version(first))) return {};
   return make_error(
       EACCES,
@@ -175,14 +175,13 @@ Result<void> NbdConnection::check_export(const ClusterMap& map,
 
 void NbdConnection::start_transmission(const Attachment& attachment, size_t unconsumed_size) {
   Export target = negotiation_.get_export();
-  target.volume.earlier_open_version = get_open_version(
-      find_first_attachment(*context_.store.get_map(), attachment, ClientMatch::kPossible));
+  target.volume.handle_id = attachment.id;
+  target.volume.earlier_open_version =
+      get_open_version(find_first_attachment(*context_.store.get_map(), attachment));
   NbdSession& session = *context_.cluster.get_session();
-  // A process that reconnects has had the volume open since its previous connection.
-  const MapVersion open_version = get_open_version(
-      find_first_attachment(*context_.store.get_map(), attachment, ClientMatch::kCertain));
-  open_volume_ =
-      context_.cluster.get_open_volume_reporter().add_open_volume(target.volume.id, open_version);
+  // A client that reconnects has had the volume open since its previous connection.
+  open_volume_ = context_.cluster.get_open_volume_reporter().add_open_volume(
+      target.volume.id, target.volume.earlier_open_version);
   const auto order =
       WriteOrder::create(context_.write_orders, context_.reactor, attachment, [this]() -> uint64_t {
         if (!transmission_) return 0;
@@ -220,10 +219,10 @@ void NbdConnection::end_attachment_if_closed() {
   NbdSession& session = *context_.cluster.get_session();
   session.barrier_requester.cancel_barrier(attachment_id_);
   const AttachmentId id = std::exchange(attachment_id_, 0);
+  if (!transmission_) return session.attachments.record_close(id);
   // Only NBD_CMD_DISC shows that a client that has used the volume will not reconnect.
-  if (transmission_ && !is_closing_)
-    return session.attachments.record_interruption(id, process_id_);
-  session.attachments.record_close(id);
+  if (!is_closing_) return session.attachments.record_interruption(id, process_id_);
+  session.attachments.record_disconnection(id, process_id_);
 }
 
 // A client such as nbd-client passes its socket on, and another process may then reconnect for it.

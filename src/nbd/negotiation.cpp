@@ -154,10 +154,12 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
   const Result<const Volume*> lookup = find_export(view, *name);
   if (!lookup) return refuse_export(lookup.error());
   const Volume* volume = *lookup;
-  // NBD_OPT_GO must repeat what the NBD_OPT_INFO before it said, even after a resize.
-  if (option_ == kOptionInfo || volume->id != described_volume_id || *name != export_.name) {
-    select_export(*name, *volume, view);
-  }
+  // NBD_OPT_GO must repeat the size of the NBD_OPT_INFO before it, even after a resize.
+  const bool is_repeated =
+      option_ == kOptionGo && volume->id == described_volume_id && *name == export_.name;
+  const uint64_t size = is_repeated ? export_.volume.size : volume->size;
+  select_export(*name, *volume, view);
+  export_.volume.size = size;
   described_volume_id_ = volume->id;
 
   while (const auto request = consume_value<Uint16>(data)) {

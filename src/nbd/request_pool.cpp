@@ -30,7 +30,8 @@ void RequestPool::cancel_wait(const Account& account) {
 
 bool RequestPool::admit_request(const Account& account, uint32_t capacity) {
   const uint64_t account_bytes = account.request_bytes + account.output_bytes;
-  if (account_bytes != 0 && account_bytes + capacity > max_account_bytes_) return false;
+  if (account.is_limited && account_bytes != 0 && account_bytes + capacity > max_account_bytes_)
+    return false;
   if (account_bytes + capacity <= kReservedBytes) return true;
   return (account.host_budget == nullptr ||
           account.host_budget->admit_request(&account, account.volume_id, capacity)) &&

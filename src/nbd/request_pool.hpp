@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "client/block_request.hpp"
@@ -18,10 +19,10 @@ namespace symblock::nbd {
 struct Request : BlockRequest, boost::intrusive::list_base_hook<> {
   RequestHeader header{};
   uint32_t capacity = 0;
-  uint64_t write_epoch = 0;            // From WriteOrder.
-  bool is_overtaken = false;           // From WriteOrder.
-  bool is_active_write = false;        // From WriteGate.
-  std::vector<Barrier> held_barriers;  // Of the overlapping writes that wait for this one.
+  std::optional<uint64_t> write_epoch;  // From WriteOrder.
+  bool is_overtaken = false;            // From WriteOrder.
+  bool is_active_write = false;         // From WriteGate.
+  std::vector<Barrier> held_barriers;   // Of the overlapping writes that wait for this one.
   Timestamp start_time{};
   std::unique_ptr<std::byte[]> storage;
 };
@@ -36,6 +37,7 @@ class RequestPool {
     MemoryBudget* host_budget = nullptr;  // Null if the host may use the whole limit.
     uint64_t request_bytes = 0;
     uint64_t output_bytes = 0;
+    bool is_limited = true;  // By max_account_bytes.
   };
 
   RequestPool(uint64_t max_account_bytes, uint64_t max_total_bytes)

@@ -93,6 +93,7 @@ Transmission::Step Transmission::admit_request() {
   // A held write takes no memory, because the connections that it waits for may need it.
   if (is_write_held()) return Step::kBlocked;
   const uint32_t size = check_result_ ? get_buffer_size(header_) : 0;
+  account_.is_limited = !gate_.is_awaiting_disconnect();
   request_ = pool_.acquire_request(account_, size);
   if (request_ == nullptr) {
     record_probe("nbd.memory_limit_reached");
@@ -142,7 +143,12 @@ Transmission::Step Transmission::start_request() {
   return output_ ? Step::kContinue : Step::kAbort;
 }
 
+void Transmission::release_write_epoch(Request& request) {
+  if (const auto epoch = std::exchange(request.write_epoch, {})) order_->finish_write(*epoch);
+}
+
 void Transmission::submit_request(Request& request) {
+  release_write_epoch(request);
   translate_command(request.header, export_, request);
   if (const auto submission = client_.submit(request); !submission) {
     finish_request(request, submission.error());
@@ -177,7 +183,7 @@ void Transmission::finish_request(Request& request, const Error& error) {
 }
 
 void Transmission::drop_request(Request& request) {
-  if (is_mutation(request.header.command)) order_->finish_write(request.write_epoch);
+  release_write_epoch(request);
   request.is_active_write = false;
   request.held_barriers.clear();
   started_requests_.erase(RequestList::s_iterator_to(request));

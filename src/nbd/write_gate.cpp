@@ -20,6 +20,10 @@ Request& pop_request(std::deque<Request*>& requests) {
   return request;
 }
 
+void limit_interval_count(auto& intervals) {
+  if (intervals.iterative_size() > kMaxIntervalCount) intervals.add(boost::icl::hull(intervals));
+}
+
 bool has_fua_flag(const Request* request) { return (request->header.flags & kFlagFua) != 0; }
 
 }  // namespace
@@ -45,11 +49,15 @@ bool WriteGate::has_overlap(const IntervalSet& intervals, const Request& request
   return boost::icl::intersects(intervals, Interval(offset, offset + request.header.length));
 }
 
+bool WriteGate::needs_check(const Request& request) const {
+  return needs_first_check_ || has_overlap(announced_intervals_, request) ||
+         has_overlap(checked_intervals_, request);
+}
+
 void WriteGate::add_write(Request& request) {
   // A local sibling that loses its session becomes a remote one, so the order of the tests matters.
   request.is_active_write = !is_rule_enabled("nbd.order_closed_connection") ||
-                            (batch_.empty() && queued_.empty() && !needs_first_check_ &&
-                             !has_overlap(announced_intervals_, request) &&
+                            (batch_.empty() && queued_.empty() && !needs_check(request) &&
                              !order_.has_siblings() && !requester_.has_remote_siblings(volume_id_));
   if (request.is_active_write) return handler_.submit_request(request);
   queued_.push_back(&request);
@@ -82,9 +90,7 @@ void WriteGate::handle_announcement(std::span<const WriteRange> ranges, const Ba
     }
   }
   announced_intervals_ += intervals;
-  if (announced_intervals_.iterative_size() > kMaxIntervalCount) {
-    announced_intervals_.add(boost::icl::hull(announced_intervals_));
-  }
+  limit_interval_count(announced_intervals_);
 }
 
 void WriteGate::handle_barrier_release() {
@@ -100,37 +106,54 @@ void WriteGate::handle_barrier_release() {
 }
 
 void WriteGate::activate_batch() {
-  bool needs_check = std::exchange(needs_first_check_, false);
-  for (Request* request : batch_) {
-    request->is_active_write = true;
-    if (!has_overlap(announced_intervals_, *request)) continue;
-    if (request->is_overtaken) return handler_.revoke_connection();
-    needs_check = true;
+  for (const Request* request : batch_) {
+    if (request->is_overtaken && has_overlap(announced_intervals_, *request)) {
+      return handler_.revoke_connection();
+    }
   }
-  if (!needs_check) return submit_batch();
+  // A submission can close the connection.
+  while (!batch_.empty()) {
+    Request& request = pop_request(batch_);
+    request.is_active_write = true;
+    if (needs_check(request)) {
+      unchecked_.push_back(&request);
+    } else {
+      handler_.submit_request(request);
+    }
+  }
+  stage_ = Stage::kIdle;
+  announce_writes();
+  // A check without a probe starts again, so that one probe covers the new writes too.
+  if (checked_.empty() || probe_count_ == 0) start_check();
+}
 
+void WriteGate::start_check() {
+  if (unchecked_.empty()) return;
   record_probe("nbd.client_checked");
-  if (!order_.is_next_command_overtaken() &&
+  if (checked_.empty()) stall_start_time_ = reactor_.get_time();
+  while (!unchecked_.empty()) checked_.push_back(&pop_request(unchecked_));
+  if (!order_.is_next_command_overtaken() && std::ranges::none_of(batch_, &Request::is_overtaken) &&
       std::ranges::none_of(queued_, &Request::is_overtaken)) {
-    announced_intervals_.clear();
+    checked_intervals_ += std::exchange(announced_intervals_, {});
+    limit_interval_count(checked_intervals_);
   }
-  stage_ = Stage::kClientCheck;
   poll_count_ = 0;
   probe_count_ = 0;
-  stall_start_time_ = reactor_.get_time();
   socket_.start_peer_check();
   poll_client();
 }
 
 void WriteGate::poll_client() {
   const PeerState state = socket_.poll_peer_check();
-  if (state == PeerState::kOpen || (state == PeerState::kHalfClosed && is_disconnecting_)) {
-    return submit_batch();
+  is_half_closed_ = state == PeerState::kHalfClosed;
+  if (state == PeerState::kOpen || (is_half_closed_ && is_disconnecting_)) {
+    return finish_check();
   }
   // An unreachable client keeps its connection while it delays nobody. After a half-close, the
   // unread input may still end with NBD_CMD_DISC.
   const auto is_awaited = [](const Request* request) { return !request->held_barriers.empty(); };
-  const bool is_delaying = order_.holds_barrier() || std::ranges::any_of(batch_, is_awaited);
+  const bool is_delaying = order_.holds_barrier() || std::ranges::any_of(checked_, is_awaited) ||
+                           std::ranges::any_of(unchecked_, is_awaited);
   if (state == PeerState::kUnconfirmed && (probe_count_ == 0 || !is_delaying)) {
     stall_start_time_ = reactor_.get_time();
   }
@@ -141,11 +164,7 @@ void WriteGate::poll_client() {
   if (state == PeerState::kUnconfirmed && probe_count_ < kMaxProbeCount) {
     // FUA writes may wait for the pool, so the last probe is reserved for a batch with a plain
     // write, whose reply permits new probes.
-    if (handler_.send_probe(std::ranges::all_of(batch_, has_fua_flag) ? 1 : 0)) {
-      ++probe_count_;
-    } else if (probe_count_ == 0 && !queued_.empty() && batch_.size() < kMaxBarrierRangeCount) {
-      return requeue_batch();
-    }
+    if (handler_.send_probe(std::ranges::all_of(checked_, has_fua_flag) ? 1 : 0)) ++probe_count_;
   }
   if (poll_count_ == 0 || poll_count_ == kFastPollCount) {
     poll_timer_ = reactor_.add_timer(poll_count_ == 0 ? kFastPollInterval : kSlowPollInterval,
@@ -154,33 +173,24 @@ void WriteGate::poll_client() {
   ++poll_count_;
 }
 
-// Announces the batch again with the queued writes, so that one check covers both.
-void WriteGate::requeue_batch() {
+void WriteGate::finish_check() {
   poll_timer_.reset();
-  for (Request* request : batch_) {
-    request->is_active_write = false;
-    request->held_barriers.clear();
+  checked_intervals_.clear();
+  needs_first_check_ = false;
+  for (Request* request : std::exchange(unchecked_, {})) {
+    (needs_check(*request) ? unchecked_ : checked_).push_back(request);
   }
-  queued_.insert(queued_.begin(), batch_.begin(), batch_.end());
-  batch_.clear();
-  needs_first_check_ = true;  // activate_batch may have cleared announced_intervals_.
-  stage_ = Stage::kIdle;
-  announce_writes();
-}
-
-void WriteGate::submit_batch() {
-  poll_timer_.reset();
   // A submission can close the connection.
-  while (!batch_.empty()) handler_.submit_request(pop_request(batch_));
-  stage_ = Stage::kIdle;
-  announce_writes();
+  while (!checked_.empty()) handler_.submit_request(pop_request(checked_));
+  start_check();
 }
 
 void WriteGate::close() {
   listener_.cancel();
   poll_timer_.reset();
-  while (!batch_.empty()) handler_.drop_request(pop_request(batch_));
-  while (!queued_.empty()) handler_.drop_request(pop_request(queued_));
+  for (auto* requests : {&checked_, &unchecked_, &batch_, &queued_}) {
+    while (!requests->empty()) handler_.drop_request(pop_request(*requests));
+  }
 }
 
 }  // namespace symblock::nbd

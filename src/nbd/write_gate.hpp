@@ -45,11 +45,13 @@ class WriteGate {
   void announce_writes();
   // After NBD_CMD_DISC, the end of the input does not mean that the writes are abandoned.
   void handle_disconnect() { is_disconnecting_ = true; }
+  // Whether writes wait, with their memory, until the rest of the ended input has been read.
+  [[nodiscard]] bool is_awaiting_disconnect() const { return is_half_closed_ && !checked_.empty(); }
   // Drops the writes that have not been submitted. Call it before the socket is destroyed.
   void close();
 
  private:
-  enum class Stage : uint8_t { kIdle, kLocalAnnouncement, kRemoteAnnouncement, kClientCheck };
+  enum class Stage : uint8_t { kIdle, kLocalAnnouncement, kRemoteAnnouncement };
   using Interval = boost::icl::right_open_interval<uint64_t>;
   using IntervalSet = boost::icl::interval_set<uint64_t, std::less, Interval>;
 
@@ -58,9 +60,10 @@ class WriteGate {
   void handle_announcement(std::span<const WriteRange> ranges, const Barrier& barrier);
   void handle_barrier_release();
   void activate_batch();
+  [[nodiscard]] bool needs_check(const Request& request) const;
+  void start_check();
   void poll_client();
-  void requeue_batch();
-  void submit_batch();
+  void finish_check();
 
   Reactor& reactor_;
   Connection& socket_;
@@ -73,11 +76,16 @@ class WriteGate {
 
   std::deque<Request*> batch_;   // The writes that stage_ refers to.
   std::deque<Request*> queued_;  // The writes after them.
+  // Active writes that wait for the current check, and for the next one.
+  std::deque<Request*> checked_;
+  std::deque<Request*> unchecked_;
   Stage stage_ = Stage::kIdle;
   uint64_t announcement_count_ = 0;
   IntervalSet announced_intervals_;  // Includes what siblings have announced since the last check.
+  IntervalSet checked_intervals_;    // What they had announced before the current check.
   // An older sibling announces nothing until its server has learned of this connection.
   bool needs_first_check_;
+  bool is_half_closed_ = false;
   bool is_disconnecting_ = false;
   uint32_t poll_count_ = 0;   // Of the current check.
   uint32_t probe_count_ = 0;  // Of the current check.

@@ -8,7 +8,9 @@ namespace symblock::nbd {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(1);
-// The writes of the current epoch have finished two epochs later.
+// A client has this long for its input once its connection no longer waits for a barrier.
+constexpr Duration kMinClientTime = std::chrono::milliseconds(100);
+// The writes of the current epoch have been submitted two epochs later.
 constexpr uint64_t kHeldEpochCount = 2;
 
 auto select_peers(const auto& table, VolumeId volume_id) {
@@ -119,6 +121,9 @@ void WriteOrder::advance_barrier(HeldBarrier& held) {
     const Duration elapsed_time = now - std::exchange(held.check_time, now);
     // The wait for a barrier counts too, or the stalls of several connections would add up.
     if (input_state_ != InputState::kAwaitsServer) held.stall_time += elapsed_time;
+    if (input_state_ == InputState::kAwaitsBarrier) {
+      held.stall_time = std::min(held.stall_time, kClientStallTimeout - kMinClientTime);
+    }
     if (held.stall_time < kClientStallTimeout) return;
     record_probe("nbd.input_overtaken");
     overtaken_position_ = held.end_position;

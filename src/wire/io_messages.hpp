@@ -62,8 +62,8 @@ inline constexpr uint16_t kIoNeedsConnectionCredit = 1U << 4;
 inline constexpr uint16_t kIoCombine = 1U << 5;
 // Such a request on its way to the home. `outstanding_cost` is the number of the equal ones.
 inline constexpr uint16_t kIoLeader = 1U << 6;
-// On a flush, which then destages nothing. It is answered once every home has the map version that
-// opened the session, and has finished the volume's older writes that span slices.
+// On a flush, which then destages nothing. It is answered once every home has finished the volume's
+// writes that span slices and that started before its last accepted loss.
 inline constexpr uint16_t kIoBarrier = 1U << 7;
 
 constexpr bool is_mutation(IoOperation operation) {
@@ -73,6 +73,16 @@ constexpr bool is_mutation(IoOperation operation) {
 // A Lamport clock that orders competing requests by age. It has the layout of a WriteVersion, and
 // its counter advances at each write that spans slices.
 using LogicalTime = uint64_t;
+
+// The nanoseconds of a shard's clock, from an origin of its own. A write that returns one from a
+// reply shows that its process was running after that time (controller/recent_writes.hpp).
+using ShardTime = uint64_t;
+// Identifies sessions that end together, because one process has them. 0 is an unknown writer.
+using WriterId = uint32_t;
+// After this many kUnconfirmed replies, a write needs only a recent ShardTime. The age that counts
+// as recent doubles with each further one, and is unlimited from kMaxRefusalCount on.
+inline constexpr uint32_t kRacingRefusalCount = 2;
+inline constexpr uint32_t kMaxRefusalCount = 12;
 
 struct IoRequest {
   uint64_t tag = 0;  // Returned in the reply.
@@ -88,6 +98,9 @@ struct IoRequest {
   LogicalTime logical_time = 0;   // The host's, at the first attempt. A part has that of its write.
   MapVersion open_version = 0;    // Of the VolumeHandle. Unused in a part.
   uint32_t outstanding_cost = 0;  // Of the host's flow, with this request.
+  ShardTime shard_time = 0;       // Of the home's last reply to this host. Writes and trims only.
+  WriterId writer_id = 0;
+  uint32_t refusal_count = 0;  // The kUnconfirmed replies to earlier attempts.
 };
 
 enum class IoStatus : uint32_t {
@@ -102,6 +115,7 @@ enum class IoStatus : uint32_t {
   kDataLost = 8,
   kAccessDenied = 9,  // The session's host has no grant that allows the request.
   kPending = 10,      // Only sets the credit. It may arrive after the final reply.
+  kUnconfirmed = 11,  // Another writer may have written the blocks after shard_time. Repeat it.
 };
 
 struct IoReply {
@@ -111,6 +125,7 @@ struct IoReply {
   LogicalTime logical_time = 0;  // The shard's.
   uint32_t connection_credit = kMaxConnectionCost;
   uint32_t is_range_hot = 0;  // Further equal requests should have kIoCombine.
+  ShardTime shard_time = 0;   // The home's, if the reply is relayed.
 };
 
 // Bit i (word i / 64, bit i % 64) stands for the request's i-th block.

@@ -108,6 +108,17 @@ def test_open_connections_overwrite_each_other(cluster):
             assert disks[0].read(BLOCK_SIZE) == block
 
 
+def test_disconnection_completes_checked_writes_that_fill_the_connections_memory(cluster):
+    data = NEW_BLOCK * (8 * MIB // BLOCK_SIZE)
+    cluster.create_volume("disk", len(data))
+    disk, sibling = (open_disk(cluster, "disk") for _ in range(2))
+    sibling.write(bytes(BLOCK_SIZE))
+    disk.submit_write(data, 0)
+    disk.handle.aio_flush()
+    disk.handle.shutdown()
+    assert sibling.read(BLOCK_SIZE) == NEW_BLOCK
+
+
 def test_qemu_accepts_replies_that_begin_early(cluster):
     cluster.create_volume("disk", MIB)
     sibling = open_disk(cluster, "disk", "controller-1")

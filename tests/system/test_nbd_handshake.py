@@ -67,3 +67,17 @@ def test_agent_at_the_session_limit_makes_few_map_versions(cluster, library):
         for queue in queues:
             executor.submit(library.symblock_close_queue, queue, None)
     host.close()
+
+
+def test_connection_uses_a_grant_that_follows_its_info_option(cluster):
+    cluster.create_volume("disk", MIB)
+    with run_agent(cluster.create_host("host", "disk")) as get_uri:
+        handle = nbd.NBD()
+        handle.set_opt_mode(True)
+        handle.connect_uri(get_uri("disk"))
+        handle.opt_info()
+        for command in ("revoke", "grant"):
+            cluster.run_command("host", command, "host", "disk")
+        handle.opt_go()
+        handle.pwrite(b"x" * BLOCK_SIZE, 0)
+        assert handle.pread(BLOCK_SIZE, 0) == b"x" * BLOCK_SIZE

@@ -89,6 +89,19 @@ def test_fence_of_an_unrelated_host_returns_while_slices_are_offline(partly_offl
     cluster.run_command("host", "fence", "host")
 
 
+def test_deletion_that_times_out_leaves_no_seal(partly_offline_cluster):
+    cluster, config_path, _ = partly_offline_cluster
+    for name in (f"empty-{index}" for index in range(20)):
+        cluster.create_volume(name, MIB)
+        if cluster.locate_offset(name, 0)["home"] == cluster.locate_offset("disk", 0)["home"]:
+            break
+    cluster.run_command("host", "grant", "host", name)
+    result = cluster.run_command("volume", "delete", name, expected_status=1)
+    assert "--accept-data-loss" not in result.stderr
+    with run_agent(config_path) as get_uri:
+        assert Disk(get_uri(name)).read(BLOCK_SIZE) == bytes(BLOCK_SIZE)
+
+
 def test_agent_that_starts_while_other_slices_are_offline_serves_reads(partly_offline_cluster):
     _, config_path, data = partly_offline_cluster
     with run_agent(config_path) as get_uri:

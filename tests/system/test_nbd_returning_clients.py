@@ -101,7 +101,6 @@ def test_exited_unix_client_releases_its_name(cluster, does_agent_restart):
         wait_until(lambda: reuse_name(cluster, None).returncode == 0, "the name to be released")
 
 
-@pytest.mark.xfail(reason="any new connection of a process counts as its reconnection")
 def test_second_client_of_a_process_leaves_the_name_of_the_first_reserved(cluster):
     cluster.create_volume("disk", MIB)
     config_path = cluster.create_host("host", "disk")
@@ -172,8 +171,6 @@ def test_recover_refuses_while_a_process_that_has_reconnected_twice_is_attached(
             assert "volume 'disk': host" in result.stderr
 
 
-@pytest.mark.xfail(reason="a TCP client that has reconnected counts as opened after the loss",
-                   raises=AssertionError)
 def test_recover_refuses_under_a_tcp_client_that_has_reconnected(start_cluster):
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     create_filled_volume(cluster, "disk", MIB)

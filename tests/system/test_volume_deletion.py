@@ -72,8 +72,6 @@ def hold_volume_open(config_path):
     signal.pause()
 
 
-@pytest.mark.xfail(reason="a library process's report of its open volumes expires after 3 s",
-                   strict=True, raises=pytest.fail.Exception)
 def test_deletion_refuses_a_paused_library_process(cluster):
     cluster.create_volume("disk", MIB)
     process = multiprocessing.get_context("spawn").Process(

@@ -154,6 +154,7 @@ TEST(DamagedBlock, RepeatedFuaWriteFailsOnlyForItsOwnBlocks) {
         corrupt_cached_block(scenario.get_mirror(), address);
         scenario.wait_for(scenario.submit(1, kRead, damaged_block), EIO);
       };
+      scenario.wait_for(scenario.submit(0, kRead));  // Gets the home's shard_time.
       // The write is applied, but its host has no reply when the slice moves.
       FrameTrap& trap = scenario.add_trap(
           match_frames(MessageType::kIoReply, scenario.get_home().get_host(), "host-1"));

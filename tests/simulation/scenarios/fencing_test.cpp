@@ -113,7 +113,9 @@ TEST(Grants, RevocationAppliesToCombinedRequests) {
       Scenario::require(request->error == EACCES, "a denial");
       finish_scenario(scenario);
     };
-    const ClusterOptions options = make_hot_range_options(2);
+    ClusterOptions options = make_hot_range_options(2);
+    EXPECT_EQ(run_script(script, options, 1), "");
+    options.client.extra_refusal_count = kMaxRefusalCount;  // The home refuses no leader.
     EXPECT_EQ(run_script(script, options, 1), "");
     EXPECT_EQ(run_script(script, options, 1, "check_followers"), "script: expected a denial");
   }

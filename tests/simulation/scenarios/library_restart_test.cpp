@@ -1,8 +1,6 @@
 // Host 0 is a library process that stops with a write in flight, and host 1 is its successor.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -34,18 +32,21 @@ FrameTrap& delay_write(Scenario& scenario, bool is_forwarded) {
   return trap;
 }
 
-// The history records the start as a close of host 0's session: none of its writes follows that.
-RequestPointer submit_successor_write(Scenario& scenario, uint64_t block) {
+// The history records it as a close of host 0's session: none of its writes follows that.
+void record_process_end(Scenario& scenario) {
   PromiseChecker& checker = scenario.get_checker();
-  const size_t index = checker.begin_session_close(scenario.get_host(0).get_session_id());
+  checker.end_session_close(checker.begin_session_close(scenario.get_host(0).get_session_id()));
+}
+
+RequestPointer submit_successor_write(Scenario& scenario, uint64_t block) {
+  record_process_end(scenario);
   start_library(scenario, 1);
-  checker.end_session_close(index);
   return scenario.submit(1, kWrite, block);
 }
 
 TEST(LibraryRestart, DelayedWriteDoesNotReplaceTheSuccessors) {
   for (const bool is_forwarded : {false, true}) {
-    run_on_both_transports("refuse_before_barrier", [is_forwarded](Scenario& scenario) {
+    run_on_both_transports("confirm_senders", [is_forwarded](Scenario& scenario) {
       FrameTrap& trap = delay_write(scenario, is_forwarded);
       scenario.wait_for(submit_successor_write(scenario, kBlock));
       scenario.release_trap(trap);
@@ -56,47 +57,46 @@ TEST(LibraryRestart, DelayedWriteDoesNotReplaceTheSuccessors) {
   }
 }
 
-TEST(LibraryRestart, SuccessorWaitsForAWriteThatSpansSlices) {
+TEST(LibraryRestart, DelayedPartDoesNotReplaceTheSuccessorsWrite) {
   for (const bool is_coordinator_destroyed : {false, true}) {
-    run_with_both_write_kinds("client.await_barrier", [&](std::string_view rule) {
-      run_on_both_transports(rule, [=](Scenario& scenario) {
-        start_library(scenario, 0);
-        FrameTrap& trap = scenario.add_trap(
-            match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
-        scenario.submit(0, kWrite, kBlock, 2);
-        scenario.wait_for_trap(trap);
-        scenario.get_host(0).get_process().set_paused(true);
-        const RequestPointer write = submit_successor_write(scenario, kNextBlock);
-        scenario.run_for(kShortDelay);
-        if (is_coordinator_destroyed) {
-          scenario.destroy_node(scenario.get_home());
-        } else {
-          scenario.release_trap(trap);
-        }
-        scenario.wait_for(write);
-        scenario.restart_host(0);
-        scenario.finish_scenario();
-      });
+    // A takeover undoes a write whose parts are not all staged.
+    const std::string_view rule = is_coordinator_destroyed ? "" : "confirm_senders";
+    run_on_both_transports(rule, [=](Scenario& scenario) {
+      start_library(scenario, 0);
+      FrameTrap& trap = scenario.add_trap(
+          match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+      scenario.submit(0, kWrite, kBlock, 2);
+      scenario.wait_for_trap(trap);
+      scenario.get_host(0).get_process().set_paused(true);
+      const RequestPointer write = submit_successor_write(scenario, kNextBlock);
+      scenario.run_for(kShortDelay);
+      if (is_coordinator_destroyed) {
+        scenario.destroy_node(scenario.get_home());
+      } else {
+        scenario.release_trap(trap);
+      }
+      scenario.wait_for(write);
+      scenario.restart_host(0);
+      scenario.finish_scenario();
     });
   }
 }
 
-// Expected to fail: nothing tells the cluster that the process has ended, or who succeeds it.
-TEST(LibraryRestart, DelayedWriteDoesNotReplaceThatOfAnOlderQueue) {
-  const auto script = [](Scenario& scenario) {
-    start_library(scenario, 1);
-    FrameTrap& trap = delay_write(scenario, false);
-    PromiseChecker& checker = scenario.get_checker();
-    checker.end_session_close(checker.begin_session_close(scenario.get_host(0).get_session_id()));
-    scenario.write(1);
-    scenario.release_trap(trap);
-    scenario.run_for(kShortDelay);
-    scenario.restart_host(0);
-    scenario.finish_scenario();
-  };
-  const std::string failure = run_script(script, make_scenario_options(), 1);
-  EXPECT_FALSE(failure.starts_with("script") || failure.starts_with("timeout")) << failure;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "failure");
+TEST(LibraryRestart, DelayedWriteDoesNotReplaceThatOfAnOlderSession) {
+  for (const bool is_library : {false, true}) {
+    for (const bool is_forwarded : {false, true}) {
+      run_on_both_transports("confirm_senders", [=](Scenario& scenario) {
+        if (is_library) start_library(scenario, 1);
+        FrameTrap& trap = delay_write(scenario, is_forwarded);
+        record_process_end(scenario);
+        scenario.write(1);
+        scenario.release_trap(trap);
+        scenario.run_for(kShortDelay);
+        scenario.restart_host(0);
+        scenario.finish_scenario();
+      });
+    }
+  }
 }
 
 TEST(LibraryRestart, RunningProcessRepeatsItsRefusedWrite) {

@@ -104,7 +104,8 @@ TEST(Overload, LogThatFloodsItsMirrorQueuesInTheHosts) {
     scenario.get_network().set_ingress_speed(mirror_host, kIngressBytesPerSecond);
     uint64_t sent_count = 0;
     scenario.add_trap([&](const Frame& frame) {
-      if (frame.header.type == MessageType::kIoRequest && frame.body.size() > kBlockSize) {
+      if (frame.header.type == MessageType::kIoRequest && frame.body.size() > kBlockSize &&
+          load_value<IoRequest>(frame.body.data()).refusal_count == 0) {
         ++sent_count;
       }
       return false;

@@ -1,11 +1,10 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "client/congestion_estimate.hpp"
 
 namespace symblock {
 namespace {
 
-// Expected to fail: fast replies do not lower the estimate, so each brief fault doubles it.
 TEST(CongestionDecayTest, FastRepliesBetweenTimeoutsRestoreTheEstimate) {
   constexpr uint64_t kMinTicks = 4;
   CongestionEstimate estimate(kMinTicks);
@@ -14,7 +13,19 @@ TEST(CongestionDecayTest, FastRepliesBetweenTimeoutsRestoreTheEstimate) {
     estimate.record_reply(0);
     estimate.handle_tick();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(estimate.get_ticks(), kMinTicks), "get_ticks");
+  EXPECT_EQ(estimate.get_ticks(), kMinTicks);
+}
+
+TEST(CongestionDecayTest, RepeatedTimeoutsRaiseTheEstimateBesideFastReplies) {
+  CongestionEstimate estimate(4);
+  for (uint64_t expected_ticks = 8; expected_ticks <= 64; expected_ticks *= 2) {
+    estimate.record_timeout();
+    for (uint64_t tick = 0; tick < 2 * expected_ticks + 2; ++tick) {
+      estimate.record_reply(0);
+      estimate.handle_tick();
+    }
+    EXPECT_EQ(estimate.get_ticks(), expected_ticks);
+  }
 }
 
 }  // namespace

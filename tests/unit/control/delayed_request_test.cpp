@@ -1,5 +1,5 @@
 // Admin requests that are delayed, outlast their receipts, or fail. All times are simulated.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "base/serialization.hpp"
 #include "control/admin_transition.hpp"
@@ -162,7 +162,6 @@ TEST_F(DelayedRequestTest, FailedCloseIsRepeated) {
   EXPECT_TRUE(wait_until([&] { return get_map().find_session(session) == nullptr; }, 10s));
 }
 
-// Expected to fail: kResumeNode is not compared with the map version of the drain.
 TEST_F(DelayedRequestTest, NodeResumptionKeepsANewerDrain) {
   start_node("c3");
   for (const char* name : {"c3", "p3"}) {
@@ -171,11 +170,10 @@ TEST_F(DelayedRequestTest, NodeResumptionKeepsANewerDrain) {
                         {{.operation = kDrainNode, .name = name}});
     ASSERT_EQ(get_map().find_receipt(next_token - 1)->error.code, 0);
     const bool is_draining = get_map().find_node(name)->is_draining;
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_draining), "is_draining");
+    EXPECT_TRUE(is_draining);
   }
 }
 
-// Expected to fail: kDetachClients is not compared with Attachment::since_version.
 TEST_F(DelayedRequestTest, DetachmentKeepsANewerAttachment) {
   constexpr AttachmentId kAttachmentId = 7;
   const SessionId session_id =
@@ -193,17 +191,23 @@ TEST_F(DelayedRequestTest, DetachmentKeepsANewerAttachment) {
 
   run_delayed_request(make_request(kDetachClients), {update});
   const bool is_attached = get_map().find_attachment(kAttachmentId) != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_attached), "is_attached");
+  EXPECT_TRUE(is_attached);
 }
 
-// Expected to fail: Host::restriction_version does not identify the revoked volume.
 TEST_F(DelayedRequestTest, GrantIgnoresANewerRevocationOfAnotherVolume) {
   ASSERT_TRUE(run_request({.operation = kCreateVolumes, .names = {"other"}, .size = kBlockSize}));
   ASSERT_TRUE(run_request({.operation = kGrantVolumes, .names = {"other"}, .host_name = "host"}));
   const int error_code =
       run_delayed_request(make_request(kGrantVolumes),
                           {{.operation = kRevokeVolumes, .names = {"other"}, .host_name = "host"}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ESTALE), "error_code");
+  EXPECT_NE(error_code, ESTALE);
+}
+
+TEST_F(DelayedRequestTest, GrantKeepsANewerRevocationThatAnotherHostsHasFollowed) {
+  ASSERT_TRUE(run_request({.operation = kCreateHost, .host_name = "other"}));
+  const AdminRequest other{.operation = kRevokeVolumes, .names = {"disk"}, .host_name = "other"};
+  EXPECT_EQ(run_delayed_request(make_request(kGrantVolumes), {make_request(kRevokeVolumes), other}),
+            ESTALE);
 }
 
 TEST(HostRequestFilterTest, HostAtItsRateLimitCanCloseEverySession) {

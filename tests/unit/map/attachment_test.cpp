@@ -95,14 +95,15 @@ TEST_F(AttachmentTest, ReconnectionReplacesOneInterruptedAttachment) {
   EXPECT_EQ(get_open_version(*get_map().find_attachment(4)), first_version);
 }
 
-TEST_F(AttachmentTest, UnknownClientsLeaveOnlyTheirOldestAttachment) {
+TEST_F(AttachmentTest, UnknownClientsLeaveOneAttachmentWithTheOldestVersion) {
+  const MapVersion first_version = get_map().find_attachment(1)->since_version;
   for (AttachmentId id = 2; id < 6; ++id) {
     restart_agent();
     EXPECT_EQ(apply_update({.opened = {make_attachment(id)}, .reconnections = {{id, id - 1}}}), 0);
   }
   EXPECT_EQ(apply_update({.interrupted_ids = {5}}), 0);
-  EXPECT_EQ(get_map().attachments->size(), 1U);
-  EXPECT_TRUE(get_map().attachments->contains(1));
+  ASSERT_EQ(get_map().attachments->size(), 1U);
+  EXPECT_EQ(get_open_version(get_map().attachments->begin()->second), first_version);
 }
 
 TEST_F(AttachmentTest, ProcessOfAnotherNamespaceMayBeTheSameClient) {
@@ -156,9 +157,7 @@ TEST_F(AttachmentTest, ClientOfADeletedHostMayReturnAsAnotherHosts) {
   EXPECT_EQ(apply_transition(grant_volumes, "host", Names{"disk"}, GrantMode::kExclusive), 0);
   restart_agent();
   EXPECT_EQ(apply_update({.opened = {make_attachment(2)}}), 0);
-  EXPECT_EQ(
-      find_first_attachment(get_map(), *get_map().find_attachment(2), ClientMatch::kPossible).id,
-      1U);
+  EXPECT_EQ(find_first_attachment(get_map(), *get_map().find_attachment(2)).id, 1U);
 }
 
 }  // namespace

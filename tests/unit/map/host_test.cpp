@@ -48,20 +48,15 @@ class HostTest : public testing::Test, public MapBuilder {
   size_t size_without_hosts = 0;
 };
 
-TEST_F(HostTest, SharedGrantRaisesTheBarriersOfTheVolumesOtherWriters) {
-  commit([](MapEditor& editor) {
-    for (const HostId id : {1, 2}) {
-      editor.put_session({.id = editor.allocate_session_ids(1),
-                          .owner_name = "library",
-                          .host_id = id,
-                          .barrier_version = 1});
-    }
-  });
-  ASSERT_EQ(grant(get_host_name(2), list_volume_names(0, 1), GrantMode::kShared), 0);
-  ASSERT_EQ(get_map().sessions->size(), 2U);
-  for (const auto& [id, session] : *get_map().sessions) {
-    EXPECT_EQ(session.barrier_version, session.host_id == 1 ? get_map().version : 1);
-  }
+TEST_F(HostTest, HandleOfAReadOnlyGrantCannotWriteUnderALaterGrant) {
+  const std::vector<std::string> names = list_volume_names(0, 1);
+  ASSERT_EQ(grant(get_host_name(2), names, GrantMode::kReadOnly), 0);
+  const MapVersion open_version = get_map().version;
+  ASSERT_EQ(grant(get_host_name(2), names, GrantMode::kShared), 0);
+  const Grant& writable_grant =
+      *get_map().find_host(get_host_name(2))->find_grant(get_map().find_volume(names[0])->id);
+  EXPECT_FALSE(writable_grant.allows_writes(open_version));
+  EXPECT_TRUE(writable_grant.allows_writes(get_map().version));
 }
 
 TEST_F(HostTest, HostsAndGrantsKeepTheMapSmall) {

@@ -33,11 +33,11 @@ void fill_tables(MapEditor& editor) {
   for (uint32_t index = 0; index < kMaxVolumeCount; ++index) {
     editor.put_volume({kLarge + index, make_name(index), kHuge, WritePolicy::kWriteBack, kLarge,
                        DirtyMark::kSet, kLarge, kLarge, kLarge, kLarge, kLarge, true, kLarge,
-                       kLarge});
+                       kLarge, kLarge, kLarge});
   }
   for (uint32_t index = 0; index < kMaxSessionCount; ++index) {
     editor.put_session(
-        {kHuge + index, std::string(kMaxOwnerNameSize, 'x'), kShard.node, kLarge, kLarge});
+        {kHuge + index, std::string(kMaxOwnerNameSize, 'x'), kShard.node, kLarge, true});
   }
   for (uint32_t index = 0; index < kMaxAttachmentCount; ++index) {
     editor.put_attachment({kHuge + index, kHuge, kLarge, kLarge, make_name(index), true, kLarge,

@@ -1,5 +1,5 @@
 // Client checks of a TCP connection that has no reply to send, and so has few probes left.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "nbd/write_order.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
@@ -44,11 +44,20 @@ TEST_F(WriteGateTest, WaitingFuaWritesLeaveAProbeForAPlainWrite) {
   EXPECT_EQ(read_first_byte(kWaitingWriteCount), 'b');
 }
 
-TEST_F(WriteGateTest, RequeuedWriteStillNeedsItsCheck) {
+TEST_F(WriteGateTest, WriteThatJoinsACheckNeedsAProbe) {
   start_waiting_writes(kFlagFua);
+  send_write(sibling, kWaitingWriteCount, 'a');
   const size_t probe_count = client.get_received_size();
   cluster.choose_status = fake::hold_request;
   send_write(client, kWaitingWriteCount, 'b');
+  EXPECT_EQ(client.get_received_size(), probe_count + 1);
+}
+
+TEST_F(WriteGateTest, WriteToABlockOfAnUnfinishedCheckNeedsAProbe) {
+  start_waiting_writes(kFlagFua);
+  const size_t probe_count = client.get_received_size();
+  cluster.choose_status = fake::hold_request;
+  send_write(client, kWaitingWriteCount - 1, 'c');
   EXPECT_EQ(client.get_received_size(), probe_count + 1);
 }
 
@@ -62,11 +71,23 @@ TEST_F(WriteGateTest, ClientThatGotNoProbeIsNotStalled) {
   }
 }
 
-// Expected to fail: the waiting plain writes use all probes, so the gate waits for a reply.
 TEST_F(WriteGateTest, WaitingPlainWritesDelayNoOtherWrite) {
   start_waiting_writes(0);
   send_write(client, kWaitingWriteCount, 'b');
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_first_byte(kWaitingWriteCount), 'b'), "read_first_byte");
+  EXPECT_EQ(read_first_byte(kWaitingWriteCount), 'b');
+}
+
+TEST_F(WriteGateTest, WaitForTheClusterIsNoStallOfTheClient) {
+  cluster.choose_status = fake::hold_request;
+  send_write(sibling, 1, 'a');
+  cluster.choose_status = nullptr;
+  RawClient& new_client = open_export();
+  send_write(new_client, 0, 'b');
+  open_export();
+  world.run_for(2 * kClientStallTimeout);
+  send_write(sibling, 0, 'a');
+  cluster.answer_all();
+  EXPECT_EQ(new_client.receive_simple_error(), 0U);
 }
 
 }  // namespace

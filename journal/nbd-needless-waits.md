@@ -1,0 +1,16 @@
+# The order of NBD writes delayed or dropped unrelated ones
+
+Found by independent tests of the clients.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A waiting FUA write held back all writes of a new connection. | A new connection waited until its siblings' writes had finished. | It waits until they are submitted. Its announcements order those that overlap. |
+| Waiting writes to a sibling's blocks held back a whole TCP connection. | They had used all probes, and every write queued behind the check. | Only the writes that need a check wait for it. |
+| A connection was closed during a controller's pause. | Its wait for a barrier counted as its client's stall. | The client has at least 100 ms after that wait. |
+| `DISC` dropped an 8 MiB write after 3 s. | The write awaited `DISC`, which was behind a request that awaited the write's memory. | After the end of the input, only the server's and the host's memory limits apply. |
+
+Each stalled client now adds 100 ms to a new connection's wait. A write to a sibling's blocks still waits while its connection has no
+probe left, because only a reply permits more.
+
+Tests: `WriteGateTest`, `test_waiting_fua_write_delays_no_plain_write_of_a_new_connection` and
+`test_disconnection_completes_checked_writes_that_fill_the_connections_memory`.

@@ -1,0 +1,83 @@
+#include "controller/recent_writes.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "base/test_hooks.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr uint64_t kChunkBlockCount = 32;
+constexpr ShardTime kMinToleratedAge = std::chrono::milliseconds(50) / std::chrono::nanoseconds(1);
+
+// Calls `visit` with the index and the block mask of each chunk that `range` touches.
+void for_each_chunk(const BlockRange& range, const auto& visit) {
+  for (uint64_t block = range.first_block; block < range.get_end_block();) {
+    const uint64_t first_bit = block % kChunkBlockCount;
+    const uint64_t count = std::min(kChunkBlockCount - first_bit, range.get_end_block() - block);
+    visit(block / kChunkBlockCount,
+          static_cast<uint32_t>(((uint64_t{1} << count) - 1) << first_bit));
+    block += count;
+  }
+}
+
+}  // namespace
+
+size_t RecentWrites::get_bucket_index(VolumeId volume_id, uint64_t chunk_index) {
+  return IntegerHash()(IntegerHash()(volume_id) + chunk_index) % kBucketCount;
+}
+
+void RecentWrites::record_write(VolumeWriters& writers, const BlockRange& range,
+                                WriterId writer_id) {
+  time_ = read_clock() + 1;
+  if (writers.last_writer_id != writer_id) {
+    if (writers.other_writer_time == 0) writers.unlisted_time = writers.last_time;
+    writers.other_writer_time = writers.last_time;
+    writers.last_writer_id = writer_id;
+  }
+  writers.last_time = time_;
+  if (writers.other_writer_time == 0) return;
+  for_each_chunk(range, [&](uint64_t chunk_index, uint32_t block_mask) {
+    if (entries_.size() < kMaxEntryCount) entries_.emplace_back();
+    Entry& entry = entries_[last_number_ % kMaxEntryCount];
+    uint64_t& newest_number = newest_numbers_[get_bucket_index(range.volume_id, chunk_index)];
+    dropped_time_ = entry.time;
+    entry = {range.volume_id, chunk_index, block_mask, writer_id, time_, newest_number};
+    newest_number = ++last_number_;
+  });
+}
+
+bool RecentWrites::may_have_conflict(const VolumeWriters& writers, const IoRequest& header) const {
+  const bool is_last_writer = writers.last_writer_id == header.writer_id;
+  if (header.shard_time >= (is_last_writer ? writers.other_writer_time : writers.last_time))
+    return false;
+  if (writers.other_writer_time == 0) return true;  // A sole writer has no entries.
+  bool has_conflict = header.shard_time < std::max(writers.unlisted_time, dropped_time_);
+  const BlockRange range{header.volume_id, header.offset / kBlockSize,
+                         count_touched_blocks(header.offset, header.length)};
+  for_each_chunk(range, [&](uint64_t chunk_index, uint32_t block_mask) {
+    uint64_t number = newest_numbers_[get_bucket_index(range.volume_id, chunk_index)];
+    while (!has_conflict && number > last_number_ - entries_.size()) {
+      const Entry& entry = entries_[(number - 1) % kMaxEntryCount];
+      if (entry.time <= header.shard_time) return;
+      has_conflict = entry.writer_id != header.writer_id && entry.volume_id == range.volume_id &&
+                     entry.chunk_index == chunk_index && (entry.block_mask & block_mask) != 0;
+      number = entry.previous_number;
+    }
+  });
+  return has_conflict;
+}
+
+bool RecentWrites::is_sender_confirmed(const VolumeWriters& writers, const IoRequest& header,
+                                       ShardTime min_time) {
+  if (header.refusal_count >= kMaxRefusalCount || !is_rule_enabled("confirm_senders")) return true;
+  const ShardTime now = read_clock();
+  if (header.shard_time > now) return false;
+  if (header.shard_time >= min_time && !may_have_conflict(writers, header)) return true;
+  // Such a write competes with processes that do not wait for its sender's end, and would starve.
+  return header.refusal_count >= kRacingRefusalCount &&
+         now - header.shard_time < kMinToleratedAge << (header.refusal_count - kRacingRefusalCount);
+}
+
+}  // namespace symblock

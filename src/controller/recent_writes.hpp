@@ -1,0 +1,63 @@
+// Which process has recently written which blocks in a shard. A write that another process may have
+// overtaken needs evidence that its sender was still running afterward.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "cache/block_range.hpp"
+#include "io/reactor.hpp"
+#include "wire/io_messages.hpp"
+
+namespace symblock {
+
+// A volume's part of RecentWrites. It is all that a volume with a single writer needs.
+struct VolumeWriters {
+  WriterId last_writer_id = 0;
+  ShardTime last_time = 0;
+  ShardTime other_writer_time = 0;  // Of the last write that was not by last_writer_id.
+  ShardTime unlisted_time = 0;      // Of the last write before the volume had a second writer.
+};
+
+class RecentWrites {
+ public:
+  // `seed` is unique to the shard and its process, so that another's times are not valid here.
+  RecentWrites(const Reactor& reactor, uint64_t seed) : reactor_(reactor), origin_(seed / 2 + 1) {}
+
+  // Returns a time that is below those of exactly the writes that are recorded later.
+  ShardTime read_clock() {
+    return time_ = std::max(time_, origin_ + reactor_.get_time() / std::chrono::nanoseconds(1));
+  }
+  void record_write(VolumeWriters& writers, const BlockRange& range, WriterId writer_id);
+  // Whether the process of the write in `header` was running after `min_time`, and after the last
+  // write of another process to its blocks.
+  [[nodiscard]] bool is_sender_confirmed(const VolumeWriters& writers, const IoRequest& header,
+                                         ShardTime min_time);
+
+ private:
+  static constexpr uint64_t kMaxEntryCount = 16384;
+  static constexpr size_t kBucketCount = 4096;
+
+  // The part of a write within one chunk of 32 blocks.
+  struct Entry {
+    VolumeId volume_id = 0;
+    uint64_t chunk_index = 0;
+    uint32_t block_mask = 0;
+    WriterId writer_id = 0;
+    ShardTime time = 0;
+    uint64_t previous_number = 0;  // Of the bucket's next older entry, or 0.
+  };
+
+  static size_t get_bucket_index(VolumeId volume_id, uint64_t chunk_index);
+  [[nodiscard]] bool may_have_conflict(const VolumeWriters& writers, const IoRequest& header) const;
+
+  const Reactor& reactor_;
+  const ShardTime origin_;
+  ShardTime time_ = 0;
+  ShardTime dropped_time_ = 0;  // Of the newest entry that was overwritten.
+  uint64_t last_number_ = 0;
+  std::vector<Entry> entries_;  // A ring buffer, indexed by an entry's number minus 1.
+  std::array<uint64_t, kBucketCount> newest_numbers_{};
+};
+
+}  // namespace symblock

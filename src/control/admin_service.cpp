@@ -179,6 +179,10 @@ void AdminService::reply_with_open_volumes(ChannelId channel_id, const AdminEnve
                           node_count = nodes.size()](const std::vector<NodeMetrics>& replies) {
     AdminReply reply{.token = token, .open_volumes = merge_open_volume_pages(replies)};
     reply.open_volumes.has_all_reports &= replies.size() == node_count;
+    // An isolated controller would stay incomplete for as long as the command polls it.
+    if (!reply.open_volumes.has_all_reports) {
+      reply.is_map_confirmed = context_.proposer.get_database_error().empty();
+    }
     send_reply(channel_id, reply);
   };
   const size_t max_count =

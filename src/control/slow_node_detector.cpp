@@ -1,6 +1,7 @@
 #include "control/slow_node_detector.hpp"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "map/drain_transitions.hpp"
@@ -28,6 +29,8 @@ constexpr double kMinSurplusFraction = 0.1;
 constexpr double kMinPausedFraction = 0.1;
 // A verdict needs this many more slow windows for each one of an average peer.
 constexpr size_t kNoiseFactor = 8;
+// An idle mirror is probed at least once in this many windows.
+constexpr size_t kProbeWindowCount = 3;
 
 // Returns the other nodes of the same role that are up, and not drained as slow.
 std::vector<const Node*> list_peers(const ClusterMap& map, NodeId node) {
@@ -71,7 +74,8 @@ SlowNodes SlowNodeDetector::finish_window(const ClusterMap& map) {
     find_slow_nodes(map, kind, slow_nodes);
   }
   find_lossy_controller(map, slow_nodes);
-  reports_.clear();
+  previous_reports_.push_front(std::exchange(reports_, {}));
+  if (previous_reports_.size() > kProbeWindowCount) previous_reports_.pop_back();
   for (auto& [id, windows] : slow_windows_) windows <<= 1;
   std::erase_if(slow_windows_, [](const auto& entry) { return entry.second.none(); });
   for (const auto& [id, slowness] : slow_nodes) slow_windows_[id].set(0);
@@ -85,9 +89,10 @@ size_t SlowNodeDetector::count_slow_windows(NodeId node) const {
 }
 
 SlowNodeDetector::NodeLatencies SlowNodeDetector::sum_latencies(
-    const ClusterMap& map, LinkRequestKind kind, const std::set<NodeId>& excluded_senders) const {
+    const ClusterMap& map, const Reports& reports, LinkRequestKind kind,
+    const std::set<NodeId>& excluded_senders) {
   NodeLatencies sums;
-  for (const auto& [sender, report] : reports_) {
+  for (const auto& [sender, report] : reports) {
     if (excluded_senders.contains(sender) || is_drained_as_slow(map.find_node(sender))) continue;
     for (const auto& [key, summary] : report.latencies) {
       if (key.first == kind && summary.weight_seconds > 0 && summary.weighted_sum >= 0) {
@@ -112,7 +117,7 @@ void SlowNodeDetector::find_slow_nodes(const ClusterMap& map, LinkRequestKind ki
   };
   // A node with a slow link measures high latencies to its partners, so only the worst one counts.
   std::pair<double, NodeId> worst;
-  for (const auto& [id, sum] : sum_latencies(map, kind, {})) {
+  for (const auto& [id, sum] : sum_latencies(map, reports_, kind, {})) {
     // A few slow requests in an otherwise idle window are weak evidence.
     const double latency =
         sum.weighted_sum / std::max(sum.weight_seconds, Seconds(options_.window).count() / 2);
@@ -158,7 +163,13 @@ std::optional<double> SlowNodeDetector::compute_reference(const ClusterMap& map,
                                                           LinkRequestKind kind, NodeId node) const {
   std::pair<double, NodeId> worst_peer;
   const auto compute_without = [&](const std::set<NodeId>& excluded_nodes) {
-    const NodeLatencies sums = sum_latencies(map, kind, excluded_nodes);
+    NodeLatencies sums = sum_latencies(map, reports_, kind, excluded_nodes);
+    // The probes of idle mirrors fall into different windows, so each peer's latest ones count.
+    if (kind == LinkRequestKind::kMirror) {
+      for (const Reports& reports : previous_reports_) {
+        sums.merge(sum_latencies(map, reports, kind, excluded_nodes));
+      }
+    }
     std::vector<double> latencies;
     for (const Node* peer : list_peers(map, node)) {
       const auto sum = sums.find(peer->id);
@@ -173,7 +184,7 @@ std::optional<double> SlowNodeDetector::compute_reference(const ClusterMap& map,
   const std::optional<double> remainder = compute_without({node, worst_id});
   if (!remainder || worst_latency < kMinOutlierRatio * *remainder) return reference;
   // The node must be an outlier without that peer's reports too.
-  const LatencySummary own = sum_latencies(map, kind, {worst_id})[node];
+  const LatencySummary own = sum_latencies(map, reports_, kind, {worst_id})[node];
   return own.weighted_sum > kMinOutlierRatio * *remainder * own.weight_seconds ? remainder
                                                                                : reference;
 }

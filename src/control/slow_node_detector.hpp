@@ -3,6 +3,7 @@
 #pragma once
 
 #include <bitset>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -31,10 +32,12 @@ class SlowNodeDetector {
  private:
   static constexpr size_t kHistoryWindowCount = 25;
   using NodeLatencies = std::map<NodeId, LatencySummary>;
+  using Reports = std::map<NodeId, LatencyReport>;  // Of one window, by sender.
 
   // Leaves out the reports of `excluded_senders`, and of nodes that are drained as slow.
-  [[nodiscard]] NodeLatencies sum_latencies(const ClusterMap& map, LinkRequestKind kind,
-                                            const std::set<NodeId>& excluded_senders) const;
+  [[nodiscard]] static NodeLatencies sum_latencies(const ClusterMap& map, const Reports& reports,
+                                                   LinkRequestKind kind,
+                                                   const std::set<NodeId>& excluded_senders);
   void find_slow_nodes(const ClusterMap& map, LinkRequestKind kind, SlowNodes& slow_nodes) const;
   void find_lossy_controller(const ClusterMap& map, SlowNodes& slow_nodes) const;
   [[nodiscard]] std::optional<double> compute_reference(const ClusterMap& map, LinkRequestKind kind,
@@ -45,7 +48,8 @@ class SlowNodeDetector {
   [[nodiscard]] bool has_verdict(const ClusterMap& map, NodeId node) const;
 
   const SlowDrainOptions& options_;
-  std::map<NodeId, LatencyReport> reports_;  // Of the current window, by sender.
+  Reports reports_;
+  std::deque<Reports> previous_reports_;                             // The latest first.
   std::map<NodeId, std::bitset<kHistoryWindowCount>> slow_windows_;  // Bit 0 is the latest.
 };
 

@@ -283,6 +283,20 @@ TEST_F(DrainTest, ModerateLagIsIgnoredUntilHostsSendRequests) {
   EXPECT_LE(measure_until_draining_is("c2", true), 2500ms);
 }
 
+TEST_F(DrainTest, IdleControllerIsDrainedIfItsPeersAreProbedInDifferentWindows) {
+  start_cluster(3);
+  for (const auto& [name, node] : nodes) node->operations_per_tick = 0;
+  for (int step = 0; step < 10; ++step) {
+    const auto [sender, peer] = step % 2 == 0 ? std::pair("c1", "c3") : std::pair("c3", "c1");
+    nodes[sender]->latencies = {{{LinkRequestKind::kMirror, get_node("c2").id}, {0.1, 0.5, 0.2}},
+                                {{LinkRequestKind::kMirror, get_node(peer).id}, {1e-4, 0.5, 2e-4}}};
+    world.run_for(20ms);
+    nodes[sender]->latencies.clear();
+    world.run_for(620ms);
+  }
+  EXPECT_THAT(list_draining_nodes(), ElementsAre("c2"));
+}
+
 TEST_F(DrainTest, ControllerWithAFullCacheIsDrainedOnlyForALongLag) {
   start_cluster();
   nodes["c2"]->metrics.capacity_bytes = 1000;

@@ -19,6 +19,13 @@ An agent serves as soon as the close is committed. Only the writes of each volum
 volume's old writes. `volume detach` waits for them too, because it erases the record of that wait.
 The cost is one more map change per NBD session, and one per volume whose client was interrupted.
 
+## A new grant ended the wait
+
+An independent test of the clients suspected this from the code, and a scenario confirmed it. A write counted as revoked only while its host
+had no writable grant. A concurrent `host grant` therefore let `revoke` or `grant --read-only` return while a write across slices
+was still being staged. A write that began before its host's current grant now counts as revoked
+(`HostAccess.NewGrantDoesNotEndTheWaitOfARevocation`).
+
 ## What still waits
 
 - A fence, and the writes of a restarted agent, wait for an offline slice. Its cache may hold the

@@ -12,5 +12,9 @@ Found by independent tests of the clients.
 Each stalled client now adds 100 ms to a new connection's wait. A write to a sibling's blocks still waits while its connection has no
 probe left, because only a reply permits more.
 
+Still open: a connection announces one batch at a time. If a write waits for a sibling's write of the same block, so do the connection's later
+writes. Several batches would each need a sequence of their own in every relay and sibling, and a batch would still wait as a whole.
+`WriteThatAwaitsASiblingsWriteDelaysNoOtherWrite` is expected to fail.
+
 Tests: `WriteGateTest`, `test_waiting_fua_write_delays_no_plain_write_of_a_new_connection` and
 `test_disconnection_completes_checked_writes_that_fill_the_connections_memory`.

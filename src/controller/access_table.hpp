@@ -77,11 +77,13 @@ class AccessTable {
     return IoStatus::kOk;
   }
 
-  // Whether a fence or a revocation must wait for an unfinished write of the session.
-  [[nodiscard]] bool is_write_revoked(SessionId session_id, VolumeId volume_id) const {
+  // Whether a fence or a revocation must wait for an unfinished write of the session that began in
+  // `map_version`. A newer grant does not cover it.
+  [[nodiscard]] bool is_write_revoked(SessionId session_id, VolumeId volume_id,
+                                      MapVersion map_version) const {
     return session_id != 0 &&
            (!is_session_open(session_id) ||
-            check_request(session_id, volume_id, true, UINT32_MAX) != IoStatus::kOk);
+            check_request(session_id, volume_id, true, map_version) != IoStatus::kOk);
   }
 
  private:

@@ -71,7 +71,8 @@ void IntentTable::add_revoked_writes(std::set<RevokedWrite>& writes) const {
   for (const VolumeId id : unresumed_volumes_) writes.insert({.volume_id = id});
   for (const auto& intent : intents_) {
     const RevokedWrite write{intent->get_id().session_id, intent->get_id().volume_id};
-    if (access.is_write_revoked(write.session_id, write.volume_id)) writes.insert(write);
+    const auto version = static_cast<MapVersion>(intent->get_id().map_version);
+    if (access.is_write_revoked(write.session_id, write.volume_id, version)) writes.insert(write);
   }
 }
 

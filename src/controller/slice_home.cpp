@@ -35,7 +35,8 @@ bool SliceHome::add_revoked_writes(std::set<RevokedWrite>& writes) const {
   const AccessTable& access = shard.router.get_access_table();
   for (const LogRecord& record : cache.get_log()) {
     const RevokedWrite write{record.header.session_id, record.header.volume_id};
-    if (access.is_write_revoked(write.session_id, write.volume_id)) writes.insert(write);
+    const MapVersion version = get_map_version(record.header.version);
+    if (access.is_write_revoked(write.session_id, write.volume_id, version)) writes.insert(write);
   }
   return true;
 }

@@ -206,6 +206,27 @@ TEST(HostAccess, WriteFromBeforeARevocationIsRefusedAfterANewGrant) {
   });
 }
 
+TEST(HostAccess, NewGrantDoesNotEndTheWaitOfARevocation) {
+  for (const AdminOperation operation : {kRevokeVolumes, kGrantVolumes}) {
+    run_on_both_transports({}, [operation](Scenario& scenario) {
+      attach_host(scenario);
+      FrameTrap& trap = scenario.add_trap(
+          match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+      scenario.submit(0, kWrite, kBlock, 2);
+      scenario.wait_for_trap(trap);
+      scenario.get_host(0).get_process().set_paused(true);
+      const auto has_returned = start_fence(scenario, operation);
+      scenario.run_for(kShortDelay);
+      change_host(scenario, kGrantVolumes);
+      scenario.run_for(3 * kShortDelay);
+      Scenario::require(!*has_returned, "that the revocation waits for the write");
+      scenario.release_trap(trap);
+      wait_for_fence(scenario, has_returned);
+      finish_scenario(scenario);
+    });
+  }
+}
+
 TEST(HostAccess, RepeatedWriteFromBeforeARevocationFailsAfterANewGrant) {
   for (const AdminOperation operation : {kRevokeVolumes, kGrantVolumes}) {
     run_on_both_transports({}, [operation](Scenario& scenario) {

@@ -1,5 +1,5 @@
 // Client checks of a TCP connection that has no reply to send, and so has few probes left.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "nbd/write_order.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
@@ -75,6 +75,16 @@ TEST_F(WriteGateTest, WaitingPlainWritesDelayNoOtherWrite) {
   start_waiting_writes(0);
   send_write(client, kWaitingWriteCount, 'b');
   EXPECT_EQ(read_first_byte(kWaitingWriteCount), 'b');
+}
+
+// Expected to fail: a connection announces one batch at a time.
+TEST_F(WriteGateTest, WriteThatAwaitsASiblingsWriteDelaysNoOtherWrite) {
+  cluster.choose_status = fake::hold_request;
+  send_write(sibling, 0, 'a', kFlagFua);
+  cluster.choose_status = nullptr;
+  send_write(client, 0, 'b', kFlagFua);
+  send_write(client, 1, 'b');
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_first_byte(1), 'b'), "read_first_byte(1)");
 }
 
 TEST_F(WriteGateTest, WaitForTheClusterIsNoStallOfTheClient) {

@@ -53,3 +53,19 @@ Cost: `run controller` needs a writable `--storage-id-file`. A `data_dir` needs 
 
 Tests: `test_the_images_outlast_a_start_without_their_data_directories`, `test_the_images_outlast_an_admission_without_the_pool`
 and `test_a_controller_that_exits_with_an_error_saves_its_image`.
+
+## Two gaps in the final state
+
+An independent test of the previous fix found both.
+
+**Old data.** A [recovery without a destage](recovery-without-space.md) lets a retained copy take writes in a later process, and kept
+its epoch. An earlier final state of that cache was then trusted. The validation now sets `in_sync_epoch`, which the admission compares.
+The exception also applied to the last process, if its exit mark was below its own record, as after a snapshot of its memory.
+It now needs an earlier process.
+
+**A needless loss.** A crash guard knows no map version, and a guard that is killed leaves no mark at all. A process that saved such a cache
+without being admitted left it so, and the image became a loss at the second or even the first power-off. That process now completes the mark,
+if its map lists the process that wrote last and no other program has changed the file.
+
+Tests: `CacheAdmissionTest.EarlierFinalStateIsTrustedOnlyUntilItsCopyIsValidated`, `ExitMarkBelowTheRecordOfTheSameProcessIsARollback`,
+`test_the_images_of_crashed_controllers_outlast_two_power_failures` and `test_an_image_does_not_make_an_old_cache_trusted`.

@@ -84,3 +84,11 @@ most reads come from other hosts. That was not built. Neither was evidence again
 
 Tests: `unrecorded_rollback_test.cpp`, `test_an_old_disk_does_not_serve_alone_after_a_stop` and
 `test_an_unrecorded_rollback_of_both_copies_is_a_loss`. `ReturnsNoOldDataAfterAPowerFailure` is expected to fail.
+
+## Caches of an earlier release
+
+An independent test of upgrades rolled back one disk of a killed 0.2.0 cluster, and started the new release without the other. The old
+caches have no numbers of pool replies, which counted as proof of no rollback, so the old disk replaced the current one.
+A controller's first admission after the upgrade now counts as a lost cache. Such a start therefore waits for the other disk.
+
+Test: `CacheAdmissionTest.CachesOfAnEarlierReleaseVerifyNoDisk`.

@@ -22,3 +22,8 @@ The stop now also ends once more than half of the controllers, more than half of
 restarted. Pauses cannot produce that, and a power cycle without one machine does.
 
 Test: `Shutdown.WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController`.
+
+An independent test showed that one of two pool nodes is no majority, so plain writes waited after such a power cycle. Half of the pool
+nodes now suffice. The controllers still need a majority: half of them may be a single failure domain, which cannot cache anyway.
+
+Test: `Shutdown.CachingResumesAfterAPowerCycleWithoutOneOfTwoPoolNodes`.

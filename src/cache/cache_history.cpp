@@ -45,13 +45,20 @@ SequenceNumber CacheHistory::update_sequence_number(MapVersion start_version) {
   return {fields_->start_version, counter_};
 }
 
-void CacheHistory::record_exit(uint64_t change_time, MapVersion map_version) {
-  if (has_advanced_ && fields_->counter == counter_ && fields_->change_time == change_time &&
-      fields_->exit_counter != counter_) {
-    fields_->exit_map_version = map_version;
-    order_stores();
-    fields_->exit_counter = counter_;
+void CacheHistory::record_exit(uint64_t change_time, const Node* node, MapVersion map_version) {
+  if (fields_->counter != counter_ || fields_->change_time != change_time) return;
+  const bool is_writer_listed = node != nullptr && node->start_version == fields_->start_version;
+  if (fields_->exit_counter != counter_) {
+    // A predecessor that was killed with its crash guard has left no mark.
+    const bool is_unmodified =
+        is_writer_listed && node->cache_change_times.opened == fields_->external_change_time;
+    if (!has_advanced_ && !is_unmodified) return;
+    fields_->exit_map_version = 0;
   }
+  if (is_writer_listed)
+    fields_->exit_map_version = std::max(fields_->exit_map_version, map_version);
+  order_stores();
+  fields_->exit_counter = counter_;
 }
 
 MapVersion CacheHistory::get_exited_start_version() const {

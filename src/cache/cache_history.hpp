@@ -23,11 +23,11 @@ class CacheHistory {
   // Advances the sequence number unless `start_version` is 0, and returns it.
   SequenceNumber update_sequence_number(MapVersion start_version);
   // States that this process changes the cache no more, unless another program has just changed it.
-  // `map_version` is the newest that the process has seen, or 0 if unknown.
-  void record_exit(uint64_t change_time, MapVersion map_version);
+  // `node` is the controller's entry in the map version `map_version`, or null if unknown.
+  void record_exit(uint64_t change_time, const Node* node, MapVersion map_version);
   // Returns the start version of the process whose final state the cache has, or 0 if unknown.
   [[nodiscard]] MapVersion get_exited_start_version() const;
-  // Returns the map version that this process passed to record_exit, or 0.
+  // Returns the newest map version that is known to list that process, or 0.
   [[nodiscard]] MapVersion get_exit_map_version() const;
 
  private:

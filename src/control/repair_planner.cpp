@@ -21,8 +21,8 @@ bool is_waiting_for_first_nodes(const ClusterMap& map, const ControlOptions& opt
          map.nodes->size() < options.expected_node_count;
 }
 
-// Whether more than half of the nodes of each role, and all that are up, have started since the
-// stop.
+// Whether more than half of the controllers, at least half of the pool nodes, and all nodes that
+// are up have started since the stop.
 bool has_site_restarted(const ClusterMap& map) {
   std::map<NodeRole, int> margins;
   for (const auto& [id, node] : *map.nodes) {
@@ -30,7 +30,7 @@ bool has_site_restarted(const ClusterMap& map) {
     if (node.is_up && !has_restarted) return false;
     margins[node.role] += has_restarted ? 1 : -1;
   }
-  return margins[NodeRole::kController] > 0 && margins[NodeRole::kPool] > 0 &&
+  return margins[NodeRole::kController] > 0 && margins[NodeRole::kPool] >= 0 &&
          is_rule_enabled("control.resume_after_site_restart");
 }
 

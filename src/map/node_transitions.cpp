@@ -54,11 +54,11 @@ void evict_cached_copy(MapEditor& editor, RoutingKey first_key, NodeId id) {
   }
 }
 
-// Drops the copies of node `id` that were added after the map version `kept_version`.
+// Drops the copies of node `id` that started to serve after the map version `kept_version`.
 void drop_retained_copies(MapEditor& editor, NodeId id, MapVersion kept_version = 0) {
   const auto has_newer_copy = [=](const Slice& slice) {
     return has_copy_if(slice, [=](const CacheCopy& copy) {
-      return copy.shard.node == id && copy.since_epoch > kept_version;
+      return copy.shard.node == id && get_complete_epoch(copy) > kept_version;
     });
   };
   for (const RoutingKey key : editor.select_slices(has_newer_copy))
@@ -148,9 +148,13 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
         !rolled_back_indexes.empty() || (is_modified && known->marks_final_state);
     node.cache_modified_version = known->cache_modified_version;
     node.rollback_version = known->rollback_version;
-    // A copy takes acknowledged writes only in the process that it was added to.
-    is_earlier_final_state =
-        (is_modified || is_rolled_back) && !is_same_process && evidence.exit_map_version != 0;
+    // A copy takes acknowledged writes only in the process that had it at its get_complete_epoch.
+    is_earlier_final_state = (is_modified || is_rolled_back) && !is_same_process &&
+                             evidence.exit_map_version != 0 &&
+                             node.sequence_numbers.front().start_version < known->start_version;
+    // The cache of an earlier release has no sequence numbers of pool replies.
+    if (node.marks_final_state && !known->marks_final_state)
+      editor.edit_settings().cache_loss_version = map.version;
     if (!is_earlier_final_state && (is_modified || is_rolled_back)) {
       if (is_modified) node.cache_modified_version = map.version;
       if (is_rolled_back) node.rollback_version = map.version;

@@ -80,6 +80,7 @@ Transition make_validation_transition(RoutingKey first_key, MapVersion epoch) {
     }
     Slice& slice = editor.edit_slice(first_key);
     slice.is_recovering = false;
+    slice.home->in_sync_epoch = slice.epoch;
     for (const CacheCopy& copy : slice.retained) {
       resync_retained_copy(editor, first_key, *map.find_node(copy.shard.node));
     }

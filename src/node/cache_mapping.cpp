@@ -185,11 +185,11 @@ Result<void> CacheMapping::map_file(const std::filesystem::path& path, uint64_t 
   return {};
 }
 
-void CacheMapping::record_exit(MapVersion map_version) {
+void CacheMapping::record_exit(const Node* node, MapVersion map_version) {
   struct stat status{};
   if (history_ && fstat(lock_.get(), &status) == 0 &&
       std::cmp_equal(status.st_size, memory_.size())) {
-    history_->record_exit(get_change_time(status), map_version);
+    history_->record_exit(get_change_time(status), node, map_version);
   }
 }
 

@@ -39,8 +39,8 @@ class CacheMapping final : private CrashHandler {
   // Call it after this process has overwritten the header with that of a cache image.
   void adopt_restored_header();
   // Marks the contents as final. No thread may change them afterward.
-  // `map_version` is the newest that the process has seen, or 0 if unknown.
-  void record_exit(MapVersion map_version = 0);
+  // `node` is the controller's entry in the map version `map_version`, or null if unknown.
+  void record_exit(const Node* node = nullptr, MapVersion map_version = 0);
 
  private:
   CacheMapping() = default;

@@ -169,7 +169,8 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
       may_need_cache(map.get(), controller.name, runtime.get_identity(0).incarnation);
   // Peers see the exit before the save, which may take minutes.
   created_runtime->reset();
-  (*cache)->record_exit(map == nullptr ? 0 : map->version);
+  (*cache)->record_exit(map == nullptr ? nullptr : map->find_node(controller.name),
+                        map == nullptr ? 0 : map->version);
   if (!needs_image) {
     return combine_results(
         {served, remove_cache_image(controller.data_directory, storage_id_path)});

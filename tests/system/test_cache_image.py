@@ -138,17 +138,63 @@ def test_the_images_outlast_a_start_without_their_data_directories(start_cluster
     assert_contents(cluster, "disk", data)
 
 
-def test_the_images_outlast_an_admission_without_the_pool(start_cluster):
-    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
-    data = create_images(cluster)
+def cut_power_after_admission(cluster):
     cluster.start_node("etcd-1")
     for node in cluster.get_nodes("controller"):
         Path(node.log_path).unlink()
         cluster.start_node(node.name)
         wait_until(lambda: "is admitted" in Path(node.log_path).read_text(), "the admission")
     cut_power(cluster)
+
+
+def test_the_images_outlast_an_admission_without_the_pool(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_images(cluster)
+    cut_power_after_admission(cluster)
     cluster.start()
     assert_contents(cluster, "disk", data)
+
+
+def crash_controllers(cluster, kills_guards):
+    names = cluster.get_node_names("controller")
+    cluster.kill_nodes("etcd-1", *cluster.get_node_names("pool"))
+    for name in names if kills_guards else []:
+        [guard] = cluster.find_process(name).children()
+        guard.kill()
+    cluster.kill_nodes(*names)
+
+
+def save_images_without_admission(cluster):
+    names = cluster.get_node_names("controller")
+    for name in names:
+        cluster.start_node(name)
+    cluster.terminate_nodes(*names)
+    cut_power(cluster)
+
+
+@pytest.mark.parametrize("kills_guards", [False, True])
+def test_the_images_of_crashed_controllers_outlast_two_power_failures(start_cluster, kills_guards):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    crash_controllers(cluster, kills_guards)
+    save_images_without_admission(cluster)
+    cut_power_after_admission(cluster)
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_an_image_does_not_make_an_old_cache_trusted(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk")
+    paths = [Path(node.cache_path) for node in cluster.get_nodes("controller")]
+    copies = {path: path.read_bytes() for path in paths}
+    overwrite_volume(cluster, "disk")
+    crash_controllers(cluster, kills_guards=False)
+    for path, contents in copies.items():
+        path.write_bytes(contents)
+    save_images_without_admission(cluster)
+    cluster.start()
+    assert_read_fails(cluster, "disk")
 
 
 def test_a_controller_that_exits_with_an_error_saves_its_image(start_cluster):

@@ -448,5 +448,20 @@ TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {
   run_scenario("control.resume_after_site_restart", script, make_two_pool_options());
 }
 
+TEST(Shutdown, CachingResumesAfterAPowerCycleWithoutOneOfTwoPoolNodes) {
+  const auto script = [](Scenario& scenario) {
+    const SimulatedNode& absent_controller = scenario.get_spare_node();
+    const SimulatedNode& absent_pool_node = scenario.get_replica(0);
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (&node != &absent_controller && &node != &absent_pool_node) node.start();
+    }
+    scenario.wait_until("the stop ends", [&] { return !scenario.get_map()->settings.is_stopping; });
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, make_two_pool_options());
+}
+
 }  // namespace
 }  // namespace symblock::simulation

@@ -16,8 +16,8 @@ Two bugs have one fix.
 
 The map allows that only if the replica's destruction would be no loss, and the others can serve. Once another replica is in sync,
 the damaged one empties the extent in its log and catches up. A page counts as lost after two more failed reads, 1 s apart,
-on a disk that can read its superblock. Collection [keeps the extent's slots](overwritten-blocks.md) until the replica is in sync or
-restarts, in case the source's copy of a block is damaged. Each segment with such a slot later costs a pass over the index.
+on a disk that can read its superblock. Collection [keeps the extent's slots](overwritten-blocks.md) until the replica is in sync,
+in case the source's copy of a block is damaged. Each segment with such a slot later costs a pass over the index.
 
 The first version also distrusted a source whose damaged block the copying replica had overwritten. That revived the interrupted write.
 

@@ -9,7 +9,6 @@
 #include "config/cluster_config.hpp"
 #include "io/endpoint_text.hpp"
 #include "map/drain_transitions.hpp"
-#include "map/pool_replicas.hpp"
 #include "node/cache_file_removal.hpp"
 
 namespace symblock {
@@ -110,24 +109,6 @@ void add_drain_commands(CLI::App& noun, NodeRole role, CommandOptions& client) {
       ->required();
 }
 
-// Only a rebuild, which reads every block, shows that the remaining replica is intact.
-void check_intact_copies(const ClusterMap& map, const Node& node) {
-  const PoolReplica* sole_replica = nullptr;
-  for (const auto& base : map.base_slices) {
-    const std::vector<PoolReplica>& replicas = base->pool_replicas;
-    if (std::ranges::none_of(replicas, make_node_predicate(node.id))) continue;
-    const auto in_sync = std::ranges::find(replicas, ReplicaState::kInSync, &PoolReplica::state);
-    if (node.is_up || in_sync == replicas.end()) return;  // The map refuses these removals.
-    sole_replica = &*in_sync;
-  }
-  if (sole_replica == nullptr) return;
-  throw CommandError(
-      "pool node '{}' is not rebuilt yet, and may hold the only intact copy of blocks that are "
-      "damaged on '{}'; start it again, let other pool nodes rebuild its replicas, or remove it "
-      "with --accept-data-loss",
-      node.name, map.find_node(sole_replica->shard.node)->name);
-}
-
 // A running controller deletes its own cache file when it is removed.
 void remove_cache_of_stopped_controller(uint64_t cluster_id, const std::string& name) {
   const std::filesystem::path path = get_default_cache_path(cluster_id, name);
@@ -140,7 +121,6 @@ void remove_cache_of_stopped_controller(uint64_t cluster_id, const std::string& 
 void apply_node_removal(NodeRole role, ClusterConnection& connection, const AdminRequest& request) {
   const MapPointer map = connection.fetch_map();
   const Node& node = require_node(*map, request.name, role);
-  if (role == NodeRole::kPool && !request.accept_data_loss) check_intact_copies(*map, node);
   connection.apply_change(request);
   if (role == NodeRole::kController && !node.is_up) {
     remove_cache_of_stopped_controller(connection.get_map()->settings.cluster_id, node.name);

@@ -282,6 +282,16 @@ Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_da
                       "again, or remove it with --accept-data-loss",
                       name, offline_count);
   }
+  // Only a rebuild, which reads every block, shows that the remaining replica is intact.
+  if (!accept_data_loss) {
+    const auto in_sync = std::ranges::find(map.base_slices[indexes.back()]->pool_replicas,
+                                           ReplicaState::kInSync, &PoolReplica::state);
+    return make_error(EBUSY,
+                      "pool node '{}' is not rebuilt yet, and may hold the only intact copy of "
+                      "blocks that are damaged on '{}'; start it again, let other pool nodes "
+                      "rebuild its replicas, or remove it with --accept-data-loss",
+                      name, map.find_node(in_sync->shard.node)->name);
+  }
   for (const size_t index : indexes) drop_destroyed_replica(editor, index, node);
   add_missing_replicas(editor, indexes);
   return {};

@@ -36,8 +36,7 @@ bool can_distrust_replica(const ClusterMap& map, const BaseSlice& base, ShardId 
 Transition make_distrust_transition(ShardId shard, uint32_t base_index, MapVersion pool_epoch);
 
 // Call before erasing `node`, which must be down or have no replicas. Drops its replicas as
-// destroyed. Fails, without edits, if one of their base slices has no in-sync replica and
-// `accept_data_loss` is false.
+// destroyed. Fails, without edits, if it has a replica and `accept_data_loss` is false.
 Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss);
 
 // Names missing replicas, and starts a bounded number of moves away from draining nodes and

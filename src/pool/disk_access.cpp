@@ -61,6 +61,18 @@ Task<int> read_bytes(File& file, uint64_t offset, MutableByteSpan buffer) {
   co_return co_await error;
 }
 
+Task<std::vector<size_t>> read_disk_blocks(File& file, uint64_t offset, MutableByteSpan buffer) {
+  std::vector<size_t> failed_offsets;
+  for (size_t position = 0; position < buffer.size(); position += kBlockSize) {
+    const MutableByteSpan bytes = buffer.subspan(position, kBlockSize);
+    const int error = co_await read_bytes(file, offset + position, bytes);
+    if (error == 0) continue;
+    std::ranges::fill(bytes, std::byte{0});
+    failed_offsets.push_back(position);
+  }
+  co_return failed_offsets;
+}
+
 Task<int> write_bytes(File& file, uint64_t offset, ByteSpan buffer) {
   Future<int> error;
   file.write(offset, buffer, error.get_callback());

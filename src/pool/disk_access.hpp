@@ -52,6 +52,8 @@ Task<int> read_bytes(File& file, uint64_t offset, MutableByteSpan buffer);
 Task<int> write_bytes(File& file, uint64_t offset, ByteSpan buffer);
 Task<int> write_bytes_durably(File& file, uint64_t offset, ByteSpan buffer);
 Task<int> sync_file(File& file);
+// Reads each 4 KiB separately. Zeroes those that fail, and returns their offsets in `buffer`.
+Task<std::vector<size_t>> read_disk_blocks(File& file, uint64_t offset, MutableByteSpan buffer);
 // Waits for all `tasks`, and returns the error of one that failed.
 Task<int> wait_for_all(std::vector<Task<int>>& tasks);
 

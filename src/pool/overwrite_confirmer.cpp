@@ -21,6 +21,13 @@ void OverwriteConfirmer::start_tracking() {
   }
 }
 
+void OverwriteConfirmer::handle_map(const ClusterMap* previous) {
+  for (const size_t index : context_.get_map().list_changed_bases(previous)) {
+    const PoolReplica* own = context_.find_own_replica(index);
+    if (own != nullptr && own->is_rolled_back) overwritten_.add_rolled_back_replica(index);
+  }
+}
+
 void OverwriteConfirmer::handle_tick() {
   confirm_new_blocks();
   if (!context_.is_serving) return;

@@ -14,6 +14,8 @@ class OverwriteConfirmer {
 
   // Requires an open log.
   void start_tracking();
+  // Call it before the store gets that map. `previous` is null if the shard was not serving.
+  void handle_map(const ClusterMap* previous);
   void handle_tick();
   // Runs after each batch of events.
   void confirm_large_batch();

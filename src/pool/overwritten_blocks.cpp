@@ -17,8 +17,12 @@ void OverwrittenBlocks::add_block(const StoredBlock& block) {
 }
 
 bool OverwrittenBlocks::contains_block(const StoredBlock& block) const {
+  return block.slot != kNoSlot && find_slot(block) == block.slot;
+}
+
+uint32_t OverwrittenBlocks::find_slot(const StoredBlock& block) const {
   const auto entry = slots_.find({block.address, block.version});
-  return entry != slots_.end() && entry->second == block.slot;
+  return entry == slots_.end() ? kNoSlot : entry->second;
 }
 
 void OverwrittenBlocks::move_block(const StoredBlock& block, uint32_t slot) {
@@ -47,14 +51,14 @@ void OverwrittenBlocks::add_untracked_replica(uint32_t base_index) {
   segments_.set_keeps_old_segments(true);
 }
 
-void OverwrittenBlocks::add_dropped_extent(const ExtentId& id) {
-  add_untracked_replica(id.base_index);
-  dropped_ids_.insert(id);
+void OverwrittenBlocks::add_rolled_back_replica(uint32_t base_index) {
+  add_untracked_replica(base_index);
+  rolled_back_indexes_.insert(base_index);
 }
 
 void OverwrittenBlocks::remove_untracked_replica(uint32_t base_index) {
   untracked_base_indexes_.erase(base_index);
-  std::erase_if(dropped_ids_, [&](const ExtentId& id) { return id.base_index == base_index; });
+  rolled_back_indexes_.erase(base_index);
   segments_.set_keeps_old_segments(!untracked_base_indexes_.empty());
 }
 

@@ -24,6 +24,8 @@ class OverwrittenBlocks {
   [[nodiscard]] size_t get_new_block_count() const { return new_blocks_.size(); }
   // Whether that version is kept in block.slot.
   [[nodiscard]] bool contains_block(const StoredBlock& block) const;
+  // Returns the slot in which that version is kept, or kNoSlot.
+  [[nodiscard]] uint32_t find_slot(const StoredBlock& block) const;
   // These two ignore block.slot, and a version that is not kept.
   void move_block(const StoredBlock& block, uint32_t slot);
   void release_block(const StoredBlock& block);
@@ -36,10 +38,10 @@ class OverwrittenBlocks {
   }
   void add_untracked_replica(uint32_t base_index);
   void remove_untracked_replica(uint32_t base_index);
-  // The index has forgotten the blocks of this extent, which makes its replica untracked.
-  void add_dropped_extent(const ExtentId& id);
-  [[nodiscard]] bool is_extent_dropped(const ExtentId& id) const {
-    return dropped_ids_.contains(id);
+  // The index may have forgotten whole extents of this replica, which makes it untracked.
+  void add_rolled_back_replica(uint32_t base_index);
+  [[nodiscard]] bool is_replica_rolled_back(uint32_t base_index) const {
+    return rolled_back_indexes_.contains(base_index);
   }
 
  private:
@@ -48,7 +50,7 @@ class OverwrittenBlocks {
   absl::btree_map<std::pair<BlockAddress, WriteVersion>, uint32_t> slots_;
   std::vector<StoredBlock> new_blocks_;
   std::set<uint32_t> untracked_base_indexes_;
-  std::set<ExtentId> dropped_ids_;
+  std::set<uint32_t> rolled_back_indexes_;
 };
 
 }  // namespace symblock::pool

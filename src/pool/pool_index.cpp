@@ -37,7 +37,7 @@ bool PoolIndex::may_restore(const StoredBlock& block) const {
   const Replica& replica = replicas_.at(block.base_index);
   const WriteVersion version = replica.get_entry(block.address).version;
   return version < block.version
-             ? cache_.get_overwritten_blocks().is_extent_dropped(get_extent_id(block))
+             ? cache_.get_overwritten_blocks().is_replica_rolled_back(block.base_index)
              : version > std::max(block.version, replica.state.complete_floor);
 }
 

@@ -90,12 +90,15 @@ class PoolShard::Implementation final : public MessageHandler {
     const bool was_serving = context_.is_serving;
     context_.is_serving =
         node != nullptr && node->is_up && node->incarnation == identity.incarnation;
-    if (context_.is_serving) store_.get_log().set_start_version(node->start_version);
+    if (!was_serving) previous = nullptr;
+    if (context_.is_serving) {
+      store_.get_log().set_start_version(node->start_version);
+      overwrite_confirmer_.handle_map(previous);
+    }
     // Before the admission, maintenance would advance the sequence number of an old disk.
     has_served_ = has_served_ || context_.is_serving;
     if (has_served_) store_.set_map(map);
     if (!context_.is_serving) return;
-    if (!was_serving) previous = nullptr;
     context_.reservations.handle_map(previous);
     catch_up_.handle_map(previous);
     report_markers(previous);

@@ -307,7 +307,6 @@ void PoolStore::drop_lost_extents(uint32_t base_index) {
     record_probe("pool.drop_lost_extent");
     spdlog::warn("rebuilding the extent at block {} of volume {} from another replica",
                  id.key.first_block, id.key.volume_id);
-    index_.get_cache().get_overwritten_blocks().add_dropped_extent(id);
     // The erasure covers the groups that the snapshot precedes, and a page that loads after all.
     const BlockAddress address = id.key.get_address(0);
     log_.append_operation(

@@ -5,6 +5,7 @@
 #include "base/test_hooks.hpp"
 #include "pool/extent_group.hpp"
 #include "pool/replica_messages.hpp"
+#include "pool/verified_read.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -132,10 +133,36 @@ FetchOutcome get_failed_outcome(PoolIndex& index, const StoredBlock& block) {
              : FetchOutcome::kAbsent;
 }
 
+// A rolled-back replica may have emptied an extent whose page was lost. It is dropped once its
+// replacement is in sync, so only its log can show that it has no copy. Returns false while another
+// request searches the log.
+Task<bool> search_forgotten_blocks(ShardContext& context, std::vector<StoredBlock> blocks,
+                                   IntactCopies& copies) {
+  const bool is_loaded = co_await context.store.get_loader().load_block_extents(blocks);
+  if (!is_loaded) co_return false;
+  std::erase_if(blocks, [&](const StoredBlock& block) {
+    const PoolReplica* own = context.find_own_replica(block.base_index);
+    const Replica& replica = context.store.get_index().get_replica(block.base_index);
+    return own == nullptr || !own->is_rolled_back ||
+           get_map_version(block.version) > own->retained_epoch ||
+           replica.get_entry(block.address).version >= block.version;
+  });
+  if (blocks.empty() || !is_rule_enabled("pool.search_log_for_peer")) co_return true;
+  if (std::exchange(context.is_searching_log, true)) co_return false;
+  co_await copies.search_log(context, std::move(blocks));
+  context.is_searching_log = false;
+  co_return true;
+}
+
 Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<StoredBlock> blocks) {
   PoolIndex& index = context.store.get_index();
   // A repair names no slots. Answering it with another repair would never end.
   const bool is_repair = !blocks.empty() && blocks.front().slot == kNoSlot;
+  IntactCopies copies;
+  if (is_repair) {
+    const bool is_searched = co_await search_forgotten_blocks(context, blocks, copies);
+    if (!is_searched) co_return context.send_reply(origin, PoolStatus::kUnavailable);
+  }
   bool is_loaded = co_await context.store.get_loader().load_block_extents(blocks);
   if (!is_loaded) co_return context.send_reply(origin, PoolStatus::kUnavailable);
   std::vector<StoredBlock> readable_blocks;
@@ -157,6 +184,7 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
   size_t read_count = 0;
   for (const StoredBlock& block : blocks) {
     BlockData data = block.slot == kNoSlot ? get_corrupt_block() : reader.get_block(read_count++);
+    if (is_repair && !data.is_intact()) data = copies.get_block(block.address);
     FetchOutcome outcome = FetchOutcome::kIntact;
     if (!data.is_intact()) {
       outcome = get_failed_outcome(index, block);

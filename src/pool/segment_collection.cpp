@@ -19,11 +19,9 @@ Task<bool> SegmentCollection::read_segment(File& file) {
   const uint64_t first_offset = get_slot_offset(first_slot_);
   const int error = co_await read_bytes(file, first_offset, buffer_);
   if (error != 0 && !is_rule_enabled("pool.collect_readable_slots")) co_return false;
-  for (size_t offset = 0; error != 0 && offset < buffer_.size(); offset += kBlockSize) {
-    const MutableByteSpan bytes = buffer_.subspan(offset, kBlockSize);
-    const int retry_error = co_await read_bytes(file, first_offset + offset, bytes);
-    if (retry_error == 0) continue;
-    std::ranges::fill(bytes, std::byte{0});
+  std::vector<size_t> failed_offsets;
+  if (error != 0) failed_offsets = co_await read_disk_blocks(file, first_offset, buffer_);
+  for (const size_t offset : failed_offsets) {
     unreadable_slots_.insert(first_slot_ + offset / kSlotSize);
     unreadable_slots_.insert(first_slot_ + (offset + kBlockSize - 1) / kSlotSize);
   }

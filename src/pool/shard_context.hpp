@@ -34,6 +34,7 @@ struct ShardContext {
   const PoolOptions& options;
   // The log is open, and the map lists this incarnation as up. The rest requires it.
   bool is_serving = false;
+  bool is_searching_log = false;  // For the repair request of another replica.
   // Limits the warning about corrupt blocks that wait for a node to one per map version.
   MapVersion corruption_log_version = 0;
   LogLimiter damaged_message_log_limiter{};

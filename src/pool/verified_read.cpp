@@ -70,25 +70,38 @@ Task<> IntactCopies::search_log(ShardContext& context, std::vector<StoredBlock> 
   if (missing_blocks.empty()) co_return;
   spdlog::warn("searching the log for overwritten copies of {} damaged blocks",
                missing_blocks.size());
+  const auto add_if_intact = [this](const BlockAddress& address, const BlockData& data) {
+    if (!data.is_intact()) return false;
+    record_probe("pool.found_overwritten_copy");
+    blocks_[address] = {data.checksum,
+                        buffers_.emplace_back(data.bytes, data.bytes + kBlockSize).data()};
+    return true;
+  };
+  File& file = context.store.get_background_file();
   const AlignedBuffer buffer(kStripeSize);
   for (uint64_t slot = 0; slot < context.store.get_slot_count() && !missing_blocks.empty();
        slot += kSlotsPerStripe) {
-    const int error = co_await read_bytes(context.store.get_background_file(),
-                                          get_slot_offset(slot), buffer.get_bytes());
+    const int error = co_await read_bytes(file, get_slot_offset(slot), buffer.get_bytes());
     if (error != 0) {
       ++context.metrics.pool_disk_error_count;
-      continue;
+      if (!is_rule_enabled("pool.search_readable_slots")) continue;
+      co_await read_disk_blocks(file, get_slot_offset(slot), buffer.get_bytes());
     }
     for (ByteSpan rest = buffer.get_bytes(); !rest.empty(); rest = rest.subspan(kSlotSize)) {
       const auto entry = missing_blocks.find(load_value<SlotHeader>(rest.data()).address);
-      if (entry == missing_blocks.end()) continue;
-      const BlockData data = get_slot_contents(rest.data(), entry->second);
-      if (!data.is_intact()) continue;
-      record_probe("pool.found_overwritten_copy");
-      blocks_[entry->first] = {data.checksum,
-                               buffers_.emplace_back(data.bytes, data.bytes + kBlockSize).data()};
-      missing_blocks.erase(entry);
+      if (entry != missing_blocks.end() &&
+          add_if_intact(entry->first, get_slot_contents(rest.data(), entry->second))) {
+        missing_blocks.erase(entry);
+      }
     }
+  }
+  // Collection may have moved a slot into the part of the file that was already searched.
+  for (auto& [address, block] : missing_blocks) {
+    block.slot = context.store.get_index().get_cache().get_overwritten_blocks().find_slot(block);
+    if (block.slot == kNoSlot) continue;
+    BlockReader reader;
+    co_await reader.read_blocks(file, std::span(&block, 1));
+    add_if_intact(address, reader.get_block(0));
   }
 }
 

@@ -17,7 +17,7 @@ class NodeRemovalTest : public testing::Test, public MapBuilder {
   }
 };
 
-TEST_F(NodeRemovalTest, PoolNodeStaysUntilEachOfItsBaseSlicesHasAnInSyncReplica) {
+TEST_F(NodeRemovalTest, PoolNodeStaysUntilItsReplicasAreRebuilt) {
   evict("p1");
   evict("p2");
   EXPECT_EQ(try_removal("p2"), EBUSY);
@@ -26,6 +26,8 @@ TEST_F(NodeRemovalTest, PoolNodeStaysUntilEachOfItsBaseSlicesHasAnInSyncReplica)
   restart("p2");
   EXPECT_EQ(try_removal("p1"), EBUSY);
   finish_shard_work();
+  EXPECT_EQ(try_removal("p1"), EBUSY);
+  converge();
   EXPECT_EQ(try_removal("p1"), 0);
 }
 

@@ -297,6 +297,60 @@ TEST_F(DamageIsolation, ExtentWithWritesAfterItsLostPageIsRebuiltAfterAPowerFail
   }
 }
 
+TEST_F(DamageIsolation, EmptiedExtentStillProvidesTheOnlyIntactCopyAfterARestart) {
+  for (const std::string_view disabled_rule : {"pool.search_log_for_peer", ""}) {
+    test_hooks = {};
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({.node_count = 3});
+    write_blocks(kBlock, 40, 1);
+    run_for(100ms);
+    const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
+    corrupt_index_pages(nodes[0]);
+    // The damaged replica empties the extent, and no catch-up can copy it yet.
+    for (const NodeId node : nodes) make_block_unreadable(node, kBlock + 7);
+    cluster->get_node(nodes[0]).shard->start_scrub();
+    ASSERT_TRUE(cluster->get_world().run_until(
+        [] { return test_hooks.probe_counts["pool.drop_lost_extent"] != 0; }));
+    run_for(100ms);
+    cluster->start_node(nodes[0]);
+    run_for(1s);
+    ASSERT_EQ(corrupt_data(nodes[1], kBlock + 2), 1);
+    cluster->get_node(nodes[1]).disk.get_options().unreadable_offset = UINT64_MAX;
+    PoolStatus status = PoolStatus::kUnavailable;  // A home retries that.
+    for (int count = 0; count < 1000 && status == PoolStatus::kUnavailable; ++count) {
+      status = home->read_from(nodes[1], kBlock + 2, 1).status;
+    }
+    EXPECT_EQ(status, disabled_rule.empty() ? PoolStatus::kOk : PoolStatus::kCorrupt);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+  }
+  expect_versions(kBlock, BlockVersions(40, 1));
+}
+
+TEST_F(DamageIsolation, ReplicaWithALostPageIsNotDroppedWithTheOnlyIntactCopy) {
+  for (const std::string_view disabled_rule :
+       {"pool.search_log_for_peer", "pool.search_readable_slots", ""}) {
+    test_hooks = {};
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({.node_count = 3});
+    write_blocks(kBlock, 40, 1);
+    run_for(100ms);
+    const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
+    corrupt_index_pages(nodes[0]);
+    ASSERT_EQ(corrupt_data(nodes[1], kBlock + 2), 1);
+    make_block_unreadable(nodes[0], kBlock + 7);
+    // The replacement then catches up first.
+    simulation::DiskOptions& options = cluster->get_node(nodes[0]).disk.get_options();
+    options.min_delay = options.max_delay = 30ms;
+    cluster->get_node(nodes[0]).shard->start_scrub();
+    ASSERT_TRUE(cluster->get_world().run_until(
+        [] { return test_hooks.probe_counts["pool.drop_lost_extent"] != 0; }));
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    EXPECT_EQ(home->read_from(nodes[1], kBlock + 2, 1).status,
+              disabled_rule.empty() ? PoolStatus::kOk : PoolStatus::kCorrupt);
+  }
+  expect_versions(kBlock, BlockVersions(40, 1));
+}
+
 TEST_F(DamageIsolation, OnlyReplicaKeepsAnExtentWhosePageFails) {
   write_blocks(kBlock, 40, 1);
   run_for(100ms);

@@ -351,9 +351,13 @@ TEST_F(PoolReplication, CorruptBlockIsUnavailableUntilItsOtherReplicaIsRemoved) 
   ASSERT_TRUE(
       cluster->get_world().run_until([&] { return get_metrics(nodes[0]).pool_scrub_count == 1; }));
   EXPECT_EQ(get_metrics(nodes[0]).pool_unrepairable_block_count, 1);
-  ASSERT_TRUE(cluster->change_map([&](MapEditor& editor) {
-    return remove_node(editor, editor.get_map().find_node(nodes[1])->name, false);
-  }));
+  const auto try_remove_node = [&](bool accept_data_loss) {
+    return cluster->change_map([&](MapEditor& editor) {
+      return remove_node(editor, editor.get_map().find_node(nodes[1])->name, accept_data_loss);
+    });
+  };
+  ASSERT_FALSE(try_remove_node(false));
+  ASSERT_TRUE(try_remove_node(true));
   ASSERT_TRUE(cluster->wait_until_healthy());
   EXPECT_EQ(collect_versions(77), std::set<WriteVersion>{UINT64_MAX});
   EXPECT_EQ(home->read_from(nodes[0], 77, 1).status, PoolStatus::kCorrupt);

@@ -163,3 +163,12 @@ An independent review found that condition still too loose. It counts both slots
 although only one has the flipped bit, and it counts obsolete pages. It should require that the page is still referenced
 and that both copies fail validation. Until then, these seeds do not rule out a failed fallback to an intact copy.
 The operator step is therefore reverted, and the three seeds failed until [the extent was rebuilt](damaged-replicas.md).
+
+## Two checks that no longer matched the system
+
+- Seed 1642 lost data in a shutdown of every node. The database stopped between a pool node's exit and the confirmation of the sole
+  replica, so nothing could be destaged. Real controllers save cache images then, so the simulator now keeps the caches in exactly that state.
+  `Shutdown.DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed` still shows the missing destage.
+- `controller.lock_replaced` ran in none of 1,020 seeds once parts were staged, because a staged part keeps its lock.
+  `Random.ReachesTheRareBranches` lists only branches of 2% of the seeds, and timed out. A scripted scenario disables the rule
+  `expose_replaced_lock`, and requires a failure.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "map/pool_placement.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 
 namespace symblock::simulation {
@@ -98,7 +99,14 @@ FaultInjector::Undo FaultInjector::shut_down_site() {
   cluster_.poll_until("every node exits", [&] {
     return std::ranges::none_of(cluster_.get_nodes(), &SimulatedNode::is_running);
   });
-  for (SimulatedNode& node : cluster_.get_nodes()) node.cut_power();
+  // An unconfirmed sole replica takes no destage. Controllers then save cache images, which the
+  // simulator models by keeping their caches.
+  const MapPointer final_map = cluster_.get_map();
+  const bool has_images = std::ranges::any_of(
+      final_map->base_slices, [](const auto& base) { return is_sole_replica_unconfirmed(*base); });
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (!has_images || !node.is_controller()) node.cut_power();
+  }
   network_.set_isolated(MemoryDatabase::kHost, false);
   restart_nodes_gradually();
   cluster_.wait_for_redundancy();

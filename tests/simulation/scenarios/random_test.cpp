@@ -75,7 +75,6 @@ TEST(Random, ReachesTheRareBranches) {
                                        "controller.intent_started",
                                        "controller.intent_undone",
                                        "controller.lock_abandoned",
-                                       "controller.lock_replaced",
                                        "controller.miss_awaits_write",
                                        "controller.part_superseded",
                                        "controller.read_combined",

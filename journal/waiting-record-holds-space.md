@@ -10,14 +10,19 @@ kept the log from becoming empty.
 [holds](space-reservations.md). A commit that replaces a dirty block returns its credit.
 
 A FUA write also held back the later writes of its own volume, which commit in order. It now commits to the caches once
-the replicas cannot be written, and its reply waits for a flush of its range. Letting later records overtake it would
-have broken the prefix that a mirror commits.
+the replicas cannot be written, and its reply waits for a flush of its range. The parts of a FUA write across
+slices do the same, and their coordinator flushes after it has released its locks.
 
-**Still open.** A trim, or a FUA write that spans slices, holds back its own volume's writes in its slices. The cache
-cannot hold a deletion.
+A trim cannot, because the cache cannot hold a deletion. It stays in the log, and the records of other blocks commit ahead of it.
+A mirror cannot tell which those are, so the home lists the versions that still wait.
 
-**Cost.** A mirror keeps the blocks of a FUA write as dirty until its slice's older blocks are destaged. Every repeated FUA
-write is followed by a flush.
+An independent test of the core found that mirrors then kept every FUA block as dirty until its slice's older blocks were destaged, which
+halved the space for cached writes. The home now sends the newest version that may have committed without the pool.
 
-**Tests.** `VolumeIsolation.WaitingFuaWriteDelaysNoPlainWriteOfItsVolume` and
+**Still open.** The blocks of a trim that was in progress at the failure take no writes until a second replica is back. Their reads
+wait too, unless the trim is within one slice and the blocks are cached: one replica may already have deleted them.
+
+**Cost.** Every repeated FUA write is followed by a flush. Each mirrored record has 8 more bytes.
+
+**Tests.** `DeferredRecord`, `test_stored_fua_blocks_leave_the_caches_to_plain_writes`, `VolumeIsolation.WaitingFuaWriteDelaysNoPlainWriteOfItsVolume` and
 `SpaceReservation.OverwritesBehindAWaitingRecordReleaseTheirSpace`.

@@ -22,6 +22,10 @@ struct BlockRange {
 
 constexpr BlockRange get_volume_range(VolumeId volume_id) { return {volume_id, 0, UINT64_MAX}; }
 
+constexpr BlockRange get_auxiliary_range(VolumeId volume_id) {
+  return {volume_id, kAuxiliaryFlag, UINT64_MAX - kAuxiliaryFlag};
+}
+
 constexpr BlockRange get_range(const RecordHeader& header) {
   return {header.volume_id, header.first_block, header.block_count};
 }

@@ -201,6 +201,10 @@ Slot* CachedSlice::find_slot(const BlockAddress& address, WriteVersion version) 
 void CachedSlice::delete_blocks(const RecordHeader& header) {
   for (uint32_t index = 0; index < header.block_count; ++index) {
     const BlockAddress address{header.volume_id, header.first_block + index};
+    if (is_auxiliary_block(address.block_index) && find_version(address) > header.version &&
+        is_rule_enabled("delete_only_older_blocks")) {
+      continue;
+    }
     if (const auto entry = control_cells_.extract(address))
       cache_.cells.release(entry.mapped().handle);
     Slot* slot = cache_.arena.find(address);

@@ -98,8 +98,10 @@ class CachedSlice {
       }
     }
   }
-  // Commits the oldest record of a volume. Its blocks are clean if the pool has them.
+  // Commits the oldest record of its blocks. They are clean if the pool has them.
   void commit_record(LogRecord& record, bool is_in_pool);
+  // Applies a deletion. Auxiliary blocks that have been written since then stay.
+  void delete_blocks(const RecordHeader& header);
   void truncate_log(WriteVersion last_version);
   // Removes `record` from the log without applying it.
   void release_record(LogRecord& record);
@@ -163,7 +165,6 @@ class CachedSlice {
   // Frees the cell of the block's previous version, or `handle` if that is newer.
   void add_control_cell(CellTable::Handle handle);
   void keep_clean_slot(Slot& slot);
-  void delete_blocks(const RecordHeader& header);
 
   ShardCache& cache_;
   Cell* cell_;

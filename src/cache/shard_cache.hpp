@@ -32,6 +32,8 @@ struct ReplyTarget {
 struct RecordState {
   ReplyTarget reply;
   bool is_in_pool = false;
+  // It deletes auxiliary blocks, has taken effect in the cache, and stays logged only for the pool.
+  bool is_applied = false;
   // The record is all of a host's write or trim, and has no data of an earlier record.
   bool is_self_contained = false;
   bool has_damaged_edge = false;  // It covers only some of a damaged block, so its request fails.

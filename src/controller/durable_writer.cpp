@@ -27,10 +27,11 @@ void DurableWriter::expose_block(const BlockAddress& address, WriteVersion versi
   exposed_version = std::max(exposed_version, version);
 }
 
-bool DurableWriter::is_auxiliary_block_exposed(const BlockAddress& address) const {
+bool DurableWriter::is_auxiliary_block_exposed(const BlockAddress& address,
+                                               WriteVersion deletion_version) const {
   const auto version = home_.cache.find_version(address);
   const auto exposed = exposed_versions_.find(address.volume_id);
-  return !version || *version <= log_.get_inherited_version() ||
+  return !version || *version > deletion_version || *version <= log_.get_inherited_version() ||
          (exposed != exposed_versions_.end() && *version <= exposed->second);
 }
 

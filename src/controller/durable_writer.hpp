@@ -22,7 +22,9 @@ class DurableWriter {
   // Records that the pool may have this version of a block. The deletion of an auxiliary block
   // goes to the pool only then.
   void expose_block(const BlockAddress& address, WriteVersion version);
-  [[nodiscard]] bool is_auxiliary_block_exposed(const BlockAddress& address) const;
+  // Whether the pool may have the version of the block that `deletion_version` deletes.
+  [[nodiscard]] bool is_auxiliary_block_exposed(const BlockAddress& address,
+                                                WriteVersion deletion_version) const;
   // Whether no home of this slice has written to the pool with the map `version` or a later one.
   [[nodiscard]] bool is_pool_unwritten_since(uint64_t version) const;
 

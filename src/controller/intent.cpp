@@ -187,7 +187,7 @@ void Intent::refuse_request(IoStatus status) {
 }
 
 bool Intent::take_step() {
-  if (log_.has_uncommitted_record(get_volume_range(value_.id.volume_id), awaited_version_))
+  if (log_.has_uncommitted_record(get_auxiliary_range(value_.id.volume_id), awaited_version_))
     return false;
   switch (phase_) {
     case Phase::kCheckingEdges:
@@ -302,6 +302,8 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
       has_failed_part_ = true;
       attempt_->status = IoStatus::kOk;
     }
+    needs_flush_ |= operation == PartOperation::kLockAndApply && !attempt_->body.empty() &&
+                    is_rule_enabled("flush_cached_parts");
     if (attempt_->status == IoStatus::kOk &&
         (operation != PartOperation::kReadPayload || append_loaded_payload(*attempt_))) {
       position_ += attempt_->length;
@@ -488,7 +490,13 @@ bool Intent::append_loaded_payload(Attempt& attempt) {
 
 // Every part is saved and locked, so the write is acknowledged here.
 bool Intent::unlock_anchor() {
-  if (request_ != nullptr) {
+  if (request_ != nullptr && needs_flush_ && !has_failed_part_) {
+    const MapVersion version = request_->map_version;
+    home_.shard.flush_coordinator.start_flush(
+        {request_->reply, value_.id.session_id, value_.id.volume_id, version,
+         request_->header.open_version, version, get_write_range()});
+    home_.shard.router.release_request(*take_request());
+  } else if (request_ != nullptr) {
     home_.shard.router.finish_request(*take_request(),
                                       has_failed_part_ ? IoStatus::kDataLost : IoStatus::kOk);
   }

@@ -131,6 +131,7 @@ class Intent {
   ByteVector loaded_payload_;
   // A part is lost, or a partly covered block was found damaged after its check.
   bool has_failed_part_ = false;
+  bool needs_flush_ = false;  // A part of a FUA write is only in the caches.
   // Up to this position, the payload is read a block at a time, to find the one that failed.
   uint32_t single_block_read_end_ = 0;
   std::set<uint64_t> damaged_blocks_;  // The volume's blocks whose payload is corrupt.

@@ -42,7 +42,7 @@ void IntentTable::resume_intents(VolumeId volume_id) {
 
 void IntentTable::advance_intents() {
   std::erase_if(unresumed_volumes_, [this](VolumeId volume_id) {
-    if (anchor_.log.has_inherited_record(volume_id)) return false;
+    if (anchor_.log.has_inherited_record(get_auxiliary_range(volume_id))) return false;
     resume_intents(volume_id);
     return true;
   });

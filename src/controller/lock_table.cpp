@@ -24,7 +24,12 @@ void LockTable::load_locks() {
   for (LogRecord& record : home_.cache.get_log()) {
     const RecordHeader& header = record.header;
     if (!is_lock_block(header.first_block) || header.block_count == 0) continue;
-    erase_lock(locks_, {header.volume_id, header.first_block});
+    const BlockAddress address{header.volume_id, header.first_block};
+    // A newer lock may have committed while a deletion was waiting for the pool.
+    if (home_.cache.find_version(address) > header.version && is_rule_enabled("load_newest_lock")) {
+      continue;
+    }
+    erase_lock(locks_, address);
     if (!header.is_deletion()) {
       locks_.push_back(load_value<LockValue>(
           home_.shard.cache.arena.read_control_block(record.slots.front()).data()));
@@ -36,9 +41,12 @@ void LockTable::release_abandoned_locks(const std::set<VolumeId>& excluded_volum
   const ClusterMap& map = home_.shard.get_map();
   for (size_t index = locks_.size(); index-- > 0;) {
     const LockValue& lock = locks_[index];
-    if (get_intent_outcome(map, lock.intent) != IntentOutcome::kCompletes &&
-        !is_awaiting_acceptance(map, lock) && !is_orphaned(map, lock) &&
-        !excluded_volumes.contains(lock.intent.volume_id) && log_.has_space(0)) {
+    // A lock that the pool has returned after a loss of caches may have been released in those.
+    const bool is_abandoned = get_intent_outcome(map, lock.intent) == IntentOutcome::kCompletes
+                                  ? is_part_lost(map, lock.intent, lock.first_block) &&
+                                        is_rule_enabled("release_lost_locks")
+                                  : !is_awaiting_acceptance(map, lock) && !is_orphaned(map, lock);
+    if (is_abandoned && !excluded_volumes.contains(lock.intent.volume_id) && log_.has_space(0)) {
       record_probe("controller.lock_abandoned");
       append_unlock(lock);
     }

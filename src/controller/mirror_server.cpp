@@ -8,8 +8,11 @@ namespace {
 
 constexpr size_t kMaxWindowBlockCount = 8192;
 
-void commit_mirrored_record(CachedSlice& cache, LogRecord& record) {
-  cache.commit_record(record, (record.header.flags & kRecordNeedsPool) != 0);
+void commit_mirrored_record(CachedSlice& cache, LogRecord& record, WriteVersion cached_version) {
+  const bool is_above_cached_version =
+      record.header.version > cached_version || !is_rule_enabled("mirror_keeps_cached_fua");
+  const uint32_t pool_flags = kRecordNeedsPool | (is_above_cached_version ? kRecordNeedsMark : 0);
+  cache.commit_record(record, (record.header.flags & pool_flags) != 0);
 }
 
 }  // namespace
@@ -102,10 +105,10 @@ bool MirrorServer::handle_activation(Channel& channel, const Message& message) {
 
 void MirrorServer::commit_records() {
   CachedSlice::prefetch_commits(pending_commits_, &PendingCommit::cache);
-  for (const auto& [cache, version] : pending_commits_) {
+  for (const auto& [cache, version, cached_version] : pending_commits_) {
     for (RecordList& log = cache->get_log();
          !log.empty() && log.front().header.version <= version;) {
-      commit_mirrored_record(*cache, log.front());
+      commit_mirrored_record(*cache, log.front(), cached_version);
     }
   }
   pending_commits_.clear();
@@ -118,7 +121,7 @@ bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
   LocalCopy* copy = find_current_copy(channel, message, progress->slice_key);
   if (copy == nullptr) return true;
   CachedSlice& cache = *copy->cache;
-  pending_commits_.push_back({&cache, progress->commit_version});
+  pending_commits_.push_back({&cache, progress->commit_version, progress->cached_version});
   commit_records();
   cache.mark_clean_through(progress->clean_version);
   cache.set_destage_deadline(
@@ -135,11 +138,18 @@ bool MirrorServer::handle_volume_progress(Channel& channel, const Message& messa
   const LocalCopy* copy = find_current_copy(channel, message, progress->slice_key);
   if (copy == nullptr || !is_rule_enabled("mirror_commits_per_volume")) return true;
   RecordList& log = copy->cache->get_log();
+  auto waiting_version = consume_value<WriteVersion>(body);
   for (auto position = log.begin();
        position != log.end() && position->header.version <= progress->commit_version;) {
     LogRecord& record = *position++;
-    if (record.header.volume_id == progress->volume_id)
-      commit_mirrored_record(*copy->cache, record);
+    while (waiting_version && *waiting_version < record.header.version) {
+      waiting_version = consume_value<WriteVersion>(body);
+    }
+    if (record.header.volume_id == progress->volume_id &&
+        (waiting_version != record.header.version ||
+         !is_rule_enabled("mirror_keeps_waiting_records"))) {
+      commit_mirrored_record(*copy->cache, record, progress->cached_version);
+    }
   }
   context_.has_new_space = true;
   return true;
@@ -173,7 +183,7 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   const LocalCopy* copy = find_current_copy(channel, message, header->slice_key);
   if (copy == nullptr) return true;
   CachedSlice& cache = *copy->cache;
-  pending_commits_.push_back({&cache, header->commit_version});
+  pending_commits_.push_back({&cache, header->commit_version, header->cached_version});
   const auto record = consume_record(body);
   if (!record) return false;
   // These cache misses overlap with each other and with the checksum.

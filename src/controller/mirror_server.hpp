@@ -34,6 +34,7 @@ class MirrorServer {
   struct PendingCommit {
     CachedSlice* cache = nullptr;
     WriteVersion version = 0;
+    WriteVersion cached_version = 0;  // As in MirrorRecordHeader.
   };
 
   [[nodiscard]] MirrorAck make_ack(uint64_t barrier_number) const;

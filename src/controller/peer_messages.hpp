@@ -24,6 +24,8 @@ struct Activation {
 struct MirrorRecordHeader {
   RoutingKey slice_key = 0;
   WriteVersion commit_version = 0;
+  // The pool has each committed record above this version that has kRecordNeedsMark.
+  WriteVersion cached_version = 0;
 };
 
 // kSliceProgress.
@@ -31,14 +33,17 @@ struct SliceProgress {
   RoutingKey slice_key = 0;
   WriteVersion commit_version = 0;
   WriteVersion clean_version = 0;
-  Duration destage_delay{};  // Until the slice's next destage by age.
+  Duration destage_delay{};         // Until the slice's next destage by age.
+  WriteVersion cached_version = 0;  // As in MirrorRecordHeader.
 };
 
-// kVolumeProgress: a volume's records have committed while those of another wait for the pool.
+// kVolumeProgress: a volume's records have committed while older ones wait for the pool. It is
+// followed by the ascending versions of the volume's records up to commit_version that still wait.
 struct VolumeProgress {
   RoutingKey slice_key = 0;
   VolumeId volume_id = 0;
   WriteVersion commit_version = 0;
+  WriteVersion cached_version = 0;  // As in MirrorRecordHeader.
 };
 
 // kShardFlush is an IoRequest with a volume. A successful kIoReply covers each slice whose home is
@@ -82,7 +87,8 @@ struct MirrorAck {
 
 enum class PartOperation : uint16_t {
   // The IoRequest is a write or a trim within one slice. With a write_span it takes no lock, and
-  // has no effect unless kStage has locked its blocks.
+  // has no effect unless kStage has locked its blocks. The reply has a body of one byte if the
+  // request has kIoFua and its blocks are only in the caches.
   kLockAndApply = 1,
   kUnlock = 2,       // Releases the request's locks in the IoRequest's range.
   kReadPayload = 3,  // The IoRequest is a read of the intent's payload, by its offset in it.

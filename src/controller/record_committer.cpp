@@ -13,6 +13,15 @@ bool is_self_contained(const LogRecord* record) {
   return record->state.is_self_contained || !is_rule_enabled("order_dependent_records");
 }
 
+// A record without blocks answers a duplicate, and so depends on the original's first block.
+bool is_dependent(const RecordHeader& header, const RecordHeader& earlier_header) {
+  BlockRange range = get_range(header);
+  range.block_count = std::max<uint64_t>(range.block_count, 1);
+  return !is_auxiliary_block(header.first_block) &&
+         range.is_overlapping(get_range(earlier_header)) &&
+         is_rule_enabled("order_overlapping_records");
+}
+
 }  // namespace
 
 // For a deletion of auxiliary blocks, the answer is exact only once the volume's earlier records
@@ -26,7 +35,8 @@ bool RecordCommitter::needs_pool(const RecordHeader& header) const {
     return false;
   }
   for (uint32_t index = 0; header.is_deletion() && index < header.block_count; ++index) {
-    if (writer_.is_auxiliary_block_exposed({header.volume_id, header.first_block + index})) {
+    if (writer_.is_auxiliary_block_exposed({header.volume_id, header.first_block + index},
+                                           header.version)) {
       return true;
     }
   }
@@ -67,7 +77,10 @@ void RecordCommitter::commit_records() {
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     auto& [volume_id, queue] = *entry;
     write_through(volume_id, queue);
-    if (queue.in_flight_count == 0) commit_queue(queue);
+    if (queue.in_flight_count == 0) {
+      commit_queue(queue);
+      commit_independent_records(volume_id, queue);
+    }
     entry = queue.records.empty() ? queues_.erase(entry) : std::next(entry);
   }
 }
@@ -80,9 +93,45 @@ void RecordCommitter::commit_queue(VolumeQueue& queue) {
       return;
     }
     if (queue.sent_count != 0) --queue.sent_count;
+    queue.deferred_count = 0;
     commit_record(record);
   }
   SYMBLOCK_CHECK(queue.in_flight_count == 0);
+}
+
+// A deletion of auxiliary blocks takes effect in the cache, and stays in the log until the pool has
+// it. If the caches are lost first, so is its write, because the volume's dirty mark is set.
+void RecordCommitter::commit_independent_records(VolumeId volume_id, VolumeQueue& queue) {
+  const auto* volume = home_.shard.router.find_volume(volume_id);
+  if (queue.deferred_count == queue.records.size() || !home_.has_mirror() ||
+      home_.is_caching_stopped() || volume == nullptr || !volume->may_cache_writes ||
+      writer_.can_send() || !is_rule_enabled("commit_independent_records")) {
+    return;
+  }
+  restart_queue(queue);
+  while (queue.deferred_count < queue.records.size()) {
+    const auto position = queue.records.begin() + static_cast<ptrdiff_t>(queue.deferred_count);
+    LogRecord& record = **position;
+    const auto is_dependency = [&](const LogRecord* earlier) {
+      return is_dependent(record.header, earlier->header);
+    };
+    if (may_commit_cached(record.header) &&
+        std::none_of(queue.records.begin(), position, is_dependency)) {
+      record_probe("controller.record_committed_early");
+      queue.records.erase(position);
+      commit_record(record);
+      continue;
+    }
+    if (is_auxiliary_block(record.header.first_block)) {
+      if (!record.header.is_deletion()) return;
+      record_probe("controller.deletion_deferred");
+      home_.cache.raise_shared_version(record.header.version);
+      home_.cache.delete_blocks(record.header);
+      record.state.is_applied = true;
+      home_.schedule_full_run();
+    }
+    ++queue.deferred_count;
+  }
 }
 
 void RecordCommitter::commit_record(LogRecord& record) {
@@ -91,7 +140,10 @@ void RecordCommitter::commit_record(LogRecord& record) {
   if (state.is_in_pool && header.is_deletion()) writer_.add_tombstones(header.version);
   RecordList& records = home_.cache.get_log();
   const bool is_oldest = &record == &records.front();
-  if (!is_oldest) early_commits_[header.volume_id] = header.version;
+  if (!is_oldest) {
+    WriteVersion& version = early_commits_[header.volume_id];
+    version = std::max(version, header.version);
+  }
   if (&record == newest_waiting_record_) {
     newest_waiting_record_ = is_oldest ? nullptr : &*std::prev(records.iterator_to(record));
   }
@@ -99,12 +151,20 @@ void RecordCommitter::commit_record(LogRecord& record) {
   const size_t unstored_count = home_.cache.count_unstored_blocks();
   home_.cache.commit_record(record, state.is_in_pool);
   if (!state.is_in_pool) {
+    if ((header.flags & kRecordNeedsMark) != 0) log_.raise_cached_version(header.version);
     // The blocks that it has replaced in the cache had their own space.
     home_.space.add_credit(
         static_cast<int64_t>(unstored_count - home_.cache.count_unstored_blocks()));
   }
   const bool are_blocks_durable = state.is_in_pool && header.block_count != 0;
-  if (state.flush_block_count != 0 && !are_blocks_durable && !state.has_damaged_edge) [[unlikely]] {
+  const bool needs_flush =
+      state.flush_block_count != 0 && !are_blocks_durable && !state.has_damaged_edge;
+  if (needs_flush && header.session_id == 0) [[unlikely]] {
+    // The coordinator of a part flushes once it has released its locks.
+    if (std::byte* body = home_.shard.router.send_reply(state.reply, IoStatus::kOk, 1)) {
+      *body = std::byte{1};
+    }
+  } else if (needs_flush) [[unlikely]] {
     home_.shard.flush_coordinator.start_flush(
         {state.reply, header.session_id, header.volume_id, get_map_version(header.version),
          get_map_version(header.version), get_map_version(header.version),

@@ -1,5 +1,6 @@
 // Commits a slice's replicated records, in order per volume, and writes those through to the pool
-// that need it. A record that waits for the pool delays no other volume.
+// that need it. A record that waits for the pool delays no other volume and, while the replicas
+// cannot be written, only the records of the same blocks.
 #pragma once
 
 #include <deque>
@@ -29,6 +30,7 @@ class RecordCommitter {
     std::deque<LogRecord*> records;
     size_t sent_count = 0;       // The leading records that were sent or do not need the pool.
     size_t in_flight_count = 0;  // Of pool writes.
+    size_t deferred_count = 0;   // The leading records that later ones may overtake.
     bool is_pipelining = false;  // Every record in flight is self-contained.
     uint64_t attempt_id = 0;     // A failed write voids the others in flight.
   };
@@ -37,6 +39,8 @@ class RecordCommitter {
   [[nodiscard]] bool may_commit_cached(RecordHeader header) const;
   // Commits the leading records that are in the pool, or can do without it.
   void commit_queue(VolumeQueue& queue);
+  // Commits the records that can do without the pool, and without the earlier ones that cannot.
+  void commit_independent_records(VolumeId volume_id, VolumeQueue& queue);
   void commit_record(LogRecord& record);
   void write_through(VolumeId volume_id, VolumeQueue& queue);
   // Returns the records of the next pool write, and advances `end` past them in the queue.

@@ -43,7 +43,7 @@ ReplicatedLog::ReplicatedLog(HomeContext& home, BlockReader& reader, BlockRepair
     }
     drop_ignored_records(home);
   }
-  inherited_version_ = home.cache.get_last_version();
+  cached_version_ = inherited_version_ = home.cache.get_last_version();
   if (slice.mirror) {
     mirror_.link = &home.shard.get_peer_link(slice.mirror->shard);
     mirror_.state = FollowerState::kDisconnected;
@@ -69,7 +69,7 @@ bool ReplicatedLog::has_uncommitted_record(const BlockRange& range,
                                            WriteVersion last_version) const {
   for (const LogRecord& record : home_.cache.get_log()) {
     if (record.header.version > last_version) break;
-    if (get_range(record.header).is_overlapping(range)) return true;
+    if (!record.state.is_applied && get_range(record.header).is_overlapping(range)) return true;
   }
   return false;
 }
@@ -191,7 +191,8 @@ void ReplicatedLog::replicate_record(LogRecord& record) {
 }
 
 void ReplicatedLog::send_record(const Follower& follower, const LogRecord& record) {
-  const MirrorRecordHeader header{home_.get_first_key(), home_.cache.get_commit_version()};
+  const MirrorRecordHeader header{home_.get_first_key(), home_.cache.get_commit_version(),
+                                  cached_version_};
   Channel& channel = *follower.link->get_channel();
   std::byte* output = channel.append_frame(MessageType::kMirrorRecord,
                                            sizeof header + record.header.get_encoded_size());
@@ -215,9 +216,9 @@ WriteVersion ReplicatedLog::get_replicated_version() const {
   return version;
 }
 
-void ReplicatedLog::send_to_followers(MessageType type, const auto& body) {
+void ReplicatedLog::send_to_followers(MessageType type, const auto&... body) {
   for (const Follower* follower : {&mirror_, &syncing_}) {
-    if (follower->is_connected()) follower->link->get_channel()->send(type, body);
+    if (follower->is_connected()) follower->link->get_channel()->send(type, body...);
   }
 }
 
@@ -227,7 +228,8 @@ void ReplicatedLog::send_progress() {
   send_to_followers(
       MessageType::kSliceProgress,
       SliceProgress{home_.get_first_key(), announced_commit_version_, cache.get_clean_version(),
-                    cache.get_destage_deadline() - home_.shard.reactor.get_time()});
+                    cache.get_destage_deadline() - home_.shard.reactor.get_time(),
+                    cached_version_});
 }
 
 void ReplicatedLog::send_progress_if_stale() {
@@ -235,8 +237,15 @@ void ReplicatedLog::send_progress_if_stale() {
 }
 
 void ReplicatedLog::send_volume_progress(VolumeId volume_id, WriteVersion commit_version) {
-  send_to_followers(MessageType::kVolumeProgress,
-                    VolumeProgress{home_.get_first_key(), volume_id, commit_version});
+  ByteVector waiting_versions;
+  for (const LogRecord& record : home_.cache.get_log()) {
+    if (record.header.version > commit_version) break;
+    if (record.header.volume_id == volume_id) append_value(waiting_versions, record.header.version);
+  }
+  send_to_followers(
+      MessageType::kVolumeProgress,
+      VolumeProgress{home_.get_first_key(), volume_id, commit_version, cached_version_},
+      waiting_versions);
 }
 
 uint64_t ReplicatedLog::allocate_read_sequence() {

@@ -58,7 +58,7 @@ class ReplicatedLog {
   [[nodiscard]] bool has_inherited_record(VolumeId volume_id) const {
     return has_inherited_record(get_volume_range(volume_id));
   }
-  // Whether a record up to `last_version` that changes `range` is still in the log.
+  // Whether a record up to `last_version` has yet to change `range` in the cache.
   [[nodiscard]] bool has_uncommitted_record(const BlockRange& range,
                                             WriteVersion last_version) const;
   // Makes a copy that was loaded from the pool complete.
@@ -81,6 +81,10 @@ class ReplicatedLog {
   void send_progress();
   void send_progress_if_stale();
   void send_volume_progress(VolumeId volume_id, WriteVersion commit_version);
+  // Call it when a record with kRecordNeedsMark commits without the pool.
+  void raise_cached_version(WriteVersion version) {
+    cached_version_ = std::max(cached_version_, version);
+  }
 
   // Asks the witnesses to confirm the epoch, and everything that was sent to them.
   uint64_t allocate_read_sequence();
@@ -107,7 +111,7 @@ class ReplicatedLog {
   void prepare_header(RecordHeader& header);
   void replicate_record(LogRecord& record);
   void send_record(const Follower& follower, const LogRecord& record);
-  void send_to_followers(MessageType type, const auto& body);
+  void send_to_followers(MessageType type, const auto&... body);
 
   HomeContext& home_;
   BlockReader& reader_;
@@ -115,6 +119,7 @@ class ReplicatedLog {
   Follower mirror_;
   Follower syncing_;
   WriteVersion inherited_version_ = 0;
+  WriteVersion cached_version_ = 0;  // As in MirrorRecordHeader.
   WriteVersion announced_commit_version_ = 0;
   uint64_t last_read_sequence_ = 0;
   uint64_t pool_confirmed_read_sequence_ = 0;

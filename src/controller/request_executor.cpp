@@ -638,8 +638,8 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   const bool is_deletion = is_trim && (is_aligned || edges.is_emptied_by(request));
   // If the replicas become unwritable, such a record commits to the caches, so that its volume's
   // later records can too. Its reply then waits for a flush.
-  const bool may_flush_later = request.is_fua() && !is_trim && !request.is_part() &&
-                               is_rule_enabled("cache_waiting_fua_write");
+  const bool may_flush_later =
+      request.is_fua() && !is_trim && is_rule_enabled("cache_waiting_fua_write");
   const bool needs_pool = needs_disks(request) && !may_flush_later;
   record.flags = (is_deletion ? kRecordDeletes : 0) | (needs_pool ? kRecordNeedsPool : 0) |
                  (may_flush_later ? kRecordNeedsMark : 0);

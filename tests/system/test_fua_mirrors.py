@@ -1,15 +1,12 @@
 """The cache space that FUA writes take on their mirrors."""
 
 import nbd
-import pytest
 
 from volume_data import BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, open_disk, set_dirty_mark
 
 WRITE_TIMEOUT_SECONDS = 10
 
 
-@pytest.mark.xfail(reason="a mirror keeps FUA blocks as dirty behind older dirty blocks",
-                   raises=AssertionError)
 def test_stored_fua_blocks_leave_the_caches_to_plain_writes(start_cluster):
     cluster = start_cluster(pool_nodes=2, slices=64, destage_age=LONG_DESTAGE_AGE)
     cluster.create_volume("disk", 512 * MIB)

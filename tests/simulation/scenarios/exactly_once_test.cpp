@@ -421,7 +421,10 @@ TEST(SpanningWrite, LockOnTheReplicaThatSurvivedALossDoesNotReturn) {
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
     scenario.finish_scenario();
   };
+  run_on_both_transports({}, script, options);
+  missing_rule = "release_lost_locks";
   run_on_both_transports("skip_locks_before_loss", script, options, RuleKind::kLiveness);
+  missing_rule = {};
 }
 
 TEST(SpanningWrite, ResumedPartDoesNotOverwriteARangeWhoseLossWasAccepted) {

@@ -34,6 +34,16 @@ void require_replies(Scenario& scenario) {
   Scenario::require(were_answered, kReplyDescription);
 }
 
+// Expects that `rule` keeps the deletions of `script` from waiting in the log at all.
+void check_without_deferral(std::string_view rule, const std::function<void(Scenario&)>& script,
+                            const ClusterOptions& options) {
+  run_scenario({}, script, options);
+  missing_rule = "commit_independent_records";
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_NE(run_script(script, options, 1, rule), "");
+  missing_rule = {};
+}
+
 TEST(SinglePoolNode, DeletedVolumeFreesTheCaches) {
   const auto script = [](Scenario& scenario) {
     const Volume kept_volume = scenario.volume;
@@ -103,7 +113,7 @@ TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {
   ClusterOptions options = make_two_pool_options(3);
   options.shard_cache_size = size_t{16} << 20;
   run_scenario({}, script, options);
-  EXPECT_NE(run_script(script, options, 1, "delete_unstored_blocks"), "");
+  check_without_deferral("delete_unstored_blocks", script, options);
 }
 
 // Holds a write across slices for `duration`, and then stops a pool node.
@@ -129,13 +139,13 @@ ClusterOptions make_short_age_options() {
 TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAPassByAge) {
   const auto script = std::bind_front(stop_pool_node_during_write, 28ms);
   run_scenario({}, script, make_short_age_options());
-  EXPECT_NE(run_script(script, make_short_age_options(), 1, "keep_new_payloads"), "");
+  check_without_deferral("keep_new_payloads", script, make_short_age_options());
 }
 
-// Expected to fail: the deletion of a destaged payload needs two replicas.
 TEST(SinglePoolNode, WriteAcrossSlicesSurvivesItsDestage) {
-  expect_known_failure(kReplyDescription, std::bind_front(stop_pool_node_during_write, 120ms),
-                       make_short_age_options());
+  const auto script = std::bind_front(stop_pool_node_during_write, 120ms);
+  run_scenario({}, script, make_short_age_options());
+  EXPECT_NE(run_script(script, make_short_age_options(), 1, "commit_independent_records"), "");
 }
 
 // Expected to fail: only a map change voids the shutdown markers that the pool node has requested.

@@ -227,7 +227,6 @@ TEST(SpaceReclamation, OverwriteSucceedsIfItsPayloadExceedsTheFreeSpace) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1), ""), "offset 0 length 5242880");
 }
 
-// Expected to fail: a volume's records commit in order, and a cache cannot hold a deletion.
 TEST(SpaceReclamation, WaitingTrimDelaysNoPlainWriteOfItsVolume) {
   ClusterOptions options = make_scenario_options();
   options.pool_count = 2;
@@ -238,7 +237,7 @@ TEST(SpaceReclamation, WaitingTrimDelaysNoPlainWriteOfItsVolume) {
     scenario.wait_for_eviction(replica);
     scenario.write(1, kBlock - 1);
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1), ""), "timeout: the request");
+  run_scenario("commit_independent_records", script, options, RuleKind::kLiveness);
 }
 
 }  // namespace

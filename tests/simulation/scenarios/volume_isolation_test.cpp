@@ -5,6 +5,7 @@
 #include <initializer_list>
 #include <utility>
 
+#include "base/test_hooks.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -79,13 +80,21 @@ TEST(VolumeIsolation, WaitingFuaWriteDelaysNoPlainWriteOfItsVolume) {
       scenario.finish_scenario();
       scenario.lose_all_caches();
     };
+    run_scenario({}, script, options);
+    missing_rule = "commit_independent_records";
     run_scenario("cache_waiting_fua_write", script, options, RuleKind::kLiveness);
+    missing_rule = {};
   }
 }
 
 TEST(VolumeIsolation, WaitingFuaWriteAcrossSlicesDelaysNoOtherVolume) {
-  check_isolation({"commit_per_volume"},
-                  [](Scenario& scenario) { return scenario.submit_fua_write(0, kBlock, 2); });
+  const auto submit_write = [](Scenario& scenario) {
+    return scenario.submit_fua_write(0, kBlock, 2);
+  };
+  check_isolation({""}, submit_write);
+  missing_rule = "cache_waiting_fua_write";
+  check_isolation({"commit_per_volume"}, submit_write);
+  missing_rule = {};
 }
 
 TEST(VolumeIsolation, RequestsThatCannotReachThePoolTakeNoCacheSpaceAndNoIntent) {

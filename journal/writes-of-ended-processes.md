@@ -26,6 +26,15 @@ Five opens per second also kept a 32 MiB write at 1 Gbit/s from ever completing,
 The second fix (`controller/recent_writes.hpp`) needs no event that names a successor, and covers agents too. A write across
 slices is checked while its parts are staged, so all its blocks are locked before it can no longer be refused.
 
+## Writes that the home did not see
+
+An independent test of the second fix found two acknowledged writes that never reached the home's record.
+
+| The successor's write | Cause | Fix |
+|---|---|---|
+| A trim above 32 MiB | It sends nothing for empty extents. | Its listing counts as a write of the whole volume in each shard. Other processes' writes in flight are refused once. |
+| A write to a hot range | It followed the ended process's delayed leader. | A leader with followers of another process always counts as in conflict. |
+
 ## What remains
 
 The exact rule starves a write whose blocks others rewrite within each round trip. Holding those writers until the sender has

@@ -34,6 +34,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
   virtual bool start_parts() = 0;
   virtual bool complete_list() = 0;
 
+  [[nodiscard]] bool is_for_trim() const { return (request.flags & kIoFua) != 0; }
+
   // Returns the callback of a new part, which takes an IoStatus or a PoolStatus, and a list if any.
   auto add_part() {
     ++pending_part_count_;
@@ -102,8 +104,6 @@ class VolumeListing final : public Listing {
             !is_rule_enabled("listing_checks_epochs"));
   }
 
-  [[nodiscard]] bool is_for_trim() const { return (request.flags & kIoFua) != 0; }
-
   // Otherwise the requests for single extents report the error.
   [[nodiscard]] bool is_permitted() const {
     const ClusterMap& map = context.get_map();
@@ -133,6 +133,11 @@ class ShardListing final : public Listing {
 
  private:
   bool start_parts() override {
+    // The trim sends nothing for the empty extents, where a delayed write may still arrive.
+    if (const auto* volume = context.router.find_volume(request.volume_id);
+        volume != nullptr && is_for_trim()) {
+      context.router.get_recent_writes().record_unlisted_write(volume->writers, request.writer_id);
+    }
     boost::container::flat_map<ShardId, std::vector<uint32_t>> base_indexes;
     const ClusterMap& map = context.get_map();
     homes_.assign(context.slices.get_homes().begin(), context.slices.get_homes().end());

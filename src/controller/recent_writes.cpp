@@ -28,8 +28,7 @@ size_t RecentWrites::get_bucket_index(VolumeId volume_id, uint64_t chunk_index) 
   return IntegerHash()(IntegerHash()(volume_id) + chunk_index) % kBucketCount;
 }
 
-void RecentWrites::record_write(VolumeWriters& writers, const BlockRange& range,
-                                WriterId writer_id) {
+void RecentWrites::record_writer(VolumeWriters& writers, WriterId writer_id) {
   time_ = read_clock() + 1;
   if (writers.last_writer_id != writer_id) {
     if (writers.other_writer_time == 0) writers.unlisted_time = writers.last_time;
@@ -37,6 +36,16 @@ void RecentWrites::record_write(VolumeWriters& writers, const BlockRange& range,
     writers.last_writer_id = writer_id;
   }
   writers.last_time = time_;
+}
+
+void RecentWrites::record_unlisted_write(VolumeWriters& writers, WriterId writer_id) {
+  record_writer(writers, writer_id);
+  writers.unlisted_time = time_;
+}
+
+void RecentWrites::record_write(VolumeWriters& writers, const BlockRange& range,
+                                WriterId writer_id) {
+  record_writer(writers, writer_id);
   if (writers.other_writer_time == 0) return;
   for_each_chunk(range, [&](uint64_t chunk_index, uint32_t block_mask) {
     if (entries_.size() < kMaxEntryCount) entries_.emplace_back();
@@ -49,6 +58,7 @@ void RecentWrites::record_write(VolumeWriters& writers, const BlockRange& range,
 }
 
 bool RecentWrites::may_have_conflict(const VolumeWriters& writers, const IoRequest& header) const {
+  if ((header.flags & kIoHasOtherWriters) != 0) return true;
   const bool is_last_writer = writers.last_writer_id == header.writer_id;
   if (header.shard_time >= (is_last_writer ? writers.other_writer_time : writers.last_time))
     return false;

@@ -16,7 +16,7 @@ struct VolumeWriters {
   WriterId last_writer_id = 0;
   ShardTime last_time = 0;
   ShardTime other_writer_time = 0;  // Of the last write that was not by last_writer_id.
-  ShardTime unlisted_time = 0;      // Of the last write before the volume had a second writer.
+  ShardTime unlisted_time = 0;      // Of the last write that has no entries.
 };
 
 class RecentWrites {
@@ -29,6 +29,8 @@ class RecentWrites {
     return time_ = std::max(time_, origin_ + reactor_.get_time() / std::chrono::nanoseconds(1));
   }
   void record_write(VolumeWriters& writers, const BlockRange& range, WriterId writer_id);
+  // Records a write that may cover any block of the volume.
+  void record_unlisted_write(VolumeWriters& writers, WriterId writer_id);
   // Whether the process of the write in `header` was running after `min_time`, and after the last
   // write of another process to its blocks.
   [[nodiscard]] bool is_sender_confirmed(const VolumeWriters& writers, const IoRequest& header,
@@ -49,6 +51,7 @@ class RecentWrites {
   };
 
   static size_t get_bucket_index(VolumeId volume_id, uint64_t chunk_index);
+  void record_writer(VolumeWriters& writers, WriterId writer_id);
   [[nodiscard]] bool may_have_conflict(const VolumeWriters& writers, const IoRequest& header) const;
 
   const Reactor& reactor_;

@@ -55,7 +55,12 @@ void RequestCombiner::send_leader(Group& group) {
   group.next_send_time = context_.reactor.get_time() + context_.options.combining_interval;
   Request& leader = group.waiting_requests.back();
   IoRequest header = leader.header;
-  header.flags = kIoLeader;
+  const bool has_other_writers =
+      !leader.is_read_only() &&
+      std::ranges::any_of(group.waiting_requests, [&](const Request& request) {
+        return request.header.writer_id != header.writer_id;
+      });
+  header.flags = kIoLeader | (has_other_writers ? kIoHasOtherWriters : 0);
   header.outstanding_cost = std::exchange(group.waiting_count, 0) - 1;
   const auto handle_reply = [this, &group, target = leader.reply](const IoReply& reply,
                                                                   ByteSpan body) {

@@ -28,7 +28,7 @@ constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
 bool is_well_formed(const Request& request) {
   const IoRequest& header = request.header;
   if ((header.flags & ~(kIoFua | kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog |
-                        kIoCancel | kIoCombine | kIoLeader)) != 0)
+                        kIoCancel | kIoCombine | kIoLeader | kIoHasOtherWriters)) != 0)
     return false;
   if ((header.flags & kIoCombine) != 0 && !get_request_range(header).can_combine(header.flags)) {
     return false;

@@ -65,6 +65,8 @@ inline constexpr uint16_t kIoLeader = 1U << 6;
 // On a flush, which then destages nothing. It is answered once every home has finished the volume's
 // writes that span slices and that started before its last accepted loss.
 inline constexpr uint16_t kIoBarrier = 1U << 7;
+// A leader that overwrites followers with another writer_id, which the home does not see.
+inline constexpr uint16_t kIoHasOtherWriters = 1U << 8;
 
 constexpr bool is_mutation(IoOperation operation) {
   return operation == IoOperation::kWrite || operation == IoOperation::kTrim;

@@ -1,7 +1,8 @@
 // Host 0 is a library process that stops with a write in flight, and host 1 is its successor.
 #include <gtest/gtest.h>
 
-#include "simulation/scenarios/scenario.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
+#include "simulation/scenarios/hot_range.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -30,6 +31,14 @@ FrameTrap& delay_write(Scenario& scenario, bool is_forwarded) {
   scenario.wait_for_trap(trap);
   scenario.get_host(0).get_process().set_paused(true);
   return trap;
+}
+
+FrameTrap& add_write_trap(Scenario& scenario) {
+  const auto is_request = match_frames(MessageType::kIoRequest, scenario.get_host(0).get_name());
+  return scenario.add_trap([is_request](const Frame& frame) {
+    return is_request(frame) &&
+           load_value<IoRequest>(frame.body.data()).operation == IoOperation::kWrite;
+  });
 }
 
 // The history records it as a close of host 0's session: none of its writes follows that.
@@ -97,6 +106,74 @@ TEST(LibraryRestart, DelayedWriteDoesNotReplaceThatOfAnOlderSession) {
       });
     }
   }
+}
+
+TEST(LibraryRestart, DelayedWriteDoesNotReplaceATrimThatSkipsItsEmptyExtent) {
+  run_on_both_transports("confirm_senders", [](Scenario& scenario) {
+    start_library(scenario, 0);
+    scenario.read(0);  // Gets the home's shard_time.
+    FrameTrap& trap = add_write_trap(scenario);
+    scenario.submit(0, kWrite);
+    scenario.wait_for_trap(trap);
+    scenario.get_host(0).get_process().set_paused(true);
+    record_process_end(scenario);
+    scenario.wait_for(scenario.submit(1, kTrim, 0, kMaxRequestSize / kBlockSize + 1));
+    scenario.release_trap(trap);
+    scenario.run_for(kShortDelay);
+    scenario.restart_host(0);
+    scenario.finish_scenario();
+  });
+}
+
+// The hosts have written the hot block only one after the other.
+TEST(LibraryRestart, SuccessorsWriteDoesNotFollowADelayedLeader) {
+  const auto script = [](Scenario& scenario) {
+    for (const size_t host_index : {1, 0}) {
+      for (int count = 0; count < 20; ++count) {
+        for (int index = 0; index < 3; ++index) scenario.submit(host_index, kWrite);
+        scenario.wait_for_requests();
+        scenario.run_for(kShortDelay);
+      }
+    }
+    // The next writes wait for the combining interval of this one.
+    scenario.write(0);
+    FrameTrap& trap = add_write_trap(scenario);
+    scenario.submit(0, kWrite);
+    scenario.wait_for_trap(trap);
+    scenario.get_host(0).get_process().set_paused(true);
+    record_process_end(scenario);
+    const RequestPointer write = scenario.submit(1, kWrite);
+    scenario.run_for(2ms);
+    scenario.release_trap(trap);
+    scenario.wait_for(write);
+    scenario.restart_host(0);
+    scenario.finish_scenario();
+  };
+  run_scenario("confirm_senders", script, make_hot_range_options(2));
+}
+
+// Expected to fail: a write that was refused twice needs only a recent shard_time.
+TEST(LibraryRestart, RacingWriteDoesNotReplaceTheSuccessors) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    for (uint32_t count = 0;; ++count) {
+      FrameTrap& trap = add_write_trap(scenario);
+      if (count == 0) scenario.submit(0, kWrite);
+      scenario.wait_for_trap(trap);
+      const bool is_last_attempt = count == kRacingRefusalCount;
+      if (is_last_attempt) {
+        scenario.get_host(0).get_process().set_paused(true);
+        record_process_end(scenario);
+      }
+      scenario.write(1);
+      scenario.release_trap(trap);
+      if (is_last_attempt) break;
+    }
+    scenario.run_for(kShortDelay);
+    scenario.restart_host(0);
+    scenario.finish_scenario();
+  };
+  expect_known_failure("write_after_close", script, make_scenario_options());
 }
 
 TEST(LibraryRestart, RunningProcessRepeatsItsRefusedWrite) {

@@ -195,6 +195,17 @@ TEST_F(AuthenticationTest, HostsConnectionsShareOneMemoryLimit) {
   expect_close(server, EPROTO, "the connections of host \"first\" hold more than");
 }
 
+TEST_F(AuthenticationTest, MemoryLimitClosesTheConnectionWithTheOldestInput) {
+  options.max_host_bytes = 5 * kExtentSize / 2;
+  start_node(1);
+  for (int index = 0; index < 3; ++index) {
+    establish_host("first").send_bytes(encode_frame({kExtentSize, kTestMessage}));
+    run_for(1ms);
+  }
+  EXPECT_TRUE(run_until([&] { return scripted_peers.front().is_closed; }));
+  EXPECT_EQ(std::ranges::count(scripted_peers, true, &ScriptedPeer::is_closed), 1);
+}
+
 TEST_F(AuthenticationTest, MapsOfARefusedHandshakeCountAgainstTheMemoryLimit) {
   options.max_host_bytes = history.encode_update(0).size();
   start_node(1);

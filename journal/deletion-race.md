@@ -21,7 +21,8 @@ empty volume is unavailable for 30 s.
 **A silent library process,** found by an independent test, stopped counting as attached after 3 s. Keeping its report while its connection
 is open would fail after a keepalive timeout or a controller's restart. So the command now refuses while a library session that could
 reach the volume has no current report. The cost is a `session close` after a process was killed. A process without a queue has no
-session, and is still missed.
+session, and is still missed. A second test showed that reports were matched by owner name, which two containers' processes can share,
+and that a process never reported before its first volume. Sessions and reports now have a random ID of the library's handle.
 
 **A seal that timed out,** found by reading, stayed for 30 s. The command now unseals then too.
 

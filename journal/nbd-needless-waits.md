@@ -4,7 +4,6 @@ Found by independent tests of the clients.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A waiting FUA write held back all writes of a new connection. | A new connection waited until its siblings' writes had finished. | It waits until they are submitted. Its announcements order those that overlap. |
 | Waiting writes to a sibling's blocks held back a whole TCP connection. | They had used all probes, and every write queued behind the check. | Only the writes that need a check wait for it. |
 | A connection was closed during a controller's pause. | Its wait for a barrier counted as its client's stall. | The client has at least 100 ms after that wait. |
 | `DISC` dropped an 8 MiB write after 3 s. | The write awaited `DISC`, which was behind a request that awaited the write's memory. | After the end of the input, only the server's and the host's memory limits apply. |
@@ -12,9 +11,13 @@ Found by independent tests of the clients.
 Each stalled client now adds 100 ms to a new connection's wait. A write to a sibling's blocks still waits while its connection has no
 probe left, because only a reply permits more.
 
-Still open: a connection announces one batch at a time. If a write waits for a sibling's write of the same block, so do the connection's later
+Tried and undone: a waiting FUA write holds back all writes of a new connection, so that connection waited only until its siblings'
+writes were submitted. An independent test then saw a closed connection's write take effect after the new connection's write of another
+block, which a recovering guest does not expect. A server cannot tell a live sibling from an abandoned one, so the order wins
+(`NewConnectionWritesOnlyAfterAnOlderWriteOfAnotherBlock`), and `test_waiting_fua_write_delays_no_plain_write_of_a_new_connection` is expected to fail.
+
+Also open: a connection announces one batch at a time. If a write waits for a sibling's write of the same block, so do the connection's later
 writes. Several batches would each need a sequence of their own in every relay and sibling, and a batch would still wait as a whole.
 `WriteThatAwaitsASiblingsWriteDelaysNoOtherWrite` is expected to fail.
 
-Tests: `WriteGateTest`, `test_waiting_fua_write_delays_no_plain_write_of_a_new_connection` and
-`test_disconnection_completes_checked_writes_that_fill_the_connections_memory`.
+Tests: `WriteGateTest` and `test_disconnection_completes_checked_writes_that_fill_the_connections_memory`.

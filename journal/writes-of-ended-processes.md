@@ -35,6 +35,10 @@ An independent test of the second fix found two acknowledged writes that never r
 | A trim above 32 MiB | It sends nothing for empty extents. | Its listing counts as a write of the whole volume in each shard. Other processes' writes in flight are refused once. |
 | A write to a hot range | It followed the ended process's delayed leader. | A leader with followers of another process always counts as in conflict. |
 
+The same test showed a sole writer counting as racing: the locks of its own other queue caused refusals, and one race exempted all of a
+session's hot ranges. Only another process's lock now causes a refusal, and a race exempts only its own range. Recording it in
+the table of hot ranges failed `HotRangeLoad`, because the races precede the range's entry.
+
 ## What remains
 
 The exact rule starves a write whose blocks others rewrite within each round trip. Holding those writers until the sender has

@@ -25,15 +25,15 @@ Result<std::unique_ptr<ClusterHandle>> ClusterHandle::open(
 
 ClusterHandle::ClusterHandle(const ClientConfig& config, std::unique_ptr<ReactorThread> thread)
     : identity_(make_client_identity(config)),
-      owner_name_(fmt::format("{}/{}", identity_.name, getpid())),
       control_endpoints_(config.controller_endpoints),
       thread_(std::move(thread)) {
   thread_->run_and_wait([&] {
+    library_id_ = static_cast<WriterId>(thread_->get_reactor().generate_random()) | 1;
     admin_client_ =
         std::make_unique<AdminClient>(thread_->get_reactor(), store_, identity_,
                                       AdminClientOptions{.endpoints = config.controller_endpoints});
     open_volume_reporter_ = std::make_unique<OpenVolumeReporter>(thread_->get_reactor(),
-                                                                 *admin_client_, "", owner_name_);
+                                                                 *admin_client_, "", library_id_);
   });
 }
 
@@ -50,15 +50,12 @@ Result<MapPointer> ClusterHandle::fetch_map() {
 }
 
 Result<SessionId> ClusterHandle::open_session() {
+  // The process ID keeps the name apart from the host agent's, which closes sessions by name.
   return send_request({.operation = AdminOperation::kOpenSessions,
-                       .name = owner_name_,
+                       .name = fmt::format("{}/{}", identity_.name, getpid()),
                        .count = 1,
-                       .is_library = true})
-      .map([&](const AdminReply& reply) {
-        SessionId expected_id = 0;
-        first_session_id_.compare_exchange_strong(expected_id, reply.first_id);
-        return reply.first_id;
-      });
+                       .library_id = library_id_})
+      .map([](const AdminReply& reply) { return reply.first_id; });
 }
 
 Result<void> ClusterHandle::close_session(SessionId id) {

@@ -1,7 +1,6 @@
 // A library user's connection to the control plane, with a thread of its own. Thread-safe.
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <memory>
 
@@ -26,7 +25,6 @@ class ClusterHandle {
   // After a success, no write of the session can take effect any more.
   Result<void> close_session(SessionId id);
 
-  [[nodiscard]] SessionId get_first_session_id() const { return first_session_id_; }
   OpenVolumeReporter& get_open_volume_reporter() { return *open_volume_reporter_; }
   MapStore& get_store() { return store_; }
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
@@ -38,11 +36,9 @@ class ClusterHandle {
   Result<AdminReply> send_request(AdminRequest request);
 
   const Identity identity_;
-  // The process ID keeps the name apart from the host agent's, which closes sessions by name.
-  const std::string owner_name_;
   const std::vector<Endpoint> control_endpoints_;
   MapStore store_;
-  std::atomic<SessionId> first_session_id_ = 0;
+  WriterId library_id_ = 0;  // As in Session.
   std::unique_ptr<ReactorThread> thread_;
   std::unique_ptr<AdminClient> admin_client_;  // Belongs to the thread.
   std::unique_ptr<OpenVolumeReporter> open_volume_reporter_;

@@ -41,8 +41,7 @@ RequestQueue::RequestQueue(ClusterHandle& cluster, uint32_t depth, SessionId ses
     Reactor& reactor = thread_->get_reactor();
     client_ = std::make_unique<Client>(
         reactor, cluster_.get_store(), cluster_.get_identity(), session_id_,
-        ClientOptions{.control_endpoints = cluster_.get_control_endpoints(),
-                      .first_session_id = cluster_.get_first_session_id()});
+        ClientOptions{.control_endpoints = cluster_.get_control_endpoints()});
     batch_hook_ = reactor.add_batch_hook([this] { publish_completions(); });
   });
 }

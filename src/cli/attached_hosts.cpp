@@ -37,8 +37,8 @@ HostReports fetch_host_reports(ClusterConnection& connection) {
         hosts.pre_loss_names.insert(entry.host_name);
       }
     }
-    const std::vector<std::string>& library_names = reply->open_volumes.library_names;
-    reports.library_names.insert(library_names.begin(), library_names.end());
+    const std::vector<WriterId>& library_ids = reply->open_volumes.library_ids;
+    reports.library_ids.insert(library_ids.begin(), library_ids.end());
     has_more = reply->open_volumes.has_more;
   }
   return reports;

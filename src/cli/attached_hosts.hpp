@@ -17,8 +17,8 @@ struct AttachedHosts {
 
 struct HostReports {
   std::map<VolumeId, AttachedHosts> attached_hosts;
-  Result<void> completeness;  // An error if the report of an attached host may be missing.
-  std::set<std::string> library_names;  // As in OpenVolumePage.
+  Result<void> completeness;       // An error if the report of an attached host may be missing.
+  std::set<WriterId> library_ids;  // As in OpenVolumePage.
 };
 
 HostReports fetch_host_reports(ClusterConnection& connection);

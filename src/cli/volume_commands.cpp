@@ -127,11 +127,10 @@ void add_rename_command(CLI::App& noun, CommandOptions& client) {
 }
 
 // A process that is paused or cut off cannot be told from one that has ended.
-Result<void> check_library_reports(const ClusterMap& map,
-                                   const std::set<std::string>& library_names,
+Result<void> check_library_reports(const ClusterMap& map, const std::set<WriterId>& library_ids,
                                    const std::vector<const Volume*>& volumes) {
   for (const auto& [id, session] : *map.sessions) {
-    if (!session.is_library || library_names.contains(session.owner_name)) continue;
+    if (session.library_id == 0 || library_ids.contains(session.library_id)) continue;
     const Host* host = map.find_host(session.host_id);
     for (const Volume* volume : volumes) {
       if (host != nullptr && host->find_grant(volume->id) == nullptr) continue;
@@ -155,7 +154,7 @@ Result<void> check_volumes_detached(ClusterConnection& connection,
                         fmt::join(usage.attached_hosts.at(volume->id), ", "));
     }
     return usage.report_completeness.and_then(
-        [&] { return check_library_reports(*connection.get_map(), usage.library_names, volumes); });
+        [&] { return check_library_reports(*connection.get_map(), usage.library_ids, volumes); });
   });
 }
 

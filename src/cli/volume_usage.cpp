@@ -38,7 +38,7 @@ VolumeUsage fetch_volume_usage(ClusterConnection& connection) {
   const MapPointer map = connection.get_map();
   if (reply) usage.used_bytes = compute_used_bytes(*map, *reply);
   usage.report_completeness = reports.completeness;
-  usage.library_names = std::move(reports.library_names);
+  usage.library_ids = std::move(reports.library_ids);
   for (auto& [id, hosts] : reports.attached_hosts)
     usage.attached_hosts[id] = std::move(hosts.names);
   const std::string own_name = connection.get_host_name();

@@ -17,8 +17,8 @@ struct VolumeUsage {
   std::map<VolumeId, std::set<std::string>> read_only_hosts;
   // Those with an NBD connection or a library's handle. May lag by kOpenVolumeTimeout.
   std::map<VolumeId, std::set<std::string>> attached_hosts;
-  Result<void> report_completeness;     // See HostReports::completeness.
-  std::set<std::string> library_names;  // As in OpenVolumePage.
+  Result<void> report_completeness;  // See HostReports::completeness.
+  std::set<WriterId> library_ids;    // As in OpenVolumePage.
 };
 
 // `connection` has fetched a map. A host learns only of its own grants and NBD connections.

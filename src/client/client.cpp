@@ -26,7 +26,7 @@ uint64_t get_shared_window_size(const ClientOptions& options) {
 
 bool is_library_session(const ClusterMap& map, SessionId id) {
   const Session* session = map.find_session(id);
-  return session != nullptr && session->is_library;
+  return session != nullptr && session->library_id != 0;
 }
 
 }  // namespace

@@ -30,9 +30,6 @@ struct ClientOptions {
   // Of the configured controllers. A stalled client asks them for the map too, since its own map
   // may list none that is still running.
   std::vector<Endpoint> control_endpoints;
-  // If not 0, the same for clients of one process. They need not repeat a write to blocks that
-  // another of them has just written.
-  SessionId first_session_id = 0;
 };
 
 struct ClientMetrics {

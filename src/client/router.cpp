@@ -9,7 +9,7 @@
 namespace symblock {
 namespace {
 
-constexpr uint64_t kRaceTickCount = 500;
+constexpr Duration kRaceDuration = std::chrono::seconds(10);
 // A refused leader sends all of its followers to the home, so it tolerates a saturated one's queue.
 constexpr uint32_t kCombinedRefusalCount = kRacingRefusalCount + 4;
 
@@ -21,9 +21,6 @@ Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId s
                const ClientOptions& options, const RequestIdAllocator& request_ids,
                RouterHandler& handler)
     : session_id_(session_id),
-      writer_id_(static_cast<WriterId>(IntegerHash()(
-                     options.first_session_id != 0 ? options.first_session_id : session_id)) |
-                 1),
       request_ids_(request_ids),
       handler_(handler),
       max_credit_(options.max_credit),
@@ -44,12 +41,15 @@ void Router::dispatch(ClientOperation& operation) {
 
 void Router::confirm_write(ClientOperation& operation) {
   record_probe("client.write_confirmed");
-  if (++operation.refusal_count >= kRacingRefusalCount) race_expiry_tick_ = tick_ + kRaceTickCount;
+  if (++operation.refusal_count >= kRacingRefusalCount) {
+    hot_ranges_.record_race(operation.get_range(), reactor_.get_time() + kRaceDuration);
+  }
   route_operation(operation);
 }
 
 uint32_t Router::get_refusal_count(const ClientOperation& operation) const {
-  return operation.may_be_combined && tick_ < race_expiry_tick_
+  return operation.may_be_combined && operation.is_mutation() &&
+                 hot_ranges_.is_racing(operation.get_range(), reactor_.get_time())
              ? kCombinedRefusalCount
              : operation.refusal_count + extra_refusal_count_;
 }

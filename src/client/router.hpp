@@ -142,15 +142,14 @@ class Router final : private MessageHandler {
 
   const ClusterMap* map_ = nullptr;  // The adopted map, once it is new enough to have the session.
   const SessionId session_id_;
-  const WriterId writer_id_;
+  WriterId writer_id_ = 0;  // Set with map_.
   const RequestIdAllocator& request_ids_;
   RouterHandler& handler_;
   const uint32_t max_credit_;
   const uint32_t extra_refusal_count_;
   LogicalTime logical_time_ = 0;
   uint64_t tick_ = 0;
-  uint64_t active_tick_ = 0;       // Of the last dispatch or unfinished operation.
-  uint64_t race_expiry_tick_ = 0;  // Until then, writes to hot ranges count as racing with others'.
+  uint64_t active_tick_ = 0;  // Of the last dispatch or unfinished operation.
   uint32_t tag_sequence_ = 0;
   uint32_t free_attempt_index_ = kNoIndex;
   uint32_t used_attempt_count_ = 0;

@@ -46,7 +46,7 @@ struct OpenVolumePage {
   bool has_more = false;
   // Whether every host that can reach a controller has had the time to report.
   bool has_all_reports = false;
-  std::vector<std::string> library_names;  // The library processes whose reports are current.
+  std::vector<WriterId> library_ids;  // Of the library processes whose reports are current.
 };
 
 // Each operation names the fields of AdminRequest that it uses.
@@ -57,7 +57,7 @@ enum class AdminOperation : uint8_t {
   // within half of the failure timeout. It needs no map database.
   kGetMetrics = 2,
   // name (the owner), count, owner_node, host_name. The IDs are consecutive, from
-  // AdminReply::first_id. A library also sets is_library.
+  // AdminReply::first_id. A library also sets library_id.
   kOpenSessions = 3,
   // ids, and every session of host_name whose owner is `name`. Returns once no write of theirs can
   // take effect. With a name or without ids, that covers all closed sessions of host_name, or of
@@ -85,7 +85,7 @@ enum class AdminOperation : uint8_t {
   // WritePolicy::kWriteThrough, all earlier writes are in the pool.
   kSetVolumePolicy = 24,
   // open_volumes, host_name, ids (a first and a last volume ID). Replaces that range of the
-  // connection's previous reports, and changes no map. A library sets name to its sessions' owner.
+  // connection's previous reports, and changes no map. A library also sets library_id.
   kReportOpenVolumes = 25,
   // As kGetMetrics, with AdminReply::stored_block_counts.
   kGetVolumeUsage = 26,
@@ -140,7 +140,7 @@ struct AdminRequest {
   std::string host_name;  // In a host's request, the controller sets it to that host.
   GrantMode grant_mode = GrantMode::kExclusive;
   AttachmentUpdate attachments;
-  bool is_library = false;
+  WriterId library_id = 0;  // As in Session.
   std::vector<OpenVolume> open_volumes;
   OpenVolumeKey last_open_volume;
   MapVersion seal_version = 0;

@@ -165,9 +165,9 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
                            request.host_name)
           .map([&](SessionId id) {
             first_id = id;
-            if (!request.is_library) return;
+            if (request.library_id == 0) return;
             Session session = *editor.get_map().find_session(id);
-            session.is_library = true;
+            session.library_id = request.library_id;
             editor.put_session(session);
           });
     case AdminOperation::kCloseSessions: {

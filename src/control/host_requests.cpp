@@ -41,7 +41,7 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
              .count = request.count,
              .host_name = host.name,
              .attachments = std::move(request.attachments),
-             .is_library = request.is_library,
+             .library_id = request.library_id,
              .awaited_volume_id = request.awaited_volume_id,
              .returns_at_commit = request.returns_at_commit};
   if (operation == AdminOperation::kRenewSessions && request.ids.empty()) return {};

@@ -15,10 +15,10 @@ constexpr size_t kMaxReportPageSize = kMaxHostControlBodySize / 20;
 }  // namespace
 
 OpenVolumeReporter::OpenVolumeReporter(Reactor& reactor, AdminClient& client, std::string host_name,
-                                       std::string library_name)
+                                       WriterId library_id)
     : client_(client),
       host_name_(std::move(host_name)),
-      library_name_(std::move(library_name)),
+      library_id_(library_id),
       timer_(reactor.add_timer(kOpenVolumeReportInterval, [this] { send_report(); })) {}
 
 OpenVolumePointer OpenVolumeReporter::add_open_volume(VolumeId volume_id, MapVersion open_version) {
@@ -46,9 +46,10 @@ std::vector<OpenVolume> OpenVolumeReporter::list_open_volumes() {
 
 void OpenVolumeReporter::send_report() {
   const std::vector<OpenVolume> open_volumes = list_open_volumes();
-  if (pending_page_count_ != 0 || (open_volumes.empty() && was_last_report_empty_)) return;
   // A library that does not report may have any of its host's volumes open.
-  was_last_report_empty_ = open_volumes.empty() && library_name_.empty();
+  const bool is_needed = !open_volumes.empty() || !was_last_report_empty_ || library_id_ != 0;
+  if (pending_page_count_ != 0 || !is_needed) return;
+  was_last_report_empty_ = open_volumes.empty();
   std::span remaining(open_volumes);
   for (VolumeId last_id = 0; last_id != UINT64_MAX;) {
     const auto page = remaining.first(std::min(remaining.size(), kMaxReportPageSize));
@@ -57,9 +58,9 @@ void OpenVolumeReporter::send_report() {
     last_id = remaining.empty() ? UINT64_MAX : page.back().volume_id;
     ++pending_page_count_;
     client_.submit({.operation = AdminOperation::kReportOpenVolumes,
-                    .name = library_name_,
                     .ids = {first_id, last_id},
                     .host_name = host_name_,
+                    .library_id = library_id_,
                     .open_volumes = {page.begin(), page.end()}},
                    kOpenVolumeTimeout,
                    [this](const Result<AdminReply>& /*reply*/) { --pending_page_count_; });

@@ -17,9 +17,9 @@ using OpenVolumePointer = std::shared_ptr<const OpenVolume>;
 class OpenVolumeReporter {
  public:
   // `client` belongs to `reactor` and is destroyed with the reporter. An empty `host_name` stands
-  // for the name in the client's identity. A library also passes the owner of its sessions.
+  // for the name in the client's identity. A library also passes its Session::library_id.
   OpenVolumeReporter(Reactor& reactor, AdminClient& client, std::string host_name,
-                     std::string library_name = {});
+                     WriterId library_id = 0);
 
   // Thread-safe.
   [[nodiscard]] OpenVolumePointer add_open_volume(VolumeId volume_id, MapVersion open_version);
@@ -31,7 +31,7 @@ class OpenVolumeReporter {
 
   AdminClient& client_;
   const std::string host_name_;
-  const std::string library_name_;
+  const WriterId library_id_;
   std::mutex mutex_;  // For open_volumes_.
   std::vector<std::weak_ptr<const OpenVolume>> open_volumes_;
   size_t pending_page_count_ = 0;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "map/map_check.hpp"
 #include "map/volume_access.hpp"
 #include "wire/handshake_messages.hpp"
 
@@ -33,7 +32,7 @@ void OpenVolumeTable::record_report(ChannelId channel_id, const ClusterMap& map,
   Report& report = reports_[channel_id];
   report.peer_name = peer.name;
   report.host_name = request.host_name.substr(0, kMaxPeerNameSize);
-  report.library_name = request.name.substr(0, kMaxOwnerNameSize);
+  report.library_id = request.library_id;
   report.expiry_time = now + kOpenVolumeTimeout;
   auto& versions = report.open_versions;
   versions.erase(versions.lower_bound(request.ids.front()),
@@ -63,7 +62,7 @@ OpenVolumePage OpenVolumeTable::list_open_volumes(const ClusterMap& map, Timesta
   std::map<KeyView, MapVersion> versions;
   for (const auto& [channel_id, report] : reports_) {
     if (report.expiry_time <= now) continue;
-    if (!report.library_name.empty()) page.library_names.push_back(report.library_name);
+    if (report.library_id != 0) page.library_ids.push_back(report.library_id);
     const VolumeView view(map, report.host_name);
     const std::string& name = report.host_name.empty() ? report.peer_name : report.host_name;
     auto entry = name > last_key.second ? report.open_versions.lower_bound(last_key.first)
@@ -94,7 +93,7 @@ OpenVolumePage merge_open_volume_pages(std::span<const NodeMetrics> replies) {
     const OpenVolumePage& page = reply.open_volumes;
     merged.has_all_reports &= page.has_all_reports;
     std::ranges::copy(page.entries, std::back_inserter(merged.entries));
-    std::ranges::copy(page.library_names, std::back_inserter(merged.library_names));
+    std::ranges::copy(page.library_ids, std::back_inserter(merged.library_ids));
     if (!page.has_more || page.entries.empty()) continue;
     const OpenVolumeKey key = page.entries.back().get_key();
     last_key = std::min(last_key.value_or(key), key);

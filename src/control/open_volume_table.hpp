@@ -28,7 +28,7 @@ class OpenVolumeTable {
   struct Report {
     std::string peer_name;
     std::string host_name;  // Whose grants apply. Empty for an administrator's credential.
-    std::string library_name;
+    WriterId library_id = 0;
     Timestamp expiry_time{};
     std::map<VolumeId, MapVersion> open_versions;  // The oldest of each volume.
   };

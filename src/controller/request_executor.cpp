@@ -662,7 +662,7 @@ RequestExecutor::Outcome RequestExecutor::wait_for_lock(Request& request, const 
   }
   // The lock's write would cause this refusal after the wait, which would then start again.
   if (request.header.refusal_count < kRacingRefusalCount &&
-      lock.intent.session_id != request.header.session_id &&
+      home_.shard.get_map().get_writer_id(lock.intent.session_id) != request.header.writer_id &&
       (request.is_part() ? request.part.operation == PartOperation::kStage
                          : needs_intent(request, home_.slice))) {
     return finish_request(request, IoStatus::kUnconfirmed);

@@ -1,5 +1,7 @@
 #include "map/cluster_map.hpp"
 
+#include "base/hash.hpp"
+
 namespace symblock {
 namespace {
 
@@ -32,6 +34,12 @@ const Volume* ClusterMap::find_volume(std::string_view name) const {
 }
 
 const Session* ClusterMap::find_session(SessionId id) const { return sessions->find_value(id); }
+
+WriterId ClusterMap::get_writer_id(SessionId id) const {
+  const Session* session = find_session(id);
+  if (session != nullptr && session->library_id != 0) return session->library_id;
+  return static_cast<WriterId>(IntegerHash()(id)) | 1;
+}
 
 const Host* ClusterMap::find_host(HostId id) const { return hosts->find_value(id); }
 

@@ -263,10 +263,10 @@ struct Host {
 
 struct Session {
   SessionId id = 0;
-  std::string owner_name;  // The host, for display and for closing a restarted agent's sessions.
-  NodeId owner_node = 0;   // If not 0, the controller whose eviction closes the session.
-  HostId host_id = 0;      // The host whose grants apply. With 0, it reaches every volume.
-  bool is_library = false;
+  std::string owner_name;   // The host, for display and for closing a restarted agent's sessions.
+  NodeId owner_node = 0;    // If not 0, the controller whose eviction closes the session.
+  HostId host_id = 0;       // The host whose grants apply. With 0, it reaches every volume.
+  WriterId library_id = 0;  // Only for a library: random, and the same for its handle's sessions.
 };
 
 using AttachmentId = uint64_t;  // Random.
@@ -385,6 +385,7 @@ struct ClusterMap {
   [[nodiscard]] const Volume* find_volume(VolumeId id) const;
   [[nodiscard]] const Volume* find_volume(std::string_view name) const;
   [[nodiscard]] const Session* find_session(SessionId id) const;
+  [[nodiscard]] WriterId get_writer_id(SessionId id) const;
   [[nodiscard]] const Host* find_host(HostId id) const;
   [[nodiscard]] const Host* find_host(std::string_view name) const;
   [[nodiscard]] const Attachment* find_attachment(AttachmentId id) const;

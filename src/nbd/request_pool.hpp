@@ -6,7 +6,6 @@
 #include <array>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "client/block_request.hpp"
@@ -19,10 +18,10 @@ namespace symblock::nbd {
 struct Request : BlockRequest, boost::intrusive::list_base_hook<> {
   RequestHeader header{};
   uint32_t capacity = 0;
-  std::optional<uint64_t> write_epoch;  // From WriteOrder.
-  bool is_overtaken = false;            // From WriteOrder.
-  bool is_active_write = false;         // From WriteGate.
-  std::vector<Barrier> held_barriers;   // Of the overlapping writes that wait for this one.
+  uint64_t write_epoch = 0;            // From WriteOrder.
+  bool is_overtaken = false;           // From WriteOrder.
+  bool is_active_write = false;        // From WriteGate.
+  std::vector<Barrier> held_barriers;  // Of the overlapping writes that wait for this one.
   Timestamp start_time{};
   std::unique_ptr<std::byte[]> storage;
 };

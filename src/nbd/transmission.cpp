@@ -143,12 +143,7 @@ Transmission::Step Transmission::start_request() {
   return output_ ? Step::kContinue : Step::kAbort;
 }
 
-void Transmission::release_write_epoch(Request& request) {
-  if (const auto epoch = std::exchange(request.write_epoch, {})) order_->finish_write(*epoch);
-}
-
 void Transmission::submit_request(Request& request) {
-  release_write_epoch(request);
   translate_command(request.header, export_, request);
   if (const auto submission = client_.submit(request); !submission) {
     finish_request(request, submission.error());
@@ -183,7 +178,7 @@ void Transmission::finish_request(Request& request, const Error& error) {
 }
 
 void Transmission::drop_request(Request& request) {
-  release_write_epoch(request);
+  if (is_mutation(request.header.command)) order_->finish_write(request.write_epoch);
   request.is_active_write = false;
   request.held_barriers.clear();
   started_requests_.erase(RequestList::s_iterator_to(request));

@@ -63,7 +63,6 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   void drop_request(Request& request) override;
   bool send_probe(size_t reserved_count) override;
   void revoke_connection() override { close_connection_(/*is_revoked=*/true); }
-  void release_write_epoch(Request& request);
   void finish_request(Request& request, const Error& error);
   void handle_completion(BlockRequest& block_request, int error) override;
 

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(1);
 // A client has this long for its input once its connection no longer waits for a barrier.
 constexpr Duration kMinClientTime = std::chrono::milliseconds(100);
-// The writes of the current epoch have been submitted two epochs later.
+// The writes of the current epoch have finished two epochs later.
 constexpr uint64_t kHeldEpochCount = 2;
 
 auto select_peers(const auto& table, VolumeId volume_id) {

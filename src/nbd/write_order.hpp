@@ -3,9 +3,8 @@
 //
 // A client that loses a connection repeats its unanswered writes on another one, and then writes
 // the same blocks again. The server cannot tell the repeats from new writes. So a new connection
-// holds its writes until the writes that older connections had received are submitted, whether or
-// not their clients have closed them. WriteGate then orders those that overlap. BarrierRequester
-// extends this to other servers.
+// holds its writes until the writes that older connections had received are finished, whether or
+// not their clients have closed them. BarrierRequester extends this to other servers.
 //
 // Where that wait depends on a client, it ends after kClientStallTimeout, and the older
 // connection's input counts as overtaken: WriteGate closes it rather than let it replace a
@@ -104,7 +103,7 @@ class WriteOrder {
   }
   [[nodiscard]] bool is_next_command_overtaken() const { return is_overtaken(command_position_); }
 
-  // Returns the argument for finish_write, which follows the write's submission or drop.
+  // Returns the argument for finish_write.
   uint64_t start_write() {
     ++current_write_count_;
     return epoch_;

@@ -79,8 +79,6 @@ using LogicalTime = uint64_t;
 // The nanoseconds of a shard's clock, from an origin of its own. A write that returns one from a
 // reply shows that its process was running after that time (controller/recent_writes.hpp).
 using ShardTime = uint64_t;
-// Identifies sessions that end together, because one process has them. 0 is an unknown writer.
-using WriterId = uint32_t;
 // After this many kUnconfirmed replies, a write needs only a recent ShardTime. The age that counts
 // as recent doubles with each further one, and is unlimited from kMaxRefusalCount on.
 inline constexpr uint32_t kRacingRefusalCount = 2;

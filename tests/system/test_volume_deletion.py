@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import nbd
@@ -70,6 +71,50 @@ def test_deletion_refuses_a_host_with_thousands_of_handles(cluster, library):
 def hold_volume_open(config_path):
     Host(ctypes.CDLL(str(LIBRARY_PATH)), config_path)
     signal.pause()
+
+
+QUEUE_PROGRAM = """
+import ctypes, os, sys
+from library_host import LIBRARY_PATH, open_handle
+library = ctypes.CDLL(str(LIBRARY_PATH))
+cluster = open_handle(library.symblock_open_cluster, os.fsencode(sys.argv[1]))
+open_handle(library.symblock_open_queue, cluster, 1)
+if sys.argv[2:]:
+    open_handle(library.symblock_open_volume, cluster, sys.argv[2].encode())
+print(os.readlink("/proc/self"), flush=True)
+sys.stdin.read()
+"""
+
+
+@contextlib.contextmanager
+def run_queue_process(*arguments, prefix=()):
+    """Yields the ID of a process with a queue. Its arguments are a client file and any volume."""
+    with subprocess.Popen([*prefix, sys.executable, "-c", QUEUE_PROGRAM, *arguments],
+                          env={**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)},
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            yield int(process.stdout.readline())
+        finally:
+            process.kill()
+
+
+def test_deletion_ignores_a_running_process_without_a_volume(cluster):
+    cluster.create_volume("disk", MIB)
+    with run_queue_process(cluster.create_host("web", "disk")):
+        cluster.run_command("volume", "delete", "disk")
+
+
+def test_deletion_refuses_a_paused_process_whose_id_another_has_too(cluster):
+    prefix = ["unshare", "--user", "--map-root-user", "--pid", "--kill-child"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("this machine does not allow a PID namespace")
+    cluster.run_command("volume", "create", "disk", "other", "--size", MIB)
+    config_path = cluster.create_host("web", "disk", "other")
+    with (run_queue_process(config_path, "disk", prefix=prefix) as process_id,
+          run_queue_process(config_path, "other", prefix=prefix)):
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(2 * REPORT_TIMEOUT_SECONDS)
+        cluster.run_command("volume", "delete", "disk", expected_status=1)
 
 
 def test_deletion_refuses_a_paused_library_process(cluster):

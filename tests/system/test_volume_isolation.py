@@ -58,6 +58,8 @@ def test_waiting_requests_delay_no_other_volume_of_the_agent(start_cluster):
     assert_contents(cluster, "other", data)
 
 
+@pytest.mark.xfail(reason="a new connection's writes wait for those of older connections",
+                   strict=True, raises=pytest.fail.Exception)
 def test_waiting_fua_write_delays_no_plain_write_of_a_new_connection(start_cluster):
     cluster = start_cluster(pool_nodes=2, destage_age=LONG_DESTAGE_AGE)
     cluster.run_command("balancer", "pause")

@@ -110,7 +110,7 @@ class SimulatedHost::Instance final : public CompletionHandler {
     submit_admin_request({.operation = AdminOperation::kOpenSessions,
                           .name = host_.name_,
                           .count = 1,
-                          .is_library = host_.is_library_},
+                          .library_id = host_.library_id_},
                          [this](const AdminReply& reply) {
                            host_.unclosed_sessions_.push_back(reply.first_id);
                            client = std::make_unique<Client>(reactor, store, make_identity(host_),

@@ -28,7 +28,7 @@ class SimulatedHost {
   // For the next start. The default is the administrator's.
   void set_credential(const Credential& credential) { credential_ = credential; }
   // From the next start on, its session is a library's.
-  void enable_library_mode() { is_library_ = true; }
+  void enable_library_mode(WriterId library_id) { library_id_ = library_id; }
 
   [[nodiscard]] bool is_running() const { return instance_ != nullptr; }
   // Whether it has opened its session.
@@ -60,7 +60,7 @@ class SimulatedHost {
   PromiseChecker& checker_;
   std::string name_;
   Credential credential_ = derive_administrator_credential(kNodeCredential);
-  bool is_library_ = false;
+  WriterId library_id_ = 0;
   std::vector<SessionId> unclosed_sessions_;
   std::vector<RequestPointer> pending_requests_;
   std::unique_ptr<Instance> instance_;

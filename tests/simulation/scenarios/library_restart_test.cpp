@@ -1,6 +1,7 @@
 // Host 0 is a library process that stops with a write in flight, and host 1 is its successor.
 #include <gtest/gtest.h>
 
+#include "base/test_hooks.hpp"
 #include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/hot_range.hpp"
 
@@ -9,8 +10,9 @@ namespace {
 
 using enum RequestType;
 
-void start_library(Scenario& scenario, size_t host_index) {
-  scenario.get_host(host_index).enable_library_mode();
+// Hosts with the same `library_id` are queues of one process.
+void start_library(Scenario& scenario, size_t host_index, WriterId library_id = 0) {
+  scenario.get_host(host_index).enable_library_mode(library_id != 0 ? library_id : host_index + 1);
   scenario.restart_host(host_index);
   scenario.open_volume(scenario.get_host(host_index), scenario.volume);
 }
@@ -125,16 +127,75 @@ TEST(LibraryRestart, DelayedWriteDoesNotReplaceATrimThatSkipsItsEmptyExtent) {
   });
 }
 
+void write_hot_block(Scenario& scenario, size_t host_index) {
+  for (int count = 0; count < 20; ++count) {
+    for (int index = 0; index < 3; ++index) scenario.submit(host_index, kWrite);
+    scenario.wait_for_requests();
+    scenario.run_for(kShortDelay);
+  }
+}
+
+// Returns the trap of the attempt of a write of host 0 that follows two refusals.
+FrameTrap& delay_racing_write(Scenario& scenario, uint64_t block) {
+  scenario.write(0, block);
+  scenario.submit(0, kWrite, block);
+  for (uint32_t count = 0;; ++count) {
+    FrameTrap& trap = add_write_trap(scenario);
+    scenario.wait_for_trap(trap);
+    if (count == kRacingRefusalCount) return trap;
+    scenario.write(1, block);
+    scenario.release_trap(trap);
+  }
+}
+
+// Ends host 0, whose write `trap` holds until host 1 has written kBlock.
+void write_after_process_end(Scenario& scenario, FrameTrap& trap) {
+  scenario.get_host(0).get_process().set_paused(true);
+  record_process_end(scenario);
+  scenario.write(1);
+  scenario.release_trap(trap);
+  scenario.run_for(2 * kShortDelay);
+  scenario.restart_host(0);
+  scenario.finish_scenario();
+}
+
+TEST(LibraryRestart, RaceForAnotherBlockDoesNotExemptAHotBlock) {
+  const auto script = [](Scenario& scenario) {
+    scenario.release_trap(delay_racing_write(scenario, 0));
+    write_hot_block(scenario, 0);
+    FrameTrap& trap = add_write_trap(scenario);
+    scenario.submit(0, kWrite);
+    scenario.wait_for_trap(trap);
+    write_after_process_end(scenario, trap);
+  };
+  run_scenario({}, script, make_hot_range_options(2));
+}
+
+TEST(LibraryRestart, LockOfTheSameProcessCausesNoRefusal) {
+  run_scenario({}, [](Scenario& scenario) {
+    for (const size_t host_index : {0, 1}) {
+      start_library(scenario, host_index, 1);
+      scenario.write(host_index, kBlock, 2);
+    }
+    FrameTrap& trap = scenario.add_trap(
+        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
+    scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    const uint64_t& refusal_count = test_hooks.probe_counts["client.write_confirmed"];
+    const uint64_t initial_count = refusal_count;
+    scenario.submit(1, kWrite, kBlock, 2);
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(trap);
+    scenario.wait_for_requests();
+    Scenario::require(refusal_count == initial_count, "no refusal");
+    scenario.finish_scenario();
+  });
+}
+
 // The hosts have written the hot block only one after the other.
 TEST(LibraryRestart, SuccessorsWriteDoesNotFollowADelayedLeader) {
   const auto script = [](Scenario& scenario) {
-    for (const size_t host_index : {1, 0}) {
-      for (int count = 0; count < 20; ++count) {
-        for (int index = 0; index < 3; ++index) scenario.submit(host_index, kWrite);
-        scenario.wait_for_requests();
-        scenario.run_for(kShortDelay);
-      }
-    }
+    for (const size_t host_index : {1, 0}) write_hot_block(scenario, host_index);
     // The next writes wait for the combining interval of this one.
     scenario.write(0);
     FrameTrap& trap = add_write_trap(scenario);
@@ -155,23 +216,7 @@ TEST(LibraryRestart, SuccessorsWriteDoesNotFollowADelayedLeader) {
 // Expected to fail: a write that was refused twice needs only a recent shard_time.
 TEST(LibraryRestart, RacingWriteDoesNotReplaceTheSuccessors) {
   const auto script = [](Scenario& scenario) {
-    scenario.write(0);
-    for (uint32_t count = 0;; ++count) {
-      FrameTrap& trap = add_write_trap(scenario);
-      if (count == 0) scenario.submit(0, kWrite);
-      scenario.wait_for_trap(trap);
-      const bool is_last_attempt = count == kRacingRefusalCount;
-      if (is_last_attempt) {
-        scenario.get_host(0).get_process().set_paused(true);
-        record_process_end(scenario);
-      }
-      scenario.write(1);
-      scenario.release_trap(trap);
-      if (is_last_attempt) break;
-    }
-    scenario.run_for(kShortDelay);
-    scenario.restart_host(0);
-    scenario.finish_scenario();
+    write_after_process_end(scenario, delay_racing_write(scenario, kBlock));
   };
   expect_known_failure("write_after_close", script, make_scenario_options());
 }

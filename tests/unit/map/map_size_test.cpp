@@ -37,7 +37,7 @@ void fill_tables(MapEditor& editor) {
   }
   for (uint32_t index = 0; index < kMaxSessionCount; ++index) {
     editor.put_session(
-        {kHuge + index, std::string(kMaxOwnerNameSize, 'x'), kShard.node, kLarge, true});
+        {kHuge + index, std::string(kMaxOwnerNameSize, 'x'), kShard.node, kLarge, kLarge});
   }
   for (uint32_t index = 0; index < kMaxAttachmentCount; ++index) {
     editor.put_attachment({kHuge + index, kHuge, kLarge, kLarge, make_name(index), true, kLarge,

@@ -87,6 +87,17 @@ TEST_F(WriteGateTest, WriteThatAwaitsASiblingsWriteDelaysNoOtherWrite) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_first_byte(1), 'b'), "read_first_byte(1)");
 }
 
+TEST_F(WriteGateTest, NewConnectionWritesOnlyAfterAnOlderWriteOfAnotherBlock) {
+  cluster.choose_status = fake::hold_request;
+  send_write(sibling, 0, 'a', kFlagFua);
+  cluster.choose_status = nullptr;
+  send_write(open_export(), 1, 'b');
+  EXPECT_NE(read_first_byte(1), 'b');
+  cluster.answer_all();
+  world.run_for(1s);
+  EXPECT_EQ(read_first_byte(1), 'b');
+}
+
 TEST_F(WriteGateTest, WaitForTheClusterIsNoStallOfTheClient) {
   cluster.choose_status = fake::hold_request;
   send_write(sibling, 1, 'a');

@@ -12,6 +12,24 @@ Reads wait for the new mirror, because a retained copy may lack an unacknowledge
 
 **Cost.** One pool request per dirty block, only in that state. Writes wait, and flushes get `ENOSPC`, until data is trimmed or deleted or a node is added.
 
-**Still open.** A slice that has an unfinished trim or write across slices, a loss, or one replica in sync still needs the destage.
-
 **Tests.** `SpaceReclamation.CachesThatHoldMoreThanThePoolServeReadsAfterARestart` and `CopyThatExceedsThePoolServesNoReplacedBlock`.
+
+## With one pool node left
+
+An independent test of the pool restarted the controllers while one of two pool nodes was down. The slices stayed offline for the same
+reason, so the same comparison now runs when a base slice has one active replica, after the map has [marked it](sole-replica-loss.md).
+It also covers locks, intents and logged deletions. A newer version on a single replica may be an interrupted write, so it drops nothing there.
+
+To skip the comparison if the pool had been unwritable since the copy's last record would be wrong: a shutdown marker is written to one replica.
+
+With two controllers, the slice then got no mirror. A retained copy resynced only after the home's inherited records had committed, which needs
+the pool. The list now includes the home's logged blocks, and the copy logs those records again. To commit them on the home instead, since both
+caches have them, would bypass a shutdown marker that only the former home knows of.
+
+**Cost.** One more index lookup per committed block.
+
+**Still open.** A copy needs the destage after a loss, or if the pool has a newer version that it cannot drop. A retained copy does not resync while its
+home's log has a deletion (`SinglePoolNode.RestartedControllerBecomesAMirrorBehindATrim`), so that takes a third controller.
+
+**Tests.** `SinglePoolNode.RestartedControllersServeReads`, `RestartedControllerBecomesAMirrorAgain`, `OldCopyServesNoReplacedBlock`,
+`WriteAcrossSlicesSurvivesARestartOfAllControllers` and `CachedSliceTest.RetainedCopyKeepsTheBlocksThatItsHomeHasOnlyLogged`.

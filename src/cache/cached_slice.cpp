@@ -118,7 +118,14 @@ void CachedSlice::prefetch_replaced_slot() const {
 
 void CachedSlice::commit_record(LogRecord& record, bool is_in_pool) {
   if (record.header.is_deletion()) delete_blocks(record.header);
-  record.slots.clear_and_dispose([&](Slot* slot) { publish_slot(*slot, is_in_pool); });
+  record.slots.clear_and_dispose([&](Slot* slot) {
+    // A retained copy logs records again that it has committed, and may not have all of them yet.
+    const Slot* committed_slot = cache_.arena.find(slot->address);
+    if (committed_slot != nullptr && committed_slot->version > slot->version) [[unlikely]] {
+      return cache_.arena.release(*slot);
+    }
+    publish_slot(*slot, is_in_pool);
+  });
   cache_.completions.add(record.header);
   release_record(record);
 }
@@ -259,11 +266,23 @@ std::vector<ListedBlock> CachedSlice::list_blocks() const {
   for (const auto& [address, entry] : control_cells_) {
     blocks.push_back({address, entry.value.version});
   }
-  for (const Slot& slot : dirty_) {
-    const auto slot_index = static_cast<uint32_t>(&slot - cache_.arena.get_slots().data());
-    blocks.push_back({slot.address, slot.version, slot.checksum, slot_index});
-  }
+  for (const Slot& slot : dirty_) blocks.push_back(make_listed_block(slot));
   return blocks;
+}
+
+void CachedSlice::merge_logged_blocks(std::vector<ListedBlock>& blocks) const {
+  const auto committed_count = std::ssize(blocks);
+  for (const LogRecord& record : log_) {
+    for (const Slot& slot : record.slots) blocks.push_back(make_listed_block(slot));
+  }
+  std::ranges::inplace_merge(blocks.begin() + std::ssize(control_cells_),
+                             blocks.begin() + committed_count, blocks.end(), {},
+                             &ListedBlock::version);
+}
+
+ListedBlock CachedSlice::make_listed_block(const Slot& slot) const {
+  const auto slot_index = static_cast<uint32_t>(&slot - cache_.arena.get_slots().data());
+  return {slot.address, slot.version, slot.checksum, slot_index};
 }
 
 // Dropping a slot changes nothing in the file until it is released.

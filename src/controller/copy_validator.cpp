@@ -5,6 +5,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
+#include "map/pool_placement.hpp"
 #include "map/pool_replicas.hpp"
 #include "map/slice_transitions.hpp"
 
@@ -18,7 +19,10 @@ constexpr Duration kRetryDelay = std::chrono::seconds(1);
 
 void CopyValidator::advance_validation() {
   using enum ValidationState;
-  if (state_ == kComparing && pool_epoch_ != home_.get_base_slice().pool_epoch) state_ = kFailed;
+  if (pool_epoch_ != home_.get_base_slice().pool_epoch) {
+    if (state_ == kComparing) state_ = kFailed;
+    retry_time_ = {};
+  }
   if (state_ == kFailed && in_flight_count_ == 0) state_ = kIdle;
   if (state_ == kIdle && can_start()) start_attempt();
   while (state_ == kComparing && !unchecked_blocks_.empty() &&
@@ -36,25 +40,33 @@ void CopyValidator::advance_validation() {
 }
 
 bool CopyValidator::can_start() const {
-  const auto is_plain_write = [](const LogRecord& record) {
-    return !record.header.is_deletion() && !is_auxiliary_block(record.header.first_block);
-  };
-  CachedSlice& cache = home_.cache;
-  return home_.is_pool_backing_off() && home_.shard.pool.is_full(home_.get_first_key()) &&
-         home_.shard.reactor.get_time() >= retry_time_ &&
-         can_validate_copy(home_.shard.get_map(), home_.slice) &&
-         count_pool_replicas(home_.get_base_slice(), ReplicaState::kInSync) >= kPoolReplicaCount &&
-         cache.get_dirty_count() == cache.get_dirty_index().get_data_block_count() &&
-         cache.list_control_cells().empty() && std::ranges::all_of(cache.get_log(), is_plain_write);
+  const BaseSlice& base = home_.get_base_slice();
+  if (home_.shard.reactor.get_time() < retry_time_ ||
+      !can_validate_copy(home_.shard.get_map(), home_.slice)) {
+    return false;
+  }
+  const size_t in_sync_count = count_pool_replicas(base, ReplicaState::kInSync);
+  if (count_active_replicas(base) < kPoolReplicaCount) {
+    return in_sync_count != 0 && !(has_conflict_ && pool_epoch_ == base.pool_epoch) &&
+           is_rule_enabled("validate_with_one_replica");
+  }
+  return in_sync_count >= kPoolReplicaCount && home_.is_pool_backing_off() &&
+         home_.shard.pool.is_full(home_.get_first_key());
 }
 
 // kPoolRecover makes the replicas agree on interrupted writes, so one of them has every version.
 void CopyValidator::start_attempt() {
   state_ = ValidationState::kComparing;
   pool_epoch_ = home_.get_base_slice().pool_epoch;
+  has_conflict_ = false;
   retry_time_ = home_.shard.reactor.get_time() + kRetryDelay;
   unchecked_blocks_.clear();
   const auto list_blocks = [this](ByteSpan records) {
+    // As before a load, the map must first record that hosts may see one replica's state.
+    if (needs_sole_replica_mark(home_.get_base_slice())) return false;
+    for (const ControlCell& cell : home_.cache.list_control_cells()) {
+      unchecked_blocks_.emplace_back(cell.address, cell.version);
+    }
     const auto add_slots = [this](const SlotList& slots) {
       for (const Slot& slot : slots) unchecked_blocks_.emplace_back(slot.address, slot.version);
     };
@@ -68,8 +80,16 @@ void CopyValidator::start_attempt() {
 bool CopyValidator::add_completions(ByteSpan records) {
   while (!records.empty()) {
     const auto record = consume_record(records);
-    if (!record || record->header.block_count != 0) return false;
-    home_.cache.add_committed(*record);
+    if (!record) return false;
+    const RecordHeader& header = record->header;
+    // A deletion names a stored payload, which only a lock makes usable.
+    if (header.is_deletion()) continue;
+    if (header.block_count == 0) {
+      home_.cache.add_committed(*record);
+    } else if (!is_version_known({{header.volume_id, header.first_block}, header.version})) {
+      has_conflict_ = true;
+      return false;
+    }
   }
   return true;
 }
@@ -86,13 +106,29 @@ bool CopyValidator::compare_version(const BlockVersion& block, ByteSpan reply) {
   consume_value<BlockBitmap>(reply);
   const auto pool_version = consume_value<WriteVersion>(reply);
   if (!pool_version) return false;
-  Slot* slot = home_.cache.find_slot(block.first, block.second);
-  if (slot == nullptr || *pool_version <= block.second || !is_rule_enabled("validate_versions")) {
+  if (*pool_version <= block.second || is_version_known({block.first, *pool_version}) ||
+      !is_rule_enabled("validate_versions")) {
     return true;
   }
-  if (slot->state == SlotState::kPending) return false;
-  if (slot->state == SlotState::kDirty) home_.cache.mark_clean(*slot);
+  // The newer version on a single replica may be an interrupted write, and is its only copy.
+  Slot* slot = home_.cache.find_slot(block.first, block.second);
+  if (is_auxiliary_block(block.first.block_index) ||
+      (slot != nullptr && slot->state == SlotState::kPending) ||
+      count_active_replicas(home_.get_base_slice()) < kPoolReplicaCount) {
+    has_conflict_ = true;
+    return false;
+  }
+  if (slot != nullptr && slot->state == SlotState::kDirty) home_.cache.mark_clean(*slot);
   return true;
+}
+
+bool CopyValidator::is_version_known(const BlockVersion& block) const {
+  const BlockRange range{block.first.volume_id, block.first.block_index, 1};
+  return home_.cache.find_version(block.first) >= block.second ||
+         std::ranges::any_of(home_.cache.get_log(), [&](const LogRecord& record) {
+           return record.header.version >= block.second &&
+                  get_range(record.header).is_overlapping(range);
+         });
 }
 
 PoolClient::Callback CopyValidator::bind_reply(std::function<bool(ByteSpan)> handle_body) {

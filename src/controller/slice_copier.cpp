@@ -1,5 +1,7 @@
 #include "controller/slice_copier.hpp"
 
+#include <algorithm>
+
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
@@ -22,11 +24,15 @@ bool SliceCopier::is_making_progress() const {
   return has_target() && stall_tick_count_ < kMaxStallTickCount;
 }
 
-// A retained copy drops what the list lacks. It may have committed a record that this home has yet
-// to write through, and would then lose both that record and the blocks that it replaced.
+// A retained copy may have committed a record that this home has yet to write through. If the pool
+// cannot take it, the list keeps its blocks on that copy. No list can keep a deletion.
 bool SliceCopier::is_awaiting_commits() const {
-  return is_resyncing(home_.slice) && is_rule_enabled("resync.await_commits") &&
-         (log_.has_inherited_records() || home_.cache.get_commit_version() < aborted_version_);
+  const auto is_deletion = [](const LogRecord& record) { return record.header.is_deletion(); };
+  return is_resyncing(home_.slice) &&
+         (log_.has_inherited_records() || home_.cache.get_commit_version() < aborted_version_) &&
+         (home_.shard.pool.can_write(home_.get_first_key()) ||
+          std::ranges::any_of(home_.cache.get_log(), is_deletion) ||
+          !is_rule_enabled("resync.without_pool"));
 }
 
 bool SliceCopier::can_start_copy() const {
@@ -52,6 +58,7 @@ bool SliceCopier::start_copy() {
 void SliceCopier::send_block_list() {
   const SyncHeader header{home_.slice.first_key};
   blocks_ = home_.cache.list_blocks();
+  if (is_resyncing(home_.slice)) home_.cache.merge_logged_blocks(blocks_);
   for (ByteSpan list = std::as_bytes(std::span(blocks_)); !list.empty();) {
     const ByteSpan part = list.first(std::min(list.size(), kMaxListFrameSize));
     get_link().get_channel()->send(MessageType::kSyncList, header, part);

@@ -209,9 +209,17 @@ TEST(DeferredRecord, RandomRequestsKeepTheirOrder) {
       if (random() % 3 != 0) {
         return home.get_control_port().propose_urgently(make_forced_swap(scenario.get_key(block)));
       }
-      home.kill();
-      scenario.run_for(random() % 100 * 1ms);
-      home.start();
+      std::vector nodes{&home};
+      SimulatedNode& mirror = scenario.get_node(scenario.get_slice(block).mirror->shard);
+      if (random() % 2 == 0) nodes.push_back(&mirror);
+      for (SimulatedNode* node : nodes) {
+        node->kill();
+        scenario.run_for(random() % 2 * 20ms);
+      }
+      for (SimulatedNode* node : nodes) {
+        scenario.run_for(random() % 100 * 1ms);
+        node->start();
+      }
     };
     for (int round = 0; round < 3; ++round) {
       SimulatedNode& replica = scenario.get_replica(random() % 2);
@@ -221,14 +229,18 @@ TEST(DeferredRecord, RandomRequestsKeepTheirOrder) {
         if (step == failure_step) replica.get_process().set_paused(true);
         if (step == failure_step + 1) replica.kill();
         if (random() % 2 == 0) change_home();
-        if (step > failure_step) scenario.run_for(random() % 60 * 1ms);
+        if (step > failure_step) scenario.run_for(random() % 200 * 1ms);
       }
       scenario.finish_scenario();
     }
     if (random() % 2 == 0) scenario.empty_caches();
     scenario.lose_all_caches();
   };
-  run_scenario({}, script, make_options());
+  for (const uint32_t controller_count : {2, 4}) {
+    ClusterOptions options = make_options();
+    options.controller_count = controller_count;
+    run_scenario({}, script, options);
+  }
 }
 
 }  // namespace

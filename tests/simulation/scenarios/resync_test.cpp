@@ -219,12 +219,16 @@ SimulatedNode& evict_home_without_pool(Scenario& scenario) {
   return home;
 }
 
-TEST(Resync, WaitsForTheRecordsThatOnlyTheRetainedCopyHasCommitted) {
-  run_scenario("resync.await_commits", [](Scenario& scenario) {
+TEST(Resync, KeepsTheRecordsThatOnlyTheRetainedCopyHasCommitted) {
+  const auto script = [](Scenario& scenario) {
     SimulatedNode& former_home = evict_home_without_pool(scenario);
     start_resync(scenario, former_home);
     destroy_home_during_resync(scenario);
-  });
+  };
+  run_scenario({}, script);
+  missing_rule = "resync.without_pool";
+  run_scenario({}, script);
+  missing_rule = {};
 }
 
 TEST(Resync, IsReplacedByAnotherCopyWhileItNeedsThePool) {
@@ -235,7 +239,9 @@ TEST(Resync, IsReplacedByAnotherCopyWhileItNeedsThePool) {
                         [&] { return scenario.get_slice().mirror.has_value(); });
     scenario.finish_scenario();
   };
+  missing_rule = "resync.without_pool";
   run_scenario("resync.cancel_when_stalled", script, make_scenario_options(), RuleKind::kLiveness);
+  missing_rule = {};
 }
 
 }  // namespace

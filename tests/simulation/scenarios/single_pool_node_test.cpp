@@ -67,7 +67,6 @@ TEST(SinglePoolNode, DeletedVolumeFreesTheCaches) {
   run_scenario("drop_deleted_blocks", script, make_two_pool_options(2), RuleKind::kLiveness);
 }
 
-// Expected to fail: a recovering home serves nothing until it has destaged to two replicas.
 TEST(SinglePoolNode, RestartedControllersServeReads) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);
@@ -78,13 +77,68 @@ TEST(SinglePoolNode, RestartedControllersServeReads) {
     for (SimulatedNode* node : nodes) node->kill();
     for (SimulatedNode* node : nodes) node->start();
     scenario.submit(0, kRead);
+    scenario.submit(0, kWrite, kBlock - 2);
+    require_replies(scenario);
+  };
+  run_scenario({}, script, make_two_pool_options(2));
+  EXPECT_NE(run_script(script, make_two_pool_options(2), 1, "validate_with_one_replica"), "");
+}
+
+// The mirror has missed a write that went through to the pool, and is the only copy that is left.
+TEST(SinglePoolNode, OldCopyServesNoReplacedBlock) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& mirror = scenario.get_mirror();
+    scenario.get_home().set_proposals_held(true);
+    mirror.kill();
+    scenario.write(0);
+    evict_node(scenario, scenario.get_replica(1));
+    scenario.destroy_node(scenario.get_home());
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (node.is_controller() && !node.is_running()) node.start();
+    }
+    scenario.submit(0, kRead);
+    are_requests_answered(scenario);
+    scenario.finish_scenario();
+  };
+  run_scenario("validate_versions", script, make_two_pool_options(3));
+}
+
+TEST(SinglePoolNode, WriteAcrossSlicesSurvivesARestartOfAllControllers) {
+  const auto script = [](Scenario& scenario) {
+    evict_node(scenario, scenario.get_replica(1));
+    FrameTrap& trap = scenario.add_trap(match_part_at(PartOperation::kLockAndApply, kNextBlock));
+    scenario.submit(0, kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    for (const auto action : {&SimulatedNode::kill, &SimulatedNode::start}) {
+      for (SimulatedNode& node : scenario.get_nodes()) {
+        if (node.is_controller()) (node.*action)();
+      }
+    }
+    scenario.release_trap(trap);
+    scenario.submit(0, kRead, kNextBlock);
+    require_replies(scenario);
+  };
+  run_scenario({}, script, make_two_pool_options(3));
+}
+
+// Expected to fail: a retained copy cannot resync while its home's log has a deletion, and there is
+// no third controller.
+TEST(SinglePoolNode, RestartedControllerBecomesAMirrorBehindATrim) {
+  const auto script = [](Scenario& scenario) {
+    scenario.get_replica(1).get_process().set_paused(true);
+    scenario.submit(1, kTrim, kBlock - 1);
+    scenario.run_for(kShortDelay);
+    evict_node(scenario, scenario.get_replica(1));
+    SimulatedNode& mirror = scenario.get_mirror();
+    evict_node(scenario, mirror);
+    mirror.start();
+    scenario.submit(0, kWrite);
     require_replies(scenario);
   };
   expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
 }
 
-// Expected to fail: the retained copy resyncs only after the new home's inherited records have
-// committed, which needs two replicas.
 TEST(SinglePoolNode, RestartedControllerBecomesAMirrorAgain) {
   const auto script = [](Scenario& scenario) {
     evict_node(scenario, scenario.get_replica(1));
@@ -97,7 +151,8 @@ TEST(SinglePoolNode, RestartedControllerBecomesAMirrorAgain) {
     mirror.start();
     require_replies(scenario);
   };
-  expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
+  run_scenario({}, script, make_two_pool_options(2));
+  EXPECT_NE(run_script(script, make_two_pool_options(2), 1, "resync.without_pool"), "");
 }
 
 TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {

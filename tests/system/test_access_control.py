@@ -113,6 +113,11 @@ def test_host_reaches_only_its_grants(cluster, library):
     assert_contents(cluster, "disk", data)
 
     cluster.run_command("host", "grant", "db-1", "disk")
+    # The old handle may still hold a write from the time of the read-only grant.
+    with expect_error(errno.EACCES, "no grant"):
+        host.write(0, bytes(BLOCK_SIZE))
+    host.close()
+    host = Host(library, config_path)
     host.write(0, bytes(BLOCK_SIZE))
     cluster.run_command("host", "revoke", "db-1", "disk")
     with expect_error(errno.EACCES, "no grant"):

@@ -124,6 +124,10 @@ def test_recover_refuses_while_a_process_that_has_reconnected_is_attached(start_
         assert "volume 'disk': host" in result.stderr
         disk.handle.shutdown()
         cluster.run_command("recover", "--all", "--accept-data-loss")
+        # The first connection may have been another client's in this process.
+        with pytest.raises(nbd.Error, match="policy"):
+            Disk(get_uri("disk"))
+        cluster.run_command("volume", "detach", "disk")
         Disk(get_uri("disk")).read(BLOCK_SIZE)
 
 
@@ -153,7 +157,7 @@ def test_tcp_client_that_was_connected_during_a_recovery_cannot_reconnect(start_
     lose_all_caches(cluster)
     wait_until(lambda: cluster.get_status()["slices"]["without_home"] == 0, "every slice's home")
     disks.append(open_disk(cluster, "disk", "controller-1"))
-    cluster.run_command("recover", "--all", "--accept-data-loss")
+    cluster.run_command("recover", "--all", "--accept-data-loss", "--ignore-attached")
     cluster.kill_nodes("controller-1")
     cluster.wait_for_state("controller-1", "down")
     with pytest.raises(nbd.Error, match="policy"):

@@ -87,6 +87,9 @@ def test_client_keeps_its_renamed_volume_through_an_agent_restart(cluster):
         disk.write(NEW_BLOCK, BLOCK_SIZE)
         assert disk.read(BLOCK_SIZE) == OLD_BLOCK
         disk.handle.shutdown()
+        # The first connection may have been another client's in this process.
+        assert_name_reserved(cluster, "rename", "other", "disk")
+        cluster.run_command("volume", "detach", "disk")
         cluster.run_command("volume", "rename", "other", "disk")
         assert Disk(get_uri("disk")).read(MIB) == bytes(MIB)
 

@@ -26,3 +26,14 @@ uncounted until it restarts.
 
 `test_prepare_exit_ignores_a_stopped_controller_beside_a_running_member` failed before.
 `test_a_member_on_a_machine_that_shuts_down_does_not_count` asserted the bug, and now runs the command for two running members.
+
+## A link that counted twice
+
+An independent test of the operator's tools restarted the members of an etcd whose log had been compacted, which takes about an hour.
+`check-stop` then refused for good, and `prepare-exit` stopped the cluster at one machine's reboot. The check looked for an
+`etcd_network_active_peers` of exactly 1. A member that joins from a snapshot also reaches its peers through a second transport,
+and then reports 2. Any positive value now counts. The second transport may stay active after the link breaks, but normally only the
+member that joined later has one, and the check needs both ends.
+
+Test: `QuorumCheck.PeerIsActiveWithAnyPositiveTransportCount`. A system test with 6,400 log entries was dropped: it took 86 s,
+and passed without the fix, because only one of nine restarts gave a 2.

@@ -37,6 +37,14 @@ std::vector<std::string> list_members_outside_quorum(const ClusterConfig& config
   return names;
 }
 
+// The gauge counts transports, and a member that has joined from a snapshot may have two per peer.
+bool is_peer_active(const std::string& metrics, uint64_t local_id, uint64_t remote_id) {
+  const std::string series = fmt::format(
+      R"(etcd_network_active_peers{{Local="{:x}",Remote="{:x}"}} )", local_id, remote_id);
+  const size_t position = metrics.find(series);
+  return position != std::string::npos && std::stoi(metrics.substr(position + series.size())) > 0;
+}
+
 size_t count_linked_members(const ClusterConfig& config,
                             const std::vector<std::string>& absent_names) {
   EtcdGateway gateway(config.credential);
@@ -51,9 +59,7 @@ size_t count_linked_members(const ClusterConfig& config,
     metrics_by_id[std::stoull(get_string_field(*status, "/header/member_id"))] = *metrics;
   }
   const auto is_active = [&](uint64_t local_id, uint64_t remote_id) {
-    const std::string line = fmt::format(
-        R"(etcd_network_active_peers{{Local="{:x}",Remote="{:x}"}} 1)", local_id, remote_id);
-    return metrics_by_id[local_id].find(line) != std::string::npos;
+    return is_peer_active(metrics_by_id[local_id], local_id, remote_id);
   };
   const auto ids = std::views::keys(metrics_by_id);
   size_t max_count = 0;

@@ -10,6 +10,9 @@ namespace symblock {
 // Asks every etcd member, and returns the names of those that answer no linearizable read.
 std::vector<std::string> list_members_outside_quorum(const ClusterConfig& config);
 
+// Whether the `metrics` text of member `local_id` shows a connection to member `remote_id`.
+bool is_peer_active(const std::string& metrics, uint64_t local_id, uint64_t remote_id);
+
 // Returns the largest number of members, other than `absent_names`, that could elect one of them:
 // that member, and those to which it has a working link.
 size_t count_linked_members(const ClusterConfig& config,

@@ -91,7 +91,9 @@ bool MapWriter::write_snapshot(const ClusterMap& map) {
   if (map.version >= stored_version_) {
     stored_version_ = map.version;
     std::error_code error;  // The versions of a remaining log are skipped when it is loaded.
+    wait_indicator_.begin_wait();
     remove(data_directory_ / kLogFile.file_name, error);
+    wait_indicator_.end_wait();
   }
   return true;
 }

@@ -143,6 +143,14 @@ bool is_restart_awaited(const Node& node) {
 
 bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base, const PoolReplica& own) {
   if (!is_active(own) || !is_partial(own) || base.destroyed_replica_count != 0) return false;
+  const auto is_exiting_source = [&](const PoolReplica& replica) {
+    const Node& node = *map.find_node(replica.shard.node);
+    return replica.state == ReplicaState::kInSync && node.is_up && node.is_shutting_down;
+  };
+  if (std::ranges::any_of(base.pool_replicas, is_exiting_source) &&
+      is_rule_enabled("map.rebuild_for_exiting_source")) {
+    return false;
+  }
   return std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
     const Node& node = *map.find_node(replica.shard.node);
     return is_restart_awaited(node) &&

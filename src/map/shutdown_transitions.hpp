@@ -35,6 +35,7 @@ Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction ac
 // Whether the node is a pool node that has shut down, and has time left to return and catch up.
 bool is_restart_awaited(const Node& node);
 // Whether `own` replaces the replica of such a node, and so takes writes but copies no old data.
+// That does not apply while an in-sync replica's node waits for a second replica before its exit.
 bool is_rebuild_postponed(const ClusterMap& map, const BaseSlice& base, const PoolReplica& own);
 // Starts the postponed rebuilds. Returns false, without edits, if no restart is awaited.
 bool cancel_awaited_restarts(MapEditor& editor);

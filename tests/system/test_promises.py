@@ -202,10 +202,11 @@ def test_checker_separates_correct_from_lossy_disk(seed):
      "controller_damage"],
     ["last_copy_destroyed", "agent_crash", "cluster_stop"],
 ], ids=lambda kinds: kinds[0])
-def test_hosts_observe_no_violation(tmp_path, kinds):
+@pytest.mark.parametrize("options", [[], ["--failure-timeout=500ms"]], ids=["adaptive", "fixed"])
+def test_hosts_observe_no_violation(tmp_path, kinds, options):
     result = run_python("-m", "promise_check", f"--dir={tmp_path / 'cluster'}", "--controllers=3",
                         "--etcd-members=1", "--rate=100", "--queues=2", f"--rounds={len(kinds)}",
-                        "--kinds", *kinds)
+                        *options, "--kinds", *kinds)
     assert result.returncode == 0
     summary = json.loads(result.stdout)
     assert set(summary["faults"]) == set(kinds)

@@ -194,7 +194,8 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
       record_probe("simulation.pool_loss");
       // A controller that returns may prove that the merged disks were old.
       const auto& [merged_holders, min_merged_count] = merged_holders_[index];
-      const bool is_merge_lost = base.merge_destroyed_count > previous.merge_destroyed_count &&
+      const bool is_merge_lost = min_merged_count != 0 &&
+                                 base.merge_destroyed_count > previous.merge_destroyed_count &&
                                  count_destroyed(merged_holders) >= min_merged_count;
       if (count_destroyed(holders) < min_destroyed_count && !is_merge_lost) {
         environment_.report_failure(
@@ -202,6 +203,7 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
             map.version, index, count_destroyed(holders));
       }
     }
+    if (base.merge_sources.empty()) merged_holders_.erase(index);
     if (count_pool_replicas(base, ReplicaState::kInSync) >= 2) holders.clear();
     if (base.destroyed_replica_count == 0 ||
         count_pool_replicas(base, ReplicaState::kInSync) >= 2) {

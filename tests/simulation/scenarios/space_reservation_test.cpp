@@ -406,14 +406,16 @@ TEST(SpaceReservation, OverwritesAcrossSlicesSucceedAfterAPoolNodeFailure) {
       if (has_node_failure) scenario.get_replica(0).kill();
       scenario.run_for(5s);
       for (uint64_t block = 0; block + kWriteBlockCount <= end_block; block += kWriteBlockCount) {
-        scenario.write(0, block, kWriteBlockCount);
+        const RequestPointer write = scenario.submit(0, kWrite, block, kWriteBlockCount);
+        scenario.wait_until("the overwrite completes", [&] { return write->is_complete; });
+        scenario.wait_for(write);
         scenario.flush(0);
       }
     };
     return run_script(script, options, 1);
   };
   EXPECT_EQ(run_overwrites(false), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_overwrites(true), ""), "timeout: the request");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_overwrites(true), ""), "timeout: the overwrite");
 }
 
 }  // namespace

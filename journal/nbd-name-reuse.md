@@ -24,3 +24,8 @@ Any new connection of a process counted as the reconnection of its interrupted o
 `NBD_CMD_DISC` therefore released another's name. Now an attachment that has replaced another is only interrupted by
 `NBD_CMD_DISC`. The cost: a QEMU that has reconnected keeps the name of an unplugged disk until it exits, or until `volume detach`.
 Test: `test_second_client_of_a_process_leaves_the_name_of_the_first_reserved`.
+
+A proxy that exits before its client still releases the name, and hides the client's age from the check after a loss. The agent sees the same
+bytes, the same close and the same exit as from a killed client. The only safe rule is never to release a name without `volume detach`. Every
+killed QEMU would then block the reuse of its name, and its successor after an accepted loss, so the manual requires a proxy that outlives
+its clients instead. `test_client_keeps_its_name_through_the_exit_of_its_proxy` is expected to fail.

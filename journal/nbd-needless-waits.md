@@ -5,7 +5,7 @@ Found by independent tests of the clients.
 | Symptom | Cause | Fix |
 |---|---|---|
 | Waiting writes to a sibling's blocks held back a whole TCP connection. | They had used all probes, and every write queued behind the check. | Only the writes that need a check wait for it. |
-| A connection was closed during a controller's pause. | Its wait for a barrier counted as its client's stall. | The client has at least 100 ms after that wait. |
+| A connection was closed during a controller's pause. | Its wait for a barrier counted as its client's stall. | After that wait the client has 100 ms for each piece of its input, and 3 s in all. With 100 ms in all, a second test's 16 MiB at 1 Gbit/s still failed. |
 | `DISC` dropped an 8 MiB write after 3 s. | The write awaited `DISC`, which was behind a request that awaited the write's memory. | After the end of the input, only the server's and the host's memory limits apply. |
 
 Each stalled client now adds 100 ms to a new connection's wait. A write to a sibling's blocks still waits while its connection has no

@@ -8,7 +8,7 @@ namespace symblock::nbd {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(1);
-// A client has this long for its input once its connection no longer waits for a barrier.
+// A wait for a barrier leaves a client this long for each further piece of its input.
 constexpr Duration kMinClientTime = std::chrono::milliseconds(100);
 // The writes of the current epoch have finished two epochs later.
 constexpr uint64_t kHeldEpochCount = 2;
@@ -121,10 +121,13 @@ void WriteOrder::advance_barrier(HeldBarrier& held) {
     const Duration elapsed_time = now - std::exchange(held.check_time, now);
     // The wait for a barrier counts too, or the stalls of several connections would add up.
     if (input_state_ != InputState::kAwaitsServer) held.stall_time += elapsed_time;
-    if (input_state_ == InputState::kAwaitsBarrier) {
+    if (input_state_ == InputState::kAwaitsClient) held.client_time += elapsed_time;
+    const uint64_t input_position = measure_input_();
+    const bool has_new_input = std::exchange(held.input_position, input_position) != input_position;
+    if (input_state_ == InputState::kAwaitsBarrier || has_new_input) {
       held.stall_time = std::min(held.stall_time, kClientStallTimeout - kMinClientTime);
     }
-    if (held.stall_time < kClientStallTimeout) return;
+    if (std::max(held.stall_time, held.client_time) < kClientStallTimeout) return;
     record_probe("nbd.input_overtaken");
     overtaken_position_ = held.end_position;
   }

@@ -124,6 +124,8 @@ class WriteOrder {
     uint64_t end_position = 0;
     Timestamp check_time{};
     Duration stall_time{};
+    Duration client_time{};                 // The part of the wait that depended on the client.
+    uint64_t input_position = 0;            // The end of the received input at check_time.
     std::optional<uint64_t> release_epoch;  // Set once it waits only for started writes.
   };
 

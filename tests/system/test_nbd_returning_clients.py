@@ -18,6 +18,14 @@ from test_data_loss import lose_all_caches
 from volume_data import BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, create_filled_volume, open_disk, run_tool
 
 CONNECT_PROGRAM = "import socket, sys; socket.socket(fileno=0).connect(sys.argv[1])"
+PROXY_PROGRAM = """
+import select, socket, sys
+client, server = socket.socket(fileno=0), socket.socket(socket.AF_UNIX)
+server.connect(sys.argv[1])
+while True:
+    for source in select.select([client, server], [], [])[0]:
+        (server if source is client else client).sendall(source.recv(4096))
+"""
 CRASH_PROGRAM = """
 import nbd, os, sys
 handles = [nbd.NBD() for _ in range(4)]
@@ -113,6 +121,23 @@ def test_second_client_of_a_process_leaves_the_name_of_the_first_reserved(cluste
             disk.write(b"x" * BLOCK_SIZE)
             disk.handle.shutdown()
         assert_name_reserved_until_detach(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="the exit of a proxy is identical to that of a client")
+def test_client_keeps_its_name_through_the_exit_of_its_proxy(cluster):
+    cluster.create_volume("disk", MIB)
+    config_path = cluster.create_host("host", "disk")
+    client, proxy_end = socket.socketpair()
+    with run_agent(config_path), client, proxy_end:
+        with subprocess.Popen([sys.executable, "-c", PROXY_PROGRAM,
+                               config_path.with_suffix(".sock")], stdin=proxy_end) as proxy:
+            exchange_handshake(client)
+            proxy.kill()
+        cluster.run_command("volume", "rename", "disk", "old")
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: reuse_name(cluster, None).returncode == 0, "the name", 5)
+            pytest.fail("the name of a client that may reconnect was released")
 
 
 def test_detach_names_the_session_of_a_dead_agent(cluster):

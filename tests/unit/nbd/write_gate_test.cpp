@@ -111,5 +111,23 @@ TEST_F(WriteGateTest, WaitForTheClusterIsNoStallOfTheClient) {
   EXPECT_EQ(new_client.receive_simple_error(), 0U);
 }
 
+TEST_F(WriteGateTest, ClientThatSendsAfterAWaitForTheClusterIsNotStalled) {
+  constexpr uint32_t kPieceCount = 8;
+  cluster.choose_status = fake::hold_request;
+  send_write(sibling, 1, 'a');
+  cluster.choose_status = nullptr;
+  RawClient& new_client = open_export();
+  new_client.send_command(kCommandWrite, 0, kPieceCount * 512);
+  open_export();
+  world.run_for(2 * kClientStallTimeout);
+  send_write(sibling, 0, 'a');
+  cluster.answer_all();
+  for (uint32_t index = 0; index < kPieceCount; ++index) {
+    world.run_for(50ms);
+    new_client.send(std::string(512, 'b'));
+  }
+  EXPECT_EQ(new_client.receive_simple_error(), 0U);
+}
+
 }  // namespace
 }  // namespace symblock::nbd

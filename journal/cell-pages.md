@@ -19,9 +19,13 @@ With those, the records of 92 exited processes still took 91% of two caches of 1
 ## Cost
 
 Above that quarter, sessions have fewer writes in flight. The records of exited processes stay until their
-sessions are closed or expire. A mirror has no limit of its own, so a cache that is much smaller than
-its partners' can still fill.
+sessions are closed or expire, which takes up to 24 hours.
+
+## A small mirror
+
+The limit was the home's alone, so a cache that is much smaller than its partners' could still fill as their mirror.
+Each acknowledgement now carries the mirror's limit, and the home applies both.
 
 ## Test
 
-`CacheMetadata.WritesResumeAfterCompletionRecordsHaveFilledACache`.
+`CacheMetadata.WritesResumeAfterCompletionRecordsHaveFilledACache` and `CompletionRecordsOfLargerCachesDoNotFillAMirror`.

@@ -57,7 +57,9 @@ MirrorAck MirrorServer::make_ack(uint64_t barrier_number) const {
   return {barrier_number, static_cast<uint32_t>(std::min(window, kMaxWindowBlockCount)),
           (context_.destage_scheduler.is_cache_under_pressure() ? kMirrorNeedsDestage : 0) |
               (context_.is_space_low() ? kMirrorSpaceLow : 0),
-          context_.scheduler.get_copy_receive_limit() / stream_count};
+          context_.scheduler.get_copy_receive_limit() / stream_count,
+          static_cast<uint32_t>(
+              std::min<uint64_t>(context_.cache.get_max_request_distance(), UINT32_MAX))};
 }
 
 bool MirrorServer::handle_barrier(Channel& channel, ByteSpan body) {

@@ -109,6 +109,7 @@ void PeerLink::handle_ack(const MirrorAck& ack) {
   acknowledged_barrier_number_ = std::max(acknowledged_barrier_number_, ack.barrier_number);
   window_ = ack.window_block_count;
   is_space_low_ = (ack.flags & kMirrorSpaceLow) != 0;
+  max_request_distance_ = ack.max_request_distance;
   copy_window_ = ack.copy_window_block_count;
   const bool needed_destage = std::exchange(needs_destage_, (ack.flags & kMirrorNeedsDestage) != 0);
   if (needs_destage_ && !needed_destage) context_.destage_scheduler.check_pressure();

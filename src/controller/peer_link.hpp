@@ -47,6 +47,8 @@ class PeerLink final : public Link {
   }
   [[nodiscard]] uint32_t get_unacknowledged_count() const { return unacknowledged_block_count_; }
   [[nodiscard]] bool is_space_low() const { return is_space_low_; }
+  // Of the peer's cache, as in ShardCache.
+  [[nodiscard]] uint32_t get_max_request_distance() const { return max_request_distance_; }
   [[nodiscard]] bool is_window_closed() const { return window_ == 0; }
   [[nodiscard]] bool needs_destage() const { return needs_destage_; }
   [[nodiscard]] size_t get_request_bytes() const { return request_bytes_; }
@@ -95,6 +97,7 @@ class PeerLink final : public Link {
   uint64_t sent_barrier_number_ = 0;
   uint64_t acknowledged_barrier_number_ = 0;
   uint32_t unacknowledged_block_count_ = 0;
+  uint32_t max_request_distance_ = UINT32_MAX;
   uint32_t copy_block_count_ = 0;  // The unacknowledged blocks of slice copies.
   uint32_t window_ = 0;
   uint32_t copy_window_ = 0;

@@ -82,7 +82,7 @@ struct MirrorAck {
   uint32_t flags = 0;
   // The home sends no more of a slice copy while more copied blocks than this are unacknowledged.
   uint32_t copy_window_block_count = 0;
-  uint32_t reserved = 0;
+  uint32_t max_request_distance = 0;  // As in ShardCache.
 };
 
 enum class PartOperation : uint16_t {

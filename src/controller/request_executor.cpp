@@ -131,7 +131,16 @@ void RequestExecutor::handle_map() {
 
 void RequestExecutor::submit_request(Request& request) {
   ++request_count_;
-  if (request.is_part()) drop_superseded_parts(request);
+  if (request.is_part()) {
+    drop_superseded_parts(request);
+  } else if (!request.is_read_only() && home_.has_mirror() &&
+             request.header.request_id - request.header.watermark >
+                 log_.get_mirror_link().get_max_request_distance() &&
+             is_rule_enabled("limit_mirrored_completion_records")) [[unlikely]] {
+    // The mirror's cache may be much smaller than this one, whose limit the router has applied.
+    finish_request(request, IoStatus::kRetry);
+    return;
+  }
   if (request.header.operation == IoOperation::kWrite && !blocked_requests_.empty()) {
     request.retain_payload();
     blocked_requests_.insert(blocked_requests_.end(), request);

@@ -1,8 +1,10 @@
 // Slot headers, and completion records that are many compared with a cache or a frame.
 #include <gtest/gtest.h>
 
+#include "base/test_hooks.hpp"
 #include "cache/cache_file.hpp"
 #include "cache/slot_arena.hpp"
+#include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -73,7 +75,32 @@ TEST(CacheMetadata, WritesResumeAfterCompletionRecordsHaveFilledACache) {
   };
   const ClusterOptions options = make_scenario_options();
   run_scenario("cache.release_cell_pages", script, options, RuleKind::kLiveness);
+  missing_rule = "limit_mirrored_completion_records";
   EXPECT_EQ(run_script(script, options, 1, "limit_completion_records"),
+            "script: expected space for the oldest writes");
+  missing_rule = {};
+}
+
+TEST(CacheMetadata, CompletionRecordsOfLargerCachesDoNotFillAMirror) {
+  const auto script = [](Scenario& scenario) {
+    // This controller is alone in its failure domain, and so has a copy of every slice.
+    scenario.get_environment().options.shard_cache_size = make_scenario_options().shard_cache_size;
+    SimulatedNode& small_node = scenario.get_node("controller-2");
+    scenario.destroy_node(small_node);
+    scenario.end_faults();
+    for (uint64_t block = 0; block < 4 * kBlocksPerExtent; block += kBlocksPerExtent) {
+      if (&scenario.get_home(block) != &small_node) continue;
+      scenario.propose(make_forced_swap(scenario.get_key(block)));
+      scenario.wait_until("the swap", [&] { return &scenario.get_home(block) != &small_node; });
+    }
+    fill_cache_with_completion_records(scenario);
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_scenario_options();
+  options.domain_count = 2;
+  options.shard_cache_size *= 64;
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "limit_mirrored_completion_records"),
             "script: expected space for the oldest writes");
 }
 

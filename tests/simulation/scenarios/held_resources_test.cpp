@@ -1,6 +1,7 @@
 // Unfinished requests that would hold all of a cache or of a connection.
 #include <gtest/gtest.h>
 
+#include "base/test_hooks.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -28,8 +29,10 @@ TEST(HeldResources, LocksOfManyTrimsDoNotFillTheSmallestCache) {
   options.shard_cache_size = size_t{128} << 20;
   options.disk_size = uint64_t{1} << 30;
   EXPECT_EQ(run_script(script, options, 1), "");
+  missing_rule = "limit_mirrored_completion_records";
   EXPECT_TRUE(
       run_script(script, options, 1, "limit_intents_by_smallest_cache").starts_with("timeout"));
+  missing_rule = {};
 }
 
 TEST(HeldResources, WritesThatWaitForThePoolLeaveCreditForOtherVolumes) {

@@ -22,7 +22,8 @@ Tests, in `test_nbd_returning_clients.py`: `test_tcp_client_that_only_closes_kee
 
 Any new connection of a process counted as the reconnection of its interrupted one. Behind a proxy, one client's
 `NBD_CMD_DISC` therefore released another's name. Now an attachment that has replaced another is only interrupted by
-`NBD_CMD_DISC`. The cost: a QEMU that has reconnected keeps the name of an unplugged disk until it exits, or until `volume detach`.
+`NBD_CMD_DISC`. The cost: a QEMU that has reconnected keeps the name of an unplugged disk until it exits, or until `volume detach`,
+and is refused after an accepted loss (`test_disconnection_of_a_client_that_has_reconnected_releases_its_name`, expected to fail).
 Test: `test_second_client_of_a_process_leaves_the_name_of_the_first_reserved`.
 
 A proxy that exits before its client still releases the name, and hides the client's age from the check after a loss. The agent sees the same

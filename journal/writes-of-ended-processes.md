@@ -39,6 +39,10 @@ The same test showed a sole writer counting as racing: the locks of its own othe
 session's hot ranges. Only another process's lock now causes a refusal, and a race exempts only its own range. Recording it in
 the table of hot ranges failed `HotRangeLoad`, because the races precede the range's entry.
 
+A review then showed that the exemption of racing writes had lost what the first fix gave a new queue. An exempt write now needs a time after the
+shard learned of the newest session that has written the volume, or of any session if the conflicting writes were in another shard. Unlike the first
+fix, that delays only racing writes. Using the time of that session's first write instead broke the bound of `Contention.QueuesOfConsecutiveSlicesDoNotMultiply`.
+
 ## What remains
 
 The exact rule starves a write whose blocks others rewrite within each round trip. Holding those writers until the sender has

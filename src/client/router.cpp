@@ -41,7 +41,8 @@ void Router::dispatch(ClientOperation& operation) {
 
 void Router::confirm_write(ClientOperation& operation) {
   record_probe("client.write_confirmed");
-  if (++operation.refusal_count >= kRacingRefusalCount) {
+  operation.refusal_count = std::min(operation.refusal_count + 1, kMaxRefusalCount - 1);
+  if (operation.refusal_count >= kRacingRefusalCount) {
     hot_ranges_.record_race(operation.get_range(), reactor_.get_time() + kRaceDuration);
   }
   route_operation(operation);

@@ -28,31 +28,36 @@ size_t RecentWrites::get_bucket_index(VolumeId volume_id, uint64_t chunk_index) 
   return IntegerHash()(IntegerHash()(volume_id) + chunk_index) % kBucketCount;
 }
 
-void RecentWrites::record_writer(VolumeWriters& writers, WriterId writer_id) {
+void RecentWrites::record_writer(VolumeWriters& writers, const IoRequest& header) {
   time_ = read_clock() + 1;
-  if (writers.last_writer_id != writer_id) {
+  if (writers.last_writer_id != header.writer_id) {
     if (writers.other_writer_time == 0) writers.unlisted_time = writers.last_time;
     writers.other_writer_time = writers.last_time;
-    writers.last_writer_id = writer_id;
+    writers.last_writer_id = header.writer_id;
   }
   writers.last_time = time_;
+  if (const MapVersion version = get_opening_version(header.session_id);
+      version > writers.opening_version) {
+    writers.opening_version = version;
+    writers.new_session_time = session_change_time_;
+  }
 }
 
-void RecentWrites::record_unlisted_write(VolumeWriters& writers, WriterId writer_id) {
-  record_writer(writers, writer_id);
+void RecentWrites::record_unlisted_write(VolumeWriters& writers, const IoRequest& header) {
+  record_writer(writers, header);
   writers.unlisted_time = time_;
 }
 
 void RecentWrites::record_write(VolumeWriters& writers, const BlockRange& range,
-                                WriterId writer_id) {
-  record_writer(writers, writer_id);
+                                const IoRequest& header) {
+  record_writer(writers, header);
   if (writers.other_writer_time == 0) return;
   for_each_chunk(range, [&](uint64_t chunk_index, uint32_t block_mask) {
     if (entries_.size() < kMaxEntryCount) entries_.emplace_back();
     Entry& entry = entries_[last_number_ % kMaxEntryCount];
     uint64_t& newest_number = newest_numbers_[get_bucket_index(range.volume_id, chunk_index)];
     dropped_time_ = entry.time;
-    entry = {range.volume_id, chunk_index, block_mask, writer_id, time_, newest_number};
+    entry = {range.volume_id, chunk_index, block_mask, header.writer_id, time_, newest_number};
     newest_number = ++last_number_;
   });
 }
@@ -79,14 +84,29 @@ bool RecentWrites::may_have_conflict(const VolumeWriters& writers, const IoReque
   return has_conflict;
 }
 
+// Whether the sender may have ended before a session opened that has written the volume.
+bool RecentWrites::may_precede_new_session(const VolumeWriters& writers, const IoRequest& header,
+                                           ShardTime min_time) const {
+  // This shard has recorded neither another home's writes nor a leader's followers.
+  const bool has_unknown_writers =
+      header.shard_time < min_time || (header.flags & kIoHasOtherWriters) != 0;
+  return is_rule_enabled("protect_new_sessions") &&
+         header.shard_time <
+             std::max(writers.new_session_time, has_unknown_writers ? session_change_time_ : 0);
+}
+
 bool RecentWrites::is_sender_confirmed(const VolumeWriters& writers, const IoRequest& header,
                                        ShardTime min_time) {
   if (header.refusal_count >= kMaxRefusalCount || !is_rule_enabled("confirm_senders")) return true;
   const ShardTime now = read_clock();
   if (header.shard_time > now) return false;
   if (header.shard_time >= min_time && !may_have_conflict(writers, header)) return true;
+  if (header.refusal_count < kRacingRefusalCount ||
+      may_precede_new_session(writers, header, min_time)) {
+    return false;
+  }
   // Such a write competes with processes that do not wait for its sender's end, and would starve.
-  return header.refusal_count >= kRacingRefusalCount &&
+  return header.refusal_count == kMaxRefusalCount - 1 ||
          now - header.shard_time < kMinToleratedAge << (header.refusal_count - kRacingRefusalCount);
 }
 

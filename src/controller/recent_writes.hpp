@@ -17,6 +17,8 @@ struct VolumeWriters {
   ShardTime last_time = 0;
   ShardTime other_writer_time = 0;  // Of the last write that was not by last_writer_id.
   ShardTime unlisted_time = 0;      // Of the last write that has no entries.
+  MapVersion opening_version = 0;   // Of the newest session that has written.
+  ShardTime new_session_time = 0;   // Of the last session change before its first write.
 };
 
 class RecentWrites {
@@ -28,9 +30,10 @@ class RecentWrites {
   ShardTime read_clock() {
     return time_ = std::max(time_, origin_ + reactor_.get_time() / std::chrono::nanoseconds(1));
   }
-  void record_write(VolumeWriters& writers, const BlockRange& range, WriterId writer_id);
+  void record_write(VolumeWriters& writers, const BlockRange& range, const IoRequest& header);
   // Records a write that may cover any block of the volume.
-  void record_unlisted_write(VolumeWriters& writers, WriterId writer_id);
+  void record_unlisted_write(VolumeWriters& writers, const IoRequest& header);
+  void record_session_change() { session_change_time_ = time_ = read_clock() + 1; }
   // Whether the process of the write in `header` was running after `min_time`, and after the last
   // write of another process to its blocks.
   [[nodiscard]] bool is_sender_confirmed(const VolumeWriters& writers, const IoRequest& header,
@@ -51,13 +54,16 @@ class RecentWrites {
   };
 
   static size_t get_bucket_index(VolumeId volume_id, uint64_t chunk_index);
-  void record_writer(VolumeWriters& writers, WriterId writer_id);
+  void record_writer(VolumeWriters& writers, const IoRequest& header);
+  [[nodiscard]] bool may_precede_new_session(const VolumeWriters& writers, const IoRequest& header,
+                                             ShardTime min_time) const;
   [[nodiscard]] bool may_have_conflict(const VolumeWriters& writers, const IoRequest& header) const;
 
   const Reactor& reactor_;
   const ShardTime origin_;
   ShardTime time_ = 0;
   ShardTime dropped_time_ = 0;  // Of the newest entry that was overwritten.
+  ShardTime session_change_time_ = 0;
   uint64_t last_number_ = 0;
   std::vector<Entry> entries_;  // A ring buffer, indexed by an entry's number minus 1.
   std::array<uint64_t, kBucketCount> newest_numbers_{};

@@ -640,7 +640,7 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   }
   if (const auto* volume = home_.shard.router.find_volume(header.volume_id)) {
     home_.shard.router.get_recent_writes().record_write(volume->writers, request.get_range(),
-                                                        header.writer_id);
+                                                        header);
   }
   RecordHeader record = make_request_header(request, request.block_count);
   // A block that keeps any data was allocated before, so a trim allocates nothing.

@@ -497,6 +497,9 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
              entry.writers};
   };
   map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes), update_volume);
+  if (previous == nullptr || previous->sessions != map.sessions) {
+    recent_writes_.record_session_change();
+  }
   if (previous == nullptr || previous->nodes != map.nodes) {
     context_.intent_budget.handle_map(map);
     max_forwarded_bytes_ =

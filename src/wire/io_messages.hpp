@@ -80,9 +80,9 @@ using LogicalTime = uint64_t;
 // reply shows that its process was running after that time (controller/recent_writes.hpp).
 using ShardTime = uint64_t;
 // After this many kUnconfirmed replies, a write needs only a recent ShardTime. The age that counts
-// as recent doubles with each further one, and is unlimited from kMaxRefusalCount on.
+// as recent doubles with each further one, and is unlimited at the last count of a client.
 inline constexpr uint32_t kRacingRefusalCount = 2;
-inline constexpr uint32_t kMaxRefusalCount = 12;
+inline constexpr uint32_t kMaxRefusalCount = 12;  // Turns the check off. Only tests send it.
 
 struct IoRequest {
   uint64_t tag = 0;  // Returned in the reply.

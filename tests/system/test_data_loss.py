@@ -157,6 +157,8 @@ def test_tcp_client_that_was_connected_during_a_recovery_cannot_reconnect(start_
     lose_all_caches(cluster)
     wait_until(lambda: cluster.get_status()["slices"]["without_home"] == 0, "every slice's home")
     disks.append(open_disk(cluster, "disk", "controller-1"))
+    result = cluster.run_command("recover", "--all", "--accept-data-loss", expected_status=1)
+    assert "volume 'disk': controller-1" in result.stderr
     cluster.run_command("recover", "--all", "--accept-data-loss", "--ignore-attached")
     cluster.kill_nodes("controller-1")
     cluster.wait_for_state("controller-1", "down")

@@ -124,6 +124,22 @@ def test_second_client_of_a_process_leaves_the_name_of_the_first_reserved(cluste
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a reconnection is identical to another client's first connection")
+def test_disconnection_of_a_client_that_has_reconnected_releases_its_name(cluster):
+    cluster.create_volume("disk", MIB)
+    config_path = cluster.create_host("host", "disk")
+    with run_agent(config_path) as get_uri:
+        disk = Disk(get_uri("disk"))
+    with run_agent(config_path) as get_uri:
+        disk = Disk(get_uri("disk"))
+        disk.write(b"x" * BLOCK_SIZE)
+        disk.handle.shutdown()
+        cluster.run_command("volume", "rename", "disk", "old")
+        if reuse_name(cluster, None).returncode != 0:
+            pytest.fail("the name stays reserved until the process exits")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="the exit of a proxy is identical to that of a client")
 def test_client_keeps_its_name_through_the_exit_of_its_proxy(cluster):
     cluster.create_volume("disk", MIB)

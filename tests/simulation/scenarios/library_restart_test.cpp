@@ -1,4 +1,5 @@
 // Host 0 is a library process that stops with a write in flight, and host 1 is its successor.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/test_hooks.hpp"
@@ -213,8 +214,34 @@ TEST(LibraryRestart, SuccessorsWriteDoesNotFollowADelayedLeader) {
   run_scenario("confirm_senders", script, make_hot_range_options(2));
 }
 
+TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfANewSession) {
+  for (const bool is_slice_swapped : {false, true}) {
+    const auto script = [=](Scenario& scenario) {
+      // A third refusal leaves time for the swaps.
+      FrameTrap& late_trap = delay_racing_write(scenario, kBlock);
+      scenario.write(1);
+      scenario.run_for(4 * kShortDelay);
+      scenario.release_trap(late_trap);
+      FrameTrap& trap = add_write_trap(scenario);
+      scenario.wait_for_trap(trap);
+      scenario.get_host(0).get_process().set_paused(true);
+      if (is_slice_swapped) scenario.swap_slice();
+      scenario.wait_for(submit_successor_write(scenario, kBlock));
+      if (is_slice_swapped) scenario.swap_slice();
+      scenario.run_for(kShortDelay);
+      scenario.release_trap(trap);
+      scenario.run_for(kShortDelay);
+      scenario.restart_host(0);
+      scenario.finish_scenario();
+    };
+    run_scenario({}, script);
+    EXPECT_THAT(run_script(script, make_scenario_options(), 1, "protect_new_sessions"),
+                testing::StartsWith("write_after_close"));
+  }
+}
+
 // Expected to fail: a write that was refused twice needs only a recent shard_time.
-TEST(LibraryRestart, RacingWriteDoesNotReplaceTheSuccessors) {
+TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSession) {
   const auto script = [](Scenario& scenario) {
     write_after_process_end(scenario, delay_racing_write(scenario, kBlock));
   };

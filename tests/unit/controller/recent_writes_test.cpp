@@ -16,7 +16,8 @@ class RecentWritesTest : public testing::Test {
     header.shard_time = writes.read_clock();
   }
   void record_write(uint64_t first_block, uint64_t block_count, WriterId writer_id = 2) {
-    writes.record_write(writers, {header.volume_id, first_block, block_count}, writer_id);
+    writes.record_write(writers, {header.volume_id, first_block, block_count},
+                        {.writer_id = writer_id});
   }
   bool is_confirmed() { return writes.is_sender_confirmed(writers, header, 0); }
 
@@ -61,6 +62,24 @@ TEST_F(RecentWritesTest, RacingWriteNeedsARecentTime) {
   EXPECT_FALSE(is_confirmed());
   ++header.refusal_count;
   EXPECT_TRUE(is_confirmed());
+}
+
+TEST_F(RecentWritesTest, RacingWriteOfAnyAgeReplacesNoWriteOfANewSession) {
+  header.refusal_count = kMaxRefusalCount - 1;
+  writes.record_session_change();
+  record_write(31, 1);
+  world.run_for(1h);
+  EXPECT_TRUE(is_confirmed());
+  writes.record_write(writers, {header.volume_id, 31, 1}, {.session_id = SessionId{1} << 32});
+  EXPECT_FALSE(is_confirmed());
+}
+
+TEST_F(RecentWritesTest, RacingLeaderNeedsATimeAfterTheLastSessionChange) {
+  header.refusal_count = kRacingRefusalCount;
+  header.flags = kIoLeader | kIoHasOtherWriters;
+  EXPECT_TRUE(is_confirmed());
+  writes.record_session_change();
+  EXPECT_FALSE(is_confirmed());
 }
 
 // Expected to fail: the exact rule would starve such a write.

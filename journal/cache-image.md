@@ -69,3 +69,11 @@ if its map lists the process that wrote last and no other program has changed th
 
 Tests: `CacheAdmissionTest.EarlierFinalStateIsTrustedOnlyUntilItsCopyIsValidated`, `ExitMarkBelowTheRecordOfTheSameProcessIsARollback`,
 `test_the_images_of_crashed_controllers_outlast_two_power_failures` and `test_an_image_does_not_make_an_old_cache_trusted`.
+
+## An image that was deleted too early
+
+An independent test of the operator's tools booted one machine alone, and cut the power again. Its image was gone, and the data was lost.
+The image stayed only while one of its slices had no home, and the first admission gives the homes to mirrors that the old map lists as up.
+It now stays while the map lists any copy from before the start, which is exactly as long as an admission would trust it.
+
+Test: `test_an_image_outlasts_an_admission_while_its_partner_is_listed_as_up`.

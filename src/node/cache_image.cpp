@@ -142,10 +142,13 @@ Result<void> read_image(std::istream& input, CacheMapping& cache) {
 
 bool has_recovered_copies(const ClusterMap* map, std::string_view node_name, uint64_t incarnation) {
   const Node* node = map == nullptr ? nullptr : map->find_node(node_name);
-  return node != nullptr && node->incarnation == incarnation &&
-         std::ranges::none_of(map->get_slices(), [&](const Slice& slice) {
-           return (!slice.home || slice.is_recovering) && has_copy_on_node(slice, node->id);
-         });
+  if (node == nullptr || node->incarnation != incarnation) return false;
+  // A listed home is no evidence of another copy, because it may have lost power too.
+  const auto is_from_image = [&](const CacheCopy& copy) {
+    return copy.shard.node == node->id && get_complete_epoch(copy) < node->start_version;
+  };
+  return std::ranges::none_of(
+      map->get_slices(), [&](const Slice& slice) { return has_copy_if(slice, is_from_image); });
 }
 
 }  // namespace

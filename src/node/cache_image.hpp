@@ -29,7 +29,7 @@ Result<void> restore_cache_image(const ControllerConfig& controller, CacheMappin
 Result<void> remove_cache_image(const std::filesystem::path& data_directory,
                                 const std::filesystem::path& storage_id_path);
 
-// The thread deletes the image once that process is admitted, and all its slices serve again.
+// The thread deletes the image once that process is admitted, and none of its copies is older.
 std::jthread start_cache_image_removal(const ControllerConfig& controller,
                                        const std::filesystem::path& storage_id_path,
                                        const MapStore& store, uint64_t incarnation);

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import socket
+import time
 import tomllib
 from pathlib import Path
 
@@ -97,7 +98,7 @@ def test_a_damaged_block_of_an_image_is_repaired_from_the_other_copy(start_clust
 def cut_power(cluster):
     cluster.kill_nodes(*cluster.get_node_names())
     for node in cluster.get_nodes("controller"):
-        Path(node.cache_path).unlink()
+        Path(node.cache_path).unlink(missing_ok=True)
 
 
 def test_the_images_outlast_a_start_without_an_admission(cluster):
@@ -206,6 +207,22 @@ def test_a_controller_that_exits_with_an_error_saves_its_image(start_cluster):
         with socket.create_server(("127.0.0.1", entry["port"])):
             cluster.run_command("run", "controller", "--cluster-file", path, entry["name"],
                                 expected_status=1)
+    cut_power(cluster)
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+def test_an_image_outlasts_an_admission_while_its_partner_is_listed_as_up(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_images(cluster)
+    (cluster.directory / "controller-2" / "cache-image").unlink()
+    (cluster.directory / "controller-2.id").unlink()
+    log_path = Path(cluster.get_node("controller-1").log_path)
+    log_path.unlink()
+    cluster.start_node("etcd-1")
+    cluster.start_node("controller-1")
+    wait_until(lambda: "is admitted" in log_path.read_text(), "the admission")
+    time.sleep(1)  # An image that is no longer needed is deleted within 50 ms.
     cut_power(cluster)
     cluster.start()
     assert_contents(cluster, "disk", data)

@@ -80,3 +80,28 @@ nothing, not even the addition.
 | Add before removing | etcd refuses a second member with the same peer URL, and two of four voters are no quorum either. |
 | Keep the ID if the data shows no rollback | A reverted member would vote with an old log at every start, which is worse than this window of two requests. |
 | Restart the survivor with `--force-new-cluster` | It drops entries above the recorded commit index, which the dead member may have committed. It also needs a supervisor, and `run etcd` becomes etcd. |
+
+## Sequence records after a restored map
+
+An independent test of the etcd start read old data after a member had restored the map, but not the `node/NAME` records. That run
+no longer repeats, because one disk without a record now waits for the other. Two gaps remained, and both showed with real processes.
+
+| Gap | Change |
+|---|---|
+| The quorum lacked records that the joining member had, so two old disks were not detected. | A joining member writes each record that is newer than the quorum's, before the map. It does so at equal map versions too. |
+| A reverted etcd had the *exact* record of an earlier stop. A disk from that moment then served alone. | A restore or a reseed clears that flag. A starting node reads its record again after it has refused etcd. |
+
+Each write compares the old value, so a running node's newer record stays. Deleting all records at a reseed was rejected: an old
+number is still a lower bound. The cost is two range reads per join, and a wait for absent pool nodes after a reseed.
+
+No fix exists if etcd and both disks return to one moment and the map has not changed since: nothing has a trace of the later writes.
+
+Tests: `test_etcd_records.py`.
+
+## Reverted members without evidence
+
+Two outages stay, and are expected to fail in `test_etcd_outages.py`. Neither loses data.
+
+- A reverted member that reaches no node has the same files as one that only lagged. Refusing both would keep a site with one dead machine down.
+- A member that has restarted without a quorum cannot show whether the IDs that it lists are newer or older than those of two waiting
+  copies. Trusting it made current members discard their data.

@@ -30,3 +30,13 @@ election, and is then paused again.
 ## Tests
 
 `test_a_leader_that_loses_its_large_packets_is_replaced` and `test_the_leader_exits_on_sigterm_while_a_follower_hangs` failed before.
+
+## A pause without a successor
+
+A review of the watchdog noted that a leader also commits nothing while its only running follower receives a snapshot. No other member
+can be elected then, so each pause only interrupts the transfer. The watchdog now pauses its member only if a quorum of the others
+accept TCP connections. A request to them would not do, because its TLS handshake has large packets.
+
+With all members up, one log entry that takes over 2 s to send can still cause one pause. Nothing at the leader tells it from a lost one.
+
+Test: `test_a_leader_is_not_paused_if_no_other_can_be_elected`. It blocks large packets instead of slowing a snapshot.

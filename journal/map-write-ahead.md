@@ -40,3 +40,14 @@ The median of 30 `volume create` commands, in two runs each of a development bui
 In `test_etcd_outages.py`, `test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes` failed before, with working
 disks and with controllers that cannot write. `test_a_node_that_cannot_store_the_map_joins_and_changes_it_through_its_peers`
 covers the admission.
+
+## No timeout
+
+The 1.5 s above left the original loss, in a review of the known issues: a confirmed change that no node could store vanished with etcd.
+The node now waits for as long as that takes, and repeats its own write every 1.5 s. Every node reads etcd once a second, so one
+working disk anywhere ends the wait.
+
+Cost: while no controller or pool node can write its `data_dir`, there are no map changes, and so no takeovers. The tests of full and stalled
+file systems still pass.
+
+Test: `test_no_change_is_confirmed_until_a_node_can_store_it`.

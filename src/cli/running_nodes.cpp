@@ -11,12 +11,9 @@ namespace symblock {
 namespace {
 
 EndpointState probe_endpoint(const Endpoint& endpoint) {
-  const SocketAddress address = require_success(make_socket_address(endpoint));
-  const FileDescriptor probe = require_success(create_socket(address, 0));
-  constexpr timeval kConnectTimeout{.tv_sec = 1, .tv_usec = 0};
-  setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
-  if (connect(probe.get(), address.get(), address.size) == 0) return EndpointState::kListening;
-  return errno == ECONNREFUSED ? EndpointState::kClosed : EndpointState::kUnreachable;
+  const int error = require_success(probe_connection(endpoint));
+  if (error == 0) return EndpointState::kListening;
+  return error == ECONNREFUSED ? EndpointState::kClosed : EndpointState::kUnreachable;
 }
 
 }  // namespace

@@ -273,6 +273,8 @@ void Admission::propose_admission() {
     const Node* entry = editor.get_map().find_node(context_.node.name);
     const bool is_listed = entry != nullptr && entry->incarnation == context_.node.incarnation;
     if (was_admitted_ && !is_listed) return make_error(ESTALE, "the process has been replaced");
+    if (!is_listed && !recorder_.get_previous_record())
+      return make_error(EAGAIN, "the previous process's record must be read again");
     if (auto result = check_admission(editor.get_map(), context_.node); !result) return result;
     StorageEvidence evidence{.exit_map_version = context_.storage.exit_map_version};
     for (const SequenceRecord& record : {recorder_.get_previous_record().value_or(SequenceRecord()),

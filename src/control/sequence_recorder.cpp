@@ -28,7 +28,9 @@ void SequenceRecorder::handle_tick() {
   }
   if (id != 0) scan_new_map(*map, id);
   if (has_pending_request_ || !context_.proposer.has_read_database()) return;
-  if (!previous_record_) {
+  if (id == 0 && !store_time_ && !context_.proposer.get_database_error().empty()) {
+    previous_record_.reset();  // The database may have rolled back, and its repair changes records.
+  } else if (!previous_record_) {
     load_previous_record();
   } else if (id != 0 && is_record_due()) {
     store_record();

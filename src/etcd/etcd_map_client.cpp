@@ -76,14 +76,19 @@ class Transaction {
  public:
   explicit Transaction(EtcdCluster& cluster) : cluster_(cluster) {}
 
-  void require_head(MapHead head) {
-    Json comparison{{"key", encode_key(kHeadKey)}, {"result", "EQUAL"}};
-    if (head == MapHead{}) {
-      comparison.update({{"target", "VERSION"}, {"version", "0"}});  // The key does not exist.
+  // An empty `value` requires that the key does not exist.
+  void require_value(std::string_view key, std::string_view value) {
+    Json comparison{{"key", encode_key(key)}, {"result", "EQUAL"}};
+    if (value.empty()) {
+      comparison.update({{"target", "VERSION"}, {"version", "0"}});
     } else {
-      comparison.update({{"target", "VALUE"}, {"value", encode_base64(format_head(head))}});
+      comparison.update({{"target", "VALUE"}, {"value", encode_base64(value)}});
     }
     request_["compare"].push_back(std::move(comparison));
+  }
+
+  void require_head(MapHead head) {
+    require_value(kHeadKey, head == MapHead{} ? "" : format_head(head));
   }
 
   // `range` holds further fields of etcd's RangeRequest.
@@ -92,9 +97,14 @@ class Transaction {
     add_operation("request_range", std::move(range));
   }
 
+  void get_range(std::string_view first_key, std::string_view end_key,
+                 Json range = Json::object()) {
+    range["range_end"] = encode_key(end_key);
+    get_value(first_key, std::move(range));
+  }
+
   void get_deltas(uint64_t first_version, uint64_t end_version, Json range) {
-    range["range_end"] = encode_key(format_delta_key(end_version));
-    get_value(format_delta_key(first_version), std::move(range));
+    get_range(format_delta_key(first_version), format_delta_key(end_version), std::move(range));
   }
 
   void put_value(std::string_view key, std::string_view value) {
@@ -267,6 +277,28 @@ Result<ByteVector> EtcdMapClient::read_node_record(std::string_view node_name) {
   transaction.get_value(format_node_key(node_name));
   return transaction.commit().map(
       [](const Json& response) { return copy_bytes(get_range_value(response, 0)); });
+}
+
+Result<std::map<std::string, ByteVector>> EtcdMapClient::read_node_records() {
+  Transaction transaction(cluster_);
+  transaction.get_range(format_node_key(""), format_node_key("\xff"));
+  return transaction.commit().map([this](const Json& response) {
+    const size_t prefix_size = cluster_.key_prefix.size() + format_node_key("").size();
+    std::map<std::string, ByteVector> records;
+    for (const Json& entry : get_field(response, "/responses/0/response_range/kvs")) {
+      records.emplace(get_bytes_field(entry, "/key").erase(0, prefix_size),
+                      copy_bytes(get_bytes_field(entry, "/value")));
+    }
+    return records;
+  });
+}
+
+Result<void> EtcdMapClient::replace_node_record(std::string_view node_name, ByteSpan expected,
+                                                ByteSpan record) {
+  Transaction transaction(cluster_);
+  transaction.require_value(format_node_key(node_name), as_string_view(expected));
+  transaction.put_value(format_node_key(node_name), as_string_view(record));
+  return transaction.commit().map([](const Json& /*response*/) {});
 }
 
 }  // namespace symblock

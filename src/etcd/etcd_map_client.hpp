@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -52,6 +53,10 @@ class EtcdMapClient {
   Result<void> reseed_history(MapHead replaced_head, MapHead head, ByteSpan snapshot);
   Result<void> store_node_record(std::string_view node_name, ByteSpan record);
   Result<ByteVector> read_node_record(std::string_view node_name);
+  // Returns the records by node name.
+  Result<std::map<std::string, ByteVector>> read_node_records();
+  // Does nothing unless the node's record is `expected`, which is empty if it has none.
+  Result<void> replace_node_record(std::string_view node_name, ByteSpan expected, ByteSpan record);
 
  private:
   Result<void> download_history(const std::string& revision, MapVersion base_version,

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <thread>
@@ -25,7 +26,8 @@ constexpr int kExitTimeout = 10;
 class MemberWatchdog {
  public:
   MemberWatchdog(const ClusterConfig& config, const EtcdConfig& member, pid_t member_pid)
-      : member_(member),
+      : members_(config.etcd_members),
+        member_(member),
         member_pid_(member_pid),
         url_(get_client_url(member)),
         election_timeout_(get_election_timeout(config)),
@@ -38,7 +40,7 @@ class MemberWatchdog {
       stalled_count = is_stalled_leader() ? stalled_count + 1 : 0;
       if (stalled_count == 0) std::this_thread::sleep_for(kProbeInterval);
       if (stalled_count < kStalledProbeCount) continue;
-      force_election();
+      if (can_others_elect_leader()) force_election();
       stalled_count = 0;
     }
     std::this_thread::sleep_for(kExitTimeout * election_timeout_);
@@ -79,6 +81,15 @@ class MemberWatchdog {
            gateway_.probe_quorum(url_, election_timeout_) && is_leader_without_commits();
   }
 
+  // Otherwise a pause only interrupts the catch-up of a member that the quorum needs. Unlike a TLS
+  // handshake, a connection attempt has no large packets.
+  [[nodiscard]] bool can_others_elect_leader() const {
+    const size_t running_count = std::ranges::count_if(members_, [this](const EtcdConfig& other) {
+      return other.name != member_.name && probe_connection({other.address, other.peer_port}) == 0;
+    });
+    return running_count > members_.size() / 2;
+  }
+
   // etcd transfers the leadership only to a member that has the whole log.
   void force_election() const {
     spdlog::warn(
@@ -90,6 +101,7 @@ class MemberWatchdog {
     kill(member_pid_, SIGCONT);
   }
 
+  const std::vector<EtcdConfig>& members_;
   const EtcdConfig& member_;
   const pid_t member_pid_;
   const std::string url_;

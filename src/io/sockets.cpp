@@ -92,6 +92,16 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_si
   return result;
 }
 
+Result<int> probe_connection(const Endpoint& endpoint) {
+  return make_socket_address(endpoint).and_then([](const SocketAddress& address) {
+    return create_socket(address, 0).map([&](const FileDescriptor& probe) {
+      constexpr timeval kConnectTimeout{.tv_sec = 1, .tv_usec = 0};
+      setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
+      return connect(probe.get(), address.get(), address.size) == 0 ? 0 : errno;
+    });
+  });
+}
+
 Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buffer_size) {
   const Result<SocketAddress> address = make_socket_address(endpoint);
   if (!address) return tl::unexpected(address.error());

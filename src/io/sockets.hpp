@@ -31,6 +31,9 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, int buffer_si
 // Accepted sockets inherit the options of create_socket.
 Result<FileDescriptor> create_listening_socket(const Endpoint& endpoint, int buffer_size);
 
+// Returns the errno value of a connection attempt that waits for up to 1 s, or 0.
+Result<int> probe_connection(const Endpoint& endpoint);
+
 // Sockets with the same port share its datagrams by sender. The kernel limits `buffer_size`.
 Result<FileDescriptor> create_datagram_socket(const DatagramAddress& address, int buffer_size);
 // `socket` shares its port with others. Of all these, the last `priority_count` get the datagrams

@@ -9,12 +9,14 @@
 #include <map>
 #include <set>
 
+#include "base/serialization.hpp"
 #include "etcd/etcd_map_client.hpp"
 #include "etcd/quorum_check.hpp"
 #include "io/endpoint_text.hpp"
 #include "io/uring_reactor.hpp"
 #include "map/map_format.hpp"
 #include "map/map_lineage.hpp"
+#include "map/rollback.hpp"
 #include "node/stored_map.hpp"
 #include "wire/messenger.hpp"
 
@@ -152,6 +154,46 @@ bool has_forked_from(EtcdMapClient& client, MapHead head) {
          change->header.get_base_head() != head;
 }
 
+// A member records a commit only with its next write, so `store`, which has its map, may lack one
+// version that the member has in its log. Any node can supply that one.
+Result<void> apply_node_maps(const ClusterConfig& config, MapStore& store) {
+  MapStore node_store;
+  const auto unreachable_nodes = collect_maps(config, node_store);
+  if (!unreachable_nodes) {
+    spdlog::warn("{}", unreachable_nodes.error().message);
+  } else if (unreachable_nodes->empty() || node_store.get_version() == store.get_version() + 1) {
+    return store.apply_update(node_store.encode_update(0));
+  }
+  return {};
+}
+
+// Returns an empty record unless `bytes` is one of the process `node`.
+SequenceRecord decode_record(ByteSpan bytes, const Node& node) {
+  const auto record = decode_value<SequenceRecord>(bytes, "node record");
+  return record && record->incarnation == node.incarnation ? *record : SequenceRecord();
+}
+
+// Replaces the records in `client` that are older than those in `stored_records`. After a rollback,
+// no record is known to be a node's last one, so none stays exact.
+Result<void> repair_node_records(EtcdMapClient& client, const ClusterMap& map,
+                                 std::map<std::string, ByteVector> stored_records,
+                                 bool is_rolled_back) {
+  auto records = client.read_node_records();
+  if (!records) return tl::unexpected(records.error());
+  for (const auto& [id, node] : *map.nodes) {
+    const ByteVector& bytes = (*records)[node.name];
+    const SequenceRecord record = decode_record(bytes, node);
+    const SequenceRecord stored = decode_record(stored_records[node.name], node);
+    const bool is_outdated = record.numbers < stored.numbers;
+    if (!is_outdated && !(is_rolled_back && record.is_exact)) continue;
+    SequenceRecord repaired = is_outdated ? stored : record;
+    repaired.is_exact = false;
+    auto replaced = client.replace_node_record(node.name, bytes, encode_value(repaired));
+    if (!replaced) return replaced;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& stored,
@@ -172,18 +214,17 @@ Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& 
     return make_error(EPROTO, "its map version {} and the quorum's version {} have forked",
                       stored_version, history->head.version);
   }
-  if (history->head.version > stored_version) return {};
-
-  // A member records a commit only with its next write, so the reader may lack one version that the
-  // member has in its log. Any node can supply that one.
-  MapStore node_store;
-  const auto unreachable_nodes = collect_maps(config, node_store);
-  if (!unreachable_nodes) spdlog::warn("{}", unreachable_nodes.error().message);
-  if (unreachable_nodes &&
-      (unreachable_nodes->empty() || node_store.get_version() == stored_version + 1)) {
-    if (auto applied = store.apply_update(node_store.encode_update(0)); !applied) return applied;
+  if (history->head.version <= stored_version) {
+    if (auto applied = apply_node_maps(config, store); !applied) return applied;
   }
-  if (store.get_version() == history->head.version) return {};
+  const bool is_rolled_back = store.get_version() != history->head.version;
+  // Nodes are admitted as soon as the quorum has the map, so the records come first.
+  auto stored_records = stored.read_node_records();
+  if (!stored_records) return tl::unexpected(stored_records.error());
+  const auto repaired =
+      repair_node_records(quorum, *store.get_map(), std::move(*stored_records), is_rolled_back);
+  if (!repaired) return make_error(EAGAIN, "{}", repaired.error().message);
+  if (!is_rolled_back) return {};
   const auto reseeded =
       quorum.reseed_history(history->head, store.get_map()->get_head(), store.encode_update(0));
   if (!reseeded) return make_error(EAGAIN, "{}", reseeded.error().message);
@@ -230,9 +271,9 @@ Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignor
   }
   report.version = map->version;
   report.has_changed = true;
-  return client.reseed_history(history->head, map->get_head(), snapshot).map([&] {
-    return report;
-  });
+  return repair_node_records(client, *map, {}, /*is_rolled_back=*/true)
+      .and_then([&] { return client.reseed_history(history->head, map->get_head(), snapshot); })
+      .map([&] { return report; });
 }
 
 }  // namespace symblock

@@ -26,7 +26,7 @@ Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignor
 
 // The HistoryRestorer of a starting etcd member: writes the member's stored map to a quorum that is
 // behind it. The nodes' newest map takes its place if it is the next version, or if all nodes
-// provide theirs. Fails if the histories have forked.
+// provide theirs. Also restores the nodes' sequence records. Fails if the histories have forked.
 Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& stored,
                                     EtcdMapClient& quorum);
 

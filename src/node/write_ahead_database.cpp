@@ -12,9 +12,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::microseconds(500);
 constexpr Duration kPeerReadDelay = std::chrono::milliseconds(10);
 constexpr Duration kPeerReadInterval = std::chrono::milliseconds(100);
-// Takeovers continue if no node can store the map. This exceeds the interval of the peers' own
-// reads.
-constexpr Duration kStorageTimeout = std::chrono::milliseconds(1500);
+// This exceeds the interval of the peers' own reads.
+constexpr Duration kStorageRetryInterval = std::chrono::milliseconds(1500);
 
 // Returns the part of `deltas` that extends `head`. It is empty if the map store will refuse the
 // first of them, and ends with version 0 if MapWriter does not store the resulting format.
@@ -65,7 +64,7 @@ void WriteAheadDatabase::deliver_when_stored(std::span<const ByteVector> deltas,
   const MapPointer map = store_.get_map();
   MapExtension extension = select_new_deltas(map ? map->get_head() : MapHead{}, deltas);
   if (extension.version == 0) return deliver();
-  pending_results_.push_back({extension.version, std::move(deliver)});
+  pending_results_.push_back({extension, std::move(deliver)});
   writer_.submit_extension(store_, std::move(extension));
   if (!timer_) timer_ = reactor_.add_timer(kPollInterval, [this] { deliver_due_results(); });
 }
@@ -73,12 +72,17 @@ void WriteAheadDatabase::deliver_when_stored(std::span<const ByteVector> deltas,
 void WriteAheadDatabase::deliver_due_results() {
   std::vector<Reactor::Task> deliveries;
   std::erase_if(pending_results_, [&](PendingResult& result) {
-    if (result.version > std::max(writer_.get_stored_version(), store_.get_version())) {
+    const MapVersion version = result.extension.version;
+    if (version > std::max(writer_.get_stored_version(), store_.get_version())) {
       result.wait_time += kPollInterval;
       if (result.wait_time % kPeerReadInterval == kPeerReadDelay) request_peer_reads_();
-      if (result.wait_time < kStorageTimeout) return false;
-      spdlog::warn("using map version {}, although no node is known to have stored it",
-                   result.version);
+      if (result.wait_time == kStorageRetryInterval) {
+        spdlog::error("map changes wait, because no node is known to have stored version {}",
+                      version);
+      }
+      if (result.wait_time % kStorageRetryInterval == Duration())
+        writer_.submit_extension(store_, result.extension);
+      return false;
     }
     deliveries.push_back(std::move(result.deliver));
     return true;

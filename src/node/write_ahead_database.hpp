@@ -35,7 +35,7 @@ class WriteAheadDatabase final : public MapDatabase {
 
  private:
   struct PendingResult {
-    MapVersion version = 0;
+    MapExtension extension;
     Reactor::Task deliver;
     Duration
         wait_time{};  // The sum of the poll intervals, so a pause of the process expires nothing.

@@ -22,6 +22,7 @@ from test_etcd_membership import (hide_node_maps, replace_directory, restore_wit
 from volume_data import MIB
 
 NO_COMMIT_EXIT_STATUS = 3
+PAUSE_MESSAGE = "pausing it"
 
 
 def mark_known_issue(reason, strict=True):
@@ -37,8 +38,10 @@ def can_create_volumes(cluster, *names):
                                expected_status=None).returncode == 0
 
 
-def test_two_members_return_with_copies_from_before_their_restarts(start_cluster,
-                                                                   scratch_directory):
+@pytest.mark.parametrize("restarts_third_member", [False, pytest.param(
+    True, marks=mark_known_issue("a member without a quorum cannot show that its IDs are newer"))])
+def test_two_members_return_with_copies_from_before_their_restarts(start_cluster, scratch_directory,
+                                                                   restarts_third_member):
     cluster = start_cluster(etcd_members=3)
     directories = {name: Path(cluster.get_node(name).data_dir) for name in ("etcd-1", "etcd-2")}
     for name, directory in directories.items():
@@ -47,6 +50,9 @@ def test_two_members_return_with_copies_from_before_their_restarts(start_cluster
         cluster.start_node(name)
         wait_for_members(cluster, name)
     cluster.kill_nodes(*directories)
+    if restarts_third_member:
+        cluster.kill_nodes("etcd-3")
+        cluster.start_node("etcd-3")
     for name, directory in directories.items():
         replace_directory(scratch_directory / name, directory)
         cluster.run_command("start", "--dir", cluster.directory, name, expected_status=None)
@@ -101,18 +107,28 @@ def test_a_member_fails_while_another_joins(start_cluster):
         pytest.fail("etcd has no quorum, although two of three members were started")
 
 
+def is_second_member_waiting(cluster):
+    if post_etcd_request(cluster.directory, "etcd-3", "kv/range", {"key": "AA=="}):
+        pytest.fail("two members with old data serve reads")
+    return "etcd-1 is down" in Path(cluster.get_node("etcd-2").log_path).read_text()
+
+
 def test_a_reverted_member_forms_no_quorum_with_a_lagging_one(start_cluster, scratch_directory):
     cluster = start_cluster(etcd_members=3)
     roll_back_second_member(cluster, scratch_directory, restore_without_evidence)
     cluster.start_node("etcd-2")
     cluster.start_node("etcd-3")
+    wait_until(lambda: is_second_member_waiting(cluster), "etcd-2 to wait for etcd-1")
 
-    def is_waiting():
-        if post_etcd_request(cluster.directory, "etcd-3", "kv/range", {"key": "AA=="}):
-            pytest.fail("two members with old data serve reads")
-        return "etcd-1 is down" in Path(cluster.get_node("etcd-2").log_path).read_text()
 
-    wait_until(is_waiting, "etcd-2 to wait for etcd-1")
+@mark_known_issue("without a node's map, a reverted member has no evidence of its rollback")
+def test_a_reverted_member_that_reaches_no_node_forms_no_quorum(start_cluster, scratch_directory):
+    cluster = start_cluster(etcd_members=3)
+    roll_back_second_member(cluster, scratch_directory, restore_without_evidence)
+    with hide_node_maps(cluster):
+        cluster.start_node("etcd-2")
+        cluster.start_node("etcd-3")
+        wait_until(lambda: is_second_member_waiting(cluster), "etcd-2 to wait for etcd-1")
 
 
 @pytest.mark.parametrize("can_controllers_store", [True, False])
@@ -142,6 +158,18 @@ def test_the_last_change_survives_the_loss_of_etcd_and_a_kill_of_all_nodes(clust
         pytest.fail("the last volume is lost")
 
 
+def test_no_change_is_confirmed_until_a_node_can_store_it(cluster):
+    paths = [cluster.directory / name / file_name for file_name in (".map.tmp", ".map-log.tmp")
+             for name in cluster.get_node_names("controller") + cluster.get_node_names("pool")]
+    for path in paths:
+        block_file_creation(path)
+    with cluster.start_command("volume", "create", "disk", "--size", str(MIB)) as command:
+        with pytest.raises(subprocess.TimeoutExpired):
+            command.wait(4)
+        paths[-1].rmdir()
+        assert command.wait() == 0
+
+
 def test_a_node_that_cannot_store_the_map_joins_and_changes_it_through_its_peers(cluster):
     cluster.kill_nodes("controller-1")
     for file_name in (".map.tmp", ".map-log.tmp"):
@@ -152,32 +180,46 @@ def test_a_node_that_cannot_store_the_map_joins_and_changes_it_through_its_peers
     cluster.create_volume("disk", MIB)
     log = Path(cluster.get_node("controller-1").log_path).read_text()
     assert "cannot store the map" in log
-    assert "no node is known to have stored it" not in log
+    assert "no node is known to have stored" not in log
 
 
-def create_volumes_without_large_packets(cluster):
+def create_volumes_without_large_packets(cluster, kills_follower):
     """The leader's large packets are lost, on the followers' connections and on its own."""
     members = read_etcd_members(cluster.directory)
-    *follower_ports, leader_port = (members[name]["peer_port"]
-                                    for name in list_members_with_leader_last(cluster))
+    names = list_members_with_leader_last(cluster)
+    *follower_ports, leader_port = (members[name]["peer_port"] for name in names)
+    if kills_follower:
+        cluster.kill_nodes(names[0])
     subprocess.run(["nft", "add table ip test { chain input { type filter hook input priority 0; "
                     f"tcp sport {leader_port} meta length > 3000 drop; "
                     f"tcp dport {set(follower_ports)} meta length > 3000 drop; }}; }}"], check=True)
     return can_create_volumes(cluster, *(f"v{secrets.token_hex(24)}" for _ in range(256)))
 
 
-def test_a_leader_that_loses_its_large_packets_is_replaced(tmp_path):
-    result = subprocess.run(
-        ["unshare", "--map-root-user", "--net", sys.executable, __file__, tmp_path],
+def run_in_network_namespace(*arguments):
+    return subprocess.run(
+        ["unshare", "--map-root-user", "--net", sys.executable, __file__, *arguments],
         env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
+
+
+def test_a_leader_that_loses_its_large_packets_is_replaced(tmp_path):
+    result = run_in_network_namespace(tmp_path)
     if result.returncode == NO_COMMIT_EXIT_STATUS:
         pytest.fail("no map change commits")
     result.check_returncode()
 
 
+def test_a_leader_is_not_paused_if_no_other_can_be_elected(tmp_path, capfd):
+    assert run_in_network_namespace(tmp_path, "--kill-follower").returncode == NO_COMMIT_EXIT_STATUS
+    assert PAUSE_MESSAGE not in capfd.readouterr().out
+
+
 if __name__ == "__main__":
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with Cluster(Path(sys.argv[1]), ClusterOptions(etcd_members=3)) as isolated_cluster:
-        has_committed = create_volumes_without_large_packets(isolated_cluster)
+        has_committed = create_volumes_without_large_packets(isolated_cluster,
+                                                             "--kill-follower" in sys.argv)
         isolated_cluster.kill_nodes(*isolated_cluster.get_node_names())
+        for member in isolated_cluster.get_nodes("etcd"):
+            print(Path(member.log_path).read_text())
     sys.exit(0 if has_committed else NO_COMMIT_EXIT_STATUS)

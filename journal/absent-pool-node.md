@@ -53,3 +53,30 @@ Tests: `ReplicaPlacement.SliceLoadsWithoutOneReplicaAfterACrashOfAllPoolNodes`.
 A random seed showed another cost of the confirmation. If etcd stops before it commits, a shutdown cannot destage to the last replica,
 and only the [cache images](cache-image.md) keep the data. The simulator has none, so
 `Shutdown.DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed` is expected to fail.
+
+## Machines that shut down in turn
+
+An independent test of the operator's tools stopped the cluster, shut down three machines one after another, and booted the first two.
+Every slice waited for the third, whose replicas had confirmed themselves after the second machine's eviction, although nothing used them.
+
+A replica now defers that while the cluster is stopped and clean, its node has not restarted, and no host is attached. An attachment or an
+administrative change ends the deferral.
+A first version had only that rule, and several scenarios hung: their hosts, like `symblock bench`, have sessions but no attachments.
+A home with a waiting read therefore pings the replica, and confirms it itself.
+
+| Alternative | Why not |
+|---|---|
+| Confirm only at a home's request | A fence waits for every home without sending any request. A read would also need etcd, which the next shutdown takes away. |
+| Evict no pool node from a stopped cluster | Attached hosts could not read after one failure. |
+
+The wait stays if a host is attached during the shutdowns, or if the last pool node took dirty blocks alone. That replica may then serve
+reads behind a partition, or has the only copy.
+
+Tests: `test_two_machines_start_without_the_one_that_was_shut_down_last` and `test_the_last_machine_of_a_stopped_cluster_serves_reads`.
+`Shutdown.StartNeedsNoPoolNodeThatExitedLastWithoutAStop` is expected to fail.
+
+## The first start after an upgrade
+
+An independent test of upgrades showed that a stopped 0.2.0 cluster waits for an absent pool node. No fix exists. Those releases take writes
+during a stop, record sequence numbers once a second or never, and leave no mark of an orderly exit. A current disk and one that lacks its last write
+therefore look the same, as after a crash. `test_an_upgraded_cluster_starts_without_one_pool_node` is expected to fail.

@@ -92,3 +92,9 @@ caches have no numbers of pool replies, which counted as proof of no rollback, s
 A controller's first admission after the upgrade now counts as a lost cache. Such a start therefore waits for the other disk.
 
 Test: `CacheAdmissionTest.CachesOfAnEarlierReleaseVerifyNoDisk`.
+
+## Writes in a stopped cluster without etcd
+
+This was examined again, and stays. A disk may serve alone after a power failure only if its last write is known. If the other replica is
+absent and this machine is reverted, that knowledge must be on a third machine, and with two pool domains only etcd is. Writing on without
+it trades the wait for old data. Dropping the exact record instead would keep every stopped site down that loses power and boots without one machine.

@@ -1,5 +1,4 @@
 #include "cli/cluster_destage.hpp"
-#include "cli/cluster_status.hpp"
 #include "cli/command.hpp"
 #include "cli/command_error.hpp"
 #include "cli/output.hpp"
@@ -10,8 +9,6 @@
 
 namespace symblock {
 namespace {
-
-constexpr Duration kMapTimeout = std::chrono::seconds(10);
 
 // A running node keeps the old key, which no file would have any longer.
 void require_stopped_nodes(const ClusterConfig& config, bool ignores_unreachable) {
@@ -71,10 +68,8 @@ void add_cluster_commands(CLI::App& root, CommandOptions& client) {
   add_client_command(noun, "stop", "Destage everything, so that all machines can be powered off",
                      client, [](ClusterConnection& connection) {
                        destage_cluster(connection);
-                       const MapPointer map =
-                           require_success(fetch_status(connection, kMapTimeout)).map;
                        print_message(fmt::format("{} The machines can be powered off.",
-                                                 describe_stored_data(*map)));
+                                                 describe_stored_data(*connection.get_map())));
                      });
   add_client_command(noun, "resume", "Cache writes again after a stop", client,
                      [](ClusterConnection& connection) {

@@ -37,7 +37,9 @@ void destage_cluster(ClusterConnection& connection) {
   std::pair<uint64_t, uint32_t> last_counts;
   auto progress_time = Clock::now();
   while (!connection.wait_for_reply(reply, kPollInterval)) {
-    const ClusterStatus status = require_success(fetch_status(connection, kProgressTimeout));
+    Result<ClusterStatus> fetched_status = fetch_status(connection, kProgressTimeout);
+    if (reply->has_value()) break;
+    const ClusterStatus status = require_success(std::move(fetched_status));
     const uint64_t dirty_bytes =
         status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes);
     const std::string state = fmt::format("{} in {} slices left to destage",

@@ -121,7 +121,30 @@ bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback cal
   return true;
 }
 
+void PoolClient::confirm_sole_replica(RoutingKey key) {
+  const ClusterMap& map = *messenger_.get_map();
+  const BaseSlice& base = map.get_base_slice(key);
+  if (!map.settings.is_stopping || !is_sole_replica_unconfirmed(base)) return;
+  const ReplicaReport report{static_cast<uint32_t>(map.get_base_index(key)), base.pool_epoch};
+  const PoolReplica& replica = *std::ranges::find_if(base.pool_replicas, is_active);
+  PoolLink& link = get_link(replica.shard);
+  if (replica.state != ReplicaState::kInSync || link.get_channel() == nullptr ||
+      std::exchange(confirmation_epochs_[report.base_index], base.pool_epoch) == base.pool_epoch) {
+    return;
+  }
+  link.get_channel()->send(MessageType::kPoolPing, PoolPingRequest{next_tag_});
+  const auto handle_ping_reply = [this, report](PoolStatus status, ByteSpan) {
+    if (status == PoolStatus::kOk) {
+      control_.propose(make_confirmation_transition({report}));
+    } else {
+      confirmation_epochs_.erase(report.base_index);
+    }
+  };
+  add_operation({.pending_links = {&link}, .source = &link}, key, handle_ping_reply);
+}
+
 bool PoolClient::send_ping(RoutingKey key, Callback callback) {
+  confirm_sole_replica(key);
   auto operation = address_all_replicas(key);
   if (!operation) return false;
   for (PoolLink* link : operation->pending_links) {

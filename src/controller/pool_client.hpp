@@ -27,8 +27,12 @@ class PoolClient {
   // Writes a request's payload, of the announced size.
   using PayloadWriter = std::function<void(std::byte*)>;
 
-  PoolClient(Messenger& messenger, SpaceLedger& ledger, CellTable& cells, ShardMetrics& metrics)
-      : messenger_(messenger), ledger_(ledger), sequence_table_(cells, metrics) {}
+  PoolClient(Messenger& messenger, ControlPort& control, SpaceLedger& ledger, CellTable& cells,
+             ShardMetrics& metrics)
+      : messenger_(messenger),
+        control_(control),
+        ledger_(ledger),
+        sequence_table_(cells, metrics) {}
 
   // Whether every replica that takes writes can be reached now, and there are at least two.
   [[nodiscard]] bool can_write(RoutingKey key);
@@ -50,6 +54,10 @@ class PoolClient {
   [[nodiscard]] bool send_space_check(RoutingKey key, PoolSpaceRequest request, Callback callback);
   // It belongs to no pool epoch, and its callback gets the body with any status.
   [[nodiscard]] bool send_reservation(ShardId shard, PoolReserveRequest request, Callback callback);
+
+  // For a waiting request. In a stopped cluster, confirms the sole replica once it has answered a
+  // ping, since the replica defers that unless the map shows a host.
+  void confirm_sole_replica(RoutingKey key);
 
   // Whether a replica of the key's base slice is full.
   [[nodiscard]] bool is_full(RoutingKey key) const;
@@ -102,11 +110,13 @@ class PoolClient {
                        const std::function<bool(const PoolOperation&)>& is_failed);
 
   Messenger& messenger_;
+  ControlPort& control_;
   SpaceLedger& ledger_;
   PoolSequenceTable sequence_table_;
   std::map<ShardId, std::unique_ptr<PoolLink>> links_;
   tsl::robin_map<uint64_t, PoolOperation, IntegerHash> operations_;
   uint64_t next_tag_ = 1;
+  std::map<uint32_t, MapVersion> confirmation_epochs_;  // Of the last attempt, by base index.
 };
 
 }  // namespace symblock

@@ -97,7 +97,7 @@ struct ShardContext {
   RequestRouter router{*this};
   RequestCombiner combiner{*this};
   Scheduler scheduler{reactor, router};
-  PoolClient pool{messenger, space_ledger, cache.cells, metrics};
+  PoolClient pool{messenger, control, space_ledger, cache.cells, metrics};
   std::map<ShardId, std::unique_ptr<PeerLink>> peer_links;
   std::vector<PeerLink*> barrier_links;     // Send a barrier at the end of the batch.
   std::vector<HomePointer> runnable_homes;  // Run at the end of the batch.

@@ -14,6 +14,8 @@ void SliceLoader::load_from_pool() {
   // The pool has the whole slice only if it is clean.
   if (is_loading_ || home_.is_pool_backing_off() || home_.slice.may_be_dirty) return;
   if (home_.get_base_slice().pool_epoch == deferred_pool_epoch_) return;
+  if (home_.get_home().get_executor().has_waiting_requests())
+    home_.shard.pool.confirm_sole_replica(home_.slice.first_key);
   const auto handle_reply = [this](PoolStatus status, ByteSpan records) {
     is_loading_ = false;
     if (status != PoolStatus::kOk) return;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/test_hooks.hpp"
+#include "map/attachments.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/node_transitions.hpp"
 #include "map/pool_replicas.hpp"
@@ -135,6 +136,30 @@ Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction ac
     evict_node(editor, id);
   }
   return {};
+}
+
+MapVersion get_last_use_version(const ClusterMap& map, NodeId pool_node) {
+  const bool awaits_power_off =
+      map.settings.is_stopping &&
+      map.find_node(pool_node)->start_version <= map.settings.stop_version;
+  const auto is_library = [](const Session& session) { return session.library_id != 0; };
+  const auto is_connected = [&](const Attachment& attachment) {
+    return !is_interrupted(map, attachment);
+  };
+  if (!awaits_power_off || std::ranges::any_of(std::views::values(*map.sessions), is_library) ||
+      std::ranges::any_of(std::views::values(*map.attachments), is_connected)) {
+    return map.version;
+  }
+  MapVersion version = 0;
+  for (const auto& [id, receipt] : *map.receipts) {
+    if (receipt.version > map.settings.stop_version) version = std::max(version, receipt.version);
+  }
+  return version;
+}
+
+bool is_confirmation_deferred(const BaseSlice& base, MapVersion last_use_version) {
+  return last_use_version < base.pool_epoch &&
+         std::ranges::none_of(base.slices, &Slice::may_be_dirty);
 }
 
 bool is_restart_awaited(const Node& node) {

@@ -32,6 +32,13 @@ ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node);
 // Makes the map change of `action`. Fails with ESTALE unless that is the node's next step.
 Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction action);
 
+// Returns the newest map version at which a client is known to have used a stopped cluster, or 0.
+// Returns the map's own version if a host is attached, or unless `pool_node` awaits a power-off.
+MapVersion get_last_use_version(const ClusterMap& map, NodeId pool_node);
+// Whether the sole replica of `base` need not confirm itself yet. Once it has, the other replicas
+// cannot start without it, which matters if the machines are being shut down in turn.
+bool is_confirmation_deferred(const BaseSlice& base, MapVersion last_use_version);
+
 // Whether the node is a pool node that has shut down, and has time left to return and catch up.
 bool is_restart_awaited(const Node& node);
 // Whether `own` replaces the replica of such a node, and so takes writes but copies no old data.

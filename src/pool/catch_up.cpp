@@ -16,7 +16,6 @@ constexpr int kTicksPerProposal = 5;
 
 void CatchUp::handle_map(const ClusterMap* previous) {
   const auto& bases = context_.get_map().base_slices;
-  std::vector<ReplicaReport> sole_replicas;
   for (uint32_t index = 0; index < bases.size(); ++index) {
     if (previous != nullptr &&
         (previous->base_slices[index] == bases[index] ||
@@ -28,16 +27,30 @@ void CatchUp::handle_map(const ClusterMap* previous) {
     const PoolReplica* own = context_.find_own_replica(index);
     if (own != nullptr && own->state == ReplicaState::kInSync &&
         is_sole_replica_unconfirmed(*bases[index])) {
-      sole_replicas.push_back({index, bases[index]->pool_epoch});
+      unconfirmed_indexes_.insert(index);
+    } else {
+      unconfirmed_indexes_.erase(index);
     }
   }
-  if (!sole_replicas.empty()) {
-    context_.control.propose(make_confirmation_transition(std::move(sole_replicas)));
-  }
+  if (!unconfirmed_indexes_.empty()) confirm_sole_replicas();
   if (!is_preparing_) context_.scheduler.add_task(prepare_replicas());
   while (worker_count_ < std::min<size_t>(kMaxWorkerCount, queue_.size())) {
     context_.scheduler.add_task(run_worker());
   }
+}
+
+void CatchUp::confirm_sole_replicas() {
+  const MapVersion last_use_version =
+      get_last_use_version(context_.get_map(), context_.get_shard_id().node);
+  std::vector<ReplicaReport> replicas;
+  std::erase_if(unconfirmed_indexes_, [&](uint32_t index) {
+    const BaseSlice& base = context_.get_base(index);
+    if (is_confirmation_deferred(base, last_use_version)) return false;
+    replicas.push_back({index, base.pool_epoch});
+    return true;
+  });
+  if (!replicas.empty())
+    context_.control.propose(make_confirmation_transition(std::move(replicas)));
 }
 
 void CatchUp::handle_tick() {

@@ -30,6 +30,7 @@ class CatchUp {
     bool is_queued = false;
   };
 
+  void confirm_sole_replicas();
   void update_job(uint32_t base_index);
   void enqueue_job(uint32_t base_index);
   Task<> prepare_replicas();
@@ -42,6 +43,7 @@ class CatchUp {
   PullResources& resources_;
   ShardContext& context_;
   std::set<uint32_t> unprepared_indexes_;
+  std::set<uint32_t> unconfirmed_indexes_;  // Of sole replicas without a proposed confirmation.
   bool is_preparing_ = false;
   std::map<uint32_t, Job> jobs_;  // Until the replica has caught up.
   std::deque<uint32_t> queue_;

@@ -14,7 +14,7 @@ from cluster_fixture import (ARCHIVE_DIRECTORY, VOLUME_POLICIES, extract_cluster
                              get_expected_contents)
 from harness import find_binary
 from native_client import REFUSAL, TIMEOUT_SECONDS, NativeClient, encode_frame, get_shard_address
-from volume_data import assert_contents, overwrite_volume
+from volume_data import BLOCK_SIZE, assert_contents, open_disk, overwrite_volume
 
 ARCHIVE_PATH = Path(__file__).parent / "upgrade_fixtures" / "0.1.0-stopped.tar.gz"
 
@@ -73,6 +73,17 @@ def test_an_upgraded_cluster_keeps_its_data_and_refuses_old_peers(stopped_cluste
             NativeClient(*arguments, min_version=0, max_version=1)
         with pytest.raises(AssertionError, match=r'version 2 \(symblock 0.2.0\) of "host"'):
             NativeClient(*arguments, min_version=2, max_version=2)
+
+
+@pytest.mark.xfail(reason="an earlier release leaves no evidence that one disk is current",
+                   strict=True, raises=pytest.fail.Exception)
+def test_an_upgraded_cluster_starts_without_one_pool_node(stopped_cluster):
+    stopped_cluster.config["pool"].pop()
+    with stopped_cluster.run_nodes("offline"):
+        disk = open_disk(stopped_cluster, "back")
+        cookie, _buffer = disk.submit_read(BLOCK_SIZE, 0)
+        if not disk.poll_request(cookie, 5):
+            pytest.fail("the read waits for the absent pool node")
 
 
 @pytest.mark.parametrize("role", ["controller", "pool"])

@@ -114,6 +114,28 @@ TEST(Shutdown, PoolNodesStopInTurnLongBeforeTheControllers) {
   }
 }
 
+// Expected to fail: the last pool node has served alone, and has taken the dirty blocks.
+TEST(Shutdown, StartNeedsNoPoolNodeThatExitedLastWithoutAStop) {
+  const auto script = [](Scenario& scenario) {
+    const Nodes pool_nodes{&scenario.get_replica(0), &scenario.get_replica(1)};
+    for (SimulatedNode* node : pool_nodes) {
+      write_to_caches(scenario);
+      shut_down_nodes(scenario, {node});
+    }
+    shut_down_nodes(scenario, list_nodes(scenario, kController));
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      node.cut_power();
+      if (&node != pool_nodes.back()) node.start();
+    }
+    const RequestPointer read = scenario.submit(1, RequestType::kRead);
+    scenario.run_for(kLivenessTimeout);
+    const bool has_waited = !read->is_complete;
+    scenario.finish_scenario();
+    if (has_waited) throw SimulationFailure("the read waited for the absent node");
+  };
+  expect_known_failure("waited for the absent node", script, make_two_pool_options());
+}
+
 TEST(Shutdown, NoWriteIsCachedAfterThePoolHasShutDown) {
   for (const char* rule : {"write_through_with_marker", "control.request_outlasts_pool"}) {
     run_scenario(rule, [](Scenario& scenario) {

@@ -45,9 +45,20 @@ fix, that delays only racing writes. Using the time of that session's first writ
 
 ## What remains
 
-The exact rule starves a write whose blocks others rewrite within each round trip. Holding those writers until the sender has
-answered would limit a hot block to one write per round trip, and end combining. So after two refusals a write needs only recent
-evidence: 50 ms, doubling. If its process ends in that time, it can replace a write that followed the end.
+After two refusals a write needs only recent evidence: 50 ms, doubling. If its process ends in that time, it can replace a write that
+followed the end, from a session that was already open. `LibraryRestart.RacingWriteDoesNotReplaceThatOfAnOlderSession` is expected to fail.
+
+A home cannot tell a slow sender from one that has ended. To apply a write safely it needs a whole round trip to the sender in which
+nobody else writes those blocks. So it must starve that write, stop the others, or acknowledge it without applying it.
+
+| Attempt | Result |
+|---|---|
+| No exemption | Closes the window. But a write across slices waited for 77 later ones, against the bound of 48 in `Contention`, and a hot block's load was no longer spread (`HotRangeLoad`). Nothing bounds the wait of a distant host. |
+| A refused write reserves its blocks for 50 ms, in order of arrival (a prototype) | Closes the window too. The hot block was not spread either, and 300 overlapping writes across slices did not finish in 30 s. |
+| Acknowledge a write that a later one has covered, without storing it | Not built. It does not help if the overlap is partial, because a write is atomic. |
+
+The first fix also kept an ended process's write from taking effect on *other* blocks after a new queue's write. That needs a refusal
+of every write at every open, which is what starved large writes. `session close` still gives that guarantee.
 
 An intent that release 0.2.0 left has no staged parts. If its slice is the last to recover after the upgrade, it can replace a newer write.
 

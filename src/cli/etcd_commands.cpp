@@ -25,6 +25,21 @@ void print_report(const ReseedReport& report) {
   }
 }
 
+// The cluster file may be older than an addition or a change of address.
+std::vector<Endpoint> list_running_map_controllers(const ClusterConfig& config) {
+  ClusterConfig map_config;
+  const MapPointer map = fetch_database_map(config);
+  if (map == nullptr) return {};
+  for (const Node* node : map->list_up_nodes(NodeRole::kController)) {
+    map_config.controllers.push_back(
+        {{.name = node->name, .control_endpoint = node->control_endpoint}});
+  }
+  std::vector<Endpoint> endpoints;
+  for (const std::string& name : list_running_nodes(map_config))
+    endpoints.push_back(map->find_node(name)->control_endpoint);
+  return endpoints;
+}
+
 // Without etcd's quorum, the remaining controllers could neither drain nor stop the cluster, and
 // their machines' power-off would lose the dirty data (journal/planned-shutdown.md).
 void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
@@ -33,14 +48,16 @@ void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
     return std::ranges::binary_search(running_names, node.name);
   };
   const auto quorum = static_cast<ptrdiff_t>(get_quorum_size(config.etcd_members.size()));
-  if (std::ranges::none_of(config.controllers, is_running) ||
-      std::ranges::count_if(config.etcd_members, is_running) < quorum) {
-    return;
+  if (std::ranges::count_if(config.etcd_members, is_running) < quorum) return;
+  ClientConfig client_config = make_client_config(config);
+  if (std::ranges::none_of(config.controllers, is_running)) {
+    client_config.controller_endpoints = list_running_map_controllers(config);
+    if (client_config.controller_endpoints.empty()) return;
   }
   const std::vector<std::string> absent_names = announce_member_exit(config, name);
   if (std::cmp_greater_equal(count_linked_members(config, absent_names), quorum)) return;
   print_message(fmt::format("etcd has no quorum without {}, so the cluster stops.", name));
-  ClusterConnection connection(make_client_config(config));
+  ClusterConnection connection(client_config);
   destage_cluster(connection);
 }
 

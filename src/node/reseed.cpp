@@ -233,6 +233,14 @@ Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& 
   return {};
 }
 
+MapPointer fetch_database_map(const ClusterConfig& config) {
+  EtcdCluster cluster(config);
+  cluster.request_timeout = kEtcdTimeout;
+  const auto history = EtcdMapClient(cluster).read_history(0);
+  MapStore store;
+  return history && extends_history(*history, store) ? store.get_map() : nullptr;
+}
+
 MapVersion fetch_newest_node_version(const ClusterConfig& config) {
   MapStore store;
   if (const auto result = collect_maps(config, store); !result) {

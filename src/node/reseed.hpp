@@ -6,6 +6,7 @@
 
 #include "base/result.hpp"
 #include "config/cluster_config.hpp"
+#include "map/cluster_map.hpp"
 
 namespace symblock {
 
@@ -29,6 +30,9 @@ Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignor
 // provide theirs. Also restores the nodes' sequence records. Fails if the histories have forked.
 Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& stored,
                                     EtcdMapClient& quorum);
+
+// Returns etcd's map, or null if it cannot be read.
+MapPointer fetch_database_map(const ClusterConfig& config);
 
 // The NodeVersionFetcher of a starting etcd member.
 MapVersion fetch_newest_node_version(const ClusterConfig& config);

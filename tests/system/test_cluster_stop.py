@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -61,3 +62,14 @@ def test_the_last_machine_of_a_stopped_cluster_serves_reads(start_cluster, is_at
     cluster.terminate_nodes("controller-1", "pool-1")
     cluster.wait_for_state("pool-1", "down")
     assert (disk or open_disk(cluster, "disk")).read(len(data)) == data
+
+
+def test_prepare_exit_stops_the_controllers_that_the_cluster_file_lacks(start_cluster):
+    cluster = start_cluster(controllers=2)
+    old_path = shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "old.toml")
+    cluster.run_command("add", "--dir", cluster.directory, "controller", "--count", 2)
+    cluster.wait_for_health()
+    for name in ("controller-1", "controller-2"):
+        cluster.terminate_nodes(name)
+    cluster.run_command("etcd", "prepare-exit", "--cluster-file", old_path, "etcd-1")
+    assert cluster.get_status()["is_stopping"]

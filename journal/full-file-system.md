@@ -22,9 +22,26 @@ A plain drain was rejected, because writes would wait for the whole copy.
 **Cost.** Writes stall for about 4 failure timeouts, and the slices have one complete replica until they are rebuilt. Only new replicas show
 whether space is back, so a node that stays full resumes and stalls writes again, after a delay that doubles up to 256 failure timeouts.
 
-**Still open.** If no other node can take the replicas, overwrites and flushes get `ENOSPC`. Collection would have to work
+**Third fix.** Independent tests on real processes found four more failures.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| One full file system of four gave `ENOSPC` for allocations. | Its commits alternate between failure and success. A home that had seen it as full asked all replicas, and one that was not full concluded that the write was too large. | A shard that could grant the largest write refuses none. Recent `ENOSPC` errors also count as a temporary shortage, which covers small shards. |
+| With two of four full, writes hung, if the nodes had started in the last 5 minutes. | The retained replica counted as returning, which postponed its replacement. | `can_rejoin` excludes a full node while two replicas are active. Those replacements also copy first. |
+| After a clean restart, a quarter of the slices stayed offline. | The full node was named as a replacement, could not store that, and refused the merge's comparison. | It answers as an empty replica. |
+| With one of two full, a restart of the nodes or only the controllers left slices offline. | Each merge and load needed a commit on the full node. | A commit that would add nothing may fail. If the replica lacks a write, another merges instead, or it becomes retained. The node is therefore drained as full even without targets. |
+
+A load normally stores `in_sync_epoch`, which keeps the retained replicas' interrupted writes out of later merges. A replica that
+cannot store it first merges those replicas, so that hosts see no write as absent that appears later.
+Another replica takes over a merge only if it has the same sources.
+
+A retained replica costs redundancy, and its slice's writes wait instead of failing.
+
+**Still open.** Two full replicas that each lack a write of the other cannot merge: `DifferentReplicasMergeIfBothAreFull` is expected to fail.
+If no other node can take the replicas, overwrites and flushes get `ENOSPC`. Collection would have to work
 within the space that the file has, which needs free segments that stay allocated. That was not built.
 
 **Tests.** `test_a_capacity_that_includes_reserved_blocks_is_refused`, and in `SpaceReclamation`: `FlushSucceedsWhileOneFileSystemIsFull`,
 `LastReplicaOnAFullFileSystemServesReadsAndRebuilds` and `ReplicasStayInSyncWhileEveryFileSystemIsFull`.
+The two `FullFileSystem` suites cover the third fix.
 `OverwritesSucceedWhileEveryFileSystemIsFull` is expected to fail.

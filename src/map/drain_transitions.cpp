@@ -112,13 +112,17 @@ Result<void> drain_full_node(MapEditor& editor, NodeId id) {
     return make_error(ESTALE, "node {} is down or draining", id);
   }
   Node node = *map.find_node(id);
-  // Another full node must not give up its replicas for replacements on this one.
-  if (std::ranges::none_of(map.list_up_nodes(NodeRole::kPool), is_drained_as_full)) {
-    if (auto result = check_drain_targets(map, node); !result) return result;
-  }
   node.is_draining = true;
   node.drain_reason = DrainReason::kFileSystemFull;
   editor.put_node(node);
+  // The new pool epoch starts the merge of another replica.
+  for (size_t index = 0; index < map.base_slices.size(); ++index) {
+    const PoolReplica* merging = find_merging_replica(map, *map.base_slices[index]);
+    if (merging != nullptr &&
+        std::ranges::any_of(map.base_slices[index]->pool_replicas, make_node_predicate(id))) {
+      editor.edit_pool_placement(index);
+    }
+  }
   return {};
 }
 

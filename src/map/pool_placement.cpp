@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/replica_planner.hpp"
 #include "map/replica_verification.hpp"
 #include "map/slice_transitions.hpp"
@@ -263,6 +264,29 @@ Transition make_distrust_transition(ShardId shard, uint32_t base_index, MapVersi
   return make_replica_transition({{base_index, pool_epoch}}, apply_report);
 }
 
+Transition make_unwritable_replica_transition(ShardId shard, const ReplicaReport& replica) {
+  return make_replica_transition({replica}, [shard](MapEditor& editor,
+                                                    const ReplicaReport& report) {
+    const ClusterMap& map = editor.get_map();
+    const BaseSlice& base = *map.base_slices[report.base_index];
+    const PoolReplica& own = *find_pool_replica(base, shard);
+    if (!is_drained_as_full(map.find_node(shard.node)) ||
+        !is_rule_enabled("pool.bypass_unwritable_replica")) {
+      return;
+    }
+    const auto can_merge = [&](const PoolReplica& other) {
+      return map.is_node_up(other.shard.node) && !other.is_rolled_back && !is_partial(other) &&
+             !is_drained_as_full(map.find_node(other.shard.node));
+    };
+    if (is_active(own) && count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount) {
+      evict_pool_replicas(editor, shard.node, {report.base_index});
+    } else if (own.was_last_in_sync && base.destroyed_replica_count == 0 &&
+               std::ranges::any_of(base.pool_replicas, can_merge)) {
+      edit_pool_replica(editor, report.base_index, shard).was_last_in_sync = false;
+    }
+  });
+}
+
 Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss) {
   const ClusterMap& map = editor.get_map();
   const std::vector<size_t> indexes = list_base_indexes(map, node);
@@ -355,6 +379,7 @@ Transition make_sole_replica_transition(const ReplicaReport& report) {
     const bool has_replacement = count_active_replicas(base) > 1;
     // Beside a replacement, a replica has missed writes and may lack the space for them.
     const auto is_catching_up = [&](const PoolReplica& replica) {
+      if (is_drained_as_full(map.find_node(replica.shard.node))) return false;
       return has_replacement ? is_returning(map, base, replica) &&
                                    map.find_node(replica.shard.node)->is_restarting
                              : !is_active(replica) && can_rejoin(map, base, replica);

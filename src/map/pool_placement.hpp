@@ -92,4 +92,8 @@ Transition make_move_cancellation_transition(const ReplicaReport& target);
 // data.
 Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t write_map_version);
 
+// For a replica whose full file system cannot store what the others have. Retains it if two are in
+// sync. If it has failed to merge all the others, one of them does that instead.
+Transition make_unwritable_replica_transition(ShardId shard, const ReplicaReport& replica);
+
 }  // namespace symblock

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 
 namespace symblock {
 
@@ -20,8 +21,12 @@ const PoolReplica* find_merging_replica(const ClusterMap& map, const BaseSlice& 
     return nullptr;
   }
   return &*std::ranges::min_element(base.pool_replicas, {}, [&](const PoolReplica& replica) {
-    return std::tuple{replica.is_rolled_back, !map.is_node_up(replica.shard.node),
-                      !replica.was_last_in_sync, is_partial(replica), replica.since_epoch};
+    return std::tuple{replica.is_rolled_back,
+                      !map.is_node_up(replica.shard.node),
+                      !replica.was_last_in_sync,
+                      is_partial(replica),
+                      is_drained_as_full(map.find_node(replica.shard.node)),
+                      replica.since_epoch};
   });
 }
 
@@ -70,7 +75,10 @@ bool is_domain_in_use(const ClusterMap& map, const BaseSlice& base, const Node& 
 
 bool can_rejoin(const ClusterMap& map, const BaseSlice& base, const PoolReplica& replica) {
   const Node& node = *map.find_node(replica.shard.node);
-  if (!node.is_up || (is_partial(replica) && count_active_replicas(base) >= kPoolReplicaCount)) {
+  // Hosts' writes would wait for a full file system again.
+  const bool is_last_resort = is_partial(replica) || (is_drained_as_full(&node) &&
+                                                      is_rule_enabled("pool.await_no_full_node"));
+  if (!node.is_up || (is_last_resort && count_active_replicas(base) >= kPoolReplicaCount)) {
     return false;
   }
   return std::ranges::none_of(base.pool_replicas, [&](const PoolReplica& other) {

@@ -55,7 +55,8 @@ bool are_all_replicas_in_sync(const BaseSlice& base);
 bool is_domain_in_use(const ClusterMap& map, const BaseSlice& base, const Node& node);
 
 // Whether the retained `replica` may become syncing. One that has been in sync displaces a partial
-// one from its failure domain. A partial one returns only if the base slice lacks a second replica.
+// one from its failure domain. A partial one, or one on a full file system, returns only if the
+// base slice lacks a second replica.
 bool can_rejoin(const ClusterMap& map, const BaseSlice& base, const PoolReplica& replica);
 // Whether `replica` has been in sync, and is fetching the writes that it has missed since.
 bool is_returning(const ClusterMap& map, const BaseSlice& base, const PoolReplica& replica);

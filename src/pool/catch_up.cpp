@@ -96,7 +96,12 @@ void CatchUp::update_job(uint32_t base_index) {
   }
   jobs_[base_index].pool_epoch = context_.get_base(base_index).pool_epoch;
   // A replica that has been a member before needs little, and restores redundancy soonest.
-  if (is_active(*replica) && is_partial(*replica)) {
+  // Writes wait for the replacement of a replica on a full file system.
+  const auto is_unwritable = [this](const PoolReplica& other) {
+    return is_active(other) && is_drained_as_full(context_.get_map().find_node(other.shard.node));
+  };
+  if (is_active(*replica) && is_partial(*replica) &&
+      std::ranges::none_of(context_.get_base(base_index).pool_replicas, is_unwritable)) {
     enqueue_job(base_index);
   } else {
     jobs_[base_index].is_queued = true;
@@ -177,7 +182,11 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
   PoolStatus status = co_await context_.synchronize_replica(base_index, pool_epoch);
   if (status != PoolStatus::kOk) co_return status;
   const std::optional<std::vector<ShardId>> sources = list_sources(base_index);
-  if (!sources) co_return PoolStatus::kStale;
+  if (!sources) {
+    // The node is resumed without a new pool epoch.
+    const Node* node = context_.get_map().find_node(context_.get_shard_id().node);
+    co_return is_drained_as_full(node) ? PoolStatus::kUnavailable : PoolStatus::kStale;
+  }
   const bool has_in_sync =
       count_pool_replicas(context_.get_base(base_index), ReplicaState::kInSync) != 0;
   const bool is_retained = context_.find_own_replica(base_index)->state == ReplicaState::kRetained;
@@ -185,11 +194,6 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
                                           *context_.find_own_replica(base_index))) {
     record_probe("pool.rebuild_postponed");
     co_return PoolStatus::kStale;
-  }
-  // Hosts' writes would wait for the full file system again.
-  if (is_retained && count_active_replicas(context_.get_base(base_index)) >= kPoolReplicaCount &&
-      is_drained_as_full(context_.get_map().find_node(context_.get_shard_id().node))) {
-    co_return PoolStatus::kUnavailable;
   }
   // Writes wait for this replica, and the whole copy may not fit. It has nothing to revert, since
   // no home has loaded the base slice without it: that would have set the mark of a sole replica.
@@ -210,6 +214,11 @@ Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_
   for (const ShardId source : *sources) {
     status = co_await pull_replica(resources_, options, source);
     if (status != PoolStatus::kOk) break;
+  }
+  // A merge of all replicas has the same result on each.
+  if (status == PoolStatus::kNoSpace && !has_in_sync &&
+      sources->size() + 1 == context_.get_base(base_index).pool_replicas.size()) {
+    context_.report_unwritable_replica({base_index, pool_epoch});
   }
   co_return status;
 }

@@ -54,7 +54,10 @@ Transition FileSystemMonitor::choose_transition() {
     if (is_drained_as_full(node)) drain_count_ = std::min(drain_count_ + 1, kMaxDoublingCount);
   }
   if (first_error_time_) {
-    if (last_error_time_ - *drain_time_ < kRetentionDelayFactor * timeout) return nullptr;
+    if (last_error_time_ - *drain_time_ < kRetentionDelayFactor * timeout ||
+        !check_drain_targets(context_.get_map(), *node)) {
+      return nullptr;
+    }
     return [shard](MapEditor& editor) { return retain_unwritable_replicas(editor, shard); };
   }
   const Duration delay = (kResumptionDelayFactor << drain_count_) * timeout;

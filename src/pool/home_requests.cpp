@@ -459,6 +459,12 @@ Task<PoolStatus> HomeRequests::reconcile_replica(uint32_t base_index) {
     if (status != PoolStatus::kOk || !is_rule_enabled("pool.reconcile")) break;
     status = co_await pull_replica(resources_, options, source);
   }
+  if (status == PoolStatus::kOk && is_in_sync(base_index)) {
+    status = co_await merge_unexcluded_replicas(options);
+  }
+  if (status == PoolStatus::kNoSpace) {
+    context_.report_unwritable_replica({base_index, options.pool_epoch});
+  }
   // This replica cannot finish its copy, so the home must load from the in-sync one alone.
   if (status == PoolStatus::kNoSpace && !sources.empty() &&
       is_rule_enabled("pool.load_without_replacement")) {
@@ -470,6 +476,22 @@ Task<PoolStatus> HomeRequests::reconcile_replica(uint32_t base_index) {
       is_awaiting_replacement(context_.get_base(base_index))) {
     context_.control.propose(
         make_caught_up_transition(context_.get_shard_id(), {{base_index, options.pool_epoch}}));
+  }
+  co_return status;
+}
+
+// The stored in_sync_epoch excludes the retained replicas from later merges. If a full file system
+// has refused it, those would add writes that hosts have seen as absent, so they are added now.
+Task<PoolStatus> HomeRequests::merge_unexcluded_replicas(PullOptions options) {
+  const BaseSlice base = context_.get_base(options.base_index);
+  const Replica& stored = context_.store.get_index().get_replica(options.base_index);
+  PoolStatus status = PoolStatus::kOk;
+  for (const PoolReplica& replica : base.pool_replicas) {
+    if (status == PoolStatus::kOk && !is_active(replica) &&
+        replica.retained_epoch > stored.state.in_sync_epoch && !replica.is_rolled_back &&
+        is_rule_enabled("pool.merge_before_load")) {
+      status = co_await pull_replica(resources_, options, replica.shard);
+    }
   }
   co_return status;
 }

@@ -79,6 +79,7 @@ class HomeRequests {
 
   Task<> recover_slice(RequestOrigin origin, RoutingKey slice_key);
   Task<PoolStatus> reconcile_replica(uint32_t base_index);
+  Task<PoolStatus> merge_unexcluded_replicas(PullOptions options);
   [[nodiscard]] std::vector<StoredBlock> list_control_blocks(uint32_t base_index,
                                                              KeyRange range) const;
   void encode_stored_payloads(uint32_t base_index, KeyRange range, ByteVector& output) const;

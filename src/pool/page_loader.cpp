@@ -77,8 +77,8 @@ Task<> PageLoader::read_page(CachedExtent& extent, PagePriority priority) {
   if (!extent.is_resident && index_.is_obsolete(extent)) index_.get_cache().clear_extent(extent);
   if (extent.is_resident) {
     forget_failed_page(id);
-  } else {
-    retry_counts_.try_emplace(id);
+  } else if (retry_counts_.try_emplace(id).second) {
+    ++metrics_.pool_disk_error_count;
   }
   extent.is_loading = false;
   if (extent.pin_count > 1) scheduler_.notify_change();
@@ -144,8 +144,8 @@ Task<> PageLoader::retry_failed_pages() {
     const bool is_loaded = co_await load_extent(id);
     if (is_loaded) {
       forget_failed_page(id);
-    } else if (++retry_counts_[id] == kLostPageRetryCount) {
-      ++metrics_.pool_disk_error_count;
+    } else {
+      ++retry_counts_[id];
     }
     entry = retry_counts_.upper_bound(id);
   }

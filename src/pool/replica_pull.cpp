@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <cerrno>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -439,9 +441,21 @@ class ReplicaPull {
       if (is_first) append_changes(changes, data, is_final);
       for (const RecordHeader& header : part) store_.get_log().append_completion(header);
       const int error = co_await store_.get_log().commit();
-      status = get_commit_status(error);
+      // A full file system fails the other operations of the group too.
+      const bool is_stored = error == ENOSPC && is_already_stored(changes, is_final);
+      status = is_stored ? PoolStatus::kOk : get_commit_status(error);
     }
     co_return is_current() ? status : PoolStatus::kStale;
+  }
+
+  // Whether append_changes and the completions add nothing to the durable state.
+  [[nodiscard]] bool is_already_stored(const Changes& changes, bool is_final) const {
+    const auto is_redundant = std::bind_front(is_marker_redundant, std::cref(replica_.markers));
+    return is_final && !options_.is_reverting && changes.blocks.empty() &&
+           changes.removals.empty() && changes.completions.empty() &&
+           std::min(replica_.state.write_floor, replica_.state.complete_floor) >= initial_floor_ &&
+           std::ranges::all_of(initial_markers_, is_redundant) &&
+           is_rule_enabled("pool.merge_on_full_file_system");
   }
 
   void append_changes(const Changes& changes, const std::vector<BlockData>& data, bool is_final) {

@@ -95,11 +95,14 @@ Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareReque
   if (is_rule_enabled("pool.compare_barrier")) {
     const PoolStatus status =
         co_await context.synchronize_replica(request.base_index, origin.map_version);
-    // After ENOSPC too, each accepted write is applied or has failed.
-    const bool is_full = status == PoolStatus::kNoSpace &&
-                         context.find_stored_replica(request.base_index) != nullptr &&
-                         is_rule_enabled("pool.compare_on_full_file_system");
-    if (status != PoolStatus::kOk && !is_full) {
+    // A replacement that its full file system could not even create has nothing.
+    if (status == PoolStatus::kNoSpace &&
+        is_partial(*context.find_own_replica(request.base_index)) &&
+        is_rule_enabled("pool.compare_unstored_replica")) {
+      const CompareReply reply{.next_key = kEndExtentKey};
+      co_return context.send_reply(origin, PoolStatus::kOk, get_value_bytes(reply));
+    }
+    if (status != PoolStatus::kOk) {
       context.send_reply(origin, status);
       co_return;
     }

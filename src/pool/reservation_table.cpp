@@ -105,8 +105,13 @@ bool ReservationTable::is_restricted() const {
   return subtract_withheld_blocks(count) + count_withheld_blocks() > count;
 }
 
+bool ReservationTable::has_new_no_space_error() const {
+  return context_.store.get_log().get_no_space_count() != no_space_count_ &&
+         is_rule_enabled("pool.expect_file_system_space");
+}
+
 bool ReservationTable::expects_space() const {
-  return surplus_.has_replicas() || count_withheld_blocks() != 0 ||
+  return surplus_.has_replicas() || count_withheld_blocks() != 0 || has_new_no_space_error() ||
          context_.scheduler.get_time() < withholding_end_time_;
 }
 
@@ -224,7 +229,10 @@ void ReservationTable::orphan_reservations(const ClusterMap* previous) {
 void ReservationTable::handle_tick() {
   surplus_.handle_tick();
   const Timestamp now = context_.scheduler.get_time();
-  if (orphaned_block_count_ != 0) withholding_end_time_ = now + context_.options.failure_timeout;
+  if (orphaned_block_count_ != 0 || has_new_no_space_error()) {
+    withholding_end_time_ = now + context_.options.failure_timeout;
+  }
+  no_space_count_ = context_.store.get_log().get_no_space_count();
   if (orphaned_counts_.empty() || now < orphan_check_time_) return;
   orphan_check_time_ = now + kOrphanTimeoutFactor * context_.options.failure_timeout;
   // Controllers that are down still have the dirty blocks of the offline slices. One that was up

@@ -57,6 +57,8 @@ class ReservationTable {
     bool is_notified = false;
   };
 
+  // Whether a commit has failed with ENOSPC since the last tick.
+  [[nodiscard]] bool has_new_no_space_error() const;
   [[nodiscard]] uint64_t count_withheld_blocks() const;
   [[nodiscard]] uint64_t subtract_withheld_blocks(uint64_t block_count) const;
   [[nodiscard]] uint64_t get_soft_limit() const;
@@ -82,6 +84,7 @@ class ReservationTable {
   std::set<uint32_t> unreported_indexes_;
   uint64_t unreported_block_count_ = 0;  // The size of the caches that have their dirty blocks.
   Timestamp withholding_end_time_{};     // Until then a home may act on an earlier restriction.
+  uint64_t no_space_count_ = 0;          // At the last tick.
   SurplusReplicas surplus_{context_};
   uint64_t controller_shard_count_ = 0;  // Of the controllers that are up.
 };

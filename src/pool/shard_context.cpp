@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 #include "pool/replica_messages.hpp"
 #include "wire/pool_reply_pages.hpp"
 
@@ -82,7 +83,20 @@ Task<PoolStatus> ShardContext::synchronize_replica(uint32_t base_index,
   bool is_updated = false;
   if (is_serving) is_updated = co_await store.get_sweeper().update_directory(base_index);
   if (find_own_replica(base_index, map_version) == nullptr) co_return PoolStatus::kStale;
-  co_return is_updated ? get_commit_status(error) : PoolStatus::kUnavailable;
+  if (!is_updated) co_return PoolStatus::kUnavailable;
+  // After ENOSPC too, each accepted write is applied or has failed. Only in_sync_epoch may lag.
+  const bool is_usable = error == ENOSPC && find_stored_replica(base_index) != nullptr &&
+                         is_rule_enabled("pool.compare_on_full_file_system");
+  co_return is_usable ? PoolStatus::kOk : get_commit_status(error);
+}
+
+void ShardContext::report_unwritable_replica(const ReplicaReport& replica) {
+  if (!is_serving || !is_drained_as_full(get_map().find_node(get_shard_id().node))) return;
+  // The callers repeat at every tick, and the map may refuse for as long as the space is missing.
+  Timestamp& next_time = next_unwritable_report_times[replica.base_index];
+  if (scheduler.get_time() < next_time) return;
+  next_time = scheduler.get_time() + options.failure_timeout;
+  control.propose(make_unwritable_replica_transition(get_shard_id(), replica));
 }
 
 Task<std::optional<uint64_t>> ShardContext::compute_swept_digest(uint32_t base_index) const {

@@ -38,6 +38,7 @@ struct ShardContext {
   // Limits the warning about corrupt blocks that wait for a node to one per map version.
   MapVersion corruption_log_version = 0;
   LogLimiter damaged_message_log_limiter{};
+  std::map<uint32_t, Timestamp> next_unwritable_report_times{};  // By base index.
   ReservationTable reservations{*this};
   TombstoneLimiter tombstones{*this};
   SpaceReporter space_reporter{*this};
@@ -59,6 +60,8 @@ struct ShardContext {
   // exact. Returns kStale unless find_own_replica then succeeds.
   [[nodiscard]] Task<PoolStatus> synchronize_replica(uint32_t base_index,
                                                      MapVersion map_version) const;
+  // Proposes make_unwritable_replica_transition if this node is drained as full.
+  void report_unwritable_replica(const ReplicaReport& replica);
   // Returns the replica's digest without the tombstones that can be collected, or nothing if an
   // index page is unreadable.
   [[nodiscard]] Task<std::optional<uint64_t>> compute_swept_digest(uint32_t base_index) const;

@@ -34,6 +34,8 @@ PoolStatus SpaceChecker::check_write(const ExtentId& id, const PoolSpaceRequest&
   // A syncing replica cannot tell an overwrite from a new block, so only the others refuse one.
   if (context_.find_own_replica(id.base_index)->state == ReplicaState::kInSync) {
     const PoolStatus status = check_allocation(new_count, (request.flags & kPoolExpectsSpace) != 0);
+    // The home has asked for another replica's sake, or for a shortage that has ended.
+    if (status == PoolStatus::kNoSpace && can_grant_any_write()) return PoolStatus::kOk;
     if (status != PoolStatus::kOk) return status;
   }
   const uint64_t count = count_expected_blocks() + pending_count + new_count;
@@ -48,6 +50,15 @@ PoolStatus SpaceChecker::check_write(const ExtentId& id, const PoolSpaceRequest&
                                         kPromiseTimeoutFactor * context_.options.failure_timeout};
   promised_block_count_ += new_count;
   return PoolStatus::kOk;
+}
+
+bool SpaceChecker::can_grant_any_write() const {
+  constexpr uint64_t kMaxBlockCount = kMaxRequestSize / kBlockSize + 1;
+  const ReservationTable& reservations = context_.reservations;
+  return !context_.store.is_full() &&
+         reservations.count_reservable_data_blocks() >= kMaxBlockCount &&
+         reservations.count_reservable_blocks() >= 2 * kMaxBlockCount &&  // With its payload.
+         is_rule_enabled("pool.refuse_only_without_space");
 }
 
 // Surplus replicas are dropped when a failed node returns, so they make no allocation fail.

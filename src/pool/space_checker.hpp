@@ -24,6 +24,7 @@ class SpaceChecker {
     Timestamp expiry_time{};
   };
 
+  [[nodiscard]] bool can_grant_any_write() const;
   void refresh_counts();
   // Returns kOk if the blocks of an in-sync replica may grow by `block_count`.
   [[nodiscard]] PoolStatus check_allocation(uint64_t block_count, bool is_shortage_temporary) const;

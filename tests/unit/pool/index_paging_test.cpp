@@ -87,8 +87,10 @@ TEST_F(IndexPaging, PageWithoutAnIntactCopyFailsReadsAndReportsTheDisk) {
   EXPECT_EQ(home->read_from(2, 0, kBlockCount).versions, expected);
   cluster->kill_node(2);
   cluster->evict(2);
-  run_for(3s);
+  run_for(50ms);
+  // With this count, `status` names the node.
   EXPECT_GT(get_metrics(1).pool_disk_error_count, 0);
+  run_for(3s);
   // No checkpoint can pass the extent, so these fill the log.
   for (WriteVersion version = 2; version < 120; ++version) {
     if (home->write_to(1, {{TestHome::make_put(0, kBlockCount, version)}}).is_closed) break;

@@ -1,0 +1,28 @@
+// Hosts see no error from a full file system while two failure domains have space.
+#include <gtest/gtest.h>
+
+#include <cerrno>
+
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+TEST(FullFileSystem, AllocationsSucceedWhileSomeCommitsFail) {
+  const auto script = [](Scenario& scenario) {
+    scenario.get_replica(0).get_disks().front().get_options() = {.write_error_probability = 0.5,
+                                                                 .error_code = ENOSPC};
+    for (uint64_t block = 0; block < 100; block += 2) {
+      scenario.submit_fua_write(0, block);
+      scenario.write(1, block + 1);
+      scenario.run_for(1ms);
+    }
+    scenario.wait_for_requests();
+  };
+  ClusterOptions options = make_scenario_options();
+  options.disk_size = kMinPoolShardCapacity;
+  run_scenario("pool.expect_file_system_space", script, options);
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -1,0 +1,162 @@
+// A full file system fails only what has to be written to it.
+#include <gtest/gtest-spi.h>
+
+#include <cerrno>
+
+#include "map/drain_transitions.hpp"
+#include "pool_fixture.hpp"
+
+namespace symblock {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kBlock = 77;
+
+class FullFileSystem : public PoolFixture {
+ public:
+  void fill_file_system(NodeId node) {
+    cluster->get_node(node).disk.get_options() = {.write_error_probability = 1,
+                                                  .error_code = ENOSPC};
+  }
+
+  // Leaves no replica in sync. That of `last_node` was the last one.
+  void readmit_both(NodeId first_node, NodeId last_node) {
+    for (const NodeId node : {first_node, last_node}) cluster->evict(node);
+    for (const NodeId node : {first_node, last_node}) cluster->readmit(node);
+  }
+
+  // Whether a new home gets the slice's state from the replicas that take writes.
+  bool try_load_slice() {
+    home->take_over();
+    const auto can_recover = [&](NodeId node) {
+      return home->wait_for_reply(home->send_recover(node, kBlock)).status == PoolStatus::kOk;
+    };
+    for (int attempt_count = 0; attempt_count < 10; ++attempt_count) {
+      run_for(200ms);
+      const std::vector<NodeId> nodes = home->list_active_nodes(kBlock);
+      if (!nodes.empty() && std::ranges::all_of(nodes, can_recover)) return true;
+    }
+    return false;
+  }
+
+  TestReply send_value(NodeId node, MessageType type, const auto& request) {
+    const ByteSpan body = get_value_bytes(request);
+    return home->wait_for_reply(home->send_request(node, type, {body.begin(), body.end()}));
+  }
+};
+
+// A home sends the check to every replica once one of them is full.
+TEST_F(FullFileSystem, ShardWithSpaceRefusesNoAllocation) {
+  for (const std::string_view disabled_rule : {"pool.refuse_only_without_space", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({.capacity = uint64_t{256} << 20});
+    ASSERT_EQ(send_value(1, MessageType::kPoolReserve, PoolReserveRequest()).status,
+              PoolStatus::kOk);
+    PoolSpaceRequest request{.volume_id = TestHome::kVolume, .first_block = kBlock};
+    request.blocks.set(0);
+    EXPECT_EQ(send_value(1, MessageType::kPoolCheckSpace, request).status,
+              disabled_rule.empty() ? PoolStatus::kOk : PoolStatus::kNoSpace);
+  }
+}
+
+TEST_F(FullFileSystem, RebuildDoesNotWaitForARestartedNodeThatIsFull) {
+  for (const std::string_view disabled_rule : {"pool.await_no_full_node", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({.node_count = 3});
+    write_blocks(kBlock, 2, 1);
+    restart_all();
+    const NodeId node = home->list_in_sync_nodes(kBlock).front();
+    fill_file_system(node);
+    ASSERT_TRUE(cluster->change_map([node](MapEditor& editor) {
+      return drain_full_node(editor, node).and_then([&] {
+        return retain_unwritable_replicas(editor, {node, 0});
+      });
+    }));
+    run_for(1s);
+    EXPECT_EQ(cluster->is_healthy(), disabled_rule.empty());
+  }
+}
+
+TEST_F(FullFileSystem, EqualReplicasMergeAndServeANewHome) {
+  for (const std::string_view disabled_rule : {"pool.compare_on_full_file_system", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 2, 1);
+    for (const NodeId node : {1, 2}) fill_file_system(node);
+    readmit_both(1, 2);
+    EXPECT_EQ(try_load_slice(), disabled_rule.empty());
+  }
+  expect_versions(kBlock, {1, 1});
+}
+
+TEST_F(FullFileSystem, ReplicaThatLacksNothingStaysInSyncThroughLoads) {
+  for (const std::string_view disabled_rule : {"pool.merge_on_full_file_system", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 2, 1);
+    fill_file_system(2);
+    ASSERT_EQ(home->write_to(2, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kNoSpace);
+    run_for(1s);
+    for (int count = 0; count < 200; ++count) home->wait_for_reply(home->send_recover(2, kBlock));
+    run_for(100ms);
+    EXPECT_EQ(cluster->is_healthy(), disabled_rule.empty());
+  }
+}
+
+TEST_F(FullFileSystem, ReplicaWithSpaceServesAWriteThatTheOtherCannotStore) {
+  for (const bool needs_merge : {false, true}) {
+    for (const std::string_view disabled_rule : {"pool.bypass_unwritable_replica", ""}) {
+      test_hooks.disabled_rule = disabled_rule;
+      start_cluster({});
+      write_blocks(kBlock, 2, 1);
+      fill_file_system(2);
+      ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+      if (needs_merge) readmit_both(1, 2);
+      EXPECT_EQ(try_load_slice(), disabled_rule.empty()) << needs_merge;
+    }
+    cluster->get_node(2).disk.get_options() = {};
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    expect_versions(kBlock, {2, 1});
+  }
+}
+
+TEST_F(FullFileSystem, ReplacementThatWasNeverStoredBlocksNoMerge) {
+  for (const std::string_view disabled_rule : {"pool.compare_unstored_replica", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({.node_count = 3});
+    write_blocks(kBlock, 2, 1);
+    const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
+    fill_file_system(1 + 2 + 3 - nodes[0] - nodes[1]);
+    readmit_both(nodes[0], nodes[1]);
+    EXPECT_EQ(try_load_slice(), disabled_rule.empty());
+  }
+  expect_versions(kBlock, {1, 1});
+}
+
+TEST_F(FullFileSystem, NoHomeLoadsWhatALaterMergeWouldChange) {
+  for (const std::string_view disabled_rule : {"pool.merge_before_load", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 2, 1);
+    fill_file_system(2);
+    ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+    cluster->evict(1);
+    EXPECT_NE(try_load_slice(), disabled_rule.empty());
+  }
+}
+
+// Expected to fail: each replica would have to store a write of the other.
+TEST_F(FullFileSystem, DifferentReplicasMergeIfBothAreFull) {
+  for (const NodeId node : {1, 2}) {
+    ASSERT_EQ(home->write_to(node, {{TestHome::make_put(kBlock + node, 1, 1)}}).status,
+              PoolStatus::kOk);
+    fill_file_system(node);
+  }
+  readmit_both(1, 2);
+  const bool is_loaded = try_load_slice();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_loaded), "is_loaded");
+}
+
+}  // namespace
+}  // namespace symblock

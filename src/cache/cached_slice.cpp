@@ -118,14 +118,7 @@ void CachedSlice::prefetch_replaced_slot() const {
 
 void CachedSlice::commit_record(LogRecord& record, bool is_in_pool) {
   if (record.header.is_deletion()) delete_blocks(record.header);
-  record.slots.clear_and_dispose([&](Slot* slot) {
-    // A retained copy logs records again that it has committed, and may not have all of them yet.
-    const Slot* committed_slot = cache_.arena.find(slot->address);
-    if (committed_slot != nullptr && committed_slot->version > slot->version) [[unlikely]] {
-      return cache_.arena.release(*slot);
-    }
-    publish_slot(*slot, is_in_pool);
-  });
+  record.slots.clear_and_dispose([&](Slot* slot) { publish_slot(*slot, is_in_pool); });
   cache_.completions.add(record.header);
   release_record(record);
 }

@@ -41,7 +41,14 @@ void CopyValidator::advance_validation() {
 
 bool CopyValidator::can_start() const {
   const BaseSlice& base = home_.get_base_slice();
+  // A serving home takes a logged record for its blocks' newest state, and a trim has no slots that
+  // the comparison would cover. Auxiliary blocks are never merged with a partial write.
+  const auto is_trim = [](const LogRecord& record) {
+    return record.header.is_deletion() && !is_auxiliary_block(record.header.first_block) &&
+           is_rule_enabled("validate_without_trims");
+  };
   if (home_.shard.reactor.get_time() < retry_time_ ||
+      std::ranges::any_of(home_.cache.get_log(), is_trim) ||
       !can_validate_copy(home_.shard.get_map(), home_.slice)) {
     return false;
   }

@@ -193,13 +193,10 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   context_.cache.arena.prefetch_free_slot();
   if (!accept_record(channel, *record)) return true;
   if (copy->role == CopyRole::kSyncing) [[unlikely]] {
-    // A retained copy may have committed records that the home has only logged.
-    const RecordList& log = cache.get_log();
-    if (!log.empty() && record->header.version <= log.back().header.version) return false;
     context_.copy_receiver.handle_record(copy->first_key, record->header);
-  } else if (record->header.version <= cache.get_last_version()) {
-    return false;
   }
+  // A retained copy already has the home's records up to its shared version.
+  if (record->header.version <= cache.get_last_version()) return copy->role == CopyRole::kSyncing;
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
   ++context_.metrics.mirrored_record_count;

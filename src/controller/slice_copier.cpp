@@ -24,8 +24,9 @@ bool SliceCopier::is_making_progress() const {
   return has_target() && stall_tick_count_ < kMaxStallTickCount;
 }
 
-// A retained copy may have committed a record that this home has yet to write through. If the pool
-// cannot take it, the list keeps its blocks on that copy. No list can keep a deletion.
+// A retained copy may have committed a record that this home has yet to write through. Only if the
+// pool cannot take it does that copy become a mirror that is ahead, like a former home after a
+// swap.
 bool SliceCopier::is_awaiting_commits() const {
   const auto is_deletion = [](const LogRecord& record) { return record.header.is_deletion(); };
   return is_resyncing(home_.slice) &&
@@ -58,7 +59,13 @@ bool SliceCopier::start_copy() {
 void SliceCopier::send_block_list() {
   const SyncHeader header{home_.slice.first_key};
   blocks_ = home_.cache.list_blocks();
-  if (is_resyncing(home_.slice)) home_.cache.merge_logged_blocks(blocks_);
+  ByteVector request;
+  append_value(request, header);
+  if (is_resyncing(home_.slice)) {
+    if (is_rule_enabled("resync.list_logged_blocks")) home_.cache.merge_logged_blocks(blocks_);
+    append_value(request, home_.cache.get_shared_version());
+    for (const LogRecord& record : home_.cache.get_log()) append_value(request, record.header);
+  }
   for (ByteSpan list = std::as_bytes(std::span(blocks_)); !list.empty();) {
     const ByteSpan part = list.first(std::min(list.size(), kMaxListFrameSize));
     get_link().get_channel()->send(MessageType::kSyncList, header, part);
@@ -70,9 +77,9 @@ void SliceCopier::send_block_list() {
                                                              ByteSpan result) {
     if (number == attempt_number_ && reply.status == IoStatus::kOk) handle_comparison(result);
   };
-  store_value(get_link().send_request(MessageType::kSyncCompare, {}, sizeof header,
+  store_bytes(get_link().send_request(MessageType::kSyncCompare, {}, request.size(),
                                       home_.bind_callback(handle_reply)),
-              header);
+              request);
 }
 
 // After a malformed `result`, every block counts as missing.

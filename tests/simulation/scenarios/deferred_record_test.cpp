@@ -191,6 +191,10 @@ TEST(DeferredRecord, RandomRequestsKeepTheirOrder) {
         const uint64_t kind = random() % 16;
         if (kind == 0) {
           scenario.submit_fua_write(count % 2, block, block_count);
+        } else if (kind >= 13) {
+          const uint64_t offset = block * kBlockSize + random() % 8 * kSectorSize;
+          scenario.get_host(count % 2).submit(make_request(
+              kind == 13 ? kTrim : kWrite, scenario.volume, offset, block_count * kSectorSize));
         } else {
           scenario.submit(count % 2,
                           kind == 1  ? kTrim

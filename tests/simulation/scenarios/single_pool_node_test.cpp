@@ -122,8 +122,103 @@ TEST(SinglePoolNode, WriteAcrossSlicesSurvivesARestartOfAllControllers) {
   run_scenario({}, script, make_two_pool_options(3));
 }
 
-// Expected to fail: a retained copy cannot resync while its home's log has a deletion, and there is
-// no third controller.
+// The former home recovers alone, and so drops a write that only its mirror has shared. That mirror
+// returns before the recovery ends, and must not take the write's next attempt for a duplicate.
+TEST(SinglePoolNode, ReturningMirrorDropsAWriteThatTheRecoveryHasDropped) {
+  const auto script = [](Scenario& scenario) {
+    evict_node(scenario, scenario.get_replica(1));
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    FrameTrap& ack = scenario.add_trap(
+        match_frames(MessageType::kMirrorAck, mirror.get_host(), home.get_host()));
+    scenario.submit(0, kWrite);
+    scenario.wait_for_trap(ack);
+    for (SimulatedNode* node : {&home, &mirror}) {
+      scenario.get_network().block(scenario.get_host(0).get_name(), node->get_host());
+      node->kill();
+    }
+    FrameTrap& recovery = scenario.add_trap(match_frames(MessageType::kPoolRecover));
+    home.start();
+    scenario.wait_until("the slice is recovering",
+                        [&] { return scenario.get_slice().is_recovering; });
+    mirror.start();
+    scenario.wait_until("the mirror is admitted",
+                        [&] { return scenario.get_map()->find_node(mirror.get_name())->is_up; });
+    scenario.release_trap(recovery);
+    scenario.wait_until("the slice has a mirror",
+                        [&] { return scenario.get_slice().mirror.has_value(); });
+    scenario.destroy_node(home);
+    scenario.finish_scenario();
+  };
+  run_scenario("resync.drop_records_that_the_home_lacks", script, make_two_pool_options(2));
+}
+
+void submit_sector_write(Scenario& scenario) {
+  scenario.get_host(0).submit(
+      make_request(kWrite, scenario.volume, kBlock * kBlockSize, kSectorSize));
+}
+
+// The mirror's log has a trim, and the pool has a later write of that block.
+TEST(SinglePoolNode, TrimInAnOldCopyErasesNoLaterWrite) {
+  const auto script = [](Scenario& scenario) {
+    scenario.trim(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    home.set_proposals_held(true);
+    mirror.kill();
+    scenario.wait_for(scenario.submit_fua_write(0));
+    evict_node(scenario, scenario.get_replica(1));
+    evict_node(scenario, home);
+    mirror.start();
+    submit_sector_write(scenario);
+    are_requests_answered(scenario);
+    scenario.finish_scenario();
+  };
+  run_scenario("validate_without_trims", script, make_two_pool_options(3));
+}
+
+// The former home has committed two writes that the new home has only logged. The new home fails
+// when it has sent only the first one intact.
+TEST(SinglePoolNode, InterruptedResyncRestoresNoOlderBlock) {
+  const auto script = [](Scenario& scenario) {
+    evict_node(scenario, scenario.get_replica(1));
+    scenario.write(0);
+    scenario.run_for(1s);
+    SimulatedNode& former_home = scenario.get_home();
+    SimulatedNode& new_home = scenario.get_mirror();
+    // Neither record announces the other's commit.
+    new_home.get_process().set_paused(true);
+    for (int count = 0; count < 2; ++count) {
+      scenario.submit(0, kWrite);
+      scenario.run_for(2ms);
+    }
+    new_home.get_process().set_paused(false);
+    are_requests_answered(scenario);
+    scenario.read(1);
+    evict_node(scenario, former_home);
+    const RoutingKey key = scenario.get_slice().first_key;
+    const auto record_count = std::make_shared<int>(0);
+    scenario.add_trap([&scenario, key, record_count](const Frame& frame) {
+      if (match_frames(MessageType::kMirrorRecord)(frame) &&
+          load_value<RoutingKey>(frame.body.data()) == key && ++*record_count == 2) {
+        flip_frame_bit(scenario.get_network(), frame, size_t{8} * kBlockSize);
+      }
+      return false;
+    });
+    former_home.start();
+    scenario.run_until([&] { return *record_count >= 2; }, 1s);
+    scenario.run_for(1ms);
+    evict_node(scenario, new_home);
+    submit_sector_write(scenario);
+    are_requests_answered(scenario);
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, make_two_pool_options(2));
+}
+
+// Expected to fail: a retained copy does not resync while its home's log has a deletion, and there
+// is no third controller.
 TEST(SinglePoolNode, RestartedControllerBecomesAMirrorBehindATrim) {
   const auto script = [](Scenario& scenario) {
     scenario.get_replica(1).get_process().set_paused(true);

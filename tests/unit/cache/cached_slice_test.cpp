@@ -65,8 +65,7 @@ TEST_F(CachedSliceTest, RequestStaysADuplicateIfOnlyItsDuplicateIsTruncated) {
   EXPECT_FALSE(cache->is_duplicate(5, 9));
 }
 
-// The retained copy has committed three records, of which its new home has committed only one. It
-// restarts after it has got the list and the first logged record.
+// The retained copy has committed three records, of which its new home has committed only one.
 TEST_F(CachedSliceTest, RetainedCopyKeepsTheBlocksThatItsHomeHasOnlyLogged) {
   ByteVector home_memory(memory.size());
   ShardCache home_cache(home_memory);
@@ -86,9 +85,7 @@ TEST_F(CachedSliceTest, RetainedCopyKeepsTheBlocksThatItsHomeHasOnlyLogged) {
   home.merge_logged_blocks(blocks);
   get_slice().keep_listed_blocks(blocks);
   EXPECT_THAT(list_dirty_versions(), ElementsAre(2, 3));
-  append_write(get_slice(), first);
   restart();
-  get_slice().commit_record(get_slice().get_log().front(), false);
   EXPECT_EQ(read_block(*cache, 3), 2);
   EXPECT_EQ(read_block(*cache, 4), 3);
 }

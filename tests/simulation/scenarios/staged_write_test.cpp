@@ -112,6 +112,30 @@ TEST(OrphanedWrite, IsAtomicAfterAFaultOfItsNewCoordinator) {
   }
 }
 
+TEST(OrphanedWrite, CompletesAroundAStagedBlockThatIsDamagedOnBothReplicas) {
+  const auto script = [](Scenario& scenario) {
+    FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kReadStaged));
+    interrupt_request(scenario, kWrite, 4, [&] {
+      constexpr uint32_t kIndex = 5;
+      scenario.wait_for_trap(trap);
+      trap.is_armed = true;
+      scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+      scenario.get_checker().allow_block_damage({scenario.volume.id, kNextBlock + kIndex});
+      for (SimulatedNode& node : scenario.get_nodes()) {
+        node.cut_power();
+        if (node.is_controller()) continue;
+        node.corrupt_stored_block(
+            {scenario.volume.id, make_auxiliary_block(kNextBlock, kFirstStagedIndex) + kIndex});
+      }
+      trap.is_armed = false;
+      scenario.release_trap(trap);
+      scenario.start_all();
+      scenario.wait_for_probe("controller.payload_damaged");
+    });
+  };
+  run_scenario({}, script, make_options());
+}
+
 TEST(StagedPart, IsUnlockedIfItsAnchorFailsBeforeTheIntent) {
   const auto script = [](Scenario& scenario) {
     SimulatedNode& home = scenario.get_home();

@@ -27,7 +27,7 @@ whether space is back, so a node that stays full resumes and stalls writes again
 | Failure | Cause | Fix |
 |---|---|---|
 | One full file system of four gave `ENOSPC` for allocations. | Its commits alternate between failure and success. A home that had seen it as full asked all replicas, and one that was not full concluded that the write was too large. | A shard that could grant the largest write refuses none. Recent `ENOSPC` errors also count as a temporary shortage, which covers small shards. |
-| With two of four full, writes hung, if the nodes had started in the last 5 minutes. | The retained replica counted as returning, which postponed its replacement. | `can_rejoin` excludes a full node while two replicas are active. Those replacements also copy first. |
+| With two of four full, writes hung, if the nodes had started in the last 5 minutes. | The retained replica counted as returning, which postponed its replacement. | `can_rejoin` excludes a full node while two replicas are active. The drain raises the pool epoch, which resumes postponed rebuilds. The replacements of an active full replica are queued first, which has no test. |
 | After a clean restart, a quarter of the slices stayed offline. | The full node was named as a replacement, could not store that, and refused the merge's comparison. | It answers as an empty replica. |
 | With one of two full, a restart of the nodes or only the controllers left slices offline. | Each merge and load needed a commit on the full node. | A commit that would add nothing may fail. If the replica lacks a write, another merges instead, or it becomes retained. The node is therefore drained as full even without targets. |
 

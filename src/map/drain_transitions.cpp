@@ -115,11 +115,11 @@ Result<void> drain_full_node(MapEditor& editor, NodeId id) {
   node.is_draining = true;
   node.drain_reason = DrainReason::kFileSystemFull;
   editor.put_node(node);
-  // The new pool epoch starts the merge of another replica.
+  // The new pool epoch starts the merges and rebuilds that have waited for this node.
   for (size_t index = 0; index < map.base_slices.size(); ++index) {
-    const PoolReplica* merging = find_merging_replica(map, *map.base_slices[index]);
-    if (merging != nullptr &&
-        std::ranges::any_of(map.base_slices[index]->pool_replicas, make_node_predicate(id))) {
+    const BaseSlice& base = *map.base_slices[index];
+    if (!are_all_replicas_in_sync(base) &&
+        std::ranges::any_of(base.pool_replicas, make_node_predicate(id))) {
       editor.edit_pool_placement(index);
     }
   }

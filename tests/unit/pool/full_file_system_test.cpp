@@ -78,6 +78,18 @@ TEST_F(FullFileSystem, RebuildDoesNotWaitForARestartedNodeThatIsFull) {
   }
 }
 
+TEST_F(FullFileSystem, PostponedRebuildResumesIfTheReturningNodeIsFull) {
+  start_cluster({.node_count = 3});
+  write_blocks(kBlock, 2, 1);
+  const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
+  fill_file_system(nodes[0]);
+  ASSERT_EQ(home->write_to(nodes[1], {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+  cluster->evict(nodes[0]);
+  cluster->readmit(nodes[0]);
+  run_for(1s);
+  EXPECT_EQ(home->list_in_sync_nodes(kBlock).size(), 2);
+}
+
 TEST_F(FullFileSystem, EqualReplicasMergeAndServeANewHome) {
   for (const std::string_view disabled_rule : {"pool.compare_on_full_file_system", ""}) {
     test_hooks.disabled_rule = disabled_rule;

@@ -39,6 +39,7 @@ struct ClientOperation : OperationHook {
   MapVersion sent_map_version = 0;
   ShardId home;                  // As of the last routing.
   bool may_be_combined = false;  // Likewise.
+  uint64_t sent_tick = 0;
   uint64_t retry_tick = 0;
   LogicalTime logical_time = 0;
 

@@ -44,6 +44,12 @@ void Router::confirm_write(ClientOperation& operation) {
   operation.refusal_count = std::min(operation.refusal_count + 1, kMaxRefusalCount - 1);
   if (operation.refusal_count >= kRacingRefusalCount) {
     hot_ranges_.record_race(operation.get_range(), reactor_.get_time() + kRaceDuration);
+    // An attempt that tolerates less than its round trip would only lengthen the home's queue.
+    while (operation.refusal_count < kCombinedRefusalCount &&
+           get_tolerated_age(operation.refusal_count) <
+               2 * (tick_ - operation.sent_tick) * retry_interval_) {
+      ++operation.refusal_count;
+    }
   }
   route_operation(operation);
 }
@@ -179,6 +185,7 @@ void Router::send_operation(Link& link, Flow& flow) {
   link.outstanding_cost += attempt.cost;
   flow.outstanding_cost += attempt.cost;
   flow.needs_credit = flow.outstanding_cost >= flow.credit;
+  operation.sent_tick = tick_;
   operation.sent_map_version = map_->version;
   if (operation.attempt_count == 0) operation.first_map_version = map_->version;
   if (operation.attempt_count++ != 0) ++metrics_.retry_count;

@@ -9,7 +9,6 @@ namespace symblock {
 namespace {
 
 constexpr uint64_t kChunkBlockCount = 32;
-constexpr ShardTime kMinToleratedAge = std::chrono::milliseconds(50) / std::chrono::nanoseconds(1);
 
 // Calls `visit` with the index and the block mask of each chunk that `range` touches.
 void for_each_chunk(const BlockRange& range, const auto& visit) {
@@ -107,7 +106,8 @@ bool RecentWrites::is_sender_confirmed(const VolumeWriters& writers, const IoReq
   }
   // Such a write competes with processes that do not wait for its sender's end, and would starve.
   return header.refusal_count == kMaxRefusalCount - 1 ||
-         now - header.shard_time < kMinToleratedAge << (header.refusal_count - kRacingRefusalCount);
+         now - header.shard_time <
+             static_cast<ShardTime>(get_tolerated_age(header.refusal_count).count());
 }
 
 }  // namespace symblock

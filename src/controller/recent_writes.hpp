@@ -40,8 +40,9 @@ class RecentWrites {
                                          ShardTime min_time);
 
  private:
-  static constexpr uint64_t kMaxEntryCount = 16384;
-  static constexpr size_t kBucketCount = 4096;
+  // Seconds of a saturated shard's writes. It refuses all writes that are queued for longer.
+  static constexpr uint64_t kMaxEntryCount = 131072;
+  static constexpr size_t kBucketCount = 16384;
 
   // The part of a write within one chunk of 32 blocks.
   struct Entry {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <chrono>
 #include <cstdint>
 
 #include "base/types.hpp"
@@ -84,6 +85,11 @@ using ShardTime = uint64_t;
 inline constexpr uint32_t kRacingRefusalCount = 2;
 inline constexpr uint32_t kMaxRefusalCount = 12;  // Turns the check off. Only tests send it.
 
+constexpr std::chrono::nanoseconds get_tolerated_age(uint32_t refusal_count) {
+  if (refusal_count < kRacingRefusalCount) return {};
+  return std::chrono::milliseconds(50 << (refusal_count - kRacingRefusalCount));
+}
+
 struct IoRequest {
   uint64_t tag = 0;  // Returned in the reply.
   SessionId session_id = 0;
@@ -100,7 +106,8 @@ struct IoRequest {
   uint32_t outstanding_cost = 0;  // Of the host's flow, with this request.
   ShardTime shard_time = 0;       // Of the home's last reply to this host. Writes and trims only.
   WriterId writer_id = 0;
-  uint32_t refusal_count = 0;  // The kUnconfirmed replies to earlier attempts.
+  // The kUnconfirmed replies to earlier attempts. Slow ones count more.
+  uint32_t refusal_count = 0;
 };
 
 enum class IoStatus : uint32_t {

@@ -248,6 +248,25 @@ TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSession) {
   expect_known_failure("write_after_close", script, make_scenario_options());
 }
 
+TEST(LibraryRestart, RacingWriteWithASlowRoundTripIsRefusedOnlyTwice) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    const RequestPointer write = scenario.submit(0, kWrite);
+    for (uint32_t count = 0; count <= kRacingRefusalCount; ++count) {
+      FrameTrap& trap = add_write_trap(scenario);
+      scenario.wait_for_trap(trap);
+      scenario.write(1);
+      scenario.run_for(150ms);
+      scenario.release_trap(trap);
+    }
+    add_write_trap(scenario);  // A fourth attempt would never complete.
+    scenario.wait_for(write);
+  };
+  auto options = make_scenario_options();
+  options.client.silence_timeout = 100s;
+  run_scenario({}, script, options);
+}
+
 TEST(LibraryRestart, RunningProcessRepeatsItsRefusedWrite) {
   run_on_both_transports({}, [](Scenario& scenario) {
     FrameTrap& trap = delay_write(scenario, false);

@@ -51,8 +51,13 @@ TEST_F(RecentWritesTest, WriteOfAVolumesSoleWriterIsAConflict) {
 
 TEST_F(RecentWritesTest, ForgottenWriteIsAConflict) {
   record_write(31, 1);
-  record_write(1000, 1000000);
+  record_write(1000, 8000000);
   EXPECT_FALSE(is_confirmed());
+}
+
+TEST_F(RecentWritesTest, WriteBehindALongQueueOfOtherBlocksIsConfirmed) {
+  for (uint64_t block = 1000; block < 100000; ++block) record_write(block, 1);
+  EXPECT_TRUE(is_confirmed());
 }
 
 TEST_F(RecentWritesTest, RacingWriteNeedsARecentTime) {

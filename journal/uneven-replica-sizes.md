@@ -12,3 +12,8 @@ share, lowers its node's weight in the map by 8% at a time, down to 60%. The pla
 **Cost.** The weight stays lowered until the node restarts.
 
 **Test.** `SpaceReservation.BalancingDoesNotFillANewDisk`.
+
+**Still open.** A replacement can stay on a shard that cannot hold it. Four of the 1,500 simulator seeds from 3000000000 on
+ended without redundancy that way, with 4 to 16 base slices, so that a shard had only a few replicas. With 128 base
+slices, none of those 1,500 seeds failed. A fix needs the replicas' sizes in the planner, and was not attempted.
+`ReplicaSize.LargeReplicaIsRebuiltOnAShardThatHasSpace` is expected to fail.

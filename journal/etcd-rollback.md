@@ -105,3 +105,11 @@ Two outages stay, and are expected to fail in `test_etcd_outages.py`. Neither lo
 - A reverted member that reaches no node has the same files as one that only lagged. Refusing both would keep a site with one dead machine down.
 - A member that has restarted without a quorum cannot show whether the IDs that it lists are newer or older than those of two waiting
   copies. Trusting it made current members discard their data.
+
+## The repair of records replaced newer ones
+
+An independent test of that repair started the pool nodes while a member joined. The member had read the map before their
+admission, so it took their new records for empty ones, and restored their predecessors'. A later rollback of both disks then read old data.
+Each replacement now requires the map version that the member has read, and the join starts again otherwise.
+
+Test: `EtcdTest.RecordIsNotRepairedAfterANewMapVersion`.

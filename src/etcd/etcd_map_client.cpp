@@ -293,12 +293,17 @@ Result<std::map<std::string, ByteVector>> EtcdMapClient::read_node_records() {
   });
 }
 
-Result<void> EtcdMapClient::replace_node_record(std::string_view node_name, ByteSpan expected,
-                                                ByteSpan record) {
+Result<void> EtcdMapClient::replace_node_record(MapHead head, std::string_view node_name,
+                                                ByteSpan expected, ByteSpan record) {
   Transaction transaction(cluster_);
+  transaction.require_head(head);
   transaction.require_value(format_node_key(node_name), as_string_view(expected));
   transaction.put_value(format_node_key(node_name), as_string_view(record));
-  return transaction.commit().map([](const Json& /*response*/) {});
+  const auto response = transaction.commit();
+  if (!response) return tl::unexpected(response.error());
+  if (has_succeeded(*response)) return {};
+  return make_error(
+      ESTALE, "the map or the record of {} in etcd changed during its repair; retry it", node_name);
 }
 
 }  // namespace symblock

@@ -55,8 +55,10 @@ class EtcdMapClient {
   Result<ByteVector> read_node_record(std::string_view node_name);
   // Returns the records by node name.
   Result<std::map<std::string, ByteVector>> read_node_records();
-  // Does nothing unless the node's record is `expected`, which is empty if it has none.
-  Result<void> replace_node_record(std::string_view node_name, ByteSpan expected, ByteSpan record);
+  // Fails with ESTALE unless the map is at `head` and the node's record is `expected`, which is
+  // empty if it has none.
+  Result<void> replace_node_record(MapHead head, std::string_view node_name, ByteSpan expected,
+                                   ByteSpan record);
 
  private:
   Result<void> download_history(const std::string& revision, MapVersion base_version,

@@ -174,8 +174,9 @@ SequenceRecord decode_record(ByteSpan bytes, const Node& node) {
 }
 
 // Replaces the records in `client` that are older than those in `stored_records`. After a rollback,
-// no record is known to be a node's last one, so none stays exact.
-Result<void> repair_node_records(EtcdMapClient& client, const ClusterMap& map,
+// no record is known to be a node's last one, so none stays exact. `map` is not older than
+// `client_head`, and a later version may admit a process whose record `map` cannot decode.
+Result<void> repair_node_records(EtcdMapClient& client, MapHead client_head, const ClusterMap& map,
                                  std::map<std::string, ByteVector> stored_records,
                                  bool is_rolled_back) {
   auto records = client.read_node_records();
@@ -188,7 +189,8 @@ Result<void> repair_node_records(EtcdMapClient& client, const ClusterMap& map,
     if (!is_outdated && !(is_rolled_back && record.is_exact)) continue;
     SequenceRecord repaired = is_outdated ? stored : record;
     repaired.is_exact = false;
-    auto replaced = client.replace_node_record(node.name, bytes, encode_value(repaired));
+    auto replaced =
+        client.replace_node_record(client_head, node.name, bytes, encode_value(repaired));
     if (!replaced) return replaced;
   }
   return {};
@@ -221,8 +223,8 @@ Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& 
   // Nodes are admitted as soon as the quorum has the map, so the records come first.
   auto stored_records = stored.read_node_records();
   if (!stored_records) return tl::unexpected(stored_records.error());
-  const auto repaired =
-      repair_node_records(quorum, *store.get_map(), std::move(*stored_records), is_rolled_back);
+  const auto repaired = repair_node_records(quorum, history->head, *store.get_map(),
+                                            std::move(*stored_records), is_rolled_back);
   if (!repaired) return make_error(EAGAIN, "{}", repaired.error().message);
   if (!is_rolled_back) return {};
   const auto reseeded =
@@ -279,7 +281,7 @@ Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignor
   }
   report.version = map->version;
   report.has_changed = true;
-  return repair_node_records(client, *map, {}, /*is_rolled_back=*/true)
+  return repair_node_records(client, history->head, *map, {}, /*is_rolled_back=*/true)
       .and_then([&] { return client.reseed_history(history->head, map->get_head(), snapshot); })
       .map([&] { return report; });
 }

@@ -68,6 +68,16 @@ TEST_F(EtcdTest, KeepsOneRecordPerNodeOutsideTheHistory) {
   EXPECT_EQ(client.read_history(0).value().head, MapHead{});
 }
 
+TEST_F(EtcdTest, RecordIsNotRepairedAfterANewMapVersion) {
+  append_versions(1, 2);
+  ASSERT_TRUE(client.store_node_record("pool-1", make_delta(1)));
+  EXPECT_FALSE(client.replace_node_record(make_head(1), "pool-1", make_delta(1), make_delta(2)));
+  EXPECT_FALSE(client.replace_node_record(make_head(2), "pool-1", {}, make_delta(2)));
+  EXPECT_EQ(client.read_node_record("pool-1").value(), make_delta(1));
+  ASSERT_TRUE(client.replace_node_record(make_head(2), "pool-1", make_delta(1), make_delta(2)));
+  EXPECT_EQ(client.read_node_record("pool-1").value(), make_delta(2));
+}
+
 TEST_F(EtcdTest, ReturnsTheSnapshotOnlyOnceTheNextDeltaIsDiscarded) {
   const ByteVector snapshot = copy_bytes("snapshot");
   append_versions(1, 10);

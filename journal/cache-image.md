@@ -58,8 +58,8 @@ and `test_a_controller_that_exits_with_an_error_saves_its_image`.
 
 An independent test of the previous fix found both.
 
-**Old data.** A [recovery without a destage](recovery-without-space.md) lets a retained copy take writes in a later process, and kept
-its epoch. An earlier final state of that cache was then trusted. The validation now sets `in_sync_epoch`, which the admission compares.
+**Old data.** A [recovery without a destage](recovery-without-space.md) let a retained copy take writes in a later process, and kept
+its epoch. An earlier final state of that cache was then trusted. That recovery has since been removed.
 The exception also applied to the last process, if its exit mark was below its own record, as after a snapshot of its memory.
 It now needs an earlier process.
 
@@ -67,7 +67,7 @@ It now needs an earlier process.
 without being admitted left it so, and the image became a loss at the second or even the first power-off. That process now completes the mark,
 if its map lists the process that wrote last and no other program has changed the file.
 
-Tests: `CacheAdmissionTest.EarlierFinalStateIsTrustedOnlyUntilItsCopyIsValidated`, `ExitMarkBelowTheRecordOfTheSameProcessIsARollback`,
+Tests: `CacheAdmissionTest.ExitMarkBelowTheRecordOfTheSameProcessIsARollback`,
 `test_the_images_of_crashed_controllers_outlast_two_power_failures` and `test_an_image_does_not_make_an_old_cache_trusted`.
 
 ## An image that was deleted too early

@@ -1,43 +1,38 @@
-# Caches that held more than the pool stayed offline
+# A recovery that cannot destage keeps its slices offline
 
-**Found by** an independent test of upgrades. A 0.1.0 cluster had acknowledged more than its pool could take, and was killed.
-After the upgrade its slices were offline until pool nodes were added.
+**Found by** independent tests of upgrades and of the pool. A 0.1.0 cluster had acknowledged more than its pool could take, and was killed.
+After the upgrade its slices were offline until pool nodes were added. So are the slices of controllers that restart while one of two pool nodes
+is down. With two controllers, one that restarts then may not become a mirror again.
 
-**Cause.** A recovering home served nothing until it had destaged everything. The destage is what merges a retained copy with
-the writes that went through to the pool after it was dropped.
+**Cause.** A recovering home serves nothing until it has destaged everything. The destage is what merges a retained copy with
+the writes that went through to the pool after it was dropped. A retained copy resyncs only after the home's inherited records have committed, which needs the pool too.
 
-**Fix.** If a full pool refuses the destage, the home does that merge itself. It has the replicas reconcile, loads their completion records, and
-drops each dirty block of which the pool has a newer version or a deletion. It then becomes a serving home with its dirty blocks.
-Reads wait for the new mirror, because a retained copy may lack an unacknowledged write that the home has.
+**Still open.** Three attempts ended the outages, lost data, and were removed. The outages end once the pool has space and a second replica.
 
-**Cost.** One pool request per dirty block, only in that state. Writes wait, and flushes get `ENOSPC`, until data is trimmed or deleted or a node is added.
+## The attempts
 
-**Tests.** `SpaceReclamation.CachesThatHoldMoreThanThePoolServeReadsAfterARestart` and `CopyThatExceedsThePoolServesNoReplacedBlock`.
+1. For a full pool, the home compared its versions with the pool's, dropped the replaced blocks, and served with the rest still dirty.
+2. The same ran with one replica, and for copies with locks, intents and logged trims. A resyncing copy logged the home's uncommitted records again.
+3. Logged trims were excluded again, and the resyncing copy kept its own log and skipped the records that it had.
 
-## With one pool node left
+An independent test showed four losses on real processes, with only kills and dropped packets:
 
-An independent test of the pool restarted the controllers while one of two pool nodes was down. The slices stayed offline for the same
-reason, so the same comparison now runs when a base slice has one active replica, after the map has [marked it](sole-replica-loss.md).
-It also covers locks, intents and their logged deletions. A newer version on a single replica may be an interrupted write, so it drops nothing there.
+| Loss | Cause |
+|---|---|
+| A write of part of a block zeroed the rest of an acknowledged FUA write. | A logged trim was not compared with the pool, and became the base of the merge. Attempt 3 fixed it. |
+| Such a write restored an older version of its block. | An interrupted resync left an old record logged above its newer block. Attempt 3 fixed it. |
+| A trim across slices was half applied, or a write caused a false loss. | The home undid an intent that it had dropped as unshared. The other retained copy still had it, and won the next recovery. |
+| Reads returned data from before an acknowledged write. | The other retained copy was ahead of the home. Its resync replaced a block with an unacknowledged one and dropped that, and it then won the next recovery. |
 
-To skip the comparison if the pool had been unwritable since the copy's last record would be wrong: a shutdown marker is written to one replica.
+The last two have one cause, which attempt 1 had too: a home served while another retained copy, which may be ahead of it, stayed valid. A recovery
+through the pool drops those copies first. A further attempt must do that too, without leaving acknowledged data in one cache and on one disk or none.
 
-With two controllers, the slice then got no mirror. A retained copy resynced only after the home's inherited records had committed, which needs
-the pool. If the log has no deletion, the home now sends its headers, and the copy becomes what a former home is after a swap: it keeps those
-records as it has them, logged or committed, and takes no older version of their blocks. To commit them on the home instead, since both
-caches have them, would bypass a shutdown marker that only the former home knows of.
+The simulator found none of the four. Only 10 of 400 seeds reached the comparison, each loss needs a further fault right after it, and the
+scripts wrote whole blocks.
 
-A mirror that returned during the recovery could have records that the recovering home had dropped. It kept their completion records without their
-blocks, so a repeated write could be acknowledged and lost. It now drops them (`ReturningMirrorDropsAWriteThatTheRecoveryHasDropped`).
+Two other ideas are wrong because a shutdown marker is written to a single replica: to skip the comparison if the pool has been unwritable
+since the copy's last record, and to commit the inherited records that both caches have.
 
-**Two losses that the first version caused.** An independent test found both on real processes. A write of part of a block merges with the newest logged
-record, so a serving home must have none that is older than its block. The simulator's seeds validate a copy in one run of 40, and the new scripts wrote whole blocks.
-
-- A logged trim was not compared with the pool, and zeroed the rest of a later FUA write. A copy with a logged trim is not validated any more (`TrimInAnOldCopyErasesNoLaterWrite`).
-- The resyncing copy logged the home's records again, and an interruption left an old one above its newer block. It now skips them (`InterruptedResyncRestoresNoOlderBlock`).
-
-**Still open.** A copy needs the destage after a loss, with a logged trim, or if the pool has a newer version that it cannot drop. A retained copy does not resync while its
-home's log has a deletion, which writes across slices leave there too (`RestartedControllerBecomesAMirrorBehindATrim`). That takes a third controller.
-
-**Tests.** `SinglePoolNode.RestartedControllersServeReads`, `RestartedControllerBecomesAMirrorAgain`, `OldCopyServesNoReplacedBlock`,
-`WriteAcrossSlicesSurvivesARestartOfAllControllers` and `Resync`.
+**Tests.** Expected to fail: `SpaceReclamation.CachesThatHoldMoreThanThePoolServeReadsAfterARestart` and `CopyThatExceedsThePoolServesNoReplacedBlock`, and
+`SinglePoolNode.RestartedControllersServeReads`, `RestartedControllerBecomesAMirrorAgain` and `WriteAcrossSlicesSurvivesARestartOfAllControllers`.
+`TrimInAnOldCopyErasesNoLaterWrite`, `InterruptedResyncRestoresNoOlderBlock` and `ReturningMirrorDropsAWriteThatTheRecoveryHasDropped` failed with attempt 2.

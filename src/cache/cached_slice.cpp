@@ -259,23 +259,11 @@ std::vector<ListedBlock> CachedSlice::list_blocks() const {
   for (const auto& [address, entry] : control_cells_) {
     blocks.push_back({address, entry.value.version});
   }
-  for (const Slot& slot : dirty_) blocks.push_back(make_listed_block(slot));
-  return blocks;
-}
-
-void CachedSlice::merge_logged_blocks(std::vector<ListedBlock>& blocks) const {
-  const auto committed_count = std::ssize(blocks);
-  for (const LogRecord& record : log_) {
-    for (const Slot& slot : record.slots) blocks.push_back(make_listed_block(slot));
+  for (const Slot& slot : dirty_) {
+    const auto slot_index = static_cast<uint32_t>(&slot - cache_.arena.get_slots().data());
+    blocks.push_back({slot.address, slot.version, slot.checksum, slot_index});
   }
-  std::ranges::inplace_merge(blocks.begin() + std::ssize(control_cells_),
-                             blocks.begin() + committed_count, blocks.end(), {},
-                             &ListedBlock::version);
-}
-
-ListedBlock CachedSlice::make_listed_block(const Slot& slot) const {
-  const auto slot_index = static_cast<uint32_t>(&slot - cache_.arena.get_slots().data());
-  return {slot.address, slot.version, slot.checksum, slot_index};
+  return blocks;
 }
 
 // Dropping a slot changes nothing in the file until it is released.

@@ -113,8 +113,6 @@ class CachedSlice {
   void add_committed_slot(Slot& slot, const ListedBlock& block);
   // Returns the control blocks, and then the dirty blocks, oldest first.
   [[nodiscard]] std::vector<ListedBlock> list_blocks() const;
-  // Adds the blocks of the logged records to a result of list_blocks, in version order.
-  void merge_logged_blocks(std::vector<ListedBlock>& blocks) const;
   // Keeps only the dirty and control blocks that another copy's list_blocks has at the same
   // version, and takes back such blocks of dropped copies. A crash meanwhile loses none of those.
   void keep_listed_blocks(std::span<const ListedBlock> blocks);
@@ -160,7 +158,6 @@ class CachedSlice {
   void prefetch_record() const;
   void prefetch_record_parts() const;
   void prefetch_replaced_slot() const;
-  [[nodiscard]] ListedBlock make_listed_block(const Slot& slot) const;
   void publish_slot(Slot& slot, bool is_clean);
   void insert_dirty_slot(Slot& slot);
   // Returns null for an address outside the range.

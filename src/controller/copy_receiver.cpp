@@ -1,11 +1,8 @@
 #include "controller/copy_receiver.hpp"
 
-#include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/test_hooks.hpp"
-#include "cache/block_range.hpp"
 #include "controller/copy_worker.hpp"
 #include "controller/shard_context.hpp"
 #include "map/slice_transitions.hpp"
@@ -16,32 +13,13 @@ namespace {
 // Bounds the time that copies add to one batch of the event loop.
 constexpr size_t kMaxBatchBlockCount = 128;
 
-// Leaves what a recovery from this copy would, except that the records of the home's log stay
-// logged. `home_state` is the end of a kSyncCompare. Returns those that the copy has committed.
-std::vector<RecordHeader> resolve_log(CachedSlice& cache, ByteSpan home_state) {
+// Leaves what a recovery from this copy would.
+void resolve_log(CachedSlice& cache) {
   if (is_rule_enabled("resync.drop_unshared_records")) {
     cache.truncate_log(is_rule_enabled("resync.keep_shared_records") ? cache.get_shared_version()
                                                                      : 0);
   }
-  const WriteVersion home_version = consume_value<WriteVersion>(home_state).value_or(UINT64_MAX);
-  std::map<WriteVersion, RecordHeader> home_records;
-  while (const auto header = consume_value<RecordHeader>(home_state)) {
-    if (header->version <= cache.get_last_version()) home_records[header->version] = *header;
-  }
-  RecordList& log = cache.get_log();
-  for (auto position = log.begin(); position != log.end();) {
-    LogRecord& record = *position++;
-    if (home_records.erase(record.header.version) != 0) {
-      record.state = {};
-    } else if (record.header.version > home_version &&
-               is_rule_enabled("resync.drop_records_that_the_home_lacks")) {
-      cache.release_record(record);  // The home's recovery has dropped it.
-    } else {
-      cache.commit_record(record, false);
-    }
-  }
-  const auto headers = std::views::values(home_records);
-  return {headers.begin(), headers.end()};
+  while (!cache.get_log().empty()) cache.commit_record(cache.get_log().front(), false);
 }
 
 bool has_intact_block(SlotArena& arena, const ListedBlock& block) {
@@ -72,7 +50,6 @@ bool CopyReceiver::handle_message(Channel& channel, const Message& message) {
   if (message.type == kSyncBegin) {
     begin_copy(*copy);
   } else if (message.type == kSyncEnd) {
-    early_records_.erase(copy->first_key);
     copy->cache->raise_shared_version(copy->cache->get_last_version());
   } else {
     std::vector<ListedBlock>& blocks = partial_lists_[copy->home_shard];
@@ -83,7 +60,6 @@ bool CopyReceiver::handle_message(Channel& channel, const Message& message) {
 
 void CopyReceiver::begin_copy(LocalCopy& copy) {
   partial_lists_.erase(copy.home_shard);
-  early_records_.erase(copy.first_key);
   for (const auto& comparison : comparisons_) {
     if (comparison->first_key == copy.first_key) comparison->epoch = 0;
   }
@@ -100,23 +76,9 @@ bool CopyReceiver::add_records(Channel& channel, CachedSlice& cache, ByteSpan re
     const auto record = consume_record(records);
     if (!record) return false;
     if (!context_.mirror_server.accept_record(channel, *record)) return true;
-    const RecordHeader& header = record->header;
-    if (header.block_count == 0 ||
-        !is_block_replaced(cache, {header.volume_id, header.first_block}, header.version)) {
-      cache.add_committed(*record);
-    }
+    cache.add_committed(*record);
   }
   return true;
-}
-
-bool CopyReceiver::is_block_replaced(const CachedSlice& cache, const BlockAddress& address,
-                                     WriteVersion version) const {
-  const auto entry = early_records_.find(cache.get_first_key());
-  return entry != early_records_.end() && is_rule_enabled("resync.skip_replaced_blocks") &&
-         std::ranges::any_of(entry->second, [&](const RecordHeader& header) {
-           return header.version > version &&
-                  get_range(header).is_overlapping({address.volume_id, address.block_index, 1});
-         });
 }
 
 bool CopyReceiver::handle_compare(Channel& channel, const Message& message) {
@@ -131,10 +93,7 @@ bool CopyReceiver::handle_compare(Channel& channel, const Message& message) {
     channel.send(MessageType::kIoReply, IoReply{request->tag, IoStatus::kRetry});
     return true;
   }
-  if (auto records = resolve_log(*copy->cache, body); !records.empty()) {
-    record_probe("mirror.copy_ahead_of_home");
-    early_records_[copy->first_key] = std::move(records);
-  }
+  resolve_log(*copy->cache);
   if (is_rule_enabled("clear_at_sync_begin")) copy->cache->keep_listed_blocks(blocks);
   if (copy->cache->get_dirty_count() != 0) record_probe("mirror.listed_blocks_kept");
   // Dropped blocks count as free space, which other records may have taken.
@@ -213,10 +172,7 @@ size_t CopyReceiver::fetch_blocks(const std::shared_ptr<Comparison>& comparison,
   for (size_t count = 0; count < block_count; ++count) {
     const size_t index = --comparison->unvisited_count;
     const ListedBlock& block = comparison->blocks[index];
-    if (is_control_block(block.address.block_index) || has_intact_block(arena, block) ||
-        is_block_replaced(cache, block.address, block.version)) {
-      continue;
-    }
+    if (is_control_block(block.address.block_index) || has_intact_block(arena, block)) continue;
     if (context_.count_free_mirror_slots() == 0 || !cache.is_in_range(block.address)) {
       set_bit(comparison->missing_bitmap, index);
       continue;

@@ -47,9 +47,6 @@ class CopyReceiver {
 
   void begin_copy(LocalCopy& copy);
   bool add_records(Channel& channel, CachedSlice& cache, ByteSpan records);
-  // Whether the copy has committed a newer record of the block, which its home has only logged.
-  [[nodiscard]] bool is_block_replaced(const CachedSlice& cache, const BlockAddress& address,
-                                       WriteVersion version) const;
   bool handle_compare(Channel& channel, const Message& message);
   // Returns null once the comparison is void.
   CachedSlice* find_cache(const Comparison& comparison);
@@ -63,8 +60,6 @@ class CopyReceiver {
   CopyWorker& worker_;
   // The kSyncLists of each source since its last kSyncBegin.
   std::map<ShardId, std::vector<ListedBlock>> partial_lists_;
-  // The records that a copy has committed before its home, by its first key, until its kSyncEnd.
-  std::map<RoutingKey, std::vector<RecordHeader>> early_records_;
   std::vector<std::shared_ptr<Comparison>> comparisons_;  // Oldest first.
 };
 

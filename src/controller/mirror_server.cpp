@@ -192,11 +192,10 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   prefetch_object(&cache);
   context_.cache.arena.prefetch_free_slot();
   if (!accept_record(channel, *record)) return true;
+  if (record->header.version <= cache.get_last_version()) return false;
   if (copy->role == CopyRole::kSyncing) [[unlikely]] {
     context_.copy_receiver.handle_record(copy->first_key, record->header);
   }
-  // A retained copy already has the home's records up to its shared version.
-  if (record->header.version <= cache.get_last_version()) return copy->role == CopyRole::kSyncing;
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
   ++context_.metrics.mirrored_record_count;

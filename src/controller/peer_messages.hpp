@@ -59,9 +59,8 @@ struct BlockFetch {
 
 // kSyncBegin, kSyncEnd, and the start of kSyncRecords, which continues with committed records.
 // kSyncList continues with ListedBlocks. kSyncCompare is an IoRequest, of which only the tag is
-// used, and this. For a retained copy, the home's shared version and the RecordHeaders of its log
-// follow. Its kIoReply has the 32-bit number of blocks that the copy has fetched, and one bit per
-// listed block, which is set if the copy still lacks it.
+// used, and this. Its kIoReply has the 32-bit number of blocks that the copy has fetched, and one
+// bit per listed block, which is set if the copy still lacks it.
 struct SyncHeader {
   RoutingKey slice_key = 0;
 };

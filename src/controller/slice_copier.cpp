@@ -1,7 +1,5 @@
 #include "controller/slice_copier.hpp"
 
-#include <algorithm>
-
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
@@ -24,16 +22,11 @@ bool SliceCopier::is_making_progress() const {
   return has_target() && stall_tick_count_ < kMaxStallTickCount;
 }
 
-// A retained copy may have committed a record that this home has yet to write through. Only if the
-// pool cannot take it does that copy become a mirror that is ahead, like a former home after a
-// swap.
+// A retained copy drops what the list lacks. It may have committed a record that this home has yet
+// to write through, and would then lose both that record and the blocks that it replaced.
 bool SliceCopier::is_awaiting_commits() const {
-  const auto is_deletion = [](const LogRecord& record) { return record.header.is_deletion(); };
-  return is_resyncing(home_.slice) &&
-         (log_.has_inherited_records() || home_.cache.get_commit_version() < aborted_version_) &&
-         (home_.shard.pool.can_write(home_.get_first_key()) ||
-          std::ranges::any_of(home_.cache.get_log(), is_deletion) ||
-          !is_rule_enabled("resync.without_pool"));
+  return is_resyncing(home_.slice) && is_rule_enabled("resync.await_commits") &&
+         (log_.has_inherited_records() || home_.cache.get_commit_version() < aborted_version_);
 }
 
 bool SliceCopier::can_start_copy() const {
@@ -59,13 +52,6 @@ bool SliceCopier::start_copy() {
 void SliceCopier::send_block_list() {
   const SyncHeader header{home_.slice.first_key};
   blocks_ = home_.cache.list_blocks();
-  ByteVector request;
-  append_value(request, header);
-  if (is_resyncing(home_.slice)) {
-    if (is_rule_enabled("resync.list_logged_blocks")) home_.cache.merge_logged_blocks(blocks_);
-    append_value(request, home_.cache.get_shared_version());
-    for (const LogRecord& record : home_.cache.get_log()) append_value(request, record.header);
-  }
   for (ByteSpan list = std::as_bytes(std::span(blocks_)); !list.empty();) {
     const ByteSpan part = list.first(std::min(list.size(), kMaxListFrameSize));
     get_link().get_channel()->send(MessageType::kSyncList, header, part);
@@ -77,9 +63,9 @@ void SliceCopier::send_block_list() {
                                                              ByteSpan result) {
     if (number == attempt_number_ && reply.status == IoStatus::kOk) handle_comparison(result);
   };
-  store_bytes(get_link().send_request(MessageType::kSyncCompare, {}, request.size(),
+  store_value(get_link().send_request(MessageType::kSyncCompare, {}, sizeof header,
                                       home_.bind_callback(handle_reply)),
-              request);
+              header);
 }
 
 // After a malformed `result`, every block counts as missing.

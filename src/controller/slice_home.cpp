@@ -138,8 +138,7 @@ bool SliceHome::has_background_work() const {
 }
 
 void SliceHome::advance_activation() {
-  if (slice.is_recovering) return validator_.advance_validation();
-  if (resizer_.is_merge_proposed()) return;
+  if (slice.is_recovering || resizer_.is_merge_proposed()) return;
   if (cache.get_shared_version() == 0) {
     loader_.load_from_pool();
     return;

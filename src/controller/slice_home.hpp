@@ -2,7 +2,6 @@
 // the next. It owns one component per job, and runs them in order.
 #pragma once
 
-#include "controller/copy_validator.hpp"
 #include "controller/marker_writer.hpp"
 #include "controller/record_committer.hpp"
 #include "controller/request_executor.hpp"
@@ -82,7 +81,6 @@ class SliceHome final : public HomeContext {
   SliceResizer resizer_{*this, log_, locks_};
   MarkerWriter marker_writer_{*this, committer_, destager_, repairer_};
   SliceLoader loader_{*this, log_};
-  CopyValidator validator_{*this};
 };
 
 }  // namespace symblock

@@ -20,8 +20,6 @@ bool apply_report(MapEditor& editor, const SliceReport& report) {
       return make_clean_transition(first_key, epoch)(editor).has_value();
     case SliceStep::kResumption:
       return make_resumption_transition(first_key, epoch, marker_version)(editor).has_value();
-    case SliceStep::kValidation:
-      return make_validation_transition(first_key, epoch)(editor).has_value();
     case SliceStep::kCatchUp:
       return make_caught_up_transition(pool_shard, replicas)(editor).has_value();
   }

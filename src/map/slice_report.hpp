@@ -10,15 +10,7 @@
 
 namespace symblock {
 
-enum class SliceStep : uint8_t {
-  kCopy,
-  kSplit,
-  kMerge,
-  kCleaning,
-  kResumption,
-  kCatchUp,
-  kValidation
-};
+enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning, kResumption, kCatchUp };
 
 struct SliceReport {
   SliceStep step{};

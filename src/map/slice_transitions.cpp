@@ -65,31 +65,6 @@ Transition make_clean_transition(RoutingKey first_key, MapVersion epoch) {
   };
 }
 
-bool can_validate_copy(const ClusterMap& map, const Slice& slice) {
-  return slice.is_recovering && !is_copy_distrusted(map, *slice.home) &&
-         !is_copy_older_than_loss(slice, *slice.home) &&
-         map.get_base_slice(slice.first_key).pool_loss_version < slice.home->since_epoch;
-}
-
-Transition make_validation_transition(RoutingKey first_key, MapVersion epoch) {
-  return [=](MapEditor& editor) -> Result<void> {
-    const ClusterMap& map = editor.get_map();
-    const Slice& current = map.get_slice(first_key);
-    if (!is_current(current, first_key, epoch) || !can_validate_copy(map, current)) {
-      return make_stale_error(first_key);
-    }
-    Slice& slice = editor.edit_slice(first_key);
-    slice.is_recovering = false;
-    slice.home->in_sync_epoch = slice.epoch;
-    for (const CacheCopy& copy : slice.retained) {
-      resync_retained_copy(editor, first_key, *map.find_node(copy.shard.node));
-    }
-    // A retained copy may lack an unacknowledged write that the home has, so reads await a mirror.
-    slice.has_pre_loss_copies = !slice.retained.empty();
-    return {};
-  };
-}
-
 Transition make_resumption_transition(RoutingKey first_key, MapVersion epoch,
                                       WriteVersion marker_version) {
   return [=](MapEditor& editor) -> Result<void> {

@@ -14,11 +14,6 @@ Transition make_in_sync_transition(RoutingKey first_key, MapVersion epoch);
 // recovering home stops recovering and gets a new since_epoch.
 Transition make_clean_transition(RoutingKey first_key, MapVersion epoch);
 
-// Whether the slice has a recovering home whose copy no loss or rollback affects.
-bool can_validate_copy(const ClusterMap& map, const Slice& slice);
-// The recovering home's copy has nothing that the pool has replaced, so it serves without a
-// destage.
-Transition make_validation_transition(RoutingKey first_key, MapVersion epoch);
 // Voids the shutdown markers up to `marker_version`, so that the home may cache writes again.
 Transition make_resumption_transition(RoutingKey first_key, MapVersion epoch,
                                       WriteVersion marker_version);

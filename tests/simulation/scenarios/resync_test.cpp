@@ -219,39 +219,11 @@ SimulatedNode& evict_home_without_pool(Scenario& scenario) {
   return home;
 }
 
-TEST(Resync, KeepsTheRecordsThatOnlyTheRetainedCopyHasCommitted) {
-  const auto script = [](Scenario& scenario) {
+TEST(Resync, WaitsForTheRecordsThatOnlyTheRetainedCopyHasCommitted) {
+  run_scenario("resync.await_commits", [](Scenario& scenario) {
     SimulatedNode& former_home = evict_home_without_pool(scenario);
     start_resync(scenario, former_home);
     destroy_home_during_resync(scenario);
-  };
-  run_scenario("resync.list_logged_blocks", script);
-  missing_rule = "resync.without_pool";
-  run_scenario({}, script);
-  missing_rule = {};
-}
-
-// Only the former home has committed a FUA write, which is clean there. Its new home lists the
-// block's previous version.
-TEST(Resync, TakesNoBlockThatOnlyTheRetainedCopyHasReplaced) {
-  run_scenario("resync.skip_replaced_blocks", [](Scenario& scenario) {
-    scenario.write(0);
-    scenario.wait_for(scenario.submit_fua_write(0));
-    SimulatedNode& former_home = scenario.get_home();
-    hold_remirroring(scenario.get_mirror());
-    for (SimulatedNode& node : scenario.get_nodes()) {
-      if (&node == &former_home || !node.is_controller()) node.kill();
-    }
-    scenario.wait_for_eviction(former_home);
-    start_resync(scenario, former_home);
-    wait_for_mirror(scenario, former_home);
-    scenario.destroy_node(scenario.get_home());
-    scenario.wait_for_home(former_home);
-    scenario.submit(1, kRead);
-    scenario.wait_until("the slice has a mirror",
-                        [&] { return scenario.get_slice().mirror.has_value(); });
-    scenario.run_for(kShortDelay);
-    scenario.finish_scenario();
   });
 }
 
@@ -263,9 +235,7 @@ TEST(Resync, IsReplacedByAnotherCopyWhileItNeedsThePool) {
                         [&] { return scenario.get_slice().mirror.has_value(); });
     scenario.finish_scenario();
   };
-  missing_rule = "resync.without_pool";
   run_scenario("resync.cancel_when_stalled", script, make_scenario_options(), RuleKind::kLiveness);
-  missing_rule = {};
 }
 
 }  // namespace

@@ -67,6 +67,7 @@ TEST(SinglePoolNode, DeletedVolumeFreesTheCaches) {
   run_scenario("drop_deleted_blocks", script, make_two_pool_options(2), RuleKind::kLiveness);
 }
 
+// Expected to fail: a recovering home serves nothing until it has destaged to two replicas.
 TEST(SinglePoolNode, RestartedControllersServeReads) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);
@@ -80,8 +81,7 @@ TEST(SinglePoolNode, RestartedControllersServeReads) {
     scenario.submit(0, kWrite, kBlock - 2);
     require_replies(scenario);
   };
-  run_scenario({}, script, make_two_pool_options(2));
-  EXPECT_NE(run_script(script, make_two_pool_options(2), 1, "validate_with_one_replica"), "");
+  expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
 }
 
 // The mirror has missed a write that went through to the pool, and is the only copy that is left.
@@ -101,9 +101,10 @@ TEST(SinglePoolNode, OldCopyServesNoReplacedBlock) {
     are_requests_answered(scenario);
     scenario.finish_scenario();
   };
-  run_scenario("validate_versions", script, make_two_pool_options(3));
+  run_scenario({}, script, make_two_pool_options(3));
 }
 
+// Expected to fail: a recovering home resumes no intent until it has destaged to two replicas.
 TEST(SinglePoolNode, WriteAcrossSlicesSurvivesARestartOfAllControllers) {
   const auto script = [](Scenario& scenario) {
     evict_node(scenario, scenario.get_replica(1));
@@ -119,14 +120,15 @@ TEST(SinglePoolNode, WriteAcrossSlicesSurvivesARestartOfAllControllers) {
     scenario.submit(0, kRead, kNextBlock);
     require_replies(scenario);
   };
-  run_scenario({}, script, make_two_pool_options(3));
+  expect_known_failure(kReplyDescription, script, make_two_pool_options(3));
 }
 
 // The former home recovers alone, and so drops a write that only its mirror has shared. That mirror
 // returns before the recovery ends, and must not take the write's next attempt for a duplicate.
 TEST(SinglePoolNode, ReturningMirrorDropsAWriteThatTheRecoveryHasDropped) {
   const auto script = [](Scenario& scenario) {
-    evict_node(scenario, scenario.get_replica(1));
+    SimulatedNode& replica = scenario.get_replica(1);
+    evict_node(scenario, replica);
     scenario.write(0);
     SimulatedNode& home = scenario.get_home();
     SimulatedNode& mirror = scenario.get_mirror();
@@ -138,20 +140,18 @@ TEST(SinglePoolNode, ReturningMirrorDropsAWriteThatTheRecoveryHasDropped) {
       scenario.get_network().block(scenario.get_host(0).get_name(), node->get_host());
       node->kill();
     }
-    FrameTrap& recovery = scenario.add_trap(match_frames(MessageType::kPoolRecover));
     home.start();
     scenario.wait_until("the slice is recovering",
                         [&] { return scenario.get_slice().is_recovering; });
     mirror.start();
-    scenario.wait_until("the mirror is admitted",
-                        [&] { return scenario.get_map()->find_node(mirror.get_name())->is_up; });
-    scenario.release_trap(recovery);
+    scenario.run_for(kFailureTimeout);
+    replica.start();
     scenario.wait_until("the slice has a mirror",
                         [&] { return scenario.get_slice().mirror.has_value(); });
     scenario.destroy_node(home);
     scenario.finish_scenario();
   };
-  run_scenario("resync.drop_records_that_the_home_lacks", script, make_two_pool_options(2));
+  run_scenario({}, script, make_two_pool_options(2));
 }
 
 void submit_sector_write(Scenario& scenario) {
@@ -175,7 +175,7 @@ TEST(SinglePoolNode, TrimInAnOldCopyErasesNoLaterWrite) {
     are_requests_answered(scenario);
     scenario.finish_scenario();
   };
-  run_scenario("validate_without_trims", script, make_two_pool_options(3));
+  run_scenario({}, script, make_two_pool_options(3));
 }
 
 // The former home has committed two writes that the new home has only logged. The new home fails
@@ -217,23 +217,8 @@ TEST(SinglePoolNode, InterruptedResyncRestoresNoOlderBlock) {
   run_scenario({}, script, make_two_pool_options(2));
 }
 
-// Expected to fail: a retained copy does not resync while its home's log has a deletion, and there
-// is no third controller.
-TEST(SinglePoolNode, RestartedControllerBecomesAMirrorBehindATrim) {
-  const auto script = [](Scenario& scenario) {
-    scenario.get_replica(1).get_process().set_paused(true);
-    scenario.submit(1, kTrim, kBlock - 1);
-    scenario.run_for(kShortDelay);
-    evict_node(scenario, scenario.get_replica(1));
-    SimulatedNode& mirror = scenario.get_mirror();
-    evict_node(scenario, mirror);
-    mirror.start();
-    scenario.submit(0, kWrite);
-    require_replies(scenario);
-  };
-  expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
-}
-
+// Expected to fail: the retained copy resyncs only after the new home's inherited records have
+// committed, which needs two replicas.
 TEST(SinglePoolNode, RestartedControllerBecomesAMirrorAgain) {
   const auto script = [](Scenario& scenario) {
     evict_node(scenario, scenario.get_replica(1));
@@ -246,8 +231,7 @@ TEST(SinglePoolNode, RestartedControllerBecomesAMirrorAgain) {
     mirror.start();
     require_replies(scenario);
   };
-  run_scenario({}, script, make_two_pool_options(2));
-  EXPECT_NE(run_script(script, make_two_pool_options(2), 1, "resync.without_pool"), "");
+  expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
 }
 
 TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {

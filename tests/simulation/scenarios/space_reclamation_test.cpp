@@ -145,7 +145,8 @@ ClusterOptions make_overfilled_options() {
   return options;
 }
 
-// The disabled rule accepts more than the pool can take, as release 0.1.0 did.
+// The disabled rule accepts more than the pool can take, as release 0.1.0 did. Expected to fail: a
+// recovering home serves nothing until it has destaged everything.
 TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
   const auto script = [](Scenario& scenario) {
     constexpr uint64_t kEndBlock = kMinPoolShardCapacity / kBlockSize;
@@ -161,9 +162,12 @@ TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
       Scenario::require(scenario.run_until([&] { return read->is_complete; }, 5s), "a read");
     }
   };
-  EXPECT_EQ(run_script(script, make_overfilled_options(), 1, "limit_dirty_blocks"), "");
+  const std::string failure =
+      run_script(script, make_overfilled_options(), 1, "limit_dirty_blocks");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "expected a read");
 }
 
+// Expected to fail for the same reason.
 TEST(SpaceReclamation, CopyThatExceedsThePoolServesNoReplacedBlock) {
   ClusterOptions options = make_overfilled_options();
   options.controller_count = 2;
@@ -186,14 +190,16 @@ TEST(SpaceReclamation, CopyThatExceedsThePoolServesNoReplacedBlock) {
     }
     scenario.destroy_node(home);
     scenario.start_all();
-    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent)
-      scenario.wait_for(scenario.submit(1, kRead, block, kBlocksPerExtent));
+    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent) {
+      const RequestPointer read = scenario.submit(1, kRead, block, kBlocksPerExtent);
+      Scenario::require(scenario.run_until([&] { return read->is_complete; }, 30s), "a read");
+      scenario.wait_for(read);
+    }
     scenario.wait_for(scenario.submit(1, kTrim, 0, kEndBlock));
     scenario.finish_scenario();
   };
-  missing_rule = "limit_dirty_blocks";
-  run_scenario("validate_versions", script, options);
-  missing_rule = {};
+  const std::string failure = run_script(script, options, 1, "limit_dirty_blocks");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "expected a read");
 }
 
 // Expected to fail: collection cannot work within the space that a file already has.

@@ -65,31 +65,6 @@ TEST_F(CachedSliceTest, RequestStaysADuplicateIfOnlyItsDuplicateIsTruncated) {
   EXPECT_FALSE(cache->is_duplicate(5, 9));
 }
 
-// The retained copy has committed three records, of which its new home has committed only one.
-TEST_F(CachedSliceTest, RetainedCopyKeepsTheBlocksThatItsHomeHasOnlyLogged) {
-  ByteVector home_memory(memory.size());
-  ShardCache home_cache(home_memory);
-  const auto recovered_slices = CachedSlice::recover_slices(home_cache);
-  CachedSlice home(home_cache, 0, UINT64_MAX);
-  const RecordHeader first{.version = 1, .first_block = 3, .block_count = 1};
-  const RecordHeader second{.version = 2, .first_block = 3, .block_count = 1};
-  const RecordHeader third{.version = 3, .first_block = 4, .block_count = 1};
-  for (const RecordHeader& header : {first, second, third}) {
-    commit_write(get_slice(), header);
-    append_write(home, header);
-  }
-  home.commit_record(home.get_log().back(), false);
-  get_slice().raise_shared_version(3);
-
-  std::vector<ListedBlock> blocks = home.list_blocks();
-  home.merge_logged_blocks(blocks);
-  get_slice().keep_listed_blocks(blocks);
-  EXPECT_THAT(list_dirty_versions(), ElementsAre(2, 3));
-  restart();
-  EXPECT_EQ(read_block(*cache, 3), 2);
-  EXPECT_EQ(read_block(*cache, 4), 3);
-}
-
 class DroppedCopyTest : public CachedSliceTest {
  protected:
   static constexpr uint64_t kDroppedCount = 50;

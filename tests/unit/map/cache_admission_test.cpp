@@ -63,26 +63,6 @@ class CacheAdmissionTest : public testing::Test, public MapBuilder {
   }
 };
 
-TEST_F(CacheAdmissionTest, EarlierFinalStateIsTrustedOnlyUntilItsCopyIsValidated) {
-  const Node first_process = get_home_node();
-  const SequenceNumber final_number{first_process.start_version, 1};
-  const MapVersion exit_map_version = get_map().version;
-  const auto restart_with_final_state = [&] {
-    restart_with_cache(first_process.name, final_number, exit_map_version);
-    record_sequence_number(first_process.name, 2);
-  };
-  evict(first_process.name == "c1" ? "c2" : "c1");
-  restart_with_final_state();
-  restart_with_final_state();
-  ASSERT_TRUE(has_trusted_copy(first_process.id));
-
-  finish_shard_work();
-  plan();
-  ASSERT_EQ(run_transition(make_validation_transition(0, get_first_slice().epoch)), 0);
-  restart_with_final_state();
-  EXPECT_FALSE(has_trusted_copy(first_process.id));
-}
-
 TEST_F(CacheAdmissionTest, ExitMarkBelowTheRecordOfTheSameProcessIsARollback) {
   for (const char* name : {"c1", "c2"}) restart_with_cache(name, {});
   converge();

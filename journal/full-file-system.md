@@ -37,7 +37,9 @@ Another replica takes over a merge only if it has the same sources.
 
 A retained replica costs redundancy, and its slice's writes wait instead of failing.
 
-**Still open.** Two full replicas that each lack a write of the other cannot merge: `DifferentReplicasMergeIfBothAreFull` is expected to fail.
+**Still open.** If only one domain has space, a dirty slice stays offline after its controllers restart, because its home must destage
+first: `DirtySliceServesReadsAfterTheControllersRestart` is expected to fail.
+Two full replicas that each lack a write of the other cannot merge: `DifferentReplicasMergeIfBothAreFull` is expected to fail.
 If no other node can take the replicas, overwrites and flushes get `ENOSPC`. Collection would have to work
 within the space that the file has, which needs free segments that stay allocated. That was not built.
 

@@ -1,4 +1,5 @@
 // Hosts see no error from a full file system while two failure domains have space.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cerrno>
@@ -22,6 +23,24 @@ TEST(FullFileSystem, AllocationsSucceedWhileSomeCommitsFail) {
   ClusterOptions options = make_scenario_options();
   options.disk_size = kMinPoolShardCapacity;
   run_scenario("pool.expect_file_system_space", script, options);
+}
+
+// Expected to fail: a recovering home serves nothing until it has destaged everything.
+TEST(FullFileSystem, DirtySliceServesReadsAfterTheControllersRestart) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.get_replica(0).get_disks().front().get_options() = {.write_error_probability = 1,
+                                                                 .error_code = ENOSPC};
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (node.is_controller()) node.kill();
+    }
+    scenario.start_all();
+    const RequestPointer read = scenario.submit(0, RequestType::kRead);
+    Scenario::require(scenario.run_until([&] { return read->is_complete; }, 5s), "a read");
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1), ""), "a read");
 }
 
 }  // namespace

@@ -114,7 +114,7 @@ TEST(Pool, AcknowledgedWritesFitAfterEveryControllerRestarts) {
   };
   EXPECT_EQ(run_script(script, make_large_cache_options(), 1), "");
   EXPECT_EQ(run_script(script, make_large_cache_options(), 1, "limit_dirty_blocks"),
-            fmt::format("unexpected error: errno {} for volume 1 offset 0 length 0", ENOSPC));
+            "script: expected that every slice recovers");
 }
 
 }  // namespace

@@ -28,12 +28,10 @@ was still being staged. A write that began before its host's current grant now c
 
 ## What still waits
 
-- A fence waits for an offline slice that has blocks of the host's volumes. No fix exists: both copies may be cut off
-  together with the host, and acknowledge its writes after the fence. Other fences no longer wait
-  (`FenceTrackerTest.OfflineSliceDelaysOnlyTheVolumesThatHaveABlockInIt`), but extents are hashed, so only small volumes gain.
-  The map records no host's former grants, so every volume that has had a revocation, or is from 0.2.0, counts as the host's.
-- A restarted agent's writes to such a volume wait too. Staged writes lock all their parts first, and would not need that. An intent of 0.2.0
-  does, and nothing shows that an offline cache has none.
+- A fence, and the writes of a restarted agent, wait for an offline slice: both of its copies may be cut off together with the host,
+  and acknowledge its writes after the fence. Commit 6fac28c let a fence pass the slices without a block of the host's volumes.
+  An independent test then created a host of the same name while `host delete` waited. The command returned, and the old host
+  went on writing. Extents are hashed, so only small volumes had gained, and the commit is reverted.
 - No connection opens without etcd, for [safety](nbd-stale-handshake.md). The agent now logs that.
   `test_agent_that_starts_without_etcd_serves_reads` is expected to fail.
 

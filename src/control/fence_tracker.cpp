@@ -1,10 +1,8 @@
 #include "control/fence_tracker.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
-#include "block/routing.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -41,31 +39,18 @@ void FenceTracker::add_reports(const ClusterMap& map, const std::vector<NodeMetr
     if (!report.is_ahead_of_reply) home_versions[report.node] = report.fenced_map_version;
     reported_writes_.insert(report.revoked_writes.begin(), report.revoked_writes.end());
   }
-  barrier_.add_reports(map, home_versions);
-  MapVersion version = map.version;
-  std::set<size_t> offline_base_indexes;
-  const auto is_offline = [](const Slice& slice) { return !slice.home || slice.is_recovering; };
-  for (size_t index = 0; index < map.base_slices.size(); ++index) {
-    const MapVersion base_version = barrier_.get_base_versions()[index];
-    if (base_version < awaited_version &&
-        std::ranges::any_of(map.base_slices[index]->slices, is_offline)) {
-      offline_base_indexes.insert(index);
-    } else {
-      version = std::min(version, base_version);
-    }
-  }
+  MapVersion version = barrier_.add_reports(map, home_versions);
   for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
     version = std::min(version, node_versions[node->id]);
   }
   if (version < awaited_version) return;
   fenced_version_ = version;
   unfinished_writes_ = std::exchange(reported_writes_, {});
-  offline_base_indexes_ = std::move(offline_base_indexes);
   barrier_ = {};
 }
 
 bool FenceTracker::has_taken_effect(const AdminRequest& request, MapVersion version) const {
-  return version <= fenced_version_ && !may_concern_offline_slice(request) &&
+  return version <= fenced_version_ &&
          std::ranges::none_of(unfinished_writes_, [&](const RevokedWrite& write) {
            return is_in_scope(request, write);
          });
@@ -84,32 +69,6 @@ bool FenceTracker::is_in_scope(const AdminRequest& request, const RevokedWrite& 
     }
   }
   return request.host_name.empty() || may_belong_to_host(write.session_id, request.host_name);
-}
-
-// The copies of an offline slice may be cut off together, and still take writes with an older map.
-bool FenceTracker::may_concern_offline_slice(const AdminRequest& request) const {
-  if (offline_base_indexes_.empty()) return false;
-  if (request.operation == AdminOperation::kCloseSessions && request.awaited_volume_id != 0) {
-    const Volume* volume = map_->find_volume(request.awaited_volume_id);
-    return volume == nullptr || has_offline_block(*volume);
-  }
-  const Host* host = map_->find_host(request.host_name);
-  if (host == nullptr || !request.ids.empty()) return true;
-  // A volume records only the host of its last revocation.
-  return std::ranges::any_of(std::views::values(*map_->volumes), [&](const Volume& volume) {
-    return (volume.revocation_version != 0 || host->find_grant(volume.id) != nullptr) &&
-           has_offline_block(volume);
-  });
-}
-
-// Extents are hashed, so the search ends after about as many extents as there are base slices.
-bool FenceTracker::has_offline_block(const Volume& volume) const {
-  for (uint64_t block = 0; block * kBlockSize < volume.size; block += kBlocksPerExtent) {
-    if (offline_base_indexes_.contains(map_->get_base_index(get_routing_key(volume.id, block)))) {
-      return true;
-    }
-  }
-  return false;
 }
 
 bool FenceTracker::may_belong_to_host(SessionId id, const std::string& host_name) const {

@@ -15,7 +15,7 @@ namespace symblock {
 class FenceTracker {
  public:
   void handle_map(const MapPointer& map);
-  // Reports accumulate until they cover `awaited_version` in each base slice that has its homes.
+  // Reports accumulate until they cover `awaited_version`.
   void add_reports(const ClusterMap& map, const std::vector<NodeMetrics>& reports,
                    MapVersion awaited_version);
   // `request` was committed in `version`. Writes that it does not concern may be unfinished.
@@ -23,8 +23,6 @@ class FenceTracker {
 
  private:
   [[nodiscard]] bool is_in_scope(const AdminRequest& request, const RevokedWrite& write) const;
-  [[nodiscard]] bool may_concern_offline_slice(const AdminRequest& request) const;
-  [[nodiscard]] bool has_offline_block(const Volume& volume) const;
   [[nodiscard]] bool may_belong_to_host(SessionId id, const std::string& host_name) const;
 
   MapPointer map_;
@@ -32,11 +30,9 @@ class FenceTracker {
   std::map<SessionId, std::string> closed_session_hosts_;
   std::deque<SessionId> closed_session_ids_;
 
-  // No write that was forbidden up to this version can take effect, except for those listed,
-  // and those that start in the listed base slices.
+  // No write that was forbidden up to this version can take effect, except for those listed.
   MapVersion fenced_version_ = 0;
   std::set<RevokedWrite> unfinished_writes_;
-  std::set<size_t> offline_base_indexes_;
   // The reports since then.
   VersionBarrier barrier_;
   std::set<RevokedWrite> reported_writes_;

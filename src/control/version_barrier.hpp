@@ -14,8 +14,6 @@ class VersionBarrier {
   // shards has reported a version newer than `map`. Returns the version that a home of every key
   // has reported, in this call or an earlier one.
   MapVersion add_reports(const ClusterMap& map, const std::map<NodeId, MapVersion>& node_versions);
-  // As that result, for each base slice.
-  [[nodiscard]] const std::vector<MapVersion>& get_base_versions() const { return base_versions_; }
 
  private:
   std::vector<MapVersion> base_versions_;  // By base slice.

@@ -251,7 +251,6 @@ class ControllerShard::Implementation final : public MessageHandler {
     if (metrics.fenced_map_version >= map_version && metrics.revoked_writes.empty()) return;
     std::set<RevokedWrite> writes;
     for (const auto& home : context_.slices.get_homes()) {
-      if (home->slice.is_recovering) continue;  // No report counts for its slice.
       if (!home->add_revoked_writes(writes) || writes.size() > kMaxRevokedWriteCount) return;
     }
     const std::scoped_lock lock(metrics.fence_mutex);

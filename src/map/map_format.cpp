@@ -136,10 +136,6 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   auto body = decode_value<MapChange>(change.bytes.subspan(sizeof(MapChangeHeader)), "map change");
   if (!body) return tl::unexpected(body.error());
   if (change.header.format_version == 1) add_dirty_marks(body->volumes.entries);
-  // Those formats record no revocation, so any volume may have had one.
-  if (change.header.format_version <= 2) {
-    for (Volume& volume : body->volumes.entries) volume.revocation_version = 1;
-  }
 
   if (change.header.base_version == 0) base = nullptr;
   auto map = std::make_shared<ClusterMap>(base == nullptr ? ClusterMap() : *base);

@@ -1,7 +1,6 @@
 #include "control/fence_tracker.hpp"
 
 #include "map/catalog_transitions.hpp"
-#include "map/slice_transitions.hpp"
 #include "unit/map/map_builder.hpp"
 
 namespace symblock {
@@ -59,39 +58,6 @@ TEST_F(FenceTrackerTest, RequestWaitsExactlyForTheWritesInItsScope) {
   EXPECT_FALSE(has_taken_effect({.operation = kCloseSessions}));
   report_writes({});
   EXPECT_TRUE(has_taken_effect({.operation = kCloseSessions}));
-}
-
-TEST_F(FenceTrackerTest, OfflineSliceDelaysOnlyTheVolumesThatHaveABlockInIt) {
-  const std::vector<std::string> small_names{"small"};
-  const std::vector<std::string> large_names{"large"};
-  VolumeId small_id = 0;
-  VolumeId large_id = 0;
-  commit([&](MapEditor& editor) {
-    small_id = create_volumes(editor, small_names, kExtentSize, WritePolicy::kWriteBack).value();
-    large_id =
-        create_volumes(editor, large_names, uint64_t{1} << 40, WritePolicy::kWriteBack).value();
-    EXPECT_TRUE(grant_volumes(editor, "first", small_names, GrantMode::kExclusive));
-    EXPECT_TRUE(grant_volumes(editor, "second", large_names, GrantMode::kExclusive));
-    Slice& slice = editor.edit_slice(~get_routing_key(small_id, 0));
-    retain_copy(slice, slice.mirror);
-    retain_copy(slice, slice.home);
-  });
-  const auto report_map = [this] {
-    tracker.handle_map(store.get_map());
-    report_writes({});
-  };
-  report_map();
-  EXPECT_TRUE(has_taken_effect({.operation = kFenceHost, .host_name = "first"}));
-  EXPECT_TRUE(has_taken_effect({.operation = kCloseSessions, .awaited_volume_id = small_id}));
-  EXPECT_FALSE(has_taken_effect({.operation = kFenceHost, .host_name = "second"}));
-  EXPECT_FALSE(has_taken_effect({.operation = kCloseSessions, .awaited_volume_id = large_id}));
-  EXPECT_FALSE(has_taken_effect({.operation = kCloseSessions, .ids = {first_id}}));
-  EXPECT_FALSE(has_taken_effect({.operation = kCloseSessions}));
-
-  commit([&](MapEditor& editor) { EXPECT_TRUE(revoke_volumes(editor, "second", large_names)); });
-  report_map();
-  EXPECT_FALSE(has_taken_effect({.operation = kRevokeVolumes, .host_name = "second"}));
-  EXPECT_FALSE(has_taken_effect({.operation = kFenceHost, .host_name = "second"}));
 }
 
 TEST_F(FenceTrackerTest, WriteOfAnUnknownSessionMayBeAnyHosts) {

@@ -71,6 +71,7 @@ struct LatencyReport {
   WorkSummary received_bytes;  // Only of a controller, like read_bytes.
   WorkSummary read_bytes;
   WorkSummary paused_nanoseconds;  // In which the sender's control loop did not run.
+  uint64_t datagram_request_count = 0;
 };
 
 struct MetricsRequest {

@@ -1,6 +1,7 @@
 #include "control/slow_node_detector.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -61,6 +62,7 @@ void SlowNodeDetector::record_report(NodeId sender, const LatencyReport& report)
   sum.used_bytes = report.used_bytes;
   sum.capacity_bytes = report.capacity_bytes;
   sum.host_operation_count += report.host_operation_count;
+  sum.datagram_request_count += report.datagram_request_count;
   sum.loss_count += report.loss_count;
   sum.received_bytes += report.received_bytes;
   sum.read_bytes += report.read_bytes;
@@ -136,24 +138,30 @@ void SlowNodeDetector::find_slow_nodes(const ClusterMap& map, LinkRequestKind ki
 
 // Packet loss raises the hosts' p99 long before it raises the mean latency.
 void SlowNodeDetector::find_lossy_controller(const ClusterMap& map, SlowNodes& slow_nodes) const {
-  std::vector<double> fractions;
+  // Requests over TCP say nothing about loss, and neither do a few datagrams without one.
+  std::map<NodeId, double> fractions;
   std::pair<double, NodeId> worst;
   for (const auto& [id, report] : reports_) {
-    if (report.host_operation_count == 0 || !map.is_node_up(id)) continue;
-    fractions.push_back(static_cast<double>(report.loss_count) /
-                        static_cast<double>(report.host_operation_count));
-    if (report.loss_count >= kMinRetransmissionCount) {
-      worst = std::max(worst, {fractions.back(), id});
+    const auto loss_count = static_cast<double>(report.loss_count);
+    const double request_count = static_cast<double>(report.datagram_request_count) + loss_count;
+    if (report.host_operation_count == 0 || request_count == 0 || !map.is_node_up(id)) continue;
+    fractions[id] = std::max(loss_count, 1.0) / request_count;
+    if (report.loss_count >= kMinRetransmissionCount &&
+        loss_count >=
+            kMinRetransmissionFraction * static_cast<double>(report.host_operation_count)) {
+      worst = std::max(worst, {fractions[id], id});
     }
   }
   const auto [fraction, id] = worst;
-  if (fraction < kMinRetransmissionFraction || is_overloaded(map, id)) return;
-  fractions.erase(std::ranges::find(fractions, fraction));
-  const std::optional<double> reference = compute_upper_quartile(std::move(fractions));
+  if (fractions.erase(id) == 0 || is_overloaded(map, id)) return;
+  const auto peer_fractions = std::views::values(fractions);
+  const std::optional<double> reference =
+      compute_upper_quartile({peer_fractions.begin(), peer_fractions.end()});
   if (reference && fraction >= kMinOutlierRatio * *reference) {
     slow_nodes.emplace(
-        id, fmt::format("hosts retransmit {:.1f}% of their requests, against {:.1f}% for its peers",
-                        fraction * 100, *reference * 100));
+        id,
+        fmt::format("hosts retransmit {:.1f}% of their datagrams, against {:.1f}% for its peers",
+                    fraction * 100, *reference * 100));
   }
 }
 

@@ -63,6 +63,7 @@ void SlowNodeMonitor::send_report() {
   for (const ShardMetrics& shard : context_.metrics) {
     totals.work += get_work(shard);
     totals.host_operation_count += shard.host_operation_count;
+    totals.datagram_request_count += shard.datagram_request_count;
     totals.loss_count += shard.datagram_loss_count;
     totals.received_bytes += shard.received_bytes;
     totals.read_bytes += shard.requested_read_bytes;
@@ -71,6 +72,7 @@ void SlowNodeMonitor::send_report() {
   }
   const Totals previous = std::exchange(reported_totals_, totals);
   report.host_operation_count = totals.host_operation_count - previous.host_operation_count;
+  report.datagram_request_count = totals.datagram_request_count - previous.datagram_request_count;
   report.loss_count = totals.loss_count - previous.loss_count;
   report.work = {totals.work - previous.work,
                  static_cast<uint64_t>((now - std::exchange(report_time_, now)).count())};

@@ -29,6 +29,7 @@ class SlowNodeMonitor {
   struct Totals {
     uint64_t work = 0;
     uint64_t host_operation_count = 0;
+    uint64_t datagram_request_count = 0;
     uint64_t loss_count = 0;
     uint64_t received_bytes = 0;
     uint64_t read_bytes = 0;

@@ -47,6 +47,7 @@ class TestNode {
   Duration shard_cpu_time = 1s;
   bool has_unfinished_write = false;
   bool has_unstored_volume = false;
+  bool has_datagrams = true;
   std::vector<NodeId> awaited_nodes;  // The shard reports these nodes as unresponsive.
   LinkLatencies latencies;            // The shard reports these at each tick.
   uint64_t operations_per_tick = 10;
@@ -62,6 +63,7 @@ class TestNode {
     if (!latencies.empty()) {
       loop.report_latencies(latencies);
       metrics.host_operation_count += operations_per_tick;
+      if (has_datagrams) metrics.datagram_request_count += operations_per_tick;
       metrics.datagram_loss_count += retransmissions_per_tick;
     }
     const MapPointer map = store.get_map();

@@ -241,6 +241,15 @@ TEST_F(DrainTest, ControllerIsDrainedIfOnlyItsHostsRetransmit) {
   EXPECT_THAT(list_draining_nodes(), ElementsAre("c2"));
 }
 
+TEST_F(DrainTest, LossDrainsNoControllerWhosePeersHostsHaveChangedToTcp) {
+  start_cluster();
+  set_lag("c2", 0ms);
+  for (const auto& [name, node] : nodes) node->has_datagrams = name == "c2";
+  nodes["c2"]->retransmissions_per_tick = 2;
+  world.run_for(10s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+}
+
 TEST_F(DrainTest, ControllerWithAHotSpotIsNotSlow) {
   start_cluster();
   nodes["c2"]->operations_per_tick *= 2;

@@ -14,3 +14,19 @@ No run drained or evicted a running node, or had an error during the crashes. Th
 56 s for the host's CPUs. 0.2.0 exceeded 2 s in only one run of three here, so this machine shows its collapse weakly.
 
 The rate at 1 ms and the durable workload have not been measured. Mirrors now keep FUA blocks dirty for longer, which may affect the latter.
+
+## With the confirmation of senders
+
+Two later series of the same runs, each on a fresh 32-core VM and alternating with 0.2.0. The second build has the change of
+[refusals under overload](refusals-under-overload.md). Runs marked * had 6 to 8% steal time.
+
+| | 0.2.0 | 18e9b55 | 0.2.0 | With fewer refusals |
+|---|---|---|---|---|
+| Saturation, thousand ops/s | 199*, 403, 393 | 335, 352, 342 | 424, 396, 407 | 374, 352, 240* |
+| Longest stall at saturation, s | 5.3*, 1.7, 1.8 | 12.5, 7.5, 16.7 | 2.2, 3.3, 2.0 | 4.2, 9.9, 14.2* |
+| Longest stall with crashes, s | 6.8*, 3.8, 1.5 | 2.8, 1.1, 1.7 | 3.6, 4.8, 3.7 | 2.0, 3.0, 5.0* |
+| Running nodes drained or evicted | 0*, 0, 1 | 0, 0, 0 | 1, 1, 2 | 0, 0, 0* |
+| Busiest controller over the mean, with crashes | 1.11*, 1.12, 1.16 | 1.15, 1.22, 1.19 | 1.37, 1.28, 1.36 | 1.17, 1.17, 1.23* |
+
+No run had an error or a wrong answer during the crashes. 0.2.0 exceeded 2 s or drained or evicted a running node in all six runs.
+The newer builds exceeded 2 s in three of six, so **the limit of 2 s is missed**. Their saturation is 11 to 14% lower than that of 0.2.0.

@@ -27,3 +27,17 @@ losses, and `DrainTest.ControllerWithMoreTrafficIsDrainedOnlyIfItPauses` covers 
 | `controller-2:2%` | `vireo` at 100,000 ops/s | Drained after 1.9 s |
 | `pool-2:80:20` | The same | Drained after 2.3 s |
 | `none` | 20 s at saturation of `vireo`, of `mixed`, and of `log-hot-spot` with 256 KiB writes | None |
+
+## Uniform packet loss
+
+The simulator's single faults drained a healthy controller in 2 of 7,200 seeds (1000002389 and 3000000357 at 18e9b55). Both lost datagrams
+on every link. Losses were counted per operation, so a peer whose hosts had changed to TCP seemed to have none.
+
+The comparison now divides by the datagram requests. A peer without any is left out, and one without a loss counts as having one.
+The minimum of 0.5% still refers to all operations. `LatencyReport` has one more field.
+
+**Cost.** A lossy controller is not drained while fewer than two peers get datagrams, or while they get only a few per window.
+
+**Test.** `DrainTest.LossDrainsNoControllerWhosePeersHostsHaveChangedToTcp` fails without the fix. 8,000 seeds from 1000000000 and 1,500
+from 3000000000 then had no false drain. At the earlier rate, they would have had two or three, so that is weak evidence. Three of the five
+slow windows of 3000000357 came from retransmissions to mirrors, which this does not change.

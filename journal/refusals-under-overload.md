@@ -20,7 +20,17 @@ Saturation of four controllers with 256 MiB each on four busy cores, one run eac
 | With confirmation | 41,200 | 0.75 | 864 | 3.4 |
 | With both changes | 45,800 | 0.54 | 562 | 2.1 |
 
-At full size, the stalls after a crash did not improve, and stay open.
+At full size, the stalls after a crash did not improve, and stay open. The confirmation is the likely cause, but only saturation has been compared with
+the build just before it. These are alternating runs of 40 s on a quiet 32-core VM, with 8 controllers of 4 GiB:
+
+| | 2c24ab4, without confirmation | With it and both changes |
+|---|---|---|
+| Thousand ops/s | 457, 478, 456 | 370, 367, 367 |
+| Retries per request | 0.0001 | 0.29, 0.27, 0.30 |
+| p99 of the log's writes, s | 0.42, 0.22, 0.42 | 1.9, 3.2, 2.5 |
+| Longest stall, s | 1.4, 1.2, 1.4 | 7.6, 9.6, 4.8 |
+
+Each of the longest stalls with confirmation was a write to the log, whose 256 blocks all hosts share.
 
 **Cost.** Up to 5 MiB per shard. A racing write with one slow round trip gets a tolerance that used to need several. If its process ends then, it can
 replace a later write for that long.

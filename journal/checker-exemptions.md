@@ -21,7 +21,7 @@ The old seeds cannot forbid evictions, because their background noise delays mes
   after simultaneous signals or `cluster stop`.
 - **Healthy controllers were drained,** in 4 of 2,500 seeds. The three that logged a reason named retransmissions. Open.
 - **Redundancy did not return with a prefilled pool,** in 3 of 1,000 seeds: a replica stayed syncing although all nodes were up.
-  Those clusters had 4 or 8 base slices. Open. `random_test.cpp` tolerates this and the drains by name, and `simulate` reports both.
+  Those clusters had 4 or 8 base slices. Open. `simulate` reports it, and `ReplicaSize.LargeReplicaIsRebuiltOnAShardThatHasSpace` is expected to fail.
 - **A home lost power 3 ms before all nodes got SIGTERM.** The other controllers left the map first, so it was never evicted, and
   its mirror could not destage. A real controller then saves a cache image. The seeds model that by keeping the caches in this case only.
 

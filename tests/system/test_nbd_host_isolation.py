@@ -83,10 +83,13 @@ def partly_offline_cluster(start_cluster):
     return cluster, config_path, data
 
 
-@pytest.mark.xfail(reason="a fence waits for every slice, which may hold a write of its host")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a fence waits for every slice, which may hold a write of its host")
 def test_fence_of_an_unrelated_host_returns_while_slices_are_offline(partly_offline_cluster):
     cluster, _, _ = partly_offline_cluster
-    cluster.run_command("host", "fence", "host")
+    result = cluster.run_command("host", "fence", "host", expected_status=None)
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
 
 
 def test_deletion_that_times_out_leaves_no_seal(partly_offline_cluster):

@@ -182,7 +182,7 @@ TEST(DeferredRecord, DeletionSparesANewerLock) {
 
 // Overlapping requests of each kind continue while a pool node fails, and slices change homes.
 TEST(DeferredRecord, RandomRequestsKeepTheirOrder) {
-  const auto script = [](Scenario& scenario) {
+  const auto script = [](bool has_sector_requests, Scenario& scenario) {
     std::mt19937_64 random(scenario.get_environment().options.seed);
     const auto submit_requests = [&] {
       for (int count = 0; count < 6; ++count) {
@@ -191,7 +191,7 @@ TEST(DeferredRecord, RandomRequestsKeepTheirOrder) {
         const uint64_t kind = random() % 16;
         if (kind == 0) {
           scenario.submit_fua_write(count % 2, block, block_count);
-        } else if (kind >= 13) {
+        } else if (kind >= 13 && has_sector_requests) {
           const uint64_t offset = block * kBlockSize + random() % 8 * kSectorSize;
           scenario.get_host(count % 2).submit(make_request(
               kind == 13 ? kTrim : kWrite, scenario.volume, offset, block_count * kSectorSize));
@@ -243,7 +243,9 @@ TEST(DeferredRecord, RandomRequestsKeepTheirOrder) {
   for (const uint32_t controller_count : {2, 4}) {
     ClusterOptions options = make_options();
     options.controller_count = controller_count;
-    run_scenario({}, script, options);
+    for (const bool has_sector_requests : {false, true}) {
+      run_scenario({}, std::bind_front(script, has_sector_requests), options);
+    }
   }
 }
 

@@ -22,14 +22,9 @@ TEST_P(SeedBatch, KeepsThePromises) {
 
 INSTANTIATE_TEST_SUITE_P(Random, SeedBatch, testing::Range(0, 10));
 
-// Also passes if a seed's failure starts with one of `known_failures`.
-void check_seeds(uint64_t first_seed, uint64_t seed_count,
-                 const std::vector<std::string_view>& known_failures = {}) {
+void check_seeds(uint64_t first_seed, uint64_t seed_count) {
   run_seeds({.first = {.seed = first_seed}, .seed_count = seed_count},
-            [&](uint64_t seed, const SeedResult& result) {
-              for (const std::string_view prefix : known_failures) {
-                if (result.failure.starts_with(prefix)) return true;
-              }
+            [](uint64_t seed, const SeedResult& result) {
               EXPECT_EQ(result.failure, "") << "seed " << seed;
               return true;
             });
@@ -37,15 +32,9 @@ void check_seeds(uint64_t first_seed, uint64_t seed_count,
 
 TEST(Random, ShutdownsKeepThePromises) { check_seeds(kFirstShutdownSeed, 30); }
 
-// Each known failure occurs in 0.1% to 0.2% of the seeds, so no fixed seed keeps showing it.
-TEST(Random, IsolatedFaultsCauseOnlyKnownFailures) {
-  check_seeds(kFirstIsolatedFaultSeed, 30, {"false drain"});
-}
+TEST(Random, IsolatedFaultsKeepThePromises) { check_seeds(kFirstIsolatedFaultSeed, 30); }
 
-TEST(Random, PrefilledPoolHasOnlyKnownFailures) {
-  check_seeds(kFirstPrefilledPoolSeed, 8,
-              {"false drain", "timeout: every node is up", "timeout: the map is stable"});
-}
+TEST(Random, PrefilledPoolKeepsThePromises) { check_seeds(kFirstPrefilledPoolSeed, 8); }
 
 // Each of these runs in at least 2% of the seeds (`simulate --probes`), so about 100 seeds reach
 // them all. A rarer branch needs a scripted scenario instead.

@@ -127,7 +127,7 @@ TEST(RecoveryRace, SliceChangeIsProposedWithThreeReplicasAfterAPowerCycle) {
 
 TEST(RecoveryRace, ReadsWorkWithoutThePoolNodeThatShutDownLast) {
   expect_known_failure(
-      "timeout: the request completes",
+      "timeout: the read without the last node",
       [](Scenario& scenario) {
         SimulatedNode& first_replica = scenario.get_replica(0);
         SimulatedNode& last_replica = scenario.get_replica(1);
@@ -143,7 +143,8 @@ TEST(RecoveryRace, ReadsWorkWithoutThePoolNodeThatShutDownLast) {
         for (SimulatedNode& node : scenario.get_nodes()) {
           if (&node != &last_replica) node.start();
         }
-        scenario.read(0);
+        const RequestPointer read = scenario.submit(0, RequestType::kRead);
+        scenario.wait_until("the read without the last node", [&] { return read->is_complete; });
       },
       make_scenario_options());
 }

@@ -14,11 +14,6 @@ namespace {
 // Some interleavings depend on the seed, so a disabled rule gets more attempts to fail.
 constexpr uint64_t kMaxSeedCountWithoutRule = 24;
 
-uint64_t get_seed_count() {
-  const char* count = std::getenv("SYMBLOCK_SEED_COUNT");
-  return count == nullptr ? 4 : std::stoul(count);
-}
-
 TraceLevel get_trace_level() {
   const char* level = std::getenv("SYMBLOCK_TRACE");
   return level == nullptr ? TraceLevel::kOff : static_cast<TraceLevel>(std::stoi(level));
@@ -290,6 +285,11 @@ void Scenario::finish_scenario() {
 
 void Scenario::require(bool condition, std::string_view description) {
   if (!condition) throw SimulationFailure(fmt::format("script: expected {}", description));
+}
+
+uint64_t get_seed_count() {
+  const char* count = std::getenv("SYMBLOCK_SEED_COUNT");
+  return count == nullptr ? 4 : std::stoul(count);
 }
 
 std::string run_script(const std::function<void(Scenario&)>& script, ClusterOptions options,

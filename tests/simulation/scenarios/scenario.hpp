@@ -111,6 +111,9 @@ class Scenario : public SimulatedCluster {
   std::optional<DatagramTap> datagram_tap_;
 };
 
+// The number of seeds that run_scenario uses.
+uint64_t get_seed_count();
+
 // Returns the failure, or an empty string.
 std::string run_script(const std::function<void(Scenario&)>& script, ClusterOptions options,
                        uint64_t seed, std::string_view disabled_rule = {});

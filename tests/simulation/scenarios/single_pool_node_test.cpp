@@ -34,6 +34,17 @@ void require_replies(Scenario& scenario) {
   Scenario::require(were_answered, kReplyDescription);
 }
 
+// Seed 1 must show the known issue, and no seed another failure.
+void expect_only_missing_replies(const std::function<void(Scenario&)>& script,
+                                 const ClusterOptions& options) {
+  expect_known_failure(kReplyDescription, script, options);
+  for (uint64_t seed = 2; seed <= get_seed_count(); ++seed) {
+    const std::string failure = run_script(script, options, seed);
+    EXPECT_TRUE(failure.empty() || failure.ends_with(kReplyDescription))
+        << "seed " << seed << ": " << failure;
+  }
+}
+
 // Expects that `rule` keeps the deletions of `script` from waiting in the log at all.
 void check_without_deferral(std::string_view rule, const std::function<void(Scenario&)>& script,
                             const ClusterOptions& options) {
@@ -81,7 +92,7 @@ TEST(SinglePoolNode, RestartedControllersServeReads) {
     scenario.submit(0, kWrite, kBlock - 2);
     require_replies(scenario);
   };
-  expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
+  expect_only_missing_replies(script, make_two_pool_options(2));
 }
 
 // The mirror has missed a write that went through to the pool, and is the only copy that is left.
@@ -120,7 +131,7 @@ TEST(SinglePoolNode, WriteAcrossSlicesSurvivesARestartOfAllControllers) {
     scenario.submit(0, kRead, kNextBlock);
     require_replies(scenario);
   };
-  expect_known_failure(kReplyDescription, script, make_two_pool_options(3));
+  expect_only_missing_replies(script, make_two_pool_options(3));
 }
 
 // The former home recovers alone, and so drops a write that only its mirror has shared. That mirror
@@ -231,7 +242,23 @@ TEST(SinglePoolNode, RestartedControllerBecomesAMirrorAgain) {
     mirror.start();
     require_replies(scenario);
   };
-  expect_known_failure(kReplyDescription, script, make_two_pool_options(2));
+  expect_only_missing_replies(script, make_two_pool_options(2));
+}
+
+// Expected to fail for the same reason.
+TEST(SinglePoolNode, RestartedControllerBecomesAMirrorBehindATrim) {
+  const auto script = [](Scenario& scenario) {
+    scenario.get_replica(1).get_process().set_paused(true);
+    scenario.submit(1, kTrim, kBlock - 1);
+    scenario.run_for(kShortDelay);
+    evict_node(scenario, scenario.get_replica(1));
+    SimulatedNode& mirror = scenario.get_mirror();
+    evict_node(scenario, mirror);
+    mirror.start();
+    scenario.submit(0, kWrite);
+    require_replies(scenario);
+  };
+  expect_only_missing_replies(script, make_two_pool_options(2));
 }
 
 TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {
@@ -294,7 +321,7 @@ TEST(SinglePoolNode, PlainWritesContinueAfterAShutdownWithoutTheDatabase) {
     scenario.submit(0, kWrite);
     require_replies(scenario);
   };
-  expect_known_failure(kReplyDescription, script, make_two_pool_options(3));
+  expect_only_missing_replies(script, make_two_pool_options(3));
 }
 
 }  // namespace

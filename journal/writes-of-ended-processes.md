@@ -32,7 +32,7 @@ An independent test of the second fix found two acknowledged writes that never r
 
 | The successor's write | Cause | Fix |
 |---|---|---|
-| A trim above 32 MiB | It sends nothing for empty extents. | Its listing counts as a write of the whole volume in each shard. Other processes' writes in flight are refused once. |
+| A trim above 32 MiB | It sends nothing for empty extents. | Its listing counts as a write of the listed extents in each shard. |
 | A write to a hot range | It followed the ended process's delayed leader. | A leader with followers of another process always counts as in conflict. |
 
 The same test showed a sole writer counting as racing: the locks of its own other queue caused refusals, and one race exempted all of a
@@ -42,6 +42,21 @@ the table of hot ranges failed `HotRangeLoad`, because the races precede the ran
 A review then showed that the exemption of racing writes had lost what the first fix gave a new queue. An exempt write now needs a time after the
 shard learned of the newest session that has written the volume, or of any session if the conflicting writes were in another shard. Unlike the first
 fix, that delays only racing writes. Using the time of that session's first write instead broke the bound of `Contention.QueuesOfConsecutiveSlicesDoNotMultiply`.
+
+## Refusals without a conflict
+
+Two refusals exempt a write, and a hot range for 10 s, so a refusal without a conflict can lose data. An independent test
+showed that: one process trimmed 64 MiB pieces, and a killed process's delayed write to a range that nobody else had touched
+then replaced its successor's. The same trims through new queues starved a 32 MiB write elsewhere in the volume.
+
+| Cause of repeated refusals | Fix | Test in `LibraryRestart` |
+|---|---|---|
+| A listing counted as a write of the whole volume. | A shard keeps the ranges of its last 4,096 listings. | `LongTrimOfOtherBlocksCausesNoRefusal` |
+| A listing included the extents that the trim covers only partly. | The client trims those without a listing: at most two more extents per trim. | The same |
+| A sole writer had no entries until a second one succeeded, so its writes of any block refused every attempt. | The entries start at the second process's first attempt. | `SoleWriterOfOtherBlocksCausesOnlyOneRefusal` |
+
+By the code, a write can still collect two refusals without a conflict: from two new epochs, from two homes that it is the first to
+reach, or from forgotten entries. Not counting those would let slice moves starve a slow write.
 
 ## What remains
 
@@ -56,6 +71,11 @@ nobody else writes those blocks. So it must starve that write, stop the others, 
 | No exemption | Closes the window. But a write across slices waited for 77 later ones, against the bound of 48 in `Contention`, and a hot block's load was no longer spread (`HotRangeLoad`). Nothing bounds the wait of a distant host. |
 | A refused write reserves its blocks for 50 ms, in order of arrival (a prototype) | Closes the window too. The hot block was not spread either, and 300 overlapping writes across slices did not finish in 30 s. |
 | Acknowledge a write that a later one has covered, without storing it | Not built. It does not help if the overlap is partial, because a write is atomic. |
+
+The rule for new sessions makes the opposite choice, and starves. An independent test opened five queues per second, each of which wrote
+one block of a 32 MiB write on a 1 Gbit/s link, and that write did not complete until they stopped. Each of its attempts looks exactly like
+that of a process that ended before the newest queue opened, so a limit on those refusals would lose that queue's write. It stays, and
+`LibraryRestart.NewSessionsDoNotStarveAWriteOfTheirBlocks` is expected to fail.
 
 The first fix also kept an ended process's write from taking effect on *other* blocks after a new queue's write. That needs a refusal
 of every write at every open, which is what starved large writes. `session close` still gives that guarantee.

@@ -12,6 +12,19 @@ uint64_t get_position(const BlockRequest& request) {
   return request.offset + request.progress.issued_length;
 }
 
+// A trim's listing counts as a write of its extents, so it covers only those that are trimmed
+// whole.
+uint64_t get_listed_end_extent(const BlockRequest& request) {
+  const uint64_t end = request.offset + request.length;
+  return (request.type == RequestType::kTrim ? end : end + kExtentSize - 1) / kExtentSize;
+}
+
+bool is_in_partly_trimmed_extent(const BlockRequest& request) {
+  const uint64_t position = get_position(request);
+  return request.type == RequestType::kTrim &&
+         (position % kExtentSize != 0 || position / kExtentSize == get_listed_end_extent(request));
+}
+
 void clear_bits(std::byte* bitmap, uint64_t first_bit, uint64_t end_bit) {
   const auto clear_bit = [bitmap](uint64_t bit) { bitmap[bit / 8] &= ~(std::byte{1} << bit % 8); };
   while (first_bit < end_bit && first_bit % 8 != 0) clear_bit(first_bit++);
@@ -23,6 +36,7 @@ void clear_bits(std::byte* bitmap, uint64_t first_bit, uint64_t end_bit) {
 
 ExtentCursor::Step ExtentCursor::advance_request(BlockRequest& request) {
   if (is_listing_) return Step::kWait;
+  if (is_in_partly_trimmed_extent(request)) return Step::kIssueOperation;
   const uint64_t position = get_position(request);
   if (position / kExtentSize >= extents_.get_end_extent()) return Step::kListExtents;
   const uint64_t next_extent = extents_.find_next_extent(position / kExtentSize);
@@ -37,12 +51,14 @@ ExtentCursor::Step ExtentCursor::advance_request(BlockRequest& request) {
   }
   request.progress.issued_length = end - request.offset;
   if (request.progress.issued_length == request.length) return Step::kWait;
-  return next_extent == extents_.get_end_extent() ? Step::kListExtents : Step::kIssueOperation;
+  return next_extent == extents_.get_end_extent() && !is_in_partly_trimmed_extent(request)
+             ? Step::kListExtents
+             : Step::kIssueOperation;
 }
 
 void ExtentCursor::plan_listing(BlockRequest& request, ClientOperation& operation) {
   const uint64_t first_extent = get_position(request) / kExtentSize;
-  const uint64_t end_extent = (request.offset + request.length + kExtentSize - 1) / kExtentSize;
+  const uint64_t end_extent = get_listed_end_extent(request);
   operation.request = &request;
   operation.type = IoOperation::kListExtents;
   operation.offset = first_extent * kExtentSize;

@@ -136,7 +136,9 @@ class ShardListing final : public Listing {
     // The trim sends nothing for the empty extents, where a delayed write may still arrive.
     if (const auto* volume = context.router.find_volume(request.volume_id);
         volume != nullptr && is_for_trim()) {
-      context.router.get_recent_writes().record_unlisted_write(volume->writers, request);
+      const BlockRange range{request.volume_id, request.offset / kBlockSize,
+                             uint64_t{request.length} * kBlocksPerExtent};
+      context.router.get_recent_writes().record_long_trim(volume->writers, range, request);
     }
     boost::container::flat_map<ShardId, std::vector<uint32_t>> base_indexes;
     const ClusterMap& map = context.get_map();

@@ -21,6 +21,14 @@ void for_each_chunk(const BlockRange& range, const auto& visit) {
   }
 }
 
+// Starts the entries at a second process's first attempt, so that its next one is judged exactly.
+void detect_second_writer(VolumeWriters& writers, const IoRequest& header) {
+  if (writers.is_shared || writers.last_time == 0 || writers.last_writer_id == header.writer_id)
+    return;
+  writers.is_shared = true;
+  writers.unlisted_time = writers.last_time;
+}
+
 }  // namespace
 
 size_t RecentWrites::get_bucket_index(VolumeId volume_id, uint64_t chunk_index) {
@@ -29,8 +37,8 @@ size_t RecentWrites::get_bucket_index(VolumeId volume_id, uint64_t chunk_index) 
 
 void RecentWrites::record_writer(VolumeWriters& writers, const IoRequest& header) {
   time_ = read_clock() + 1;
+  detect_second_writer(writers, header);
   if (writers.last_writer_id != header.writer_id) {
-    if (writers.other_writer_time == 0) writers.unlisted_time = writers.last_time;
     writers.other_writer_time = writers.last_time;
     writers.last_writer_id = header.writer_id;
   }
@@ -42,15 +50,25 @@ void RecentWrites::record_writer(VolumeWriters& writers, const IoRequest& header
   }
 }
 
-void RecentWrites::record_unlisted_write(VolumeWriters& writers, const IoRequest& header) {
+void RecentWrites::record_long_trim(VolumeWriters& writers, const BlockRange& range,
+                                    const IoRequest& header) {
   record_writer(writers, header);
-  writers.unlisted_time = time_;
+  if (long_trims_.size() == kMaxLongTrimCount) long_trims_.pop_back();
+  long_trims_.push_front({range, header.writer_id, time_});
+}
+
+bool RecentWrites::may_precede_long_trim(const BlockRange& range, const IoRequest& header) const {
+  for (const LongTrim& trim : long_trims_) {
+    if (trim.time <= header.shard_time) return false;
+    if (trim.writer_id != header.writer_id && trim.range.is_overlapping(range)) return true;
+  }
+  return long_trims_.size() == kMaxLongTrimCount;  // Older ones may have been dropped.
 }
 
 void RecentWrites::record_write(VolumeWriters& writers, const BlockRange& range,
                                 const IoRequest& header) {
   record_writer(writers, header);
-  if (writers.other_writer_time == 0) return;
+  if (!writers.is_shared) return;
   for_each_chunk(range, [&](uint64_t chunk_index, uint32_t block_mask) {
     if (entries_.size() < kMaxEntryCount) entries_.emplace_back();
     Entry& entry = entries_[last_number_ % kMaxEntryCount];
@@ -66,10 +84,10 @@ bool RecentWrites::may_have_conflict(const VolumeWriters& writers, const IoReque
   const bool is_last_writer = writers.last_writer_id == header.writer_id;
   if (header.shard_time >= (is_last_writer ? writers.other_writer_time : writers.last_time))
     return false;
-  if (writers.other_writer_time == 0) return true;  // A sole writer has no entries.
-  bool has_conflict = header.shard_time < std::max(writers.unlisted_time, dropped_time_);
   const BlockRange range{header.volume_id, header.offset / kBlockSize,
                          count_touched_blocks(header.offset, header.length)};
+  bool has_conflict = header.shard_time < std::max(writers.unlisted_time, dropped_time_) ||
+                      may_precede_long_trim(range, header);
   for_each_chunk(range, [&](uint64_t chunk_index, uint32_t block_mask) {
     uint64_t number = newest_numbers_[get_bucket_index(range.volume_id, chunk_index)];
     while (!has_conflict && number > last_number_ - entries_.size()) {
@@ -94,9 +112,10 @@ bool RecentWrites::may_precede_new_session(const VolumeWriters& writers, const I
              std::max(writers.new_session_time, has_unknown_writers ? session_change_time_ : 0);
 }
 
-bool RecentWrites::is_sender_confirmed(const VolumeWriters& writers, const IoRequest& header,
+bool RecentWrites::is_sender_confirmed(VolumeWriters& writers, const IoRequest& header,
                                        ShardTime min_time) {
   if (header.refusal_count >= kMaxRefusalCount || !is_rule_enabled("confirm_senders")) return true;
+  detect_second_writer(writers, header);
   const ShardTime now = read_clock();
   if (header.shard_time > now) return false;
   if (header.shard_time >= min_time && !may_have_conflict(writers, header)) return true;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <vector>
 
 #include "cache/block_range.hpp"
@@ -19,6 +20,7 @@ struct VolumeWriters {
   ShardTime unlisted_time = 0;      // Of the last write that has no entries.
   MapVersion opening_version = 0;   // Of the newest session that has written.
   ShardTime new_session_time = 0;   // Of the last session change before its first write.
+  bool is_shared = false;           // Whether a second process has tried to write.
 };
 
 class RecentWrites {
@@ -31,18 +33,19 @@ class RecentWrites {
     return time_ = std::max(time_, origin_ + reactor_.get_time() / std::chrono::nanoseconds(1));
   }
   void record_write(VolumeWriters& writers, const BlockRange& range, const IoRequest& header);
-  // Records a write that may cover any block of the volume.
-  void record_unlisted_write(VolumeWriters& writers, const IoRequest& header);
+  // As record_write, for a range of any length.
+  void record_long_trim(VolumeWriters& writers, const BlockRange& range, const IoRequest& header);
   void record_session_change() { session_change_time_ = time_ = read_clock() + 1; }
   // Whether the process of the write in `header` was running after `min_time`, and after the last
   // write of another process to its blocks.
-  [[nodiscard]] bool is_sender_confirmed(const VolumeWriters& writers, const IoRequest& header,
+  [[nodiscard]] bool is_sender_confirmed(VolumeWriters& writers, const IoRequest& header,
                                          ShardTime min_time);
 
  private:
   // Seconds of a saturated shard's writes. It refuses all writes that are queued for longer.
   static constexpr uint64_t kMaxEntryCount = 131072;
   static constexpr size_t kBucketCount = 16384;
+  static constexpr size_t kMaxLongTrimCount = 4096;
 
   // The part of a write within one chunk of 32 blocks.
   struct Entry {
@@ -54,11 +57,18 @@ class RecentWrites {
     uint64_t previous_number = 0;  // Of the bucket's next older entry, or 0.
   };
 
+  struct LongTrim {
+    BlockRange range;
+    WriterId writer_id = 0;
+    ShardTime time = 0;
+  };
+
   static size_t get_bucket_index(VolumeId volume_id, uint64_t chunk_index);
   void record_writer(VolumeWriters& writers, const IoRequest& header);
   [[nodiscard]] bool may_precede_new_session(const VolumeWriters& writers, const IoRequest& header,
                                              ShardTime min_time) const;
   [[nodiscard]] bool may_have_conflict(const VolumeWriters& writers, const IoRequest& header) const;
+  [[nodiscard]] bool may_precede_long_trim(const BlockRange& range, const IoRequest& header) const;
 
   const Reactor& reactor_;
   const ShardTime origin_;
@@ -68,6 +78,7 @@ class RecentWrites {
   uint64_t last_number_ = 0;
   std::vector<Entry> entries_;  // A ring buffer, indexed by an entry's number minus 1.
   std::array<uint64_t, kBucketCount> newest_numbers_{};
+  std::deque<LongTrim> long_trims_;  // Newest first.
 };
 
 }  // namespace symblock

@@ -172,6 +172,69 @@ TEST(LibraryRestart, RaceForAnotherBlockDoesNotExemptAHotBlock) {
   run_scenario({}, script, make_hot_range_options(2));
 }
 
+ClusterOptions make_slow_write_options() {
+  ClusterOptions options = make_scenario_options();
+  options.client.silence_timeout = 100s;
+  return options;
+}
+
+// Holds each attempt of a write of host 0 to `block` during `action`, and returns their number.
+uint32_t count_write_attempts(Scenario& scenario, uint64_t block,
+                              const std::function<void()>& action) {
+  const RequestPointer write = scenario.submit(0, kWrite, block);
+  uint32_t attempt_count = 0;
+  FrameTrap* trap = &add_write_trap(scenario);
+  while (!write->is_complete) {
+    Scenario::require(++attempt_count < 2 * kMaxRefusalCount, "a write that does not starve");
+    scenario.wait_for_trap(*trap);
+    action();
+    scenario.release_trap(*trap);
+    trap = &add_write_trap(scenario);
+    scenario.run_for(kShortDelay);
+  }
+  scenario.release_trap(*trap);
+  return attempt_count;
+}
+
+// Two refusals would exempt the write. The trims begin or end in its extent, or are far from it.
+TEST(LibraryRestart, LongTrimOfOtherBlocksCausesNoRefusal) {
+  constexpr uint64_t kTrimBlockCount = kMaxRequestSize / kBlockSize + 1;
+  constexpr uint64_t kWrittenBlock = kTrimBlockCount + 2 * kBlocksPerExtent;
+  for (const uint64_t first_block :
+       {uint64_t{0}, kWrittenBlock - kTrimBlockCount, kWrittenBlock + 1}) {
+    const auto script = [=](Scenario& scenario) {
+      for (const size_t host_index : {1, 0}) scenario.write(host_index, kWrittenBlock);
+      const auto trim_blocks = [&] {
+        scenario.wait_for(scenario.submit(1, kTrim, first_block, kTrimBlockCount));
+      };
+      Scenario::require(count_write_attempts(scenario, kWrittenBlock, trim_blocks) == 1,
+                        "no refusal");
+    };
+    run_scenario({}, script, make_slow_write_options());
+  }
+}
+
+TEST(LibraryRestart, SoleWriterOfOtherBlocksCausesOnlyOneRefusal) {
+  const auto script = [](Scenario& scenario) {
+    const auto write_other_block = [&] { scenario.write(1, kBlock - 1); };
+    write_other_block();
+    Scenario::require(count_write_attempts(scenario, kBlock, write_other_block) <= 2,
+                      "at most one refusal");
+  };
+  run_scenario({}, script, make_slow_write_options());
+}
+
+// Expected to fail: each attempt could be that of a process that ended before the new session.
+TEST(LibraryRestart, NewSessionsDoNotStarveAWriteOfTheirBlocks) {
+  const auto script = [](Scenario& scenario) {
+    count_write_attempts(scenario, kBlock, [&] {
+      start_library(scenario, 1);
+      scenario.write(1);
+    });
+  };
+  expect_known_failure("a write that does not starve", script, make_slow_write_options());
+}
+
 TEST(LibraryRestart, LockOfTheSameProcessCausesNoRefusal) {
   run_scenario({}, [](Scenario& scenario) {
     for (const size_t host_index : {0, 1}) {
@@ -262,9 +325,7 @@ TEST(LibraryRestart, RacingWriteWithASlowRoundTripIsRefusedOnlyTwice) {
     add_write_trap(scenario);  // A fourth attempt would never complete.
     scenario.wait_for(write);
   };
-  auto options = make_scenario_options();
-  options.client.silence_timeout = 100s;
-  run_scenario({}, script, options);
+  run_scenario({}, script, make_slow_write_options());
 }
 
 TEST(LibraryRestart, RunningProcessRepeatsItsRefusedWrite) {

@@ -103,9 +103,12 @@ TEST_F(RequestTest, LongTrimIsSplitWithBoundedConcurrencyAndZeroedEdges) {
   cluster.choose_status = fake::hold_request;
   const TestRequest& trim = submit(kTrim, 512, kEnd - 512);
   world.run_for(10ms);
-  ASSERT_THAT(list_received_ranges(), ElementsAre(Range{IoOperation::kListExtents, 0, 101}));
-  cluster.answer(cluster.requests.front());
-  cluster.requests.clear();
+  // The partly trimmed extents are not listed, so the first one's two trims precede the listing.
+  ASSERT_THAT(
+      list_received_ranges(),
+      ElementsAre(testing::_, testing::_, Range{IoOperation::kListExtents, kExtentSize, 99}));
+  cluster.answer(cluster.requests.back());
+  cluster.requests.pop_back();
   world.run_for(100ms);
   EXPECT_EQ(cluster.requests.size(), 64U);
   cluster.answer_all();

@@ -55,6 +55,23 @@ TEST_F(RecentWritesTest, ForgottenWriteIsAConflict) {
   EXPECT_FALSE(is_confirmed());
 }
 
+TEST_F(RecentWritesTest, LongTrimConflictsOnlyWithItsRangeUntilItIsForgotten) {
+  const auto record_trim = [this](uint64_t first_block, WriterId writer_id) {
+    writes.record_long_trim(writers, {header.volume_id, first_block, uint64_t{1} << 40},
+                            {.writer_id = writer_id});
+  };
+  record_trim(33, 2);
+  record_trim(0, header.writer_id);
+  EXPECT_TRUE(is_confirmed());
+  record_trim(32, 2);
+  EXPECT_FALSE(is_confirmed());
+  for (int count = 0; count < 10000; ++count) record_trim(33, 2);
+  EXPECT_FALSE(is_confirmed());
+  header.shard_time = writes.read_clock();
+  record_trim(33, 2);
+  EXPECT_TRUE(is_confirmed());
+}
+
 TEST_F(RecentWritesTest, WriteBehindALongQueueOfOtherBlocksIsConfirmed) {
   for (uint64_t block = 1000; block < 100000; ++block) record_write(block, 1);
   EXPECT_TRUE(is_confirmed());

@@ -51,3 +51,23 @@ Cost: while no controller or pool node can write its `data_dir`, there are no ma
 file systems still pass.
 
 Test: `test_no_change_is_confirmed_until_a_node_can_store_it`.
+
+## Full file systems
+
+**Found by** an independent test of a deployment, as a regression of the change above. Hosts' writes filled the file systems of all
+machines together. `volume delete`, which is the remedy, then timed out, and new NBD connections hung.
+
+**Cause.** Replacing `map-log` needs new blocks, and nothing reserved them.
+
+**Fix.** After each snapshot, a node makes sure that two reserve files are allocated. On `ENOSPC` it overwrites the one that has no second
+link, syncs it, and renames a hard link to it over `map-log`. The replacement stays atomic, and the link count is the only state. The log
+is padded with zeros, because truncation would free the blocks. It starts with a snapshot, so its size does not grow with the
+number of changes. The error of a request that times out now says what a map change waits for.
+
+A reserve file that is deleted on `ENOSPC` was rejected: the pool retries its own writes, and would take the freed blocks.
+
+**Cost.** At least 2 MiB per node. On a full file system, each change writes a whole reserve file. Changes still wait if every
+file system was full before the first snapshot of this release, or cannot overwrite in place. `status` does not show that wait.
+
+**Test.** `test_changes_are_stored_while_every_file_system_is_full` timed out in the deletion before. It also erases etcd afterwards, and
+finds the changes in the reserve files.

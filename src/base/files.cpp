@@ -6,6 +6,7 @@
 #include <array>
 #include <cerrno>
 #include <cstdio>
+#include <optional>
 
 #include "base/file_descriptor.hpp"
 #include "base/resource_shortage.hpp"
@@ -15,6 +16,31 @@ namespace {
 
 std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+std::filesystem::path get_hidden_path(const std::filesystem::path& path, std::string_view suffix) {
+  return path.parent_path() / fmt::format(".{}.{}", path.filename().string(), suffix);
+}
+
+std::array<std::filesystem::path, 2> list_reserve_paths(const std::filesystem::path& path) {
+  return {get_hidden_path(path, "reserve-0"), get_hidden_path(path, "reserve-1")};
+}
+
+// Returns nothing if the file has another link. A missing file has size 0.
+std::optional<struct stat> get_unused_status(const std::filesystem::path& reserve_path) {
+  struct stat status{};
+  if (::stat(reserve_path.c_str(), &status) == 0 && status.st_nlink > 1) return std::nullopt;
+  return status;
+}
+
+// The sync keeps a power loss from restoring a removed link to the file while it is modified.
+Result<FileDescriptor> open_reserve_file(const std::filesystem::path& reserve_path) {
+  if (auto synced = sync_directory(get_parent_directory(reserve_path)); !synced) {
+    return tl::unexpected(synced.error());
+  }
+  FileDescriptor file(::open(reserve_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open()) return make_file_error("open", reserve_path);
+  return file;
 }
 
 // Syncs each new directory in its parent, because a power loss could otherwise remove it with all
@@ -74,8 +100,7 @@ Result<void> replace_file(const std::filesystem::path& path, std::string_view co
 
 Result<void> replace_file_with_parts(const std::filesystem::path& path,
                                      std::span<const ByteSpan> parts) {
-  const std::filesystem::path temporary_path =
-      path.parent_path() / fmt::format(".{}.tmp", path.filename().string());
+  const std::filesystem::path temporary_path = get_hidden_path(path, "tmp");
   // An existing file would keep its mode and its owner.
   ::unlink(temporary_path.c_str());
   const FileDescriptor file(
@@ -87,6 +112,41 @@ Result<void> replace_file_with_parts(const std::filesystem::path& path,
   }
   if (::rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
   return sync_directory(get_parent_directory(path));
+}
+
+Result<void> allocate_reserve_files(const std::filesystem::path& path, size_t size) {
+  for (const std::filesystem::path& reserve_path : list_reserve_paths(path)) {
+    const auto status = get_unused_status(reserve_path);
+    // A copy of the file may have holes.
+    if (!status || static_cast<size_t>(status->st_blocks) * S_BLKSIZE >= size) continue;
+    const auto file = open_reserve_file(reserve_path);
+    if (!file) return tl::unexpected(file.error());
+    errno = ::posix_fallocate(file->get(), 0, static_cast<off_t>(size));
+    if (errno != 0 || ::fsync(file->get()) != 0) return make_file_error("allocate", reserve_path);
+  }
+  return {};
+}
+
+Result<void> replace_file_from_reserve(const std::filesystem::path& path,
+                                       const std::function<ByteVector(size_t)>& make_contents) {
+  const std::filesystem::path temporary_path = get_hidden_path(path, "tmp");
+  ::unlink(temporary_path.c_str());
+  for (const std::filesystem::path& reserve_path : list_reserve_paths(path)) {
+    const auto status = get_unused_status(reserve_path);
+    if (!status) continue;
+    const ByteVector contents = make_contents(static_cast<size_t>(status->st_size));
+    auto written = open_reserve_file(reserve_path).and_then([&](const FileDescriptor& file) {
+      return write_durably(file, reserve_path, std::array{ByteSpan(contents)});
+    });
+    if (!written) return written;
+    if (::link(reserve_path.c_str(), temporary_path.c_str()) != 0 ||
+        ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+      return make_file_error("replace", path);
+    }
+    return sync_directory(get_parent_directory(path));
+  }
+  return make_error(ENOSPC, "cannot replace {}: both reserve files have other hard links",
+                    path.string());
 }
 
 Result<void> create_private_directory(const std::filesystem::path& path) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -22,6 +23,14 @@ Result<void> replace_file(const std::filesystem::path& path, std::string_view co
 // The same, with the concatenation of `parts` as the contents.
 Result<void> replace_file_with_parts(const std::filesystem::path& path,
                                      std::span<const ByteSpan> parts);
+
+// A reserve file has allocated blocks, and becomes `path` through a hard link. There are two, so
+// that one is unused. This extends each unused one to `size` bytes.
+Result<void> allocate_reserve_files(const std::filesystem::path& path, size_t size);
+// Replaces the file atomically and durably, without new blocks if the contents fit in the reserve
+// file. `make_contents` gets that file's size, and returns at least as many bytes.
+Result<void> replace_file_from_reserve(const std::filesystem::path& path,
+                                       const std::function<ByteVector(size_t)>& make_contents);
 
 // Creates the directory, private to its owner, and its parents, unless it exists.
 Result<void> create_private_directory(const std::filesystem::path& path);

@@ -126,10 +126,15 @@ void AdminClient::check_timeouts() {
       complete_request(request, make_error(E2BIG, "the request has {} bytes, and the limit is {}",
                                            request->encoded_size, kMaxAdminRequestSize));
     } else if (now - request->start_time >= request->timeout) {
+      const bool is_accepted = request->send_count != 0;
+      const std::string detail =
+          is_accepted && last_failure_.empty()
+              ? " (a map change waits for etcd, and until a node has stored it in its data_dir)"
+              : last_failure_;
       complete_request(request,
                        make_error(ETIMEDOUT, "no controller {} the request within {} ms{}",
-                                  request->send_count == 0 ? "accepted" : "completed",
-                                  request->timeout / std::chrono::milliseconds(1), last_failure_));
+                                  is_accepted ? "completed" : "accepted",
+                                  request->timeout / std::chrono::milliseconds(1), detail));
     }
   }
   if (requests_.empty()) {

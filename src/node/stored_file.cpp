@@ -1,5 +1,6 @@
 #include "node/stored_file.hpp"
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 
@@ -17,6 +18,16 @@ struct FileHeader {
   uint32_t format_version = 0;
   uint32_t checksum = 0;
 };
+
+ByteVector encode_file(const StoredFileType& type, ByteSpan body, size_t min_size) {
+  ByteVector contents(std::max(sizeof(FileHeader) + body.size(), min_size), std::byte{0});
+  store_bytes(contents.data() + sizeof(FileHeader), body);
+  FileHeader header{.format_version = type.format_version,
+                    .checksum = compute_checksum(ByteSpan(contents).subspan(sizeof(FileHeader)))};
+  type.magic.copy(header.magic.data(), header.magic.size());
+  store_value(contents.data(), header);
+  return contents;
+}
 
 }  // namespace
 
@@ -43,11 +54,18 @@ Result<std::optional<ByteVector>> load_stored_file(const std::filesystem::path& 
 
 Result<void> save_stored_file(const std::filesystem::path& directory, const StoredFileType& type,
                               ByteSpan body) {
-  FileHeader header{.format_version = type.format_version, .checksum = compute_checksum(body)};
-  type.magic.copy(header.magic.data(), header.magic.size());
-  ByteVector contents(sizeof header + body.size());
-  store_bytes(store_value(contents.data(), header), body);
-  return replace_file(directory / type.file_name, as_string_view(contents));
+  return replace_file(directory / type.file_name, as_string_view(encode_file(type, body, 0)));
+}
+
+Result<void> reserve_stored_file(const std::filesystem::path& directory, const StoredFileType& type,
+                                 size_t size) {
+  return allocate_reserve_files(directory / type.file_name, std::min(size, kMaxFileSize));
+}
+
+Result<void> save_padded_file(const std::filesystem::path& directory, const StoredFileType& type,
+                              ByteSpan body) {
+  return replace_file_from_reserve(directory / type.file_name,
+                                   [&](size_t size) { return encode_file(type, body, size); });
 }
 
 }  // namespace symblock

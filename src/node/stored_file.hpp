@@ -24,5 +24,11 @@ Result<std::optional<ByteVector>> load_stored_file(const std::filesystem::path& 
 // Replaces the file atomically and durably.
 Result<void> save_stored_file(const std::filesystem::path& directory, const StoredFileType& type,
                               ByteSpan body);
+// Allocates the space for save_padded_file, for a file of `size` bytes.
+Result<void> reserve_stored_file(const std::filesystem::path& directory, const StoredFileType& type,
+                                 size_t size);
+// Like save_stored_file, but works on a full file system. It pads `body` with zeros.
+Result<void> save_padded_file(const std::filesystem::path& directory, const StoredFileType& type,
+                              ByteSpan body);
 
 }  // namespace symblock

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "map/map_format.hpp"
@@ -15,6 +16,20 @@ constexpr StoredFileType kMapFile{.file_name = "map", .magic = "SYMBLMAP", .form
 // The versions after that of kMapFile.
 constexpr StoredFileType kLogFile{.file_name = "map-log", .magic = "SYMBLLOG", .format_version = 1};
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
+// A reserve file holds a snapshot and the deltas that follow it, and lets the map grow.
+constexpr size_t kReserveSnapshotCount = 3;
+constexpr size_t kReserveUnit = size_t{1} << 20;
+
+bool is_space_error(int error) { return error == ENOSPC || error == EDQUOT || error == EFBIG; }
+
+ByteSpan remove_padding(ByteSpan log) {
+  ByteSpan rest = log;
+  while (consume_map_change(rest)) {
+  }
+  const bool is_padding =
+      std::ranges::all_of(rest, [](std::byte value) { return value == std::byte{0}; });
+  return is_padding ? log.first(log.size() - rest.size()) : log;
+}
 
 }  // namespace
 
@@ -29,7 +44,8 @@ Result<void> load_stored_map(const std::filesystem::path& data_directory, uint64
   const auto log = load_stored_file(data_directory, kLogFile);
   if (!log) return tl::unexpected(log.error());
   // Deltas are stored before they are decoded. The node has never used one that does not apply.
-  if (const auto applied = store.apply_update(log->value_or(ByteVector())); !applied) {
+  if (const auto applied = store.apply_update(remove_padding(log->value_or(ByteVector())));
+      !applied) {
     spdlog::warn("ignoring the rest of {}: {}", (data_directory / kLogFile.file_name).string(),
                  applied.error().message);
   }
@@ -80,13 +96,25 @@ void MapWriter::write_files(const std::stop_token& stop_token) {
 }
 
 void MapWriter::write_extension(const PendingExtension& pending) {
-  ByteVector update = pending.store->encode_update(snapshot_version_);
-  append_bytes(update, pending.extension.deltas);
-  if (write_file(kLogFile, update)) stored_version_ = pending.extension.version;
+  const auto encode_log = [&](MapVersion known_version) {
+    ByteVector update = pending.store->encode_update(known_version);
+    append_bytes(update, pending.extension.deltas);
+    return update;
+  };
+  const int error = run_write([&] {
+    auto saved = save_stored_file(data_directory_, kLogFile, encode_log(snapshot_version_));
+    if (saved || !is_space_error(saved.error().code)) return saved;
+    // Deltas accumulate while kMapFile cannot be replaced, so this log starts with a snapshot.
+    return save_padded_file(data_directory_, kLogFile, encode_log(0));
+  });
+  if (error == 0) stored_version_ = pending.extension.version;
 }
 
 bool MapWriter::write_snapshot(const ClusterMap& map) {
-  if (!write_file(kMapFile, encode_map_snapshot(map))) return false;
+  const ByteVector snapshot = encode_map_snapshot(map);
+  if (run_write([&] { return save_stored_file(data_directory_, kMapFile, snapshot); }) != 0) {
+    return false;
+  }
   snapshot_version_ = map.version;
   if (map.version >= stored_version_) {
     stored_version_ = map.version;
@@ -95,19 +123,29 @@ bool MapWriter::write_snapshot(const ClusterMap& map) {
     remove(data_directory_ / kLogFile.file_name, error);
     wait_indicator_.end_wait();
   }
+  reserve_log_space(snapshot.size());
   return true;
 }
 
-bool MapWriter::write_file(const StoredFileType& type, ByteSpan body) {
+void MapWriter::reserve_log_space(size_t snapshot_size) {
+  const size_t size = (kReserveSnapshotCount * snapshot_size / kReserveUnit + 1) * kReserveUnit;
+  wait_indicator_.begin_wait();
+  const auto reserved = reserve_stored_file(data_directory_, kLogFile, size);
+  wait_indicator_.end_wait();
+  if (std::exchange(has_reserve_, reserved.has_value()) && !reserved) {
+    spdlog::warn("cannot reserve space for the map: {}", reserved.error().message);
+  }
+}
+
+int MapWriter::run_write(const std::function<Result<void>()>& write) {
   if (wait_indicator_.get_wait_id() == 0) wait_indicator_.begin_wait();
-  const auto saved = save_stored_file(data_directory_, type, body);
+  const auto saved = write();
   const int error = saved ? 0 : saved.error().code;
-  if (error == 0 || error == ENOSPC || error == EDQUOT || error == EFBIG)
-    wait_indicator_.end_wait();
+  if (error == 0 || is_space_error(error)) wait_indicator_.end_wait();
   if (std::exchange(previous_error_, error) != error && !saved) {
     spdlog::error("cannot store the map: {}", saved.error().message);
   }
-  return saved.has_value();
+  return error;
 }
 
 }  // namespace symblock

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -51,7 +52,9 @@ class MapWriter {
   void write_files(const std::stop_token& stop_token);
   void write_extension(const PendingExtension& pending);
   bool write_snapshot(const ClusterMap& map);
-  bool write_file(const StoredFileType& type, ByteSpan body);
+  void reserve_log_space(size_t snapshot_size);
+  // Runs `write` as a wait, logs its error and returns the error's code, or 0.
+  int run_write(const std::function<Result<void>()>& write);
 
   std::filesystem::path data_directory_;
   std::mutex mutex_;
@@ -61,6 +64,7 @@ class MapWriter {
   MapVersion snapshot_version_ = 0;
   std::atomic<MapVersion> stored_version_ = 0;
   int previous_error_ = 0;
+  bool has_reserve_ = true;  // False after a failure that has been logged.
   WaitIndicator wait_indicator_;
   std::jthread thread_;
 };

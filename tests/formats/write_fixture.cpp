@@ -31,6 +31,9 @@ Result<void> write_fixture(const std::filesystem::path& directory) {
   return create_private_directory(directory)
       .and_then([&] {
         MapWriter(directory).submit_map(std::make_shared<const ClusterMap>(map));
+        for (const char* name : {".map-log.reserve-0", ".map-log.reserve-1"}) {
+          std::filesystem::remove(directory / name);
+        }
         return check_pool_layout(kSampleClusterId, make_sample_pool_config(directory));
       })
       .and_then([&] { return write_config_files(directory); })

@@ -12,3 +12,6 @@ a record on all copies. Neither was attempted.
 
 **Test.** `test_the_write_that_fills_every_file_system_gets_enospc` is expected to fail. It is not strict, because a write that
 arrives just after another commit has failed is refused in time.
+
+**Also open.** In that state a volume can be deleted, but 90 s later the file systems were still full and the write still waited.
+The build from before map changes waited for a stored copy returned no space either. The cause was not analysed.

@@ -39,3 +39,7 @@ replace a later write for that long.
 order it just before that one, and acknowledge it without data. That would need two attempts and no tolerance for such writes.
 
 **Tests.** `LibraryRestart.RacingWriteWithASlowRoundTripIsRefusedOnlyTwice` and `RecentWritesTest.WriteBehindALongQueueOfOtherBlocksIsConfirmed` fail without the changes.
+
+**Also open.** Three of 9,500 seeds with single faults timed out with pending requests. In the one that was traced, four hosts kept writing
+overlapping ranges across slices of single blocks while the map changed 33 times a second. Requests kept completing, but some waited for over
+30 s, with 5,431 refusals and 3,756 undone intents for 8,736 requests. The seeds pass on later commits, so no test pins them.

@@ -21,3 +21,6 @@ writes. Several batches would each need a sequence of their own in every relay a
 `WriteThatAwaitsASiblingsWriteDelaysNoOtherWrite` is expected to fail.
 
 Tests: `WriteGateTest` and `test_disconnection_completes_checked_writes_that_fill_the_connections_memory`.
+
+An independent test of the 100 ms per piece found that clients which keep sending slowly add 3 s each: five delayed a new connection by 14.6 s.
+That is open, because it only costs time, whereas the earlier rule closed healthy connections. `TransmissionTest.WaitsForSeveralSlowClientsDoNotAddUp` is expected to fail.

@@ -52,7 +52,6 @@ struct HostUsage;
 struct LimitState {
   HostUsage* host_usage = nullptr;  // Only while a host's incoming channel is established.
   size_t held_bytes = 0;            // Its share of host_usage.
-  Timestamp input_time{};           // Of its last input as a host's channel.
   std::optional<std::string> pending_address;  // Only during an incoming handshake.
 };
 

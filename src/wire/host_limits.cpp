@@ -70,24 +70,14 @@ void HostLimits::measure_host_channel(ChannelState& channel) {
 // Only input makes a channel hold more, so the sum of the measurements is an upper bound.
 void HostLimits::limit_host_memory(ChannelState& channel) {
   const HostUsage& usage = *channel.limits.host_usage;
-  channel.limits.input_time = reactor_.get_time();
   measure_host_channel(channel);
   if (usage.held_bytes <= options_.max_host_bytes) return;
   for (const ChannelId id : usage.channel_ids) measure_host_channel(*channels_.find_channel(id));
-  // Requests that wait would otherwise keep the memory from those that can complete.
-  while (!channel.is_closed() && usage.held_bytes > options_.max_host_bytes) {
-    ChannelState* oldest = &channel;
-    for (const ChannelId id : usage.channel_ids) {
-      ChannelState* other = channels_.find_channel(id);
-      if (other->limits.held_bytes != 0 && other->limits.input_time < oldest->limits.input_time) {
-        oldest = other;
-      }
-    }
-    record_probe("messenger.host_memory_limit");
-    channels_.close_for_violation(
-        *oldest, fmt::format("the connections of host {:?} hold more than {} bytes",
-                             channel.get_peer().name, options_.max_host_bytes));
-  }
+  if (usage.held_bytes <= options_.max_host_bytes) return;
+  record_probe("messenger.host_memory_limit");
+  channels_.close_for_violation(channel,
+                                fmt::format("the connections of host {:?} hold more than {} bytes",
+                                            channel.get_peer().name, options_.max_host_bytes));
 }
 
 void HostLimits::limit_handshake_memory(ChannelState& channel) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/test_hooks.hpp"
 #include "nbd/negotiation.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
@@ -337,6 +339,23 @@ TEST_F(TransmissionTest, StallsOfSeveralClientsDoNotAddUp) {
   // A stalled write that overlaps no later one still completes.
   clients.front().send(std::string(511, 'a'));
   EXPECT_EQ(clients.front().receive_simple_error(), 0U);
+}
+
+// Expected to fail: a client that keeps sending gets its 3 s after those of the older ones.
+TEST_F(TransmissionTest, WaitsForSeveralSlowClientsDoNotAddUp) {
+  std::vector<RawClient*> slow_clients;
+  for (uint64_t index = 1; index <= 3; ++index) {
+    slow_clients.push_back(&open_export());
+    slow_clients.back()->send_command(kCommandWrite, index * 512, 512, "a");
+  }
+  RawClient& client = open_export(2);
+  client.send_command(kCommandWrite, 0, 512, std::string(512, 'b'));
+  for (int step = 0; step < 80; ++step) {
+    for (RawClient* slow_client : slow_clients) slow_client->send("a");
+    world.run_for(50ms);
+  }
+  const size_t reply_size = client.get_received_size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_size, sizeof(SimpleReply)), "reply_size");
 }
 
 TEST_F(TransmissionTest, EvictionDropsConnectionsAndReadmissionOpensNewSessions) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "map/host_transitions.hpp"
 #include "unit/wire/messenger_fixture.hpp"
 
@@ -195,15 +197,28 @@ TEST_F(AuthenticationTest, HostsConnectionsShareOneMemoryLimit) {
   expect_close(server, EPROTO, "the connections of host \"first\" hold more than");
 }
 
-TEST_F(AuthenticationTest, MemoryLimitClosesTheConnectionWithTheOldestInput) {
+// Connections that receive large frames in turn must not close each other for ever.
+TEST_F(AuthenticationTest, MemoryLimitKeepsTheEarlierFrames) {
   options.max_host_bytes = 5 * kExtentSize / 2;
   start_node(1);
   for (int index = 0; index < 3; ++index) {
     establish_host("first").send_bytes(encode_frame({kExtentSize, kTestMessage}));
     run_for(1ms);
   }
-  EXPECT_TRUE(run_until([&] { return scripted_peers.front().is_closed; }));
+  EXPECT_TRUE(run_until([&] { return scripted_peers.back().is_closed; }));
   EXPECT_EQ(std::ranges::count(scripted_peers, true, &ScriptedPeer::is_closed), 1);
+}
+
+// Expected to fail: connections without input for a long time keep their memory too.
+TEST_F(AuthenticationTest, IdleConnectionsLeaveMemoryForANewFrame) {
+  options.max_host_bytes = 5 * kExtentSize / 2;
+  start_node(1);
+  for (int index = 0; index < 3; ++index) {
+    establish_host("first").send_bytes(encode_frame({kExtentSize, kTestMessage}));
+    run_for(5s);
+  }
+  const bool is_newest_closed = scripted_peers.back().is_closed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_newest_closed), "is_newest_closed");
 }
 
 TEST_F(AuthenticationTest, MapsOfARefusedHandshakeCountAgainstTheMemoryLimit) {

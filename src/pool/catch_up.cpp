@@ -54,6 +54,10 @@ void CatchUp::confirm_sole_replicas() {
 }
 
 void CatchUp::handle_tick() {
+  if (!is_dropping_ && context_.store.get_loader().has_failed_pages() &&
+      is_rule_enabled("pool.drop_lost_extents_at_tick")) {
+    context_.scheduler.add_task(drop_lost_extents());
+  }
   const Timestamp now = context_.scheduler.get_time();
   if (caught_up_replicas_.empty() || (worker_count_ != 0 && now < next_proposal_time_)) return;
   next_proposal_time_ = now + kTicksPerProposal * context_.scheduler.get_tick_interval();
@@ -130,6 +134,27 @@ Task<> CatchUp::prepare_replicas() {
     co_await context_.scheduler.wait_for_tick();
   }
   is_preparing_ = false;
+}
+
+// All workers may wait for space that collection cannot free until these extents are empty.
+Task<> CatchUp::drop_lost_extents() {
+  std::set<uint32_t> base_indexes;
+  for (const ExtentId& id : context_.store.get_loader().list_lost_pages()) {
+    const auto job = jobs_.find(id.base_index);
+    if (job != jobs_.end() &&
+        context_.can_drop_lost_extents(id.base_index, job->second.pool_epoch)) {
+      base_indexes.insert(id.base_index);
+    }
+  }
+  if (base_indexes.empty()) co_return;
+  is_dropping_ = true;
+  for (const uint32_t base_index : base_indexes) {
+    // A running comparison may have passed the extent.
+    ++jobs_.at(base_index).repeat_count;
+    context_.store.drop_lost_extents(base_index);
+  }
+  co_await context_.store.get_log().commit();
+  is_dropping_ = false;
 }
 
 Task<> CatchUp::run_worker() {

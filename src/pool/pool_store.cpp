@@ -314,7 +314,10 @@ void PoolStore::drop_lost_extents(uint32_t base_index) {
     log_.append_snapshot(OperationType::kStoreExtent, base_index, get_value_bytes(BlockBitmap()),
                          address);
     log_.commit([this, id](int error) {
-      if (error == 0) loader_.forget_failed_page(id);
+      if (error != 0) return;
+      loader_.forget_failed_page(id);
+      // This is progress: collection finds the lost pages in rounds that outlast disk_timeout.
+      if (is_rule_enabled("pool.restart_stall_after_drop")) file_.set_store_failing(false);
     });
   }
 }

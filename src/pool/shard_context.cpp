@@ -69,14 +69,16 @@ void ShardContext::prepare_replica(uint32_t base_index) const {
                      .in_sync_epoch = is_in_sync ? get_base(base_index).pool_epoch : 0});
 }
 
+bool ShardContext::can_drop_lost_extents(uint32_t base_index, MapVersion map_version) const {
+  const PoolReplica* own = find_own_replica(base_index, map_version);
+  return own != nullptr && own->is_rolled_back &&
+         count_pool_replicas(get_base(base_index), ReplicaState::kInSync) != 0;
+}
+
 Task<PoolStatus> ShardContext::synchronize_replica(uint32_t base_index,
                                                    MapVersion map_version) const {
   // The catch-up that follows copies these extents again.
-  if (const PoolReplica* own = find_own_replica(base_index, map_version);
-      own != nullptr && own->is_rolled_back &&
-      count_pool_replicas(get_base(base_index), ReplicaState::kInSync) != 0) {
-    store.drop_lost_extents(base_index);
-  }
+  if (can_drop_lost_extents(base_index, map_version)) store.drop_lost_extents(base_index);
   co_await store.wait_for_space(estimate_slot_count(0, kStateOperationCount), kLookupCost);
   prepare_replica(base_index);
   const int error = co_await store.get_log().commit();

@@ -60,6 +60,8 @@ struct ShardContext {
   // exact. Returns kStale unless find_own_replica then succeeds.
   [[nodiscard]] Task<PoolStatus> synchronize_replica(uint32_t base_index,
                                                      MapVersion map_version) const;
+  // Whether a catch-up can copy the extents with a lost page from an in-sync replica.
+  [[nodiscard]] bool can_drop_lost_extents(uint32_t base_index, MapVersion map_version) const;
   // Proposes make_unwritable_replica_transition if this node is drained as full.
   void report_unwritable_replica(const ReplicaReport& replica);
   // Returns the replica's digest without the tombstones that can be collected, or nothing if an

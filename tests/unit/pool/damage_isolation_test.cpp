@@ -351,6 +351,58 @@ TEST_F(DamageIsolation, ReplicaWithALostPageIsNotDroppedWithTheOnlyIntactCopy) {
   expect_versions(kBlock, BlockVersions(40, 1));
 }
 
+// More base slices have a lost page than the catch-up has workers.
+TEST_F(DamageIsolation, ManyLostPagesAreRebuiltAfterTheLogHasFilled) {
+  constexpr uint64_t kExtentCount = 64;
+  for (const std::string_view disabled_rule : {"pool.drop_lost_extents_at_tick", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({.base_slice_count = 32, .capacity = 2 * kMinPoolShardCapacity});
+    for (uint64_t index = 1; index <= kExtentCount; ++index) {
+      write_blocks(index * kBlocksPerExtent, 40, 1);
+    }
+    run_for(100ms);
+    corrupt_index_pages(1);
+    for (uint64_t index = 1; index <= kExtentCount; ++index) {
+      home->read_from(1, index * kBlocksPerExtent, 1);  // Finds the damage.
+    }
+    for (WriteVersion version = 2; version < 200; ++version) {
+      if (home->write_to(1, {{TestHome::make_put(kBlocksPerExtent, 100, version)}}).status !=
+          PoolStatus::kOk)
+        break;
+    }
+    run_for(10s);
+    EXPECT_EQ(cluster->is_healthy(), disabled_rule.empty());
+  }
+  for (uint64_t index = 2; index <= kExtentCount; ++index) {
+    expect_versions(index * kBlocksPerExtent, BlockVersions(40, 1));
+  }
+}
+
+TEST_F(DamageIsolation, EachRebuiltExtentRestartsTheStallTimer) {
+  for (const std::string_view disabled_rule : {"pool.restart_stall_after_drop", ""}) {
+    test_hooks = {};
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    const uint64_t late_block = kBlock + kBlocksPerExtent;
+    for (const uint64_t block : {kBlock, late_block}) write_blocks(block, 40, 1);
+    run_for(100ms);
+    corrupt_index_pages(1);
+    ASSERT_EQ(home->read_from(1, kBlock, 1).status, PoolStatus::kUnavailable);
+    run_for(1100ms);
+    // No checkpoint can pass this extent, so these fill the log.
+    for (WriteVersion version = 2; version < 120; ++version) {
+      home->send_write(1, late_block, {{TestHome::make_put(late_block, 100, version)}});
+      run_for(3ms);
+    }
+    const uint64_t wait_id = get_metrics(1).disk_wait.get_wait_id();
+    ASSERT_NE(wait_id, 0);
+    ASSERT_TRUE(cluster->get_world().run_until(
+        [] { return test_hooks.probe_counts["pool.drop_lost_extent"] != 0; }));
+    run_for(100ms);
+    EXPECT_EQ(get_metrics(1).disk_wait.get_wait_id() != wait_id, disabled_rule.empty());
+  }
+}
+
 TEST_F(DamageIsolation, OnlyReplicaKeepsAnExtentWhosePageFails) {
   write_blocks(kBlock, 40, 1);
   run_for(100ms);

@@ -123,7 +123,7 @@ void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& 
   if (node.is_draining && node.drain_reason == DrainReason::kSlow) {
     risks.add_node_risk(Health::kOk, node.name, "Drained until they respond at normal speed");
   }
-  if (node.is_draining && node.drain_reason == DrainReason::kFileSystemFull) {
+  if (is_drained_as_full(&node)) {
     risks.add_node_risk(Health::kOk, node.name, "Drained because the file system is full",
                         "Free space in the file system of data_dir.");
   }

@@ -25,7 +25,13 @@ namespace symblock {
 enum class NodeRole : uint8_t { kController, kPool };
 
 // Only an administrator's drain outlasts a restart of the node.
-enum class DrainReason : uint8_t { kAdministrator, kShutdown, kSlow, kFileSystemFull };
+enum class DrainReason : uint8_t {
+  kAdministrator,
+  kShutdown,
+  kSlow,
+  kFileSystemFull,
+  kAdministratorAndFull,  // Becomes kAdministrator when kFileSystemFull would end.
+};
 
 // Change times of a cache file. Another program has written or replaced the file if a process's
 // `found` differs from its predecessor's `opened`.

@@ -103,17 +103,26 @@ Result<void> resume_slow_node(MapEditor& editor, NodeId id) {
 }
 
 bool is_drained_as_full(const Node* node) {
-  return node != nullptr && node->is_draining && node->drain_reason == DrainReason::kFileSystemFull;
+  return node != nullptr && node->is_draining &&
+         (node->drain_reason == DrainReason::kFileSystemFull ||
+          node->drain_reason == DrainReason::kAdministratorAndFull);
+}
+
+bool is_drained_by_administrator(const Node* node) {
+  return node != nullptr && node->is_draining &&
+         (node->drain_reason == DrainReason::kAdministrator ||
+          node->drain_reason == DrainReason::kAdministratorAndFull);
 }
 
 Result<void> drain_full_node(MapEditor& editor, NodeId id) {
   const ClusterMap& map = editor.get_map();
-  if (!map.is_node_up(id) || map.find_node(id)->is_draining) {
-    return make_error(ESTALE, "node {} is down or draining", id);
+  if (!map.is_node_up(id) || is_drained_as_full(map.find_node(id))) {
+    return make_error(ESTALE, "node {} is down or drained as full", id);
   }
   Node node = *map.find_node(id);
+  node.drain_reason = is_drained_by_administrator(&node) ? DrainReason::kAdministratorAndFull
+                                                         : DrainReason::kFileSystemFull;
   node.is_draining = true;
-  node.drain_reason = DrainReason::kFileSystemFull;
   editor.put_node(node);
   // The new pool epoch starts the merges and rebuilds that have waited for this node.
   for (size_t index = 0; index < map.base_slices.size(); ++index) {
@@ -129,7 +138,11 @@ Result<void> drain_full_node(MapEditor& editor, NodeId id) {
 Result<void> resume_full_node(MapEditor& editor, NodeId id) {
   const Node* node = editor.get_map().find_node(id);
   if (!is_drained_as_full(node)) return make_error(ESTALE, "node {} is not drained as full", id);
-  return set_node_draining(editor, node->name, false);
+  Node resumed = *node;
+  resumed.is_draining = is_drained_by_administrator(node);
+  resumed.drain_reason = DrainReason::kAdministrator;
+  editor.put_node(resumed);
+  return {};
 }
 
 Result<void> retain_unwritable_replicas(MapEditor& editor, ShardId shard) {

@@ -37,10 +37,10 @@ Result<void> resume_slow_node(MapEditor& editor, NodeId id);
 
 // `node` may be null.
 bool is_drained_as_full(const Node* node);
-// Drains the node with DrainReason::kFileSystemFull. Fails if it is draining, or if
-// check_drain_targets fails and no other node is drained for that reason.
+bool is_drained_by_administrator(const Node* node);
+// Makes is_drained_as_full true. Fails if it is true already, or if the node is down.
 Result<void> drain_full_node(MapEditor& editor, NodeId id);
-// Fails unless the node is draining with DrainReason::kFileSystemFull.
+// Fails unless is_drained_as_full. An administrator's drain continues.
 Result<void> resume_full_node(MapEditor& editor, NodeId id);
 // Makes those replicas of `shard` retained that have an in-sync peer, so that writes go to their
 // replacements. Fails if there is none, the node is not draining, or check_drain_targets fails.

@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.hpp"
 #include "map/catalog_transitions.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
 #include "map/pool_placement.hpp"
@@ -126,10 +127,9 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
   node.id = known == nullptr ? editor.edit_settings().next_node_id++ : known->id;
   node.is_up = true;
   node.failure_domain = choose_failure_domain(map, node).value();
-  node.drain_reason = known == nullptr ? DrainReason::kAdministrator : known->drain_reason;
+  node.drain_reason = is_same_process ? known->drain_reason : DrainReason::kAdministrator;
   node.drain_version = known == nullptr ? 0 : known->drain_version;
-  node.is_draining = known != nullptr && known->is_draining &&
-                     (is_same_process || known->drain_reason == DrainReason::kAdministrator);
+  node.is_draining = is_same_process ? known->is_draining : is_drained_by_administrator(known);
   node.is_shutting_down = is_same_process && known->is_shutting_down;
   // It needs only the writes that it has missed, so its replacements stop copying.
   node.is_restarting = node.role == NodeRole::kPool && !is_storage_new &&
@@ -209,8 +209,10 @@ Result<void> set_node_draining(MapEditor& editor, std::string_view name, bool is
   return get_node(editor.get_map(), name).map([&](Node node) {
     // A controller that is about to exit stays drained until its restart.
     const bool is_exiting = node.role == NodeRole::kController && node.is_shutting_down;
+    const DrainReason reason = is_drained_as_full(&node) ? DrainReason::kAdministratorAndFull
+                                                         : DrainReason::kAdministrator;
     node.is_draining = is_draining || is_exiting;
-    node.drain_reason = is_draining ? DrainReason::kAdministrator : DrainReason::kShutdown;
+    node.drain_reason = is_draining ? reason : DrainReason::kShutdown;
     editor.put_node(node);
   });
 }

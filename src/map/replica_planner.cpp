@@ -6,6 +6,7 @@
 
 #include "base/hash.hpp"
 #include "base/test_hooks.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
 #include "map/pool_replicas.hpp"
 
@@ -46,7 +47,7 @@ double estimate_balanced_replica_count(const ClusterMap& map, const Node& node) 
   };
   std::map<std::string_view, uint64_t> domain_bytes;
   for (const auto& [id, other] : *map.nodes) {
-    const bool is_leaving = other.is_draining && other.drain_reason == DrainReason::kAdministrator;
+    const bool is_leaving = is_drained_by_administrator(&other);
     if (other.role == NodeRole::kPool && (!is_leaving || id == node.id)) {
       domain_bytes[other.failure_domain] += other.shard_count * get_shard_bytes(other);
     }

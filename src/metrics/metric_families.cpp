@@ -173,9 +173,11 @@ void add_membership_metrics(FamilyBuilder& builder, const Node& node, const Clus
   builder.add_value("node_admitted", "Whether the map lists this process as up.", is_admitted);
   for (const DrainReason reason : {DrainReason::kAdministrator, DrainReason::kShutdown,
                                    DrainReason::kSlow, DrainReason::kFileSystemFull}) {
-    builder.add_value("node_draining", "Whether the node is draining or drained.",
-                      is_admitted && entry->is_draining && entry->drain_reason == reason,
-                      {{"reason", std::string(get_drain_reason_name(reason))}});
+    builder.add_value(
+        "node_draining", "Whether the node is draining or drained.",
+        is_admitted && entry->is_draining &&
+            get_drain_reason_name(entry->drain_reason) == get_drain_reason_name(reason),
+        {{"reason", std::string(get_drain_reason_name(reason))}});
   }
   // A process that is not admitted may have an old map.
   if (is_admitted && node.role == NodeRole::kController) add_cluster_metrics(builder, *map);

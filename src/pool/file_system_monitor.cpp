@@ -44,14 +44,14 @@ Transition FileSystemMonitor::choose_transition() {
   const Duration timeout = context_.options.failure_timeout;
   const ShardId shard = context_.get_shard_id();
   const Node* node = context_.get_map().find_node(shard.node);
-  if (!node->is_draining) {
+  if (!is_drained_as_full(node)) {
     drain_time_.reset();
     if (!first_error_time_ || last_error_time_ - *first_error_time_ < timeout / 2) return nullptr;
     return [shard](MapEditor& editor) { return drain_full_node(editor, shard.node); };
   }
   if (!drain_time_) {
     drain_time_ = now;
-    if (is_drained_as_full(node)) drain_count_ = std::min(drain_count_ + 1, kMaxDoublingCount);
+    drain_count_ = std::min(drain_count_ + 1, kMaxDoublingCount);
   }
   if (first_error_time_) {
     if (last_error_time_ - *drain_time_ < kRetentionDelayFactor * timeout ||
@@ -61,9 +61,7 @@ Transition FileSystemMonitor::choose_transition() {
     return [shard](MapEditor& editor) { return retain_unwritable_replicas(editor, shard); };
   }
   const Duration delay = (kResumptionDelayFactor << drain_count_) * timeout;
-  if (!is_drained_as_full(node) || now - std::max(last_error_time_, *drain_time_) < delay) {
-    return nullptr;
-  }
+  if (now - std::max(last_error_time_, *drain_time_) < delay) return nullptr;
   return [shard](MapEditor& editor) { return resume_full_node(editor, shard.node); };
 }
 

@@ -23,7 +23,7 @@ class FileSystemMonitor {
   // Of the current series of errors. Small commits may succeed between them.
   std::optional<Timestamp> first_error_time_;
   Timestamp last_error_time_{};
-  std::optional<Timestamp> drain_time_;  // While the node is draining.
+  std::optional<Timestamp> drain_time_;  // While the node is drained as full.
   int drain_count_ = 0;
   Timestamp next_proposal_time_{};
 };

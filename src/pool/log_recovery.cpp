@@ -36,6 +36,10 @@ tl::unexpected<Error> make_version_error(uint32_t version) {
       kOldestPoolFormatVersion, kPoolFormatVersion);
 }
 
+bool has_only_zeros(ByteSpan bytes) {
+  return std::ranges::all_of(bytes, [](std::byte value) { return value == std::byte{0}; });
+}
+
 bool is_valid_segment_size(uint64_t slot_count, uint64_t file_size) {
   constexpr uint64_t kMinSegmentCount = 16;
   return slot_count != 0 && slot_count % kSlotsPerStripe == 0 &&
@@ -44,9 +48,7 @@ bool is_valid_segment_size(uint64_t slot_count, uint64_t file_size) {
 }
 
 Result<Superblock> choose_superblock(ByteSpan bytes, const Superblock& initial) {
-  if (std::ranges::all_of(bytes, [](std::byte value) { return value == std::byte{0}; })) {
-    return initial;
-  }
+  if (has_only_zeros(bytes)) return initial;
   std::optional<Superblock> newest;
   std::optional<uint32_t> other_version;
   for (; !bytes.empty(); bytes = bytes.subspan(kBlockSize)) {
@@ -100,6 +102,19 @@ Task<int> read_superblocks(File& file, MutableByteSpan buffer) {
     has_superblock |= load_value<Superblock>(bytes.data()).magic == kPoolMagic;
   }
   co_return has_superblock ? 0 : last_error;
+}
+
+// Writes `bytes`, which were read at `offset`. A short write may have left a hole in place of a
+// group's zeros. A full file system cannot allocate it, and it reads the same after a crash.
+Task<int> rewrite_bytes(File& file, uint64_t offset, ByteSpan bytes) {
+  int error = co_await write_bytes(file, offset, bytes);
+  if (error != ENOSPC || !is_rule_enabled("pool.keep_holes_at_replay")) co_return error;
+  for (size_t position = 0; position < bytes.size(); position += kBlockSize) {
+    const ByteSpan block = bytes.subspan(position, kBlockSize);
+    error = co_await write_bytes(file, offset + position, block);
+    if (error != 0 && (error != ENOSPC || !has_only_zeros(block))) co_return error;
+  }
+  co_return 0;
 }
 
 class LogReplay {
@@ -201,7 +216,7 @@ class LogReplay {
       const SlotRange range(slots[first], slots[end - 1] + 1);
       const MutableByteSpan bytes = buffer_.get_bytes().first(range.size);
       error_ = co_await read_bytes(file_, range.offset, bytes);
-      if (error_ == 0) error_ = co_await write_bytes(file_, range.offset, bytes);
+      if (error_ == 0) error_ = co_await rewrite_bytes(file_, range.offset, bytes);
     }
     if (error_ == 0) error_ = co_await sync_file(file_);
     co_return error_ == 0;

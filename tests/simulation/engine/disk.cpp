@@ -1,5 +1,6 @@
 #include "simulation/engine/disk.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -40,7 +41,7 @@ class Disk::SimulatedFile final : public File {
 
   void write(uint64_t offset, ByteSpan buffer, Callback callback) override {
     check_transfer(offset, buffer);
-    const int error = draw_error(disk_.options_.write_error_probability);
+    const int error = draw_error(is_rejected(buffer) ? 1 : disk_.options_.write_error_probability);
     const uint64_t id = next_write_id_++;
     std::vector<UnsyncedBlock>& blocks = writes_in_flight_[id];
     for (size_t position = 0; position < buffer.size(); position += kBlockSize) {
@@ -88,6 +89,14 @@ class Disk::SimulatedFile final : public File {
   void check_transfer(uint64_t offset, ByteSpan buffer) const {
     check_range(offset, buffer.size());
     SYMBLOCK_CHECK(std::bit_cast<uintptr_t>(buffer.data()) % kBlockSize == 0);
+  }
+
+  [[nodiscard]] bool is_rejected(ByteSpan buffer) const {
+    for (; disk_.options_.rejects_zero_blocks && !buffer.empty();
+         buffer = buffer.subspan(kBlockSize)) {
+      if (std::ranges::equal(buffer.first(kBlockSize), Block{})) return true;
+    }
+    return false;
   }
 
   int draw_error(double probability) {

@@ -34,6 +34,8 @@ struct DiskOptions {
   double sync_error_probability = 0;
   int error_code = EIO;
   uint32_t stalled_operations = 0;  // These complete only once their bit is cleared.
+  // A write of a block of zeros fails with error_code, like a hole in a full file system.
+  bool rejects_zero_blocks = false;
 };
 
 class Disk {

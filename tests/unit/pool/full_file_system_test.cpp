@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "map/drain_transitions.hpp"
+#include "map/node_transitions.hpp"
 #include "pool_fixture.hpp"
 
 namespace symblock {
@@ -131,6 +132,49 @@ TEST_F(FullFileSystem, ReplicaWithSpaceServesAWriteThatTheOtherCannotStore) {
     ASSERT_TRUE(cluster->wait_until_healthy());
     expect_versions(kBlock, {2, 1});
   }
+}
+
+TEST_F(FullFileSystem, ReplicaThatAnAdministratorDrainsIsBypassedToo) {
+  write_blocks(kBlock, 2, 1);
+  fill_file_system(2);
+  const auto drain = [](MapEditor& editor) { return set_node_draining(editor, "pool-2", true); };
+  ASSERT_TRUE(cluster->change_map(drain));
+  ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+  readmit_both(1, 2);
+  EXPECT_TRUE(try_load_slice());
+  ASSERT_TRUE(cluster->change_map(drain));
+  EXPECT_TRUE(is_drained_as_full(cluster->get_map()->find_node(2)));
+}
+
+TEST_F(FullFileSystem, DrainOfAnAdministratorOutlastsTheShortage) {
+  for (const bool is_restarted : {false, true}) {
+    start_cluster({});
+    ASSERT_TRUE(cluster->change_map([](MapEditor& editor) {
+      return drain_full_node(editor, 2).and_then(
+          [&] { return set_node_draining(editor, "pool-2", true); });
+    }));
+    if (is_restarted) cluster->start_node(2);
+    run_for(is_restarted ? 500ms : 3000ms);
+    EXPECT_FALSE(is_drained_as_full(cluster->get_map()->find_node(2)));
+    EXPECT_TRUE(is_drained_by_administrator(cluster->get_map()->find_node(2)));
+  }
+}
+
+TEST_F(FullFileSystem, NodeStartsWithAHoleInItsLastGroup) {
+  for (const std::string_view disabled_rule : {"pool.keep_holes_at_replay", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({});
+    write_blocks(kBlock, 2, 1);
+    // This group has only a metadata slot, which ends with zeros.
+    ASSERT_EQ(home->write_to(1, {{TestHome::make_trim(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+    cluster->cut_power(1);
+    cluster->get_node(1).disk.get_options() = {.error_code = ENOSPC, .rejects_zero_blocks = true};
+    cluster->start_node(1);
+    run_for(1s);
+    EXPECT_EQ(cluster->get_node(1).open_error.has_value(), !disabled_rule.empty());
+  }
+  restart_all([&] { cluster->get_node(1).disk.get_options() = {}; });
+  expect_versions(kBlock + 1, {1});
 }
 
 TEST_F(FullFileSystem, ReplacementThatWasNeverStoredBlocksNoMerge) {

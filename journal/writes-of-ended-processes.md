@@ -55,8 +55,12 @@ then replaced its successor's. The same trims through new queues starved a 32 Mi
 | A listing included the extents that the trim covers only partly. | The client trims those without a listing: at most two more extents per trim. | The same |
 | A sole writer had no entries until a second one succeeded, so its writes of any block refused every attempt. | The entries start at the second process's first attempt. | `SoleWriterOfOtherBlocksCausesOnlyOneRefusal` |
 
-By the code, a write can still collect two refusals without a conflict: from two new epochs, from two homes that it is the first to
+A write can still collect two refusals without a conflict: from two new epochs, from two homes that it is the first to
 reach, or from forgotten entries. Not counting those would let slice moves starve a slow write.
+
+An independent test showed that on real processes. One `slice move` made a hot range's sole writer count as racing for 10 s, and its delayed write then
+replaced a flushed one in 2 of 10 runs. A race is now recorded only if the slice has kept its epoch since the write's first attempt
+(`LibraryRestart.MoveCountsAsNoRaceOfASoleWriter`). The write that was in flight during the move keeps its own tolerance.
 
 ## What remains
 

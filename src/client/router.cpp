@@ -43,7 +43,14 @@ void Router::confirm_write(ClientOperation& operation) {
   record_probe("client.write_confirmed");
   operation.refusal_count = std::min(operation.refusal_count + 1, kMaxRefusalCount - 1);
   if (operation.refusal_count >= kRacingRefusalCount) {
-    hot_ranges_.record_race(operation.get_range(), reactor_.get_time() + kRaceDuration);
+    // Each new epoch causes a refusal too, which is no evidence of another writer.
+    const Slice& slice = map_->get_slice(
+        get_routing_key(operation.request->volume.id, operation.offset / kBlockSize));
+    if (slice.epoch <= operation.first_map_version ||
+        !is_rule_enabled("race_only_within_an_epoch")) {
+      record_probe("client.race_recorded");
+      hot_ranges_.record_race(operation.get_range(), reactor_.get_time() + kRaceDuration);
+    }
     // An attempt that tolerates less than its round trip would only lengthen the home's queue.
     while (operation.refusal_count < kCombinedRefusalCount &&
            get_tolerated_age(operation.refusal_count) <

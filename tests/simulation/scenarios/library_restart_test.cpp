@@ -214,6 +214,33 @@ TEST(LibraryRestart, LongTrimOfOtherBlocksCausesNoRefusal) {
   }
 }
 
+// A race would exempt the range's later writes from the confirmation.
+TEST(LibraryRestart, MoveCountsAsNoRaceOfASoleWriter) {
+  const auto script = [](Scenario& scenario) {
+    start_library(scenario, 0);
+    scenario.write(0);
+    scenario.swap_slice();
+    scenario.run_for(kShortDelay);
+    auto& probe_counts = test_hooks.probe_counts;
+    probe_counts.clear();
+    FrameTrap& trap = scenario.add_trap([](const Frame& frame) {
+      return frame.header.type == MessageType::kIoRequest &&
+             load_value<IoRequest>(frame.body.data()).refusal_count == 1;
+    });
+    const RequestPointer write = scenario.submit(0, kWrite);
+    scenario.wait_for_trap(trap);
+    scenario.swap_slice();
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(trap);
+    scenario.wait_for(write);
+    Scenario::require(probe_counts["client.write_confirmed"] >= kRacingRefusalCount,
+                      "two refusals");
+    if (probe_counts["client.race_recorded"] != 0)
+      throw SimulationFailure("a sole writer is racing");
+  };
+  run_scenario("race_only_within_an_epoch", script, make_slow_write_options());
+}
+
 TEST(LibraryRestart, SoleWriterOfOtherBlocksCausesOnlyOneRefusal) {
   const auto script = [](Scenario& scenario) {
     const auto write_other_block = [&] { scenario.write(1, kBlock - 1); };

@@ -5,6 +5,7 @@
 #include "cache/cache_file.hpp"
 #include "cache/slot_arena.hpp"
 #include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -79,6 +80,32 @@ TEST(CacheMetadata, WritesResumeAfterCompletionRecordsHaveFilledACache) {
   EXPECT_EQ(run_script(script, options, 1, "limit_completion_records"),
             "script: expected space for the oldest writes");
   missing_rule = {};
+}
+
+// Expected to fail: the records stay until their sessions are closed or expire.
+TEST(CacheMetadata, CompletionRecordsOfExitedLibraryProcessesAreReleased) {
+  const auto script = [](bool closes_sessions, Scenario& scenario) {
+    for (size_t host_index = 0; host_index < 3; ++host_index) {
+      scenario.get_host(host_index).enable_library_mode(host_index + 1);
+      scenario.restart_host(host_index);
+      scenario.open_volume(scenario.get_host(host_index), scenario.volume);
+    }
+    fill_cache_with_completion_records(scenario);
+    AdminRequest close_request{.operation = AdminOperation::kCloseSessions};
+    for (SimulatedHost& host : scenario.get_hosts()) {
+      close_request.ids.push_back(host.get_session_id());
+      host.kill();
+    }
+    for (SimulatedNode& node : scenario.get_nodes()) node.start();
+    scenario.wait_for_redundancy();
+    if (closes_sessions) scenario.run_admin_request(close_request);
+    scenario.run_for(kLivenessTimeout);
+    const size_t percentage = get_max_cell_percentage(scenario);
+    Scenario::require(percentage < 10,
+                      fmt::format("cells below 10% of a cache, not {}%", percentage));
+  };
+  EXPECT_EQ(run_script(std::bind_front(script, true), make_scenario_options(), 1), "");
+  expect_known_failure("cells below 10%", std::bind_front(script, false), make_scenario_options());
 }
 
 TEST(CacheMetadata, CompletionRecordsOfLargerCachesDoNotFillAMirror) {

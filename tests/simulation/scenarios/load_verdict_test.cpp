@@ -1,6 +1,7 @@
 // Load alone must neither evict nor drain a node. All machines are equal, and none has a fault.
 #include <gtest/gtest.h>
 
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -73,6 +74,26 @@ TEST(LoadVerdict, HostsThatStartTogetherEvictNoController) {
     }
   };
   EXPECT_EQ(run_script(script, make_load_options(600), 1), "");
+}
+
+// Expected to fail: congestion notices postpone a verdict by only about 2 s.
+TEST(LoadVerdict, LinkThatQueuesFourSecondsOfRequestsEvictsNoController) {
+  constexpr uint64_t kHostCount = 64;
+  constexpr uint64_t kWritesPerHost = 8;
+  const auto script = [](Duration queue_time, Scenario& scenario) {
+    scenario.get_network().set_ingress_speed(
+        scenario.get_home().get_host(), kHostCount * kWritesPerHost * kBlockSize * 1s / queue_time);
+    for (size_t index = 0; index < kHostCount * kWritesPerHost; ++index) {
+      scenario.submit(index / kWritesPerHost, kWrite, index % kBlocksPerExtent);
+    }
+    for (Duration time{0}; time < 5s; time += 5ms) {
+      scenario.run_for(5ms);
+      require_no_verdict(scenario);
+    }
+  };
+  const ClusterOptions options = make_load_options(kHostCount);
+  EXPECT_EQ(run_script(std::bind_front(script, 1s), options, 1), "");
+  expect_known_failure("no eviction", std::bind_front(script, 4s), options);
 }
 
 // The simulator charges no CPU time, so this counts the listings that a shard may get in one batch.

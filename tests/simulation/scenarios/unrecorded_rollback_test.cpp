@@ -175,5 +175,21 @@ TEST(UnrecordedRollback, ReturnsNoOldDataAfterAPowerFailure) {
   expect_known_failure("a read returned old data", script, make_rare_record_options());
 }
 
+// Expected to fail: only the database and the caches had the disks' sequence numbers.
+TEST(UnrecordedRollback, ReturnsNoOldDataAfterTheDatabaseAndTheCachesAreLost) {
+  const auto script = [](bool loses_database, Scenario& scenario) {
+    const Overwrite overwrite(scenario);
+    scenario.run_for(5 * scenario.get_environment().options.control.sequence_record_interval);
+    cut_all_power(scenario);
+    overwrite.roll_back_both_disks();
+    if (loses_database) scenario.get_environment().database.reseed(*scenario.get_map());
+    scenario.start_all();
+    overwrite.require_read_error();
+  };
+  EXPECT_EQ(run_script(std::bind_front(script, false), make_scenario_options(), 1), "");
+  expect_known_failure("a read returned old data", std::bind_front(script, true),
+                       make_scenario_options());
+}
+
 }  // namespace
 }  // namespace symblock::simulation

@@ -1,4 +1,6 @@
 // Neither the operations nor the busy time of a controller may be more than 25% above the mean.
+#include <gtest/gtest-spi.h>
+
 #include "unit/balancer/traffic_simulation.hpp"
 
 namespace symblock {
@@ -40,6 +42,16 @@ TEST(UnequalSpeed, VerySlowControllersGiveNoOtherTooManyOperations) {
           << slow_count << " of " << controller_count;
     }
   }
+}
+
+// Expected to fail: the bound on operations has priority over the one on busy time.
+TEST(UnequalSpeed, BusyTimeIsBalancedWhileHalfAreFiveTimesSlower) {
+  TrafficSimulation simulation(8, 1, 256);
+  simulation.cost_factors = {{1, 5}, {2, 5}, {3, 5}, {4, 5}};
+  const double load_ratio = measure_load_ratio(simulation);
+  RecordProperty("load_ratio", std::to_string(load_ratio));
+  EXPECT_LE(simulation.compute_balance().operations_ratio, 1.25);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(load_ratio, 1.25), "load_ratio");
 }
 
 }  // namespace

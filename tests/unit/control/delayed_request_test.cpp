@@ -1,4 +1,5 @@
 // Admin requests that are delayed, outlast their receipts, or fail. All times are simulated.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/serialization.hpp"
@@ -208,6 +209,18 @@ TEST_F(DelayedRequestTest, GrantKeepsANewerRevocationThatAnotherHostsHasFollowed
   const AdminRequest other{.operation = kRevokeVolumes, .names = {"disk"}, .host_name = "other"};
   EXPECT_EQ(run_delayed_request(make_request(kGrantVolumes), {make_request(kRevokeVolumes), other}),
             ESTALE);
+}
+
+// Expected to fail: the second revocation turns the first into a restriction of the whole host.
+TEST_F(DelayedRequestTest, GrantIgnoresNewerRevocationsOfAnotherVolumeFromTwoHosts) {
+  ASSERT_TRUE(run_request({.operation = kCreateVolumes, .names = {"other"}, .size = kBlockSize}));
+  ASSERT_TRUE(run_request({.operation = kCreateHost, .host_name = "peer"}));
+  const int error_code =
+      run_delayed_request(make_request(kGrantVolumes),
+                          {{.operation = kRevokeVolumes, .names = {"other"}, .host_name = "host"},
+                           {.operation = kRevokeVolumes, .names = {"other"}, .host_name = "peer"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ESTALE), "error_code");
+  EXPECT_TRUE(run_request(make_request(kGrantVolumes)));
 }
 
 TEST(HostRequestFilterTest, HostAtItsRateLimitCanCloseEverySession) {

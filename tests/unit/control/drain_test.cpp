@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "map/drain_transitions.hpp"
 #include "map/shutdown_transitions.hpp"
@@ -269,6 +270,38 @@ TEST_F(DrainTest, ControllerWithMoreTrafficIsDrainedOnlyIfItPauses) {
     world.run_for(50ms);
   }
   EXPECT_THAT(list_draining_nodes(), ElementsAre("c2"));
+}
+
+// Expected to fail: the detector takes the delay for the queue of a full link.
+TEST_F(DrainTest, ControllerWithADelayedLinkIsDrainedAtTwiceItsPeersTraffic) {
+  start_cluster();
+  for (const auto& [name, node] : nodes) node->received_bytes_per_tick = kBlockSize;
+  nodes["c2"]->received_bytes_per_tick *= 2;
+  set_lag("c2", 60ms);
+  const auto is_drained = [&] {
+    return wait_until([&] { return get_node("c2").is_draining; }, 10s);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_drained()), "is_drained");
+  nodes["c2"]->received_bytes_per_tick = kBlockSize;
+  EXPECT_TRUE(is_drained());
+}
+
+// Expected to fail: each peer counts as having one loss per window, which is 0.7% at 1,050 ops/s.
+TEST_F(DrainTest, ControllerWithTwoPercentLossIsDrainedUnderALightLoad) {
+  start_cluster(3);
+  set_lag("c2", 0ms);
+  const auto is_drained_at = [&](int operations_per_tick) {
+    for (const auto& [name, node] : nodes) node->operations_per_tick = operations_per_tick;
+    // A tick takes 20 ms, and every 50th datagram is lost.
+    const Duration loss_interval = Duration(50 * 20ms) / operations_per_tick;
+    for (Duration time{0}; time < 25s && !get_node("c2").is_draining; time += loss_interval) {
+      ++nodes["c2"]->metrics.datagram_loss_count;
+      world.run_for(loss_interval);
+    }
+    return get_node("c2").is_draining;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_drained_at(7)), "is_drained_at");
+  EXPECT_TRUE(is_drained_at(40));
 }
 
 TEST_F(DrainTest, RetransmissionsWithoutLossDrainNoController) {

@@ -96,6 +96,24 @@ TEST(LoadVerdict, LinkThatQueuesFourSecondsOfRequestsEvictsNoController) {
   expect_known_failure("no eviction", std::bind_front(script, 4s), options);
 }
 
+// Expected to fail: a pool node on a machine of its own sends no congestion notices.
+TEST(LoadVerdict, LinkThatQueuesOneSecondOfRequestsEvictsNoPoolNode) {
+  constexpr uint64_t kWriteCount = 64;
+  const auto script = [](Duration queue_time, Scenario& scenario) {
+    scenario.get_network().set_ingress_speed(scenario.get_replica(0).get_host(),
+                                             kWriteCount * kBlockSize * 1s / queue_time);
+    for (size_t index = 0; index < kWriteCount; ++index)
+      scenario.submit_fua_write(index / 8, index);
+    for (Duration time{0}; time < 3s; time += 5ms) {
+      scenario.run_for(5ms);
+      require_no_verdict(scenario);
+    }
+  };
+  const ClusterOptions options = make_load_options(kWriteCount / 8);
+  EXPECT_EQ(run_script(std::bind_front(script, 250ms), options, 1), "");
+  expect_known_failure("no eviction", std::bind_front(script, 1s), options);
+}
+
 // The simulator charges no CPU time, so this counts the listings that a shard may get in one batch.
 TEST(LoadVerdict, LongTrimsSendFewListingsAtOnce) {
   constexpr uint64_t kLongBlockCount = kMaxRequestSize / kBlockSize + kBlocksPerExtent;

@@ -32,3 +32,10 @@ cannot be read. `LostPageOfAReplicaThatHasServedAloneIsRebuilt` is expected to f
 Tests, in `DamageIsolation`: `ExtentWithoutAnIntactIndexPageIsRebuilt`, `ExtentWithWritesAfterItsLostPageIsRebuiltAfterAPowerFailure`,
 `OnlyReplicaKeepsAnExtentWhosePageFails` and `DamagedInterruptedWriteDoesNotReplaceTheIntactVersion`.
 `PageWithoutAnIntactCopyFailsReadsAndReportsTheDisk` had required the stall at once, and now requires it once the log is full.
+
+## Open: a replaced replica with lost pages
+
+An independent test with three pool nodes damaged both copies of one node's index pages under load. Once its replicas had been rebuilt
+elsewhere, the node evicted itself at every start, in 3 of 6 runs. Reads stayed correct. From reading, a replica that the map no longer
+lists has no catch-up job, so nothing drops its lost extents. Its reset waits for space, and the lost pages block collection.
+The tick could empty such replicas from the reserve too. That is not built, and has no test.

@@ -172,3 +172,10 @@ The operator step is therefore reverted, and the three seeds failed until [the e
 - `controller.lock_replaced` ran in none of 1,020 seeds once parts were staged, because a staged part keeps its lock.
   `Random.ReachesTheRareBranches` lists only branches of 2% of the seeds, and timed out. A scripted scenario disables the rule
   `expose_replaced_lock`, and requires a failure.
+
+## A fault that outlasted its end
+
+Seed 1000020947 reported the eviction of a healthy controller while slices moved. The fault before had flipped a bit in the next send of each
+of that controller's streams. Two streams were idle, and were damaged 0.5 s after that fault's end. One of those frames was the controller's
+request for a newer map, its new connections waited for that map, and it was evicted after 40 ms. The check allows that for a machine with a damaged
+link, but by then counted this one as healthy. Single faults now cancel their pending flips before the next one starts.

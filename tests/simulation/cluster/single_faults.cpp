@@ -23,6 +23,8 @@ void FaultInjector::run_isolated_faults(int fault_count) {
     spdlog::info("end of {}", kind.name);
     if (undo) undo();
     cluster_.wait_for_quiescence();
+    // An idle stream would otherwise be damaged during the next fault.
+    network_.cancel_bit_flips();
     if (cluster_.get_map()->newest_losses != LossVersions()) {
       throw SimulationFailure(fmt::format("data loss after the isolated {}", kind.name));
     }

@@ -175,11 +175,9 @@ Duration Network::get_ingress_delay(const std::string& host) {
 void Network::heal() {
   for (auto& [host, machine] : machines_) machine = Machine{host, machine.is_powered};
   for (const auto& [id, pair] : connections_) {
-    for (Socket& socket : pair->ends) {
-      socket.is_held = false;
-      socket.flipped_bit_distance.reset();
-    }
+    for (Socket& socket : pair->ends) socket.is_held = false;
   }
+  cancel_bit_flips();
   retry_blocked_sockets();
 }
 
@@ -211,6 +209,12 @@ bool Network::is_held(StreamId id) const {
 void Network::flip_bit(StreamId id, size_t bit_distance) {
   if (const SocketPointer receiver = find_receiver(id))
     receiver->flipped_bit_distance = bit_distance;
+}
+
+void Network::cancel_bit_flips() {
+  for (const auto& [id, pair] : connections_) {
+    for (Socket& socket : pair->ends) socket.flipped_bit_distance.reset();
+  }
 }
 
 void Network::reset_connection(StreamId id) {

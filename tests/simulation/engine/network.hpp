@@ -73,6 +73,7 @@ class Network {
   // Damages the stream's next send, or the current one if the send observer calls it.
   // `bit_distance` counts back from its last bit, modulo its size.
   void flip_bit(StreamId id, size_t bit_distance);
+  void cancel_bit_flips();
   // Each direction loses a random suffix. Both ends then get ECONNRESET.
   void reset_connection(StreamId id);
   // `observer` sees the bytes of every stream when they are sent, and may hold the stream.

@@ -481,8 +481,10 @@ Task<PoolStatus> HomeRequests::reconcile_replica(uint32_t base_index) {
 }
 
 // The stored in_sync_epoch excludes the retained replicas from later merges. If a full file system
-// has refused it, those would add writes that hosts have seen as absent, so they are added now.
+// has refused it, they must have no write that hosts would see as absent. Such a write is not
+// copied even if space has been freed since, because the other replica may have compared already.
 Task<PoolStatus> HomeRequests::merge_unexcluded_replicas(PullOptions options) {
+  options.is_comparison = is_rule_enabled("pool.compare_unexcluded_replicas");
   const BaseSlice base = context_.get_base(options.base_index);
   const Replica& stored = context_.store.get_index().get_replica(options.base_index);
   PoolStatus status = PoolStatus::kOk;

@@ -404,6 +404,7 @@ class ReplicaPull {
   // With `last_page`, a complete pass also stores all completion records and the floor.
   Task<PoolStatus> commit_changes(Changes changes, const Page* last_page) {
     if (!is_current()) co_return PoolStatus::kStale;
+    if (options_.is_comparison && has_writes(changes, last_page)) co_return PoolStatus::kNoSpace;
     if (changes.new_block_count != 0 && !can_grow(changes.new_block_count)) {
       co_return PoolStatus::kNoSpace;
     }
@@ -446,6 +447,11 @@ class ReplicaPull {
       status = is_stored ? PoolStatus::kOk : get_commit_status(error);
     }
     co_return is_current() ? status : PoolStatus::kStale;
+  }
+
+  [[nodiscard]] bool has_writes(const Changes& changes, const Page* last_page) const {
+    return !changes.blocks.empty() || !changes.removals.empty() || !changes.completions.empty() ||
+           (last_page != nullptr && !list_missing_completions(last_page->completions).empty());
   }
 
   // Whether append_changes and the completions add nothing to the durable state.

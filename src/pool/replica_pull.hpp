@@ -22,6 +22,8 @@ struct PullOptions {
   // was never acknowledged, and is removed.
   bool is_reverting = false;
   bool is_throttled = false;
+  // The pull fails with kNoSpace instead of adding a block, a deletion or a completion record.
+  bool is_comparison = false;
 };
 
 // On success, the replica durably has everything that `source` had accepted before the call. The

@@ -202,6 +202,50 @@ TEST_F(FullFileSystem, NoHomeLoadsWhatALaterMergeWouldChange) {
   }
 }
 
+// Node `retained` has the only copy of version 2. The file system of the remaining replica gets
+// space during a load, at each time in turn.
+TEST_F(FullFileSystem, ReplicasAreEqualAfterALoadDuringWhichSpaceIsFreed) {
+  for (const std::string_view disabled_rule : {"pool.compare_unexcluded_replicas", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    bool are_equal = true;
+    for (Duration delay = 0ms; delay < 4ms; delay += 100us) {
+      start_cluster({.node_count = 3});
+      write_blocks(kBlock, 2, 1);
+      const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
+      const NodeId retained = nodes[0];
+      const NodeId full = nodes[1];
+      const NodeId replacement = 1 + 2 + 3 - retained - full;
+      fill_file_system(full);
+      ASSERT_EQ(home->write_to(retained, {{TestHome::make_put(kBlock, 1, 2)}}).status,
+                PoolStatus::kOk);
+      // The replacement's report that it has caught up commits only after the load.
+      cluster->set_proposals_held(true);
+      fill_file_system(retained);  // So it cannot revert that write.
+      cluster->evict(retained);
+      run_for(200ms);
+      cluster->readmit(retained);
+      for (const NodeId node : nodes) {
+        ASSERT_TRUE(cluster->change_map(
+            [node](MapEditor& editor) { return drain_full_node(editor, node); }));
+      }
+      home->take_over();
+      run_for(200ms);
+      ASSERT_EQ(home->wait_for_reply(home->send_recover(replacement, kBlock)).status,
+                PoolStatus::kOk);
+      const uint64_t tag = home->send_recover(full, kBlock);
+      run_for(delay);
+      cluster->get_node(full).disk.get_options() = {};
+      if (home->wait_for_reply(tag).status != PoolStatus::kOk) continue;
+      cluster->set_proposals_held(false);
+      run_for(200ms);
+      ASSERT_EQ(home->list_in_sync_nodes(kBlock).size(), 2);
+      are_equal &= home->read_from(full, kBlock, 1).versions ==
+                   home->read_from(replacement, kBlock, 1).versions;
+    }
+    EXPECT_EQ(are_equal, disabled_rule.empty());
+  }
+}
+
 // Expected to fail: each replica would have to store a write of the other.
 TEST_F(FullFileSystem, DifferentReplicasMergeIfBothAreFull) {
   for (const NodeId node : {1, 2}) {

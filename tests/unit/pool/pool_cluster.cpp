@@ -47,7 +47,13 @@ Result<void> PoolCluster::change_map(const Transition& transition) {
   return result;
 }
 
+void PoolCluster::set_proposals_held(bool is_held) {
+  are_proposals_held_ = is_held;
+  for (Transition& transition : std::exchange(held_proposals_, {})) propose(std::move(transition));
+}
+
 void PoolCluster::propose(Transition transition) {
+  if (are_proposals_held_) return held_proposals_.push_back(std::move(transition));
   world_.schedule(world_.get_random().draw_duration(10us, 5ms),
                   [this, transition = std::move(transition)] {
                     const Result<void> result = change_map(transition);

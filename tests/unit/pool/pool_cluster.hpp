@@ -50,6 +50,8 @@ class PoolCluster final : public ControlPort {
   // The nodes learn of the change a little later.
   Result<void> change_map(const Transition& transition);
   void propose(Transition transition) override;
+  // Proposals wait until this is called with false.
+  void set_proposals_held(bool is_held);
   void report_unresponsive(NodeId /*node*/) override {}
 
   // Admits the node once it has opened its disk, or sets its open_error.
@@ -74,6 +76,8 @@ class PoolCluster final : public ControlPort {
   MapStore store_;
   std::deque<PoolNode> nodes_;
   std::map<NodeId, uint64_t> incarnations_;  // Of the running processes.
+  bool are_proposals_held_ = false;
+  std::vector<Transition> held_proposals_;
   bool is_planning_ = false;
 };
 

@@ -2,6 +2,7 @@
 // queueing). The requests of one volume stay in order.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 
@@ -14,6 +15,11 @@ class FairQueue {
   [[nodiscard]] bool empty() const { return finish_times_.empty(); }
   [[nodiscard]] bool has_volume(VolumeId volume_id) const { return queues_.contains(volume_id); }
   [[nodiscard]] Request& front() const { return finish_times_.begin()->second->front(); }
+
+  [[nodiscard]] bool has_matching_request(VolumeId volume_id, auto&& is_matching) const {
+    const auto entry = queues_.find(volume_id);
+    return entry != queues_.end() && std::ranges::any_of(entry->second, is_matching);
+  }
 
   void push(Request& request) {
     RequestQueue& queue = queues_[request.header.volume_id];

@@ -56,6 +56,20 @@ bool Scheduler::try_defer_bulk(Request& request) {
   return true;
 }
 
+// A part that its coordinator has abandoned would otherwise take its lock after the unlock.
+bool Scheduler::try_defer_unlock(Request& request) {
+  const auto has_same_intent = [&](const Request& other) {
+    return other.is_part() && other.get_intent_id() == request.get_intent_id();
+  };
+  if (!reads_and_parts_.has_matching_request(request.header.volume_id, has_same_intent) ||
+      !is_rule_enabled("unlock_follows_deferred_parts")) {
+    return false;
+  }
+  request.retain_payload();
+  reads_and_parts_.push(request);
+  return true;
+}
+
 bool Scheduler::needs_write_tokens(const Request& request) const {
   return is_host_write(request) && handler_.is_space_low(request) &&
          is_rule_enabled("throttle_bulk_writes");

@@ -55,6 +55,7 @@ class Scheduler {
   // Returns false if the caller may start `request` now. Otherwise finish_batch starts it.
   bool try_defer_request(Request& request) {
     record_work(request.block_count);
+    if (request.part.operation == PartOperation::kUnlock) return try_defer_unlock(request);
     return (get_work_class(request.block_count) == WorkClass::kBulk ||
             (is_any_space_low_ && is_filling_cache(request))) &&
            try_defer_bulk(request);
@@ -109,6 +110,7 @@ class Scheduler {
   }
   [[nodiscard]] bool is_filling_cache(const Request& request) const;
   bool try_defer_bulk(Request& request);
+  bool try_defer_unlock(Request& request);
   [[nodiscard]] bool needs_write_tokens(const Request& request) const;
   [[nodiscard]] bool is_throttled(const Request& request) const;
   void charge_request(const Request& request);

@@ -50,9 +50,16 @@ its last write then look the same, so serving either one serves both.
 Tests: `ReplicaPlacement.SliceLoadsWithoutOneReplicaAfterACrashOfAllPoolNodes`.
 `UnrecordedRollback.CurrentDiskServesAloneAfterAPowerFailure` is expected to fail.
 
-A random seed showed another cost of the confirmation. If etcd stops before it commits, a shutdown cannot destage to the last replica,
-and only the [cache images](cache-image.md) keep the data. The simulator has none, so
-`Shutdown.DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed` is expected to fail.
+## A shutdown before the confirmation
+
+A random seed showed another cost of the confirmation. If etcd stopped before it committed, a shutdown did not destage to the last replica,
+and only the [cache images](cache-image.md) kept the data.
+
+A dirty slice's home now writes its blocks and its marker to an unconfirmed replica too. That acknowledges nothing to a host, so a merge that skips the
+replica misses only what the pool would have lacked anyway. The home counts the marker as stored only after the confirmation. Otherwise the pool node could exit
+unconfirmed while etcd runs. So without etcd the nodes still wait for their timeout, warn, and save images.
+
+Test: `Shutdown.DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed`.
 
 ## Machines that shut down in turn
 

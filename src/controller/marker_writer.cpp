@@ -7,6 +7,7 @@
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
 #include "controller/slice_metadata.hpp"
+#include "map/pool_placement.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -52,6 +53,17 @@ void MarkerWriter::advance_marker() {
     attempt_.reset();
   }
   if (attempt_ == nullptr) return;
+  // An unconfirmed replica takes the dirty blocks, because the confirmation needs the database. But
+  // a merge may skip that replica, so the shutdown still waits for the confirmation.
+  const bool is_confirmed = !is_sole_replica_unconfirmed(home_.get_base_slice());
+  if (attempt_->unsent_pieces && attempt_->unsent_pieces->empty()) {
+    if (is_confirmed) finish_attempt();
+    return;
+  }
+  if (!is_confirmed &&
+      !(home_.slice.may_be_dirty && is_rule_enabled("destage_to_unconfirmed_replica"))) {
+    return;
+  }
   if (destager_.can_queue_pass(*attempt_->pass)) {
     home_.shard.destage_scheduler.enqueue_flush(home_.get_home(), attempt_->pass);
   }
@@ -60,6 +72,12 @@ void MarkerWriter::advance_marker() {
       (attempt_->unsent_pieces || encode_pieces())) {
     send_piece();
   }
+}
+
+void MarkerWriter::finish_attempt() {
+  record_probe("controller.marker_stored");
+  home_.cache.get_markers().stored_version = attempt_->version;
+  attempt_.reset();
 }
 
 void MarkerWriter::propose_resumption() {
@@ -96,10 +114,9 @@ void MarkerWriter::send_piece() {
     attempt_->is_write_in_flight = false;
     if (status != PoolStatus::kOk) return;
     attempt_->unsent_pieces->erase(attempt_->unsent_pieces->begin());
-    if (!attempt_->unsent_pieces->empty()) return;
-    record_probe("controller.marker_stored");
-    home_.cache.get_markers().stored_version = version;
-    attempt_.reset();
+    if (attempt_->unsent_pieces->empty() && !is_sole_replica_unconfirmed(home_.get_base_slice())) {
+      finish_attempt();
+    }
   };
   attempt_->is_write_in_flight = true;
   home_.shard.pool.send_write(

@@ -37,6 +37,7 @@ class MarkerWriter {
     bool is_write_in_flight = false;
   };
 
+  void finish_attempt();
   void propose_resumption();
   [[nodiscard]] bool encode_pieces();
   void send_piece();

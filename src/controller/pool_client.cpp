@@ -46,6 +46,10 @@ bool PoolClient::is_full(RoutingKey key) const {
 
 std::optional<PoolClient::PoolOperation> PoolClient::address_all_replicas(RoutingKey key) {
   if (is_sole_replica_unconfirmed(messenger_.get_map()->get_base_slice(key))) return std::nullopt;
+  return address_active_replicas(key);
+}
+
+std::optional<PoolClient::PoolOperation> PoolClient::address_active_replicas(RoutingKey key) {
   PoolOperation operation;
   for (const PoolReplica& replica : messenger_.get_map()->get_base_slice(key).pool_replicas) {
     if (replica.state == ReplicaState::kRetained) continue;
@@ -78,7 +82,7 @@ bool PoolClient::can_write(RoutingKey key) {
 
 void PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
                             const PayloadWriter& write_payload, Callback callback) {
-  auto operation = address_all_replicas(request.slice_key);
+  auto operation = address_active_replicas(request.slice_key);
   SYMBLOCK_CHECK(operation);
   if (!is_rule_enabled("two_pool_replicas")) operation->pending_links = {operation->source};
   request.tag = next_tag_;

@@ -36,9 +36,10 @@ class PoolClient {
 
   // Whether every replica that takes writes can be reached now, and there are at least two.
   [[nodiscard]] bool can_write(RoutingKey key);
-  // As can_write, but one replica is enough. What only that one has taken is not durable.
+  // As can_write, but one replica is enough, even an unconfirmed one. What only that one has taken
+  // is not durable.
   [[nodiscard]] bool can_reach_replicas(RoutingKey key) {
-    return address_all_replicas(key).has_value();
+    return address_active_replicas(key).has_value();
   }
   // Requires can_reach_replicas.
   void send_write(PoolWriteRequest request, size_t payload_size, const PayloadWriter& write_payload,
@@ -102,6 +103,8 @@ class PoolClient {
     return sequence_table_.has_pending_rollback() ? nullptr : link.get_channel();
   }
   // Returns an operation on every in-sync and syncing replica, if all of them have a channel.
+  std::optional<PoolOperation> address_active_replicas(RoutingKey key);
+  // The same, but returns nothing while a sole replica is unconfirmed.
   std::optional<PoolOperation> address_all_replicas(RoutingKey key);
   uint64_t add_operation(PoolOperation operation, RoutingKey key, Callback callback);
   void handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body);

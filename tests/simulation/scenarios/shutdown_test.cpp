@@ -421,8 +421,6 @@ TEST(Shutdown, RebuiltReplicasKeepTheMarkers) {
   run_scenario("pool.copy_markers", script, make_two_pool_options());
 }
 
-// Expected to fail: the last replica takes no write until its confirmation is in the map. Real
-// controllers then save cache images, which the simulator lacks.
 TEST(Shutdown, DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed) {
   const auto script = [](bool is_confirmed, Scenario& scenario) {
     scenario.write(0);
@@ -442,7 +440,8 @@ TEST(Shutdown, DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed) {
       throw SimulationFailure("the shutdown did not destage");
   };
   run_scenario({}, std::bind_front(script, true), make_two_pool_options());
-  expect_known_failure("did not destage", std::bind_front(script, false), make_two_pool_options());
+  run_scenario("destage_to_unconfirmed_replica", std::bind_front(script, false),
+               make_two_pool_options());
 }
 
 TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {

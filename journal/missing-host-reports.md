@@ -12,7 +12,7 @@ report at once, and a library kept reporting to an evicted controller, which nob
 seen a controller fail or start for 3 s. The commands wait up to 10 s for that, and otherwise refuse. A
 report outlasts its connection by 3 s, and a reporter leaves an evicted controller.
 
-A library process that reaches no controller for 3 s still does not count. It cannot lose data that way:
+A library process that has been silent for 3 s counts [only for a deletion](deletion-race.md). It cannot lose data that way:
 its handle fails after an accepted loss, and a seal stops its writes before a deletion.
 
 **Cost.** Up to 3 s of waiting after a change of controllers or the exit of a host's process.

@@ -132,6 +132,7 @@ Result<void> AdminService::admit_request(const Identity& peer, AdminRequest& req
 }
 
 void AdminService::handle_close(const Channel& channel) {
+  context_.open_volumes.handle_close(channel.get_id());
   std::erase_if(requests_, [&](const PendingRequest& request) {
     return request.channel_id == channel.get_id();
   });

@@ -1,6 +1,7 @@
 #include "control/open_volume_table.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <optional>
 
 #include "map/volume_access.hpp"
@@ -44,8 +45,13 @@ void OpenVolumeTable::record_report(ChannelId channel_id, const ClusterMap& map,
   }
 }
 
+void OpenVolumeTable::handle_close(ChannelId channel_id) {
+  const auto entry = reports_.find(channel_id);
+  if (entry != reports_.end()) entry->second.is_channel_open = false;
+}
+
 void OpenVolumeTable::erase_expired_reports(Timestamp now) {
-  std::erase_if(reports_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  std::erase_if(reports_, [now](const auto& entry) { return !entry.second.is_listed(now); });
 }
 
 void OpenVolumeTable::handle_map(const ClusterMap& map, const ClusterMap* previous, Timestamp now) {
@@ -61,8 +67,9 @@ OpenVolumePage OpenVolumeTable::list_open_volumes(const ClusterMap& map, Timesta
   OpenVolumePage page{.has_all_reports = now >= completion_time_};
   std::map<KeyView, MapVersion> versions;
   for (const auto& [channel_id, report] : reports_) {
-    if (report.expiry_time <= now) continue;
-    if (report.library_id != 0) page.library_ids.push_back(report.library_id);
+    if (!report.is_listed(now)) continue;
+    const bool is_current = now < report.expiry_time;
+    if (report.library_id != 0 && is_current) page.library_ids.push_back(report.library_id);
     const VolumeView view(map, report.host_name);
     const std::string& name = report.host_name.empty() ? report.peer_name : report.host_name;
     auto entry = name > last_key.second ? report.open_versions.lower_bound(last_key.first)
@@ -74,7 +81,9 @@ OpenVolumePage OpenVolumeTable::list_open_volumes(const ClusterMap& map, Timesta
           view.get_access(key.first) == VolumeAccess::kNone) {
         continue;
       }
-      record_oldest_version(versions, key, entry->second);
+      // A silent host must not delay the acceptance of a loss, which fails its handle anyway.
+      record_oldest_version(versions, key,
+                            is_current ? entry->second : std::numeric_limits<MapVersion>::max());
       if (versions.size() <= max_count) continue;
       page.has_more = true;
       versions.erase(std::prev(versions.end()));

@@ -78,18 +78,20 @@ import ctypes, os, sys
 from library_host import LIBRARY_PATH, open_handle
 library = ctypes.CDLL(str(LIBRARY_PATH))
 cluster = open_handle(library.symblock_open_cluster, os.fsencode(sys.argv[1]))
-open_handle(library.symblock_open_queue, cluster, 1)
-if sys.argv[2:]:
-    open_handle(library.symblock_open_volume, cluster, sys.argv[2].encode())
+if sys.argv[2] == "True":
+    open_handle(library.symblock_open_queue, cluster, 1)
+if sys.argv[3:]:
+    open_handle(library.symblock_open_volume, cluster, sys.argv[3].encode())
 print(os.readlink("/proc/self"), flush=True)
 sys.stdin.read()
 """
 
 
 @contextlib.contextmanager
-def run_queue_process(*arguments, prefix=()):
-    """Yields the ID of a process with a queue. Its arguments are a client file and any volume."""
-    with subprocess.Popen([*prefix, sys.executable, "-c", QUEUE_PROGRAM, *arguments],
+def run_queue_process(config_path, *volume_names, prefix=(), has_queue=True):
+    """Yields the ID of a process that has opened the volume in volume_names, if there is one."""
+    with subprocess.Popen([*prefix, sys.executable, "-c", QUEUE_PROGRAM, config_path,
+                           str(has_queue), *volume_names],
                           env={**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)},
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         try:
@@ -117,6 +119,16 @@ def test_deletion_refuses_a_paused_process_whose_id_another_has_too(cluster):
         cluster.run_command("volume", "delete", "disk", expected_status=1)
 
 
+def expect_refused_deletion(cluster):
+    def has_deletion_verdict():
+        result = cluster.run_command("volume", "delete", "disk", expected_status=None)
+        return result.returncode == 0 or "attached by web" in result.stderr
+
+    wait_until(has_deletion_verdict, "a deletion attempt with every controller's reports")
+    if "disk" not in cluster.get_volume_names():
+        pytest.fail("volume 'disk' was deleted while host 'web' had it open")
+
+
 def test_deletion_refuses_a_paused_library_process(cluster):
     cluster.create_volume("disk", MIB)
     process = multiprocessing.get_context("spawn").Process(
@@ -126,15 +138,40 @@ def test_deletion_refuses_a_paused_library_process(cluster):
         wait_until(lambda: cluster.run_query("host", "show", "web")["attached_volumes"] == ["disk"],
                    "the report of the handle")
         os.kill(process.pid, signal.SIGSTOP)
-
-        def has_deletion_verdict():
-            result = cluster.run_command("volume", "delete", "disk", expected_status=None)
-            return result.returncode == 0 or "attached by web" in result.stderr
-
         time.sleep(2 * REPORT_TIMEOUT_SECONDS)
-        wait_until(has_deletion_verdict, "a deletion attempt with every controller's reports")
-        if "disk" not in cluster.get_volume_names():
-            pytest.fail("volume 'disk' was deleted while host 'web' had it open")
+        expect_refused_deletion(cluster)
     finally:
         process.kill()
         process.join()
+
+
+@contextlib.contextmanager
+def pause_process_without_queue(cluster):
+    cluster.create_volume("disk", MIB)
+    with run_queue_process(cluster.create_host("web", "disk"), "disk",
+                           has_queue=False) as process_id:
+        wait_until(lambda: cluster.run_query("host", "show", "web")["attached_volumes"] == ["disk"],
+                   "the report of the handle")
+        os.kill(process_id, signal.SIGSTOP)
+        yield
+
+
+def test_deletion_refuses_a_paused_process_without_a_queue_until_it_exits(cluster):
+    with pause_process_without_queue(cluster):
+        time.sleep(2 * REPORT_TIMEOUT_SECONDS)
+        result = cluster.run_command("volume", "delete", "disk", expected_status=1)
+        assert "attached by web" in result.stderr
+    cluster.run_command("volume", "delete", "disk")
+
+
+@pytest.mark.xfail(reason="only its connection shows a silent process that has no session",
+                   strict=True, raises=pytest.fail.Exception)
+def test_deletion_refuses_a_paused_process_without_a_queue_after_a_restart(start_cluster):
+    cluster = start_cluster(controllers=2)
+    with pause_process_without_queue(cluster):
+        names = "controller-1", "controller-2"
+        cluster.kill_nodes(*names)
+        for name in names:
+            cluster.start_node(name)
+        cluster.wait_for_health("ok")
+        expect_refused_deletion(cluster)

@@ -46,6 +46,20 @@ TEST_F(OpenVolumeTableTest, ListsOnlyLiveHostsWithAccess) {
   EXPECT_TRUE(list_entries(0s).empty());
 }
 
+TEST_F(OpenVolumeTableTest, ListsASilentLibraryUntilItsChannelCloses) {
+  OpenVolumeTable table;
+  const Timestamp now(10 * kOpenVolumeTimeout);
+  table.record_report(1, get_map(), {},
+                      {.ids = {1, UINT64_MAX}, .library_id = 7, .open_volumes = {{1, 1}}}, {});
+  table.erase_expired_reports(now);
+  const OpenVolumePage page = table.list_open_volumes(get_map(), now, {}, 10);
+  ASSERT_EQ(page.entries.size(), 1);
+  EXPECT_GT(page.entries[0].open_volume.open_version, get_map().version);
+  EXPECT_TRUE(page.library_ids.empty());
+  table.handle_close(1);
+  EXPECT_TRUE(table.list_open_volumes(get_map(), now, {}, 10).entries.empty());
+}
+
 TEST_F(OpenVolumeTableTest, PagesOfUnequalControllersHaveEachEntryOnce) {
   constexpr size_t kPageSize = 3;
   std::array<OpenVolumeTable, 2> tables;

@@ -1,2 +1,2 @@
 add_symblock_library(simulated_cluster symblock_simulation symblock_history symblock_client
-                     symblock_control symblock_controller symblock_pool)
+                     symblock_control symblock_controller symblock_node symblock_pool)

@@ -108,7 +108,8 @@ FaultInjector::Undo FaultInjector::shut_down_site() {
       return slice.may_be_dirty && has_copy_on_node(slice, entry->id) &&
              is_sole_replica_unconfirmed(final_map->get_base_slice(slice.first_key));
     };
-    if (entry == nullptr || std::ranges::none_of(final_map->get_slices(), needs_image)) {
+    if (entry == nullptr || !node.needs_cache_image() ||
+        std::ranges::none_of(final_map->get_slices(), needs_image)) {
       node.cut_power();
     }
   }

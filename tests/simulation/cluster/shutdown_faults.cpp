@@ -38,12 +38,21 @@ void FaultInjector::shut_down_and_cut_power(double signal_probability) {
     }
     return std::ranges::none_of(nodes, &SimulatedNode::is_running);
   });
-  // If the others leave the map before they detect the crash, nothing takes over its slices. They
-  // then save cache images, which the simulator models by keeping their caches.
-  const bool has_images = crashed_controller != nodes.end() &&
-                          cluster_.get_map()->find_node(crashed_controller->get_name())->is_up;
+  // If the others leave the map before they detect the crash, nothing takes over its slices. Their
+  // holders then save cache images, which the simulator models by keeping their caches.
+  const MapPointer map = cluster_.get_map();
+  const Node* crashed_entry =
+      crashed_controller == nodes.end() ? nullptr : map->find_node(crashed_controller->get_name());
+  const bool is_crash_undetected = crashed_entry != nullptr && crashed_entry->is_up;
   for (SimulatedNode& node : nodes) {
-    if (!has_images || !node.is_controller() || &node == &*crashed_controller) node.cut_power();
+    const auto is_shared_with_crashed_controller = [&](const Slice& slice) {
+      return slice.may_be_dirty && has_copy_on_node(slice, crashed_entry->id) &&
+             has_copy_on_node(slice, map->find_node(node.get_name())->id);
+    };
+    if (!is_crash_undetected || !node.needs_cache_image() ||
+        std::ranges::none_of(map->get_slices(), is_shared_with_crashed_controller)) {
+      node.cut_power();
+    }
   }
 }
 

@@ -11,6 +11,7 @@
 #include "control/control_loop.hpp"
 #include "controller/copy_worker.hpp"
 #include "map/map_format.hpp"
+#include "node/cache_image.hpp"
 #include "pool/log_format.hpp"
 #include "pool/pool_shard.hpp"
 
@@ -80,7 +81,10 @@ class SimulatedNode::Instance final : public ControlPort {
     control_loop_->shut_down([this] {
       environment_.world.schedule(1us, [&node = node_, reactor = process.get_reactors().front()] {
         if (reactor->is_stopped()) return;
-        if (!node.is_controller()) {
+        if (node.is_controller()) {
+          node.needs_cache_image_ =
+              may_need_cache(node.get_map().get(), node.get_name(), node.get_incarnation());
+        } else {
           node.final_record_ = {.incarnation = node.get_incarnation(), .is_exact = true};
           for (const ShardMetrics& shard : node.get_metrics()) {
             node.final_record_.numbers.push_back(shard.get_sequence_number());
@@ -249,6 +253,7 @@ void SimulatedNode::start() {
   spdlog::info("start {}", get_name());
   description_.incarnation = environment_.world.get_random().draw_bits();
   storage_incarnations_.push_back(description_.incarnation);
+  needs_cache_image_ = false;
   instance_ = std::make_unique<Instance>(*this);
 }
 

@@ -58,6 +58,9 @@ class SimulatedNode {
   // Whether the storage has been erased or rolled back since `incarnation` of this node used it.
   [[nodiscard]] bool is_storage_destroyed(uint64_t incarnation) const;
 
+  // Whether its last process was a controller that shut down with a cache that it would have saved.
+  [[nodiscard]] bool needs_cache_image() const { return needs_cache_image_; }
+
   [[nodiscard]] bool is_running() const { return instance_ != nullptr; }
   [[nodiscard]] bool is_controller() const { return description_.role == NodeRole::kController; }
   // Whether `map` lists the running process as up.
@@ -96,6 +99,7 @@ class SimulatedNode {
   ByteVector saved_map_;
   SequenceRecord final_record_;
   bool has_corrupt_blocks_ = false;
+  bool needs_cache_image_ = false;
   std::vector<uint64_t> storage_incarnations_;  // Those that have used the current storage.
   std::unique_ptr<Instance> instance_;
 };

@@ -167,39 +167,55 @@ TEST(SpaceReclamation, CachesThatHoldMoreThanThePoolServeReadsAfterARestart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "expected a read");
 }
 
-// Expected to fail for the same reason.
+// Leaves only an older cache copy, with more dirty data than two pool nodes can take. Returns
+// whether the reads had to wait for the other pool nodes, which are drained until then.
+bool do_reads_of_an_older_copy_wait(Scenario& scenario) {
+  const auto change_spare_nodes = [&](AdminOperation operation) {
+    for (uint32_t index = 3; index <= scenario.get_environment().options.pool_count; ++index) {
+      scenario.run_admin_request({.operation = operation, .name = fmt::format("pool-{}", index)});
+    }
+  };
+  change_spare_nodes(AdminOperation::kDrainNode);
+  scenario.wait_for_quiescence();
+  SimulatedNode& home = scenario.get_home();
+  SimulatedNode& mirror = scenario.get_mirror();
+  constexpr uint64_t kEndBlock = kMinPoolShardCapacity / kBlockSize;
+  for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent)
+    scenario.wait_for(scenario.submit_fua_write(0, block, 2));
+  for (uint64_t block = 0; block < kEndBlock; block += 64)
+    scenario.submit(block / 64 % 3, kWrite, block, 64);
+  scenario.wait_for_requests();
+  scenario.run_for(kFailureTimeout);
+  mirror.kill();
+  scenario.wait_for_eviction(mirror);
+  for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent) {
+    scenario.write(0, block);
+    scenario.trim(0, block + 1);
+  }
+  scenario.destroy_node(home);
+  scenario.start_all();
+  for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent)
+    scenario.submit(1, kRead, block, kBlocksPerExtent);
+  const bool has_waited =
+      !scenario.run_until([&] { return scenario.get_host(1).get_pending_requests().empty(); }, 30s);
+  change_spare_nodes(AdminOperation::kResumeNode);
+  scenario.wait_for_requests();
+  scenario.wait_for(scenario.submit(1, kTrim, 0, kEndBlock));
+  scenario.finish_scenario();
+  return has_waited;
+}
+
+// Expected to fail for the same reason, but only after the history has passed its check.
 TEST(SpaceReclamation, CopyThatExceedsThePoolServesNoReplacedBlock) {
   ClusterOptions options = make_overfilled_options();
   options.controller_count = 2;
+  options.pool_count = 16;
   options.controller.max_dirty_age = std::chrono::hours(24);
   const auto script = [](Scenario& scenario) {
-    SimulatedNode& home = scenario.get_home();
-    SimulatedNode& mirror = scenario.get_mirror();
-    constexpr uint64_t kEndBlock = kMinPoolShardCapacity / kBlockSize;
-    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent)
-      scenario.wait_for(scenario.submit_fua_write(0, block, 2));
-    for (uint64_t block = 0; block < kEndBlock; block += 64)
-      scenario.submit(block / 64 % 3, kWrite, block, 64);
-    scenario.wait_for_requests();
-    scenario.run_for(kFailureTimeout);
-    mirror.kill();
-    scenario.wait_for_eviction(mirror);
-    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent) {
-      scenario.write(0, block);
-      scenario.trim(0, block + 1);
-    }
-    scenario.destroy_node(home);
-    scenario.start_all();
-    for (uint64_t block = 0; block < kEndBlock; block += kBlocksPerExtent) {
-      const RequestPointer read = scenario.submit(1, kRead, block, kBlocksPerExtent);
-      Scenario::require(scenario.run_until([&] { return read->is_complete; }, 30s), "a read");
-      scenario.wait_for(read);
-    }
-    scenario.wait_for(scenario.submit(1, kTrim, 0, kEndBlock));
-    scenario.finish_scenario();
+    Scenario::require(!do_reads_of_an_older_copy_wait(scenario), "reads without more pool nodes");
   };
   const std::string failure = run_script(script, options, 1, "limit_dirty_blocks");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "expected a read");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "expected reads without more pool nodes");
 }
 
 // Expected to fail: collection cannot work within the space that a file already has.

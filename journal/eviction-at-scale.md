@@ -97,3 +97,6 @@ A domain is monitored only if none of its monitored nodes answers. An unused lin
 Machines with 60% steal time are still evicted now and then. During the repair of a domain that is expensive: seven such evictions
 took only copies offline, and requests waited for up to 30 s. The pause detector spares nodes during a repair, and the rules for broken links and
 unanswered shards do not. Whether these evictions explain the whole stall is not established: some requests waited from the failure on.
+
+No test shows these evictions. A script paused one of 12 simulated machines for 300 of every 500 ms, with and without the failure of
+a domain, and with links of 1 and 4 MiB/s. Its only evictions came from the pause timeout, and from pauses of 450 ms. Both are intended.

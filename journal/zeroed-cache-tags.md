@@ -19,5 +19,7 @@ that has failed once is not repaired and trusted. It costs five multiplications 
 cache line, which was not measured.
 
 Other structures in the process's memory, such as the completion table, have no check. That needs ECC memory.
+`ControllerMemory.FlippedBitInTheMapChangesNoPolicy` is expected to fail: one bit of a decoded map makes a volume `battery-backed`,
+and the controller's next change of that volume stores it in etcd.
 
 Tests: `CacheDamageTest.ZeroedTagIsRefused`, `DamagedWorkingCopy*` and `DamagedLinkEndsNoChain`.

@@ -1,5 +1,6 @@
 """Policies, dirty marks, and what a loss of caches means for volumes and their hosts."""
 
+import contextlib
 import errno
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -110,7 +111,9 @@ def test_recover_refuses_until_an_attached_host_has_gone(start_cluster, detachme
     assert len(open_disk(cluster, "disk").read(4 * MIB)) == 4 * MIB
 
 
-def test_recover_refuses_while_a_process_that_has_reconnected_is_attached(start_cluster):
+@contextlib.contextmanager
+def recover_after_a_reconnection(start_cluster):
+    """Yields the cluster and the export's URI, after this process's clean disconnection."""
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     create_filled_volume(cluster, "disk", 4 * MIB)
     config_path = cluster.create_host("host", "disk")
@@ -124,11 +127,28 @@ def test_recover_refuses_while_a_process_that_has_reconnected_is_attached(start_
         assert "volume 'disk': host" in result.stderr
         disk.handle.shutdown()
         cluster.run_command("recover", "--all", "--accept-data-loss")
+        yield cluster, get_uri("disk")
+
+
+def test_recover_refuses_while_a_process_that_has_reconnected_is_attached(start_cluster):
+    with recover_after_a_reconnection(start_cluster) as (cluster, uri):
         # The first connection may have been another client's in this process.
         with pytest.raises(nbd.Error, match="policy"):
-            Disk(get_uri("disk"))
+            Disk(uri)
         cluster.run_command("volume", "detach", "disk")
-        Disk(get_uri("disk")).read(BLOCK_SIZE)
+        Disk(uri).read(BLOCK_SIZE)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a reconnection is identical to another client's first connection")
+def test_client_that_has_reconnected_and_disconnected_connects_after_a_recovery(start_cluster):
+    with recover_after_a_reconnection(start_cluster) as (_, uri):
+        try:
+            disk = Disk(uri)
+        except nbd.Error as error:
+            assert "policy" in str(error)
+            pytest.fail("the export is refused until 'volume detach'")
+        disk.read(BLOCK_SIZE)
 
 
 def test_process_whose_agent_was_down_cannot_reconnect_after_a_recovery(start_cluster):

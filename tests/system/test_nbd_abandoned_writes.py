@@ -76,8 +76,9 @@ def test_overlapping_write_of_an_unreachable_client_is_dropped(cluster):
             assert disk.read(BLOCK_SIZE) == NEW_BLOCK
 
 
-@pytest.mark.xfail(strict=True, reason="a delayed write of a socket that stays open is identical "
-                                       "to a new write of a client with several connections")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a delayed write of a socket that stays open is identical to a new write "
+                          "of a client with several connections")
 def test_write_that_a_proxy_delays_replaces_no_later_write(cluster):
     cluster.create_volume("disk", MIB)
     old_client, proxy_input = socket.socketpair()
@@ -88,7 +89,10 @@ def test_write_that_a_proxy_delays_replaces_no_later_write(cluster):
         disk.write(NEW_BLOCK)
         proxy_output.sendall(proxy_input.recv(len(encode_old_write()), socket.MSG_WAITALL))
         receive_reply(proxy_output)
-    assert disk.read(BLOCK_SIZE) == NEW_BLOCK
+    block = disk.read(BLOCK_SIZE)
+    if block == encode_old_write()[-BLOCK_SIZE:]:
+        pytest.fail("the delayed write has replaced the later one")
+    assert block == NEW_BLOCK
 
 
 def test_open_connections_overwrite_each_other(cluster):

@@ -139,17 +139,45 @@ def test_disconnection_of_a_client_that_has_reconnected_releases_its_name(cluste
             pytest.fail("the name stays reserved until the process exits")
 
 
+@contextlib.contextmanager
+def run_proxy(config_path):
+    """Yields a client's socket to a new proxy process for the agent, and then kills the proxy."""
+    client, proxy_end = socket.socketpair()
+    with client, proxy_end, subprocess.Popen(
+            [sys.executable, "-c", PROXY_PROGRAM, config_path.with_suffix(".sock")],
+            stdin=proxy_end) as proxy:
+        try:
+            yield client
+        finally:
+            proxy.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="the exit of a proxy is identical to that of a client")
+def test_client_of_an_exited_proxy_cannot_reconnect_after_a_recovery(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk", 4 * MIB)
+    config_path = cluster.create_host("host", "disk")
+    with run_agent(config_path), run_proxy(config_path) as client:
+        exchange_handshake(client)
+    lose_all_caches(cluster)
+    cluster.run_command("recover", "--all", "--accept-data-loss")
+    with run_agent(config_path), run_proxy(config_path) as client:
+        # After a refusal, the handshake's reply is incomplete at the receive timeout.
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 10, 0))
+        with contextlib.suppress(AssertionError):
+            exchange_handshake(client)
+            pytest.fail("the client has reconnected without noticing the loss")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="the exit of a proxy is identical to that of a client")
 def test_client_keeps_its_name_through_the_exit_of_its_proxy(cluster):
     cluster.create_volume("disk", MIB)
     config_path = cluster.create_host("host", "disk")
-    client, proxy_end = socket.socketpair()
-    with run_agent(config_path), client, proxy_end:
-        with subprocess.Popen([sys.executable, "-c", PROXY_PROGRAM,
-                               config_path.with_suffix(".sock")], stdin=proxy_end) as proxy:
+    with run_agent(config_path):
+        with run_proxy(config_path) as client:
             exchange_handshake(client)
-            proxy.kill()
         cluster.run_command("volume", "rename", "disk", "old")
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: reuse_name(cluster, None).returncode == 0, "the name", 5)

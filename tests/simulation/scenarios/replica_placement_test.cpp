@@ -250,16 +250,18 @@ TEST(ReplicaPlacement, AllDataCanBeOverwrittenWhileAMachineIsDown) {
     try {
       pool.write_extents(1);
     } catch (const SimulationFailure& failure) {
-      for (const char* name : {"pool-1", "pool-2"}) {
-        const ShardMetrics& metrics = scenario.get_node(name).get_metrics().front();
+      for (const SimulatedNode& node : scenario.get_nodes()) {
+        if (node.is_controller() || !node.is_running()) continue;
+        const ShardMetrics& metrics = node.get_metrics().front();
         if (metrics.used_bytes < metrics.capacity_bytes) continue;
-        throw SimulationFailure(fmt::format("{} is full: {}", name, failure.what()));
+        throw SimulationFailure(fmt::format("{} is full: {}", node.get_name(), failure.what()));
       }
       throw;
     }
   };
   EXPECT_EQ(run_script(std::bind_front(script, 60), make_machine_options(3), 1), "");
   expect_known_failure("is full: timeout", std::bind_front(script, 85), make_machine_options(3));
+  expect_known_failure("is full: timeout", std::bind_front(script, 60), make_machine_options(2));
 }
 
 }  // namespace

@@ -261,6 +261,23 @@ TEST(SinglePoolNode, RestartedControllerBecomesAMirrorBehindATrim) {
   expect_only_missing_replies(script, make_two_pool_options(2));
 }
 
+// Expected to fail: a trim commits only with two replicas, and keeps its blocks locked until then.
+TEST(SinglePoolNode, BlockOfAnInterruptedTrimServesReadsAndWrites) {
+  for (const RequestType type : {kRead, kWrite}) {
+    const auto script = [type](Scenario& scenario) {
+      scenario.write(0);
+      scenario.get_replica(1).get_process().set_paused(true);
+      scenario.submit(1, kTrim, kBlock, 2);
+      scenario.run_for(kShortDelay);
+      evict_node(scenario, scenario.get_replica(1));
+      scenario.submit(0, type);
+      require_replies(scenario);
+    };
+    SCOPED_TRACE(type == kRead ? "read" : "write");
+    expect_only_missing_replies(script, make_two_pool_options(2));
+  }
+}
+
 TEST(SinglePoolNode, WriteAcrossSlicesSurvivesAMove) {
   const auto script = [](Scenario& scenario) {
     evict_node(scenario, scenario.get_replica(1));

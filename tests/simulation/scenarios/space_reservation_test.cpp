@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.hpp"
 #include "map/pool_placement.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -280,6 +281,26 @@ TEST(SpaceReservation, RestartedShardKeepsSpaceForOfflineSlices) {
     scenario.flush(0);
   };
   expect_need_for_rule("pool.await_reports", script, options);
+}
+
+// Expected to fail: a restarted shard withholds a whole cache's size for an offline slice.
+TEST(SpaceReservation, AllocationsContinueBesideAnOfflineSlice) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    kill_together(scenario, scenario.get_home(), scenario.get_mirror());
+    kill_together(scenario, scenario.get_replica(0), scenario.get_replica(1));
+    for (const size_t index : {0, 1}) scenario.get_replica(index).start();
+    scenario.run_for(1s);
+    const RequestPointer write =
+        scenario.submit_fua_write(0, select_extents(scenario, 1, has_home).front());
+    const bool is_answered = scenario.run_until([&] { return write->is_complete; }, 5s);
+    scenario.finish_scenario();
+    Scenario::require(is_answered, "a reply without the offline slice");
+  };
+  ClusterOptions options = make_reservation_options();
+  expect_known_failure("a reply without the offline slice", script, options);
+  options.shard_cache_size = size_t{1} << 20;
+  EXPECT_EQ(run_script(script, options, 1), "");
 }
 
 TEST(SpaceReservation, OverwritesContinueBesideAnOfflineSlice) {

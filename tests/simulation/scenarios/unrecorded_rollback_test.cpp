@@ -56,10 +56,11 @@ void cut_all_power(Scenario& scenario) {
   for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
 }
 
-// Returns whether a read has to wait for `absent_node`, which starts last.
-bool does_read_wait_for(Scenario& scenario, const SimulatedNode& absent_node) {
+// Returns whether a read has to wait for `absent_node` or `absent_controller`, which start last.
+bool does_read_wait_for(Scenario& scenario, const SimulatedNode& absent_node,
+                        const SimulatedNode* absent_controller = nullptr) {
   for (SimulatedNode& node : scenario.get_nodes()) {
-    if (&node != &absent_node) node.start();
+    if (&node != &absent_node && &node != absent_controller) node.start();
   }
   const RequestPointer read = scenario.submit(1, RequestType::kRead);
   scenario.run_for(kLivenessTimeout);
@@ -161,6 +162,21 @@ TEST(UnrecordedRollback, CurrentDiskServesAloneAfterAPowerFailure) {
       throw SimulationFailure("the read waited for the absent node");
   };
   expect_known_failure("waited for the absent node", script, make_rare_record_options());
+}
+
+// Expected to fail: the absent controller may have the only proof of a rollback.
+TEST(UnrecordedRollback, CurrentDiskServesAloneWhileAControllerIsAbsent) {
+  const auto script = [](bool is_controller_absent, Scenario& scenario) {
+    const Overwrite overwrite(scenario);
+    const SimulatedNode* absent_controller =
+        is_controller_absent ? &scenario.get_spare_node() : nullptr;
+    kill_all_nodes(scenario);
+    if (does_read_wait_for(scenario, *overwrite.nodes[1], absent_controller))
+      throw SimulationFailure("the read waited for the absent node");
+  };
+  EXPECT_EQ(run_script(std::bind_front(script, false), make_rare_record_options(), 1), "");
+  expect_known_failure("waited for the absent node", std::bind_front(script, true),
+                       make_rare_record_options());
 }
 
 // Expected to fail: no node has any trace of the second write.

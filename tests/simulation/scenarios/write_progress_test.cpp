@@ -1,0 +1,87 @@
+// Concurrent writes across slices complete in time, without any fault.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
+#include "simulation/scenarios/scenario.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+// Returns false if a request is still pending after `timeout`.
+bool wait_for_idle_hosts(Scenario& scenario, Duration timeout) {
+  const auto is_idle = [](const SimulatedHost& host) {
+    return host.get_pending_requests().empty();
+  };
+  return scenario.run_until([&] { return std::ranges::all_of(scenario.get_hosts(), is_idle); },
+                            timeout);
+}
+
+// Expected to fail: overlapping writes run one at a time, with three round trips for each slice.
+TEST(WriteProgress, OverlappingWritesAcrossManySlicesCompleteWithin30Seconds) {
+  constexpr uint64_t kBlockCount = 40;
+  const auto script = [](bool splits_slice, Scenario& scenario) {
+    if (splits_slice) {
+      std::set<RoutingKey> keys;
+      for (uint64_t block = kNextBlock + 1; block < kBlock + kBlockCount; ++block)
+        keys.insert(scenario.get_key(block));
+      scenario.propose(make_forced_split(keys));
+      scenario.wait_until("each block has its own slice", [&] {
+        return scenario.get_slice(kBlock + kBlockCount - 1).first_key == *keys.rbegin();
+      });
+    }
+    scenario.get_network().get_options().max_delay = 5ms;
+    for (size_t index = 0; index < 128; ++index)
+      scenario.submit(index % scenario.get_hosts().size(), RequestType::kWrite, kBlock,
+                      kBlockCount);
+    const bool is_in_time = wait_for_idle_hosts(scenario, 30s);
+    Scenario::require(wait_for_idle_hosts(scenario, 120s), "that the writes complete at all");
+    scenario.finish_scenario();
+    Scenario::require(is_in_time, "no wait above 30 s");
+  };
+  ClusterOptions options = make_scenario_options();
+  options.host_count = 4;
+  options.shard_cache_size = size_t{2} << 20;
+  EXPECT_EQ(run_script(std::bind_front(script, false), options, 1), "");
+  expect_known_failure("no wait above 30 s", std::bind_front(script, true), options);
+}
+
+// The product's timeouts.
+ClusterOptions make_slow_link_options(uint32_t host_count) {
+  return {
+      .controller_count = 2,
+      .pool_count = 2,
+      .host_count = host_count,
+      .shard_cache_size = size_t{64} << 20,
+      .disk_size = uint64_t{1} << 30,
+      .control = {.cluster_id = kClusterId, .base_slice_count = 64, .credential = kNodeCredential},
+      .controller = {},
+      .pool = {},
+      .client = {}};
+}
+
+// Writes of 32 MiB at 1 Gbit/s, with both divided by 16. Expected to fail: behind the link's queue,
+// the hosts consider a shard silent, and send their writes again through the other controller.
+TEST(WriteProgress, LargeWritesOfManyHostsUseTheRateOfASlowLink) {
+  constexpr uint32_t kWriteCount = 48;
+  constexpr uint64_t kBlockCount = uint64_t{2} * kBlocksPerExtent;
+  const auto script = [](Scenario& scenario) {
+    for (const SimulatedNode& node : scenario.get_nodes()) {
+      if (node.is_controller()) scenario.get_network().set_ingress_speed(node.get_host(), 8 << 20);
+    }
+    for (size_t index = 0; index < kWriteCount; ++index) {
+      scenario.submit(index % scenario.get_hosts().size(), RequestType::kWrite, index * kBlockCount,
+                      kBlockCount);
+    }
+    const bool is_in_time = wait_for_idle_hosts(scenario, 45s);
+    scenario.check_history();
+    Scenario::require(is_in_time, "no wait above 45 s");
+  };
+  EXPECT_EQ(run_script(script, make_slow_link_options(1), 1), "");
+  expect_known_failure("no wait above 45 s", script, make_slow_link_options(kWriteCount));
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -23,9 +23,19 @@ The old seeds cannot forbid evictions, because their background noise delays mes
 - **Redundancy did not return with a prefilled pool,** in 3 of 1,000 seeds: a replica stayed syncing although all nodes were up.
   Those clusters had 4 or 8 base slices. Open. `simulate` reports it, and `ReplicaSize.LargeReplicaIsRebuiltOnAShardThatHasSpace` is expected to fail.
 - **A home lost power 3 ms before all nodes got SIGTERM.** The other controllers left the map first, so it was never evicted, and
-  its mirror could not destage. A real controller then saves a cache image. The seeds model that by keeping the caches in this case only.
+  its mirror could not destage. A real controller then saves a cache image. The seeds model that by keeping caches in this case only.
+  At first they kept all of them, which a review found too wide. A cache now survives only if `may_need_cache` held at its
+  controller's exit, and it has a dirty slice of the crashed one. 1,200 shutdown seeds pass with that.
+
+## Expected failures that hid other failures
+
+A review found that `CopyThatExceedsThePoolServesNoReplacedBlock` threw at its first waiting read, and so never checked a block.
+It now adds pool nodes, checks the history, and reports the wait last. Two system tests accepted any error as their
+known issue, and now require the old data or the timeout.
 
 ## What is still excused
+
+`docs/testing.md` has the whole list.
 
 - The end of a machine's isolation may evict the healthy end of one of its links, as any broken link may (1 of 820 seeds).
 - A full file system may refuse overwrites and flushes.

@@ -54,6 +54,10 @@ void CatchUp::confirm_sole_replicas() {
 }
 
 void CatchUp::handle_tick() {
+  if (!is_discarding_ && context_.store.get_loader().has_failed_pages() &&
+      is_rule_enabled("pool.discard_replicas_from_reserve")) {
+    context_.scheduler.add_task(discard_obsolete_replicas());
+  }
   if (!is_dropping_ && context_.store.get_loader().has_failed_pages() &&
       is_rule_enabled("pool.drop_lost_extents_at_tick")) {
     context_.scheduler.add_task(drop_lost_extents());
@@ -134,6 +138,28 @@ Task<> CatchUp::prepare_replicas() {
     co_await context_.scheduler.wait_for_tick();
   }
   is_preparing_ = false;
+}
+
+// This uses the log's reserve: prepare_replicas may wait for space that collection cannot free
+// while one of these replicas has a failed page.
+Task<> CatchUp::discard_obsolete_replicas() {
+  LogWriter& log = context_.store.get_log();
+  uint32_t replica_count = 0;
+  for (const uint32_t base_index : unprepared_indexes_) {
+    if (replica_count == kPreparedReplicasPerCommit ||
+        log.get_free_slot_count() < estimate_slot_count(0, kStateOperationCount)) {
+      break;
+    }
+    if (context_.is_replica_obsolete(base_index) &&
+        !context_.store.get_index().get_replica(base_index).get_extents().empty()) {
+      context_.prepare_replica(base_index);
+      ++replica_count;
+    }
+  }
+  if (replica_count == 0) co_return;
+  is_discarding_ = true;
+  co_await log.commit();
+  is_discarding_ = false;
 }
 
 // All workers may wait for space that collection cannot free until these extents are empty.

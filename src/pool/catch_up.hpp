@@ -34,6 +34,7 @@ class CatchUp {
   void update_job(uint32_t base_index);
   void enqueue_job(uint32_t base_index);
   Task<> prepare_replicas();
+  Task<> discard_obsolete_replicas();
   Task<> drop_lost_extents();
   Task<> run_worker();
   void cancel_move_if_full(uint32_t base_index);
@@ -46,6 +47,7 @@ class CatchUp {
   std::set<uint32_t> unprepared_indexes_;
   std::set<uint32_t> unconfirmed_indexes_;  // Of sole replicas without a proposed confirmation.
   bool is_preparing_ = false;
+  bool is_discarding_ = false;
   bool is_dropping_ = false;
   std::map<uint32_t, Job> jobs_;  // Until the replica has caught up.
   std::deque<uint32_t> queue_;

@@ -51,12 +51,18 @@ const Replica* ShardContext::find_stored_replica(uint32_t base_index) const {
                                                                                 : nullptr;
 }
 
+bool ShardContext::is_replica_obsolete(uint32_t base_index) const {
+  if (!is_serving || !store.get_index().get_replicas().contains(base_index)) return false;
+  const PoolReplica* listed = find_own_replica(base_index);
+  const MapVersion epoch = store.get_index().get_replica(base_index).pending_state.since_epoch;
+  return epoch != 0 && (listed == nullptr || listed->since_epoch != epoch);
+}
+
 void ShardContext::prepare_replica(uint32_t base_index) const {
   if (!is_serving) return;
   const PoolReplica* listed = find_own_replica(base_index);
-  if (listed == nullptr && !store.get_index().get_replicas().contains(base_index)) return;
-  StoredReplicaState& state = store.get_index().get_replica(base_index).pending_state;
-  if (state.since_epoch != 0 && (listed == nullptr || listed->since_epoch != state.since_epoch)) {
+  if (is_replica_obsolete(base_index)) {
+    StoredReplicaState& state = store.get_index().get_replica(base_index).pending_state;
     state = {};
     store.get_log().append_state(OperationType::kResetReplica, base_index, state);
     store.get_log().append_operation({.type = OperationType::kEraseCompletions},

@@ -54,6 +54,8 @@ struct ShardContext {
   [[nodiscard]] const PoolReplica* find_own_replica(uint32_t base_index,
                                                     MapVersion map_version = UINT32_MAX) const;
 
+  // Whether prepare_replica would discard the stored replica.
+  [[nodiscard]] bool is_replica_obsolete(uint32_t base_index) const;
   // Appends what makes the stored replica agree with the map, which may discard its contents.
   void prepare_replica(uint32_t base_index) const;
   // Prepares the replica, and waits until all accepted writes are durable and its directory is

@@ -378,6 +378,40 @@ TEST_F(DamageIsolation, ManyLostPagesAreRebuiltAfterTheLogHasFilled) {
   }
 }
 
+TEST_F(DamageIsolation, ReplacedReplicasWithLostPagesAreDiscardedAfterTheLogHasFilled) {
+  constexpr uint64_t kExtentCount = 32;
+  for (const std::string_view disabled_rule : {"pool.discard_replicas_from_reserve", ""}) {
+    test_hooks.disabled_rule = disabled_rule;
+    start_cluster({.node_count = 3, .base_slice_count = 16});
+    for (uint64_t index = 1; index <= kExtentCount; ++index) {
+      write_blocks(index * kBlocksPerExtent, 40, 1);
+    }
+    run_for(100ms);
+    const NodeId node = home->list_in_sync_nodes(0).front();
+    ASSERT_TRUE(run_scrub(node));  // Ends with a checkpoint.
+    corrupt_index_pages(node);
+    cluster->start_node(node);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    // Collection waits for the lost pages, so these fill the log.
+    for (WriteVersion version = 2; version < 2000; ++version) {
+      home->send_write(node, 0, {{TestHome::make_put(0, 4, version)}});
+      run_for(200us);
+    }
+    ASSERT_NE(get_metrics(node).disk_wait.get_wait_id(), 0);
+    cluster->kill_node(node);
+    cluster->evict(node);
+    ASSERT_TRUE(cluster->wait_until_healthy());
+    cluster->start_node(node);
+    run_for(3s);
+    EXPECT_EQ(get_metrics(node).disk_wait.get_wait_id() == 0, disabled_rule.empty());
+    EXPECT_EQ(cluster->is_healthy(), disabled_rule.empty());
+  }
+  restart_all();
+  for (uint64_t index = 1; index <= kExtentCount; ++index) {
+    expect_versions(index * kBlocksPerExtent, BlockVersions(40, 1));
+  }
+}
+
 TEST_F(DamageIsolation, EachRebuiltExtentRestartsTheStallTimer) {
   for (const std::string_view disabled_rule : {"pool.restart_stall_after_drop", ""}) {
     test_hooks = {};

@@ -14,3 +14,28 @@ A node whose pages cannot be rebuilt before its log fills is still evicted, and 
 again by itself was not tried: it would block writes at each attempt.
 
 Tests, in `DamageIsolation`: `ManyLostPagesAreRebuiltAfterTheLogHasFilled` and `EachRebuiltExtentRestartsTheStallTimer`.
+
+## Replaced replicas
+
+A later independent test used three nodes. Once the other two had replaced its replicas, the damaged node evicted itself at every start.
+Those replicas had no job. Their reset waited for space, and collection waited for their pages.
+
+While any page fails, the tick now resets such replicas from the log's reserve, up to 128 in one commit. It takes all of them and not only those
+with a known lost page, because finding the pages in rounds outlasts `disk_timeout`. The reset itself is unchanged, and costs the reserve a few slots.
+The test's script had failed in 3 of 6 runs, and then passed 6 of 6.
+
+Test: `ReplacedReplicasWithLostPagesAreDiscardedAfterTheLogHasFilled`.
+
+## Still open: lost pages in both replicas
+
+The same test damaged different extents on all three nodes under load, and reads hung. That still happened in 1 of 3 runs.
+Only one replica of a base slice can be distrusted at a time, so the other keeps its lost page until the first has caught up. Two things prevent that,
+each with a test that is expected to fail and a control that passes:
+
+| Cause | `LostPagesOfBothReplicasAreRebuilt...` |
+|---|---|
+| Two nodes wait for each other in different base slices, and their logs fill, so neither has the space to catch up. This matches the hang. | `AfterTheLogsHaveFilled` |
+| The replica in sync takes a write to its lost extent, and then has no digest to compare. | `AfterAWrite` |
+
+No fix was tried. The catch-up would need a reserve of unknown size and a comparison that skips an extent. Ignoring lost pages in the count
+of live slots would free blocks that may be the only intact copies.

@@ -31,6 +31,15 @@ class DamageIsolation : public PoolFixture {
     }
   }
 
+  // Overwrites the first blocks until the logs are full, if collection waits for a lost page.
+  void fill_logs(std::initializer_list<NodeId> nodes) {
+    for (WriteVersion version = 2; version < 2000; ++version) {
+      for (const NodeId node : nodes)
+        home->send_write(node, 0, {{TestHome::make_put(0, 4, version)}});
+      run_for(200us);
+    }
+  }
+
   // Flips a bit in each of the node's index pages, or in its metadata slot of the group `sequence`.
   void corrupt_index_pages(NodeId node) {
     corrupt_slots(node,
@@ -40,6 +49,19 @@ class DamageIsolation : public PoolFixture {
     corrupt_slots(node, [&](const pool::SlotHeader& header, uint64_t first_word) {
       return header.version == 0 && first_word == sequence;
     });
+  }
+
+  // Node 1 loses the pages of `extent_count` extents from extent 1 on, and node 2 those of as many
+  // further ones.
+  void lose_different_pages(uint64_t extent_count) {
+    for (const NodeId node : {1, 2}) {
+      for (uint64_t index = 1; index <= extent_count; ++index) {
+        write_blocks(((node - 1) * extent_count + index) * kBlocksPerExtent, 40, 1);
+      }
+      run_for(100ms);
+      if (node == 1) corrupt_index_pages(1);
+      corrupt_index_pages(2);  // The second call flips the bits of the first pages back.
+    }
   }
 
  private:
@@ -392,11 +414,7 @@ TEST_F(DamageIsolation, ReplacedReplicasWithLostPagesAreDiscardedAfterTheLogHasF
     corrupt_index_pages(node);
     cluster->start_node(node);
     ASSERT_TRUE(cluster->wait_until_healthy());
-    // Collection waits for the lost pages, so these fill the log.
-    for (WriteVersion version = 2; version < 2000; ++version) {
-      home->send_write(node, 0, {{TestHome::make_put(0, 4, version)}});
-      run_for(200us);
-    }
+    fill_logs({node});
     ASSERT_NE(get_metrics(node).disk_wait.get_wait_id(), 0);
     cluster->kill_node(node);
     cluster->evict(node);
@@ -463,6 +481,45 @@ TEST_F(DamageIsolation, LostPageOfAReplicaThatHasServedAloneIsRebuilt) {
   corrupt_index_pages(1);
   cluster->start_node(2);
   run_for(5s);
+  const bool is_healthy = cluster->is_healthy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
+}
+
+// Expected to fail: the replica that stays in sync cannot apply the write, so it cannot be
+// compared.
+TEST_F(DamageIsolation, LostPagesOfBothReplicasAreRebuiltAfterAWrite) {
+  for (const bool has_write : {false, true}) {
+    start_cluster({});
+    lose_different_pages(4);
+    home->read_from(1, kBlocksPerExtent, 1);
+    run_for(1100ms);
+    for (uint64_t index = 5; has_write && index <= 8; ++index) {
+      const uint64_t block = index * kBlocksPerExtent;
+      for (const NodeId node : {1, 2})
+        home->send_write(node, block, {{TestHome::make_put(block, 1, 2)}});
+    }
+    run_for(10s);
+    if (!has_write) {
+      EXPECT_TRUE(cluster->is_healthy());
+    }
+  }
+  const bool is_healthy = cluster->is_healthy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
+}
+
+// Expected to fail: each node's catch-up needs space, and its collection waits for a lost page of
+// a replica from which the other node catches up.
+TEST_F(DamageIsolation, LostPagesOfBothReplicasAreRebuiltAfterTheLogsHaveFilled) {
+  for (const bool has_writes : {false, true}) {
+    start_cluster({.base_slice_count = 8});
+    lose_different_pages(16);
+    restart_all();
+    if (has_writes) fill_logs({1, 2});
+    run_for(20s);
+    if (!has_writes) {
+      EXPECT_TRUE(cluster->is_healthy());
+    }
+  }
   const bool is_healthy = cluster->is_healthy();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
 }

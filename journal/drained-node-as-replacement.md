@@ -12,3 +12,7 @@ a drained node is not chosen at an admission, beside a returning replica, or in 
 
 Tests: `PoolPlacement.DrainedNodeTakesReplicasThatNoOtherCan` and
 `NodeRemovalTest.DrainedPoolNodeStaysEmptyWhileAnotherRestarts`.
+
+**Still open.** A drained node does not replace one whose file system is full: that replica is in sync, or counts as returning. An independent test of the pool
+drained one node of three, filled another and killed all nodes. The dirty slices stayed offline. They serve again once space is freed or the drained node
+is resumed. No fix was tried. `FullFileSystem.DirtySliceServesReadsBesideADrainedNode` is expected to fail.

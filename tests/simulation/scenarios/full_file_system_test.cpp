@@ -25,22 +25,35 @@ TEST(FullFileSystem, AllocationsSucceedWhileSomeCommitsFail) {
   run_scenario("pool.expect_file_system_space", script, options);
 }
 
+void read_dirty_slice_after_restart(Scenario& scenario) {
+  scenario.write(0);
+  scenario.get_replica(0).get_disks().front().get_options() = {.write_error_probability = 1,
+                                                               .error_code = ENOSPC};
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    if (node.is_controller()) node.kill();
+  }
+  scenario.start_all();
+  const RequestPointer read = scenario.submit(0, RequestType::kRead);
+  Scenario::require(scenario.run_until([&] { return read->is_complete; }, 5s), "a read");
+}
+
 // Expected to fail: a recovering home serves nothing until it has destaged everything.
 TEST(FullFileSystem, DirtySliceServesReadsAfterTheControllersRestart) {
   ClusterOptions options = make_scenario_options();
   options.pool_count = 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(read_dirty_slice_after_restart, options, 1), ""),
+                          "a read");
+}
+
+// Expected to fail: a drained node does not replace a full one, although it has space.
+TEST(FullFileSystem, DirtySliceServesReadsBesideADrainedNode) {
+  EXPECT_EQ(run_script(read_dirty_slice_after_restart, make_scenario_options(), 1), "");
   const auto script = [](Scenario& scenario) {
-    scenario.write(0);
-    scenario.get_replica(0).get_disks().front().get_options() = {.write_error_probability = 1,
-                                                                 .error_code = ENOSPC};
-    for (SimulatedNode& node : scenario.get_nodes()) {
-      if (node.is_controller()) node.kill();
-    }
-    scenario.start_all();
-    const RequestPointer read = scenario.submit(0, RequestType::kRead);
-    Scenario::require(scenario.run_until([&] { return read->is_complete; }, 5s), "a read");
+    scenario.run_admin_request({.operation = AdminOperation::kDrainNode,
+                                .name = scenario.get_spare_node(NodeRole::kPool).get_name()});
+    read_dirty_slice_after_restart(scenario);
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1), ""), "a read");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, make_scenario_options(), 1), ""), "a read");
 }
 
 }  // namespace

@@ -65,7 +65,8 @@ replaced a flushed one in 2 of 10 runs. A race is now recorded only if the slice
 ## What remains
 
 After two refusals a write needs only recent evidence: 50 ms, doubling. If its process ends in that time, it can replace a write that
-followed the end, from a session that was already open. `LibraryRestart.RacingWriteDoesNotReplaceThatOfAnOlderSession` is expected to fail.
+followed the end, from a session that was already open, unless that write [covers it](refusals-under-overload.md#ordering-refused-writes).
+`LibraryRestart.RacingWriteDoesNotReplaceThatOfAnOlderSessionToSomeOfItsBlocks` is expected to fail.
 
 A home cannot tell a slow sender from one that has ended. To apply a write safely it needs a whole round trip to the sender in which
 nobody else writes those blocks. So it must starve that write, stop the others, or acknowledge it without applying it.
@@ -74,12 +75,12 @@ nobody else writes those blocks. So it must starve that write, stop the others, 
 |---|---|
 | No exemption | Closes the window. But a write across slices waited for 77 later ones, against the bound of 48 in `Contention`, and a hot block's load was no longer spread (`HotRangeLoad`). Nothing bounds the wait of a distant host. |
 | A refused write reserves its blocks for 50 ms, in order of arrival (a prototype) | Closes the window too. The hot block was not spread either, and 300 overlapping writes across slices did not finish in 30 s. |
-| Acknowledge a write that a later one has covered, without storing it | Not built. It does not help if the overlap is partial, because a write is atomic. |
+| Acknowledge a write that a later one has covered, without storing it | Built later. It does not help if the overlap is partial, because a write is atomic. |
 
 The rule for new sessions makes the opposite choice, and starves. An independent test opened five queues per second, each of which wrote
 one block of a 32 MiB write on a 1 Gbit/s link, and that write did not complete until they stopped. Each of its attempts looks exactly like
 that of a process that ended before the newest queue opened, so a limit on those refusals would lose that queue's write. It stays, and
-`LibraryRestart.NewSessionsDoNotStarveAWriteOfTheirBlocks` is expected to fail.
+`LibraryRestart.NewSessionsDoNotStarveAWriteThatTheyOverlapPartly` is expected to fail.
 
 The first fix also kept an ended process's write from taking effect on *other* blocks after a new queue's write. That needs a refusal
 of every write at every open, which is what starved large writes. `session close` still gives that guarantee.
@@ -88,7 +89,7 @@ An intent that release 0.2.0 left has no staged parts. If its slice is the last 
 
 ## Cost
 
-- A request has 16 more bytes, and a reply 8.
+- A request has 24 more bytes, and a reply 8.
 - A queue's first write to each shard takes one more round trip. So does the first after a slice's new epoch.
 - A write to a block that another process has just written is sent two or three times.
 

@@ -37,8 +37,10 @@ struct ClientOperation : OperationHook {
   uint32_t refusal_count = 0;        // As in IoRequest.
   MapVersion first_map_version = 0;  // Of the first attempt.
   MapVersion sent_map_version = 0;
-  ShardId home;                  // As of the last routing.
-  bool may_be_combined = false;  // Likewise.
+  MapVersion refused_map_version = 0;  // Of the attempt that got refusal_time.
+  ShardTime refusal_time = 0;          // As in IoRequest.
+  ShardId home;                        // As of the last routing.
+  bool may_be_combined = false;        // Likewise.
   uint64_t sent_tick = 0;
   uint64_t retry_tick = 0;
   LogicalTime logical_time = 0;

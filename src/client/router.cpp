@@ -15,6 +15,11 @@ constexpr uint32_t kCombinedRefusalCount = kRacingRefusalCount + 4;
 
 uint64_t get_shard_key(ShardId shard) { return uint64_t{shard.node} << 32 | shard.index << 1; }
 
+MapVersion get_epoch(const ClusterMap& map, const ClientOperation& operation) {
+  return map.get_slice(get_routing_key(operation.request->volume.id, operation.offset / kBlockSize))
+      .epoch;
+}
+
 }  // namespace
 
 Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
@@ -44,9 +49,7 @@ void Router::confirm_write(ClientOperation& operation) {
   operation.refusal_count = std::min(operation.refusal_count + 1, kMaxRefusalCount - 1);
   if (operation.refusal_count >= kRacingRefusalCount) {
     // Each new epoch causes a refusal too, which is no evidence of another writer.
-    const Slice& slice = map_->get_slice(
-        get_routing_key(operation.request->volume.id, operation.offset / kBlockSize));
-    if (slice.epoch <= operation.first_map_version ||
+    if (get_epoch(*map_, operation) <= operation.first_map_version ||
         !is_rule_enabled("race_only_within_an_epoch")) {
       record_probe("client.race_recorded");
       hot_ranges_.record_race(operation.get_range(), reactor_.get_time() + kRaceDuration);
@@ -207,6 +210,10 @@ void Router::send_operation(Link& link, Flow& flow) {
   if (operation.is_mutation()) {
     watermark = request_ids_.get_watermark(operation.request_id);
     shard_time = shard_times_[get_shard_key(operation.home)];
+    if (operation.refusal_time != 0 &&
+        get_epoch(*map_, operation) > operation.refused_map_version) {
+      operation.refusal_time = 0;  // It may be of another shard's clock.
+    }
   }
   const uint16_t flags =
       operation.get_flags() | flow.get_flags() | (link.is_full() ? kIoNeedsConnectionCredit : 0);
@@ -224,7 +231,8 @@ void Router::send_operation(Link& link, Flow& flow) {
                          .outstanding_cost = flow.outstanding_cost,
                          .shard_time = shard_time,
                          .writer_id = writer_id_,
-                         .refusal_count = get_refusal_count(operation)};
+                         .refusal_count = get_refusal_count(operation),
+                         .refusal_time = operation.refusal_time};
   Channel& channel = link.get_or_connect(messenger_);
   std::byte* body = channel.append_request(sizeof header + get_request_payload_size(operation),
                                            sizeof(IoReply) + get_reply_payload_size(operation),
@@ -321,6 +329,10 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   // A forwarder may be the source of any other status.
   if (reply->status == IoStatus::kOk || reply->status == IoStatus::kUnconfirmed) {
     shard_times_[get_shard_key(operation->home)] = reply->shard_time;
+  }
+  if (reply->status == IoStatus::kUnconfirmed && operation->refusal_time == 0) {
+    operation->refusal_time = reply->shard_time;
+    operation->refused_map_version = operation->sent_map_version;
   }
   // The home has returned a write that waits for the pool, and so probably for a new map.
   if (was_half_full && reply->status == IoStatus::kRetry && link.get_shard() == operation->home &&

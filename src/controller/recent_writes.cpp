@@ -21,6 +21,11 @@ void for_each_chunk(const BlockRange& range, const auto& visit) {
   }
 }
 
+BlockRange get_block_range(const IoRequest& header) {
+  return {header.volume_id, header.offset / kBlockSize,
+          count_touched_blocks(header.offset, header.length)};
+}
+
 // Starts the entries at a second process's first attempt, so that its next one is judged exactly.
 void detect_second_writer(VolumeWriters& writers, const IoRequest& header) {
   if (writers.is_shared || writers.last_time == 0 || writers.last_writer_id == header.writer_id)
@@ -65,18 +70,81 @@ bool RecentWrites::may_precede_long_trim(const BlockRange& range, const IoReques
   return long_trims_.size() == kMaxLongTrimCount;  // Older ones may have been dropped.
 }
 
-void RecentWrites::record_write(VolumeWriters& writers, const BlockRange& range,
-                                const IoRequest& header) {
-  record_writer(writers, header);
-  if (!writers.is_shared) return;
+void RecentWrites::visit_entries(VolumeId volume_id, uint64_t chunk_index, uint32_t block_mask,
+                                 ShardTime min_time, const auto& visit) const {
+  uint64_t number = newest_numbers_[get_bucket_index(volume_id, chunk_index)];
+  while (block_mask != 0 && number > last_number_ - entries_.size()) {
+    const Entry& entry = entries_[(number - 1) % kMaxEntryCount];
+    if (entry.time <= min_time) return;
+    if (entry.volume_id == volume_id && entry.chunk_index == chunk_index &&
+        (entry.block_mask & block_mask) != 0) {
+      block_mask &= ~visit(entry);
+    }
+    number = entry.previous_number;
+  }
+}
+
+void RecentWrites::add_entries(const BlockRange& range, const IoRequest& header,
+                               ShardTime sender_time) {
   for_each_chunk(range, [&](uint64_t chunk_index, uint32_t block_mask) {
+    ShardTime submission_time = time_;
+    if (header.refusal_time != 0 && header.refusal_time < time_) {
+      submission_time = header.refusal_time + 1;
+      visit_entries(range.volume_id, chunk_index, block_mask, submission_time,
+                    [&](const Entry& entry) {
+                      submission_time = std::max(submission_time, entry.submission_time);
+                      return entry.block_mask;
+                    });
+    }
     if (entries_.size() < kMaxEntryCount) entries_.emplace_back();
     Entry& entry = entries_[last_number_ % kMaxEntryCount];
     uint64_t& newest_number = newest_numbers_[get_bucket_index(range.volume_id, chunk_index)];
     dropped_time_ = entry.time;
-    entry = {range.volume_id, chunk_index, block_mask, header.writer_id, time_, newest_number};
+    entry = {range.volume_id, chunk_index,     block_mask,  header.writer_id,
+             time_,           submission_time, sender_time, newest_number};
     newest_number = ++last_number_;
   });
+}
+
+void RecentWrites::record_write(VolumeWriters& writers, const BlockRange& range,
+                                const IoRequest& header) {
+  record_writer(writers, header);
+  if (!writers.is_shared) return;
+  // A part may be applied again after its write was answered. It has no shard_time, so covers none.
+  const bool can_cover = header.operation == IoOperation::kWrite &&
+                         (header.offset | header.length) % kBlockSize == 0 &&
+                         header.shard_time < time_;
+  add_entries(range, header, can_cover ? header.shard_time : 0);
+}
+
+// An ended process's write must not follow this one either.
+void RecentWrites::record_covered_write(VolumeWriters& writers, const IoRequest& header) {
+  record_writer(writers, header);
+  add_entries(get_block_range(header), header, find_covering_entry(header, 0)->sender_time);
+}
+
+const RecentWrites::Entry* RecentWrites::find_covering_entry(const IoRequest& header,
+                                                             ShardTime min_time) const {
+  const BlockRange range = get_block_range(header);
+  if (range.first_block % kChunkBlockCount + range.block_count > kChunkBlockCount) return nullptr;
+  const Entry* covering_entry = nullptr;
+  for_each_chunk(range, [&](uint64_t chunk_index, uint32_t block_mask) {
+    visit_entries(range.volume_id, chunk_index, block_mask, min_time, [&](const Entry& entry) {
+      if ((block_mask & ~entry.block_mask) == 0) covering_entry = &entry;
+      return block_mask;
+    });
+  });
+  return covering_entry;
+}
+
+bool RecentWrites::is_write_covered(const VolumeWriters& writers, const IoRequest& header,
+                                    ShardTime min_time) const {
+  if (header.refusal_time == 0 || !is_rule_enabled("order_refused_writes")) return false;
+  const Entry* entry = find_covering_entry(header, min_time);
+  return entry != nullptr &&
+         (entry->sender_time > header.refusal_time ||
+          !is_rule_enabled("confirm_covering_sender")) &&
+         may_have_conflict(writers, header);
 }
 
 bool RecentWrites::may_have_conflict(const VolumeWriters& writers, const IoRequest& header) const {
@@ -84,19 +152,19 @@ bool RecentWrites::may_have_conflict(const VolumeWriters& writers, const IoReque
   const bool is_last_writer = writers.last_writer_id == header.writer_id;
   if (header.shard_time >= (is_last_writer ? writers.other_writer_time : writers.last_time))
     return false;
-  const BlockRange range{header.volume_id, header.offset / kBlockSize,
-                         count_touched_blocks(header.offset, header.length)};
+  const BlockRange range = get_block_range(header);
   bool has_conflict = header.shard_time < std::max(writers.unlisted_time, dropped_time_) ||
                       may_precede_long_trim(range, header);
+  // A first attempt that passed refused writes would cause another refusal of those that follow it.
+  const bool is_repeated = header.refusal_time != 0 && is_rule_enabled("order_refused_writes");
   for_each_chunk(range, [&](uint64_t chunk_index, uint32_t block_mask) {
-    uint64_t number = newest_numbers_[get_bucket_index(range.volume_id, chunk_index)];
-    while (!has_conflict && number > last_number_ - entries_.size()) {
-      const Entry& entry = entries_[(number - 1) % kMaxEntryCount];
-      if (entry.time <= header.shard_time) return;
-      has_conflict = entry.writer_id != header.writer_id && entry.volume_id == range.volume_id &&
-                     entry.chunk_index == chunk_index && (entry.block_mask & block_mask) != 0;
-      number = entry.previous_number;
-    }
+    if (has_conflict) return;
+    visit_entries(range.volume_id, chunk_index, block_mask, header.shard_time,
+                  [&](const Entry& entry) {
+                    if (entry.writer_id == header.writer_id) return uint32_t{0};
+                    has_conflict = !is_repeated || entry.submission_time > header.shard_time;
+                    return has_conflict ? block_mask : entry.block_mask;
+                  });
   });
   return has_conflict;
 }
@@ -119,6 +187,7 @@ bool RecentWrites::is_sender_confirmed(VolumeWriters& writers, const IoRequest& 
   const ShardTime now = read_clock();
   if (header.shard_time > now) return false;
   if (header.shard_time >= min_time && !may_have_conflict(writers, header)) return true;
+  ++time_;  // No two writes get the same refusal_time, which would leave their order open.
   if (header.refusal_count < kRacingRefusalCount ||
       may_precede_new_session(writers, header, min_time)) {
     return false;

@@ -35,11 +35,18 @@ class RecentWrites {
   void record_write(VolumeWriters& writers, const BlockRange& range, const IoRequest& header);
   // As record_write, for a range of any length.
   void record_long_trim(VolumeWriters& writers, const BlockRange& range, const IoRequest& header);
+  // Requires is_write_covered.
+  void record_covered_write(VolumeWriters& writers, const IoRequest& header);
   void record_session_change() { session_change_time_ = time_ = read_clock() + 1; }
-  // Whether the process of the write in `header` was running after `min_time`, and after the last
-  // write of another process to its blocks.
+  // Whether the process of the write in `header` was running after `min_time`, and after other
+  // processes submitted the writes that its blocks have had.
   [[nodiscard]] bool is_sender_confirmed(VolumeWriters& writers, const IoRequest& header,
                                          ShardTime min_time);
+  // Whether the write in `header` has a conflict, and can be ordered just before the newest write
+  // of its blocks. That one has replaced them all after `min_time`, and its process was running
+  // after the refusal_time.
+  [[nodiscard]] bool is_write_covered(const VolumeWriters& writers, const IoRequest& header,
+                                      ShardTime min_time) const;
 
  private:
   // Seconds of a saturated shard's writes. It refuses all writes that are queued for longer.
@@ -54,6 +61,10 @@ class RecentWrites {
     uint32_t block_mask = 0;
     WriterId writer_id = 0;
     ShardTime time = 0;
+    // This write and all earlier ones of its blocks were submitted before this time.
+    ShardTime submission_time = 0;
+    // The shard_time of the write whose data fills the blocks, or 0 if none does.
+    ShardTime sender_time = 0;
     uint64_t previous_number = 0;  // Of the bucket's next older entry, or 0.
   };
 
@@ -65,6 +76,13 @@ class RecentWrites {
 
   static size_t get_bucket_index(VolumeId volume_id, uint64_t chunk_index);
   void record_writer(VolumeWriters& writers, const IoRequest& header);
+  void add_entries(const BlockRange& range, const IoRequest& header, ShardTime sender_time);
+  // Calls `visit` with the entries after `min_time` that overlap `block_mask`, newest first. It
+  // returns the blocks for which no older entry is needed.
+  void visit_entries(VolumeId volume_id, uint64_t chunk_index, uint32_t block_mask,
+                     ShardTime min_time, const auto& visit) const;
+  // Returns the newest entry of the write's blocks, if it is after `min_time` and has them all.
+  [[nodiscard]] const Entry* find_covering_entry(const IoRequest& header, ShardTime min_time) const;
   [[nodiscard]] bool may_precede_new_session(const VolumeWriters& writers, const IoRequest& header,
                                              ShardTime min_time) const;
   [[nodiscard]] bool may_have_conflict(const VolumeWriters& writers, const IoRequest& header) const;

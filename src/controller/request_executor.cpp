@@ -414,7 +414,10 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
     }
     return try_duplicate(request);
   }
-  if (!is_sender_confirmed(request)) return finish_request(request, IoStatus::kUnconfirmed);
+  const bool is_covered = is_write_covered(request);
+  if (!is_covered && !is_sender_confirmed(request)) {
+    return finish_request(request, IoStatus::kUnconfirmed);
+  }
   if (header.operation == IoOperation::kWrite &&
       home_.space.requires_overwrite(request.block_count) && !needs_intent(request, home_.slice))
       [[unlikely]] {
@@ -429,6 +432,7 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
     return wait_in_group(request, needs_disks(request) ? kReplicas : kReplicasOrDirtyMark,
                          *first_block);
   }
+  if (is_covered) return append_covered_write(request);
   if (needs_intent(request, home_.slice)) return try_start_intent(request);
   return append_request(request);
 }
@@ -442,6 +446,25 @@ bool RequestExecutor::is_sender_confirmed(const Request& request) {
   RequestRouter& router = home_.shard.router;
   return router.get_recent_writes().is_sender_confirmed(
       router.find_volume(request.header.volume_id)->writers, request.header, get_activation_time());
+}
+
+// The covering write may be only in the caches, which is not enough for FUA or a trim.
+bool RequestExecutor::is_write_covered(const Request& request) {
+  if (request.header.refusal_time == 0 || needs_disks(request)) return false;
+  RequestRouter& router = home_.shard.router;
+  return router.get_recent_writes().is_write_covered(
+      router.find_volume(request.header.volume_id)->writers, request.header, get_activation_time());
+}
+
+// Logs only the completion record. It commits after the covering write, or is dropped with it.
+RequestExecutor::Outcome RequestExecutor::append_covered_write(Request& request) {
+  if (!log_.has_space(0)) return Outcome::kNeedsSpace;
+  record_probe("controller.write_covered");
+  RequestRouter& router = home_.shard.router;
+  router.get_recent_writes().record_covered_write(
+      router.find_volume(request.header.volume_id)->writers, request.header);
+  ++home_.shard.metrics.host_operation_count;
+  return answer_after_commit(request, /*is_failed=*/false);
 }
 
 std::optional<RequestExecutor::Outcome> RequestExecutor::check_overwrite(Request& request) {

@@ -52,6 +52,9 @@ class RequestExecutor {
   ShardTime get_activation_time();
   // False if the request's process may have ended before another one wrote its blocks.
   bool is_sender_confirmed(const Request& request);
+  // Whether the write is ordered just before one that this home has logged, and so is not stored.
+  bool is_write_covered(const Request& request);
+  Outcome append_covered_write(Request& request);
   // Returns the outcome unless the pool has confirmed that all blocks of the write are allocated.
   std::optional<Outcome> check_overwrite(Request& request);
   // Returns the outcome unless `reservation_` now holds the claims of `plan`. It must be the last

@@ -324,6 +324,12 @@ void RequestRouter::route_request(Request& request) {
   request.read_sequence = 0;
   request.fetch.state = Fetch::State::kNone;
   request.space_verdict = nullptr;
+  // Another epoch may have another clock. The writers of a hot range must race to get combined.
+  if (request.header.refusal_time != 0 &&
+      (context_.get_map().get_slice(request.key).epoch > request.map_version ||
+       request.reply.is_range_hot != 0)) {
+    request.header.refusal_time = 0;
+  }
   if (SliceHome* home = context_.slices.find_home(request.key)) {
     if (!request.is_read_only() && !request.is_part() &&
         request.header.request_id - request.header.watermark >

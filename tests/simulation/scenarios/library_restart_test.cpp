@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/test_hooks.hpp"
+#include "simulation/scenarios/delayed_write.hpp"
 #include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/hot_range.hpp"
 
@@ -34,20 +35,6 @@ FrameTrap& delay_write(Scenario& scenario, bool is_forwarded) {
   scenario.wait_for_trap(trap);
   scenario.get_host(0).get_process().set_paused(true);
   return trap;
-}
-
-FrameTrap& add_write_trap(Scenario& scenario) {
-  const auto is_request = match_frames(MessageType::kIoRequest, scenario.get_host(0).get_name());
-  return scenario.add_trap([is_request](const Frame& frame) {
-    return is_request(frame) &&
-           load_value<IoRequest>(frame.body.data()).operation == IoOperation::kWrite;
-  });
-}
-
-// The history records it as a close of host 0's session: none of its writes follows that.
-void record_process_end(Scenario& scenario) {
-  PromiseChecker& checker = scenario.get_checker();
-  checker.end_session_close(checker.begin_session_close(scenario.get_host(0).get_session_id()));
 }
 
 RequestPointer submit_successor_write(Scenario& scenario, uint64_t block) {
@@ -136,10 +123,17 @@ void write_hot_block(Scenario& scenario, size_t host_index) {
   }
 }
 
+// The block count of a write that no write of its last block covers.
+constexpr uint64_t kUncoveredBlockCount = 2;
+
+RequestPointer submit_write_up_to(Scenario& scenario, uint64_t last_block, uint64_t block_count) {
+  return scenario.submit(0, kWrite, last_block + 1 - block_count, block_count);
+}
+
 // Returns the trap of the attempt of a write of host 0 that follows two refusals.
-FrameTrap& delay_racing_write(Scenario& scenario, uint64_t block) {
+FrameTrap& delay_racing_write(Scenario& scenario, uint64_t block, uint64_t block_count = 1) {
   scenario.write(0, block);
-  scenario.submit(0, kWrite, block);
+  submit_write_up_to(scenario, block, block_count);
   for (uint32_t count = 0;; ++count) {
     FrameTrap& trap = add_write_trap(scenario);
     scenario.wait_for_trap(trap);
@@ -172,16 +166,10 @@ TEST(LibraryRestart, RaceForAnotherBlockDoesNotExemptAHotBlock) {
   run_scenario({}, script, make_hot_range_options(2));
 }
 
-ClusterOptions make_slow_write_options() {
-  ClusterOptions options = make_scenario_options();
-  options.client.silence_timeout = 100s;
-  return options;
-}
-
 // Holds each attempt of a write of host 0 to `block` during `action`, and returns their number.
 uint32_t count_write_attempts(Scenario& scenario, uint64_t block,
-                              const std::function<void()>& action) {
-  const RequestPointer write = scenario.submit(0, kWrite, block);
+                              const std::function<void()>& action, uint64_t block_count = 1) {
+  const RequestPointer write = submit_write_up_to(scenario, block, block_count);
   uint32_t attempt_count = 0;
   FrameTrap* trap = &add_write_trap(scenario);
   while (!write->is_complete) {
@@ -251,15 +239,23 @@ TEST(LibraryRestart, SoleWriterOfOtherBlocksCausesOnlyOneRefusal) {
   run_scenario({}, script, make_slow_write_options());
 }
 
-// Expected to fail: each attempt could be that of a process that ended before the new session.
-TEST(LibraryRestart, NewSessionsDoNotStarveAWriteOfTheirBlocks) {
-  const auto script = [](Scenario& scenario) {
-    count_write_attempts(scenario, kBlock, [&] {
-      start_library(scenario, 1);
-      scenario.write(1);
-    });
+void write_against_new_sessions(uint64_t block_count, Scenario& scenario) {
+  const auto write_in_new_session = [&] {
+    start_library(scenario, 1);
+    scenario.write(1);
   };
-  expect_known_failure("a write that does not starve", script, make_slow_write_options());
+  count_write_attempts(scenario, kBlock, write_in_new_session, block_count);
+}
+
+TEST(LibraryRestart, NewSessionsDoNotStarveAWriteOfTheirBlocks) {
+  run_scenario({}, std::bind_front(write_against_new_sessions, 1), make_slow_write_options());
+}
+
+// Expected to fail: each attempt could be that of a process that ended before the new session.
+TEST(LibraryRestart, NewSessionsDoNotStarveAWriteThatTheyOverlapPartly) {
+  expect_known_failure("a write that does not starve",
+                       std::bind_front(write_against_new_sessions, kUncoveredBlockCount),
+                       make_slow_write_options());
 }
 
 TEST(LibraryRestart, LockOfTheSameProcessCausesNoRefusal) {
@@ -308,7 +304,7 @@ TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfANewSession) {
   for (const bool is_slice_swapped : {false, true}) {
     const auto script = [=](Scenario& scenario) {
       // A third refusal leaves time for the swaps.
-      FrameTrap& late_trap = delay_racing_write(scenario, kBlock);
+      FrameTrap& late_trap = delay_racing_write(scenario, kBlock, kUncoveredBlockCount);
       scenario.write(1);
       scenario.run_for(4 * kShortDelay);
       scenario.release_trap(late_trap);
@@ -330,10 +326,17 @@ TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfANewSession) {
   }
 }
 
-// Expected to fail: a write that was refused twice needs only a recent shard_time.
 TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSession) {
   const auto script = [](Scenario& scenario) {
     write_after_process_end(scenario, delay_racing_write(scenario, kBlock));
+  };
+  run_scenario("order_refused_writes", script);
+}
+
+// Expected to fail: a write that was refused twice needs only a recent shard_time.
+TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSessionToSomeOfItsBlocks) {
+  const auto script = [](Scenario& scenario) {
+    write_after_process_end(scenario, delay_racing_write(scenario, kBlock, kUncoveredBlockCount));
   };
   expect_known_failure("write_after_close", script, make_scenario_options());
 }
@@ -341,7 +344,7 @@ TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSession) {
 TEST(LibraryRestart, RacingWriteWithASlowRoundTripIsRefusedOnlyTwice) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);
-    const RequestPointer write = scenario.submit(0, kWrite);
+    const RequestPointer write = submit_write_up_to(scenario, kBlock, kUncoveredBlockCount);
     for (uint32_t count = 0; count <= kRacingRefusalCount; ++count) {
       FrameTrap& trap = add_write_trap(scenario);
       scenario.wait_for_trap(trap);

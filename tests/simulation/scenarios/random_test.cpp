@@ -72,6 +72,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "controller.request_needs_space",
                                        "controller.rewritten_during_destage",
                                        "controller.write_combined",
+                                       "controller.write_covered",
                                        "datagram.duplicate_reply",
                                        "datagram.duplicate_request",
                                        "datagram.frame_reassembled",

@@ -104,6 +104,83 @@ TEST_F(RecentWritesTest, RacingLeaderNeedsATimeAfterTheLastSessionChange) {
   EXPECT_FALSE(is_confirmed());
 }
 
+// `header` is the second attempt of a write of block 31.
+class RefusedWritesTest : public RecentWritesTest {
+ protected:
+  void SetUp() override {
+    RecentWritesTest::SetUp();
+    earlier_write = make_second_attempt(3);
+    header = make_second_attempt(1);
+    later_write = make_second_attempt(2);
+  }
+  IoRequest make_second_attempt(WriterId writer_id) {
+    IoRequest write{.volume_id = 1,
+                    .offset = uint64_t{31} * kBlockSize,
+                    .length = kBlockSize,
+                    .operation = IoOperation::kWrite,
+                    .writer_id = writer_id};
+    EXPECT_FALSE(writes.is_sender_confirmed(writers, write, 0));
+    write.refusal_time = write.shard_time = writes.read_clock();
+    write.refusal_count = 1;
+    return write;
+  }
+  void apply_write(const IoRequest& write) {
+    writes.record_write(
+        writers, {1, write.offset / kBlockSize, count_touched_blocks(write.offset, write.length)},
+        write);
+  }
+  bool is_covered(ShardTime min_time = 0) {
+    return writes.is_write_covered(writers, header, min_time);
+  }
+
+  IoRequest earlier_write;
+  IoRequest later_write;
+};
+
+TEST_F(RefusedWritesTest, WriteReplacesAnEarlierOneAndIsCoveredByALaterOne) {
+  apply_write(earlier_write);
+  EXPECT_TRUE(is_confirmed());
+  EXPECT_FALSE(is_covered());
+  apply_write(later_write);
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_TRUE(is_covered());
+  EXPECT_FALSE(is_covered(writes.read_clock()));
+}
+
+TEST_F(RefusedWritesTest, EarlierWriteHidesNoConflictAndCoversNothing) {
+  apply_write(later_write);
+  apply_write(earlier_write);
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_FALSE(is_covered());
+}
+
+TEST_F(RefusedWritesTest, CoveredWriteIsAConflict) {
+  earlier_write.shard_time = writes.read_clock() + 1;
+  record_write(0, 1);
+  apply_write(earlier_write);
+  EXPECT_TRUE(is_confirmed());
+  writes.record_covered_write(writers, later_write);
+  EXPECT_FALSE(is_confirmed());
+}
+
+TEST_F(RefusedWritesTest, OnlyAWriteOfAllOfItsWholeBlocksCovers) {
+  IoRequest write = later_write;
+  write.length = kSectorSize;
+  apply_write(write);
+  EXPECT_FALSE(is_covered());
+  write = later_write;
+  write.operation = IoOperation::kTrim;
+  apply_write(write);
+  EXPECT_FALSE(is_covered());
+  apply_write(later_write);
+  header.length = kSectorSize;
+  EXPECT_TRUE(is_covered());
+  header.length = 2 * kBlockSize;
+  EXPECT_FALSE(is_covered());
+  header.offset -= kBlockSize;
+  EXPECT_FALSE(is_covered());
+}
+
 // Expected to fail: the exact rule would starve such a write.
 TEST_F(RecentWritesTest, RacingWriteReplacesNoWriteAfterItsTime) {
   header.refusal_count = kRacingRefusalCount;

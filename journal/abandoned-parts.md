@@ -17,3 +17,6 @@ which then took a lock that no coordinator knew of. A next attempt with the same
 **Cost.** An unlock searches its volume's deferred reads and parts.
 
 **Test.** `AbandonedPart.UnlockDoesNotOvertakeADeferredPart`. It was not reproduced with real processes.
+
+**Not reproduced.** An old unlock also waits if its home is inactive or its cache is more than 98% full, and is retried at every tick. It could outlast the new
+unlock and the next attempt's part only if that cache fell below the 80% that a part needs within one tick.

@@ -303,8 +303,32 @@ void AdminService::poll_sequence_records() {
                              end_wait_if_recorded, {}, kMaxQueryWait);
 }
 
+// While the flag is set, every unfinished write counts as forbidden, so a fence covers them all.
+void AdminService::await_unstaged_writes() {
+  const MapPointer map = context_.get_map();
+  if (map == nullptr || !map->settings.may_have_unstaged_writes || is_ending_write_hold_ ||
+      context_.node.role != NodeRole::kController || context_.get_admitted_id(*map) == 0 ||
+      context_.can_rely_on_planner()) {
+    return;
+  }
+  if (write_hold_version_ == 0) write_hold_version_ = map->version;
+  if (!fence_tracker_.has_taken_effect({}, write_hold_version_)) {
+    awaited_fenced_version_ =
+        std::min(awaited_fenced_version_.value_or(map->version), write_hold_version_);
+    return;
+  }
+  is_ending_write_hold_ = true;
+  const auto transition = [](MapEditor& editor) {
+    editor.edit_settings().may_have_unstaged_writes = false;
+    return Result<void>();
+  };
+  context_.proposer.propose(transition, Urgency::kBatched,
+                            [this](const Result<void>&) { is_ending_write_hold_ = false; });
+}
+
 void AdminService::handle_tick() {
   poll_sequence_records();
+  await_unstaged_writes();
   context_.open_volumes.erase_expired_reports(context_.get_running_time());
   seal_expiry_.handle_tick();
   if (is_collecting_ || !awaited_fenced_version_) return;

@@ -45,6 +45,7 @@ class AdminService {
   void propose_requests();
   std::optional<AdminReply> find_outcome(PendingRequest& request);
   void poll_sequence_records();
+  void await_unstaged_writes();
 
   ControlContext& context_;
   MapMaintainer& maintainer_;
@@ -60,6 +61,9 @@ class AdminService {
   std::optional<MapVersion> awaited_fenced_version_;  // The oldest.
   bool is_collecting_ = false;
   bool is_polling_records_ = false;
+  // A version that has ClusterSettings::may_have_unstaged_writes, or 0.
+  MapVersion write_hold_version_ = 0;
+  bool is_ending_write_hold_ = false;
 };
 
 }  // namespace symblock

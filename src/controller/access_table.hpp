@@ -15,6 +15,8 @@ namespace symblock {
 class AccessTable {
  public:
   void handle_map(const ClusterMap& map, const ClusterMap* previous) {
+    are_writes_held_ =
+        map.settings.may_have_unstaged_writes && is_rule_enabled("await_unstaged_writes");
     map.sessions->for_each_change(find_table(previous, &ClusterMap::sessions),
                                   [&](SessionId id, const Session* session) {
                                     sessions_.erase(id);
@@ -57,8 +59,9 @@ class AccessTable {
       return is_rule_enabled("refuse_closed_sessions") ? IoStatus::kSessionClosed : IoStatus::kOk;
     }
     const HostId host_id = session->second;
-    // The write waits in its host until the volume is unsealed or deleted.
-    if (!sealed_volumes_.empty() && is_mutation && sealed_volumes_.contains(volume_id))
+    // The write waits in its host until the hold ends, or the volume is unsealed or deleted.
+    if (is_mutation &&
+        (are_writes_held_ || (!sealed_volumes_.empty() && sealed_volumes_.contains(volume_id))))
         [[unlikely]] {
       return IoStatus::kRetry;
     }
@@ -97,6 +100,7 @@ class AccessTable {
   tsl::robin_map<SessionId, HostId, IntegerHash> sessions_;
   tsl::robin_map<GrantKey, Grant, GrantHash> grants_;
   tsl::robin_set<VolumeId, IntegerHash> sealed_volumes_;
+  bool are_writes_held_ = false;  // As if every volume were sealed.
 };
 
 }  // namespace symblock

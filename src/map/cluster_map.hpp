@@ -322,6 +322,9 @@ struct ClusterSettings {
   HostId next_host_id = 1;
   // The map version that last removed a controller, or found its cache empty or perhaps old.
   MapVersion cache_loss_version = 0;
+  // An earlier release may have left a write across slices that has not locked all its blocks yet.
+  // New writes wait in their hosts.
+  bool may_have_unstaged_writes = false;
 };
 
 // Ordered, so that iteration is deterministic.

@@ -1,0 +1,37 @@
+// What a cluster of an earlier release leaves behind if it is killed.
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/part_frames.hpp"
+
+namespace symblock::simulation {
+namespace {
+
+TEST(Upgrade, UnstagedWriteDoesNotReplaceANewerWrite) {
+  const auto script = [](Scenario& scenario) {
+    FrameTrap& trap = scenario.add_trap(match_part_at(PartOperation::kLockAndApply, kNextBlock));
+    scenario.submit(0, RequestType::kWrite, kBlock, 2);
+    scenario.wait_for_trap(trap);
+    scenario.propose([](MapEditor& editor) {
+      editor.edit_settings().may_have_unstaged_writes = true;
+      return Result<void>();
+    });
+    scenario.wait_until("the home has the flag", [&] {
+      return scenario.get_home(kNextBlock).get_map()->settings.may_have_unstaged_writes;
+    });
+
+    const RequestPointer write = scenario.submit(1, RequestType::kWrite, kNextBlock);
+    scenario.run_for(2 * kShortDelay);
+    scenario.release_trap(trap);
+    scenario.wait_for(write);
+    scenario.run_for(kShortDelay);
+    const RequestPointer read = scenario.submit(1, RequestType::kRead, kNextBlock);
+    scenario.wait_for(read);
+    // The history checker lets a write take effect for as long as it is pending.
+    if (read->data != write->data) throw SimulationFailure("an old write replaced a newer one");
+    scenario.finish_scenario();
+  };
+  run_with_unstaged_writes([&] { run_scenario("await_unstaged_writes", script); });
+}
+
+}  // namespace
+}  // namespace symblock::simulation

@@ -444,6 +444,25 @@ TEST(Shutdown, DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed) {
                make_two_pool_options());
 }
 
+TEST(Shutdown, EndsWithAnUnconfirmedReplicaAfterTheMirrorHasExited) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.get_replica(0).set_proposals_held(true);
+    SimulatedNode& evicted_node = scenario.get_replica(1);
+    evicted_node.kill();
+    scenario.wait_for_eviction(evicted_node);
+    scenario.run_for(kFailureTimeout);
+    scenario.get_network().set_isolated(MemoryDatabase::kHost, true);
+    scenario.get_mirror().kill();
+    for (SimulatedNode& node : scenario.get_nodes()) node.shut_down();
+    scenario.wait_until("the nodes exit", [&] {
+      return std::ranges::none_of(scenario.get_nodes(), &SimulatedNode::is_running);
+    });
+  };
+  run_scenario("count_only_confirmed_destage", script, make_two_pool_options(),
+               RuleKind::kLiveness);
+}
+
 TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {
   const auto script = [](Scenario& scenario) {
     SimulatedNode& dead_controller = scenario.get_spare_node();

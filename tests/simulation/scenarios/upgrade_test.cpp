@@ -1,10 +1,22 @@
 // What a cluster of an earlier release leaves behind if it is killed.
 #include <gtest/gtest.h>
 
+#include "map/map_format.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 
 namespace symblock::simulation {
 namespace {
+
+TEST(Upgrade, OnlyAnEarlierFormatMayHaveUnstagedWrites) {
+  const ByteVector bytes = encode_genesis_map(1, 2).value();
+  ByteSpan update = bytes;
+  EncodedMapChange change = consume_map_change(update).value();
+  for (const uint32_t format_version : {1, 2, 3}) {
+    change.header.format_version = format_version;
+    EXPECT_EQ(apply_map_change(nullptr, change).value()->settings.may_have_unstaged_writes,
+              format_version < 3);
+  }
+}
 
 TEST(Upgrade, UnstagedWriteDoesNotReplaceANewerWrite) {
   const auto script = [](Scenario& scenario) {

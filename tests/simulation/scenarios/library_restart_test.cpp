@@ -341,6 +341,26 @@ TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSessionToSomeOfItsBlo
   expect_known_failure("write_after_close", script, make_scenario_options());
 }
 
+// Expected to fail: the refusals of two new epochs make a sole writer's write a racing one.
+TEST(LibraryRestart, WriteThatMetTwoMovesDoesNotReplaceThatOfAnOlderSession) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    submit_write_up_to(scenario, kBlock, kUncoveredBlockCount);
+    for (uint32_t count = 0;; ++count) {
+      FrameTrap& trap = scenario.add_trap([count](const Frame& frame) {
+        return frame.header.type == MessageType::kIoRequest &&
+               load_value<IoRequest>(frame.body.data()).refusal_count == count;
+      });
+      scenario.wait_for_trap(trap);
+      if (count == kRacingRefusalCount) return write_after_process_end(scenario, trap);
+      scenario.swap_slice();
+      scenario.run_for(kShortDelay);
+      scenario.release_trap(trap);
+    }
+  };
+  expect_known_failure("write_after_close", script, make_slow_write_options());
+}
+
 TEST(LibraryRestart, RacingWriteWithASlowRoundTripIsRefusedOnlyTwice) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);

@@ -51,7 +51,11 @@ class CompletionHandler {
   //   ENOSPC     The pool is full.
   //   EIO        The data was lost or repeatedly failed its checksum, or open_version is too old.
   //   EINVAL     A controller refused the request.
+  //   ECANCELED  is_abandoned returned true. A write may or may not have been applied.
   virtual void handle_completion(BlockRequest& request, int error) = 0;
+  // Whether the process for which this handler submits its writes and trims may have ended. The
+  // client asks before each attempt.
+  virtual bool is_abandoned() { return false; }
 };
 
 // The request and its buffer stay valid and unmodified until its completion, or until the client is

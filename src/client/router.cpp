@@ -1,6 +1,7 @@
 #include "client/router.hpp"
 
 #include <algorithm>
+#include <cerrno>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -210,6 +211,12 @@ void Router::send_operation(Link& link, Flow& flow) {
   if (operation.is_mutation()) {
     watermark = request_ids_.get_watermark(operation.request_id);
     shard_time = shard_times_[get_shard_key(operation.home)];
+    // A shard_time would show that the write's process is still running. The write is cancelled
+    // only after a refusal, because the handler may not have read that process's last input yet.
+    if (operation.deferred_error == 0 && operation.request->handler->is_abandoned()) {
+      shard_time = 0;
+      if (operation.refusal_count != 0) operation.deferred_error = ECANCELED;
+    }
     if (operation.refusal_time != 0 &&
         get_epoch(*map_, operation) > operation.refused_map_version) {
       operation.refusal_time = 0;  // It may be of another shard's clock.

@@ -159,8 +159,13 @@ void Transmission::handle_completion(BlockRequest& block_request, int error) {
   metrics_.record_request(
       is_mutation(request.header.command) || request.type == RequestType::kFlush,
       (reactor_.get_time() - request.start_time) / std::chrono::microseconds(1));
-  if (error != 0) ++metrics_.error_count;
+  if (error != 0 && error != ECANCELED) ++metrics_.error_count;
   finish_request(request, error == 0 ? Error{} : Error{error, describe_completion_error(error)});
+}
+
+bool Transmission::is_abandoned() {
+  return !gate_.is_disconnecting() &&
+         (!output_ || output_->connection.poll_peer_check() == PeerState::kClosed);
 }
 
 void Transmission::finish_request(Request& request, const Error& error) {

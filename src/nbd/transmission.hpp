@@ -40,7 +40,7 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   [[nodiscard]] MutableByteSpan get_missing_payload() const;
   // Updates the memory that is accounted for unsent replies.
   void measure_output();
-  // Sends nothing more. Submitted requests still run to completion.
+  // Sends nothing more. Submitted requests still complete, but writes may be cancelled.
   void close_output();
 
   // Returns the number of bytes that it has consumed.
@@ -65,6 +65,7 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   void revoke_connection() override { close_connection_(/*is_revoked=*/true); }
   void finish_request(Request& request, const Error& error);
   void handle_completion(BlockRequest& block_request, int error) override;
+  bool is_abandoned() override;
 
   std::optional<ReplyOutput> output_;  // Empty once closed.
   const Export export_;

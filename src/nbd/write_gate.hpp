@@ -45,6 +45,7 @@ class WriteGate {
   void announce_writes();
   // After NBD_CMD_DISC, the end of the input does not mean that the writes are abandoned.
   void handle_disconnect() { is_disconnecting_ = true; }
+  [[nodiscard]] bool is_disconnecting() const { return is_disconnecting_; }
   // Whether writes wait, with their memory, until the rest of the ended input has been read.
   [[nodiscard]] bool is_awaiting_disconnect() const { return is_half_closed_ && !checked_.empty(); }
   // Drops the writes that have not been submitted. Call it before the socket is destroyed.

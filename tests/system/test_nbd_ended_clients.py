@@ -1,0 +1,83 @@
+"""Writes that an agent has not finished when their NBD client ends."""
+
+import contextlib
+import os
+import signal
+import socket
+import struct
+
+import pytest
+
+from harness.disk import Disk
+from host_agent import run_agent
+from library_host import Host
+from volume_data import BLOCK_SIZE, MIB
+
+WRITE, DISCONNECT, WRITE_ZEROES = 1, 2, 6
+OLD_BLOCK, NEW_BLOCK = b"a" * BLOCK_SIZE, b"b" * BLOCK_SIZE
+VOLUME_SIZE = 256 * MIB
+
+
+def encode_command(command, offset=0, length=0):
+    return struct.pack(">IHHQQI", 0x25609513, 0, command, 1, offset, length)
+
+
+WRITE_AND_DISCONNECT = encode_command(WRITE, 0, BLOCK_SIZE) + OLD_BLOCK + encode_command(DISCONNECT)
+
+
+@contextlib.contextmanager
+def leave_input_in_paused_agent(config_path, commands):
+    """Closes a connection after `commands`. At the end, waits until the agent has finished them."""
+    with run_agent(config_path) as get_uri:
+        with socket.socket(socket.AF_UNIX) as client, client.makefile("rb") as replies:
+            client.connect(str(config_path.with_suffix(".sock")))
+            client.sendall(struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"disk"))
+            replies.read(18 + 10)  # The greeting and the export.
+            client.sendall(encode_command(WRITE, 0, BLOCK_SIZE) + bytes(BLOCK_SIZE))
+            replies.read(16)
+            agent_id, _, _ = struct.unpack(
+                "3i", client.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+            os.kill(agent_id, signal.SIGSTOP)
+            os.waitid(os.P_PID, agent_id, os.WSTOPPED)
+            client.sendall(commands)
+        yield
+        os.kill(agent_id, signal.SIGCONT)
+        # A new connection's write waits for those of the older one.
+        Disk(get_uri("disk")).write(NEW_BLOCK, VOLUME_SIZE - BLOCK_SIZE)
+
+
+def test_writes_of_an_ended_client_replace_none_of_a_new_queue(cluster, library):
+    cluster.create_volume("disk", VOLUME_SIZE)
+    config_path = cluster.create_host("db-1", "disk")
+    # These exceed a flow's initial credit, so that some are first sent after a reply.
+    offsets = range(0, 24 * BLOCK_SIZE, BLOCK_SIZE)
+    commands = b"".join(encode_command(WRITE, offset, BLOCK_SIZE) + OLD_BLOCK for offset in offsets)
+    commands += encode_command(WRITE_ZEROES, 64 * MIB, 128 * MIB)
+    offsets = [*offsets, 64 * MIB, 191 * MIB]
+    with leave_input_in_paused_agent(config_path, commands):
+        successor = Host(library, config_path)
+        for offset in offsets:
+            successor.write(offset, NEW_BLOCK)
+    assert [offset for offset in offsets if successor.read(offset, BLOCK_SIZE) != NEW_BLOCK] == []
+    successor.close()
+
+
+@pytest.mark.xfail(strict=True, reason="a server must execute the writes before NBD_CMD_DISC")
+def test_write_before_a_disconnect_request_replaces_none_of_a_new_queue(cluster, library):
+    cluster.create_volume("disk", VOLUME_SIZE)
+    config_path = cluster.create_host("db-1", "disk")
+    with leave_input_in_paused_agent(config_path, WRITE_AND_DISCONNECT):
+        successor = Host(library, config_path)
+        successor.write(0, NEW_BLOCK)
+    block = successor.read(0, BLOCK_SIZE)
+    successor.close()
+    assert block == NEW_BLOCK
+
+
+def test_write_before_a_disconnect_request_is_executed_after_a_close(cluster, library):
+    cluster.create_volume("disk", VOLUME_SIZE)
+    config_path = cluster.create_host("db-1", "disk")
+    with leave_input_in_paused_agent(config_path, WRITE_AND_DISCONNECT):
+        reader = Host(library, config_path)
+    assert reader.read(0, BLOCK_SIZE) == OLD_BLOCK
+    reader.close()

@@ -59,8 +59,7 @@ A dirty slice's home now writes its blocks and its marker to an unconfirmed repl
 replica misses only what the pool would have lacked anyway. The home counts the marker as stored only after the confirmation. Otherwise the pool node could exit
 unconfirmed while etcd runs. So without etcd the nodes still wait for their timeout, warn, and save images.
 
-Random site shutdowns showed that the first version never ended once a mirror had exited. The home then restarts at each failed connection,
-and each repeated destage counted as progress. A destage to an unconfirmed replica no longer counts. So it has only that timeout, and beyond it the images remain the only copy.
+Random site shutdowns showed that the first version [never ended once a mirror had exited](restarted-shutdown-destage.md).
 
 Tests: `Shutdown.DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed` and `EndsWithAnUnconfirmedReplicaAfterTheMirrorHasExited`.
 

@@ -5,7 +5,6 @@
 #include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 #include "controller/slice_home.hpp"
-#include "map/pool_placement.hpp"
 
 namespace symblock {
 namespace {
@@ -171,11 +170,7 @@ size_t Destager::send_batch(const PassPointer& pass, WorkClass work_class, size_
   const auto handle_reply = [this, pass, blocks = std::move(blocks)](PoolStatus status, ByteSpan) {
     --pass->in_flight_count;
     if (status == PoolStatus::kOk) {
-      // Each restart of the home repeats such a pass, which must not extend a shutdown.
-      if (!is_sole_replica_unconfirmed(home_.get_base_slice()) ||
-          !is_rule_enabled("count_only_confirmed_destage")) {
-        home_.shard.metrics.destaged_bytes += blocks.size() * kBlockSize;
-      }
+      home_.shard.metrics.destaged_bytes += blocks.size() * kBlockSize;
       if (!pass->is_for_single_replica) mark_blocks_clean(blocks);
       return;
     }

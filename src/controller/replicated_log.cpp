@@ -93,6 +93,12 @@ void ReplicatedLog::activate_follower(Follower& follower) {
   if (follower.state != FollowerState::kDisconnected) return;
   Channel* channel = follower.link->get_channel();
   if (channel == nullptr) return;
+  // Each failed connection would restart this home, and with it the destage for a shutdown.
+  if (home_.shard.are_markers_requested && !channel->is_established() &&
+      is_rule_enabled("destage_outlasts_failed_connections")) {
+    follower.link->request_barrier();  // Keeps the link's timeout running.
+    return;
+  }
   channel->send(MessageType::kActivate,
                 Activation{activation_tag_, home_.get_first_key(), home_.cache.get_last_version()});
   follower.state = FollowerState::kActivating;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/test_hooks.hpp"
+#include "map/data_loss.hpp"
 #include "map/node_transitions.hpp"
 #include "map/resize_transitions.hpp"
 #include "simulation/cluster/slice_moves.hpp"
@@ -459,8 +460,35 @@ TEST(Shutdown, EndsWithAnUnconfirmedReplicaAfterTheMirrorHasExited) {
       return std::ranges::none_of(scenario.get_nodes(), &SimulatedNode::is_running);
     });
   };
-  run_scenario("count_only_confirmed_destage", script, make_two_pool_options(),
+  run_scenario("destage_outlasts_failed_connections", script, make_two_pool_options(),
                RuleKind::kLiveness);
+}
+
+TEST(Shutdown, LongDestageToOneReplicaEndsAfterTheMirrorHasExited) {
+  ClusterOptions options = make_two_pool_options();
+  options.shard_cache_size = size_t{32} << 20;
+  options.disk_size = size_t{256} << 20;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0, 0, kBlocksPerExtent);
+    SimulatedNode& replica = scenario.get_replica(0);
+    SimulatedNode& evicted_node = scenario.get_replica(1);
+    evicted_node.kill();
+    scenario.wait_for_eviction(evicted_node);
+    scenario.run_for(kFailureTimeout);
+    scenario.get_network().set_link_speed(replica.get_host(), {}, 4 << 20);
+    scenario.get_network().set_isolated(MemoryDatabase::kHost, true);
+    scenario.get_mirror().kill();
+    for (SimulatedNode& node : scenario.get_nodes()) node.shut_down();
+    scenario.wait_until("the nodes exit", [&] {
+      return std::ranges::none_of(scenario.get_nodes(), &SimulatedNode::is_running);
+    });
+    for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+    scenario.end_faults();
+    // The killed mirror has stored no markers for its own slices.
+    if (get_range_losses(*scenario.get_map(), scenario.get_key()) != LossVersions())
+      throw SimulationFailure("the shutdown did not destage");
+  };
+  run_scenario("destage_outlasts_failed_connections", script, options);
 }
 
 TEST(Shutdown, WriteNeedsOnePoolNodeAfterAPowerCycleWithoutOneController) {

@@ -30,3 +30,7 @@ A proxy that exits before its client still releases the name, and hides the clie
 bytes, the same close and the same exit as from a killed client. The only safe rule is never to release a name without `volume detach`. Every
 killed QEMU would then block the reuse of its name, and its successor after an accepted loss, so the manual requires a proxy that outlives
 its clients instead. `test_client_keeps_its_name_through_the_exit_of_its_proxy` is expected to fail.
+
+That rule was then tried, by treating no process as exited. The name survived the proxy's exit. But both cases of `test_exited_unix_client_releases_its_name`
+failed, and the client still reconnected through a new proxy after an accepted loss, since that is another process. Refusing it would refuse every
+crashed client's successor too. The attempt was dropped.

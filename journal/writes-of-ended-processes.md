@@ -85,7 +85,7 @@ that of a process that ended before the newest queue opened, so a limit on those
 The first fix also kept an ended process's write from taking effect on *other* blocks after a new queue's write. That needs a refusal
 of every write at every open, which is what starved large writes. `session close` still gives that guarantee.
 
-An intent that release 0.2.0 left has no staged parts. If its slice is the last to recover after the upgrade, it can replace a newer write.
+An intent that release 0.2.0 left has no staged parts. New writes [wait for it](writes-of-an-earlier-release.md).
 
 ## Cost
 

@@ -53,8 +53,8 @@ SlotArena::SlotArena(MutableByteSpan region)
     slot.checksum = stored.checksum;
     slot.set_state(stored.tag.get_kind());
     if (slot.state == SlotState::kPending || slot.state == SlotState::kCells) continue;
-    if (slot.state == SlotState::kDirty) {
-      // A crash inside publish leaves two versions.
+    // A crash inside publish leaves two versions, or a block from the pool as dirty with version 0.
+    if (slot.state == SlotState::kDirty && slot.version != 0) {
       const Slot* other = find(slot.address);
       if (other == nullptr || other->version < slot.version) {
         publish(slot, SlotState::kDirty);

@@ -106,6 +106,24 @@ TEST(CacheKillTest, RecoversAWholePrefixThatIncludesEveryAcknowledgedRecord) {
   munmap(memory, kRegionSize + kBlockSize);
 }
 
+// add_clean stores its slot as dirty, with version 0, before it marks it clean.
+TEST(CacheKillTest, KillInsideAddCleanLeavesNoDirtyBlock) {
+  ByteVector region(kRegionSize);
+  ShardCache killed_cache(region);
+  const auto killed_slice = recover_slice(killed_cache);
+  commit_write(*killed_slice, {.version = 1, .first_block = 0, .block_count = 1});
+  Slot& slot = killed_cache.arena.allocate();
+  slot.address = {kVolume, 1};
+  slot.version = 0;
+  slot.checksum = compute_checksum(killed_cache.arena.get_data(slot));
+  killed_cache.arena.publish(slot, SlotState::kDirty);
+
+  ByteVector copy = region;
+  ShardCache cache(copy);
+  EXPECT_EQ(recover_slice(cache)->get_dirty_count(), 1);
+  EXPECT_EQ(read_block(cache, 1), std::nullopt);
+}
+
 // Exits between the two stores of the tag, because the field that it sets is not writable.
 void exit_inside_update(MutableByteSpan region, WriteVersion shared_version) {
   ShardCache cache(region);

@@ -92,3 +92,18 @@ PYTHONPATH=tools python3 -m performance.failover --dir NEW_DIR --rate 280000 --s
 
 The stalls grow from fault to fault, and three crashes began with a backlog. This run had no trace, and the cause is unknown.
 The previous commits and 0.1.0 were not run with this command, so it is also unknown whether these changes contribute.
+
+### With 0.3.0
+
+9d3f276 ran the same command to its end three times, on a quiet 32-core VM with at most 0.2% steal time.
+
+| | First run | Second run | Third run |
+|---|---|---|---|
+| Stalls of the 16 faults, s | 0.5 to 3.4 | 0.4 to 2.7 | 0.4 to 1.7 |
+| Stalls above 2 s | 1 | 7 | 0 |
+| Stalls of the last four faults, s | 0.6, 1.1, 1.5, 1.4 | 0.9, 2.4, 0.4, 2.0 | 1.1, 0.9, 1.4, 1.7 |
+| Longest stall of a rejoin, s | 3.4 | 3.2 | 1.6 |
+| Drains of a node as slow | 3 | 2 | 1 |
+
+No request failed, no answer was wrong, and only the paused controllers were evicted while they ran. The stalls no longer grow. The logs were not kept, so it is
+unknown which nodes were drained, and whether they were slow.

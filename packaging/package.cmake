@@ -25,7 +25,7 @@ install(FILES ${packaging_directory}/symblock.bash DESTINATION share/bash-comple
         RENAME symblock)
 install(DIRECTORY ${packaging_directory}/monitoring DESTINATION share/symblock)
 install(DIRECTORY docs/ examples workloads DESTINATION ${documentation_directory})
-install(FILES CHANGELOG.md DESTINATION ${documentation_directory})
+install(FILES CHANGELOG.md README.md DESTINATION ${documentation_directory})
 install(FILES LICENSE DESTINATION ${documentation_directory} RENAME copyright)
 
 set(CPACK_GENERATOR DEB)

@@ -165,7 +165,11 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
   const Node predecessor = known == nullptr ? Node() : *known;
   node.unreachable_peer = 0;
   if (known != nullptr && known->is_up && is_rule_enabled("map.evict_on_restart")) {
-    evict_node(editor, node.id);
+    if (node.role == NodeRole::kPool && map.settings.is_stopping) {
+      retain_pool_replicas(editor, node.id);
+    } else {
+      evict_node(editor, node.id);
+    }
   }
   editor.put_node(node);
   if (node.role == NodeRole::kPool) {

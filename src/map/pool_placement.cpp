@@ -194,6 +194,12 @@ void evict_pool_replicas(MapEditor& editor, NodeId node, const std::vector<size_
   add_missing_replicas(editor, indexes);
 }
 
+void retain_pool_replicas(MapEditor& editor, NodeId node) {
+  for (const size_t index : list_base_indexes(editor.get_map(), node)) {
+    evict_replica(editor, index, node);
+  }
+}
+
 void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new) {
   const std::vector<size_t> indexes = list_base_indexes(editor.get_map(), node);
   for (const size_t index : indexes) {

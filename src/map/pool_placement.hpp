@@ -13,6 +13,8 @@ namespace symblock {
 void evict_pool_replicas(MapEditor& editor, NodeId node);
 // The same for the replicas of `node` in the base slices `indexes`. The node may be up.
 void evict_pool_replicas(MapEditor& editor, NodeId node, const std::vector<size_t>& indexes);
+// Retains the replicas of `node` and names no replacements. Call admit_pool_replicas afterward.
+void retain_pool_replicas(MapEditor& editor, NodeId node);
 
 // Call after marking `node` up; a new incarnation is evicted first. Its retained replicas catch up,
 // unless `is_storage_new`, in which case they are dropped as destroyed.

@@ -39,6 +39,17 @@ bool has_returning_replica(const ClusterMap& map, const BaseSlice& base) {
   });
 }
 
+// A stopped cluster lists the nodes of machines that are off as up. A replacement on one that stays
+// off counts as a second absent holder of writes, and so prevents a merge.
+bool is_replacement_deferred(const ClusterMap& map, const BaseSlice& base) {
+  return map.settings.is_stopping &&
+         std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
+           const Node& node = *map.find_node(replica.shard.node);
+           return node.is_restarting && !node.is_draining && !replica.is_rolled_back &&
+                  is_returning(map, base, replica);
+         });
+}
+
 }  // namespace
 
 double estimate_balanced_replica_count(const ClusterMap& map, const Node& node) {
@@ -79,6 +90,7 @@ ReplicaPlanner::ReplicaPlanner(MapEditor& editor) : editor_(editor), map_(editor
 void ReplicaPlanner::add_missing_replicas(size_t base_index, bool may_use_draining_node) {
   const bool is_empty = get_base(base_index).pool_replicas.empty();
   if (!is_empty && count_pool_replicas(get_base(base_index), ReplicaState::kInSync) == 0) return;
+  if (is_replacement_deferred(map_, get_base(base_index))) return;
   while (count_active_replicas(get_base(base_index)) < kPoolReplicaCount) {
     const auto shard = choose_shard(base_index);
     if (!shard) return;

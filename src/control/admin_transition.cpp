@@ -10,6 +10,7 @@
 #include "map/mark_transitions.hpp"
 #include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
+#include "map/shutdown_transitions.hpp"
 #include "map/volume_seals.hpp"
 
 namespace symblock {
@@ -85,6 +86,8 @@ Result<void> execute_drain(MapEditor& editor, std::string_view name) {
     Node node = *editor.get_map().find_node(name);
     node.drain_version = editor.get_map().version;
     editor.put_node(node);
+    // The drain needs the rebuild that is postponed for this node's restart.
+    if (!node.is_up && is_restart_awaited(node)) cancel_awaited_restarts(editor);
   });
 }
 

@@ -78,5 +78,21 @@ TEST_F(StoppedClusterTest, ReplicasThatDoNotCatchUpAreReplacedAfterTheTimeout) {
   EXPECT_EQ(count_unwritable_base_slices(), 0);
 }
 
+TEST_F(StoppedClusterTest, DrainOfAStoppedPoolNodeStartsItsRebuild) {
+  for (const ShutdownAction action : {ShutdownAction::kBegin, ShutdownAction::kEvict}) {
+    ASSERT_EQ(run_transition([&](MapEditor& editor) {
+                return apply_shutdown_step(editor, get_node("p1").id, action);
+              }),
+              0);
+  }
+  ASSERT_NE(count_postponed_rebuilds(), 0);
+  AdminEnvelope envelope;
+  envelope.token = 1;
+  envelope.request.operation = AdminOperation::kDrainNode;
+  envelope.request.name = "p1";
+  commit([&](MapEditor& editor) { execute_admin_request(editor, envelope); });
+  EXPECT_EQ(count_postponed_rebuilds(), 0);
+}
+
 }  // namespace
 }  // namespace symblock

@@ -29,3 +29,12 @@ Each acknowledgement now carries the mirror's limit, and the home applies both.
 ## Test
 
 `CacheMetadata.WritesResumeAfterCompletionRecordsHaveFilledACache` and `CompletionRecordsOfLargerCachesDoNotFillAMirror`.
+
+## Open: slice copies
+
+An independent test of this fix added a cache of 18 MiB to two that held 27 MiB of exited processes' records. It filled to 16 MiB with nothing dirty,
+and some writes hung until `session close`. With six equal caches, the loss of four stopped all writes in the same way. No data was lost.
+
+The limit bounds only new records. `CopyReceiver::add_records` takes those of a slice copy while any slot is free, and an exactly-once
+write needs each of them. Refusing the copy would leave the slice without a mirror, and the planner would choose the same target again,
+because it does not know the size of the records. No fix was tried. `CacheMetadata.CopiedCompletionRecordsLeaveSpaceForWrites` is expected to fail.

@@ -24,3 +24,12 @@ test of an existing conflict found it.
 
 The exemption also failed for a local cluster that restarts at another loopback address, because its map has
 both addresses meanwhile. The test that opens the files of 0.1.0 does that, and found it.
+
+## Open: two machines exchange their addresses
+
+An independent test of the operator's tools exchanged the addresses of two machines while the cluster was off. Their nodes were refused at
+every start, because `choose_failure_domain` compares a new address with the map's outdated ones. Unused addresses work.
+
+Ignoring nodes that are down would also admit a pool node on a machine whose own nodes are only stopped, and that machine could hold both
+replicas of a slice. Only the cluster file can tell the two cases apart, and the admission does not have it. No fix was tried.
+`FailureDomainTest.TwoMachinesExchangeTheirAddresses` is expected to fail.

@@ -37,6 +37,18 @@ def test_etcd_members_are_in_different_failure_domains(deployment):
         assert not stat.S_IMODE(path.stat().st_mode) & 0o077, path
 
 
+def test_the_guide_writes_the_bootstrap_file_only_beside_an_etcd_member(deployment):
+    run_init(deployment, *SIZES, *MACHINES, "d=10.0.0.4")
+    guide = (Path(__file__).parents[2] / "docs" / "deployment.md").read_text()
+    [command] = [line for line in guide.splitlines() if "BOOTSTRAP=" in line]
+    for prefix in ("sudo ", "/etc/symblock/", "/run/"):
+        command = command.replace(prefix, "")
+    for machine, has_member in (("a", True), ("d", False)):
+        bundle = deployment.directory / "bundles" / machine
+        subprocess.run(command, shell=True, cwd=bundle, check=False)
+        assert (bundle / "symblock-etcd-bootstrap").exists() == has_member
+
+
 @pytest.mark.parametrize("key_file", ["secrets/cluster.key", "../cluster.key"])
 def test_an_update_checks_etcd_changes_with_any_key_file(deployment, key_file):
     run_init(deployment, *SIZES, *MACHINES)

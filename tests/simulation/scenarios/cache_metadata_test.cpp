@@ -131,6 +131,26 @@ TEST(CacheMetadata, CompletionRecordsOfLargerCachesDoNotFillAMirror) {
             "script: expected space for the oldest writes");
 }
 
+// Expected to fail: a slice copy brings its completion records, whatever the target's limit is.
+TEST(CacheMetadata, CopiedCompletionRecordsLeaveSpaceForWrites) {
+  const auto script = [](bool is_new_cache_small, Scenario& scenario) {
+    fill_cache_with_completion_records(scenario);
+    for (SimulatedHost& host : scenario.get_hosts()) host.kill();
+    if (is_new_cache_small) scenario.get_environment().options.shard_cache_size /= 4;
+    scenario.destroy_node(scenario.get_node("controller-2"));
+    for (SimulatedNode& node : scenario.get_nodes()) node.start();
+    scenario.run_for(kLivenessTimeout);
+    const size_t percentage = get_max_cell_percentage(scenario);
+    Scenario::require(percentage <= 55,
+                      fmt::format("cells in at most 55% of a cache, not {}%", percentage));
+  };
+  ClusterOptions options = make_scenario_options();
+  options.domain_count = 2;
+  options.shard_cache_size *= 4;
+  EXPECT_EQ(run_script(std::bind_front(script, false), options, 1), "");
+  expect_known_failure("cells in at most 55%", std::bind_front(script, true), options);
+}
+
 TEST(CacheMetadata, HomesAndReplicasAssembleRepliesOfManyPages) {
   const auto script = [](Scenario& scenario) {
     scenario.use_new_volume(WritePolicy::kWriteThrough);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "map/failure_domains.hpp"
 #include "unit/map/map_builder.hpp"
 
@@ -28,6 +30,22 @@ TEST(FailureDomainTest, ConflictOfAMachineEndsWithANewName) {
     EXPECT_TRUE(list_domain_conflicts(builder.get_map()).empty());
     EXPECT_EQ(change_domain(builder, first, "rack-2"), EINVAL);
   }
+}
+
+// Expected to fail: the map still has the other machine's previous address.
+TEST(FailureDomainTest, TwoMachinesExchangeTheirAddresses) {
+  MapBuilder builder;
+  builder.admit_cluster(3);
+  builder.evict("p1");
+  builder.evict("p2");
+  const auto change_address = [&](const std::string& name, const std::string& address) {
+    Node node = builder.get_node(name);
+    ++node.incarnation;
+    node.control_endpoint.host = address;
+    return builder.admit(node) == 0;
+  };
+  const bool are_admitted = change_address("p1", "p2") && change_address("p2", "p1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_admitted), "are_admitted");
 }
 
 }  // namespace

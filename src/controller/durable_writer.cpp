@@ -37,6 +37,10 @@ bool DurableWriter::is_auxiliary_block_exposed(const BlockAddress& address,
 
 bool DurableWriter::is_pool_unwritten_since(uint64_t version) const {
   const BaseSlice& base = home_.get_base_slice();
+  // This home may have loaded an earlier one's marker, which is not void until a mirror is in sync.
+  if (version < home_.slice.home->since_epoch && is_rule_enabled("delete_loaded_blocks_in_pool")) {
+    return false;
+  }
   // A shutdown marker is the only write to a single replica.
   return is_unwritable_since(base, version) && !home_.is_caching_stopped() &&
          get_first_write_version(static_cast<MapVersion>(version)) >=

@@ -18,6 +18,18 @@ and trims. A session that was opened later holds no older write, and is exempt.
 A later independent test opened the handle under a read-only grant. Its delayed write passed once the grant became
 writable. That change now sets `min_open_version` too (`HostTest.HandleOfAReadOnlyGrantCannotWriteUnderALaterGrant`).
 
+## A reconnection after a fence
+
+Another independent test of the clients fenced the host first. That closed QEMU's connection without an error for its write. After
+the volume had moved away and back, QEMU reconnected, got a new `open_version`, and repeated the write over the other host's data.
+
+The server now refuses a writable export to a known process that has a writable attachment from before the grant, if that one's session is closed.
+Such a process needs `volume detach`, even if it had no write in flight. `test_reconnection_after_a_fence_cannot_use_a_later_grant` fails without that.
+
+It stays open for unknown clients, and that case of the test is expected to fail. Refusing every client that may be the old one would also refuse
+a host after its reboot, and so stop each move of a volume back to it. Counting attachments that their clients closed would refuse a process that correctly opens the
+volume again after `EPERM`.
+
 ## Cost
 
 After a revocation and a new grant, a library user must open the volume again, and an NBD client must

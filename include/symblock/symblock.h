@@ -41,7 +41,7 @@ typedef struct symblock_error {
 typedef struct symblock_completion {
   void* user_data;
   /* 0, or -ENODEV (volume deleted), -ESHUTDOWN (session closed), -EACCES (no grant, or a write
-   * through a handle from before a revocation), -ENOSPC or -EIO. */
+   * whose handle and queue both predate the grant), -ENOSPC or -EIO. */
   int result;
 } symblock_completion;
 

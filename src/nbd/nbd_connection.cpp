@@ -13,6 +13,23 @@ namespace {
 // No further option is handled while more than this is unsent.
 constexpr size_t kMaxNegotiationOutput = size_t{64} << 10;
 
+// A process whose connection ended with its session got no error for its writes, and repeats them.
+Result<void> check_grant_of_predecessors(const ClusterMap& map, const Attachment& attachment) {
+  const Host* host = map.find_host(attachment.host_id);
+  const Grant* grant = host != nullptr ? host->find_grant(attachment.volume_id) : nullptr;
+  if (grant == nullptr) return {};
+  for (const Attachment* predecessor : list_predecessors(map, attachment)) {
+    if (predecessor->is_writable && !grant->allows_writes(predecessor->since_version) &&
+        map.find_session(predecessor->session_id) == nullptr &&
+        compare_clients(*predecessor, attachment) == ClientMatch::kCertain) {
+      return make_error(
+          EACCES, "this process opened volume {:?} under a grant that has been revoked since; {}",
+          attachment.export_name, describe_detachment(map, *predecessor));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 NbdConnection::NbdConnection(const ThreadContext& context, std::unique_ptr<Connection> socket)
@@ -166,7 +183,9 @@ Result<void> NbdConnection::check_export(const ClusterMap& map,
   }
   // An open attachment counts too, because its server may not have noticed that it has ended.
   const Attachment& first = find_first_attachment(map, *attachment);
-  if (!is_opened_before_recovery(**volume, get_open_version(first))) return {};
+  if (!is_opened_before_recovery(**volume, get_open_version(first))) {
+    return check_grant_of_predecessors(map, *attachment);
+  }
   return make_error(
       EACCES,
       "a loss of volume {:?} was accepted since a client opened it that may be this one; {}",

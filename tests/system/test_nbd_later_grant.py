@@ -1,0 +1,45 @@
+"""An NBD client that reconnects after a fence may repeat writes from before it."""
+
+import subprocess
+
+import nbd
+import pytest
+
+from harness import wait_until
+from host_agent import run_agent
+from volume_data import BLOCK_SIZE, MIB
+
+
+def try_write(uri):
+    """Returns a connection that has written a block, or None."""
+    handle = nbd.NBD()
+    try:
+        handle.connect_uri(uri)
+        handle.pwrite(bytes(BLOCK_SIZE), 0)
+    except nbd.Error:
+        return None
+    return handle
+
+
+@pytest.mark.parametrize("is_client_known", [
+    True, pytest.param(False, marks=pytest.mark.xfail(
+        strict=True, reason="an unknown client cannot be told apart from a new one of its host"))])
+def test_reconnection_after_a_fence_cannot_use_a_later_grant(cluster, is_client_known):
+    for name in ("disk", "other"):
+        cluster.create_volume(name, MIB)
+    config_path = cluster.create_host("db-1", "disk", "other")
+    # An agent in its own PID namespace knows no client's process.
+    prefix = [] if is_client_known else ["unshare", "--map-root-user", "--pid", "--kill-child"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("this machine does not allow a PID namespace")
+    with run_agent(config_path, prefix=prefix) as get_uri:
+        old_connections = [try_write(get_uri(name)) for name in ("disk", "other")]
+        assert all(old_connections)
+        cluster.run_command("host", "fence", "db-1")
+        cluster.run_command("host", "revoke", "db-1", "disk")
+        cluster.run_command("host", "unfence", "db-1")
+        cluster.run_command("host", "grant", "db-1", "disk")
+        wait_until(lambda: try_write(get_uri("other")), "a reconnection under an unchanged grant")
+        assert try_write(get_uri("disk")) is None
+        cluster.run_command("volume", "detach", "disk")
+        assert try_write(get_uri("disk"))

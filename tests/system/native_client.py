@@ -13,7 +13,7 @@ HELLO, HELLO_REPLY, REFUSAL, CHALLENGE, PROOF, IO_REQUEST, IO_REPLY = 1, 2, 6, 7
 TYPES_WITHOUT_CHECKSUMS = {HELLO, CHALLENGE, PROOF, REFUSAL}
 HOST_ROLE = 2
 READ = 1
-PING_BODY = struct.pack("<52xB35x", 5)
+PING_BODY = struct.pack("<52xB43x", 5)
 SESSION_CLOSED = 5
 TIMEOUT_SECONDS = 30
 ISAL = ctypes.CDLL("libisal.so.2")
@@ -88,5 +88,5 @@ class NativeClient:
     def request_read(self, session_id, volume_id):
         """Returns the status of a read of the volume's first block."""
         self.send_frame(IO_REQUEST,
-                        struct.pack("<6QIB35x", 1, session_id, 0, 0, volume_id, 0, 4096, READ))
+                        struct.pack("<6QIB43x", 1, session_id, 0, 0, volume_id, 0, 4096, READ))
         return struct.unpack_from("<QI", self.receive_frame(IO_REPLY))[1]

@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <functional>
+#include <iterator>
 #include <utility>
 
 #include "cli/cluster_destage.hpp"
@@ -29,7 +31,10 @@ void print_report(const ReseedReport& report) {
 std::vector<Endpoint> list_running_map_controllers(const ClusterConfig& config) {
   ClusterConfig map_config;
   const MapPointer map = fetch_database_map(config);
-  if (map == nullptr) return {};
+  if (map == nullptr) {
+    print_warning("etcd provided no map, so only the cluster file's controllers are known");
+    return {};
+  }
   for (const Node* node : map->list_up_nodes(NodeRole::kController)) {
     map_config.controllers.push_back(
         {{.name = node->name, .control_endpoint = node->control_endpoint}});
@@ -49,11 +54,13 @@ void prepare_member_exit(const ClusterConfig& config, const std::string& name) {
   };
   const auto quorum = static_cast<ptrdiff_t>(get_quorum_size(config.etcd_members.size()));
   if (std::ranges::count_if(config.etcd_members, is_running) < quorum) return;
+  ClusterConfig running_config = config;
+  std::erase_if(running_config.etcd_members, std::not_fn(is_running));
+  const std::vector<Endpoint> map_endpoints = list_running_map_controllers(running_config);
+  if (map_endpoints.empty() && std::ranges::none_of(config.controllers, is_running)) return;
+  // A controller of the file may listen and yet be hung.
   ClientConfig client_config = make_client_config(config);
-  if (std::ranges::none_of(config.controllers, is_running)) {
-    client_config.controller_endpoints = list_running_map_controllers(config);
-    if (client_config.controller_endpoints.empty()) return;
-  }
+  std::ranges::copy(map_endpoints, std::back_inserter(client_config.controller_endpoints));
   const std::vector<std::string> absent_names = announce_member_exit(config, name);
   if (std::cmp_greater_equal(count_linked_members(config, absent_names), quorum)) return;
   print_message(fmt::format("etcd has no quorum without {}, so the cluster stops.", name));

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "base/retry_stride.hpp"
 #include "base/test_hooks.hpp"
 #include "block/routing.hpp"
 #include "client/router.hpp"
@@ -323,7 +324,8 @@ void Router::poll_map() {
   for (const Node* node : list_controllers(*map_, 0)) endpoints.insert(node->control_endpoint);
   if (endpoints.empty()) return;
   record_probe("client.map_requested");
-  const auto index = static_cast<ptrdiff_t>(++map_channel_count_ % endpoints.size());
+  const auto index = static_cast<ptrdiff_t>(++map_channel_count_ *
+                                            get_retry_stride(endpoints.size()) % endpoints.size());
   const Node controller{.control_endpoint = *std::next(endpoints.begin(), index)};
   map_channel_ = &messenger_.connect(controller.get_endpoint(0));
   map_channel_->send(MessageType::kIoRequest, kPing);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/resource_shortage.hpp"
+#include "base/retry_stride.hpp"
 #include "control/node_messages.hpp"
 #include "io/endpoint_text.hpp"
 
@@ -92,7 +93,8 @@ void AdminClient::connect_next_controller() {
   // The first choice is random, which spreads the hosts over the controllers.
   const size_t index = endpoint_.host.empty()
                            ? reactor_.generate_random()
-                           : std::ranges::upper_bound(endpoints, endpoint_) - endpoints.begin();
+                           : std::ranges::upper_bound(endpoints, endpoint_) - endpoints.begin() +
+                                 get_retry_stride(endpoints.size()) - 1;
   endpoint_ = endpoints[index % endpoints.size()];
   channel_id_ = messenger_.connect(endpoint_).get_id();
   connect_time_ = reactor_.get_time();

@@ -144,6 +144,16 @@ bool extends_history(const MapHistory& history, MapStore& store) {
          store.get_map()->get_head() == history.head;
 }
 
+// A failed request only selects the next member, which then gets the client's later requests too.
+Result<MapHistory> read_history_from_any_member(const ClusterConfig& config, EtcdMapClient& client,
+                                                MapVersion known_version) {
+  auto history = client.read_history(known_version);
+  for (size_t count = 1; !history && count < config.etcd_members.size(); ++count) {
+    history = client.read_history(known_version);
+  }
+  return history;
+}
+
 // Whether the deltas of `client` show that its history does not pass through `head`.
 bool has_forked_from(EtcdMapClient& client, MapHead head) {
   const auto history = client.read_history(head.version);
@@ -238,7 +248,8 @@ Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& 
 MapPointer fetch_database_map(const ClusterConfig& config) {
   EtcdCluster cluster(config);
   cluster.request_timeout = kEtcdTimeout;
-  const auto history = EtcdMapClient(cluster).read_history(0);
+  EtcdMapClient client(cluster);
+  const auto history = read_history_from_any_member(config, client, 0);
   MapStore store;
   return history && extends_history(*history, store) ? store.get_map() : nullptr;
 }
@@ -262,7 +273,7 @@ Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignor
   EtcdCluster cluster(config);
   cluster.request_timeout = kEtcdTimeout;
   EtcdMapClient client(cluster);
-  const auto history = client.read_history(map->version);
+  const auto history = read_history_from_any_member(config, client, map->version);
   if (!history) return tl::unexpected(history.error());
   if (auto checked = check_format_versions(*history); !checked) {
     return tl::unexpected(checked.error());

@@ -1,0 +1,32 @@
+# Clients that did not get past silent endpoints
+
+A machine without power refuses no connection: each attempt takes a whole timeout. The tests are in
+`tests/system/test_silent_endpoints.py`, and each of the four failed without its fix.
+
+## prepare-exit and reseed
+
+**Found by** an independent test of earlier fixes, with a network namespace per machine.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With the first etcd member's machine off, `etcd reseed --ignore-unreachable` failed in 4 of 4 calls, although the others had a quorum. | A failed request only selects the next member for the next request. A node repeats its requests, but a command made one. | The command's first read is repeated once per member. Its writes go to the member that answered. |
+| With the same machine off, `prepare-exit` returned 0 while added controllers served an unstopped cluster. | The same, and a missing map counted as "no controller runs". | The same read, of the members that listen. If none provides the map, it warns. |
+| `prepare-exit` failed after 30 s if the cluster file's only running controller was paused. | The map's controllers were used only if none of the file listened. | They are always added. |
+
+The other users of `EtcdCluster` repeat their requests or address one member. `announce_member_exit` already tried every member.
+
+**Cost.** Every `prepare-exit` reads the map, which takes 5 s more per hung member that it tries.
+
+## Adjacent controllers
+
+**Found by** an independent test of the clients. With the first 16 of 32 controllers silent, 8 of 40 `volume list` commands timed out.
+With 8 of 24, an agent needed over 5 s to find another relay, and another agent closed its session as unresponsive.
+
+**Cause.** `AdminClient` tried the endpoints in sorted order, for up to 1 s each, and a rack's addresses are adjacent.
+`Router::poll_map` used the same order.
+
+**Fix.** Both step through a list of more than 8 endpoints with a stride of about 3/8 of its length that is coprime to it, so a round still
+tries each once. It costs nothing, and smaller clusters keep their order.
+
+**Not changed.** Attempts are still sequential, and include the client file's endpoints that the map lists as down: the client's map may be
+stale, and a new client has none. So a command can still time out if nearly all of a dozen or more listed controllers are silent.

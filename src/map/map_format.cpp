@@ -136,9 +136,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   auto body = decode_value<MapChange>(change.bytes.subspan(sizeof(MapChangeHeader)), "map change");
   if (!body) return tl::unexpected(body.error());
   if (change.header.format_version == 1) add_dirty_marks(body->volumes.entries);
-  if (change.header.format_version <= 2) {
-    body->settings.may_have_unstaged_writes = !body->settings.is_stopping;
-  }
+  if (change.header.format_version <= 2) body->settings.may_have_unstaged_writes = true;
 
   if (change.header.base_version == 0) base = nullptr;
   auto map = std::make_shared<ClusterMap>(base == nullptr ? ClusterMap() : *base);

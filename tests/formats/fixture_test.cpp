@@ -128,7 +128,9 @@ TEST_P(FormatFixture, MapIsReadWhole) {
   MapStore store;
   const auto loaded = load_stored_map(directory, kSampleClusterId, store);
   ASSERT_TRUE(loaded) << loaded.error().message;
-  EXPECT_EQ(encode_map_snapshot(*store.get_map()), encode_map_snapshot(make_sample_map()));
+  ClusterMap expected_map = make_sample_map();
+  expected_map.settings.may_have_unstaged_writes = GetParam() == "0.1.0" || GetParam() == "0.2.0";
+  EXPECT_EQ(encode_map_snapshot(*store.get_map()), encode_map_snapshot(expected_map));
 
   const ByteVector delta = decompress_value(as_string_view(load_file("etcd-delta"))).value();
   ASSERT_TRUE(store.apply_update(delta));

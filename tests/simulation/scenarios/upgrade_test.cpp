@@ -1,4 +1,4 @@
-// What a cluster of an earlier release leaves behind if it is killed.
+// What a cluster of an earlier release leaves behind.
 #include <gtest/gtest.h>
 
 #include "map/map_format.hpp"
@@ -16,6 +16,19 @@ TEST(Upgrade, OnlyAnEarlierFormatMayHaveUnstagedWrites) {
     EXPECT_EQ(apply_map_change(nullptr, change).value()->settings.may_have_unstaged_writes,
               format_version < 3);
   }
+}
+
+// A stopped cluster still takes writes.
+TEST(Upgrade, StoppedClusterOfAnEarlierFormatMayHaveUnstagedWrites) {
+  const ByteVector genesis = encode_genesis_map(1, 2).value();
+  ByteSpan update = genesis;
+  ClusterMap map = *apply_map_change(nullptr, consume_map_change(update).value()).value();
+  map.settings.is_stopping = true;
+  const ByteVector bytes = encode_map_snapshot(map);
+  update = bytes;
+  EncodedMapChange change = consume_map_change(update).value();
+  change.header.format_version = 2;
+  EXPECT_TRUE(apply_map_change(nullptr, change).value()->settings.may_have_unstaged_writes);
 }
 
 TEST(Upgrade, UnstagedWriteDoesNotReplaceANewerWrite) {

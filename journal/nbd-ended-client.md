@@ -11,6 +11,9 @@ connections of one host.
 or its socket reports a hangup, without `DISC`. The attempt then has no `shard_time`, so the home refuses it, and the next one cancels the write.
 That round trip lets the server read a `DISC` that follows the write. The cancellation also stops earlier attempts, on which the siblings rely.
 
+The first version cancelled after any refusal. An independent test of the fix showed that an ordinary refusal then cancelled 19 of 200 writes whose `DISC` was
+still unread. `test_refused_write_before_a_disconnect_request_is_executed_after_a_close` covers that.
+
 Asking only after a refusal would not be enough: one refusal renews the time for every write that waits for credit.
 
 **Cost.** Two or three system calls per write. With fio's 4 KiB writes at depth 32 through an agent, on six shared cores and built with `-O1`,

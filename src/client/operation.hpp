@@ -41,6 +41,7 @@ struct ClientOperation : OperationHook {
   ShardTime refusal_time = 0;          // As in IoRequest.
   ShardId home;                        // As of the last routing.
   bool may_be_combined = false;        // Likewise.
+  bool was_abandoned = false;          // At an earlier attempt.
   uint64_t sent_tick = 0;
   uint64_t retry_tick = 0;
   LogicalTime logical_time = 0;

@@ -212,10 +212,13 @@ void Router::send_operation(Link& link, Flow& flow) {
     watermark = request_ids_.get_watermark(operation.request_id);
     shard_time = shard_times_[get_shard_key(operation.home)];
     // A shard_time would show that the write's process is still running. The write is cancelled
-    // only after a refusal, because the handler may not have read that process's last input yet.
+    // only after such an attempt, because the handler may not have read that process's last input.
     if (operation.deferred_error == 0 && operation.request->handler->is_abandoned()) {
       shard_time = 0;
-      if (operation.refusal_count != 0) operation.deferred_error = ECANCELED;
+      if (operation.was_abandoned && operation.refusal_count != 0) {
+        operation.deferred_error = ECANCELED;
+      }
+      operation.was_abandoned = true;
     }
     if (operation.refusal_time != 0 &&
         get_epoch(*map_, operation) > operation.refused_map_version) {

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import struct
+import time
 
 import pytest
 
@@ -26,19 +27,30 @@ WRITE_AND_DISCONNECT = encode_command(WRITE, 0, BLOCK_SIZE) + OLD_BLOCK + encode
 
 
 @contextlib.contextmanager
+def connect_client(config_path):
+    """Yields a socket that has written block 0, and its agent's process ID."""
+    with socket.socket(socket.AF_UNIX) as client, client.makefile("rb") as replies:
+        client.connect(str(config_path.with_suffix(".sock")))
+        client.sendall(struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"disk"))
+        replies.read(18 + 10)  # The greeting and the export.
+        client.sendall(encode_command(WRITE, 0, BLOCK_SIZE) + bytes(BLOCK_SIZE))
+        replies.read(16)
+        agent_id, _, _ = struct.unpack(
+            "3i", client.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+        yield client, agent_id
+
+
+def pause_agent(agent_id):
+    os.kill(agent_id, signal.SIGSTOP)
+    os.waitid(os.P_PID, agent_id, os.WSTOPPED)
+
+
+@contextlib.contextmanager
 def leave_input_in_paused_agent(config_path, commands):
     """Closes a connection after `commands`. At the end, waits until the agent has finished them."""
     with run_agent(config_path) as get_uri:
-        with socket.socket(socket.AF_UNIX) as client, client.makefile("rb") as replies:
-            client.connect(str(config_path.with_suffix(".sock")))
-            client.sendall(struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"disk"))
-            replies.read(18 + 10)  # The greeting and the export.
-            client.sendall(encode_command(WRITE, 0, BLOCK_SIZE) + bytes(BLOCK_SIZE))
-            replies.read(16)
-            agent_id, _, _ = struct.unpack(
-                "3i", client.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
-            os.kill(agent_id, signal.SIGSTOP)
-            os.waitid(os.P_PID, agent_id, os.WSTOPPED)
+        with connect_client(config_path) as (client, agent_id):
+            pause_agent(agent_id)
             client.sendall(commands)
         yield
         os.kill(agent_id, signal.SIGCONT)
@@ -62,7 +74,8 @@ def test_writes_of_an_ended_client_replace_none_of_a_new_queue(cluster, library)
     successor.close()
 
 
-@pytest.mark.xfail(strict=True, reason="a server must execute the writes before NBD_CMD_DISC")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a server must execute the writes before NBD_CMD_DISC")
 def test_write_before_a_disconnect_request_replaces_none_of_a_new_queue(cluster, library):
     cluster.create_volume("disk", VOLUME_SIZE)
     config_path = cluster.create_host("db-1", "disk")
@@ -71,6 +84,8 @@ def test_write_before_a_disconnect_request_replaces_none_of_a_new_queue(cluster,
         successor.write(0, NEW_BLOCK)
     block = successor.read(0, BLOCK_SIZE)
     successor.close()
+    if block == OLD_BLOCK:
+        pytest.fail("the old write replaced the new one")
     assert block == NEW_BLOCK
 
 
@@ -81,3 +96,25 @@ def test_write_before_a_disconnect_request_is_executed_after_a_close(cluster, li
         reader = Host(library, config_path)
     assert reader.read(0, BLOCK_SIZE) == OLD_BLOCK
     reader.close()
+
+
+def test_refused_write_before_a_disconnect_request_is_executed_after_a_close(cluster, library):
+    cluster.create_volume("disk", VOLUME_SIZE)
+    config_path = cluster.create_host("db-1", "disk")
+    other_writer = Host(library, config_path)
+    with run_agent(config_path) as get_uri:
+        with connect_client(config_path) as (client, agent_id):
+            time.sleep(0.5)  # Without this delay, the agent rarely reaches the tested order.
+            other_writer.write(0, NEW_BLOCK)  # The home refuses the agent's next write once.
+            with contextlib.ExitStack() as pauses:
+                for name in cluster.get_node_names("controller"):
+                    pauses.enter_context(cluster.pause_node(name))
+                client.sendall(encode_command(WRITE, 0, BLOCK_SIZE) + OLD_BLOCK)
+                time.sleep(0.05)  # The agent sends the write.
+                pause_agent(agent_id)
+            time.sleep(0.1)  # The refusal reaches the agent before the request to disconnect.
+            client.sendall(encode_command(DISCONNECT))
+        os.kill(agent_id, signal.SIGCONT)
+        Disk(get_uri("disk")).write(NEW_BLOCK, VOLUME_SIZE - BLOCK_SIZE)
+    assert other_writer.read(0, BLOCK_SIZE) == OLD_BLOCK
+    other_writer.close()

@@ -167,8 +167,8 @@ The operator step is therefore reverted, and the three seeds failed until [the e
 ## Two checks that no longer matched the system
 
 - Seed 1642 lost data in a shutdown of every node. The database stopped between a pool node's exit and the confirmation of the sole
-  replica, so nothing could be destaged. Real controllers save cache images then, so the simulator now keeps the caches that hold such a replica's dirty slices.
-  `Shutdown.DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed` still shows the missing destage.
+  replica, so nothing could be destaged. Real controllers save cache images then, so the simulator kept the caches that held such a replica's dirty slices.
+  It erases them again since [the destage was fixed](absent-pool-node.md).
 - `controller.lock_replaced` ran in none of 1,020 seeds once parts were staged, because a staged part keeps its lock.
   `Random.ReachesTheRareBranches` lists only branches of 2% of the seeds, and timed out. A scripted scenario disables the rule
   `expose_replaced_lock`, and requires a failure.

@@ -18,7 +18,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
     pytest.param(100 * MIB, DEFAULT_TIMEOUT_SECONDS, id="before_the_checkpoint"),
     pytest.param(8 * MIB, 20, id="after_the_checkpoint", marks=pytest.mark.xfail(
         reason="only a checkpoint releases the newest segments, and it needs space",
-        strict=False, raises=TimeoutError)),
+        strict=False, raises=pytest.fail.Exception)),
 ])
 def test_deleting_a_volume_frees_space(start_cluster, size, timeout_seconds):
     """An idle shard returns a free segment to the file system after 5 s."""
@@ -28,12 +28,16 @@ def test_deleting_a_volume_frees_space(start_cluster, size, timeout_seconds):
         for directory in directories:
             fill_file_system(directory)
         cluster.run_command("volume", "delete", "spare", "--accept-data-loss")
-        wait_until(lambda: all(shutil.disk_usage(path).free >= size // 2 for path in directories),
-                   f"{size // 2} free bytes", timeout_seconds)
+        try:
+            wait_until(
+                lambda: all(shutil.disk_usage(path).free >= size // 2 for path in directories),
+                f"{size // 2} free bytes", timeout_seconds)
+        except TimeoutError as error:
+            pytest.fail(str(error))
 
 
 @pytest.mark.xfail(reason="a member rewrites files at each start, and has no reserved space",
-                   strict=True, raises=CommandError)
+                   strict=True, raises=pytest.fail.Exception)
 def test_an_etcd_member_starts_on_a_full_file_system(start_cluster):
     cluster = start_cluster(controllers=2, cache_size="32M", etcd_members=3)
     with mount_data_directories(cluster, ["etcd-1"]) as [directory]:
@@ -42,5 +46,8 @@ def test_an_etcd_member_starts_on_a_full_file_system(start_cluster):
         try:
             cluster.start_node("etcd-1")
             wait_for_etcd_member(cluster.directory, "etcd-1")
+        except CommandError as error:
+            assert "no space left" in (cluster.directory / "logs/etcd-1.log").read_text().lower()
+            pytest.fail(str(error))
         finally:
             (directory / "filler").unlink()

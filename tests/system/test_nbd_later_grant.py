@@ -23,7 +23,8 @@ def try_write(uri):
 
 @pytest.mark.parametrize("is_client_known", [
     True, pytest.param(False, marks=pytest.mark.xfail(
-        strict=True, reason="an unknown client cannot be told apart from a new one of its host"))])
+        strict=True, raises=pytest.fail.Exception,
+        reason="an unknown client cannot be told apart from a new one of its host"))])
 def test_reconnection_after_a_fence_cannot_use_a_later_grant(cluster, is_client_known):
     for name in ("disk", "other"):
         cluster.create_volume(name, MIB)
@@ -40,6 +41,7 @@ def test_reconnection_after_a_fence_cannot_use_a_later_grant(cluster, is_client_
         cluster.run_command("host", "unfence", "db-1")
         cluster.run_command("host", "grant", "db-1", "disk")
         wait_until(lambda: try_write(get_uri("other")), "a reconnection under an unchanged grant")
-        assert try_write(get_uri("disk")) is None
+        if try_write(get_uri("disk")) is not None:
+            pytest.fail("the client wrote under a later grant")
         cluster.run_command("volume", "detach", "disk")
         assert try_write(get_uri("disk"))

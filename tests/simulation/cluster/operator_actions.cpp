@@ -99,20 +99,7 @@ FaultInjector::Undo FaultInjector::shut_down_site() {
   cluster_.poll_until("every node exits", [&] {
     return std::ranges::none_of(cluster_.get_nodes(), &SimulatedNode::is_running);
   });
-  // An unconfirmed sole replica takes no destage. The controllers with its dirty slices then save
-  // cache images, which the simulator models by keeping their caches.
-  const MapPointer final_map = cluster_.get_map();
-  for (SimulatedNode& node : cluster_.get_nodes()) {
-    const Node* entry = final_map->find_node(node.get_name());
-    const auto needs_image = [&](const Slice& slice) {
-      return slice.may_be_dirty && has_copy_on_node(slice, entry->id) &&
-             is_sole_replica_unconfirmed(final_map->get_base_slice(slice.first_key));
-    };
-    if (entry == nullptr || !node.needs_cache_image() ||
-        std::ranges::none_of(final_map->get_slices(), needs_image)) {
-      node.cut_power();
-    }
-  }
+  for (SimulatedNode& node : cluster_.get_nodes()) node.cut_power();
   network_.set_isolated(MemoryDatabase::kHost, false);
   restart_nodes_gradually();
   cluster_.wait_for_redundancy();

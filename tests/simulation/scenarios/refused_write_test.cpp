@@ -31,11 +31,12 @@ void check_attempts_per_write(Scenario& scenario, bool is_fua) {
     scenario.run_for(5ms);
   }
   scenario.wait_for_requests();
-  if (refusal_count - initial_count > write_count * 11 / 10) {
-    throw SimulationFailure(fmt::format("timeout: {} refusals of {} writes",
-                                        refusal_count - initial_count, write_count));
-  }
+  const uint64_t repeated_count = refusal_count - initial_count;
   scenario.finish_scenario();
+  if (repeated_count > write_count * 11 / 10) {
+    throw SimulationFailure(
+        fmt::format("timeout: {} refusals of {} writes", repeated_count, write_count));
+  }
 }
 
 ClusterOptions make_shared_block_options() {

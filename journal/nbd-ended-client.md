@@ -25,3 +25,7 @@ but a reply that is read after the check can be newer than the client's end.
 when it reads the end of the stream or gets a reset. Closing that gap would need a round trip to the client for every write.
 
 **Test.** `test_writes_of_an_ended_client_replace_none_of_a_new_queue` fails without the fix.
+
+**Also open.** The test of this fix found that a connection with an idle sibling loses 3 to 20 of 32 unacknowledged writes before its `DISC`, if its client closes
+without waiting for the replies. Earlier builds of 0.3.0 do too. From reading, `WriteGate::close` drops the writes that still wait for their announcement. No fix was tried.
+`test_writes_before_a_disconnect_request_are_executed_beside_an_idle_sibling` is expected to fail.

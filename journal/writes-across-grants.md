@@ -26,6 +26,11 @@ the volume had moved away and back, QEMU reconnected, got a new `open_version`, 
 The server now refuses a writable export to a known process that has a writable attachment from before the grant, if that one's session is closed.
 Such a process needs `volume detach`, even if it had no write in flight. `test_reconnection_after_a_fence_cannot_use_a_later_grant` fails without that.
 
+An independent test of this fix found two mistakes in it. It missed the attachments of a host that had been deleted and created again. It also counted
+one that its client had closed long before, so an ordinary restart of the agent refused a process that had correctly opened the volume again.
+`test_nbd_later_grant.py` has a test for each. A third stays: a restarted container can reuse both the process ID and the namespace's inode, and its new
+client is then refused until `volume detach`. That is better than the lost write. It has no test, because the reuse of an inode cannot be forced.
+
 It stays open for unknown clients, and that case of the test is expected to fail. Refusing every client that may be the old one would also refuse
 a host after its reboot, and so stop each move of a volume back to it. Counting attachments that their clients closed would refuse a process that correctly opens the
 volume again after `EPERM`.

@@ -17,9 +17,11 @@ constexpr size_t kMaxNegotiationOutput = size_t{64} << 10;
 Result<void> check_grant_of_predecessors(const ClusterMap& map, const Attachment& attachment) {
   const Host* host = map.find_host(attachment.host_id);
   const Grant* grant = host != nullptr ? host->find_grant(attachment.volume_id) : nullptr;
-  if (grant == nullptr) return {};
-  for (const Attachment* predecessor : list_predecessors(map, attachment)) {
-    if (predecessor->is_writable && !grant->allows_writes(predecessor->since_version) &&
+  if (grant == nullptr || !attachment.is_writable) return {};
+  // Unlike list_predecessors, this includes the attachments of a deleted host.
+  for (const Attachment* predecessor : list_attachments(map, attachment.volume_id)) {
+    if (predecessor->export_name == attachment.export_name && predecessor->is_writable &&
+        !predecessor->is_dropped && !grant->allows_writes(predecessor->since_version) &&
         map.find_session(predecessor->session_id) == nullptr &&
         compare_clients(*predecessor, attachment) == ClientMatch::kCertain) {
       return make_error(

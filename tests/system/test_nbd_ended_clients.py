@@ -9,6 +9,7 @@ import time
 
 import pytest
 
+from harness import wait_until
 from harness.disk import Disk
 from host_agent import run_agent
 from library_host import Host
@@ -118,3 +119,21 @@ def test_refused_write_before_a_disconnect_request_is_executed_after_a_close(clu
         Disk(get_uri("disk")).write(NEW_BLOCK, VOLUME_SIZE - BLOCK_SIZE)
     assert other_writer.read(0, BLOCK_SIZE) == OLD_BLOCK
     other_writer.close()
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception,
+                   reason="a close drops the writes that wait for their announcement to siblings")
+def test_writes_before_a_disconnect_request_are_executed_beside_an_idle_sibling(cluster):
+    cluster.create_volume("disk", VOLUME_SIZE)
+    config_path = cluster.create_host("db-1", "disk")
+    offsets = range(BLOCK_SIZE, 33 * BLOCK_SIZE, BLOCK_SIZE)
+    commands = b"".join(encode_command(WRITE, offset, BLOCK_SIZE) + OLD_BLOCK for offset in offsets)
+    with run_agent(config_path) as get_uri:
+        sibling = Disk(get_uri("disk"))
+        with connect_client(config_path) as (client, _):
+            client.sendall(commands + encode_command(DISCONNECT))
+        try:
+            wait_until(lambda: all(sibling.read(BLOCK_SIZE, offset) == OLD_BLOCK
+                                   for offset in offsets), "the writes before NBD_CMD_DISC", 5)
+        except TimeoutError as error:
+            pytest.fail(str(error))

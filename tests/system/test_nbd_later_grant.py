@@ -45,3 +45,38 @@ def test_reconnection_after_a_fence_cannot_use_a_later_grant(cluster, is_client_
             pytest.fail("the client wrote under a later grant")
         cluster.run_command("volume", "detach", "disk")
         assert try_write(get_uri("disk"))
+
+
+def test_reconnection_cannot_use_the_grant_of_a_recreated_host(cluster):
+    for name in ("disk", "other"):
+        cluster.create_volume(name, MIB)
+    with run_agent(cluster.create_host("db-1", "disk")) as get_uri:
+        old_connection = try_write(get_uri("disk"))
+        assert old_connection
+    cluster.run_command("host", "delete", "db-1")
+    for path in cluster.directory.glob("db-1.*"):
+        path.unlink()
+    with run_agent(cluster.create_host("db-1", "disk", "other")) as get_uri:
+        assert try_write(get_uri("other"))
+        assert try_write(get_uri("disk")) is None
+        cluster.run_command("volume", "detach", "disk")
+        assert try_write(get_uri("disk"))
+
+
+def test_connection_that_its_client_closed_does_not_refuse_a_reconnection(cluster):
+    for name in ("disk", "other"):
+        cluster.create_volume(name, MIB)
+    config_path = cluster.create_host("db-1", "disk", "other")
+    with run_agent(config_path) as get_uri:
+        old_connection = try_write(get_uri("disk"))
+        assert old_connection
+        cluster.run_command("host", "revoke", "db-1", "disk")
+        cluster.run_command("host", "grant", "db-1", "disk")
+        new_connection = try_write(get_uri("disk"))
+        assert new_connection
+        del old_connection  # Closes its socket without NBD_CMD_DISC.
+        new_connection.pwrite(bytes(BLOCK_SIZE), 0)
+        assert try_write(get_uri("other"))  # This handshake's update of the map has that close.
+    with run_agent(config_path) as get_uri:
+        assert try_write(get_uri("other"))  # A write waits until the old sessions are closed.
+        assert try_write(get_uri("disk"))

@@ -23,6 +23,10 @@ After a pool node's restart in a stopped cluster, writes to its slices wait unti
 A pool node that boots so late that it is evicted first still gets replacements. If an absent node is evicted only after that,
 they can be on that node, as after three failures in a running cluster. That order was not tested.
 
+An independent test of the fix found it incomplete if every controller boots. The cluster then resumes about 1 s before the absent pool nodes are evicted,
+and 17 to 29 further slices of 64 were offline in 4 of 5 runs. Keeping the stop until each pool node has restarted or is evicted might fix that, and was not tried.
+`TwoAbsentPoolNodesAffectNoOtherSlicesIfEveryControllerRestarts` is expected to fail.
+
 ## Test
 
 `StoppedClusterTest.TwoAbsentPoolNodesAffectOnlyTheSlicesThatTheyShare`. Without the fix, 30 slices are lost instead of 5.

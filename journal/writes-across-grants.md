@@ -31,6 +31,10 @@ one that its client had closed long before, so an ordinary restart of the agent 
 `test_nbd_later_grant.py` has a test for each. A third stays: a restarted container can reuse both the process ID and the namespace's inode, and its new
 client is then refused until `volume detach`. That is better than the lost write. It has no test, because the reuse of an inode cannot be forced.
 
+The same test replayed a write after only a fence and an `unfence`, over that of a host with a `--shared` grant. `unfence` now renews `min_open_version` for every
+volume that another host can write. Library handles are not affected, because they need a new queue anyway. `test_reconnection_after_a_fence_cannot_write_a_shared_volume`
+fails without that. A writer that has no grant at the `unfence` is missed. Renewing every grant would cover it, but end every virtual machine of a host that was fenced by mistake.
+
 It stays open for unknown clients, and that case of the test is expected to fail. Refusing every client that may be the old one would also refuse
 a host after its reboot, and so stop each move of a volume back to it. Counting attachments that their clients closed would refuse a process that correctly opens the
 volume again after `EPERM`.

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <set>
+#include <utility>
 
 #include "map/attachments.hpp"
 #include "map/catalog_transitions.hpp"
@@ -124,9 +125,21 @@ Result<void> fence_host(MapEditor& editor, std::string_view name) {
   });
 }
 
+// An NBD client that reconnects repeats its writes from before the fence, so the grants of volumes
+// that another host can write count as new.
 Result<void> unfence_host(MapEditor& editor, std::string_view name) {
-  return edit_host(editor, name, [](Host& host) {
-    host.is_fenced = false;
+  const ClusterMap& map = editor.get_map();
+  return edit_host(editor, name, [&](Host& host) {
+    if (!std::exchange(host.is_fenced, false)) return Result<void>();
+    std::set<VolumeId> shared_ids;
+    for (const auto& [id, other] : *map.hosts) {
+      for (const Grant& grant : other.grants) {
+        if (id != host.id && grant.is_writable) shared_ids.insert(grant.volume_id);
+      }
+    }
+    for (Grant& grant : host.grants) {
+      if (shared_ids.contains(grant.volume_id)) grant.min_open_version = map.version;
+    }
     return Result<void>();
   });
 }

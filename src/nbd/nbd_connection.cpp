@@ -25,7 +25,7 @@ Result<void> check_grant_of_predecessors(const ClusterMap& map, const Attachment
         map.find_session(predecessor->session_id) == nullptr &&
         compare_clients(*predecessor, attachment) == ClientMatch::kCertain) {
       return make_error(
-          EACCES, "this process opened volume {:?} under a grant that has been revoked since; {}",
+          EACCES, "this process opened volume {:?} before its host lost write access to it; {}",
           attachment.export_name, describe_detachment(map, *predecessor));
     }
   }

@@ -80,3 +80,20 @@ def test_connection_that_its_client_closed_does_not_refuse_a_reconnection(cluste
     with run_agent(config_path) as get_uri:
         assert try_write(get_uri("other"))  # A write waits until the old sessions are closed.
         assert try_write(get_uri("disk"))
+
+
+def test_reconnection_after_a_fence_cannot_write_a_shared_volume(cluster):
+    for name in ("disk", "other"):
+        cluster.create_volume(name, MIB)
+    config_path = cluster.create_host("db-1", "disk", "other")
+    cluster.create_host("db-2")
+    cluster.run_command("host", "grant", "db-2", "disk", "--shared")
+    with run_agent(config_path) as get_uri:
+        old_connections = [try_write(get_uri(name)) for name in ("disk", "other")]
+        assert all(old_connections)
+        cluster.run_command("host", "fence", "db-1")
+        cluster.run_command("host", "unfence", "db-1")
+        wait_until(lambda: try_write(get_uri("other")), "a reconnection to an exclusive volume")
+        assert try_write(get_uri("disk")) is None
+        cluster.run_command("volume", "detach", "disk")
+        assert try_write(get_uri("disk"))

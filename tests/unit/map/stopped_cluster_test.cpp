@@ -1,4 +1,6 @@
 // Pool nodes that have exited, and may not return.
+#include <gtest/gtest-spi.h>
+
 #include "control/admin_transition.hpp"
 #include "map/shutdown_transitions.hpp"
 #include "unit/map/map_builder.hpp"
@@ -61,6 +63,26 @@ TEST_F(StoppedClusterTest, TwoAbsentPoolNodesAffectOnlyTheSlicesThatTheyShare) {
   }
   EXPECT_EQ(count_base_slices([](const BaseSlice& base) { return base.pool_loss_version != 0; }),
             shared_count);
+}
+
+// Expected to fail: the cluster resumes before the absent nodes are evicted, and then places
+// replacements on them.
+TEST_F(StoppedClusterTest, TwoAbsentPoolNodesAffectNoOtherSlicesIfEveryControllerRestarts) {
+  const size_t shared_count = count_base_slices(
+      [&](const BaseSlice& base) { return has_replica(base, "p4") && has_replica(base, "p5"); });
+  commit(stop_cluster);
+  for (const char* name : {"c1", "c2", "c3", "p1", "p2", "p3"}) {
+    Node node = get_node(name);
+    ++node.incarnation;
+    run_transition(
+        [&](MapEditor& editor) { return admit_node(editor, node, {.has_exact_record = true}); });
+    plan();
+  }
+  evict("p4");
+  evict("p5");
+  const size_t offline_count = count_base_slices(
+      [&](const BaseSlice& base) { return !can_merge_without_down_nodes(get_map(), base); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(offline_count, shared_count), "offline_count");
 }
 
 TEST_F(StoppedClusterTest, ReplicasOfAFailedPoolNodeAreReplaced) {

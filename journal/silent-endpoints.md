@@ -30,3 +30,4 @@ tries each once. It costs nothing, and smaller clusters keep their order.
 
 **Not changed.** Attempts are still sequential, and include the client file's endpoints that the map lists as down: the client's map may be
 stale, and a new client has none. So a command can still time out if nearly all of a dozen or more listed controllers are silent.
+`test_commands_succeed_although_nearly_all_controller_endpoints_are_silent` is expected to fail.

@@ -35,6 +35,10 @@ The same test replayed a write after only a fence and an `unfence`, over that of
 volume that another host can write. Library handles are not affected, because they need a new queue anyway. `test_reconnection_after_a_fence_cannot_write_a_shared_volume`
 fails without that. A writer that has no grant at the `unfence` is missed. Renewing every grant would cover it, but end every virtual machine of a host that was fenced by mistake.
 
+A test of those corrections found two more. A reconnection replaced a dropped attachment instead of its own half of the time, and its own then refused the process
+under a later grant. Dropped attachments now come last (`test_process_that_has_reconnected_opens_its_volumes_under_a_later_grant`). And an unknown client of the host that
+opens the export marks the fenced attachment as dropped, which ends the refusal. That is open, and no fix was tried.
+
 It stays open for unknown clients, and that case of the test is expected to fail. Refusing every client that may be the old one would also refuse
 a host after its reboot, and so stop each move of a volume back to it. Counting attachments that their clients closed would refuse a process that correctly opens the
 volume again after `EPERM`.

@@ -1,5 +1,7 @@
 #include "nbd/attachment_recorder.hpp"
 
+#include <algorithm>
+
 namespace symblock::nbd {
 namespace {
 
@@ -35,7 +37,10 @@ void AttachmentRecorder::record_reconnection(
   if (attachment == nullptr) return;
   const NbdOptions& options = context_.options;
   size_t count = 0;
-  for (const Attachment* other : list_predecessors(*map, *attachment)) {
+  // A reconnection replaces only its first predecessor, so the dropped ones come last.
+  std::vector<const Attachment*> predecessors = list_predecessors(*map, *attachment);
+  std::ranges::stable_sort(predecessors, {}, &Attachment::is_dropped);
+  for (const Attachment* other : predecessors) {
     if (other->is_writable && !other->is_dropped && !is_session_final(other->session_id)) continue;
     const bool has_exited = is_process_known(*other) &&
                             other->process_namespace == options.process_namespace &&

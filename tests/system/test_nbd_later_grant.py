@@ -1,5 +1,6 @@
 """An NBD client that reconnects after a fence may repeat writes from before it."""
 
+import contextlib
 import subprocess
 
 import nbd
@@ -97,3 +98,44 @@ def test_reconnection_after_a_fence_cannot_write_a_shared_volume(cluster):
         assert try_write(get_uri("disk")) is None
         cluster.run_command("volume", "detach", "disk")
         assert try_write(get_uri("disk"))
+
+
+def test_process_that_has_reconnected_opens_its_volumes_under_a_later_grant(cluster):
+    """The order of a volume's attachments is random, so one volume would not show a wrong order."""
+    names = [f"disk-{index}" for index in range(10)]
+    for name in (*names, "other"):
+        cluster.create_volume(name, MIB)
+    config_path = cluster.create_host("db-1", *names, "other")
+
+    def connect_volumes():
+        return [wait_until(lambda: try_write(get_uri(name)), f"a write to {name}", 20)
+                for name in names]
+
+    with run_agent(config_path) as get_uri:
+        connections = connect_volumes()
+    with run_agent(config_path) as get_uri:
+        reconnections = connect_volumes()
+        connections += connect_volumes()
+        for connection in reconnections:
+            connection.shutdown()  # The attachment of a reconnection stays, as dropped.
+        assert try_write(get_uri("other"))  # This handshake's update of the map has those closes.
+    with run_agent(config_path) as get_uri:
+        connections += connect_volumes()
+        cluster.run_command("host", "revoke", "db-1", *names)
+        cluster.run_command("host", "grant", "db-1", *names)
+        assert all(connect_volumes())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="unfence renews only the grants of volumes that another host can write")
+def test_reconnection_after_a_fence_cannot_write_after_an_administrator(cluster):
+    cluster.create_volume("disk", MIB)
+    with run_agent(cluster.create_host("db-1", "disk")) as get_uri:
+        old_connection = try_write(get_uri("disk"))
+        assert old_connection
+        cluster.run_command("host", "fence", "db-1")
+        assert try_write(cluster.get_volume_uri("disk"))
+        cluster.run_command("host", "unfence", "db-1")
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: try_write(get_uri("disk")), "a reconnection")
+            pytest.fail("the client wrote after the administrator")

@@ -7,6 +7,8 @@ import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import find_binary
 from harness.etcd import wait_for_etcd_member
 
@@ -54,8 +56,8 @@ def test_etcd_is_reseeded_while_the_first_member_hangs(start_cluster):
     assert "Replaced map version 0" in result.stdout
 
 
-def test_commands_succeed_although_adjacent_controller_endpoints_are_silent(start_cluster):
-    cluster = start_cluster(controllers=8)
+def list_errors_beside_silent_endpoints(cluster, silent_count):
+    """Runs 24 commands whose client file has `silent_count` further controllers."""
     config_path = cluster.directory / "silent.toml"
     shutil.copy(cluster.directory / "client.toml", config_path)
 
@@ -64,11 +66,23 @@ def test_commands_succeed_although_adjacent_controller_endpoints_are_silent(star
                               capture_output=True, text=True)
 
     with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.2", 0))) for _ in range(20)]
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.2", 0)))
+                     for _ in range(silent_count)]
         entries = "".join(f'"127.0.0.2:{listener.getsockname()[1]}", ' for listener in listeners)
         text, count = re.subn(r"controllers = \[", rf"\g<0>{entries}", config_path.read_text())
         assert count == 1
         config_path.write_text(text)
         with ThreadPoolExecutor(24) as executor:
             results = list(executor.map(list_volumes, range(24)))
-    assert [result.stderr for result in results if result.returncode != 0] == []
+    return [result.stderr for result in results if result.returncode != 0]
+
+
+def test_commands_succeed_although_adjacent_controller_endpoints_are_silent(start_cluster):
+    assert list_errors_beside_silent_endpoints(start_cluster(controllers=8), 20) == []
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception,
+                   reason="a command tries the controllers one at a time")
+def test_commands_succeed_although_nearly_all_controller_endpoints_are_silent(start_cluster):
+    if errors := list_errors_beside_silent_endpoints(start_cluster(controllers=2), 60):
+        pytest.fail(errors[0])

@@ -37,7 +37,8 @@ fails without that. A writer that has no grant at the `unfence` is missed. Renew
 
 A test of those corrections found two more. A reconnection replaced a dropped attachment instead of its own half of the time, and its own then refused the process
 under a later grant. Dropped attachments now come last (`test_process_that_has_reconnected_opens_its_volumes_under_a_later_grant`). And an unknown client of the host that
-opens the export marks the fenced attachment as dropped, which ends the refusal. That is open, and no fix was tried.
+opens the export marked the fenced attachment as dropped, which ended the refusal. It now leaves a known client's attachment alone
+(`test_unknown_client_does_not_end_the_refusal_of_a_known_one`).
 
 It stays open for unknown clients, and that case of the test is expected to fail. Refusing every client that may be the old one would also refuse
 a host after its reboot, and so stop each move of a volume back to it. Counting attachments that their clients closed would refuse a process that correctly opens the

@@ -45,9 +45,10 @@ void AttachmentRecorder::record_reconnection(
     const bool has_exited = is_process_known(*other) &&
                             other->process_namespace == options.process_namespace &&
                             options.has_process_exited(other->process_id);
+    // An unknown client leaves a known one's attachment undropped, for the check of its grant.
     const bool is_settled =
         compare_clients(*other, *attachment) == ClientMatch::kDifferent ||
-        (other->is_dropped && !(is_process_known(*other) && is_process_known(*attachment)));
+        (is_process_known(*other) ? !is_process_known(*attachment) : other->is_dropped);
     if (is_settled && !has_exited) continue;
     add_event().reconnections.push_back({id, other->id, has_exited});
     if (!has_exited && compare_clients(*other, *attachment) == ClientMatch::kCertain) {

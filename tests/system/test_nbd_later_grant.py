@@ -1,6 +1,7 @@
 """An NBD client that reconnects after a fence may repeat writes from before it."""
 
 import contextlib
+import shutil
 import subprocess
 
 import nbd
@@ -22,6 +23,14 @@ def try_write(uri):
     return handle
 
 
+def get_pid_namespace_prefix():
+    """An agent in its own PID namespace knows no client's process."""
+    prefix = ["unshare", "--map-root-user", "--pid", "--kill-child"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("this machine does not allow a PID namespace")
+    return prefix
+
+
 @pytest.mark.parametrize("is_client_known", [
     True, pytest.param(False, marks=pytest.mark.xfail(
         strict=True, raises=pytest.fail.Exception,
@@ -30,10 +39,7 @@ def test_reconnection_after_a_fence_cannot_use_a_later_grant(cluster, is_client_
     for name in ("disk", "other"):
         cluster.create_volume(name, MIB)
     config_path = cluster.create_host("db-1", "disk", "other")
-    # An agent in its own PID namespace knows no client's process.
-    prefix = [] if is_client_known else ["unshare", "--map-root-user", "--pid", "--kill-child"]
-    if subprocess.run([*prefix, "true"]).returncode != 0:
-        pytest.skip("this machine does not allow a PID namespace")
+    prefix = [] if is_client_known else get_pid_namespace_prefix()
     with run_agent(config_path, prefix=prefix) as get_uri:
         old_connections = [try_write(get_uri(name)) for name in ("disk", "other")]
         assert all(old_connections)
@@ -46,6 +52,27 @@ def test_reconnection_after_a_fence_cannot_use_a_later_grant(cluster, is_client_
             pytest.fail("the client wrote under a later grant")
         cluster.run_command("volume", "detach", "disk")
         assert try_write(get_uri("disk"))
+
+
+def test_unknown_client_does_not_end_the_refusal_of_a_known_one(cluster):
+    for name in ("disk", "other"):
+        cluster.create_volume(name, MIB)
+    config_path = cluster.create_host("db-1", "disk", "other")
+    with run_agent(config_path) as get_uri:
+        old_connection = try_write(get_uri("disk"))
+        assert old_connection
+    cluster.run_command("host", "revoke", "db-1", "disk")
+    cluster.run_command("host", "grant", "db-1", "disk")
+    # Each agent has its own socket, because unshare may exit before its child.
+    unknown_path = shutil.copy(config_path, config_path.with_name("unknown.toml"))
+    cluster.run_command("host", "fence", "db-1")
+    cluster.run_command("host", "unfence", "db-1")
+    with run_agent(unknown_path, prefix=get_pid_namespace_prefix()) as get_uri:
+        try_write(get_uri("disk")).shutdown()
+        try_write(get_uri("other")).shutdown()
+    with run_agent(config_path) as get_uri:
+        assert try_write(get_uri("other"))
+        assert try_write(get_uri("disk")) is None
 
 
 def test_reconnection_cannot_use_the_grant_of_a_recreated_host(cluster):

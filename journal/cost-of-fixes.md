@@ -30,3 +30,18 @@ Two later series of the same runs, each on a fresh 32-core VM and alternating wi
 
 No run had an error or a wrong answer during the crashes. 0.2.0 exceeded 2 s or drained or evicted a running node in all six runs.
 The newer builds exceeded 2 s in three of six, so **the limit of 2 s is missed**. Their saturation is 11 to 14% lower than that of 0.2.0.
+
+## With the ordering of refused writes
+
+The same runs on another fresh 32-core VM, without steal time during the crashes.
+
+| | 0.2.0 | 28bc8b7 |
+|---|---|---|
+| Saturation, thousand ops/s | 436, 462, 428 | 389, 439, 346 |
+| Longest stall at saturation, s | 2.0, 1.7, 2.2 | 4.7, 1.9, 7.9 |
+| Longest stall with crashes, s | 1.1, 0.4, 5.4 | 0.7, 2.4, 1.1 |
+| Running nodes drained or evicted | 1, 0, 3 | 0, 0, 0 |
+| Busiest controller over the mean, with crashes | 1.29, 1.12, 1.35 | 1.19, 1.14, 1.17 |
+
+No run had an error or a wrong answer during the crashes. One of the newer build's 15 crashes stalled for more than 2 s, so **the limit is still missed**.
+Its median saturation is 11% lower than that of 0.2.0. It was not run beside the build before it, so this series does not show what the ordering gains.

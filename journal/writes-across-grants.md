@@ -40,6 +40,11 @@ under a later grant. Dropped attachments now come last (`test_process_that_has_r
 opens the export marked the fenced attachment as dropped, which ended the refusal. It now leaves a known client's attachment alone
 (`test_unknown_client_does_not_end_the_refusal_of_a_known_one`).
 
+A last independent test found no new loss, but three more ways around the refusal, which earlier builds have too: an agent with another host name, a `rekey` instead of
+a fence, and a `--shared` grant that follows the `unfence`. It also found two costs. The attachment that is no longer dropped makes new connections wait while a slice is
+offline. And a process that reconnects 32 connections at once is refused under a later grant, because each replaces one of only 16 predecessors. None of these five has
+a test or an attempted fix. Each correction of this check has opened another case, because attachments do not record whether a write was unanswered.
+
 It stays open for unknown clients, and that case of the test is expected to fail. Refusing every client that may be the old one would also refuse
 a host after its reboot, and so stop each move of a volume back to it. Counting attachments that their clients closed would refuse a process that correctly opens the
 volume again after `EPERM`.

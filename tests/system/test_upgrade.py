@@ -1,5 +1,6 @@
 """The changelog's steps for the upgrade from 0.1.0, and the peers that were left out of it."""
 
+import fcntl
 import socket
 import struct
 import subprocess
@@ -22,8 +23,11 @@ ARCHIVE_PATH = Path(__file__).parent / "upgrade_fixtures" / "0.1.0-stopped.tar.g
 @pytest.fixture
 def stopped_cluster(scratch_directory):
     """The files of 0.1.0 after `cluster stop`, SIGTERM to all nodes, and a reboot."""
-    with extract_cluster(ARCHIVE_PATH, scratch_directory) as cluster:
-        yield cluster
+    with ARCHIVE_PATH.open("rb") as archive:
+        # Every copy's nodes probe the archive's addresses, at one of which a test listens.
+        fcntl.flock(archive, fcntl.LOCK_EX)
+        with extract_cluster(ARCHIVE_PATH, scratch_directory) as cluster:
+            yield cluster
 
 
 def assert_no_admission_beside_an_old_node(cluster):

@@ -45,3 +45,14 @@ The same runs on another fresh 32-core VM, without steal time during the crashes
 
 No run had an error or a wrong answer during the crashes. One of the newer build's 15 crashes stalled for more than 2 s, so **the limit is still missed**.
 Its median saturation is 11% lower than that of 0.2.0. It was not run beside the build before it, so this series does not show what the ordering gains.
+
+The rate at 1 ms, from `performance.headline --systems symblock --duration 4 --warmup 5 --min-rate 100000 --max-rate 400000 --trials 4`, on one more VM:
+
+| | 0.2.0 | 28bc8b7 |
+|---|---|---|
+| Highest passing rate, thousand ops/s | 238, 283, 260 | 238, 238, 238 |
+| Lowest failing rate | 260, 308, 283 | 260, 260, 260 |
+| Longest stall at 200,000 ops/s, ms | 45, 46, 34 | 51, 51, 49 |
+| At 283,000 | 147, 45, 53 | 332, 341, 375 |
+
+The median is one step of the search lower, which is 8%. The durable workload has still not been measured.

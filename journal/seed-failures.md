@@ -1,4 +1,4 @@
-# The failures of 60,000 random seeds
+# The failures of random seeds
 
 Commit 6ba9736 ran 15,000 seeds from each of 20000000, 1000100000, 2000100000 and 3000100000, and 67 failed.
 None showed a wrong answer. Later commits change what a seed does.
@@ -40,3 +40,20 @@ Tests: `UndetectedCrashShutdown.DestagesAfterTheCrashOfAReplica` and `DestagesAf
   14 meet the limit of 30 s, and the other two finish after 31 and 33 s. So none is a deadlock. They combine the expected failures
   `SpanningWrite.CompletesWhileItsSliceKeepsMoving` and `WriteProgress.OverlappingWritesAcrossManySlicesCompleteWithin30Seconds`. The share of each was not measured.
 - The two seeds with a pool node down still wait after 120 s. They and the `ENOSPC` were classified by their final maps and space reports, not by following their requests.
+
+## 100,000 further seeds
+
+Commit e300d53 ran 25,000 seeds from each of 20200000, 1000300000, 2000300000 and 3000300000, and 65 failed. None failed the history check, but a seed that fails
+otherwise may end before it. They are grouped by their messages, and only the last four rows were traced, so the others may hide a new cause.
+
+| Seeds | Range | Failure |
+|---|---|---|
+| 39 | Prefilled pool | Redundancy does not return, or the map does not become stable, as with a replacement on a full shard. |
+| 14 | 8 prefilled, 6 single faults | Requests wait for more than 30 s. |
+| 6 | Shutdowns | A loss is declared after a shutdown and one fault, as in the seeds above whose cache images were erased. |
+| 2 | Ordinary | 20216024 and 20221378: large trims across slices wait for more than 30 s, while the map changes dozens of times a second. |
+| 2 | Ordinary | `ENOSPC`: for a trim across slices beside a full file system (20207921), and for a write across slices (20216764). |
+| 1 | Prefilled pool | 3000305067: a FUA overwrite of one block gets `ENOSPC` during a takeover. |
+| 1 | Single faults | 1000303911: a healthy controller is drained 0.7 s after the end of a pool node's pause. |
+
+The causes of the last three rows were not found, and no fix was tried. `random_test.cpp` runs 20207921, 3000305067 and 1000303911 as expected failures.

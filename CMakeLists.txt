@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(symblock VERSION 0.3.0 LANGUAGES C CXX)
+project(symblock VERSION 0.4.0 LANGUAGES C CXX)
 
 option(SYMBLOCK_TESTS "Build the unit and simulation tests, with probes and rule switches" OFF)
 set(SYMBLOCK_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
@@ -8,6 +8,9 @@ set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+# A target's sources are compiled in batches, so their file-local names must differ.
+set(CMAKE_UNITY_BUILD ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 8 CACHE STRING "Sources per compiler invocation")
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
@@ -18,6 +21,9 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+# g++ takes the sources of a batch for headers, and reports their uses of file-local types.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}=..)
 add_compile_definitions(MSGPACK_NO_BOOST SYMBLOCK_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=mold)
 if(SYMBLOCK_TESTS)
@@ -38,9 +44,9 @@ find_package(spdlog REQUIRED)
 add_link_options(-lfmt)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
-# Defines the static library symblock_NAME from the current directory's sources.
+# Defines the static library symblock_NAME from the sources below the current directory.
 function(add_symblock_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(symblock_${name} STATIC ${sources})
   target_link_libraries(symblock_${name} PUBLIC ${ARGN})
 endfunction()

@@ -12,8 +12,9 @@ LAYERS = [
     ["map"],
     ["cache", "config", "shard", "wire"],
     ["balancer"],
-    ["client", "control", "controller", "pool"],
-    ["c_api", "etcd", "metrics", "nbd"],
+    ["admin", "client", "controller", "pool"],
+    ["c_api", "control", "frontend", "management", "metrics"],
+    ["etcd", "nbd", "nvme"],
     ["node"],
     ["cli"],
 ]

@@ -1,7 +1,7 @@
 add_library(symblock_library SHARED c_api.cpp cluster_handle.cpp request_queue.cpp)
 target_include_directories(symblock_library PUBLIC
                            $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
-target_link_libraries(symblock_library PRIVATE symblock_client symblock_config symblock_control)
+target_link_libraries(symblock_library PRIVATE symblock_client symblock_config symblock_admin)
 target_link_options(symblock_library PRIVATE
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:--as-needed)

@@ -4,9 +4,9 @@
 #include <filesystem>
 #include <memory>
 
+#include "admin/admin_client.hpp"
+#include "admin/open_volume_reporter.hpp"
 #include "config/client_config.hpp"
-#include "control/admin_client.hpp"
-#include "control/open_volume_reporter.hpp"
 #include "io/reactor_thread.hpp"
 #include "map/map_store.hpp"
 

@@ -1,6 +1,6 @@
-#include "cli/balancer_description.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
+#include "management/balancer_description.hpp"
+#include "management/command_error.hpp"
 
 namespace symblock {
 namespace {

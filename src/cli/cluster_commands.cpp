@@ -1,10 +1,10 @@
-#include "cli/cluster_destage.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
-#include "cli/output.hpp"
-#include "cli/running_nodes.hpp"
+#include "cli/local/running_nodes.hpp"
 #include "config/cluster_config.hpp"
 #include "config/key_file.hpp"
+#include "management/cluster_destage.hpp"
+#include "management/command_error.hpp"
+#include "management/output.hpp"
 #include "map/data_loss.hpp"
 
 namespace symblock {

@@ -1,8 +1,8 @@
 #include "cli/command.hpp"
 
 #include "base/units.hpp"
-#include "cli/command_error.hpp"
-#include "cli/output.hpp"
+#include "management/command_error.hpp"
+#include "management/output.hpp"
 
 namespace symblock {
 namespace {

@@ -7,8 +7,8 @@
 #include <functional>
 #include <string>
 
-#include "cli/cluster_connection.hpp"
 #include "cli/program.hpp"
+#include "management/cluster_connection.hpp"
 
 namespace symblock {
 

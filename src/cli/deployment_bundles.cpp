@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/files.hpp"
-#include "cli/command_error.hpp"
 #include "config/deployment.hpp"
 #include "config/key_file.hpp"
+#include "management/command_error.hpp"
 
 namespace symblock {
 namespace {

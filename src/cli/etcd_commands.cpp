@@ -3,13 +3,13 @@
 #include <iterator>
 #include <utility>
 
-#include "cli/cluster_destage.hpp"
+#include "admin/etcd_member_status.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
-#include "cli/output.hpp"
-#include "cli/running_nodes.hpp"
-#include "control/etcd_member_status.hpp"
+#include "cli/local/running_nodes.hpp"
 #include "etcd/quorum_check.hpp"
+#include "management/cluster_destage.hpp"
+#include "management/command_error.hpp"
+#include "management/output.hpp"
 #include "node/reseed.hpp"
 
 namespace symblock {

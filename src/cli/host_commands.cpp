@@ -5,10 +5,10 @@
 
 #include "base/files.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
-#include "cli/output.hpp"
 #include "cli/session_commands.hpp"
-#include "cli/volume_usage.hpp"
+#include "management/command_error.hpp"
+#include "management/output.hpp"
+#include "management/volume_usage.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -49,7 +49,7 @@ void print_hosts(ClusterConnection& connection, bool is_json) {
              is_json);
 }
 
-void add_show_command(CLI::App& noun, CommandOptions& client) {
+void add_host_show_command(CLI::App& noun, CommandOptions& client) {
   const auto name = std::make_shared<std::string>();
   const auto show_host = [name, &client](ClusterConnection& connection) {
     const MapPointer map = connection.fetch_map();
@@ -146,7 +146,7 @@ void add_host_commands(CLI::App& root, CommandOptions& client) {
   add_client_command(
       noun, "list", "List the hosts and their grants", client,
       [&client](ClusterConnection& connection) { print_hosts(connection, client.is_json); });
-  add_show_command(noun, client);
+  add_host_show_command(noun, client);
   add_grant_command(noun, client);
   const auto [revoke, request] =
       add_host_command(noun, "revoke", "End a host's access to volumes, and wait for its writes",

@@ -2,13 +2,13 @@
 
 #include "base/files.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
 #include "cli/deployment_bundles.hpp"
-#include "cli/lock_file.hpp"
-#include "cli/output.hpp"
+#include "cli/local/lock_file.hpp"
 #include "cli/size_options.hpp"
 #include "config/deployment.hpp"
 #include "config/key_file.hpp"
+#include "management/command_error.hpp"
+#include "management/output.hpp"
 #include "map/failure_domains.hpp"
 #include "node/process.hpp"
 

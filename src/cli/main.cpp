@@ -5,7 +5,7 @@
 
 #include "base/resource_shortage.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
+#include "management/command_error.hpp"
 
 namespace symblock {
 namespace {

@@ -4,10 +4,10 @@
 #include <cstring>
 #include <map>
 
-#include "cli/command_error.hpp"
-#include "cli/node_drain.hpp"
 #include "config/cluster_config.hpp"
 #include "io/endpoint_text.hpp"
+#include "management/command_error.hpp"
+#include "management/node_drain.hpp"
 #include "map/drain_transitions.hpp"
 #include "node/cache_file_removal.hpp"
 

@@ -1,9 +1,9 @@
 // What `controller`, `pool` and `status` share: the table of nodes and the verbs of both roles.
 #pragma once
 
-#include "cli/cluster_status.hpp"
 #include "cli/command.hpp"
-#include "cli/output.hpp"
+#include "management/cluster_status.hpp"
+#include "management/output.hpp"
 
 namespace symblock {
 

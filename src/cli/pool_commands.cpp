@@ -3,8 +3,8 @@
 
 #include "base/units.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
 #include "cli/node_commands.hpp"
+#include "management/command_error.hpp"
 
 namespace symblock {
 namespace {

@@ -14,8 +14,8 @@
 #include <span>
 
 #include "base/resource_shortage.hpp"
-#include "cli/command_error.hpp"
-#include "cli/output.hpp"
+#include "management/command_error.hpp"
+#include "management/output.hpp"
 
 namespace symblock {
 namespace {

@@ -1,12 +1,12 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
-#include "cli/attached_hosts.hpp"
-#include "cli/cluster_status.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
-#include "cli/output.hpp"
-#include "cli/polling.hpp"
+#include "management/attached_hosts.hpp"
+#include "management/cluster_status.hpp"
+#include "management/command_error.hpp"
+#include "management/output.hpp"
+#include "management/polling.hpp"
 #include "map/attachments.hpp"
 #include "map/data_loss.hpp"
 #include "map/map_health.hpp"

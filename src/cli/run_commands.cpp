@@ -1,6 +1,6 @@
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
 #include "io/endpoint_text.hpp"
+#include "management/command_error.hpp"
 #include "node/run_node.hpp"
 #include "node/storage_id.hpp"
 

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
+#include "management/command_error.hpp"
 
 namespace symblock {
 namespace {

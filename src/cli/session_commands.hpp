@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "cli/output.hpp"
+#include "management/output.hpp"
 #include "map/cluster_map.hpp"
 
 namespace symblock {

@@ -3,8 +3,8 @@
 
 #include "base/hash.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
-#include "cli/slice_description.hpp"
+#include "management/command_error.hpp"
+#include "management/slice_description.hpp"
 #include "map/move_transitions.hpp"
 
 namespace symblock {

@@ -1,12 +1,12 @@
 #include <algorithm>
 
 #include "base/units.hpp"
-#include "cli/cluster_risks.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
-#include "cli/etcd_status.hpp"
 #include "cli/node_commands.hpp"
-#include "cli/redundancy_estimate.hpp"
+#include "management/cluster_risks.hpp"
+#include "management/command_error.hpp"
+#include "management/etcd_status.hpp"
+#include "management/redundancy_estimate.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {

@@ -5,10 +5,10 @@
 #include <cstdio>
 #include <thread>
 
-#include "cli/cluster_status.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
-#include "cli/slice_description.hpp"
+#include "management/cluster_status.hpp"
+#include "management/command_error.hpp"
+#include "management/slice_description.hpp"
 
 namespace symblock {
 namespace {

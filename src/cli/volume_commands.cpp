@@ -4,12 +4,12 @@
 #include <array>
 
 #include <thread>
-#include "cli/attached_hosts.hpp"
 #include "cli/command.hpp"
-#include "cli/command_error.hpp"
-#include "cli/slice_description.hpp"
-#include "cli/volume_allocation.hpp"
-#include "cli/volume_usage.hpp"
+#include "management/attached_hosts.hpp"
+#include "management/command_error.hpp"
+#include "management/slice_description.hpp"
+#include "management/volume_allocation.hpp"
+#include "management/volume_usage.hpp"
 #include "map/map_health.hpp"
 #include "map/volume_access.hpp"
 
@@ -261,7 +261,7 @@ void add_detach_command(CLI::App& noun, CommandOptions& client) {
       ->required();
 }
 
-void add_show_command(CLI::App& noun, CommandOptions& client) {
+void add_volume_show_command(CLI::App& noun, CommandOptions& client) {
   const auto name = std::make_shared<std::string>();
   const auto show_volume = [name, &client](ClusterConnection& connection) {
     const MapPointer map = connection.fetch_map();
@@ -310,7 +310,7 @@ void add_volume_commands(CLI::App& root, CommandOptions& client) {
   add_client_command(
       noun, "list", "List the volumes", client,
       [&client](ClusterConnection& connection) { print_volumes(connection, client.is_json); });
-  add_show_command(noun, client);
+  add_volume_show_command(noun, client);
   add_set_command(noun, client);
   add_resize_command(noun, client);
   add_rename_command(noun, client);

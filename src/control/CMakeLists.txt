@@ -1,1 +1,1 @@
-add_symblock_library(control symblock_balancer symblock_wire)
+add_symblock_library(control symblock_admin)

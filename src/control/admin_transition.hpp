@@ -1,7 +1,7 @@
 // Executes the admin requests that change the map, at most once each.
 #pragma once
 
-#include "control/admin_messages.hpp"
+#include "admin/admin_messages.hpp"
 #include "map/map_editor.hpp"
 
 namespace symblock {

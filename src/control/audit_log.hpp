@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "control/admin_messages.hpp"
+#include "admin/admin_messages.hpp"
 
 namespace symblock {
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "control/barrier_message.hpp"
+#include "admin/barrier_message.hpp"
 #include "control/control_context.hpp"
 
 namespace symblock {

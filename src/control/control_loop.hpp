@@ -7,7 +7,7 @@
 #include <span>
 #include <string>
 
-#include "control/admin_messages.hpp"
+#include "admin/admin_messages.hpp"
 #include "control/control_options.hpp"
 #include "control/map_database.hpp"
 #include "control/map_proposer.hpp"

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "control/admin_messages.hpp"
+#include "admin/admin_messages.hpp"
 #include "control/version_barrier.hpp"
 
 namespace symblock {

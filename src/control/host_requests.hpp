@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "control/admin_messages.hpp"
+#include "admin/admin_messages.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {

@@ -17,7 +17,7 @@ namespace {
 constexpr uint32_t kMaxBackoffExponent = 5;
 // One request to each member of a three-member database.
 constexpr uint32_t kReportedFailureCount = 3;
-constexpr int kStallTimeout = 10;  // In failure timeouts.
+constexpr int kProposalStallTimeout = 10;  // In failure timeouts.
 
 }  // namespace
 
@@ -36,7 +36,7 @@ void MapProposer::propose(Transition transition, Urgency urgency, Callback callb
 bool MapProposer::is_stalled() const {
   const Timestamp start_time =
       proposals_.empty() ? read_time_ : std::min(read_time_, proposals_.front().start_time);
-  return reactor_.get_time() - start_time > kStallTimeout * options_.failure_timeout;
+  return reactor_.get_time() - start_time > kProposalStallTimeout * options_.failure_timeout;
 }
 
 uint64_t MapProposer::request_read() { return ++requested_read_sequence_; }

@@ -4,12 +4,11 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/serialization.hpp"
-#include "control/admin_messages.hpp"
+#include "admin/admin_messages.hpp"
 #include "map/rollback.hpp"
 #include "map/slice_report.hpp"
 #include "shard/link_latency.hpp"
-#include "wire/messenger.hpp"
+#include "wire/encoded_message.hpp"
 
 namespace symblock {
 
@@ -106,21 +105,5 @@ struct SliceReports {
 struct WrittenVolumes {
   std::vector<VolumeId> ids;
 };
-
-template <typename Body>
-void send_encoded(Channel& channel, MessageType type, const Body& body) {
-  const ByteVector bytes = encode_value(body);
-  store_bytes(channel.append_frame(type, bytes.size()), bytes);
-}
-
-// Calls `handler` with the decoded body. Returns false if the message is malformed.
-template <typename Body, typename Handler>
-bool handle_encoded(const Message& message, const Handler& handler) {
-  constexpr size_t kMaxEnvelopeOverhead = 32;
-  if (message.body.size() > kMaxAdminRequestSize + kMaxEnvelopeOverhead) return false;
-  Result<Body> body = decode_value<Body>(message.body, "control message");
-  if (body) handler(std::move(*body));
-  return body.has_value();
-}
 
 }  // namespace symblock

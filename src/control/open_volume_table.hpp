@@ -5,7 +5,7 @@
 #include <span>
 #include <string>
 
-#include "control/admin_messages.hpp"
+#include "admin/admin_messages.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {

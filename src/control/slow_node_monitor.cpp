@@ -14,7 +14,7 @@ namespace symblock {
 namespace {
 
 constexpr int kReportsPerWindow = 2;
-constexpr uint32_t kMaxBackoffExponent = 7;
+constexpr uint32_t kMaxResumeDelayExponent = 7;
 // Divides the resume delay while another slow node of the same role cannot be drained.
 constexpr int kContendedResumeDivisor = 16;
 // A node with at most this many recent slow windows has recovered.
@@ -121,7 +121,7 @@ Duration SlowNodeMonitor::get_resume_delay(const Node& node) const {
     const Node* other = context_.get_map()->find_node(id);
     return other != nullptr && other->is_up && other->role == node.role && !other->is_draining;
   });
-  const uint32_t exponent = std::min(node.slow_drain_count - 1, kMaxBackoffExponent);
+  const uint32_t exponent = std::min(node.slow_drain_count - 1, kMaxResumeDelayExponent);
   return context_.options.slow_drain.min_resume_delay * (1 << exponent) /
          (is_contended ? kContendedResumeDivisor : 1);
 }
@@ -145,7 +145,7 @@ void SlowNodeMonitor::propose_drain(const Node& node, std::string_view evidence)
   if (!check_slow_drain(*context_.get_map(), node.id)) return;
   const bool is_backoff_reset =
       context_.get_running_time() - nodes_.at(node.id).last_drain_time >=
-      context_.options.slow_drain.min_resume_delay * (1 << kMaxBackoffExponent);
+      context_.options.slow_drain.min_resume_delay * (1 << kMaxResumeDelayExponent);
   propose_change(
       node,
       [id = node.id, is_backoff_reset](MapEditor& editor) {

@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "base/test_hooks.hpp"
-#include "controller/copy_worker.hpp"
-#include "controller/link_monitor.hpp"
+#include "controller/home/slice_home.hpp"
+#include "controller/replication/copy_worker.hpp"
+#include "controller/replication/link_monitor.hpp"
 #include "controller/shard_context.hpp"
-#include "controller/slice_home.hpp"
 #include "controller/tick_timer.hpp"
 
 namespace symblock {

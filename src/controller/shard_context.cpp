@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "controller/slice_home.hpp"
+#include "controller/home/slice_home.hpp"
 
 namespace symblock {
 

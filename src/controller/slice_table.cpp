@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/test_hooks.hpp"
+#include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
-#include "controller/slice_home.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "cache/cached_slice.hpp"
-#include "controller/peer_link.hpp"
-#include "controller/request.hpp"
+#include "controller/replication/peer_link.hpp"
+#include "controller/request/request.hpp"
 #include "map/cluster_map.hpp"
 
 namespace symblock {

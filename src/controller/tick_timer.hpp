@@ -5,7 +5,7 @@
 #include <memory>
 #include <utility>
 
-#include "controller/link.hpp"
+#include "controller/replication/link.hpp"
 #include "io/reactor.hpp"
 
 namespace symblock {

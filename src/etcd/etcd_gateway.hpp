@@ -11,10 +11,10 @@
 #include <string>
 #include <string_view>
 
+#include "admin/etcd_member_status.hpp"
 #include "base/result.hpp"
 #include "base/types.hpp"
 #include "config/cluster_config.hpp"
-#include "control/etcd_member_status.hpp"
 #include "security/certificates.hpp"
 
 namespace symblock {

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "control/etcd_member_status.hpp"
+#include "admin/etcd_member_status.hpp"
 #include "control/map_database.hpp"
 #include "etcd/etcd_map_client.hpp"
 #include "io/reactor.hpp"

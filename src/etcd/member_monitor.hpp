@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-#include "control/etcd_member_status.hpp"
+#include "admin/etcd_member_status.hpp"
 #include "etcd/etcd_gateway.hpp"
 
 namespace symblock {

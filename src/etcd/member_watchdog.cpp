@@ -16,7 +16,7 @@
 namespace symblock {
 namespace {
 
-constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
+constexpr Duration kWatchdogProbeInterval = std::chrono::milliseconds(500);
 constexpr int kStalledProbeCount = 2;
 // In election timeouts. An election starts after 1 to 2, and a split vote repeats it.
 constexpr int kCommitTimeout = 3;
@@ -35,10 +35,10 @@ class MemberWatchdog {
 
   // Returns once it has killed the member.
   void monitor_member() {
-    while (!read_status()) std::this_thread::sleep_for(kProbeInterval);
+    while (!read_status()) std::this_thread::sleep_for(kWatchdogProbeInterval);
     for (int stalled_count = 0; !is_client_port_closed();) {
       stalled_count = is_stalled_leader() ? stalled_count + 1 : 0;
-      if (stalled_count == 0) std::this_thread::sleep_for(kProbeInterval);
+      if (stalled_count == 0) std::this_thread::sleep_for(kWatchdogProbeInterval);
       if (stalled_count < kStalledProbeCount) continue;
       if (can_others_elect_leader()) force_election();
       stalled_count = 0;

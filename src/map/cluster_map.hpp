@@ -79,6 +79,8 @@ struct Node {
   // This controller's replies prove no rollback of a pool node that started up to this version.
   MapVersion checked_version = 0;
   MapVersion drain_version = 0;  // The map version of an administrator's last drain.
+  // The highest ClusterSettings::cluster_version that this incarnation supports, or 0 if unknown.
+  uint32_t max_cluster_version = 0;
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;
@@ -325,6 +327,9 @@ struct ClusterSettings {
   // An earlier release may have left a write across slices that has not locked all its blocks yet.
   // New writes wait in their hosts.
   bool may_have_unstaged_writes = false;
+  // Programs write and send only what this version of the formats and the protocol allows. It is 0
+  // in a map of an earlier release.
+  uint32_t cluster_version = 0;
 };
 
 // Ordered, so that iteration is deterministic.

@@ -1,2 +1,2 @@
 find_package(prometheus-cpp REQUIRED)
-add_symblock_library(metrics symblock_config symblock_control prometheus-cpp::core)
+add_symblock_library(metrics symblock_config symblock_admin prometheus-cpp::core)

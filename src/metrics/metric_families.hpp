@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "admin/admin_messages.hpp"
 #include "base/request_metrics.hpp"
-#include "control/admin_messages.hpp"
 #include "map/map_store.hpp"
 
 namespace symblock {

@@ -1,1 +1,1 @@
-add_symblock_library(nbd symblock_client symblock_control)
+add_symblock_library(nbd symblock_frontend)

@@ -3,9 +3,9 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "frontend/export_lookup.hpp"
 #include "map/data_loss.hpp"
 #include "map/map_check.hpp"
-#include "nbd/export_lookup.hpp"
 
 namespace symblock::nbd {
 namespace {
@@ -199,7 +199,7 @@ void NbdConnection::start_transmission(const Attachment& attachment, size_t unco
   target.volume.handle_id = attachment.id;
   target.volume.earlier_open_version =
       get_open_version(find_first_attachment(*context_.store.get_map(), attachment));
-  NbdSession& session = *context_.cluster.get_session();
+  FrontEndSession& session = *context_.cluster.get_session();
   // A client that reconnects has had the volume open since its previous connection.
   open_volume_ = context_.cluster.get_open_volume_reporter().add_open_volume(
       target.volume.id, target.volume.earlier_open_version);
@@ -237,7 +237,7 @@ void NbdConnection::start_transmission(const Attachment& attachment, size_t unco
 void NbdConnection::end_attachment_if_closed() {
   if (socket_ != nullptr || attachment_id_ == 0) return;
   if (transmission_ && transmission_->has_unfinished_requests()) return;
-  NbdSession& session = *context_.cluster.get_session();
+  FrontEndSession& session = *context_.cluster.get_session();
   session.barrier_requester.cancel_barrier(attachment_id_);
   const AttachmentId id = std::exchange(attachment_id_, 0);
   if (!transmission_) return session.attachments.record_close(id);

@@ -6,8 +6,8 @@
 #include <memory>
 #include <optional>
 
+#include "frontend/cluster_access.hpp"
 #include "io/byte_buffer.hpp"
-#include "nbd/cluster_access.hpp"
 #include "nbd/negotiation.hpp"
 #include "nbd/transmission.hpp"
 
@@ -24,7 +24,7 @@ using WaitingList =
 struct ThreadContext {
   Reactor& reactor;
   MapStore& store;
-  const NbdOptions& options;
+  const FrontEndOptions& options;
   WriteOrder::Registry& write_orders;
   ClusterAccess& cluster;
   RequestPool& pool;

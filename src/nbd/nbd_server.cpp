@@ -5,13 +5,13 @@
 #include <list>
 #include <utility>
 
-#include "nbd/cluster_access.hpp"
+#include "frontend/cluster_access.hpp"
 #include "nbd/nbd_connection.hpp"
 
 namespace symblock {
 
 struct NbdServer::SharedState {
-  SharedState(MapStore& map_store, NbdOptions server_options)
+  SharedState(MapStore& map_store, FrontEndOptions server_options)
       : store(map_store), options(std::move(server_options)) {
     if (options.credential.role == CredentialRole::kHost) own_host_name = options.owner_name;
     startups.try_emplace(own_host_name);
@@ -19,10 +19,10 @@ struct NbdServer::SharedState {
   }
 
   MapStore& store;
-  const NbdOptions options;
+  const FrontEndOptions options;
   std::string own_host_name;  // Empty if the server's credential reaches every volume.
-  std::map<std::string, nbd::ClusterAccess::Startup> startups;  // By host.
-  nbd::WriteOrder::Registry write_orders;
+  std::map<std::string, ClusterAccess::Startup> startups;  // By host.
+  WriteOrder::Registry write_orders;
 };
 
 namespace {
@@ -30,7 +30,7 @@ namespace {
 // Per thread and tick, so that a client cannot flood the log.
 constexpr size_t kMaxLoggedReasonCount = 64;
 
-// A host of NbdOptions::client_hosts has this fraction of max_thread_bytes as its own budget.
+// A host of FrontEndOptions::client_hosts has this fraction of max_thread_bytes as its own budget.
 constexpr uint64_t kHostBudgetDivisor = 4;
 
 // The clients that act as one host. They have their own session, so a fence affects only them.
@@ -59,9 +59,9 @@ struct ClientGroup {
 
   void remove_finished() { connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_finished)); }
 
-  nbd::MemoryBudget budget;
+  MemoryBudget budget;
   std::list<nbd::NbdConnection> connections;
-  nbd::ClusterAccess cluster;  // Destroyed before the connections, whose requests it refers to.
+  ClusterAccess cluster;  // Destroyed before the connections, whose requests it refers to.
   const nbd::ThreadContext context;
 };
 
@@ -119,7 +119,7 @@ class ThreadWorker final : public NbdServer::Worker {
   Result<ClientGroup*> admit_client(const Endpoint& client) {
     if (client.host.empty()) return make_error(ECONNRESET, "the client reset the connection");
     if (client.port == 0) return &own_group_;
-    const NbdOptions& options = state_.options;
+    const FrontEndOptions& options = state_.options;
     std::string address = client.host;
     if (constexpr std::string_view kIpv4Prefix = "::ffff:"; address.starts_with(kIpv4Prefix)) {
       address.erase(0, kIpv4Prefix.size());
@@ -169,7 +169,7 @@ class ThreadWorker final : public NbdServer::Worker {
 
 }  // namespace
 
-NbdServer::NbdServer(MapStore& store, NbdOptions options)
+NbdServer::NbdServer(MapStore& store, FrontEndOptions options)
     : state_(std::make_unique<SharedState>(store, std::move(options))) {}
 
 NbdServer::~NbdServer() = default;

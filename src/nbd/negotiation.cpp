@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/byte_string.hpp"
-#include "nbd/export_lookup.hpp"
+#include "frontend/export_lookup.hpp"
 
 namespace symblock::nbd {
 namespace {

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "client/block_request.hpp"
-#include "nbd/barrier.hpp"
-#include "nbd/memory_budget.hpp"
+#include "frontend/barrier.hpp"
+#include "frontend/memory_budget.hpp"
 #include "nbd/protocol.hpp"
 
 namespace symblock::nbd {

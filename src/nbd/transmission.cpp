@@ -9,7 +9,7 @@
 namespace symblock::nbd {
 
 Transmission::Transmission(Connection& output, const Export& target, const Attachment& attachment,
-                           NbdSession& session, RequestPool& pool, MemoryBudget* host_budget,
+                           FrontEndSession& session, RequestPool& pool, MemoryBudget* host_budget,
                            std::shared_ptr<WriteOrder> order,
                            std::function<void(bool is_revoked)> close_connection,
                            RequestMetrics& metrics)

@@ -7,8 +7,8 @@
 #include <optional>
 
 #include "base/request_metrics.hpp"
+#include "frontend/front_end_session.hpp"
 #include "nbd/command.hpp"
-#include "nbd/nbd_session.hpp"
 #include "nbd/negotiation.hpp"
 #include "nbd/request_pool.hpp"
 #include "nbd/write_gate.hpp"
@@ -28,7 +28,7 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   // `close_connection` runs when the session was closed, or with `is_revoked` when a write of
   // another connection may have overtaken the next one of this connection.
   Transmission(Connection& output, const Export& target, const Attachment& attachment,
-               NbdSession& session, RequestPool& pool, MemoryBudget* host_budget,
+               FrontEndSession& session, RequestPool& pool, MemoryBudget* host_budget,
                std::shared_ptr<WriteOrder> order,
                std::function<void(bool is_revoked)> close_connection, RequestMetrics& metrics);
   // Requires that no request is unfinished, or that the client has been destroyed.

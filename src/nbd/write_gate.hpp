@@ -15,9 +15,9 @@
 #include <deque>
 #include <memory>
 
-#include "nbd/barrier_requester.hpp"
+#include "frontend/barrier_requester.hpp"
+#include "frontend/write_order.hpp"
 #include "nbd/request_pool.hpp"
-#include "nbd/write_order.hpp"
 
 namespace symblock::nbd {
 

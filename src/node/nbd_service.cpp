@@ -28,28 +28,28 @@ uint64_t identify_process_namespace() {
 Result<std::unique_ptr<NbdService>> NbdService::start(const ClusterConfig& config,
                                                       const NbdConfig& nbd, const std::string& name,
                                                       uint64_t incarnation, MapStore& store) {
-  return start(NbdOptions{.cluster_id = config.cluster_id,
-                          .control_endpoints = make_client_config(config).controller_endpoints,
-                          .owner_name = name,
-                          .owner_node_name = incarnation != 0 ? name : "",
-                          .owner_incarnation = incarnation,
-                          .credential = config.credential,
-                          .client_hosts = config.nbd_hosts,
-                          .trusts_loopback = config.trusts_loopback_nbd},
+  return start(FrontEndOptions{.cluster_id = config.cluster_id,
+                               .control_endpoints = make_client_config(config).controller_endpoints,
+                               .owner_name = name,
+                               .owner_node_name = incarnation != 0 ? name : "",
+                               .owner_incarnation = incarnation,
+                               .credential = config.credential,
+                               .client_hosts = config.nbd_hosts,
+                               .trusts_loopback = config.trusts_loopback_nbd},
                nbd, store);
 }
 
 Result<std::unique_ptr<NbdService>> NbdService::start(const ClientConfig& config,
                                                       const NbdConfig& nbd, MapStore& store) {
-  return start(NbdOptions{.cluster_id = config.cluster_id,
-                          .control_endpoints = config.controller_endpoints,
-                          .owner_name = config.host_name,
-                          .credential = config.credential,
-                          .trusts_loopback = false},
+  return start(FrontEndOptions{.cluster_id = config.cluster_id,
+                               .control_endpoints = config.controller_endpoints,
+                               .owner_name = config.host_name,
+                               .credential = config.credential,
+                               .trusts_loopback = false},
                nbd, store);
 }
 
-Result<std::unique_ptr<NbdService>> NbdService::start(NbdOptions options, const NbdConfig& nbd,
+Result<std::unique_ptr<NbdService>> NbdService::start(FrontEndOptions options, const NbdConfig& nbd,
                                                       MapStore& store) {
   options.check_loopback_client = [server = nbd.endpoint](const Endpoint& client) {
     return check_loopback_user(client, server);
@@ -69,7 +69,7 @@ Result<std::unique_ptr<NbdService>> NbdService::start(NbdOptions options, const 
   return service;
 }
 
-NbdService::NbdService(ThreadGroup threads, MapStore& store, NbdOptions options)
+NbdService::NbdService(ThreadGroup threads, MapStore& store, FrontEndOptions options)
     : server_(store, std::move(options)),
       threads_(std::move(threads)),
       workers_(threads_),

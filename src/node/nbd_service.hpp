@@ -25,9 +25,9 @@ class NbdService {
   [[nodiscard]] std::vector<const RequestMetrics*> list_metrics();
 
  private:
-  static Result<std::unique_ptr<NbdService>> start(NbdOptions options, const NbdConfig& nbd,
+  static Result<std::unique_ptr<NbdService>> start(FrontEndOptions options, const NbdConfig& nbd,
                                                    MapStore& store);
-  NbdService(ThreadGroup threads, MapStore& store, NbdOptions options);
+  NbdService(ThreadGroup threads, MapStore& store, FrontEndOptions options);
   Result<void> listen(const Endpoint& endpoint);
 
   NbdServer server_;

@@ -15,7 +15,7 @@
 #include "cache/cache_file.hpp"
 #include "control/admission.hpp"
 #include "controller/controller_shard.hpp"
-#include "controller/copy_worker.hpp"
+#include "controller/replication/copy_worker.hpp"
 #include "etcd/etcd_member.hpp"
 #include "etcd/member_watchdog.hpp"
 #include "node/cache_image.hpp"

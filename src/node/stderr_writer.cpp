@@ -16,7 +16,7 @@ namespace {
 
 constexpr size_t kMaxQueuedSize = size_t{4} << 20;
 constexpr auto kDrainTimeout = std::chrono::seconds(1);
-constexpr auto kRetryInterval = std::chrono::milliseconds(100);
+constexpr auto kWriteRetryInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -38,7 +38,7 @@ struct StderrWriter::Queue {
           text.substr(0, std::min<size_t>(text.rfind('\n', PIPE_BUF - 1), PIPE_BUF) + 1);
       lock.unlock();
       const ssize_t size = write(STDERR_FILENO, lines.data(), lines.size());
-      if (size < 0) std::this_thread::sleep_for(kRetryInterval);
+      if (size < 0) std::this_thread::sleep_for(kWriteRetryInterval);
       lock.lock();
       text.erase(0, std::max<ssize_t>(size, 0));
       if (text.empty() && dropped_count != 0) {

@@ -12,7 +12,7 @@ namespace {
 // new blocks lower the usable space too.
 constexpr uint64_t kSoftLimitPercent = 75;
 // Homes destage above this share of the soft limit.
-constexpr uint64_t kDestagePercent = 75;
+constexpr uint64_t kSoftLimitDestagePercent = 75;
 // In failure timeouts. A new home has reported its dirty blocks by then, or is unresponsive.
 constexpr int kOrphanTimeoutFactor = 2;
 // Far above any cache, and low enough that no sum overflows.
@@ -136,7 +136,8 @@ uint64_t ReservationTable::get_credit_limit() const {
 }
 
 bool ReservationTable::needs_destage() const {
-  return !waiters_.empty() || held_.data_block_count * 100 > get_soft_limit() * kDestagePercent;
+  return !waiters_.empty() ||
+         held_.data_block_count * 100 > get_soft_limit() * kSoftLimitDestagePercent;
 }
 
 void ReservationTable::notify_first_waiter() {

@@ -8,7 +8,7 @@ namespace symblock {
 namespace {
 
 // About 30 ms of the requests that a shard can serve.
-constexpr size_t kSocketBufferSize = size_t{16} << 20;
+constexpr size_t kResponderBufferSize = size_t{16} << 20;
 // Few requesters use their whole credit at once, and an overflow costs only retransmissions.
 constexpr size_t kOvercommitFactor = 4;
 constexpr size_t kMinCredit = 2;
@@ -24,7 +24,7 @@ Result<void> DatagramResponder::open_socket(Reactor& reactor, const Endpoint& en
   SYMBLOCK_CHECK(socket_ == nullptr);
   return reactor.make_datagram_address(endpoint)
       .and_then([&](const DatagramAddress& address) {
-        return reactor.open_datagram_socket(address, kSocketBufferSize, handler);
+        return reactor.open_datagram_socket(address, kResponderBufferSize, handler);
       })
       .map([&](std::unique_ptr<DatagramSocket> socket) {
         socket_ = std::move(socket);

@@ -78,7 +78,7 @@ constexpr bool is_mutation(IoOperation operation) {
 using LogicalTime = uint64_t;
 
 // The nanoseconds of a shard's clock, from an origin of its own. A write that returns one from a
-// reply shows that its process was running after that time (controller/recent_writes.hpp).
+// reply shows that its process was running after that time (controller/request/recent_writes.hpp).
 using ShardTime = uint64_t;
 // After this many kUnconfirmed replies, a write needs only a recent ShardTime. The age that counts
 // as recent doubles with each further one, and is unlimited at the last count of a client.

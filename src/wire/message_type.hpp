@@ -34,7 +34,7 @@ enum class MessageType : uint16_t {
   kIoRequest = 16,
   kIoReply = 17,
 
-  // Between controller shards: controller/peer_messages.hpp.
+  // Between controller shards: controller/replication/peer_messages.hpp.
   kActivate = 32,
   kActivateReply = 33,
   kMirrorRecord = 34,
@@ -52,7 +52,7 @@ enum class MessageType : uint16_t {
   kSyncList = 48,
   kSyncCompare = 49,
 
-  // Between the copy workers of controller shards: controller/copy_worker.hpp.
+  // Between the copy workers of controller shards: controller/replication/copy_worker.hpp.
   kCopyRead = 50,
   kCopyBlock = 51,
 
@@ -70,7 +70,7 @@ enum class MessageType : uint16_t {
   kReplicaCompare = 80,
   kReplicaFetch = 81,
 
-  // To control loops, 96 to 127: control/admin_messages.hpp and control/node_messages.hpp.
+  // To control loops, 96 to 127: admin/admin_messages.hpp and control/node_messages.hpp.
   kAdminRequest = 96,
   kAdminReply = 97,
   kHeartbeat = 98,
@@ -84,7 +84,7 @@ enum class MessageType : uint16_t {
   kDatabaseReadRequest = 109,
   kDestageRequest = 110,
   kDestageReply = 111,
-  kWriteBarrier = 112,  // control/barrier_message.hpp
+  kWriteBarrier = 112,  // admin/barrier_message.hpp
   kWrittenVolumes = 120,
 };
 

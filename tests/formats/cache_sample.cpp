@@ -1,6 +1,6 @@
 #include "cache/cache_file.hpp"
 #include "cache/cached_slice.hpp"
-#include "controller/control_blocks.hpp"
+#include "controller/intent/control_blocks.hpp"
 #include "formats/description.hpp"
 
 namespace symblock::formats {

@@ -6,7 +6,7 @@
 #include "client/client.hpp"
 #include "control/control_loop.hpp"
 #include "controller/controller_shard.hpp"
-#include "controller/copy_worker.hpp"
+#include "controller/replication/copy_worker.hpp"
 #include "pool/pool_shard.hpp"
 #include "simulation/engine/disk.hpp"
 #include "simulation/engine/memory_database.hpp"

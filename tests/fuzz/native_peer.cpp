@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "controller/peer_messages.hpp"
+#include "controller/replication/peer_messages.hpp"
 #include "fuzz/fuzz_target.hpp"
 #include "fuzz/raw_stream.hpp"
 #include "wire/pool_messages.hpp"

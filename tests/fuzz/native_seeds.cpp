@@ -1,6 +1,6 @@
 // Well-formed exchanges with each component.
 #include "control/node_messages.hpp"
-#include "controller/peer_messages.hpp"
+#include "controller/replication/peer_messages.hpp"
 #include "fuzz/fuzz_target.hpp"
 #include "fuzz/native_component.hpp"
 #include "fuzz/native_peer.hpp"

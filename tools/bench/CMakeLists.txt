@@ -9,10 +9,6 @@ endforeach()
 file(CONFIGURE OUTPUT embedded_workloads.inc CONTENT "@embedded_workloads@" @ONLY)
 
 pkg_check_modules(libnbd REQUIRED IMPORTED_TARGET libnbd)
-add_symblock_library(bench symblock_history symblock_client symblock_config symblock_control
+add_symblock_library(bench symblock_history symblock_client symblock_config symblock_admin
                      symblock_io PkgConfig::libnbd)
 target_include_directories(symblock_bench PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-
-add_executable(symblock-bench program/main.cpp)
-target_link_libraries(symblock-bench PRIVATE symblock_bench symblock_program)
-add_dependencies(symblock symblock-bench)

@@ -5,8 +5,8 @@
 #include <memory>
 #include <optional>
 
+#include "admin/admin_client.hpp"
 #include "config/client_config.hpp"
-#include "control/admin_client.hpp"
 #include "io/uring_reactor.hpp"
 
 namespace symblock::bench {

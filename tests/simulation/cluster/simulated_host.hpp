@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "control/admin_client.hpp"
+#include "admin/admin_client.hpp"
 #include "simulation/cluster/promise_checker.hpp"
 
 namespace symblock::simulation {

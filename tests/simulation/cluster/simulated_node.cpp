@@ -9,7 +9,7 @@
 #include "cache/cache_file.hpp"
 #include "cache/cache_history.hpp"
 #include "control/control_loop.hpp"
-#include "controller/copy_worker.hpp"
+#include "controller/replication/copy_worker.hpp"
 #include "map/map_format.hpp"
 #include "node/cache_image.hpp"
 #include "pool/log_format.hpp"

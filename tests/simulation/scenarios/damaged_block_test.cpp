@@ -3,7 +3,7 @@
 
 #include <cerrno>
 
-#include "controller/peer_messages.hpp"
+#include "controller/replication/peer_messages.hpp"
 #include "simulation/cluster/cache_damage.hpp"
 #include "simulation/scenarios/scenario.hpp"
 

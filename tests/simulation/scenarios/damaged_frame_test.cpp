@@ -4,7 +4,7 @@
 #include <cstddef>
 
 #include "block/record.hpp"
-#include "controller/peer_messages.hpp"
+#include "controller/replication/peer_messages.hpp"
 #include "simulation/scenarios/scenario.hpp"
 #include "wire/frame_checksums.hpp"
 #include "wire/pool_messages.hpp"

@@ -48,7 +48,7 @@ void check_no_loss(const Scenario& scenario) {
 }
 
 // Unlike Scenario::lose_all_caches, accepts no loss.
-void cycle_power(Scenario& scenario) {
+void cycle_site_power(Scenario& scenario) {
   for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
   scenario.get_network().heal();
   scenario.start_all();
@@ -63,7 +63,7 @@ TEST(DirtyMarks, IdleVolumeStaysOnlineThroughTheLossOfAllCaches) {
       [](Scenario& scenario) {
         scenario.write(0, kBlock, 2);
         wait_for_mark(scenario, DirtyMark::kClear);
-        cycle_power(scenario);
+        cycle_site_power(scenario);
         scenario.read(1);
         scenario.finish_scenario();
       },
@@ -77,7 +77,7 @@ TEST(DirtyMarks, WriteToAnUnmarkedVolumeIsDurableWithoutTheDatabase) {
       scenario.get_network().block(node.get_host(), MemoryDatabase::kHost);
     }
     scenario.write(0, kBlock, 2);
-    cycle_power(scenario);
+    cycle_site_power(scenario);
     scenario.read(1);
     scenario.read(1, kNextBlock);
     scenario.finish_scenario();
@@ -179,7 +179,7 @@ TEST(DirtyMarks, DuplicateIsRecognizedAfterClearingAndTheLossOfAllCaches) {
 TEST(DirtyMarks, LostVolumeKeepsItsMarkUntilTheLossIsAccepted) {
   run_scenario("map.lost_volume_keeps_mark", [](Scenario& scenario) {
     scenario.write(0);
-    cycle_power(scenario);
+    cycle_site_power(scenario);
     begin_clearing(scenario);
     scenario.run_for(1s);
     scenario.wait_for(scenario.submit(1, kRead), EIO);
@@ -229,7 +229,7 @@ TEST(DirtyMarks, ChangeToWriteThroughStoresEarlierWrites) {
     scenario.write(0, kBlock, 2);
     const RequestPointer concurrent_write = scenario.submit(1, kWrite, kBlock - 1, 3);
     set_policy(scenario, WritePolicy::kWriteThrough);
-    cycle_power(scenario);
+    cycle_site_power(scenario);
     scenario.wait_for(concurrent_write);
     scenario.finish_scenario();
   });
@@ -242,7 +242,7 @@ TEST(DirtyMarks, FlushCoversWritesFromUnderTheBatteryBackedPolicy) {
     scenario.flush(0);
     set_policy(scenario, WritePolicy::kWriteBack);
     scenario.flush(0);
-    cycle_power(scenario);
+    cycle_site_power(scenario);
     scenario.accept_loss(scenario.volume);
     scenario.finish_scenario();
   });
@@ -252,7 +252,7 @@ TEST(DirtyMarks, HandleFromBeforeAnAcceptedLossGetsErrors) {
   run_scenario("refuse_before_loss", [](Scenario& scenario) {
     const MapVersion open_version = scenario.get_map()->version;
     scenario.write(0);
-    cycle_power(scenario);
+    cycle_site_power(scenario);
     scenario.accept_loss(scenario.volume);
     for (const RequestType type : {kFlush, kRead, kWrite, kTrim, kQueryAllocation}) {
       const RequestPointer request =

@@ -4,7 +4,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
-#include "controller/peer_messages.hpp"
+#include "controller/replication/peer_messages.hpp"
 #include "map/pool_placement.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/part_frames.hpp"

@@ -3,7 +3,7 @@
 
 #include <cerrno>
 
-#include "controller/peer_messages.hpp"
+#include "controller/replication/peer_messages.hpp"
 #include "map/map_check.hpp"
 #include "simulation/scenarios/hot_range.hpp"
 

@@ -56,13 +56,13 @@ TEST(Flush, FollowsASliceThatSwapsToAShardThatHasAnswered) {
   });
 }
 
-enum class Change : uint8_t { kSwap, kMove, kSplit, kMerge, kTakeover, kRestart };
+enum class FlushedSliceChange : uint8_t { kSwap, kMove, kSplit, kMerge, kTakeover, kRestart };
 
-void change_slice(Scenario& scenario, Change change, uint64_t block) {
+void change_slice(Scenario& scenario, FlushedSliceChange change, uint64_t block) {
   const RoutingKey key = scenario.get_key(block);
   const Slice initial = scenario.get_slice(block);
   const auto holders = get_holders(scenario, block);
-  if (change == Change::kMove) {
+  if (change == FlushedSliceChange::kMove) {
     const auto target = std::ranges::find_if(scenario.get_nodes(), [&](const SimulatedNode& node) {
       return std::ranges::count(holders, &node) == 0;
     });
@@ -71,18 +71,19 @@ void change_slice(Scenario& scenario, Change change, uint64_t block) {
     scenario.run_until([&] { return scenario.get_slice(block).mirror != initial.mirror; },
                        2 * kShortDelay);
   }
-  if (change == Change::kSwap || change == Change::kMove) scenario.propose(make_forced_swap(key));
-  if (change == Change::kSplit) scenario.propose(make_forced_split({key}));
-  if (change == Change::kMerge) scenario.propose(make_forced_merge(key));
-  if (change == Change::kTakeover) scenario.destroy_node(*holders[0]);
-  if (change == Change::kRestart) {
+  if (change == FlushedSliceChange::kSwap || change == FlushedSliceChange::kMove)
+    scenario.propose(make_forced_swap(key));
+  if (change == FlushedSliceChange::kSplit) scenario.propose(make_forced_split({key}));
+  if (change == FlushedSliceChange::kMerge) scenario.propose(make_forced_merge(key));
+  if (change == FlushedSliceChange::kTakeover) scenario.destroy_node(*holders[0]);
+  if (change == FlushedSliceChange::kRestart) {
     for (SimulatedNode* holder : holders) holder->kill();
     scenario.start_all();
   }
   scenario.wait_until("the slice changes", [&] { return scenario.get_slice(block) != initial; });
 }
 
-class ChangeDuringFlush : public testing::TestWithParam<Change> {};
+class ChangeDuringFlush : public testing::TestWithParam<FlushedSliceChange> {};
 
 // The home of kBlock also coordinates the flush.
 TEST_P(ChangeDuringFlush, LosesNoCoveredWrite) {
@@ -91,8 +92,8 @@ TEST_P(ChangeDuringFlush, LosesNoCoveredWrite) {
     for (const uint64_t block : {kBlock, kNextBlock + 1}) {
       SCOPED_TRACE(fmt::format("message type {}, block {}", static_cast<int>(delayed_type), block));
       run_scenario({}, [&](Scenario& scenario) {
-        if (GetParam() == Change::kMerge) {
-          change_slice(scenario, Change::kSplit, block);
+        if (GetParam() == FlushedSliceChange::kMerge) {
+          change_slice(scenario, FlushedSliceChange::kSplit, block);
           scenario.wait_until("the slice is split", [&] {
             return scenario.get_slice(block).first_key == scenario.get_key(block);
           });
@@ -113,9 +114,11 @@ TEST_P(ChangeDuringFlush, LosesNoCoveredWrite) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Flush, ChangeDuringFlush,
-                         testing::Values(Change::kSwap, Change::kMove, Change::kSplit,
-                                         Change::kMerge, Change::kTakeover, Change::kRestart),
-                         [](const testing::TestParamInfo<Change>& parameter) {
+                         testing::Values(FlushedSliceChange::kSwap, FlushedSliceChange::kMove,
+                                         FlushedSliceChange::kSplit, FlushedSliceChange::kMerge,
+                                         FlushedSliceChange::kTakeover,
+                                         FlushedSliceChange::kRestart),
+                         [](const testing::TestParamInfo<FlushedSliceChange>& parameter) {
                            return (std::array{"Swap", "Move", "Split", "Merge", "Takeover",
                                               "Restart"})
                                .at(parameter.index);

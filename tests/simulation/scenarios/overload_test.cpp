@@ -7,7 +7,7 @@ namespace symblock::simulation {
 namespace {
 
 // The backlog takes the log's home 3.3 s to receive, and kShardBudget 0.3 s.
-constexpr uint32_t kHostCount = 320;
+constexpr uint32_t kOverloadHostCount = 320;
 constexpr uint32_t kQueueDepth = 64;
 constexpr uint64_t kIngressBytesPerSecond = 24 << 20;
 constexpr Duration kTimeout = 2s;
@@ -16,7 +16,7 @@ constexpr Duration kStepTime = 10ms;
 
 ClusterOptions make_overload_options() {
   return {.controller_count = 4,
-          .host_count = kHostCount,
+          .host_count = kOverloadHostCount,
           .shard_cache_size = size_t{64} << 20,
           .control = {.cluster_id = kClusterId,
                       .base_slice_count = 64,
@@ -37,7 +37,7 @@ size_t count_log_homes(const Scenario& scenario) {
 
 // Runs one kStepTime, in which each host below kQueueDepth adds a write to the log.
 void write_log(Scenario& scenario, uint64_t& log_position) {
-  for (size_t index = 0; index < kHostCount; ++index) {
+  for (size_t index = 0; index < kOverloadHostCount; ++index) {
     if (scenario.get_host(index).get_pending_requests().size() == kQueueDepth) continue;
     scenario.submit(index, RequestType::kWrite, log_position++ % kBlocksPerExtent);
   }
@@ -63,9 +63,9 @@ TEST(Overload, LogThatFloodsItsHomeQueuesInTheHostsAndIsSpread) {
   EXPECT_EQ(run_script(script, make_overload_options(), 1), "");
   // Without credits, a gradual flood may end in the hosts' timeouts before the queue is that long.
   const auto burst_script = [&](Scenario& scenario) {
-    for (size_t index = 0; index < kHostCount; ++index) scenario.write(index);
-    for (size_t index = 0; index < size_t{kHostCount} * kQueueDepth; ++index) {
-      scenario.submit(index % kHostCount, RequestType::kWrite, index % kBlocksPerExtent);
+    for (size_t index = 0; index < kOverloadHostCount; ++index) scenario.write(index);
+    for (size_t index = 0; index < size_t{kOverloadHostCount} * kQueueDepth; ++index) {
+      scenario.submit(index % kOverloadHostCount, RequestType::kWrite, index % kBlocksPerExtent);
     }
     script(scenario);
   };

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/test_hooks.hpp"
-#include "controller/peer_messages.hpp"
+#include "controller/replication/peer_messages.hpp"
 #include "simulation/scenarios/scenario.hpp"
 #include "wire/io_messages.hpp"
 

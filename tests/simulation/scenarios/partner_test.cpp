@@ -14,7 +14,7 @@ namespace {
 
 constexpr uint32_t kControllerCount = 12;
 constexpr uint32_t kSliceCount = 512;
-constexpr uint64_t kExtentCount = 32;
+constexpr uint64_t kLoadedExtentCount = 32;
 
 ClusterOptions make_ring_options() {
   ClusterOptions options;
@@ -40,7 +40,7 @@ bool is_balanced_ring(const ClusterMap& map, size_t shard_count) {
 }
 
 void submit_writes(Scenario& scenario) {
-  for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+  for (uint64_t extent = 0; extent < kLoadedExtentCount; ++extent) {
     scenario.submit(0, RequestType::kWrite, extent * kBlocksPerExtent);
   }
 }
@@ -48,7 +48,7 @@ void submit_writes(Scenario& scenario) {
 // Destroys a controller during writes, and returns it once a chain of swaps has been planned.
 SimulatedNode& start_swap_chain(Scenario& scenario) {
   scenario.volume =
-      scenario.create_volume("wide", kExtentCount * kExtentSize, WritePolicy::kWriteBack);
+      scenario.create_volume("wide", kLoadedExtentCount * kExtentSize, WritePolicy::kWriteBack);
   for (SimulatedHost& host : scenario.get_hosts()) scenario.open_volume(host, scenario.volume);
   while (scenario.get_map()->find_volume(scenario.volume.id)->mark != DirtyMark::kSet) {
     scenario.write(0);

@@ -33,7 +33,7 @@ TEST(PoolRestart, ReplicasCatchUpWhileNoControllerIsUp) {
   });
 }
 
-ClusterOptions make_two_pool_node_options() {
+ClusterOptions make_pool_restart_options() {
   ClusterOptions options = make_scenario_options();
   options.pool_count = 2;
   return options;
@@ -94,7 +94,7 @@ TEST(PoolRestart, DiskThatTookAShutdownAloneIsAwaited) {
     }
     scenario.finish_scenario();
   };
-  run_scenario({}, script, make_two_pool_node_options());
+  run_scenario({}, script, make_pool_restart_options());
 }
 
 TEST(PoolRestart, SoleReplicaIsNoLossOnceTheOtherDiskHasCaughtUp) {
@@ -116,7 +116,7 @@ TEST(PoolRestart, SoleReplicaIsNoLossOnceTheOtherDiskHasCaughtUp) {
     if (scenario.get_map()->newest_losses != LossVersions()) throw SimulationFailure("false loss");
     scenario.finish_scenario();
   };
-  run_scenario("pool.withdraw_sole_replica_mark", script, make_two_pool_node_options());
+  run_scenario("pool.withdraw_sole_replica_mark", script, make_pool_restart_options());
 }
 
 // A new home loads from one replica. A replacement then takes a write, and that replica is

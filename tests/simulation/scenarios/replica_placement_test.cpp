@@ -64,7 +64,7 @@ class FilledPool {
   uint64_t block_count_ = 0;
 };
 
-using Fault = void (*)(Scenario&, FilledPool&);
+using PoolFault = void (*)(Scenario&, FilledPool&);
 
 void restart_cluster_without(Scenario& scenario, FilledPool& pool,
                              const std::set<std::string>& hosts) {
@@ -134,7 +134,7 @@ void replace_disk(Scenario& scenario, FilledPool& /*pool*/) {
   scenario.wait_for_eviction(node);
 }
 
-auto make_script(Fault fault, uint64_t percent) {
+auto make_script(PoolFault fault, uint64_t percent) {
   return [=](Scenario& scenario) {
     FilledPool pool(scenario, percent);
     fault(scenario, pool);
@@ -147,7 +147,7 @@ auto make_script(Fault fault, uint64_t percent) {
 // The parameters are the number of failure domains and the used percentage of the capacity.
 class FilledPoolTest : public testing::TestWithParam<std::tuple<uint32_t, uint64_t>> {
  protected:
-  static void run_fault(Fault fault) {
+  static void run_fault(PoolFault fault) {
     const auto [domain_count, percent] = GetParam();
     run_scenario({}, make_script(fault, percent), make_machine_options(domain_count));
   }
@@ -161,7 +161,7 @@ TEST_P(FilledPoolTest, RebuildsAReplacedDisk) { run_fault(replace_disk); }
 INSTANTIATE_TEST_SUITE_P(ReplicaPlacement, FilledPoolTest,
                          testing::Combine(testing::Values(2, 3), testing::Values(30, 60, 85)));
 
-void check_rule(std::string_view rule, Fault fault, uint32_t domain_count, uint64_t percent) {
+void check_rule(std::string_view rule, PoolFault fault, uint32_t domain_count, uint64_t percent) {
   run_scenario(rule, make_script(fault, percent), make_machine_options(domain_count),
                RuleKind::kLiveness);
 }

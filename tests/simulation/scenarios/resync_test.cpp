@@ -11,8 +11,8 @@ namespace {
 using enum RequestType;
 using enum MessageType;
 
-constexpr uint64_t kBlockCount = 8;
-constexpr uint64_t kFirstBlock = kNextBlock - kBlockCount;
+constexpr uint64_t kResyncBlockCount = 8;
+constexpr uint64_t kFirstBlock = kNextBlock - kResyncBlockCount;
 
 // Keeps `home` from re-mirroring to the third controller, which would drop the retained copy.
 void hold_remirroring(SimulatedNode& home) { home.set_proposals_held(true); }
@@ -70,7 +70,7 @@ class ReturningController : public testing::TestWithParam<std::tuple<bool, bool>
 TEST_P(ReturningController, CopiesNoBlock) {
   run_scenario({}, [](Scenario& scenario) {
     const auto [is_home, is_restart] = GetParam();
-    scenario.write(0, kFirstBlock, kBlockCount);
+    scenario.write(0, kFirstBlock, kResyncBlockCount);
     // The mirror commits a record when it gets the next.
     scenario.write(0, 0);
     SimulatedNode& victim = is_home ? scenario.get_home() : scenario.get_mirror();
@@ -79,7 +79,7 @@ TEST_P(ReturningController, CopiesNoBlock) {
     if (is_restart) victim.kill();
     evict_by_cutoff(scenario, victim);
     scenario.wait_until("the third controller has the blocks",
-                        [&] { return count_synced_blocks(survivor) >= kBlockCount; });
+                        [&] { return count_synced_blocks(survivor) >= kResyncBlockCount; });
     scenario.write(0);
     scenario.trim(0, kFirstBlock);
     const uint64_t synced_count = count_synced_blocks(survivor);
@@ -98,8 +98,8 @@ TEST(Resync, DroppedCopyNeedsOnlyTheBlocksThatHaveChanged) {
   // Each tick releases a block of the dropped copy.
   options.shard_cache_size = size_t{4} * kExtentSize;
   const auto script = [](Scenario& scenario) {
-    for (uint64_t block = 0; block < kNextBlock; block += kBlockCount) {
-      scenario.write(0, block, kBlockCount);
+    for (uint64_t block = 0; block < kNextBlock; block += kResyncBlockCount) {
+      scenario.write(0, block, kResyncBlockCount);
     }
     scenario.write(0, 0);
     SimulatedNode& home = scenario.get_home();

@@ -69,7 +69,7 @@ void interrupt_request(Scenario& scenario, RequestType type, int request_count,
   check_surviving_parts(scenario, old_write);
 }
 
-ClusterOptions make_options() {
+ClusterOptions make_staged_write_options() {
   ClusterOptions options = make_scenario_options();
   options.controller_count = 8;
   options.control.base_slice_count = 32;
@@ -83,7 +83,7 @@ TEST_P(StagedWrite, IsAtomicOutsideTheLostRanges) {
   for (const RequestType type : {kWrite, kTrim}) {
     run_scenario(
         {}, [type](Scenario& scenario) { interrupt_request(scenario, type, GetParam(), [] {}); },
-        make_options());
+        make_staged_write_options());
   }
 }
 
@@ -108,7 +108,7 @@ TEST(OrphanedWrite, IsAtomicAfterAFaultOfItsNewCoordinator) {
         scenario.release_trap(trap);
       });
     };
-    run_scenario({}, script, make_options());
+    run_scenario({}, script, make_staged_write_options());
   }
 }
 
@@ -133,7 +133,7 @@ TEST(OrphanedWrite, CompletesAroundAStagedBlockThatIsDamagedOnBothReplicas) {
       scenario.wait_for_probe("controller.payload_damaged");
     });
   };
-  run_scenario({}, script, make_options());
+  run_scenario({}, script, make_staged_write_options());
 }
 
 TEST(StagedPart, IsUnlockedIfItsAnchorFailsBeforeTheIntent) {

@@ -48,7 +48,7 @@ void crash_home(Scenario& scenario) {
   scenario.run_for(2 * kShortDelay);
 }
 
-ClusterOptions make_two_pool_options() {
+ClusterOptions make_undetected_crash_options() {
   ClusterOptions options = make_scenario_options();
   options.pool_count = 2;
   return options;
@@ -60,7 +60,7 @@ TEST(UndetectedCrashShutdown, ImagesKeepTheDataOfACrashedReplica) {
 
 TEST(UndetectedCrashShutdown, ImagesKeepTheDataOfACrashedHome) {
   run_scenario({}, std::bind_front(shut_down_after_crash, crash_home, true),
-               make_two_pool_options());
+               make_undetected_crash_options());
 }
 
 // Expected to fail: no replica is in sync once the crash is detected.
@@ -73,7 +73,7 @@ TEST(UndetectedCrashShutdown, DestagesAfterTheCrashOfAReplica) {
 // Expected to fail: the nodes exit before the evicted mirror becomes a recovering home.
 TEST(UndetectedCrashShutdown, DestagesAfterTheCrashOfAHome) {
   expect_known_failure("did not destage", std::bind_front(shut_down_after_crash, crash_home, false),
-                       make_two_pool_options());
+                       make_undetected_crash_options());
 }
 
 }  // namespace

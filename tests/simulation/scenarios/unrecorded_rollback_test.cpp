@@ -9,7 +9,7 @@
 namespace symblock::simulation {
 namespace {
 
-ClusterOptions make_rare_record_options() {
+ClusterOptions make_unrecorded_options() {
   ClusterOptions options = make_scenario_options();
   options.control.sequence_record_interval = std::chrono::hours(1);
   return options;
@@ -48,7 +48,7 @@ struct Overwrite {
   std::vector<SimulatedNode::StorageSnapshot> snapshots;
 };
 
-void kill_all_nodes(Scenario& scenario) {
+void kill_every_node(Scenario& scenario) {
   for (SimulatedNode& node : scenario.get_nodes()) node.kill();
 }
 
@@ -78,18 +78,18 @@ void start_old_disk_alone(const Overwrite& overwrite) {
 TEST(UnrecordedRollback, ReturnsNoOldData) {
   const auto script = [](Scenario& scenario) {
     const Overwrite overwrite(scenario);
-    kill_all_nodes(scenario);
+    kill_every_node(scenario);
     overwrite.roll_back_both_disks();
     scenario.start_all();
     overwrite.require_read_error();
   };
-  run_scenario("load_pool_sequence_numbers", script, make_rare_record_options());
+  run_scenario("load_pool_sequence_numbers", script, make_unrecorded_options());
 }
 
 TEST(UnrecordedRollback, ControllerThatStartsAfterTheMergeDeclaresTheLoss) {
   const auto script = [](Scenario& scenario) {
     const Overwrite overwrite(scenario);
-    kill_all_nodes(scenario);
+    kill_every_node(scenario);
     overwrite.roll_back_both_disks();
     for (SimulatedNode& node : scenario.get_nodes()) {
       if (!node.is_controller()) node.start();
@@ -99,7 +99,7 @@ TEST(UnrecordedRollback, ControllerThatStartsAfterTheMergeDeclaresTheLoss) {
     scenario.wait_for_redundancy();
     overwrite.require_read_error();
   };
-  run_scenario("map.check_merge_sources", script, make_rare_record_options());
+  run_scenario("map.check_merge_sources", script, make_unrecorded_options());
 }
 
 TEST(UnrecordedRollback, RunningControllerFindsItAfterAFastRestart) {
@@ -109,11 +109,11 @@ TEST(UnrecordedRollback, RunningControllerFindsItAfterAFastRestart) {
     overwrite.roll_back_both_disks();
     scenario.start_all();
     scenario.run_for(30 * kFailureTimeout);
-    kill_all_nodes(scenario);
+    kill_every_node(scenario);
     scenario.start_all();
     overwrite.require_read_error();
   };
-  run_scenario("compare_pool_replies", script, make_rare_record_options());
+  run_scenario("compare_pool_replies", script, make_unrecorded_options());
 }
 
 TEST(UnrecordedRollback, OldDiskDoesNotServeAloneAfterAStop) {
@@ -122,7 +122,7 @@ TEST(UnrecordedRollback, OldDiskDoesNotServeAloneAfterAStop) {
     cut_all_power(scenario);
     start_old_disk_alone(overwrite);
   };
-  run_scenario("pool.await_sequence_record", script, make_rare_record_options());
+  run_scenario("pool.await_sequence_record", script, make_unrecorded_options());
 }
 
 // Expected to fail: a write without a record would make the exact record false.
@@ -149,8 +149,8 @@ TEST(UnrecordedRollback, OldDiskDoesNotServeAloneAfterAPowerFailure) {
     cut_all_power(scenario);
     start_old_disk_alone(overwrite);
   };
-  run_scenario("pool.unverified_replica_awaits_others", script, make_rare_record_options());
-  run_scenario("map.verification_needs_all_caches", script, make_rare_record_options());
+  run_scenario("pool.unverified_replica_awaits_others", script, make_unrecorded_options());
+  run_scenario("map.verification_needs_all_caches", script, make_unrecorded_options());
 }
 
 // Expected to fail: no node can tell this from the previous test.
@@ -161,7 +161,7 @@ TEST(UnrecordedRollback, CurrentDiskServesAloneAfterAPowerFailure) {
     if (does_read_wait_for(scenario, *overwrite.nodes[1]))
       throw SimulationFailure("the read waited for the absent node");
   };
-  expect_known_failure("waited for the absent node", script, make_rare_record_options());
+  expect_known_failure("waited for the absent node", script, make_unrecorded_options());
 }
 
 // Expected to fail: the absent controller may have the only proof of a rollback.
@@ -170,13 +170,13 @@ TEST(UnrecordedRollback, CurrentDiskServesAloneWhileAControllerIsAbsent) {
     const Overwrite overwrite(scenario);
     const SimulatedNode* absent_controller =
         is_controller_absent ? &scenario.get_spare_node() : nullptr;
-    kill_all_nodes(scenario);
+    kill_every_node(scenario);
     if (does_read_wait_for(scenario, *overwrite.nodes[1], absent_controller))
       throw SimulationFailure("the read waited for the absent node");
   };
-  EXPECT_EQ(run_script(std::bind_front(script, false), make_rare_record_options(), 1), "");
+  EXPECT_EQ(run_script(std::bind_front(script, false), make_unrecorded_options(), 1), "");
   expect_known_failure("waited for the absent node", std::bind_front(script, true),
-                       make_rare_record_options());
+                       make_unrecorded_options());
 }
 
 // Expected to fail: no node has any trace of the second write.
@@ -188,7 +188,7 @@ TEST(UnrecordedRollback, ReturnsNoOldDataAfterAPowerFailure) {
     scenario.start_all();
     overwrite.require_read_error();
   };
-  expect_known_failure("a read returned old data", script, make_rare_record_options());
+  expect_known_failure("a read returned old data", script, make_unrecorded_options());
 }
 
 // Expected to fail: only the database and the caches had the disks' sequence numbers.

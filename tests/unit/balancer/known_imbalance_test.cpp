@@ -7,7 +7,7 @@
 namespace symblock {
 namespace {
 
-constexpr VolumeId kHot = TrafficSimulation::kHotVolumeId;
+constexpr VolumeId kHotVolumeId = TrafficSimulation::kHotVolumeId;
 
 void expect_known_imbalance(const TrafficSimulation& simulation) {
   const double operations_ratio = simulation.compute_balance().operations_ratio;
@@ -26,7 +26,7 @@ TEST(KnownImbalance, ZipfDistributionOverBlocksIsBalanced) {
   TrafficSimulation simulation(8, 1, 256);
   std::vector<TrafficSource> sources;
   for (VolumeId rank = 1; rank <= 64; ++rank) {
-    sources.push_back({kHot + rank, kFirstFraction * std::pow(rank, -1.2), 1});
+    sources.push_back({kHotVolumeId + rank, kFirstFraction * std::pow(rank, -1.2), 1});
   }
   simulation.set_traffic(sources);
   simulation.run_rounds(30);
@@ -36,7 +36,7 @@ TEST(KnownImbalance, ZipfDistributionOverBlocksIsBalanced) {
 
 TEST(KnownImbalance, FourHotBlocksAreBalanced) {
   TrafficSimulation simulation(8, 1, 256);
-  simulation.set_traffic({{.volume_id = kHot, .fraction = 0.9, .region_block_count = 4}});
+  simulation.set_traffic({{.volume_id = kHotVolumeId, .fraction = 0.9, .region_block_count = 4}});
   simulation.run_rounds(30);
   expect_optimal_placement(simulation, 0.9 / 4);
   expect_known_imbalance(simulation);
@@ -47,7 +47,8 @@ TEST(KnownImbalance, SmallAppendsAreBalanced) {
   TrafficSimulation simulation(8, 1, 256);
   simulation.rate = 4000;
   for (VolumeId step = 0; step < 16; ++step) {
-    simulation.set_traffic({{.volume_id = kHot + step, .fraction = 0.25, .write_fraction = 1}});
+    simulation.set_traffic(
+        {{.volume_id = kHotVolumeId + step, .fraction = 0.25, .write_fraction = 1}});
     simulation.run_rounds(2);
   }
   expect_known_imbalance(simulation);

@@ -16,7 +16,7 @@ namespace {
 constexpr uint64_t kBlockCount = 32;
 constexpr uint64_t kLockCount = 4;
 constexpr size_t kRegionSize = 256 * (kBlockSize + sizeof(Slot));
-constexpr SessionId kSession = 3;
+constexpr SessionId kWriterSession = 3;
 
 // The record of each version is a pure function of it, so the expected contents can be replayed.
 RecordHeader make_record(WriteVersion version) {
@@ -25,7 +25,7 @@ RecordHeader make_record(WriteVersion version) {
   return {.version = version,
           .first_block = is_lock ? make_auxiliary_block(random % kLockCount, kLockIndex)
                                  : random % (kBlockCount - 8),
-          .session_id = kSession,
+          .session_id = kWriterSession,
           .request_id = version,
           .watermark = version - std::min<uint64_t>(version - 1, 5),
           .block_count = static_cast<uint32_t>(is_lock ? 1 : 1 + (random >> 8) % 8),
@@ -99,7 +99,7 @@ TEST(CacheKillTest, RecoversAWholePrefixThatIncludesEveryAcknowledgedRecord) {
     ASSERT_EQ(cache.cells.list_cells(CellKind::kControl).size(),
               slice->list_control_cells().size());
     for (WriteVersion version = last_version - 10; version <= last_version + 1; ++version) {
-      ASSERT_EQ(cache.is_duplicate(kSession, version), version <= last_version) << version;
+      ASSERT_EQ(cache.is_duplicate(kWriterSession, version), version <= last_version) << version;
     }
     ASSERT_LE(cache.arena.get_used_count(), kBlockCount + 2) << "slots have leaked";
   }

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <random>
 
+#include "admin/barrier_message.hpp"
 #include "base/checksum.hpp"
 #include "base/serialization.hpp"
-#include "control/barrier_message.hpp"
 #include "control/node_messages.hpp"
 #include "map/map_format.hpp"
 #include "wire/extent_list.hpp"

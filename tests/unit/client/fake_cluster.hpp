@@ -9,7 +9,7 @@
 #include <set>
 #include <vector>
 
-#include "control/admin_messages.hpp"
+#include "admin/admin_messages.hpp"
 #include "map/map_editor.hpp"
 #include "simulation/engine/network.hpp"
 #include "wire/io_messages.hpp"

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "control/admin_client.hpp"
+#include "admin/admin_client.hpp"
 #include "control/control_loop.hpp"
 #include "map/map_format.hpp"
 #include "map/map_health.hpp"

@@ -1,5 +1,5 @@
 // Reports of open volumes, and their listing. All times are simulated.
-#include "control/open_volume_reporter.hpp"
+#include "admin/open_volume_reporter.hpp"
 #include "control/open_volume_table.hpp"
 #include "map/catalog_transitions.hpp"
 #include "unit/control/control_cluster.hpp"

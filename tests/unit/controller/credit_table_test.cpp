@@ -1,4 +1,4 @@
-#include "controller/credit_table.hpp"
+#include "controller/request/credit_table.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "controller/recent_writes.hpp"
+#include "controller/request/recent_writes.hpp"
 
 #include <gtest/gtest-spi.h>
 

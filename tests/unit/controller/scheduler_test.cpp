@@ -1,4 +1,4 @@
-#include "controller/scheduler.hpp"
+#include "controller/request/scheduler.hpp"
 
 #include <gtest/gtest.h>
 

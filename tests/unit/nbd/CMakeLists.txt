@@ -1,1 +1,1 @@
-add_symblock_test(nbd symblock_nbd symblock_fake_cluster)
+add_symblock_test(nbd symblock_control symblock_nbd symblock_fake_cluster)

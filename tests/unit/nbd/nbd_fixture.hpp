@@ -166,9 +166,9 @@ class NbdFixture : public testing::Test {
   simulation::World world;
   fake::Cluster cluster{world};
   VolumeId volume_id = cluster.create_volume("volume", kVolumeSize);
-  NbdOptions options{.cluster_id = fake::kClusterId,
-                     .control_endpoints = cluster.get_control_endpoints(),
-                     .owner_name = "agent"};
+  FrontEndOptions options{.cluster_id = fake::kClusterId,
+                          .control_endpoints = cluster.get_control_endpoints(),
+                          .owner_name = "agent"};
   simulation::Process server_process{world, "agent"};
   MapStore store;
   std::optional<NbdServer> server;

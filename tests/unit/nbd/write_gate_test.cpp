@@ -1,7 +1,7 @@
 // Client checks of a TCP connection that has no reply to send, and so has few probes left.
 #include <gtest/gtest-spi.h>
 
-#include "nbd/write_order.hpp"
+#include "frontend/write_order.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
 
 namespace symblock::nbd {

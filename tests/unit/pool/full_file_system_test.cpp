@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kBlock = 77;
+constexpr uint64_t kFirstBlock = 77;
 
 class FullFileSystem : public PoolFixture {
  public:
@@ -31,11 +31,11 @@ class FullFileSystem : public PoolFixture {
   bool try_load_slice() {
     home->take_over();
     const auto can_recover = [&](NodeId node) {
-      return home->wait_for_reply(home->send_recover(node, kBlock)).status == PoolStatus::kOk;
+      return home->wait_for_reply(home->send_recover(node, kFirstBlock)).status == PoolStatus::kOk;
     };
     for (int attempt_count = 0; attempt_count < 10; ++attempt_count) {
       run_for(200ms);
-      const std::vector<NodeId> nodes = home->list_active_nodes(kBlock);
+      const std::vector<NodeId> nodes = home->list_active_nodes(kFirstBlock);
       if (!nodes.empty() && std::ranges::all_of(nodes, can_recover)) return true;
     }
     return false;
@@ -54,7 +54,7 @@ TEST_F(FullFileSystem, ShardWithSpaceRefusesNoAllocation) {
     start_cluster({.capacity = uint64_t{256} << 20});
     ASSERT_EQ(send_value(1, MessageType::kPoolReserve, PoolReserveRequest()).status,
               PoolStatus::kOk);
-    PoolSpaceRequest request{.volume_id = TestHome::kVolume, .first_block = kBlock};
+    PoolSpaceRequest request{.volume_id = TestHome::kVolume, .first_block = kFirstBlock};
     request.blocks.set(0);
     EXPECT_EQ(send_value(1, MessageType::kPoolCheckSpace, request).status,
               disabled_rule.empty() ? PoolStatus::kOk : PoolStatus::kNoSpace);
@@ -65,9 +65,9 @@ TEST_F(FullFileSystem, RebuildDoesNotWaitForARestartedNodeThatIsFull) {
   for (const std::string_view disabled_rule : {"pool.await_no_full_node", ""}) {
     test_hooks.disabled_rule = disabled_rule;
     start_cluster({.node_count = 3});
-    write_blocks(kBlock, 2, 1);
+    write_blocks(kFirstBlock, 2, 1);
     restart_all();
-    const NodeId node = home->list_in_sync_nodes(kBlock).front();
+    const NodeId node = home->list_in_sync_nodes(kFirstBlock).front();
     fill_file_system(node);
     ASSERT_TRUE(cluster->change_map([node](MapEditor& editor) {
       return drain_full_node(editor, node).and_then([&] {
@@ -81,37 +81,40 @@ TEST_F(FullFileSystem, RebuildDoesNotWaitForARestartedNodeThatIsFull) {
 
 TEST_F(FullFileSystem, PostponedRebuildResumesIfTheReturningNodeIsFull) {
   start_cluster({.node_count = 3});
-  write_blocks(kBlock, 2, 1);
-  const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
+  write_blocks(kFirstBlock, 2, 1);
+  const std::vector<NodeId> nodes = home->list_in_sync_nodes(kFirstBlock);
   fill_file_system(nodes[0]);
-  ASSERT_EQ(home->write_to(nodes[1], {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+  ASSERT_EQ(home->write_to(nodes[1], {{TestHome::make_put(kFirstBlock, 1, 2)}}).status,
+            PoolStatus::kOk);
   cluster->evict(nodes[0]);
   cluster->readmit(nodes[0]);
   run_for(1s);
-  EXPECT_EQ(home->list_in_sync_nodes(kBlock).size(), 2);
+  EXPECT_EQ(home->list_in_sync_nodes(kFirstBlock).size(), 2);
 }
 
 TEST_F(FullFileSystem, EqualReplicasMergeAndServeANewHome) {
   for (const std::string_view disabled_rule : {"pool.compare_on_full_file_system", ""}) {
     test_hooks.disabled_rule = disabled_rule;
     start_cluster({});
-    write_blocks(kBlock, 2, 1);
+    write_blocks(kFirstBlock, 2, 1);
     for (const NodeId node : {1, 2}) fill_file_system(node);
     readmit_both(1, 2);
     EXPECT_EQ(try_load_slice(), disabled_rule.empty());
   }
-  expect_versions(kBlock, {1, 1});
+  expect_versions(kFirstBlock, {1, 1});
 }
 
 TEST_F(FullFileSystem, ReplicaThatLacksNothingStaysInSyncThroughLoads) {
   for (const std::string_view disabled_rule : {"pool.merge_on_full_file_system", ""}) {
     test_hooks.disabled_rule = disabled_rule;
     start_cluster({});
-    write_blocks(kBlock, 2, 1);
+    write_blocks(kFirstBlock, 2, 1);
     fill_file_system(2);
-    ASSERT_EQ(home->write_to(2, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kNoSpace);
+    ASSERT_EQ(home->write_to(2, {{TestHome::make_put(kFirstBlock, 1, 2)}}).status,
+              PoolStatus::kNoSpace);
     run_for(1s);
-    for (int count = 0; count < 200; ++count) home->wait_for_reply(home->send_recover(2, kBlock));
+    for (int count = 0; count < 200; ++count)
+      home->wait_for_reply(home->send_recover(2, kFirstBlock));
     run_for(100ms);
     EXPECT_EQ(cluster->is_healthy(), disabled_rule.empty());
   }
@@ -122,24 +125,25 @@ TEST_F(FullFileSystem, ReplicaWithSpaceServesAWriteThatTheOtherCannotStore) {
     for (const std::string_view disabled_rule : {"pool.bypass_unwritable_replica", ""}) {
       test_hooks.disabled_rule = disabled_rule;
       start_cluster({});
-      write_blocks(kBlock, 2, 1);
+      write_blocks(kFirstBlock, 2, 1);
       fill_file_system(2);
-      ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+      ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kFirstBlock, 1, 2)}}).status,
+                PoolStatus::kOk);
       if (needs_merge) readmit_both(1, 2);
       EXPECT_EQ(try_load_slice(), disabled_rule.empty()) << needs_merge;
     }
     cluster->get_node(2).disk.get_options() = {};
     ASSERT_TRUE(cluster->wait_until_healthy());
-    expect_versions(kBlock, {2, 1});
+    expect_versions(kFirstBlock, {2, 1});
   }
 }
 
 TEST_F(FullFileSystem, ReplicaThatAnAdministratorDrainsIsBypassedToo) {
-  write_blocks(kBlock, 2, 1);
+  write_blocks(kFirstBlock, 2, 1);
   fill_file_system(2);
   const auto drain = [](MapEditor& editor) { return set_node_draining(editor, "pool-2", true); };
   ASSERT_TRUE(cluster->change_map(drain));
-  ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+  ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kFirstBlock, 1, 2)}}).status, PoolStatus::kOk);
   readmit_both(1, 2);
   EXPECT_TRUE(try_load_slice());
   ASSERT_TRUE(cluster->change_map(drain));
@@ -164,9 +168,10 @@ TEST_F(FullFileSystem, NodeStartsWithAHoleInItsLastGroup) {
   for (const std::string_view disabled_rule : {"pool.keep_holes_at_replay", ""}) {
     test_hooks.disabled_rule = disabled_rule;
     start_cluster({});
-    write_blocks(kBlock, 2, 1);
+    write_blocks(kFirstBlock, 2, 1);
     // This group has only a metadata slot, which ends with zeros.
-    ASSERT_EQ(home->write_to(1, {{TestHome::make_trim(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+    ASSERT_EQ(home->write_to(1, {{TestHome::make_trim(kFirstBlock, 1, 2)}}).status,
+              PoolStatus::kOk);
     cluster->cut_power(1);
     cluster->get_node(1).disk.get_options() = {.error_code = ENOSPC, .rejects_zero_blocks = true};
     cluster->start_node(1);
@@ -174,29 +179,29 @@ TEST_F(FullFileSystem, NodeStartsWithAHoleInItsLastGroup) {
     EXPECT_EQ(cluster->get_node(1).open_error.has_value(), !disabled_rule.empty());
   }
   restart_all([&] { cluster->get_node(1).disk.get_options() = {}; });
-  expect_versions(kBlock + 1, {1});
+  expect_versions(kFirstBlock + 1, {1});
 }
 
 TEST_F(FullFileSystem, ReplacementThatWasNeverStoredBlocksNoMerge) {
   for (const std::string_view disabled_rule : {"pool.compare_unstored_replica", ""}) {
     test_hooks.disabled_rule = disabled_rule;
     start_cluster({.node_count = 3});
-    write_blocks(kBlock, 2, 1);
-    const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
+    write_blocks(kFirstBlock, 2, 1);
+    const std::vector<NodeId> nodes = home->list_in_sync_nodes(kFirstBlock);
     fill_file_system(1 + 2 + 3 - nodes[0] - nodes[1]);
     readmit_both(nodes[0], nodes[1]);
     EXPECT_EQ(try_load_slice(), disabled_rule.empty());
   }
-  expect_versions(kBlock, {1, 1});
+  expect_versions(kFirstBlock, {1, 1});
 }
 
 TEST_F(FullFileSystem, NoHomeLoadsWhatALaterMergeWouldChange) {
   for (const std::string_view disabled_rule : {"pool.merge_before_load", ""}) {
     test_hooks.disabled_rule = disabled_rule;
     start_cluster({});
-    write_blocks(kBlock, 2, 1);
+    write_blocks(kFirstBlock, 2, 1);
     fill_file_system(2);
-    ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kBlock, 1, 2)}}).status, PoolStatus::kOk);
+    ASSERT_EQ(home->write_to(1, {{TestHome::make_put(kFirstBlock, 1, 2)}}).status, PoolStatus::kOk);
     cluster->evict(1);
     EXPECT_NE(try_load_slice(), disabled_rule.empty());
   }
@@ -210,13 +215,13 @@ TEST_F(FullFileSystem, ReplicasAreEqualAfterALoadDuringWhichSpaceIsFreed) {
     bool are_equal = true;
     for (Duration delay = 0ms; delay < 4ms; delay += 100us) {
       start_cluster({.node_count = 3});
-      write_blocks(kBlock, 2, 1);
-      const std::vector<NodeId> nodes = home->list_in_sync_nodes(kBlock);
+      write_blocks(kFirstBlock, 2, 1);
+      const std::vector<NodeId> nodes = home->list_in_sync_nodes(kFirstBlock);
       const NodeId retained = nodes[0];
       const NodeId full = nodes[1];
       const NodeId replacement = 1 + 2 + 3 - retained - full;
       fill_file_system(full);
-      ASSERT_EQ(home->write_to(retained, {{TestHome::make_put(kBlock, 1, 2)}}).status,
+      ASSERT_EQ(home->write_to(retained, {{TestHome::make_put(kFirstBlock, 1, 2)}}).status,
                 PoolStatus::kOk);
       // The replacement's report that it has caught up commits only after the load.
       cluster->set_proposals_held(true);
@@ -230,17 +235,17 @@ TEST_F(FullFileSystem, ReplicasAreEqualAfterALoadDuringWhichSpaceIsFreed) {
       }
       home->take_over();
       run_for(200ms);
-      ASSERT_EQ(home->wait_for_reply(home->send_recover(replacement, kBlock)).status,
+      ASSERT_EQ(home->wait_for_reply(home->send_recover(replacement, kFirstBlock)).status,
                 PoolStatus::kOk);
-      const uint64_t tag = home->send_recover(full, kBlock);
+      const uint64_t tag = home->send_recover(full, kFirstBlock);
       run_for(delay);
       cluster->get_node(full).disk.get_options() = {};
       if (home->wait_for_reply(tag).status != PoolStatus::kOk) continue;
       cluster->set_proposals_held(false);
       run_for(200ms);
-      ASSERT_EQ(home->list_in_sync_nodes(kBlock).size(), 2);
-      are_equal &= home->read_from(full, kBlock, 1).versions ==
-                   home->read_from(replacement, kBlock, 1).versions;
+      ASSERT_EQ(home->list_in_sync_nodes(kFirstBlock).size(), 2);
+      are_equal &= home->read_from(full, kFirstBlock, 1).versions ==
+                   home->read_from(replacement, kFirstBlock, 1).versions;
     }
     EXPECT_EQ(are_equal, disabled_rule.empty());
   }
@@ -249,7 +254,7 @@ TEST_F(FullFileSystem, ReplicasAreEqualAfterALoadDuringWhichSpaceIsFreed) {
 // Expected to fail: each replica would have to store a write of the other.
 TEST_F(FullFileSystem, DifferentReplicasMergeIfBothAreFull) {
   for (const NodeId node : {1, 2}) {
-    ASSERT_EQ(home->write_to(node, {{TestHome::make_put(kBlock + node, 1, 1)}}).status,
+    ASSERT_EQ(home->write_to(node, {{TestHome::make_put(kFirstBlock + node, 1, 1)}}).status,
               PoolStatus::kOk);
     fill_file_system(node);
   }

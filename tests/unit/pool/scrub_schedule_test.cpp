@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kExtentCount = 8;
+constexpr uint64_t kScrubbedExtentCount = 8;
 
 class PoolScrubSchedule : public PoolFixture {
  public:
@@ -18,7 +18,7 @@ class PoolScrubSchedule : public PoolFixture {
                             .disk_probe_interval = 50ms,
                             .scrub_bytes_per_second = 4 * kExtentSize,
                             .scrub_interval = scrub_interval}});
-    for (uint64_t extent = 0; extent < kExtentCount; ++extent)
+    for (uint64_t extent = 0; extent < kScrubbedExtentCount; ++extent)
       write_blocks(extent * kBlocksPerExtent, kBlocksPerExtent, 1);
   }
 
@@ -42,8 +42,8 @@ TEST_F(PoolScrubSchedule, ScrubStartsAndCompletesOncePerIntervalThroughRestarts)
   EXPECT_EQ(scrubbed_bytes, 0);
   run_with_restarts(8);
   EXPECT_EQ(scrub_count, 1);
-  EXPECT_GE(scrubbed_bytes, kExtentCount * kExtentSize);
-  EXPECT_LE(scrubbed_bytes, (kExtentCount + 3) * kExtentSize);
+  EXPECT_GE(scrubbed_bytes, kScrubbedExtentCount * kExtentSize);
+  EXPECT_LE(scrubbed_bytes, (kScrubbedExtentCount + 3) * kExtentSize);
 }
 
 TEST_F(PoolScrubSchedule, RequestedScrubResumesAfterARestart) {
@@ -51,7 +51,7 @@ TEST_F(PoolScrubSchedule, RequestedScrubResumesAfterARestart) {
   cluster->get_node(1).shard->start_scrub();
   run_with_restarts(5);
   EXPECT_EQ(scrub_count, 1);
-  EXPECT_GE(scrubbed_bytes, kExtentCount * kExtentSize);
+  EXPECT_GE(scrubbed_bytes, kScrubbedExtentCount * kExtentSize);
 }
 
 TEST_F(PoolScrubSchedule, RequestDuringAScrubCompletesOnlyAfterAWholePass) {
@@ -61,7 +61,7 @@ TEST_F(PoolScrubSchedule, RequestDuringAScrubCompletesOnlyAfterAWholePass) {
   const uint64_t earlier_bytes = get_metrics(1).pool_scrubbed_bytes;
   cluster->get_node(1).shard->start_scrub();
   ASSERT_TRUE(cluster->get_world().run_until([&] { return get_metrics(1).pool_scrub_count != 0; }));
-  EXPECT_GE(get_metrics(1).pool_scrubbed_bytes - earlier_bytes, kExtentCount * kExtentSize);
+  EXPECT_GE(get_metrics(1).pool_scrubbed_bytes - earlier_bytes, kScrubbedExtentCount * kExtentSize);
 }
 
 }  // namespace

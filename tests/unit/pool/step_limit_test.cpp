@@ -8,9 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kExtentCount = 1200;
+constexpr uint64_t kStoredExtentCount = 1200;
 // Each of the two replicas visits at most 32 extents in a step.
-constexpr uint64_t kMinStepCount = 2 * (kExtentCount / 32 - 1);
+constexpr uint64_t kMinStepCount = 2 * (kStoredExtentCount / 32 - 1);
 
 TEST(PoolScheduler, TasksShareTheBudgetOfAStepInTurn) {
   simulation::World world(1);
@@ -35,7 +35,7 @@ class PoolStepLimit : public PoolFixture {
  public:
   PoolStepLimit() {
     start_cluster({.capacity = 4 * kMinPoolShardCapacity});
-    for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+    for (uint64_t extent = 0; extent < kStoredExtentCount; ++extent) {
       write_blocks(extent * kBlocksPerExtent, 1, 1);
     }
     test_hooks = {};

@@ -1,0 +1,1 @@
+add_symblock_library(admin symblock_balancer symblock_wire)

@@ -1,0 +1,68 @@
+// Writes a slice's committed dirty blocks to the pool: by age, for space, and for flushes.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "controller/durability/durable_writer.hpp"
+#include "controller/request/scheduler.hpp"
+
+namespace symblock {
+
+// Blocks to destage. Each is sent in the version that it has by then, unless it is clean.
+struct DestagePass {
+  std::vector<BlockAddress> blocks;  // Unsent. The last goes first.
+  size_t in_flight_count = 0;        // Of batches.
+  Timestamp retry_time{};
+  bool is_urgent = false;  // A host waits for it, or it is overdue.
+  bool is_queued = false;  // In the DestageScheduler.
+  bool was_pool_full = false;
+  bool is_for_single_replica = false;  // For a shutdown. Its blocks stay dirty.
+
+  [[nodiscard]] bool is_finished() const { return blocks.empty() && in_flight_count == 0; }
+};
+
+using PassPointer = std::shared_ptr<DestagePass>;
+
+class Destager {
+ public:
+  Destager(HomeContext& home, ReplicatedLog& log, DurableWriter& writer, BlockRepairer& repairer);
+
+  // Whether `pass` has blocks to send now, and is not queued yet.
+  [[nodiscard]] bool can_queue_pass(const DestagePass& pass) const;
+  // Returns the number of blocks sent.
+  size_t send_batch(const PassPointer& pass, WorkClass work_class, size_t max_block_count);
+
+  // The slice's own pass, which has one batch in flight at a time until it is overdue.
+  [[nodiscard]] const PassPointer& get_pass() const { return pass_; }
+  // Whether there are dirty blocks, and the slice's pass is finished.
+  [[nodiscard]] bool can_start_pass() const;
+  // Each replaces the unsent blocks of the slice's pass.
+  void start_pass(std::vector<BlockAddress> blocks);
+  void start_oldest_blocks_pass(size_t block_count);
+  // The oldest blocks, without the payloads of intents, which are deleted soon.
+  void start_data_blocks_pass(size_t block_count);
+  // Destages every dirty block if the slice's deadline has passed. Otherwise it has the scheduler
+  // call again at that time.
+  void check_deadline();
+  void advance_pass();
+
+ private:
+  using BlockVersions = std::vector<std::pair<BlockAddress, WriteVersion>>;
+
+  std::vector<const Slot*> take_slots(DestagePass& pass, size_t max_block_count);
+  void mark_blocks_clean(const BlockVersions& blocks);
+  void finish_age_pass();
+
+  HomeContext& home_;
+  ReplicatedLog& log_;
+  DurableWriter& writer_;
+  BlockRepairer& repairer_;
+  PassPointer pass_;
+  Timestamp overdue_time_{};  // From then on, the pass has the priority of a flush.
+  std::optional<Timestamp> age_pass_start_time_;  // While the pass has every block of that time.
+  WriteVersion age_pass_version_ = 0;             // The last record before the newest pass by age.
+};
+
+}  // namespace symblock

@@ -1,0 +1,87 @@
+#include "controller/durability/space_check.hpp"
+
+#include "base/test_hooks.hpp"
+#include "controller/home/slice_home.hpp"
+#include "controller/intent/range_pieces.hpp"
+#include "controller/shard_context.hpp"
+
+namespace symblock {
+
+IoStatus SpacePlan::check_claims() const {
+  for (const auto& [account, space] : claims) {
+    if (account->may_grant(space)) continue;
+    return account->expects_space() ? IoStatus::kRetry : IoStatus::kNoSpace;
+  }
+  return IoStatus::kOk;
+}
+
+SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range, bool has_payload) {
+  const ClusterMap& map = home.shard.get_map();
+  SpacePlan plan;
+  const auto get_claimed_space = [&claims = plan.claims](SpaceAccount* account) -> PoolSpace& {
+    auto claim = std::ranges::lower_bound(
+        claims, account->shard, {}, [](const SpaceClaim& other) { return other.account->shard; });
+    if (claim == claims.end() || claim->account != account)
+      claim = claims.insert(claim, SpaceClaim{account});
+    return claim->space;
+  };
+  const auto for_each_replica = [&, pieces = list_range_pieces(map, range)](auto&& visit) {
+    for (const RangePiece& piece : pieces) {
+      for (SpaceAccount* account :
+           home.shard.space_ledger.list_accounts(map.get_base_slice(piece.key))) {
+        visit(piece, account);
+      }
+    }
+  };
+  for_each_replica([&](const RangePiece& piece, SpaceAccount* account) {
+    get_claimed_space(account).data_block_count += piece.block_count;
+    if (has_payload && is_rule_enabled("reserve_payloads")) {
+      get_claimed_space(account).payload_block_count += piece.block_count;
+    }
+  });
+  for_each_replica([&](const RangePiece& piece, SpaceAccount* account) {
+    if (account->requires_overwrite(get_claimed_space(account))) {
+      plan.overwrite_extents.insert(piece.first_block / kBlocksPerExtent);
+    }
+  });
+  // An overwrite needs no space. It still claims one block, and so waits while too many are dirty,
+  // because a replica that is being rebuilt may lack them all.
+  for (auto& [account, space] : plan.claims) {
+    if (account->requires_overwrite(space)) space.data_block_count = 1;
+  }
+  return plan;
+}
+
+SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
+  if (request.space_verdict && *request.space_verdict != SpaceVerdict::kFailed) {
+    return *request.space_verdict;
+  }
+  if (home.is_pool_backing_off()) return SpaceVerdict::kPending;
+  PoolSpaceRequest check{.volume_id = request.header.volume_id, .first_block = request.first_block};
+  if (std::ranges::any_of(home.space.get_accounts(), &SpaceAccount::expects_space)) {
+    check.flags = kPoolExpectsSpace;
+  }
+  for (uint32_t index = 0; index < request.block_count; ++index) {
+    // A dirty block has its space already.
+    const Slot* slot = home.shard.cache.arena.find({check.volume_id, check.first_block + index});
+    if (slot == nullptr || slot->state != SlotState::kDirty) check.blocks.set(index);
+  }
+  const auto verdict = std::make_shared<SpaceVerdict>(SpaceVerdict::kPending);
+  const auto handle_reply = [&home, verdict](PoolStatus status, ByteSpan) {
+    if (status == PoolStatus::kOk || status == PoolStatus::kNoSpace) {
+      *verdict = status == PoolStatus::kOk ? SpaceVerdict::kFits : SpaceVerdict::kNoSpace;
+    } else if (status == PoolStatus::kDeferred) {
+      *verdict = SpaceVerdict::kDeferred;
+    } else {
+      *verdict = SpaceVerdict::kFailed;
+      home.start_pool_backoff();
+    }
+  };
+  if (home.shard.pool.send_space_check(request.key, check, home.bind_callback(handle_reply))) {
+    record_probe("controller.space_checked");
+    request.space_verdict = verdict;
+  }
+  return SpaceVerdict::kPending;
+}
+
+}  // namespace symblock

@@ -1,0 +1,30 @@
+// Determines the pool space that a write needs, and whether it only overwrites allocated blocks.
+#pragma once
+
+#include <cstdint>
+#include <set>
+
+#include "controller/home/home_context.hpp"
+#include "controller/request/request.hpp"
+
+namespace symblock {
+
+struct SpacePlan {
+  // Returns kOk if the pool shards can grant the claims once other writes have released theirs,
+  // kRetry if they may once a fault has ended, and otherwise kNoSpace.
+  [[nodiscard]] IoStatus check_claims() const;
+
+  SpaceClaims claims;
+  // A replica of these extents has no space for the write's blocks, so all must be allocated.
+  std::set<uint64_t> overwrite_extents;
+};
+
+// Plans a write of `range`. With `has_payload`, each slice first stores a second copy of its
+// blocks.
+SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range, bool has_payload);
+
+// Returns whether every block of `request`, which lies within the slice of `home`, is allocated.
+// While the result is kPending, the caller tries again after each event.
+SpaceVerdict check_pool_space(HomeContext& home, Request& request);
+
+}  // namespace symblock

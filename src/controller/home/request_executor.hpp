@@ -1,0 +1,99 @@
+// Executes reads, writes, trims and the parts of writes across slices at their slice's home.
+#pragma once
+
+#include <optional>
+
+#include "controller/durability/space_check.hpp"
+#include "controller/home/wait_queues.hpp"
+#include "controller/intent/intent_table.hpp"
+
+namespace symblock {
+
+class RequestExecutor {
+ public:
+  RequestExecutor(HomeContext& home, BlockReader& reader, BlockRepairer& repairer,
+                  ReplicatedLog& log, LockTable& locks, IntentTable& intents);
+  // Moves the requests that are not in the log to `requests`.
+  void close(RequestQueue& requests);
+  void handle_map();
+
+  void submit_request(Request& request);
+  // Continues a request whose read from the pool has ended.
+  void resume_request(Request& request) {
+    if (!request.is_queued()) execute_request(request);
+  }
+  // Tries the requests that were waiting. Requires an active home.
+  void run_requests();
+  void drop_disconnected_requests();
+
+  [[nodiscard]] bool has_waiting_requests() const { return !waiting_requests_.empty(); }
+  [[nodiscard]] uint32_t get_request_count() const { return request_count_; }
+
+ private:
+  enum class Outcome : uint8_t {
+    kHandled,     // Answered, logged, or owned by an intent, a flush, a pool read or a wait group.
+    kNeedsSpace,  // In this cache or in a follower's window.
+    kNeedsEvent,  // A commit, an unlock, an older request, a repair, the activation or a tick.
+  };
+
+  struct EdgeBlocks;
+
+  Outcome execute_request(Request& request);
+  Outcome try_execute(Request& request);
+  [[nodiscard]] IoStatus check_part(const Request& request) const;
+  // Also sets the request's policy.
+  [[nodiscard]] IoStatus check_host_request(Request& request) const;
+  Outcome finish_request(Request& request, IoStatus status);
+  Outcome confirm_read(Request& request);
+  Outcome try_read(Request& request);
+  Outcome try_query(Request& request);
+  Outcome try_flush(Request& request);
+  Outcome try_write(Request& request);
+  ShardTime get_activation_time();
+  // False if the request's process may have ended before another one wrote its blocks.
+  bool is_sender_confirmed(const Request& request);
+  // Whether the write is ordered just before one that this home has logged, and so is not stored.
+  bool is_write_covered(const Request& request);
+  Outcome append_covered_write(Request& request);
+  // Returns the outcome unless the pool has confirmed that all blocks of the write are allocated.
+  std::optional<Outcome> check_overwrite(Request& request);
+  // Returns the outcome unless `reservation_` now holds the claims of `plan`. It must be the last
+  // step that can make the request wait, because any other wait releases the claims.
+  std::optional<Outcome> reserve_space(Request& request, const SpacePlan& plan);
+  // The same for a write within this slice, whose blocks the home counts once they are logged.
+  std::optional<Outcome> admit_write(Request& request);
+  Outcome try_duplicate(Request& request);
+  Outcome try_start_intent(Request& request);
+  Outcome check_edge_block(Request& request);
+  Outcome try_unlock(Request& request);
+  Outcome report_lock(Request& request);
+  // Answers kOk, or kDataLost if `is_failed`, once the volume's logged records have committed.
+  Outcome answer_after_commit(Request& request, bool is_failed);
+  Outcome start_fetch(Request& request, uint64_t first_block, uint32_t block_count);
+  Outcome wait_in_group(Request& request, WaitReason::Kind kind, uint64_t first_block = 0,
+                        uint32_t block_count = 0);
+  Outcome yield_request(Request& request);
+  Outcome wait_for_lock(Request& request, const LockValue& lock);
+  std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
+  Outcome append_request(Request& request);
+  [[nodiscard]] std::optional<uint64_t> find_unwritable_extent(const Request& request) const;
+  [[nodiscard]] bool must_yield(const Request& request) const;
+  void drop_superseded_parts(const Request& request);
+
+  HomeContext& home_;
+  BlockReader& reader_;
+  BlockRepairer& repairer_;
+  ReplicatedLog& log_;
+  LockTable& locks_;
+  IntentTable& intents_;
+  LossVersions losses_;  // Those of the pool change without a new epoch.
+  uint32_t request_count_ = 0;
+  ShardTime activation_time_ = 0;  // Earlier writes may have had another home.
+  RequestQueue unconfirmed_reads_;
+  RequestsByAge blocked_requests_;                 // Outcome::kNeedsSpace.
+  RequestsByAge reserving_requests_;               // Each is woken by its reservation.
+  std::unique_ptr<SpaceReservation> reservation_;  // Of the request that is being executed.
+  WaitQueues waiting_requests_;                    // Outcome::kNeedsEvent, and wait_in_group.
+};
+
+}  // namespace symblock

@@ -1,0 +1,55 @@
+// The receiving side of mirror streams.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "controller/replication/peer_messages.hpp"
+#include "controller/slice_table.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+class MirrorServer {
+ public:
+  explicit MirrorServer(ShardContext& context) : context_(context) {}
+
+  bool handle_message(Channel& channel, const Message& message);
+  void handle_close(Channel& channel) { streams_.erase(channel.get_id()); }
+  // Tells every home if the window has opened or closed, or the need for destage has changed.
+  void announce_space();
+  // Commits the records that their homes have committed. Must run before the slice table changes.
+  void commit_records();
+  // Returns the copy that a message of the slice's current home is for, or null.
+  LocalCopy* find_current_copy(const Channel& channel, const Message& message, RoutingKey key);
+  // Closes the channel if the record is damaged or the cache is full. The home then sends it again.
+  bool accept_record(Channel& channel, const RecordView& record);
+
+ private:
+  struct Stream {
+    Channel* channel = nullptr;
+    uint64_t barrier_number = 0;
+  };
+
+  struct PendingCommit {
+    CachedSlice* cache = nullptr;
+    WriteVersion version = 0;
+    WriteVersion cached_version = 0;  // As in MirrorRecordHeader.
+  };
+
+  [[nodiscard]] MirrorAck make_ack(uint64_t barrier_number) const;
+  bool handle_barrier(Channel& channel, ByteSpan body);
+  bool handle_activation(Channel& channel, const Message& message);
+  bool handle_progress(Channel& channel, const Message& message);
+  bool handle_record(Channel& channel, const Message& message);
+  bool handle_volume_progress(Channel& channel, const Message& message);
+  bool handle_block_fetch(Channel& channel, ByteSpan body);
+
+  ShardContext& context_;
+  std::map<ChannelId, Stream> streams_;
+  std::vector<PendingCommit> pending_commits_;
+  bool was_window_closed_ = false;
+  uint32_t announced_flags_ = 0;
+};
+
+}  // namespace symblock

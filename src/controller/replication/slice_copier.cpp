@@ -1,0 +1,176 @@
+#include "controller/replication/slice_copier.hpp"
+
+#include "base/test_hooks.hpp"
+#include "controller/home/slice_home.hpp"
+#include "controller/shard_context.hpp"
+#include "map/slice_transitions.hpp"
+
+namespace symblock {
+namespace {
+
+// Writes wait for a copy's window, so a copy whose window stays closed is abandoned.
+constexpr uint32_t kAbortTickCount = 20;
+// A slice with this many records waiting for the pool may be writing faster than it can take.
+constexpr size_t kUrgentRecordCount = 64;
+// A syncing copy that takes nothing for this long no longer keeps the slice from being cleaned.
+constexpr uint32_t kMaxStallTickCount = 100;
+constexpr size_t kMaxListFrameSize = 1024 * sizeof(ListedBlock);
+
+}  // namespace
+
+bool SliceCopier::is_making_progress() const {
+  return has_target() && stall_tick_count_ < kMaxStallTickCount;
+}
+
+// A retained copy drops what the list lacks. It may have committed a record that this home has yet
+// to write through, and would then lose both that record and the blocks that it replaced.
+bool SliceCopier::is_awaiting_commits() const {
+  return is_resyncing(home_.slice) && is_rule_enabled("resync.await_commits") &&
+         (log_.has_inherited_records() || home_.cache.get_commit_version() < aborted_version_);
+}
+
+bool SliceCopier::can_start_copy() const {
+  return home_.is_active() && get_link().has_copy_window() && !repairer_.is_repairing() &&
+         !home_.get_home().get_marker_writer().is_copy_deferred() && !is_awaiting_commits();
+}
+
+bool SliceCopier::start_copy() {
+  if (!repairer_.verify_records_after(0)) return false;
+  Channel& channel = *get_link().get_channel();
+  const SyncHeader header{home_.slice.first_key};
+  channel.send(MessageType::kSyncBegin, header);
+  send_block_list();
+  for (const ByteVector& records : encode_metadata(home_)) {
+    channel.send(MessageType::kSyncRecords, header, records);
+    const auto block_count = static_cast<uint32_t>(records.size() / kBlockSize + 1);
+    get_link().add_waiter({.home = &home_.get_home(), .block_count = block_count, .is_copy = true});
+  }
+  log_.start_syncing_stream();
+  return true;
+}
+
+void SliceCopier::send_block_list() {
+  const SyncHeader header{home_.slice.first_key};
+  blocks_ = home_.cache.list_blocks();
+  for (ByteSpan list = std::as_bytes(std::span(blocks_)); !list.empty();) {
+    const ByteSpan part = list.first(std::min(list.size(), kMaxListFrameSize));
+    get_link().get_channel()->send(MessageType::kSyncList, header, part);
+    list = list.subspan(part.size());
+  }
+  is_comparing_ = true;
+  // Any other status follows a new epoch, a broken connection or an abort.
+  const auto handle_reply = [this, number = attempt_number_](const IoReply& reply,
+                                                             ByteSpan result) {
+    if (number == attempt_number_ && reply.status == IoStatus::kOk) handle_comparison(result);
+  };
+  store_value(get_link().send_request(MessageType::kSyncCompare, {}, sizeof header,
+                                      home_.bind_callback(handle_reply)),
+              header);
+}
+
+// After a malformed `result`, every block counts as missing.
+void SliceCopier::handle_comparison(ByteSpan result) {
+  is_comparing_ = false;
+  const auto fetched_count = consume_value<uint32_t>(result);
+  if (!fetched_count || result.size() != (blocks_.size() + 7) / 8) return;
+  home_.shard.metrics.synced_bytes += size_t{*fetched_count} * kBlockSize;
+  std::vector<ListedBlock> missing_blocks;
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    if ((result[index / 8] & std::byte{1} << index % 8) != std::byte{0}) {
+      missing_blocks.push_back(blocks_[index]);
+    }
+  }
+  blocks_ = std::move(missing_blocks);
+}
+
+bool SliceCopier::send_copy_chunk(uint32_t block_count) {
+  if (!is_copying() || is_comparing_ || !get_link().has_copy_window()) return false;
+  Channel& channel = *get_link().get_channel();
+  const SyncHeader header{home_.slice.first_key};
+  uint32_t sent_count = 0;
+  for (; !blocks_.empty() && sent_count < block_count; blocks_.pop_back()) {
+    const ListedBlock& block = blocks_.back();
+    Slot* slot = &home_.shard.cache.arena.get_slots()[block.slot_index];
+    // A block with a newer version has reached the copy as a record.
+    if (slot->state != SlotState::kDirty || slot->address != block.address ||
+        slot->version != block.version) {
+      continue;
+    }
+    if (!repairer_.verify_slot(*slot)) break;
+    // The receiver copies a frame once more if it straddles two buffers, as a large one would.
+    std::byte* output =
+        channel.append_frame(MessageType::kSyncRecords, sizeof header + kEncodedSlotSize);
+    encode_slot(store_value(output, header), home_.shard.cache.arena, *slot);
+    ++sent_count;
+  }
+  if (sent_count != 0) {
+    get_link().add_waiter({.home = &home_.get_home(), .block_count = sent_count, .is_copy = true});
+    home_.shard.metrics.synced_bytes += size_t{sent_count} * kBlockSize;
+  }
+  if (!blocks_.empty() || !log_.has_space(0)) return sent_count != 0;
+
+  // The empty record gives the copy a shared version of this epoch, which an older copy of the
+  // range in a restored cache file cannot have.
+  blocks_.shrink_to_fit();
+  end_version_ = log_.append_without_data({}).header.version;
+  channel.send(MessageType::kSyncEnd, header);
+  log_.send_progress();
+  log_.make_syncing_witness();
+  return true;
+}
+
+// The end follows its record in the same batch, so one barrier acknowledges both.
+void SliceCopier::finish_copy() {
+  if (is_copy_complete_ || get_follower().state != FollowerState::kWitness ||
+      get_follower().acknowledged_version < end_version_) {
+    return;
+  }
+  is_copy_complete_ = true;
+  record_probe("controller.copy_completed");
+  if (!home_.has_mirror() && home_.cache.get_log().size() >= kUrgentRecordCount) {
+    home_.shard.control.propose_urgently(
+        make_in_sync_transition(home_.slice.first_key, home_.slice.epoch));
+  } else {
+    home_.shard.sync_scheduler.report_copy(
+        {SliceStep::kCopy, home_.slice.first_key, home_.slice.epoch});
+  }
+}
+
+// Another target needs neither the pool nor space in that cache.
+void SliceCopier::check_resync_progress() {
+  if (is_copy_complete_ || !(is_awaiting_commits() || get_link().is_window_closed()) ||
+      ++resync_wait_tick_count_ != kAbortTickCount) {
+    return;
+  }
+  record_probe("controller.resync_canceled");
+  home_.shard.control.propose(
+      make_copy_cancellation_transition(home_.slice.first_key, home_.slice.epoch));
+}
+
+void SliceCopier::check_copy_progress() {
+  if (is_resyncing(home_.slice) && is_rule_enabled("resync.cancel_when_stalled")) {
+    check_resync_progress();
+  }
+  if (get_follower().is_required() || !get_link().is_window_closed()) {
+    if (!home_.get_home().get_cleaner().should_clean()) stall_tick_count_ = 0;
+    return;
+  }
+  ++stall_tick_count_;
+  get_link().request_barrier();
+  if (is_copying() && stall_tick_count_ >= kAbortTickCount) {
+    record_probe("controller.copy_aborted");
+    get_link().get_channel()->send(MessageType::kSyncBegin, SyncHeader{home_.slice.first_key});
+    log_.stop_syncing_stream();
+    blocks_.clear();
+    ++attempt_number_;
+    aborted_version_ = home_.cache.get_last_version();
+    home_.shard.sync_scheduler.enqueue(home_.get_home());
+  } else if (stall_tick_count_ % kAbortTickCount == 0 && is_rule_enabled("clear_stalled_copy")) {
+    // What a broken stream left on the copy may be what keeps its window closed.
+    if (Channel* channel = get_link().get_channel()) {
+      channel->send(MessageType::kSyncBegin, SyncHeader{home_.slice.first_key});
+    }
+  }
+}
+
+}  // namespace symblock

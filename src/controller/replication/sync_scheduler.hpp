@@ -1,0 +1,38 @@
+// Decides which homes of a shard copy their slice to a syncing copy.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "controller/replication/peer_link.hpp"
+#include "map/slice_report.hpp"
+
+namespace symblock {
+
+class SyncScheduler {
+ public:
+  explicit SyncScheduler(ShardContext& context);
+  ~SyncScheduler();
+
+  // `home` has a syncing copy that it has not started to fill.
+  void enqueue(SliceHome& home);
+  // While other copies are unfinished, the reports wait to share a map version.
+  void report_copy(const SliceReport& report);
+  void advance_copies();
+
+ private:
+  struct Target {
+    std::vector<HomePointer> waiting_homes;
+    std::vector<HomePointer> copying_homes;
+  };
+
+  void send_copies();
+  static bool start_next_copy(Target& target);
+
+  ShardContext& context_;
+  std::map<ShardId, Target> targets_;
+  std::vector<SliceReport> held_reports_;
+  Timestamp report_time_{};  // Of held_reports_.
+};
+
+}  // namespace symblock

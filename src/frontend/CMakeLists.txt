@@ -1,0 +1,1 @@
+add_symblock_library(frontend symblock_admin symblock_client)

@@ -1,0 +1,30 @@
+#include "frontend/export_lookup.hpp"
+
+#include <cerrno>
+
+#include "map/attachments.hpp"
+
+namespace symblock {
+
+Result<const Volume*> find_export(const VolumeView& view, std::string_view name) {
+  if (view.is_blocked()) return view.get_volume(name);
+  const ClusterMap& map = view.get_map();
+  const Volume* named_volume = map.find_volume(name);
+  for (const auto& [id, attachment] : *map.attachments) {
+    if (attachment.host_id != view.get_host_id() || attachment.export_name != name) continue;
+    // Release 0.2.0 could record an attachment after its name had passed to another volume.
+    if (named_volume != nullptr && named_volume->id != attachment.volume_id) {
+      return make_error(EACCES,
+                        "name {:?} has passed to another volume since a client opened it; stop "
+                        "that client, and run 'symblock volume detach' with the name",
+                        name);
+    }
+    // The server of an open attachment may not have noticed its interruption yet.
+    if (named_volume == nullptr && view.get_access(attachment.volume_id) != VolumeAccess::kNone) {
+      named_volume = map.find_volume(attachment.volume_id);
+    }
+  }
+  return view.get_volume(named_volume != nullptr ? named_volume->name : name);
+}
+
+}  // namespace symblock

@@ -1,0 +1,1 @@
+add_symblock_library(management symblock_admin symblock_client symblock_config)

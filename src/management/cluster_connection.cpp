@@ -1,0 +1,102 @@
+#include "management/cluster_connection.hpp"
+
+#include <absl/strings/escaping.h>
+
+#include <cerrno>
+
+#include "management/command_error.hpp"
+#include "management/output.hpp"
+#include "map/volume_access.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr Duration kDatabaseTimeout = std::chrono::seconds(3);
+
+}  // namespace
+
+ClusterConnection::ClusterConnection(const ClientConfig& config)
+    : config_(config),
+      reactor_(require_success(UringReactor::create(kControlReactorOptions))),
+      client_(*reactor_, store_, make_client_identity(config),
+              {.endpoints = config.controller_endpoints}) {}
+
+ClusterConnection::PendingReply ClusterConnection::submit_request(AdminRequest request,
+                                                                  Duration timeout) {
+  auto reply = std::make_shared<std::optional<Result<AdminReply>>>();
+  const bool is_status_request = request.operation == AdminOperation::kGetMetrics;
+  client_.submit(std::move(request), timeout, [=, this](Result<AdminReply> result) {
+    if (!result && result.error().code == ETIMEDOUT) {
+      // A controller that starts answers nothing until etcd has admitted it.
+      result.error().message +=
+          get_map() == nullptr || is_status_request
+              ? "; check that the controllers are running and that etcd has a quorum"
+              : "; see 'symblock status'";
+    }
+    *reply = std::move(result);
+  });
+  return reply;
+}
+
+bool ClusterConnection::wait_for_reply(const PendingReply& reply, Duration timeout) {
+  const Timestamp deadline = reactor_->get_time() + timeout;
+  for (Timestamp now = reactor_->get_time(); !*reply && now < deadline;) {
+    reactor_->run_once(deadline - now);
+    now = reactor_->get_time();
+  }
+  return reply->has_value();
+}
+
+Result<AdminReply> ClusterConnection::send_request(AdminRequest request, Duration timeout) {
+  const PendingReply reply = submit_request(std::move(request), timeout);
+  while (!*reply) reactor_->run_once(timeout);
+  return **reply;
+}
+
+MapPointer ClusterConnection::apply_change(AdminRequest request) {
+  require_success(send_request(std::move(request)));
+  return get_map();
+}
+
+MapPointer ClusterConnection::fetch_map() {
+  const PendingReply reply =
+      submit_request({.operation = AdminOperation::kFetchMap}, kAdminTimeout);
+  while (!wait_for_reply(reply, kDatabaseTimeout)) {
+    if (get_map() == nullptr) continue;
+    print_warning(fmt::format("etcd has not confirmed map version {}, which may be stale",
+                              get_map()->version));
+    return get_map();
+  }
+  require_success(**reply);
+  return get_map();
+}
+
+std::string ClusterConnection::get_host_name() const {
+  return std::string(make_client_identity(config_).get_host_name());
+}
+
+const Volume& require_volume(const ClusterMap& map, const std::string& name,
+                             std::string_view host_name) {
+  return *require_success(VolumeView(map, host_name).get_listed_volume(name));
+}
+
+const Host& require_host(const ClusterMap& map, const std::string& name,
+                         std::string_view own_host_name) {
+  const Host* host = map.find_host(name);
+  if (host == nullptr || (!own_host_name.empty() && name != own_host_name)) {
+    throw CommandError("host {:?} does not exist", name);
+  }
+  return *host;
+}
+
+const Node& require_node(const ClusterMap& map, const std::string& name, NodeRole role) {
+  const Node* node = map.find_node(name);
+  if (node == nullptr || node->role != role) {
+    throw CommandError("{} '{}' does not exist",
+                       role == NodeRole::kController ? "controller" : "pool node",
+                       absl::CHexEscape(name));
+  }
+  return *node;
+}
+
+}  // namespace symblock

@@ -1,0 +1,58 @@
+// A blocking form of AdminClient, for commands.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "admin/admin_client.hpp"
+#include "config/client_config.hpp"
+#include "io/uring_reactor.hpp"
+
+namespace symblock {
+
+// The longest wait for a reply. Longer than an etcd election.
+inline constexpr Duration kAdminTimeout = std::chrono::seconds(10);
+
+class ClusterConnection {
+ public:
+  // Empty until the request has an outcome.
+  using PendingReply = std::shared_ptr<const std::optional<Result<AdminReply>>>;
+
+  explicit ClusterConnection(const ClientConfig& config);
+
+  // Requests make progress only inside the methods that wait.
+  PendingReply submit_request(AdminRequest request, Duration timeout);
+  // Returns whether `reply` arrived within `timeout`.
+  bool wait_for_reply(const PendingReply& reply, Duration timeout);
+  Result<AdminReply> send_request(AdminRequest request, Duration timeout = kAdminTimeout);
+
+  // Throws CommandError unless the change is committed. Returns a map that includes it.
+  MapPointer apply_change(AdminRequest request);
+  // Returns a map that includes every completed change. While etcd is unavailable, it prints a
+  // warning and returns one controller's map. Throws CommandError if no controller answers.
+  MapPointer fetch_map();
+  // Returns the newest map received so far, or null.
+  [[nodiscard]] MapPointer get_map() const { return store_.get_map(); }
+  [[nodiscard]] const ClientConfig& get_config() const { return config_; }
+  // Returns the host whose client file is in use, or "" for an administrator's.
+  [[nodiscard]] std::string get_host_name() const;
+  // For a Client that shares this connection's event loop and map.
+  [[nodiscard]] UringReactor& get_reactor() const { return *reactor_; }
+  [[nodiscard]] MapStore& get_store() { return store_; }
+
+ private:
+  ClientConfig config_;
+  std::unique_ptr<UringReactor> reactor_;
+  MapStore store_;
+  AdminClient client_;
+};
+
+// Each throws CommandError if `map` has no such entry, or if it is not granted to `host_name`.
+const Volume& require_volume(const ClusterMap& map, const std::string& name,
+                             std::string_view host_name = {});
+const Host& require_host(const ClusterMap& map, const std::string& name,
+                         std::string_view own_host_name);
+const Node& require_node(const ClusterMap& map, const std::string& name, NodeRole role);
+
+}  // namespace symblock

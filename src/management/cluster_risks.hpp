@@ -1,0 +1,12 @@
+// The rules that decide what `status` reports as a risk, and thereby the cluster's health.
+#pragma once
+
+#include "management/cluster_status.hpp"
+#include "management/risk_list.hpp"
+
+namespace symblock {
+
+// Returns the risks, the most severe first.
+RiskList find_risks(const ClusterStatus& status);
+
+}  // namespace symblock

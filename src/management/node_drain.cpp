@@ -1,0 +1,136 @@
+#include "management/node_drain.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/units.hpp"
+#include "management/cluster_status.hpp"
+#include "management/command_error.hpp"
+#include "management/output.hpp"
+#include "map/drain_transitions.hpp"
+#include "map/pool_replicas.hpp"
+
+namespace symblock {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kProgressTimeout = std::chrono::seconds(60);
+constexpr uint64_t kMaxPoolPercentAfterDrain = 90;
+
+size_t count_remaining_copies(const ClusterMap& map, const std::vector<std::string>& names) {
+  size_t count = 0;
+  for (const std::string& name : names) {
+    const Node* node = map.find_node(name);
+    if (node == nullptr) continue;
+    if (!node->is_draining) throw CommandError("{} was resumed before it was drained", name);
+    count += count_node_copies(map, *node);
+  }
+  return count;
+}
+
+// Returns the size of two replicas of all acknowledged data. Hashing spreads the data evenly, so
+// the nodes that have reported stand for the others. Every dirty block counts as a new one.
+uint64_t estimate_stored_bytes(const ClusterStatus& status) {
+  uint64_t replica_count = 0;
+  for (const auto& base : status.map->base_slices) {
+    replica_count += std::ranges::count_if(base->pool_replicas, [&](const PoolReplica& replica) {
+      return !is_partial(replica) && status.find_metrics(replica.shard.node) != nullptr;
+    });
+  }
+  if (replica_count == 0)
+    throw CommandError("no pool node with replicas has reported its used space");
+  const uint64_t used_bytes = status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes);
+  return kPoolReplicaCount * (used_bytes / replica_count * status.map->base_slices.size() +
+                              status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes));
+}
+
+// A drain that fills the remaining pool nodes would make hosts' writes fail.
+void check_pool_space(const ClusterStatus& status, const std::vector<std::string>& names) {
+  for (const Node* node : status.map->list_up_nodes(NodeRole::kPool)) {
+    if (status.find_metrics(node->id) == nullptr && !node->is_draining &&
+        std::ranges::count(names, node->name) == 0) {
+      throw CommandError(
+          "pool node {} is unresponsive, so the remaining capacity is unknown; repeat the command "
+          "once it is up or down",
+          node->name);
+    }
+  }
+  const uint64_t remaining_capacity = kPoolReplicaCount * status.compute_usable_bytes(names);
+  const uint64_t used_bytes = estimate_stored_bytes(status);
+  if (used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
+    throw CommandError(
+        "the pool must store {}, which is more than {}% of the {} that would remain without {}; "
+        "add a "
+        "pool node first",
+        format_size(used_bytes), kMaxPoolPercentAfterDrain, format_size(remaining_capacity),
+        format_name_list(names));
+  }
+}
+
+// Copies among the nodes of another role are no progress for the drain of `names`.
+uint64_t sum_copy_rates(const ClusterStatus& status, const std::vector<std::string>& names) {
+  uint64_t rate = 0;
+  for (const NodeRole role : {NodeRole::kController, NodeRole::kPool}) {
+    const auto has_copies = [&](const std::string& name) {
+      const Node* node = status.map->find_node(name);
+      return node != nullptr && node->role == role && count_node_copies(*status.map, *node) != 0;
+    };
+    if (std::ranges::any_of(names, has_copies)) rate += status.get_copy_rate(role);
+  }
+  return rate;
+}
+
+}  // namespace
+
+void start_drains(ClusterConnection& connection, const std::vector<std::string>& names) {
+  const ClusterStatus status = require_success(fetch_status(connection));
+  // A dry run, so that the refusal of one node leaves no other draining.
+  MapEditor editor(status.map);
+  for (const std::string& name : names) require_success(drain_node(editor, name));
+  const bool is_pool_drained = std::ranges::any_of(names, [&](const std::string& name) {
+    return status.map->find_node(name)->role == NodeRole::kPool;
+  });
+  if (is_pool_drained) check_pool_space(status, names);
+  for (const std::string& name : names) {
+    connection.apply_change({.operation = AdminOperation::kDrainNode, .name = name});
+  }
+  if (!is_pool_drained) return;
+  // Of concurrent drains, at least the last to commit sees the others here.
+  try {
+    check_pool_space(require_success(fetch_status(connection)), names);
+  } catch (const CommandError&) {
+    for (const std::string& name : names) {
+      if (status.map->find_node(name)->is_draining) continue;
+      connection.apply_change({.operation = AdminOperation::kResumeNode, .name = name});
+    }
+    throw;
+  }
+}
+
+void wait_for_drains(ClusterConnection& connection, const std::vector<std::string>& names) {
+  const size_t initial_count = count_remaining_copies(*connection.get_map(), names);
+  size_t lowest_count = initial_count;
+  auto progress_time = Clock::now();
+  for (ProgressPrinter progress;; std::this_thread::sleep_for(kDrainPollInterval)) {
+    const ClusterStatus status = require_success(fetch_status(connection));
+    const size_t count = count_remaining_copies(*status.map, names);
+    if (count == 0) return;
+    const uint64_t copy_rate = sum_copy_rates(status, names);
+    if (count < lowest_count || copy_rate != 0) progress_time = Clock::now();
+    lowest_count = std::min(lowest_count, count);
+    progress.report_progress(fmt::format("Draining {}: {} of {} slice copies left, copying {}/s",
+                                         format_name_list(names), count, initial_count,
+                                         format_size(copy_rate)));
+    if (Clock::now() - progress_time > kProgressTimeout) {
+      throw CommandError("no progress for {}, with {} slice copies left; the drain continues\n  {}",
+                         format_duration(kProgressTimeout), count,
+                         fmt::join(status.list_risks(), "\n  "));
+    }
+  }
+}
+
+}  // namespace symblock

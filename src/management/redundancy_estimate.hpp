@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "management/cluster_status.hpp"
+
+namespace symblock {
+
+struct RedundancyEstimate {
+  // Until every slice has all its copies, at the current copy rates. Empty if that is unknown.
+  std::optional<uint64_t> remaining_seconds;
+  std::string description;  // One sentence, or empty if no copy is missing.
+};
+
+RedundancyEstimate estimate_redundancy(const ClusterStatus& status);
+
+}  // namespace symblock

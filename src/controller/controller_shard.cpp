@@ -76,13 +76,13 @@ class ControllerShard::Implementation final : public MessageHandler {
 
   void handle_close(Channel& channel, int /*error*/) override {
     timer_.record_activity();
-    context_.router.handle_close(channel);
+    context_.admission.handle_close(channel);
     context_.mirror_server.handle_close(channel);
     if (auto* link = find_link<Link>(channel)) link->handle_close();
   }
 
   [[nodiscard]] size_t get_held_bytes(const Channel& channel) const override {
-    return context_.router.get_held_bytes(channel);
+    return context_.admission.get_held_bytes(channel);
   }
 
   void handle_map(const ClusterMap* previous) override {
@@ -111,7 +111,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.flush_coordinator.retry_flushes();
     // Hosts learn of a planned move from the replies to their requests, which are forwarded.
     if (has_resumed_slice || (previous != nullptr && previous->nodes != map.nodes)) {
-      context_.router.announce_map_to_hosts();
+      context_.admission.announce_map_to_hosts();
     }
   }
 
@@ -142,6 +142,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     link_monitor_.handle_tick();
     request_markers();
     tick_homes();
+    context_.admission.handle_tick();
     context_.router.handle_tick();
     context_.scheduler.handle_tick();
     context_.mark_reporter.handle_tick();
@@ -188,8 +189,9 @@ class ControllerShard::Implementation final : public MessageHandler {
     const auto& homes = context_.slices.get_homes();
     if (std::exchange(context_.has_lost_requester, false)) {
       for (SliceHome* home : homes) home->get_executor().drop_disconnected_requests();
-      context_.scheduler.for_each_deferred_request([&router = context_.router](Request& request) {
-        if (!router.is_connected(request.reply)) router.release_request(request);
+      context_.scheduler.for_each_deferred_request([this](Request& request) {
+        if (!context_.admission.is_connected(request.reply))
+          context_.router.release_request(request);
       });
     }
     for (const HomePointer& home : std::exchange(context_.ticking_homes, {})) {

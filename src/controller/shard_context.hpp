@@ -22,6 +22,7 @@
 #include "controller/replication/peer_link.hpp"
 #include "controller/replication/sync_scheduler.hpp"
 #include "controller/request/extent_listing.hpp"
+#include "controller/request/request_admission.hpp"
 #include "controller/request/request_combiner.hpp"
 #include "controller/request/request_router.hpp"
 #include "controller/request/scheduler.hpp"
@@ -94,6 +95,7 @@ struct ShardContext {
   ShardCache cache;
   SpaceLedger space_ledger{*this};
   IntentBudget intent_budget{cache.arena.get_capacity()};
+  RequestAdmission admission{*this};
   RequestRouter router{*this};
   RequestCombiner combiner{*this};
   Scheduler scheduler{reactor, router};

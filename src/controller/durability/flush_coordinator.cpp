@@ -97,7 +97,7 @@ void FlushCoordinator::finish_if_covered(const PendingFlush& flush) {
 void FlushCoordinator::handle_reply(const FlushPointer& flush, const KeyRanges& ranges,
                                     MapVersion sent_version, IoStatus status) {
   --flush->awaited_reply_count;
-  if (!context_.router.is_connected(flush->request.reply)) return;
+  if (!context_.admission.is_connected(flush->request.reply)) return;
   if (status == IoStatus::kRetry) {
     defer_ranges(flush, ranges);
   } else if (status != IoStatus::kOk) {
@@ -120,7 +120,7 @@ void FlushCoordinator::defer_ranges(const FlushPointer& flush, const KeyRanges& 
 void FlushCoordinator::retry_flushes() {
   context_.flusher.answer_barriers();
   for (const FlushRequest& request : std::exchange(offline_flushes_, {})) {
-    if (!context_.router.is_connected(request.reply)) continue;
+    if (!context_.admission.is_connected(request.reply)) continue;
     const Volume* volume = context_.get_map().find_volume(request.volume_id);
     if (volume != nullptr && volume->policy != WritePolicy::kBatteryBacked) {
       start_flush(request);
@@ -131,7 +131,7 @@ void FlushCoordinator::retry_flushes() {
   std::erase_if(reporting_flushes_, [this](const FlushRequest& request) {
     const Volume* volume = context_.get_map().find_volume(request.volume_id);
     if (volume != nullptr && volume->damage_version <= request.map_version) {
-      return !context_.router.is_connected(request.reply);
+      return !context_.admission.is_connected(request.reply);
     }
     context_.router.send_reply(request.reply, IoStatus::kDataLost);
     return true;
@@ -140,7 +140,7 @@ void FlushCoordinator::retry_flushes() {
     const Volume* volume = context_.get_map().find_volume(flush->request.volume_id);
     if (const IoStatus status = check_flush(flush->request, volume); status != IoStatus::kOk) {
       context_.router.send_reply(std::exchange(flush->request.reply, {}), status);
-    } else if (context_.router.is_connected(flush->request.reply)) {
+    } else if (context_.admission.is_connected(flush->request.reply)) {
       send_requests(flush, group_ranges(std::exchange(flush->deferred_ranges, {}), 0));
     }
   }

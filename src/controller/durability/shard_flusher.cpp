@@ -40,7 +40,7 @@ bool ShardFlusher::try_answer_barrier(const Barrier& barrier) {
   // The first list is short, and almost always has such a home if there is one.
   if (std::ranges::any_of(context_.ticking_homes, is_pending) ||
       std::ranges::any_of(context_.slices.get_homes(), is_pending)) {
-    return !context_.router.is_connected(barrier.reply);
+    return !context_.admission.is_connected(barrier.reply);
   }
   context_.router.send_reply(barrier.reply, IoStatus::kOk);
   return true;

@@ -192,12 +192,12 @@ void RequestExecutor::run_requests() {
 }
 
 void RequestExecutor::drop_disconnected_requests() {
-  const auto drop_requests = [&router = home_.shard.router](RequestsByAge& queue) {
+  const auto drop_requests = [&shard = home_.shard](RequestsByAge& queue) {
     for (auto entry = queue.begin(); entry != queue.end();) {
       Request& request = *entry++;
-      if (router.is_connected(request.reply)) continue;
+      if (shard.admission.is_connected(request.reply)) continue;
       request.reservation = nullptr;
-      router.release_request(request);
+      shard.router.release_request(request);
     }
   };
   drop_requests(blocked_requests_);
@@ -231,7 +231,7 @@ IoStatus RequestExecutor::check_part(const Request& request) const {
   }
   const Slice& anchor_slice = map.get_slice(get_routing_key(intent.volume_id, intent.anchor_block));
   const bool is_current = std::max(home_.slice.epoch, anchor_slice.epoch) <= request.map_version &&
-                          home_.shard.router.is_connected(request.reply);
+                          home_.shard.admission.is_connected(request.reply);
   if (!is_current && is_rule_enabled("refuse_stale_parts")) return IoStatus::kRetry;
   return is_within_slice(request, home_.slice) || is_auxiliary_block(request.first_block)
              ? IoStatus::kOk
@@ -425,7 +425,7 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   }
   if (const auto first_block = find_unwritable_extent(request)) {
     // Beyond that it waits in its host, so that other volumes can still use the connection.
-    if (home_.shard.router.is_connection_half_full(request.reply) &&
+    if (home_.shard.admission.is_connection_half_full(request.reply) &&
         is_rule_enabled("return_waiting_requests")) {
       return finish_request(request, IoStatus::kRetry);
     }
@@ -810,7 +810,7 @@ void RequestExecutor::drop_superseded_parts(const Request& request) {
   const auto supersede = [&](Request& other) {
     if (takes_lock(other.part) && other.get_intent_id() == request.get_intent_id() &&
         other.map_version <= request.map_version &&
-        home_.shard.router.is_connected(request.reply)) {
+        home_.shard.admission.is_connected(request.reply)) {
       record_probe("controller.part_superseded");
       home_.shard.router.send_reply(std::exchange(other.reply, {}), IoStatus::kRetry);
     }

@@ -239,7 +239,7 @@ void ListingQueue::start_listings() {
     }
     const auto [reply, request] = waiting_requests_.front();
     waiting_requests_.pop_front();
-    if (context_.router.is_connected(reply)) {
+    if (context_.admission.is_connected(reply)) {
       running_listings_.push_back(start_listing<VolumeListing>(context_, reply, request));
     }
   }

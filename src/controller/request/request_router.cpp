@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/request/extent_listing.hpp"
@@ -14,62 +13,9 @@ namespace symblock {
 namespace {
 
 constexpr uint8_t kMaxHopCount = 2;
-// Replies carry whole blocks, so they can be slightly more than twice their requests' cost.
-constexpr size_t kMaxUnsentReplyBytes = 2 * size_t{kMaxConnectionCost} + kMaxFlowCredit;
-constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
-constexpr Duration kMinStallTime = std::chrono::seconds(5);
 // A mirror that is silent for longer may have failed, and must not delay other slices.
 constexpr uint32_t kMaxBusyTickCount = 4;
-constexpr uint32_t kMaxCongestedTickCount = 16;
-constexpr uint32_t kCongestedBlockCount = kShardBudget / kBlockSize / 2;
-constexpr size_t kMapNoticesPerBatch = 8;
 constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
-
-bool is_well_formed(const Request& request) {
-  const IoRequest& header = request.header;
-  if ((header.flags & ~(kIoFua | kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog |
-                        kIoCancel | kIoCombine | kIoLeader | kIoHasOtherWriters)) != 0)
-    return false;
-  if ((header.flags & kIoCombine) != 0 && !get_request_range(header).can_combine(header.flags)) {
-    return false;
-  }
-  if (header.operation == IoOperation::kFlush) {
-    return !request.is_part() && request.payload.empty() && header.offset == 0 &&
-           header.length == 0;
-  }
-  if (header.length == 0 || header.length > kMaxRequestSize || header.offset > kMaxVolumeSize ||
-      header.offset % kSectorSize != 0 || header.length % kSectorSize != 0) {
-    return false;
-  }
-  if (header.operation == IoOperation::kRead || header.operation == IoOperation::kQueryAllocation) {
-    return request.payload.empty() && header.offset % kExtentSize + header.length <= kExtentSize;
-  }
-  if (!request.is_part() && !is_within_window(header.request_id, header.watermark)) return false;
-  if (header.operation == IoOperation::kTrim) {
-    // A part is whole blocks or lies within one.
-    return request.payload.empty() &&
-           (!request.is_part() || request.is_aligned() || request.block_count == 1);
-  }
-  return header.operation == IoOperation::kWrite &&
-         request.payload.size() == request.block_count * sizeof(uint32_t) + header.length;
-}
-
-bool has_valid_checksums(const Request& request) {
-  for (uint32_t index = 0; index < request.block_count; ++index) {
-    const ByteSpan fragment = get_block_fragment(request.get_data(), request.header.offset, index);
-    if (compute_checksum(fragment) != request.get_checksum(index)) return false;
-  }
-  return true;
-}
-
-int64_t get_microseconds(const Reactor& reactor) {
-  return reactor.get_time() / std::chrono::microseconds(1);
-}
-
-// Returns the batch's time since `start_microseconds`, modulo 2^31.
-uint32_t measure_microseconds(const Reactor& reactor, uint32_t start_microseconds) {
-  return (get_microseconds(reactor) - start_microseconds) & INT32_MAX;
-}
 
 RequestSample make_sample(const Request& request, bool is_forwarded) {
   const IoRequest& header = request.header;
@@ -108,16 +54,9 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
     prefetch_request(channel.get_id(), *header, PrefetchStage::kEntries);
     prefetch_request(channel.get_id(), *header, PrefetchStage::kObjects);
   }
-  const bool is_ping = header->operation == IoOperation::kPing;
-  const bool is_write = is_mutation(header->operation) || header->operation == IoOperation::kFlush;
-  const ReplyTarget reply{.channel_id = channel.get_id(),
-                          .tag = header->tag,
-                          .cost = is_ping ? 0 : get_credit_cost(header->operation, header->length),
-                          .arrival_microseconds = measure_microseconds(context_.reactor, 0),
-                          .is_write = is_write ? 1U : 0U,
-                          .volume_id = header->volume_id};
-  if (!charge_credits(channel, reply, *header)) return false;
-  if (is_ping) {
+  const ReplyTarget reply = context_.admission.make_reply_target(channel, *header);
+  if (!context_.admission.charge_credits(channel, reply, *header)) return false;
+  if (header->operation == IoOperation::kPing) {
     if (body.size() > kPingPaddingSize) return false;
     if (std::byte* output = send_reply(reply, IoStatus::kOk, body.size()))
       store_bytes(output, body);
@@ -180,7 +119,7 @@ void RequestRouter::prefetch_request(ChannelId channel_id, const IoRequest& head
   const RoutingKey key = get_routing_key(address.volume_id, address.block_index);
   const bool is_write = is_mutation(header.operation);
   if (stage == PrefetchStage::kEntries) {
-    prefetch_entry(requesters_, channel_id);
+    context_.admission.prefetch_requester(channel_id);
     prefetch_entry(volumes_, header.volume_id);
     access_.prefetch_session(header.session_id);
     context_.slices.prefetch_bucket(key);
@@ -198,7 +137,8 @@ void RequestRouter::prefetch_request(ChannelId channel_id, const IoRequest& head
 void RequestRouter::start_request(Request& request) {
   // These cache misses overlap with the checksum.
   if (!request.is_read_only()) context_.cache.arena.prefetch_free_slot();
-  if (const IoStatus status = validate_request(request); status != IoStatus::kOk) {
+  if (const IoStatus status = RequestAdmission::validate_request(request);
+      status != IoStatus::kOk) {
     if (status == IoStatus::kChecksumMismatch) {
       ++context_.metrics.damaged_message_count;
       context_.log_damaged_block({request.header.volume_id, request.first_block},
@@ -251,73 +191,7 @@ bool RequestRouter::is_mirror_busy(const Request& request) const {
 void RequestRouter::finish_batch() {
   if (context_.scheduler.finish_batch()) context_.request_batch();
   context_.combiner.finish_batch();
-  if (!unnotified_hosts_.empty()) send_map_notices();
-}
-
-bool RequestRouter::charge_credits(Channel& channel, const ReplyTarget& reply,
-                                   const IoRequest& header) {
-  auto entry = requesters_.find(channel.get_id());
-  if (entry == requesters_.end()) {
-    const bool is_host = channel.get_peer().kind == PeerKind::kHost;
-    // A request then waits behind the hosts' backlog once, and not again at each hop.
-    if (is_host) channel.lower_priority();
-    entry = requesters_.emplace(channel.get_id(), Requester{&channel, 0, 0, is_host}).first;
-  }
-  Requester& requester = entry.value();
-  if (!requester.is_host) return true;
-  if (channel.get_unsent_size() > kMaxUnsentReplyBytes || (header.flags & kIoLeader) != 0) {
-    return false;
-  }
-  if (reply.cost == 0) return true;
-  if (requester.cost >= kMaxConnectionCost) return false;
-  ++requester.request_count;
-  requester.cost += reply.cost;
-  CreditTable& credits = context_.scheduler.get_credits();
-  credits.add_request(reply.cost);
-  credits.record_volume(header.volume_id);
-  bool needs_reply = CreditTable::exceeds_initial_credit(header) &&
-                     find_volume(header.volume_id) != nullptr &&
-                     credits.update_flow(reply, header, requester.cost);
-  if ((header.flags & kIoNeedsConnectionCredit) != 0) {
-    credits.update_connection(reply.channel_id);
-    needs_reply |= requester.cost >= requester.connection_credit &&
-                   credits.get_connection_credit(reply.channel_id, requester.cost) > requester.cost;
-  }
-  if (needs_reply && is_rule_enabled("pending_replies")) {
-    record_probe("controller.pending_reply");
-    channel.send(MessageType::kIoReply, make_reply(requester, reply, IoStatus::kPending));
-  }
-  return true;
-}
-
-IoReply RequestRouter::make_reply(Requester& requester, const ReplyTarget& target,
-                                  IoStatus status) {
-  IoReply reply{.tag = target.tag,
-                .status = status,
-                .logical_time = logical_time_,
-                .is_range_hot = static_cast<uint32_t>(target.is_range_hot),
-                .shard_time = recent_writes_.read_clock()};
-  if (!requester.is_host) return reply;
-  const CreditTable& credits = context_.scheduler.get_credits();
-  reply.credit = credits.get_credit(target, requester.cost);
-  reply.connection_credit = credits.get_connection_credit(target.channel_id, requester.cost);
-  requester.connection_credit = reply.connection_credit;
-  return reply;
-}
-
-size_t RequestRouter::get_held_bytes(const Channel& channel) const {
-  const auto entry = requesters_.find(channel.get_id());
-  if (entry == requesters_.end()) return 0;
-  // The reply to a partial read carries a whole block.
-  return entry->second.cost + size_t{entry->second.request_count} * kBlockSize;
-}
-
-IoStatus RequestRouter::validate_request(const Request& request) const {
-  if (!is_well_formed(request)) return IoStatus::kInvalid;
-  if (request.header.operation == IoOperation::kWrite && !has_valid_checksums(request)) {
-    return IoStatus::kChecksumMismatch;
-  }
-  return IoStatus::kOk;
+  context_.admission.finish_batch();
 }
 
 void RequestRouter::route_request(Request& request) {
@@ -390,75 +264,32 @@ void RequestRouter::relay_reply(ReplyTarget target, const IoReply& reply, ByteSp
   store_bytes(output, body);
 }
 
-inline void RequestRouter::record_host_reply(Requester& requester, const ReplyTarget& target,
-                                             IoStatus status) {
-  --requester.request_count;
-  requester.cost -= target.cost;
-  context_.scheduler.get_credits().remove_requests(target.cost);
-  ShardMetrics& metrics = context_.metrics;
-  const uint32_t latency = measure_microseconds(context_.reactor, target.arrival_microseconds);
-  metrics.requests.record_request(target.is_write != 0, latency);
-  if (target.sample_weight != 0) [[unlikely]] {
-    metrics.sampler.push_latency(
-        {target.volume_id, static_cast<uint32_t>(target.sample_weight), latency});
-  }
-  if (requester.old_request_count != 0 &&
-      get_microseconds(context_.reactor) - latency <= cutoff_microseconds_) [[unlikely]] {
-    --requester.old_request_count;
-  }
-  if (status == IoStatus::kOk) [[likely]] {
-    return;
-  }
-  if (status == IoStatus::kNoSpace) ++metrics.no_space_request_count;
-  if (status == IoStatus::kDataLost) ++metrics.lost_data_request_count;
-}
-
-// Needs no list of requests: it counts those that are unanswered at a cutoff, and advances the
-// cutoff once all of them are answered.
 void RequestRouter::handle_tick() {
-  context_.scheduler.get_credits().set_congested(
-      std::ranges::any_of(context_.peer_links, [](const auto& entry) {
-        return entry.second->get_unacknowledged_count() > kCongestedBlockCount &&
-               entry.second->get_silent_tick_count() < kMaxCongestedTickCount;
-      }));
   context_.scheduler.set_any_space_low(
       context_.is_space_low() || std::ranges::any_of(context_.peer_links, [](const auto& entry) {
         return entry.second->is_space_low();
       }));
-  const Timestamp now = context_.reactor.get_time();
-  hot_ranges_.handle_tick(now);
-  if (now < next_stall_check_time_) return;
-  next_stall_check_time_ = now + kStallCheckInterval;
-  uint64_t old_count = 0;
-  for (const auto& [id, requester] : requesters_) {
-    // The latency of a request wraps around after 35 minutes.
-    old_count += std::min(requester.old_request_count, requester.request_count);
-  }
-  const bool is_stalled = now - std::chrono::microseconds(cutoff_microseconds_) >= kMinStallTime;
-  context_.metrics.stalled_request_count = is_stalled ? old_count : 0;
-  if (old_count != 0) return;
-  cutoff_microseconds_ = get_microseconds(context_.reactor);
-  for (auto entry = requesters_.begin(); entry != requesters_.end(); ++entry) {
-    entry.value().old_request_count = entry->second.request_count;
-  }
+  hot_ranges_.handle_tick(context_.reactor.get_time());
+}
+
+IoReply RequestRouter::make_reply(const ReplyTarget& target, IoStatus status) {
+  return {.tag = target.tag,
+          .status = status,
+          .logical_time = logical_time_,
+          .is_range_hot = static_cast<uint32_t>(target.is_range_hot),
+          .shard_time = recent_writes_.read_clock()};
 }
 
 std::byte* RequestRouter::send_reply(const ReplyTarget& target, IoStatus status, size_t body_size) {
-  const auto entry = requesters_.find(target.channel_id);
-  if (entry == requesters_.end()) return nullptr;
-  Requester& requester = entry.value();
-  requester.needs_map_notice = false;
-  if (requester.is_host && target.cost != 0) record_host_reply(requester, target, status);
-  return store_value(requester.channel->append_reply(target.tag, sizeof(IoReply) + body_size),
-                     make_reply(requester, target, status));
+  return context_.admission.send_reply(target, make_reply(target, status), body_size);
 }
 
 void RequestRouter::send_blocks(const ReplyTarget& target, std::span<const uint32_t> checksums,
                                 std::span<const ByteSpan> blocks) {
   const size_t size = checksums.size_bytes() + blocks.size() * kBlockSize;
   if (std::byte* output = send_reply(target, IoStatus::kOk, size)) {
-    requesters_.at(target.channel_id)
-        .channel->store_blocks(store_bytes(output, std::as_bytes(checksums)), blocks);
+    context_.admission.get_channel(target).store_blocks(
+        store_bytes(output, std::as_bytes(checksums)), blocks);
   }
 }
 
@@ -475,14 +306,6 @@ void RequestRouter::release_request(Request& request) {
   recycle_buffer(request.payload_storage);
   recycle_buffer(request.fetch.reply);
   requests_.release(request);
-}
-
-void RequestRouter::handle_close(Channel& channel) {
-  const auto entry = requesters_.find(channel.get_id());
-  if (entry == requesters_.end()) return;
-  context_.scheduler.get_credits().remove_requests(entry->second.cost);
-  requesters_.erase(entry);
-  context_.has_lost_requester = true;
 }
 
 void RequestRouter::handle_map(const ClusterMap* previous) {
@@ -518,31 +341,6 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
       return get_opening_version(id) <= map.version && !access_.is_session_open(id);
     });
   }
-}
-
-void RequestRouter::announce_map_to_hosts() {
-  unnotified_hosts_.clear();
-  for (auto entry = requesters_.begin(); entry != requesters_.end(); ++entry) {
-    entry.value().needs_map_notice = true;
-    if (entry->second.is_host) unnotified_hosts_.push_back(entry->first);
-  }
-  // Each shard starts with other hosts.
-  if (unnotified_hosts_.empty()) return;
-  const uint64_t rotation = context_.reactor.generate_random() % unnotified_hosts_.size();
-  std::ranges::rotate(unnotified_hosts_,
-                      unnotified_hosts_.begin() + static_cast<ptrdiff_t>(rotation));
-}
-
-// Any reply announces the map too, so a busy shard sends few notices.
-void RequestRouter::send_map_notices() {
-  for (size_t count = 0; count < kMapNoticesPerBatch && !unnotified_hosts_.empty();) {
-    const auto entry = requesters_.find(unnotified_hosts_.back());
-    unnotified_hosts_.pop_back();
-    if (entry == requesters_.end() || !entry->second.needs_map_notice) continue;
-    context_.messenger.announce_map(*entry->second.channel);
-    ++count;
-  }
-  if (!unnotified_hosts_.empty()) context_.request_batch();
 }
 
 }  // namespace symblock

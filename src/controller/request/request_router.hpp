@@ -1,4 +1,4 @@
-// The life cycle of requests in a shard: validation, credits, routing, forwarding and the reply.
+// The life cycle of admitted requests in a shard: routing, forwarding and the reply.
 #pragma once
 
 #include <tsl/robin_map.h>
@@ -36,11 +36,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   // Handles kIoRequest, kPartRequest, kShardFlush and kShardListExtents.
   void prefetch_request(ChannelId channel_id, const IoRequest& header, PrefetchStage stage);
   bool handle_message(Channel& channel, const Message& message);
-  void handle_close(Channel& channel);
   void handle_map(const ClusterMap* previous);
-  void announce_map_to_hosts();
   void finish_batch();
-  // Updates the gauge of stalled requests.
   void handle_tick();
 
   // Passes `request` to its slice's home, here or elsewhere.
@@ -50,6 +47,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   IoStatus send_to_home(const Request& request, IoRequest header, PeerLink::ReplyCallback callback);
   void relay_reply(ReplyTarget target, const IoReply& reply, ByteSpan body);
 
+  // Returns a reply without credits.
+  IoReply make_reply(const ReplyTarget& target, IoStatus status);
   // Returns the `body_size` bytes after the IoReply for the caller to fill, or null if the
   // requester is gone.
   std::byte* send_reply(const ReplyTarget& target, IoStatus status, size_t body_size = 0);
@@ -86,36 +85,11 @@ class RequestRouter final : public ScheduledRequestHandler {
     return request.map_version < get_complete_epoch(copy) && !request.is_read_only() &&
            is_rule_enabled("refuse_before_copy");
   }
-  [[nodiscard]] size_t get_held_bytes(const Channel& channel) const;
-  // Whether the unanswered requests of a host's connection leave less than half of its credit.
-  [[nodiscard]] bool is_connection_half_full(const ReplyTarget& target) const {
-    const auto entry = requesters_.find(target.channel_id);
-    return entry != requesters_.end() && entry->second.cost > kMaxConnectionCost / 2;
-  }
-  [[nodiscard]] bool is_connected(const ReplyTarget& target) const {
-    return requesters_.contains(target.channel_id);
-  }
 
  private:
-  struct Requester {
-    Channel* channel = nullptr;
-    uint32_t request_count = 0;
-    uint32_t cost = 0;
-    bool is_host = false;
-    bool needs_map_notice = false;
-    uint32_t connection_credit = kInitialCredit;  // In the last reply.
-    uint32_t old_request_count =
-        0;  // The unanswered ones that had arrived by cutoff_microseconds_.
-  };
-
-  bool charge_credits(Channel& channel, const ReplyTarget& reply, const IoRequest& header);
-  IoReply make_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
-  void record_host_reply(Requester& requester, const ReplyTarget& target, IoStatus status);
   void start_request(Request& request) override;
   [[nodiscard]] bool is_space_low(const Request& request) const override;
   [[nodiscard]] bool is_mirror_busy(const Request& request) const override;
-  void send_map_notices();
-  [[nodiscard]] IoStatus validate_request(const Request& request) const;
   void sample_request(Request& request);
   void forward_request(Request& request);
 
@@ -124,12 +98,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   LogicalTime logical_time_ = 0;
   uint64_t arrival_count_ = 0;
   HotKeyDetector<RequestRange> hot_ranges_;
-  int64_t cutoff_microseconds_ = 0;
-  Timestamp next_stall_check_time_{};
   // Per home. Hosts that time out on a flooded home must not flood it through the forwarders.
   size_t max_forwarded_bytes_ = 0;
-  tsl::robin_map<ChannelId, Requester, IntegerHash> requesters_;
-  std::vector<ChannelId> unnotified_hosts_;
   // Flat copies of the map's tables.
   tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;
   AccessTable access_;

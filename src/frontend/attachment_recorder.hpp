@@ -25,7 +25,7 @@ class AttachmentRecorder {
   void record_orphan(AttachmentId id);
   // Keeps the attachment until `process_id` has exited, or for good if that is 0.
   void record_interruption(AttachmentId id, uint32_t process_id);
-  // After NBD_CMD_DISC, by which only one client of the process has detached.
+  // After an announced disconnection, by which only one client of the process has detached.
   void record_disconnection(AttachmentId id, uint32_t process_id);
   void record_close(AttachmentId id);
 

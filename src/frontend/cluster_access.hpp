@@ -1,4 +1,4 @@
-// What one NBD thread needs for a host: an open session, and a current map on demand.
+// What one thread of a front end needs for a host: an open session, and a current map on demand.
 #pragma once
 
 #include <atomic>

@@ -1,4 +1,4 @@
-// One open session of an NBD thread, with everything that ends when it closes.
+// One open session of a front end's thread, with everything that ends when it closes.
 #pragma once
 
 #include "client/client.hpp"

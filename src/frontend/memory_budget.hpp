@@ -1,4 +1,4 @@
-// A limit on the memory of NBD requests, which keeps a reserve for each volume.
+// A limit on the memory of a front end's requests, which keeps a reserve for each volume.
 #pragma once
 
 #include <tsl/robin_map.h>

@@ -9,7 +9,7 @@
 
 namespace symblock {
 
-// What the parts of one NBD session share. It is destroyed with them when the session closes.
+// What the parts of one front-end session share. It is destroyed with them when the session closes.
 struct SessionContext {
   // Submits `request` as the session's host. `callback` is dropped if the context is destroyed.
   void submit_request(AdminRequest request, AdminClient::Callback callback) const {

@@ -174,8 +174,7 @@ uint32_t get_buffer_size(const RequestHeader& header) {
   return std::max<uint32_t>(block_count / 8 + 1, descriptor_count * sizeof(BlockDescriptor));
 }
 
-void translate_command(const RequestHeader& header, const Export& target, BlockRequest& request) {
-  request.volume = target.volume;
+void translate_command(const RequestHeader& header, BlockRequest& request) {
   request.offset = header.offset;
   request.length = header.length;
   request.is_fua = (header.flags & kFlagFua) != 0;

@@ -33,8 +33,8 @@ constexpr bool is_mutation(uint16_t command) {
 
 // Returns the size of the request's buffer.
 uint32_t get_buffer_size(const RequestHeader& header);
-// Sets everything in `request` except its buffer and its handler.
-void translate_command(const RequestHeader& header, const Export& target, BlockRequest& request);
+// Sets everything in `request` except its volume, its buffer and its handler.
+void translate_command(const RequestHeader& header, BlockRequest& request);
 void send_result(ReplyOutput& output, const RequestHeader& header, const Export& target,
                  const BlockRequest& request);
 

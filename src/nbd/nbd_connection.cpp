@@ -3,34 +3,12 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
-#include "frontend/export_lookup.hpp"
-#include "map/data_loss.hpp"
-#include "map/map_check.hpp"
 
 namespace symblock::nbd {
 namespace {
 
 // No further option is handled while more than this is unsent.
 constexpr size_t kMaxNegotiationOutput = size_t{64} << 10;
-
-// A process whose connection ended with its session got no error for its writes, and repeats them.
-Result<void> check_grant_of_predecessors(const ClusterMap& map, const Attachment& attachment) {
-  const Host* host = map.find_host(attachment.host_id);
-  const Grant* grant = host != nullptr ? host->find_grant(attachment.volume_id) : nullptr;
-  if (grant == nullptr || !attachment.is_writable) return {};
-  // Unlike list_predecessors, this includes the attachments of a deleted host.
-  for (const Attachment* predecessor : list_attachments(map, attachment.volume_id)) {
-    if (predecessor->export_name == attachment.export_name && predecessor->is_writable &&
-        !predecessor->is_dropped && !grant->allows_writes(predecessor->since_version) &&
-        map.find_session(predecessor->session_id) == nullptr &&
-        compare_clients(*predecessor, attachment) == ClientMatch::kCertain) {
-      return make_error(
-          EACCES, "this process opened volume {:?} before its host lost write access to it; {}",
-          attachment.export_name, describe_detachment(map, *predecessor));
-    }
-  }
-  return {};
-}
 
 }  // namespace
 
@@ -101,7 +79,7 @@ void NbdConnection::set_waiting(bool is_waiting) {
 
 bool NbdConnection::consume_input(ByteSpan& input) {
   if (transmission_) return transmit(input);
-  return attachment_id_ != 0 ? finish_negotiation(input) : negotiate(input);
+  return is_attached_ ? finish_negotiation(input) : negotiate(input);
 }
 
 bool NbdConnection::negotiate(ByteSpan& input) {
@@ -141,68 +119,31 @@ bool NbdConnection::negotiate(ByteSpan& input) {
 
 void NbdConnection::start_attachment() {
   const Export& target = negotiation_.get_export();
-  const uint64_t process_namespace = context_.options.process_namespace;
-  process_id_ = process_namespace != 0 ? socket_->get_remote_process_id() : 0;
-  attachment_id_ = context_.cluster.get_session()->attachments.record_open(
-      {.volume_id = target.volume.id,
-       .export_name = target.name,
-       .is_writable = !target.is_read_only,
-       .process_id = process_id_,
-       .process_namespace = process_namespace});
+  const bool can_identify_process = context_.options.process_namespace != 0;
+  volume_.emplace(context_.cluster, context_.metrics,
+                  AttachedVolume::Target{
+                      .export_name = target.name,
+                      .volume = target.volume,
+                      .is_writable = !target.is_read_only,
+                      .process_id = can_identify_process ? socket_->get_remote_process_id() : 0});
+  is_attached_ = true;
 }
 
-// Only a committed attachment shows that the name is current, and keeps it from being reused.
 bool NbdConnection::finish_negotiation(ByteSpan& input) {
-  AttachmentRecorder& attachments = context_.cluster.get_session()->attachments;
-  if (attachments.is_open_pending(attachment_id_)) return false;
-  const MapPointer map = context_.store.get_map();
-  const Attachment* attachment = map->find_attachment(attachment_id_);
-  if (const auto checked = check_export(*map, attachment); !checked) {
-    attachments.record_close(std::exchange(attachment_id_, 0));
-    is_closing_ = negotiation_.refuse_export(checked.error()) == Negotiation::Step::kClose;
+  if (volume_->is_open_pending()) return false;
+  const Result<Attachment> attachment = volume_->finish_open();
+  if (!attachment) {
+    end_attachment();
+    is_closing_ = negotiation_.refuse_export(attachment.error()) == Negotiation::Step::kClose;
     return !is_closing_ && negotiate(input);
   }
   start_transmission(*attachment, input.size());
   return transmit(input);
 }
 
-// The name may have passed to another volume before the attachment reserved it.
-Result<void> NbdConnection::check_export(const ClusterMap& map,
-                                         const Attachment* attachment) const {
-  const Export& target = negotiation_.get_export();
-  const auto volume = find_export({map, context_.cluster.get_host_name()}, target.name);
-  if (!volume) return tl::unexpected(volume.error());
-  if ((*volume)->id != target.volume.id) {
-    return make_error(ENOENT, "name {:?} passed to another volume during the handshake",
-                      target.name);
-  }
-  if (attachment == nullptr) {
-    return make_error(ENOSPC,
-                      "cannot attach volume {:?}: its grant has just changed, or there are {} "
-                      "attachments, or {} of this host; 'symblock volume detach' erases "
-                      "interrupted ones",
-                      target.name, kMaxAttachmentCount, kMaxHostAttachmentCount);
-  }
-  // An open attachment counts too, because its server may not have noticed that it has ended.
-  const Attachment& first = find_first_attachment(map, *attachment);
-  if (!is_opened_before_recovery(**volume, get_open_version(first))) {
-    return check_grant_of_predecessors(map, *attachment);
-  }
-  return make_error(
-      EACCES,
-      "a loss of volume {:?} was accepted since a client opened it that may be this one; {}",
-      target.name, describe_detachment(map, first));
-}
-
 void NbdConnection::start_transmission(const Attachment& attachment, size_t unconsumed_size) {
-  Export target = negotiation_.get_export();
-  target.volume.handle_id = attachment.id;
-  target.volume.earlier_open_version =
-      get_open_version(find_first_attachment(*context_.store.get_map(), attachment));
+  const Export& target = negotiation_.get_export();
   FrontEndSession& session = *context_.cluster.get_session();
-  // A client that reconnects has had the volume open since its previous connection.
-  open_volume_ = context_.cluster.get_open_volume_reporter().add_open_volume(
-      target.volume.id, target.volume.earlier_open_version);
   const auto order =
       WriteOrder::create(context_.write_orders, context_.reactor, attachment, [this]() -> uint64_t {
         if (!transmission_) return 0;
@@ -225,33 +166,32 @@ void NbdConnection::start_transmission(const Attachment& attachment, size_t unco
     }
     close();
   };
-  transmission_.emplace(*socket_, target, attachment, session, context_.pool, context_.host_budget,
-                        order, close_connection, context_.metrics);
+  transmission_.emplace(*socket_, target, attachment, *volume_, session, context_.pool,
+                        context_.host_budget, order, close_connection);
   if (target.is_read_only) {
-    session.attachments.record_reconnection(attachment_id_, [](SessionId /*id*/) { return false; });
+    session.attachments.record_reconnection(attachment.id, [](SessionId /*id*/) { return false; });
   } else {
     session.barrier_requester.start_barrier(attachment, order);
   }
 }
 
 void NbdConnection::end_attachment_if_closed() {
-  if (socket_ != nullptr || attachment_id_ == 0) return;
-  if (transmission_ && transmission_->has_unfinished_requests()) return;
-  FrontEndSession& session = *context_.cluster.get_session();
-  session.barrier_requester.cancel_barrier(attachment_id_);
-  const AttachmentId id = std::exchange(attachment_id_, 0);
-  if (!transmission_) return session.attachments.record_close(id);
+  if (socket_ == nullptr && is_attached_ && volume_->is_drained()) end_attachment();
+}
+
+void NbdConnection::end_attachment() {
+  is_attached_ = false;
+  context_.cluster.get_session()->barrier_requester.cancel_barrier(volume_->get_attachment_id());
   // Only NBD_CMD_DISC shows that a client that has used the volume will not reconnect.
-  if (!is_closing_) return session.attachments.record_interruption(id, process_id_);
-  session.attachments.record_disconnection(id, process_id_);
+  volume_->close(is_closing_ ? AttachedVolume::CloseReason::kDetached
+                             : AttachedVolume::CloseReason::kInterrupted);
 }
 
 // A client such as nbd-client passes its socket on, and another process may then reconnect for it.
 void NbdConnection::check_process() {
-  if (process_id_ == 0 || !context_.options.has_process_exited(process_id_)) return;
-  if (socket_->poll_peer_check() != PeerState::kOpen) return;
-  process_id_ = 0;
-  context_.cluster.get_session()->attachments.record_orphan(attachment_id_);
+  if (volume_->has_process_exited() && socket_->poll_peer_check() == PeerState::kOpen) {
+    volume_->record_orphan();
+  }
 }
 
 bool NbdConnection::transmit(ByteSpan& input) {
@@ -269,7 +209,7 @@ void NbdConnection::check_timeouts() {
     const bool is_denied = needs_map_ && context_.cluster.is_denied_since(handshake_start_time_);
     if (!is_denied && now - handshake_start_time_ < context_.options.handshake_timeout) return;
     record_probe("nbd.handshake_timeout");
-    if (needs_map_ || attachment_id_ != 0) {
+    if (needs_map_ || is_attached_) {
       context_.record_refusal(context_.cluster.describe_wait());
     }
     close();
@@ -290,7 +230,7 @@ void NbdConnection::close() {
   if (socket_ == nullptr) return;
   if (transmission_) transmission_->close_output();
   socket_.reset();
-  open_volume_.reset();
+  if (is_attached_) volume_->handle_disconnection();
   unlink();
   end_attachment_if_closed();
 }

@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "frontend/cluster_access.hpp"
+#include "frontend/attached_volume.hpp"
 #include "io/byte_buffer.hpp"
 #include "nbd/negotiation.hpp"
 #include "nbd/transmission.hpp"
@@ -45,9 +45,9 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   void check_timeouts();
 
   // Whether the connection must be destroyed when the current session closes.
-  [[nodiscard]] bool is_bound_to_session() const { return transmission_ || attachment_id_ != 0; }
+  [[nodiscard]] bool is_bound_to_session() const { return transmission_ || is_attached_; }
   // Whether the connection can be destroyed.
-  [[nodiscard]] bool is_finished() const { return socket_ == nullptr && attachment_id_ == 0; }
+  [[nodiscard]] bool is_finished() const { return socket_ == nullptr && !is_attached_; }
 
  private:
   void handle_input(ByteSpan bytes) override;
@@ -62,11 +62,10 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   bool transmit(ByteSpan& input);
 
   void start_attachment();
-  [[nodiscard]] Result<void> check_export(const ClusterMap& map,
-                                          const Attachment* attachment) const;
   void start_transmission(const Attachment& attachment, size_t unconsumed_size);
   void check_process();
   void end_attachment_if_closed();
+  void end_attachment();
 
   void consume_backlog();
   void set_waiting(bool is_waiting);
@@ -75,13 +74,12 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   const ThreadContext& context_;
   std::unique_ptr<Connection> socket_;  // Null once closed.
   Negotiation negotiation_;
+  std::optional<AttachedVolume> volume_;
   std::optional<Transmission> transmission_;
-  OpenVolumePointer open_volume_;
   ByteBuffer backlog_;  // Input that could not be handled on arrival.
   size_t backlog_position_ = 0;
-  uint64_t fetch_number_ = 0;       // Of the negotiation's newest map fetch.
-  AttachmentId attachment_id_ = 0;  // From the choice of an export until the last request's end.
-  uint32_t process_id_ = 0;         // Of the client, if it is known.
+  uint64_t fetch_number_ = 0;  // Of the negotiation's newest map fetch.
+  bool is_attached_ = false;   // From the choice of an export until the last request's end.
   bool needs_map_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;  // Ignores input, and closes once everything is answered.

@@ -36,8 +36,8 @@ constexpr uint64_t kHostBudgetDivisor = 4;
 // The clients that act as one host. They have their own session, so a fence affects only them.
 struct ClientGroup {
   ClientGroup(Reactor& reactor, NbdServer::SharedState& state, const std::string& host_name,
-              nbd::RequestPool& pool, nbd::WaitingList& waiting_connections,
-              RequestMetrics& metrics, std::function<void(std::string)> record_refusal)
+              RequestPool& pool, nbd::WaitingList& waiting_connections, RequestMetrics& metrics,
+              std::function<void(std::string)> record_refusal)
       : budget(state.options.max_thread_bytes / kHostBudgetDivisor),
         cluster(reactor, state.store, state.options, host_name, state.startups.at(host_name),
                 state.write_orders, metrics,
@@ -70,7 +70,8 @@ class ThreadWorker final : public NbdServer::Worker {
   ThreadWorker(Reactor& reactor, NbdServer::SharedState& state)
       : reactor_(reactor),
         state_(state),
-        pool_(state.options.max_connection_bytes, state.options.max_thread_bytes),
+        pool_([] { return std::make_unique<nbd::Request>(); }, state.options.max_connection_bytes,
+              state.options.max_thread_bytes),
         own_group_(get_group(state.own_host_name)),
         batch_hook_(reactor.add_batch_hook([this] { resume_connections(); })),
         timer_(reactor.add_timer(state.options.check_interval, [this] { handle_tick(); })) {}
@@ -157,7 +158,7 @@ class ThreadWorker final : public NbdServer::Worker {
   Reactor& reactor_;
   NbdServer::SharedState& state_;
   RequestMetrics metrics_;
-  nbd::RequestPool pool_;
+  RequestPool pool_;
   nbd::WaitingList waiting_connections_;
   std::map<std::string, ClientGroup> groups_;  // By host. Each is created for its first client.
   ClientGroup& own_group_;

@@ -9,21 +9,21 @@
 namespace symblock::nbd {
 
 Transmission::Transmission(Connection& output, const Export& target, const Attachment& attachment,
-                           FrontEndSession& session, RequestPool& pool, MemoryBudget* host_budget,
-                           std::shared_ptr<WriteOrder> order,
-                           std::function<void(bool is_revoked)> close_connection,
-                           RequestMetrics& metrics)
+                           AttachedVolume& volume, FrontEndSession& session, RequestPool& pool,
+                           MemoryBudget* host_budget, std::shared_ptr<WriteOrder> order,
+                           std::function<void(bool is_revoked)> close_connection)
     : output_(ReplyOutput{output}),
       export_(target),
-      client_(session.client),
+      volume_(volume),
       pool_(pool),
       account_{.volume_id = target.volume.id, .host_budget = host_budget},
       order_(std::move(order)),
       gate_(session.context.reactor, output, attachment, *order_, session.barrier_requester,
             started_requests_, *this),
       close_connection_(std::move(close_connection)),
-      reactor_(session.context.reactor),
-      metrics_(metrics) {}
+      reactor_(session.context.reactor) {
+  volume_.set_handler(*this);
+}
 
 Transmission::~Transmission() {
   close_output();
@@ -94,15 +94,19 @@ Transmission::Step Transmission::admit_request() {
   if (is_write_held()) return Step::kBlocked;
   const uint32_t size = check_result_ ? get_buffer_size(header_) : 0;
   account_.is_limited = !gate_.is_awaiting_disconnect();
-  request_ = pool_.acquire_request(account_, size);
+  request_ = acquire_request(size);
   if (request_ == nullptr) {
     record_probe("nbd.memory_limit_reached");
     measure_output();
-    request_ = pool_.acquire_request(account_, size);
+    request_ = acquire_request(size);
     if (request_ == nullptr) return Step::kBlocked;
   }
   payload_length_ = header_.command == kCommandWrite ? header_.length.value() : 0;
   return Step::kContinue;
+}
+
+Request* Transmission::acquire_request(uint32_t size) {
+  return static_cast<Request*>(pool_.acquire_request(account_, size));
 }
 
 MutableByteSpan Transmission::get_missing_payload() const {
@@ -126,7 +130,6 @@ Transmission::Step Transmission::start_request() {
   }
   Request& request = *std::exchange(request_, nullptr);
   request.header = header_;
-  request.handler = this;
   request.start_time = reactor_.get_time();
   request.is_overtaken = order_->is_overtaken(command_position_);
   header_size_ = 0;
@@ -144,8 +147,8 @@ Transmission::Step Transmission::start_request() {
 }
 
 void Transmission::submit_request(Request& request) {
-  translate_command(request.header, export_, request);
-  if (const auto submission = client_.submit(request); !submission) {
+  translate_command(request.header, request);
+  if (const auto submission = volume_.submit(request); !submission) {
     finish_request(request, submission.error());
   }
 }
@@ -156,10 +159,6 @@ bool Transmission::send_probe(size_t reserved_count) {
 
 void Transmission::handle_completion(BlockRequest& block_request, int error) {
   auto& request = static_cast<Request&>(block_request);
-  metrics_.record_request(
-      is_mutation(request.header.command) || request.type == RequestType::kFlush,
-      (reactor_.get_time() - request.start_time) / std::chrono::microseconds(1));
-  if (error != 0 && error != ECANCELED) ++metrics_.error_count;
   finish_request(request, error == 0 ? Error{} : Error{error, describe_completion_error(error)});
 }
 

@@ -6,11 +6,10 @@
 #include <memory>
 #include <optional>
 
-#include "base/request_metrics.hpp"
-#include "frontend/front_end_session.hpp"
+#include "frontend/attached_volume.hpp"
 #include "nbd/command.hpp"
 #include "nbd/negotiation.hpp"
-#include "nbd/request_pool.hpp"
+#include "nbd/request.hpp"
 #include "nbd/write_gate.hpp"
 
 namespace symblock::nbd {
@@ -28,9 +27,9 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   // `close_connection` runs when the session was closed, or with `is_revoked` when a write of
   // another connection may have overtaken the next one of this connection.
   Transmission(Connection& output, const Export& target, const Attachment& attachment,
-               FrontEndSession& session, RequestPool& pool, MemoryBudget* host_budget,
-               std::shared_ptr<WriteOrder> order,
-               std::function<void(bool is_revoked)> close_connection, RequestMetrics& metrics);
+               AttachedVolume& volume, FrontEndSession& session, RequestPool& pool,
+               MemoryBudget* host_budget, std::shared_ptr<WriteOrder> order,
+               std::function<void(bool is_revoked)> close_connection);
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~Transmission() override;
 
@@ -57,6 +56,7 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
   [[nodiscard]] InputState get_input_state(Step step) const;
   Step consume_header(ByteSpan& input);
   Step admit_request();
+  Request* acquire_request(uint32_t size);
   Step consume_payload(ByteSpan& input);
   Step start_request();
   void submit_request(Request& request) override;
@@ -69,7 +69,7 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
 
   std::optional<ReplyOutput> output_;  // Empty once closed.
   const Export export_;
-  Client& client_;
+  AttachedVolume& volume_;
   RequestPool& pool_;
   RequestPool::Account account_;
   const std::shared_ptr<WriteOrder> order_;
@@ -88,7 +88,6 @@ class Transmission final : private CompletionHandler, private WriteGate::Handler
 
   const std::function<void(bool is_revoked)> close_connection_;
   const Reactor& reactor_;
-  RequestMetrics& metrics_;
 };
 
 }  // namespace symblock::nbd

@@ -17,7 +17,7 @@
 
 #include "frontend/barrier_requester.hpp"
 #include "frontend/write_order.hpp"
-#include "nbd/request_pool.hpp"
+#include "nbd/request.hpp"
 
 namespace symblock::nbd {
 

@@ -1,32 +1,28 @@
-// The memory of one thread's NBD requests: its limits, and its reuse.
+// The memory of one thread's requests: its limits, and its reuse.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
-#include <vector>
+#include <utility>
 
 #include "client/block_request.hpp"
-#include "frontend/barrier.hpp"
 #include "frontend/memory_budget.hpp"
-#include "nbd/protocol.hpp"
+#include "io/reactor.hpp"
 
-namespace symblock::nbd {
+namespace symblock {
 
-struct Request : BlockRequest, boost::intrusive::list_base_hook<> {
-  RequestHeader header{};
+// Each protocol derives its own request from it.
+struct FrontEndRequest : BlockRequest, boost::intrusive::list_base_hook<> {
+  virtual ~FrontEndRequest() = default;
+
   uint32_t capacity = 0;
-  uint64_t write_epoch = 0;            // From WriteOrder.
-  bool is_overtaken = false;           // From WriteOrder.
-  bool is_active_write = false;        // From WriteGate.
-  std::vector<Barrier> held_barriers;  // Of the overlapping writes that wait for this one.
   Timestamp start_time{};
   std::unique_ptr<std::byte[]> storage;
 };
-
-using RequestList = boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>>;
 
 class RequestPool {
  public:
@@ -39,8 +35,11 @@ class RequestPool {
     bool is_limited = true;  // By max_account_bytes.
   };
 
-  RequestPool(uint64_t max_account_bytes, uint64_t max_total_bytes)
-      : max_account_bytes_(max_account_bytes),
+  using RequestFactory = std::function<std::unique_ptr<FrontEndRequest>()>;
+
+  RequestPool(RequestFactory create_request, uint64_t max_account_bytes, uint64_t max_total_bytes)
+      : create_request_(std::move(create_request)),
+        max_account_bytes_(max_account_bytes),
         max_total_bytes_(max_total_bytes),
         budget_(max_total_bytes) {}
   RequestPool(const RequestPool&) = delete;
@@ -49,8 +48,8 @@ class RequestPool {
 
   // Returns a request with a buffer of at least `size` bytes. If it returns null, the account asks
   // again with the same size, or closes. Each limit admits one request of any size.
-  Request* acquire_request(Account& account, uint32_t size);
-  void release_request(Account& account, Request& request);
+  FrontEndRequest* acquire_request(Account& account, uint32_t size);
+  void release_request(Account& account, FrontEndRequest& request);
   void set_output_size(Account& account, uint64_t size);
   void close_account(Account& account);
 
@@ -61,10 +60,14 @@ class RequestPool {
   }
 
  private:
+  using RequestList =
+      boost::intrusive::list<FrontEndRequest, boost::intrusive::constant_time_size<false>>;
+
   void add_usage(const Account& account, int64_t size);
   void cancel_wait(const Account& account);
   bool admit_request(const Account& account, uint32_t capacity);
 
+  const RequestFactory create_request_;
   const uint64_t max_account_bytes_;
   const uint64_t max_total_bytes_;
   MemoryBudget budget_;
@@ -72,4 +75,4 @@ class RequestPool {
   std::array<RequestList, 32> unused_;  // By the logarithm of the capacity.
 };
 
-}  // namespace symblock::nbd
+}  // namespace symblock

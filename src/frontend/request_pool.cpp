@@ -1,9 +1,9 @@
-#include "nbd/request_pool.hpp"
+#include "frontend/request_pool.hpp"
 
 #include <algorithm>
 #include <bit>
 
-namespace symblock::nbd {
+namespace symblock {
 namespace {
 
 // Every connection may use this much, whatever the others hold.
@@ -14,7 +14,8 @@ constexpr uint64_t kUnusedDivisor = 4;
 }  // namespace
 
 RequestPool::~RequestPool() {
-  for (RequestList& requests : unused_) requests.clear_and_dispose(std::default_delete<Request>());
+  for (RequestList& requests : unused_)
+    requests.clear_and_dispose(std::default_delete<FrontEndRequest>());
 }
 
 void RequestPool::add_usage(const Account& account, int64_t size) {
@@ -38,7 +39,7 @@ bool RequestPool::admit_request(const Account& account, uint32_t capacity) {
          budget_.admit_request(&account, account.volume_id, capacity);
 }
 
-Request* RequestPool::acquire_request(Account& account, uint32_t size) {
+FrontEndRequest* RequestPool::acquire_request(Account& account, uint32_t size) {
   const uint32_t capacity = std::bit_ceil(std::max(size, kBlockSize));
   cancel_wait(account);
   if (!admit_request(account, capacity)) return nullptr;
@@ -47,19 +48,19 @@ Request* RequestPool::acquire_request(Account& account, uint32_t size) {
 
   RequestList& unused = unused_[std::countr_zero(capacity)];
   if (!unused.empty()) {
-    Request& request = unused.front();
+    FrontEndRequest& request = unused.front();
     unused.pop_front();
     unused_bytes_ -= capacity;
     return &request;
   }
-  auto request = std::make_unique<Request>();
+  auto request = create_request_();
   request->capacity = capacity;
   request->storage = std::make_unique_for_overwrite<std::byte[]>(capacity);
   request->buffer = request->storage.get();
   return request.release();
 }
 
-void RequestPool::release_request(Account& account, Request& request) {
+void RequestPool::release_request(Account& account, FrontEndRequest& request) {
   account.request_bytes -= request.capacity;
   add_usage(account, -int64_t{request.capacity});
   // The longest buffers are freed first, so that they never displace the frequent short ones.
@@ -71,7 +72,7 @@ void RequestPool::release_request(Account& account, Request& request) {
       continue;
     }
     unused_bytes_ -= unused_[index].back().capacity;
-    unused_[index].pop_back_and_dispose(std::default_delete<Request>());
+    unused_[index].pop_back_and_dispose(std::default_delete<FrontEndRequest>());
   }
 }
 
@@ -85,4 +86,4 @@ void RequestPool::close_account(Account& account) {
   cancel_wait(account);
 }
 
-}  // namespace symblock::nbd
+}  // namespace symblock

@@ -1,0 +1,80 @@
+// One client's use of a volume, from its attachment in the map until its last request has finished.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "frontend/cluster_access.hpp"
+#include "frontend/request_pool.hpp"
+#include "map/volume_access.hpp"
+
+namespace symblock {
+
+// It belongs to the current session of its ClusterAccess. Once that session has closed, it may
+// only be destroyed.
+class AttachedVolume final : private CompletionHandler {
+ public:
+  struct Target {
+    std::string export_name;  // As the client sent it.
+    VolumeHandle volume;
+    bool is_writable = false;
+    uint32_t process_id = 0;  // Of the client, if it is known.
+  };
+
+  enum class CloseReason : uint8_t {
+    kDetached,     // The client has announced that it will not reconnect.
+    kInterrupted,  // The connection has ended in any other way.
+  };
+
+  // Changes when the volume is resized or deleted, or when the grant is revoked.
+  struct Status {
+    uint64_t size = 0;
+    VolumeAccess access = VolumeAccess::kNone;
+    bool operator==(const Status&) const = default;
+  };
+
+  // Starts to record the attachment in the map.
+  AttachedVolume(ClusterAccess& cluster, RequestMetrics& metrics, Target target);
+
+  [[nodiscard]] bool is_open_pending() const;
+  // Checks the name, the grant and accepted losses, once the open is no longer pending. Call close
+  // after a failure too.
+  Result<Attachment> finish_open();
+  // `handler` receives the completions of all requests.
+  void set_handler(CompletionHandler& handler) { handler_ = &handler; }
+
+  // As Client::submit. Sets the request's volume and handler.
+  Result<void> submit(FrontEndRequest& request);
+  [[nodiscard]] bool is_drained() const { return unfinished_count_ == 0; }
+  [[nodiscard]] Status get_status() const;
+
+  // Whether the process that opened the volume is known, and has exited.
+  [[nodiscard]] bool has_process_exited() const;
+  // The connection has outlived that process.
+  void record_orphan();
+
+  // The client has gone, although its requests may be unfinished.
+  void handle_disconnection() { open_volume_.reset(); }
+  // Requires is_drained. The last call.
+  void close(CloseReason reason);
+
+  [[nodiscard]] AttachmentId get_attachment_id() const { return attachment_id_; }
+
+ private:
+  [[nodiscard]] Result<void> check_attachment(const ClusterMap& map,
+                                              const Attachment* attachment) const;
+  void handle_completion(BlockRequest& request, int error) override;
+  bool is_abandoned() override { return handler_->is_abandoned(); }
+
+  ClusterAccess& cluster_;
+  FrontEndSession& session_;
+  RequestMetrics& metrics_;
+  Target target_;
+  const AttachmentId attachment_id_;
+  OpenVolumePointer open_volume_;
+  CompletionHandler* handler_ = nullptr;
+  uint32_t unfinished_count_ = 0;
+  bool is_open_ = false;  // finish_open has succeeded.
+};
+
+}  // namespace symblock

@@ -39,8 +39,9 @@ constexpr MapVersion get_map_version(WriteVersion version) {
   return static_cast<MapVersion>(version >> kWriteCounterBits);
 }
 
-// Identifies sessions that end together, because one process has them. 0 is an unknown writer.
-using WriterId = uint32_t;
+// Identifies writes that end together: those of a library process, or of one connection to a front
+// end. 0 is an unknown writer.
+using WriterId = uint64_t;
 
 // Returns the map version that opened the session. Older maps do not list it.
 constexpr MapVersion get_opening_version(SessionId id) { return static_cast<MapVersion>(id >> 32); }

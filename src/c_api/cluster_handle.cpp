@@ -28,7 +28,7 @@ ClusterHandle::ClusterHandle(const ClientConfig& config, std::unique_ptr<Reactor
       control_endpoints_(config.controller_endpoints),
       thread_(std::move(thread)) {
   thread_->run_and_wait([&] {
-    library_id_ = static_cast<WriterId>(thread_->get_reactor().generate_random()) | 1;
+    library_id_ = thread_->get_reactor().generate_random() | 1;
     admin_client_ =
         std::make_unique<AdminClient>(thread_->get_reactor(), store_, identity_,
                                       AdminClientOptions{.endpoints = config.controller_endpoints});

@@ -39,6 +39,7 @@ enum class RequestType : uint8_t {
 };
 
 struct BlockRequest;
+class Writer;
 
 class CompletionHandler {
  public:
@@ -51,7 +52,7 @@ class CompletionHandler {
   //   ENOSPC     The pool is full.
   //   EIO        The data was lost or repeatedly failed its checksum, or open_version is too old.
   //   EINVAL     A controller refused the request.
-  //   ECANCELED  is_abandoned returned true. A write may or may not have been applied.
+  //   ECANCELED  The request's writer has ended. An earlier attempt may have been applied.
   virtual void handle_completion(BlockRequest& request, int error) = 0;
   // Whether the process for which this handler submits its writes and trims may have ended. The
   // client asks before each attempt.
@@ -68,6 +69,7 @@ struct BlockRequest {
   uint64_t length = 0;
   std::byte* buffer = nullptr;  // Any alignment. A write only reads it.
   CompletionHandler* handler = nullptr;
+  Writer* writer = nullptr;  // Of a write or a trim. Null stands for the process.
   // A query ends early instead of examining more extents that may hold data. With 0 it uses no
   // buffer.
   uint32_t max_examined_extent_count = UINT32_MAX;

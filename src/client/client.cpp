@@ -205,6 +205,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
       case IoStatus::kRetry:
         return router_.retry(operation);
       case IoStatus::kUnconfirmed:
+        if (router_.is_writer_ended(operation)) return finish_operation(operation, ECANCELED);
         return router_.confirm_write(operation);
       case IoStatus::kChecksumMismatch:
         return handle_checksum_failure(operation, BlockIntegrity::kChecksumMismatch);
@@ -349,6 +350,8 @@ Client::Client(Reactor& reactor, MapStore& store, Identity identity, SessionId s
 Client::~Client() = default;
 
 Result<void> Client::submit(BlockRequest& request) { return implementation_->submit(request); }
+
+Router& Client::get_router() { return implementation_->get_router(); }
 
 void Client::connect_all() { implementation_->get_router().connect_all(); }
 

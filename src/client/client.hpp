@@ -14,6 +14,8 @@
 
 namespace symblock {
 
+class Router;
+
 struct ClientOptions {
   // The period of retries and of the checks below. An idle client has no timer.
   Duration retry_interval = std::chrono::milliseconds(20);
@@ -66,7 +68,11 @@ class Client {
   [[nodiscard]] const ClientMetrics& get_metrics() const;
 
  private:
+  friend class Writer;
   class Implementation;
+
+  Router& get_router();
+
   std::unique_ptr<Implementation> implementation_;
 };
 

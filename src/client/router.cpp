@@ -38,11 +38,25 @@ Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId s
       map_channel_count_(static_cast<uint32_t>(reactor.generate_random())),
       messenger_(reactor, store, std::move(identity), *this) {}
 
-void Router::dispatch(ClientOperation& operation) {
+void Router::start_timer() {
   active_tick_ = tick_;
-  operation.logical_time = logical_time_;
   if (timer_ == nullptr) timer_ = reactor_.add_timer(retry_interval_, [this] { handle_tick(); });
+}
+
+void Router::dispatch(ClientOperation& operation) {
+  start_timer();
+  operation.logical_time = logical_time_;
   route_operation(operation);
+}
+
+WriterId Router::allocate_writer_id() {
+  return IntegerHash()(IntegerHash()(session_id_) + ++writer_count_) | 1;
+}
+
+void Router::answer_challenge(const Writer::Challenge& challenge) {
+  if (is_session_closed_) return;
+  start_timer();
+  route_operation(*challenge.refused_operation);
 }
 
 void Router::confirm_write(ClientOperation& operation) {
@@ -62,6 +76,7 @@ void Router::confirm_write(ClientOperation& operation) {
       ++operation.refusal_count;
     }
   }
+  if (Writer* writer = operation.request->writer) return writer->add_challenge({&operation});
   route_operation(operation);
 }
 
@@ -207,10 +222,13 @@ void Router::send_operation(Link& link, Flow& flow) {
   if (link.get_shard() != operation.home) ++metrics_.indirect_count;
 
   uint64_t watermark = operation.type == IoOperation::kFlush ? operation.first_map_version : 0;
+  const Writer* writer = operation.request->writer;
   ShardTime shard_time = 0;
   if (operation.is_mutation()) {
     watermark = request_ids_.get_watermark(operation.request_id);
-    shard_time = shard_times_[get_shard_key(operation.home)];
+    const uint64_t shard_key = get_shard_key(operation.home);
+    shard_time = writer != nullptr ? writer->get_evidence(shard_key) : shard_times_[shard_key];
+    if (is_writer_ended(operation)) operation.refusal_count = 0;
     // A shard_time would show that the write's process is still running. The write is cancelled
     // only after such an attempt, because the handler may not have read that process's last input.
     if (operation.deferred_error == 0 && operation.request->handler->is_abandoned()) {
@@ -240,7 +258,7 @@ void Router::send_operation(Link& link, Flow& flow) {
                          .open_version = operation.request->volume.open_version,
                          .outstanding_cost = flow.outstanding_cost,
                          .shard_time = shard_time,
-                         .writer_id = writer_id_,
+                         .writer_id = writer != nullptr ? writer->get_id() : writer_id_,
                          .refusal_count = get_refusal_count(operation),
                          .refusal_time = operation.refusal_time};
   Channel& channel = link.get_or_connect(messenger_);

@@ -16,6 +16,7 @@
 #include "client/hot_range_table.hpp"
 #include "client/operation.hpp"
 #include "client/request_id_allocator.hpp"
+#include "client/writer.hpp"
 #include "wire/shard_link.hpp"
 
 namespace symblock {
@@ -47,6 +48,13 @@ class Router final : private MessageHandler {
   // Repeats a write after IoStatus::kUnconfirmed.
   void confirm_write(ClientOperation& operation);
   void connect_all();
+
+  WriterId allocate_writer_id();
+  [[nodiscard]] const ShardTimes& get_shard_times() const { return shard_times_; }
+  [[nodiscard]] static bool is_writer_ended(const ClientOperation& operation) {
+    return operation.request->writer != nullptr && operation.request->writer->has_ended_;
+  }
+  void answer_challenge(const Writer::Challenge& challenge);
 
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
   [[nodiscard]] bool is_session_closed() const { return is_session_closed_; }
@@ -96,6 +104,7 @@ class Router final : private MessageHandler {
 
   // The data path: router.cpp.
   bool handle_message(Channel& channel, const Message& message) override;
+  void start_timer();
   void route_operation(ClientOperation& operation);
   // Routes the part of `operation` after its first `block_count` blocks separately.
   void split_at_slice(ClientOperation& operation, uint32_t block_count);
@@ -143,6 +152,7 @@ class Router final : private MessageHandler {
   const ClusterMap* map_ = nullptr;  // The adopted map, once it is new enough to have the session.
   const SessionId session_id_;
   WriterId writer_id_ = 0;  // Set with map_.
+  uint64_t writer_count_ = 0;
   const RequestIdAllocator& request_ids_;
   RouterHandler& handler_;
   const uint32_t max_credit_;
@@ -158,7 +168,7 @@ class Router final : private MessageHandler {
   std::vector<Attempt> attempts_;
   ObjectPool<Flow> flow_pool_;
   tsl::robin_map<uint64_t, Link*, IntegerHash> links_by_shard_;
-  tsl::robin_map<uint64_t, ShardTime, IntegerHash> shard_times_;  // Of each shard's last reply.
+  ShardTimes shard_times_;  // Of each shard's last reply.
   std::unique_ptr<Registration> timer_;
   HotRangeTable hot_ranges_{IntegerHash()(session_id_)};
 

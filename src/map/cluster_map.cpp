@@ -38,7 +38,7 @@ const Session* ClusterMap::find_session(SessionId id) const { return sessions->f
 WriterId ClusterMap::get_writer_id(SessionId id) const {
   const Session* session = find_session(id);
   if (session != nullptr && session->library_id != 0) return session->library_id;
-  return static_cast<WriterId>(IntegerHash()(id)) | 1;
+  return IntegerHash()(id) | 1;
 }
 
 const Host* ClusterMap::find_host(HostId id) const { return hosts->find_value(id); }

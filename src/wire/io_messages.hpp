@@ -108,6 +108,7 @@ struct IoRequest {
   WriterId writer_id = 0;
   // The kUnconfirmed replies to earlier attempts. Slow ones count more.
   uint32_t refusal_count = 0;
+  uint32_t reserved = 0;
   // The shard_time of the first such reply in the slice's epoch as of the frame's version, or 0.
   ShardTime refusal_time = 0;
 };

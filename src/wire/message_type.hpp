@@ -33,6 +33,8 @@ enum class MessageType : uint16_t {
   // Hosts and forwarding shards to controller shards: wire/io_messages.hpp.
   kIoRequest = 16,
   kIoReply = 17,
+  kWriteChallenge = 18,
+  kWriteConfirmation = 19,
 
   // Between controller shards: controller/replication/peer_messages.hpp.
   kActivate = 32,

@@ -355,6 +355,10 @@ Router& Client::get_router() { return implementation_->get_router(); }
 
 void Client::connect_all() { implementation_->get_router().connect_all(); }
 
+bool Client::has_unanswered_pings() const {
+  return implementation_->get_router().has_unanswered_pings();
+}
+
 SessionId Client::get_session_id() const { return implementation_->get_router().get_session_id(); }
 
 bool Client::is_session_closed() const { return implementation_->get_router().is_session_closed(); }

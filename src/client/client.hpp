@@ -60,7 +60,10 @@ class Client {
   Result<void> submit(BlockRequest& request);
 
   // Opens a connection to every controller shard, so that no small request waits for a handshake.
+  // Also pings each shard, whose reply brings its time.
   void connect_all();
+  // Ignores the shards that count as unreachable.
+  [[nodiscard]] bool has_unanswered_pings() const;
 
   [[nodiscard]] SessionId get_session_id() const;
   // Also true if the host's key was revoked, which the store's map never shows.

@@ -100,6 +100,12 @@ void Router::connect_all() {
   }
 }
 
+bool Router::has_unanswered_pings() const {
+  return is_connect_all_pending_ || std::ranges::any_of(links_, [](const Link& link) {
+           return link.is_ping_outstanding && !link.has_failed();
+         });
+}
+
 void Router::route_operation(ClientOperation& operation) {
   if (map_ == nullptr) return defer(operation, silence_ticks_);
   const RoutingKey key =

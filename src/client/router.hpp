@@ -48,6 +48,7 @@ class Router final : private MessageHandler {
   // Repeats a write after IoStatus::kUnconfirmed.
   void confirm_write(ClientOperation& operation);
   void connect_all();
+  [[nodiscard]] bool has_unanswered_pings() const;
 
   WriterId allocate_writer_id();
   [[nodiscard]] const ShardTimes& get_shard_times() const { return shard_times_; }

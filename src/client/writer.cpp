@@ -7,10 +7,14 @@
 namespace symblock {
 
 Writer::Writer(Client& client, Handler& handler)
-    : router_(client.get_router()),
-      handler_(handler),
-      id_(router_.allocate_writer_id()),
-      evidence_(router_.get_shard_times()) {}
+    : router_(client.get_router()), handler_(handler), id_(router_.allocate_writer_id()) {}
+
+std::set<const BlockRequest*> Writer::list_challenged_requests() const {
+  std::set<const BlockRequest*> requests;
+  for (const Challenge& challenge : challenges_)
+    requests.insert(challenge.refused_operation->request);
+  return requests;
+}
 
 void Writer::start_probe() {
   probe_times_ = router_.get_shard_times();

@@ -5,6 +5,7 @@
 #include <tsl/robin_map.h>
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "base/hash.hpp"
@@ -14,6 +15,7 @@ namespace symblock {
 
 class Client;
 class Router;
+struct BlockRequest;
 struct ClientOperation;
 
 // One time of each controller shard that has replied, by the shard's key.
@@ -35,8 +37,7 @@ class Writer {
     virtual void handle_challenge() = 0;
   };
 
-  // Copies the client's shard times as the first evidence. So the front end's client must not be
-  // able to submit a write before this call: create the writer before the handshake's last reply.
+  // The writer has no evidence, so its writes are challenged until a probe has been confirmed.
   Writer(Client& client, Handler& handler);
   Writer(const Writer&) = delete;
   Writer& operator=(const Writer&) = delete;
@@ -46,6 +47,8 @@ class Writer {
   [[nodiscard]] bool needs_probe() const { return probed_count_ < challenges_.size(); }
   // Whether any challenge is unanswered. Other writers' requests may be waiting for it.
   [[nodiscard]] bool has_challenges() const { return !challenges_.empty(); }
+  // Returns the requests that cannot complete before another confirm_probe or end.
+  [[nodiscard]] std::set<const BlockRequest*> list_challenged_requests() const;
 
   // Copies the shard times, and assigns all unanswered challenges to the probe. It replaces an
   // unfinished probe, and needs no challenge.

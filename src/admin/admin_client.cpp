@@ -234,8 +234,7 @@ void AdminClient::handle_close(Channel& channel, int error) {
     schedule_relay_check();
   }
   const bool is_denial = error == EACCES || error == EKEYREVOKED;
-  const bool is_specific =
-      is_denial || error == EPROTO || error == EPROTONOSUPPORT || is_resource_shortage(error);
+  const bool is_specific = is_denial || error == EPROTO || is_resource_shortage(error);
   if (!is_channel_ready_ && (is_specific || !is_failure_specific_)) {
     is_failure_specific_ = is_specific;
     last_failure_ =

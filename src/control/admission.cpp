@@ -171,7 +171,7 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
   if (auto result = check_storage_owner(map, context_.node); !result) return result;
   if (auto result = check_admission(map, context_.node); !result) return result;
   // The admission would change the map's format, and older nodes could no longer take over.
-  if (map.format_version < kMapFormatVersion && !has_checked_releases_) {
+  if (map.format_version < kFirstClusterVersion && !has_checked_releases_) {
     if (!release_probe_) {
       release_probe_.emplace(context_.reactor, context_.get_map(), context_.node.name,
                              context_.options.credential);

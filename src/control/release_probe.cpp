@@ -38,8 +38,8 @@ void ReleaseProbe::handle_close(Channel& channel, int error) {
   if (!entry) return;
   const bool is_unreachable = error == ETIMEDOUT || error == ENETUNREACH || error == EHOSTUNREACH ||
                               error == ENETDOWN || error == EADDRNOTAVAIL || error == EINVAL;
-  if (error == EPROTONOSUPPORT) {
-    // Release 0.N.0 has map format N.
+  if (error == EPROTO) {
+    // Up to kFirstClusterVersion, release 0.N.0 has map format N.
     refusal_ =
         make_error(error, "{}; stop every node of 0.{}.0 before starting one of this release",
                    channel.get_close_reason(), map_->format_version);

@@ -1,4 +1,5 @@
-// Checks that no node of an earlier release runs, before this process converts a file or the map.
+// Checks that no node of a release before kFirstClusterVersion runs, before this process converts a
+// file or the map.
 #pragma once
 
 #include <map>

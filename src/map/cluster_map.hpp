@@ -312,6 +312,10 @@ struct Proposer {
   MapVersion version = 0;
 };
 
+// Nodes of releases before this version cannot run beside newer ones.
+inline constexpr uint32_t kFirstClusterVersion = 4;
+inline constexpr uint32_t kMaxClusterVersion = 4;
+
 struct ClusterSettings {
   uint64_t cluster_id = 0;
   VolumeId next_volume_id = 1;
@@ -327,9 +331,8 @@ struct ClusterSettings {
   // An earlier release may have left a write across slices that has not locked all its blocks yet.
   // New writes wait in their hosts.
   bool may_have_unstaged_writes = false;
-  // Programs write and send only what this version of the formats and the protocol allows. It is 0
-  // in a map of an earlier release.
-  uint32_t cluster_version = 0;
+  // Programs write and send only what this version of the formats and the protocol allows.
+  uint32_t cluster_version = kFirstClusterVersion;
 };
 
 // Ordered, so that iteration is deterministic.

@@ -179,6 +179,10 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
        map.settings.next_host_id < checked_map->settings.next_host_id)) {
     return make_error(EBADMSG, "map version {} would reuse IDs", map.version);
   }
+  if (map.settings.cluster_version != std::max(map.format_version, kFirstClusterVersion)) {
+    return make_error(EBADMSG, "map version {} has format version {}, but cluster_version {}",
+                      map.version, map.format_version, map.settings.cluster_version);
+  }
   if (checked_map == nullptr || checked_map->nodes != map.nodes) {
     if (auto result = check_entries(*map.nodes, find_table(checked_map, &ClusterMap::nodes),
                                     map.settings.next_node_id, check_node);

@@ -19,8 +19,10 @@ uint32_t compute_change_checksum(ByteSpan bytes) {
          (format_version <= 2 ? 0 : format_version);
 }
 
-ByteVector encode_change(MapHead base, MapHead head, ByteSpan body) {
-  const MapChangeHeader header{.body_size = static_cast<uint32_t>(body.size()),
+ByteVector encode_change(const ClusterSettings& settings, MapHead base, MapHead head,
+                         ByteSpan body) {
+  const MapChangeHeader header{.format_version = settings.cluster_version,
+                               .body_size = static_cast<uint32_t>(body.size()),
                                .version = head.version,
                                .base_version = base.version,
                                .hash = head.hash,
@@ -85,7 +87,7 @@ void add_dirty_marks(std::vector<Volume>& volumes) {
 ByteVector encode_map_delta(MapHead base, const MapChange& change) {
   const ByteVector body = encode_value(change);
   const uint64_t hash = XXH3_64bits_withSeed(body.data(), body.size(), base.hash);
-  return encode_change(base, {base.version + 1, hash}, body);
+  return encode_change(change.settings, base, {base.version + 1, hash}, body);
 }
 
 ByteVector encode_map_snapshot(const ClusterMap& map) {
@@ -100,7 +102,7 @@ ByteVector encode_map_snapshot(const ClusterMap& map) {
   for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
     change.base_slices.push_back({index, *map.base_slices[index]});
   }
-  return encode_change({}, map.get_head(), encode_value(change));
+  return encode_change(map.settings, {}, map.get_head(), encode_value(change));
 }
 
 Result<EncodedMapChange> consume_map_change(ByteSpan& update) {

@@ -11,7 +11,7 @@
 
 namespace symblock {
 
-inline constexpr uint32_t kMapFormatVersion = 3;
+inline constexpr uint32_t kMapFormatVersion = kMaxClusterVersion;
 inline constexpr uint32_t kOldestMapFormatVersion = 1;
 // A higher map version would not fit in a WriteVersion, so newer writes would lose to older ones.
 inline constexpr MapVersion kMaxMapVersion = get_map_version(UINT64_MAX) - 1;

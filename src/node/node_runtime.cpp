@@ -17,7 +17,7 @@ namespace {
 // Opening a cache or a pool file converts it, after which the earlier release cannot run the node.
 Result<void> check_running_releases(const MapPointer& stored_map, const std::string& node_name,
                                     const Credential& credential) {
-  if (stored_map == nullptr || stored_map->format_version == kMapFormatVersion) return {};
+  if (stored_map == nullptr || stored_map->format_version >= kFirstClusterVersion) return {};
   const auto reactor = UringReactor::create(kControlReactorOptions);
   if (!reactor) return tl::unexpected(reactor.error());
   ReleaseProbe probe(**reactor, stored_map, node_name, credential);
@@ -36,7 +36,8 @@ NodeRuntime::NodeRuntime(const ClusterConfig& config, const NodeConfig& node, No
             .failure_domain = node.failure_domain,
             .control_endpoint = node.control_endpoint,
             .shard_count = node.shard_count,
-            .incarnation = generate_identifier()},
+            .incarnation = generate_identifier(),
+            .max_cluster_version = kMaxClusterVersion},
       metrics_endpoint_(node.metrics_endpoint),
       map_writer_(node.data_directory),
       metrics_(node.shard_count) {}

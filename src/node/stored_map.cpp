@@ -64,7 +64,7 @@ MapWriter::MapWriter(std::filesystem::path data_directory)
 void MapWriter::submit_map(MapPointer map) {
   // The snapshot would have this release's format, and the next start would not look for nodes of
   // an earlier release.
-  if (map->format_version < kMapFormatVersion) return;
+  if (map->format_version < kFirstClusterVersion) return;
   const std::scoped_lock lock(mutex_);
   pending_map_ = std::move(map);
   map_condition_.notify_one();

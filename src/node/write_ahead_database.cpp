@@ -25,7 +25,7 @@ MapExtension select_new_deltas(MapHead head, std::span<const ByteVector> deltas)
     if (!change || change->header.get_base_head() != head) break;
     head = change->header.get_head();
     append_bytes(extension.deltas, change->bytes);
-    extension.version = change->header.format_version == kMapFormatVersion ? head.version : 0;
+    extension.version = change->header.format_version >= kFirstClusterVersion ? head.version : 0;
   }
   return extension;
 }

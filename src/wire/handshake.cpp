@@ -1,7 +1,6 @@
 #include "wire/handshake.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 
 #include "base/byte_string.hpp"
@@ -9,18 +8,6 @@
 
 namespace symblock {
 namespace {
-
-constexpr uint32_t kFirstProtocolVersion = 1;
-
-// Each speaks only one version, and has `refusal_text` in its refusal of any other.
-struct EarlierRelease {
-  uint32_t protocol_version;
-  std::string_view name;
-  std::string_view refusal_text;
-};
-constexpr std::array<EarlierRelease, 2> kEarlierReleases{
-    {{kFirstProtocolVersion, "0.1.0", "is not supported, expected version 1"},
-     {2, "0.2.0", "is not supported: the node speaks versions 2 to 2;"}}};
 
 // Keeps only printable ASCII, so that a peer cannot forge log lines or drive a terminal.
 std::string decode_text(ByteSpan bytes) {
@@ -138,30 +125,24 @@ bool Handshake::handle_hello(ChannelState& channel, const FrameHeader& header, B
     return true;
   }
   const uint32_t version = std::min(sender->protocol_version, options_.max_protocol_version);
-  if (version >= std::max(sender->min_protocol_version, options_.min_protocol_version)) {
-    channel.set_protocol_version(version);
-  } else if (version != kFirstProtocolVersion || sender->is_node != 0) {
-    refuse_protocol_version(channel, RefusalCode::kIncompatible,
-                            std::max<uint32_t>(version, sender->min_protocol_version));
+  if (version < std::max(sender->min_protocol_version, options_.min_protocol_version)) {
+    refuse_protocol_version(channel, std::max<uint32_t>(version, sender->min_protocol_version));
     return true;
   }
+  channel.set_protocol_version(version);
   return authenticator_.send_challenge(channel, body);
 }
 
 // `peer_version` is the peer's nearest to the range of this process.
-void Handshake::refuse_protocol_version(ChannelState& channel, RefusalCode code,
-                                        uint32_t peer_version) {
-  const auto* release =
-      std::ranges::find(kEarlierReleases, peer_version, &EarlierRelease::protocol_version);
+void Handshake::refuse_protocol_version(ChannelState& channel, uint32_t peer_version) {
   const std::string reason = fmt::format(
-      "protocol version {}{} of {:?} is not supported: the node speaks versions {} to {}; upgrade "
+      "protocol version {} of {:?} is not supported: the node speaks versions {} to {}; upgrade "
       "{}",
-      peer_version,
-      release == kEarlierReleases.end() ? "" : fmt::format(" (symblock {})", release->name),
-      channel.get_peer().name, options_.min_protocol_version, options_.max_protocol_version,
+      peer_version, channel.get_peer().name, options_.min_protocol_version,
+      options_.max_protocol_version,
       peer_version > options_.max_protocol_version ? "the node" : "that peer and restart it");
   channels_.log_warning(channel, "refusing", reason);
-  refuse_channel(channel, code, reason);
+  refuse_channel(channel, RefusalCode::kIncompatible, reason);
 }
 
 bool Handshake::handle_proof(ChannelState& channel, ByteSpan body) {
@@ -173,10 +154,6 @@ bool Handshake::handle_proof(ChannelState& channel, ByteSpan body) {
 
 // The peer is authenticated.
 void Handshake::accept_hello(ChannelState& channel) {
-  if (channel.get_protocol_version() == 0) {
-    // An agent or a library of release 0.1.0 retries silently after any refusal but this one.
-    return refuse_protocol_version(channel, RefusalCode::kRevokedKey, kFirstProtocolVersion);
-  }
   handler_.adopt_newest_map();
   if (channel.is_closed() || refuse_revoked_key(channel)) return;
   const HelloRequest& hello = channel.handshake.hello;
@@ -295,14 +272,6 @@ bool Handshake::handle_refusal(ChannelState& channel, const FrameHeader& header,
   const int error = get_refusal_error(*code);
   std::string reason = decode_text(body);
   if (reason.empty()) return false;
-  for (const EarlierRelease& release : kEarlierReleases) {
-    if (reason.find(release.refusal_text) == std::string::npos) continue;
-    channels_.close_for_violation(
-        channel,
-        fmt::format("{}; that node runs symblock {}, and must be upgraded", reason, release.name),
-        EPROTONOSUPPORT);
-    return true;
-  }
   if (error == EPROTO || channel.phase == ChannelPhase::kUnidentified) {
     channels_.close_for_violation(channel, std::move(reason));
     return true;

@@ -55,7 +55,7 @@ class Handshake {
   // Sends a HandshakeHeader, `request` and this process's name. Returns the frame's body.
   ByteSpan send_identity(ChannelState& channel, MessageType type, ByteSpan request);
   bool handle_hello(ChannelState& channel, const FrameHeader& header, ByteSpan body);
-  void refuse_protocol_version(ChannelState& channel, RefusalCode code, uint32_t peer_version);
+  void refuse_protocol_version(ChannelState& channel, uint32_t peer_version);
   bool handle_proof(ChannelState& channel, ByteSpan body);
   void accept_hello(ChannelState& channel);
   bool replace_older_connection(ChannelState& channel);

@@ -8,8 +8,8 @@
 namespace symblock {
 
 // This release speaks every version in this range. Peers use the highest one that both speak.
-inline constexpr uint16_t kMinProtocolVersion = 3;
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint16_t kMinProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 4;
 inline constexpr uint32_t kMaxFrameBodySize = kMaxRequestSize + kExtentSize;
 
 enum class MessageType : uint16_t {

@@ -205,7 +205,6 @@ class MessageHandler {
   //   ESTALE        The map names another incarnation of either end.
   //   EPROTO        Another cluster, protocol version or map history, or a malformed frame.
   //   EBADMSG       A frame was damaged in transit.
-  //   EPROTONOSUPPORT  The node runs release 0.1.0.
   //   EACCES        The node does not accept this process's key.
   //   EKEYREVOKED   The host was deleted or has a newer key.
   // An incoming channel that was never established is not reported.

@@ -44,7 +44,7 @@ def get_shard_address(cluster, controller_name="controller-1"):
 class NativeClient:
     """An authenticated connection of the host whose client file is config_path."""
 
-    def __init__(self, address, config_path, min_version=3, max_version=3):
+    def __init__(self, address, config_path, min_version=4, max_version=4):
         config = tomllib.loads(config_path.read_text())
         self.socket = socket.create_connection(address, TIMEOUT_SECONDS)
         body = struct.pack("<IHHQ16x32xB3xI", max_version, 0, min_version,

@@ -73,10 +73,10 @@ def test_an_upgraded_cluster_keeps_its_data_and_refuses_old_peers(stopped_cluste
             assert_contents(cluster, name, overwrite_volume(cluster, name))
         arguments = get_shard_address(cluster), cluster.directory / "host.toml"
         NativeClient(*arguments)
-        with pytest.raises(AssertionError, match=r'version 1 \(symblock 0.1.0\) of "host"'):
-            NativeClient(*arguments, min_version=0, max_version=1)
-        with pytest.raises(AssertionError, match=r'version 2 \(symblock 0.2.0\) of "host"'):
-            NativeClient(*arguments, min_version=2, max_version=2)
+        for min_version, version in [(0, 1), (2, 2), (3, 3)]:
+            with pytest.raises(AssertionError,
+                               match=f'version {version} of "host" .* speaks versions 4 to'):
+                NativeClient(*arguments, min_version=min_version, max_version=version)
 
 
 @pytest.mark.xfail(reason="an earlier release leaves no evidence that one disk is current",
@@ -96,7 +96,9 @@ def test_an_upgraded_cluster_starts_without_one_pool_node(stopped_cluster):
      "stop every node of 0.1.0"),
     ("0.2.0", b'protocol version 3 of "a" is not supported: the node speaks versions 2 to 2; '
      b"upgrade the node", "stop every node of 0.2.0"),
-    ("0.1.0", None, "pool-2 does not answer")], ids=["0.1.0", "0.2.0", "paused"])
+    ("0.3.0", b'protocol version 4 of "a" is not supported: the node speaks versions 3 to 3; '
+     b"upgrade the node", "stop every node of 0.3.0"),
+    ("0.1.0", None, "pool-2 does not answer")], ids=["0.1.0", "0.2.0", "0.3.0", "paused"])
 def test_a_node_converts_no_file_beside_an_old_node(scratch_directory, role, release, reason,
                                                     expected):
     archive_path = ARCHIVE_DIRECTORY / f"{release}.tar.gz"

@@ -102,20 +102,22 @@ TEST_F(HandshakeTest, RefusesDisjointProtocolVersionsAndNamesTheOlderEnd) {
   }
 }
 
-TEST_F(HandshakeTest, RefusesTheFirstReleaseWithTheCodeThatItReports) {
+TEST_F(HandshakeTest, RefusesEachEarlierReleaseAndNamesBothVersions) {
   start_node(1);
-  for (const bool is_node : {false, true}) {
-    ScriptedPeer& peer = connect_scripted_peer(1);
-    peer.send_hello({}, {.protocol_version = 1,
-                         .is_node = is_node,
-                         .min_protocol_version = 0,
-                         .cluster_id = kClusterId});
-    wait_for_frame(peer, MessageType::kRefusal);
-    ByteSpan body = peer.frames.back().body;
-    EXPECT_EQ(consume_value<RefusalCode>(body),
-              is_node ? RefusalCode::kIncompatible : RefusalCode::kRevokedKey);
-    EXPECT_THAT(std::string(as_string_view(body)),
-                testing::HasSubstr("version 1 (symblock 0.1.0)"));
+  for (const auto& [min_version, version] : {std::pair(0, 1), std::pair(2, 2), std::pair(3, 3)}) {
+    for (const bool is_node : {false, true}) {
+      ScriptedPeer& peer = connect_scripted_peer(1);
+      peer.send_hello({}, {.protocol_version = static_cast<uint32_t>(version),
+                           .is_node = is_node,
+                           .min_protocol_version = static_cast<uint16_t>(min_version),
+                           .cluster_id = kClusterId});
+      wait_for_frame(peer, MessageType::kRefusal);
+      ByteSpan body = peer.frames.back().body;
+      EXPECT_EQ(consume_value<RefusalCode>(body), RefusalCode::kIncompatible);
+      EXPECT_THAT(std::string(as_string_view(body)),
+                  testing::ContainsRegex(
+                      fmt::format("version {} of .* the node speaks versions 4 to", version)));
+    }
   }
 }
 

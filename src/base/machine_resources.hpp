@@ -5,10 +5,12 @@
 
 namespace symblock {
 
-// Returns 1 to `max_count` threads: one for every `cores_per_thread` cores of the affinity mask.
+// Returns 1 to `max_count` threads: one for every `cores_per_thread` cores that the affinity mask
+// and the cgroup allow.
 uint32_t choose_thread_count(uint32_t cores_per_thread, uint32_t max_count);
 
-// Returns the bytes that the machine can allocate without swapping, by the kernel's estimate.
+// Returns the bytes that this process can allocate within its cgroup's limits and without swapping,
+// by the kernel's estimate.
 uint64_t get_available_memory();
 
 // Raises the soft limit to the hard limit, and returns the latter.

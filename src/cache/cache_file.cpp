@@ -26,9 +26,13 @@ struct CacheHeader {
 
 }  // namespace
 
+bool is_cache_formatted(ByteSpan first_block) {
+  return load_value<CacheHeader>(first_block.data()).magic != 0;
+}
+
 Result<void> check_cache_format(ByteSpan first_block) {
   const auto header = load_value<CacheHeader>(first_block.data());
-  if (header.magic == 0) return {};
+  if (!is_cache_formatted(first_block)) return {};
   if (header.magic != kCacheMagic) return make_error(EINVAL, "the file is not a symblock cache");
   if (header.format_version >= 1 && header.format_version <= kCacheFormatVersion) return {};
   return make_error(EINVAL, "the cache has format version {}, but this release reads only 1 to {}",
@@ -41,7 +45,7 @@ Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdent
                       identity.shard_count);
   }
   if (auto checked = check_cache_format(memory); !checked) return tl::unexpected(checked.error());
-  if (load_value<uint64_t>(memory.data()) == 0) {
+  if (!is_cache_formatted(memory)) {
     store_value(memory.data(), CacheHeader{0, kCacheFormatVersion, identity.shard_count,
                                            identity.cluster_id, identity.cache_id, memory.size()});
     order_stores();

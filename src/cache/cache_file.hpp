@@ -18,6 +18,7 @@ struct CacheIdentity {
   uint32_t shard_count = 0;
 };
 
+bool is_cache_formatted(ByteSpan first_block);
 // Fails unless the cache is unformatted or has a format version that this release reads.
 Result<void> check_cache_format(ByteSpan first_block);
 

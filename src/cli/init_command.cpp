@@ -1,6 +1,7 @@
 #include <set>
 
 #include "base/files.hpp"
+#include "base/identifier.hpp"
 #include "cli/command.hpp"
 #include "cli/deployment_bundles.hpp"
 #include "cli/local/lock_file.hpp"

@@ -272,11 +272,16 @@ Result<void> check_failure_domains(const ClusterConfig& config) {
 }
 
 uint32_t choose_slice_count(const ClusterConfig& config) {
-  uint32_t count = 0;
+  // A shard lists or drops all the cached blocks of one slice in one step.
+  constexpr uint64_t kCacheSizePerSlice = uint64_t{16} << 20;
+  uint64_t count = ClusterConfig().slice_count;
+  uint64_t shard_count = 0;
   for (const ControllerConfig& controller : config.controllers) {
-    count = std::min(count + (kMinSlicesPerShard * controller.shard_count), kMaxBaseSliceCount);
+    shard_count += controller.shard_count;
+    count = std::max(
+        {count, kMinSlicesPerShard * shard_count, controller.cache_size / kCacheSizePerSlice});
   }
-  return std::max(ClusterConfig().slice_count, std::bit_ceil(count));
+  return std::bit_ceil(std::min<uint64_t>(count, kMaxBaseSliceCount));
 }
 
 std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory) {

@@ -120,7 +120,7 @@ Result<void> extend_cluster_file(const ClusterConfig& config, const std::filesys
 
 // Returns the controllers, and then the pool nodes.
 std::vector<NodeConfig> list_storage_nodes(const ClusterConfig& config);
-// The default slice count, or more if the controllers have many shards.
+// The default slice count, or more if the controllers have many shards or large caches.
 uint32_t choose_slice_count(const ClusterConfig& config);
 // The files in the directory of `up` or `init`, or in a bundle.
 std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory);

@@ -31,19 +31,34 @@ std::string make_node_name(std::string_view machine_name, std::string_view role)
   return fmt::format("{}-{}", machine_name, role);
 }
 
+// `model` is an existing node, which listens for metrics as the new one should, or null.
+std::optional<Endpoint> choose_metrics_endpoint(const Machine& machine, uint16_t port,
+                                                const NodeConfig* model) {
+  if (model == nullptr) {
+    // Machines with loopback addresses are one computer, so they cannot share 127.0.0.1.
+    return Endpoint{machine.address.starts_with("127.") ? machine.address : "127.0.0.1",
+                    static_cast<uint16_t>(port + kMetricsPortOffset)};
+  }
+  std::optional<Endpoint> endpoint = model->metrics_endpoint;
+  if (!endpoint) return endpoint;
+  // A wildcard address and 127.0.0.1 mean the same on every machine.
+  const bool is_shared = endpoint->host == "0.0.0.0" || endpoint->host == "::" ||
+                         endpoint->host == "::1" ||
+                         (endpoint->host == "127.0.0.1" && !machine.address.starts_with("127."));
+  if (!is_shared) endpoint->host = machine.address;
+  endpoint->port += port - model->control_endpoint.port;
+  return endpoint;
+}
+
 NodeConfig make_node_config(const Machine& machine, std::string_view role, uint16_t port,
-                            uint32_t shard_count) {
+                            uint32_t shard_count, const NodeConfig* model) {
   const std::string name = make_node_name(machine.name, role);
-  // Machines with loopback addresses are one computer, so they cannot share 127.0.0.1.
-  const std::string metrics_address =
-      machine.address.starts_with("127.") ? machine.address : "127.0.0.1";
   return {.name = name,
           .control_endpoint = {machine.address, port},
           .failure_domain = machine.failure_domain,
           .shard_count = shard_count,
           .data_directory = std::filesystem::path(kStateDirectory) / name,
-          .metrics_endpoint =
-              Endpoint{metrics_address, static_cast<uint16_t>(port + kMetricsPortOffset)}};
+          .metrics_endpoint = choose_metrics_endpoint(machine, port, model)};
 }
 
 Result<void> add_controllers(const DeploymentRequest& request, ClusterConfig& config) {
@@ -55,7 +70,8 @@ Result<void> add_controllers(const DeploymentRequest& request, ClusterConfig& co
   }
   for (const Machine& machine : request.controller_machines) {
     const NodeConfig node = make_node_config(machine, "controller", kControllerPort,
-                                             request.shard_count.value_or(defaults.shard_count));
+                                             request.shard_count.value_or(defaults.shard_count),
+                                             defaults.name.empty() ? nullptr : &defaults);
     config.controllers.push_back({node, request.cache_size.value_or(defaults.cache_size),
                                   get_default_cache_path(config.cluster_id, node.name)});
   }
@@ -72,7 +88,8 @@ Result<void> add_pools(const DeploymentRequest& request, ClusterConfig& config) 
   for (const Machine& machine : request.pool_machines) {
     config.pools.push_back(
         {make_node_config(machine, "pool", kPoolPort,
-                          request.pool_shard_count.value_or(defaults.shard_count)),
+                          request.pool_shard_count.value_or(defaults.shard_count),
+                          defaults.name.empty() ? nullptr : &defaults),
          request.pool_capacity.value_or(defaults.capacity)});
   }
   return {};
@@ -133,9 +150,9 @@ Result<void> add_disk(const PoolDisk& disk, std::optional<uint32_t> shard_count,
                            sibling->control_endpoint.host, sibling->failure_domain};
     if (find_config(config.pools, make_node_name(instance.name, "pool")) != nullptr) continue;
     const auto port = static_cast<uint16_t>(kSecondDiskPort + (number - 2) * kPortsPerNode);
-    config.pools.push_back(
-        {make_node_config(instance, "pool", port, shard_count.value_or(sibling->shard_count)),
-         disk.capacity});
+    config.pools.push_back({make_node_config(instance, "pool", port,
+                                             shard_count.value_or(sibling->shard_count), &*sibling),
+                            disk.capacity});
     return {};
   }
   return make_error(EINVAL, "--pool-disk: machine '{}' already has {} disks", disk.machine_name,

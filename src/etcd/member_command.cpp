@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/files.hpp"
+#include "base/identifier.hpp"
 #include "control/map_database.hpp"
 #include "etcd/etcd_gateway.hpp"
 
@@ -74,6 +75,7 @@ CommandLine MemberCommandBuilder::make_member_command(
       // The default keeps 100,000 deltas in memory.
       "--snapshot-count=1000",
       "--log-level=warn",
+      fmt::format("{}{:016x}", kStartIdOption, generate_identifier()),
   });
 }
 

@@ -10,6 +10,10 @@
 
 namespace symblock {
 
+// Its value is random for each process. etcd ignores it without --discovery-srv, and serves its
+// command line to clients.
+inline constexpr std::string_view kStartIdOption = "--discovery-srv-name=";
+
 class MemberCommandBuilder {
  public:
   // Checks etcd's version, and writes the certificates. The arguments outlive the builder.

@@ -3,21 +3,24 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
-#include <sstream>
 
 #include "etcd/etcd_gateway.hpp"
+#include "etcd/member_command.hpp"
 
 namespace symblock {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(4);
 
-// Returns a line of the member's metrics that changes at each start, or "" if it does not answer.
-std::string fetch_start_time(EtcdGateway& gateway, const EtcdConfig& member) {
-  std::istringstream metrics(
-      gateway.fetch_text(get_client_url(member), "metrics", kRequestTimeout).value_or(""));
-  for (std::string line; std::getline(metrics, line);) {
-    if (line.starts_with("process_start_time_seconds ")) return line;
+// Returns the argument that identifies the member's process, or "" if it does not answer. The start
+// time in its metrics would change with each step of the clock.
+std::string fetch_start_id(EtcdGateway& gateway, const EtcdConfig& member) {
+  const std::string text =
+      gateway.fetch_text(get_client_url(member), "debug/vars", kRequestTimeout).value_or("");
+  const Json variables = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  for (const Json& argument : get_field(variables, "/cmdline")) {
+    std::string value = argument.get<std::string>();
+    if (value.starts_with(kStartIdOption)) return value;
   }
   return "";
 }
@@ -83,7 +86,7 @@ std::vector<std::string> announce_member_exit(const ClusterConfig& config,
   for (const EtcdConfig& member : members) {
     request["success"].push_back({{"request_range", {{"key", encode_key(member.name)}}}});
   }
-  const std::string value = encode_base64(fetch_start_time(gateway, *find_config(members, name)));
+  const std::string value = encode_base64(fetch_start_id(gateway, *find_config(members, name)));
   request["success"].push_back({{"request_put", {{"key", encode_key(name)}, {"value", value}}}});
   Result<Json> response;
   for (const EtcdConfig& member : members) {
@@ -93,9 +96,9 @@ std::vector<std::string> announce_member_exit(const ClusterConfig& config,
 
   const auto is_exiting = [&](size_t index) {
     if (!response || members[index].name == name) return true;
-    const std::string start_time =
+    const std::string start_id =
         get_bytes_field(*response, fmt::format("/responses/{}/response_range/kvs/0/value", index));
-    return !start_time.empty() && start_time == fetch_start_time(gateway, members[index]);
+    return !start_id.empty() && start_id == fetch_start_id(gateway, members[index]);
   };
   std::vector<std::string> names;
   for (size_t index = 0; index < members.size(); ++index) {

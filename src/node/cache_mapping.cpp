@@ -30,7 +30,7 @@ namespace symblock {
 namespace {
 
 constexpr uint64_t kMinBytesPerThread = uint64_t{128} << 20;
-constexpr uint64_t kMaxPopulationThreadCount = 16;
+constexpr uint32_t kMaxPopulationThreadCount = 16;
 
 uint64_t round_up_to_huge_page(uint64_t value) {
   return (value + kHugePageSize - 1) / kHugePageSize * kHugePageSize;
@@ -57,16 +57,18 @@ Result<void> check_file_system(const FileDescriptor& file, const std::filesystem
   }
   if (new_size <= available_size) return {};
   return make_error(ENOSPC,
-                    "not enough shared memory for {}: cache_size is {}, and {} is available",
+                    "not enough shared memory for {}: cache_size is {}, and the file system, the "
+                    "machine and the cgroup leave {}",
                     path.string(), format_size(new_size), format_size(available_size));
 }
 
-// Reads the file instead of mapping it, which would update its change time.
-Result<void> check_format(const FileDescriptor& file, const std::filesystem::path& path) {
+// Returns whether the cache is formatted. Reads the file instead of mapping it, which would update
+// its change time.
+Result<bool> check_format(const FileDescriptor& file, const std::filesystem::path& path) {
   std::array<std::byte, kBlockSize> block{};
   if (pread(file.get(), block.data(), block.size(), 0) < 0) return make_file_error("read", path);
   const Result<void> checked = check_cache_format(block);
-  if (checked) return {};
+  if (checked) return is_cache_formatted(block);
   return make_error(checked.error().code, "cannot use cache_path {}: {}", path.string(),
                     checked.error().message);
 }
@@ -88,9 +90,8 @@ std::optional<uint64_t> populate_memory(MutableByteSpan memory) {
       if (madvise(page, kHugePageSize, MADV_POPULATE_WRITE) != 0) has_failed = true;
     }
   };
-  const uint64_t thread_count =
-      std::min({1 + (memory.size() / kMinBytesPerThread), kMaxPopulationThreadCount,
-                std::max<uint64_t>(std::thread::hardware_concurrency(), 1)});
+  const uint64_t thread_count = std::min<uint64_t>(
+      1 + (memory.size() / kMinBytesPerThread), choose_thread_count(1, kMaxPopulationThreadCount));
   std::vector<std::jthread> threads(thread_count);
   for (std::jthread& thread : threads) thread = std::jthread(populate_pages);
   threads.clear();
@@ -115,10 +116,11 @@ Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::
     return make_error(EACCES, "cache_path {} is not a regular file that user {} owns",
                       path.string(), geteuid());
   }
-  if (auto checked = check_format(mapping->lock_, path); !checked) {
-    return tl::unexpected(checked.error());
-  }
-  const bool is_new = status.st_size == 0;
+  const Result<bool> is_formatted = check_format(mapping->lock_, path);
+  if (!is_formatted) return tl::unexpected(is_formatted.error());
+  // A process that was killed during the allocation has left a file without data.
+  const bool is_new = !*is_formatted;
+  if (is_new && ftruncate(mapping->lock_.get(), 0) != 0) return make_file_error("truncate", path);
   if (!is_new && static_cast<uint64_t>(status.st_size) != size) {
     return make_error(EINVAL,
                       "cache_size is {}, but {} has {}; to resize a cache, drain the controller or "

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/identifier.hpp"
 #include "base/resource_shortage.hpp"
 #include "control/release_probe.hpp"
 #include "etcd/etcd_map_database.hpp"

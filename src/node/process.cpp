@@ -10,12 +10,12 @@
 #include <cerrno>
 #include <csignal>
 #include <mutex>
-#include <random>
 #include <system_error>
 
 #include "base/machine_resources.hpp"
 #include "base/resource_shortage.hpp"
 #include "node/crash_guard.hpp"
+#include "node/init_process.hpp"
 #include "node/log_relay.hpp"
 #include "node/log_sink.hpp"
 
@@ -25,11 +25,12 @@ namespace {
 std::mutex termination_mutex;
 Result<void> termination_result;
 
-sigset_t get_termination_signals() {
+sigset_t get_awaited_signals() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGHUP);
   return signals;
 }
 
@@ -46,15 +47,18 @@ void configure_logging(std::string_view node_name) {
 }  // namespace
 
 Result<void> initialize_etcd_process(std::string_view member_name) {
+  if (auto forked = fork_from_init_process(); !forked) return forked;
+  std::signal(SIGHUP, SIG_IGN);  // etcd and the helper processes inherit that.
   configure_logging<spdlog::sinks::stderr_sink_mt>(member_name);
   return start_log_relay();
 }
 
 Result<void> initialize_process(std::string_view node_name, uint16_t control_port) try {
+  if (auto forked = fork_from_init_process(); !forked) return forked;
   raise_open_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A write past the file size limit fails with EFBIG instead.
-  const sigset_t signals = get_termination_signals();
+  const sigset_t signals = get_awaited_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return start_crash_guard(control_port).map([&] {
     configure_logging<NonBlockingSink>(node_name);
@@ -83,16 +87,15 @@ void terminate_with_error(const Error& error) {
 void request_termination() { kill(getpid(), SIGTERM); }
 
 Result<void> wait_for_termination() {
-  const sigset_t signals = get_termination_signals();
-  int signal_number = 0;
-  SYMBLOCK_CHECK(sigwait(&signals, &signal_number) == 0);
+  const sigset_t signals = get_awaited_signals();
+  while (true) {
+    int signal_number = 0;
+    SYMBLOCK_CHECK(sigwait(&signals, &signal_number) == 0);
+    if (signal_number != SIGHUP) break;
+    spdlog::warn("ignoring SIGHUP: a node reads its configuration only at its start");
+  }
   const std::scoped_lock lock(termination_mutex);
   return termination_result;
-}
-
-uint64_t generate_identifier() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1, UINT64_MAX)(device);
 }
 
 }  // namespace symblock

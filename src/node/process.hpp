@@ -27,10 +27,8 @@ void notify_ready();
 void terminate_with_error(const Error& error);
 // Makes wait_for_termination return. Thread-safe.
 void request_termination();
-// Returns after SIGTERM, SIGINT, request_termination or terminate_with_error.
+// Returns after SIGTERM, SIGINT, request_termination or terminate_with_error. SIGHUP is only
+// logged.
 Result<void> wait_for_termination();
-
-// Returns a random number other than 0.
-uint64_t generate_identifier();
 
 }  // namespace symblock

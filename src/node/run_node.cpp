@@ -11,6 +11,7 @@
 
 #include "base/files.hpp"
 #include "base/huge_pages.hpp"
+#include "base/identifier.hpp"
 #include "cache/cache_check.hpp"
 #include "cache/cache_file.hpp"
 #include "control/admission.hpp"

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "base/identifier.hpp"
 #include "node/process.hpp"
 #include "node/stored_file.hpp"
 

@@ -5,7 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import Cluster, ClusterOptions, wait_until
+from harness import Cluster, ClusterOptions, find_binary, wait_until
 from harness.cluster import has_exited
 from harness.etcd import read_etcd_members, wait_for_etcd_member
 
@@ -38,6 +38,31 @@ def test_prepare_exit_counts_a_member_that_has_restarted_since_its_own(start_clu
                                            expected_status=None).returncode == 0, "all links")
     cluster.run_command(*command, "etcd-2")
     assert not cluster.get_status()["is_stopping"]
+
+
+def test_prepare_exit_counts_an_announcement_from_before_a_clock_step(start_cluster, tmp_path):
+    cluster = start_cluster(etcd_members=3)
+    options = ("--cluster-file", cluster.directory / "cluster.toml")
+    cluster.kill_nodes("etcd-1")
+    # The member reads the boot time, which each step of the clock changes, from this file.
+    stat_path = tmp_path / "stat"
+    stat_path.write_text("btime 1000\n")
+    with subprocess.Popen(
+            ["unshare", "--map-root-user", "--mount", "sh", "-c",
+             'mount --bind "$0" /proc/stat && exec "$@"',
+             stat_path, find_binary(), "run", "etcd", *options, "etcd-1"]) as member:
+        try:
+            for name in ("etcd-2", "etcd-1"):
+                wait_until(lambda: cluster.run_command("etcd", "check-stop", *options, name,
+                                                       expected_status=None).returncode == 0,
+                           "all links")
+            cluster.run_command("etcd", "prepare-exit", *options, "etcd-1")
+            assert not cluster.get_status()["is_stopping"]
+            stat_path.write_text("btime 1002\n")
+            cluster.run_command("etcd", "prepare-exit", *options, "etcd-2")
+            assert cluster.get_status()["is_stopping"]
+        finally:
+            member.kill()
 
 
 def test_the_unit_restarts_a_member_after_any_exit():

@@ -104,6 +104,26 @@ def test_update_keeps_comments_and_the_key(deployment):
         assert (bundle / "cluster.key").read_text() == key
 
 
+@pytest.mark.parametrize("edited_line, expected_endpoint", [
+    ('metrics_listen = "127.0.0.1:7290"', "127.0.0.1:7290"),
+    ('metrics_listen = "0.0.0.0:9100"', "0.0.0.0:9100"),
+    ('metrics_listen = "10.0.0.3:7290"', "10.0.0.4:7290"), ("", None)])
+def test_an_added_machine_inherits_metrics_listen(deployment, edited_line, expected_endpoint):
+    run_init(deployment, *SIZES, *MACHINES)
+    cluster_path = deployment.directory / "cluster.toml"
+    head, _, tail = cluster_path.read_text().rpartition('metrics_listen = "127.0.0.1:7290"')
+    cluster_path.write_text(head + edited_line + tail)
+    run_init(deployment, "--update", "--storage", "d=10.0.0.4")
+    assert read_cluster_file(deployment)["controller"][3].get("metrics_listen") == expected_endpoint
+
+
+@pytest.mark.parametrize("cache_size, slice_count", [("64G", 4096), ("96G", 8192), ("512G", 32768),
+                                                     ("1T", 32768)])
+def test_the_default_slice_count_follows_the_cache_size(deployment, cache_size, slice_count):
+    run_init(deployment, "--cache-size", cache_size, "--pool-capacity", "10T", *MACHINES)
+    assert read_cluster_file(deployment)["slices"] == slice_count
+
+
 def test_each_further_disk_gets_a_pool_node_on_its_machine(deployment):
     run_init(deployment, *SIZES, *MACHINES, "--pool-disk", "a=2G")
     run_init(deployment, "--update", "--pool-disk", "a=4G")

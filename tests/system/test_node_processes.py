@@ -1,6 +1,7 @@
 """The start and the exit of node processes."""
 
 import shutil
+import signal
 import socket
 import subprocess
 import tomllib
@@ -27,6 +28,20 @@ def test_a_second_process_of_a_node_is_refused(cluster, name, cause):
     assert cause in run_node_until_error(cluster, name)
     assert cluster.get_status()["health"] == "ok"
     assert_contents(cluster, "disk", data)
+
+
+def test_no_node_exits_at_sighup(cluster):
+    data = create_filled_volume(cluster, "disk")
+    processes = [cluster.find_process(name) for name in cluster.get_node_names()]
+    processes += [child for process in processes for child in process.children()]
+    for process in processes:
+        process.send_signal(signal.SIGHUP)
+    for name in ("controller-1", "pool-1", "agent"):
+        log_path = Path(cluster.get_node(name).log_path)
+        wait_until(lambda: "ignoring SIGHUP" in log_path.read_text(), f"the warning of {name}")
+    cluster.create_volume("other", "1M")
+    assert_contents(cluster, "disk", data)
+    assert not any(map(has_exited, processes))
 
 
 def test_a_shard_port_in_use_is_an_error(cluster):

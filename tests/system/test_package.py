@@ -74,6 +74,19 @@ def test_systemd_accepts_the_units(prefix):
     assert [line for line in output.splitlines() if "symblock" in line] == []
 
 
+def test_systemd_forces_no_shutdown_during_a_destage_and_keeps_the_socket_directory(prefix):
+    environment = {"SYSTEMD_LOG_LEVEL": "debug",
+                   "SYSTEMD_UNIT_PATH": f"{prefix / 'lib' / 'systemd' / 'system'}:"}
+    expected_lines = {"poweroff.target": "Job Timeout: 3h 30min",
+                      "reboot.target": "Job Timeout: 3h 30min",
+                      "symblock-agent.service": "RuntimeDirectoryPreserve: yes"}
+    dump = subprocess.run(["systemd-analyze", "verify", "--man=no", *expected_lines],
+                          capture_output=True, text=True, env=os.environ | environment).stdout
+    sections = {section.split(":")[0]: section for section in dump.split("-> Unit ")[1:]}
+    for name, line in expected_lines.items():
+        assert line in sections[name]
+
+
 def test_a_further_disk_stops_after_the_controller_and_before_etcd(prefix):
     unit_directory = prefix / "lib" / "systemd" / "system"
     names = [f"symblock-{name}.service" for name in ("controller@a", "pool@a-2", "etcd@a")]

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/identifier.hpp"
 #include "base/machine_resources.hpp"
 #include "base/units.hpp"
 #include "block/storage_limits.hpp"

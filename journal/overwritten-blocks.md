@@ -17,9 +17,9 @@ index entry, and the existing search finds it, so the file format is unchanged. 
 The table is not stored. After a restart, until each replica is in sync or dropped, only collection frees older segments. It
 first adds the slots whose successors are above the floor to the table.
 
-Two full shards could each wait for space for the writes that only the other has. A shard that is short of space therefore drops
-the newest unconfirmed versions beyond half of its unused space, at least 1% of the shard. Memory limits the table to 2^20
-versions. Beyond those limits the loss is still possible, and `FullShardKeepsEveryOverwrittenBlock` is expected to fail.
+Two full shards could each wait for space for the writes that only the other has. A shard that was short of space therefore dropped
+the newest unconfirmed versions beyond half of its unused space, at least 1% of the shard. Memory limited the table to 2^20
+versions. [Back-pressure](#back-pressure-instead-of-dropping) has replaced that.
 
 The first version sent the slot numbers too, which a smaller shard refused as malformed, so healthy nodes were evicted. Simulated
 pools of unequal capacity showed that, as does `SmallerShardConfirmsTheOverwritesOfALargerOne`.
@@ -32,3 +32,32 @@ Tests: `DamageIsolation.InterruptedOverwriteKeepsTheOnlyIntactCopyThroughGarbage
 
 `SegmentsThatAreFreeAtARestartAreDeallocated` failed after this change. The simulated disk ignored half of all hole punches on
 average, while the test requires more than half of the space back. Its disk now performs every punch.
+
+## Back-pressure instead of dropping
+
+The dropping was the last way to lose a block that only one disk had damaged. It existed because of a deadlock: each of two full shards
+keeps old versions for writes that wait in the other's queue.
+
+| Option | Outcome |
+|---|---|
+| Release a version once the peer has read its own copy intact | That copy can be damaged afterward. Not built. |
+| A home takes credit from both replicas before it sends to either | It needs a ledger on both sides, and rules for moves, takeovers and retries. A write that its home never repeats would hold credit until the next recovery. Not built. |
+| A shard at its limit admits only writes that the peer has | It relies on the home to repeat the same write. Not built. |
+| A shard at its limit makes the peer copy what it lacks | Chosen. Homes are unchanged. |
+
+Homes' writes stop at 93% of the usable space, and pulls do not. So a pull always has the log's headroom, and each version that it replaces is confirmed
+at once, because its source has replaced it already. The pull is the merge of `kPoolRecover`, which any slice's home may request in any epoch, so it adds no state.
+It starts only at the second attempt and while a write waits.
+
+Three cases had relied on the dropping. Each has a rule, and a test in `overwrite_limit_test.cpp` that fails without it.
+
+- A replacement lacks the overwrites from before it was added, and its rebuild can take hours or lack space. It confirms them, and repeats its comparison.
+- The versions of an offline slice can take the whole limit. They do not count against a write that is alone.
+- After a restart, collection keeps every version whose successor is above the floor, which can be all the garbage. Nobody was asked while no replica was
+  in sync, so the merge could wait forever for that space. A shard that is short of space now asks the replicas that it would merge.
+
+The last rule skips a node that is down if the merge does. A second crash before that merge ends could then still need a released version.
+A replica that is left alone has the same window until the map records that. Storing the table in checkpoints would close the first, and was not built.
+
+`WritesThatFillTheFileDuringACheckpointStartAnother` no longer filled the file, because the limit paces its writes. Of 48 combinations of size and disk delay, one
+still hangs without its rule, and the test now uses that one.

@@ -14,6 +14,23 @@ constexpr int kTicksPerProposal = 5;
 
 }  // namespace
 
+std::vector<ShardId> list_unmerged_replicas(const ShardContext& context, uint32_t base_index) {
+  const BaseSlice& base = context.get_base(base_index);
+  // This disk may be an old one, but it has all that a replica retained before its own epoch has.
+  const Replica& stored = context.store.get_index().get_replica(base_index);
+  std::vector<ShardId> shards;
+  for (const PoolReplica& replica : base.pool_replicas) {
+    if (replica.shard == context.get_shard_id() || replica.state != ReplicaState::kRetained ||
+        replica.retained_epoch <= stored.state.in_sync_epoch) {
+      continue;
+    }
+    // An old disk may have an interrupted write that hosts have since seen as absent.
+    if (replica.is_rolled_back && are_trusted_replicas_sufficient(base)) continue;
+    shards.push_back(replica.shard);
+  }
+  return shards;
+}
+
 void CatchUp::handle_map(const ClusterMap* previous) {
   const auto& bases = context_.get_map().base_slices;
   for (uint32_t index = 0; index < bases.size(); ++index) {
@@ -286,19 +303,10 @@ std::optional<std::vector<ShardId>> CatchUp::list_sources(uint32_t base_index) c
     return std::vector{sources.front()};
   }
   if (merging != own) return std::nullopt;
-  // This disk may be an old one, but it has all that a replica retained before its own epoch has.
-  const Replica& stored = context_.store.get_index().get_replica(base_index);
-  const MapVersion in_sync_epoch = stored.state.in_sync_epoch;
   const bool skips_down_nodes = can_merge_without_down_nodes(map, base);
-  for (const PoolReplica& replica : base.pool_replicas) {
-    if (&replica == own || replica.state != ReplicaState::kRetained ||
-        replica.retained_epoch <= in_sync_epoch) {
-      continue;
-    }
-    // An old disk may have an interrupted write that hosts have since seen as absent.
-    if (replica.is_rolled_back && are_trusted_replicas_sufficient(base)) continue;
-    if (map.is_node_up(replica.shard.node)) {
-      sources.push_back(replica.shard);
+  for (const ShardId shard : list_unmerged_replicas(context_, base_index)) {
+    if (map.is_node_up(shard.node)) {
+      sources.push_back(shard);
     } else if (!skips_down_nodes) {
       return std::nullopt;
     }

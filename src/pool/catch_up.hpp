@@ -9,6 +9,10 @@
 
 namespace symblock::pool {
 
+// Returns the retained replicas that may have a write that this shard's replica lacks. Requires
+// that none is in sync.
+std::vector<ShardId> list_unmerged_replicas(const ShardContext& context, uint32_t base_index);
+
 class CatchUp {
  public:
   explicit CatchUp(PullResources& resources) : resources_(resources), context_(resources.context) {}

@@ -92,15 +92,15 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
     if (header.is_deletion() && !is_auxiliary_block(header.first_block)) {
       write.last_trim_version = header.version;
     }
-    write.block_count += header.get_data_block_count();
+    (header.is_deletion() ? write.counts.trimmed_count : write.counts.written_count) +=
+        header.block_count;
     operation_count += (header.is_deletion() ? 1 : 0) + (header.session_id != 0 ? 1 : 0);
   }
-  write.slot_count = estimate_slot_count(write.block_count, operation_count);
+  write.slot_count = estimate_slot_count(write.counts.written_count, operation_count);
   if (write.is_urgent()) context_.store.get_host_activity().record_urgent_write();
 
   auto& queue = write.is_urgent() ? waiting_urgent_writes_ : waiting_destage_writes_;
-  if (queue.empty() && waiting_urgent_writes_.empty() &&
-      context_.store.has_space(write.slot_count, write.is_urgent())) {
+  if (queue.empty() && waiting_urgent_writes_.empty() && admit_write(write)) {
     start_write(write, body);
   } else if (waiting_size_ > (write.is_urgent() ? 2 : 1) * kMaxWaitingSize) {
     context_.send_reply(origin, PoolStatus::kUnavailable);
@@ -110,6 +110,11 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
     waiting_size_ += sizeof(WaitingWrite) + body.size();
   }
   return true;
+}
+
+bool HomeRequests::admit_write(const Write& write) {
+  return overwrites_.admit_write(write.counts, pending_replaced_counts_) &&
+         context_.store.has_space(write.slot_count, write.is_urgent());
 }
 
 void HomeRequests::start_waiting_requests() {
@@ -133,7 +138,7 @@ void HomeRequests::start_waiting_writes() {
     for (; !queue->empty(); queue->pop_front()) {
       const auto& [write, records] = queue->front();
       if (context_.messenger.find_channel(write.origin.channel_id) != nullptr) {
-        if (!context_.store.has_space(write.slot_count, write.is_urgent())) return;
+        if (!admit_write(write)) return;
         start_write(write, records);
       }
       waiting_size_ -= sizeof(WaitingWrite) + records.size();
@@ -150,7 +155,7 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
   }
   // The exact count costs a lookup per record, and matters only when the shard is nearly full.
   const bool needs_exact_count =
-      !store.can_grow(pending_new_block_count_ + write.block_count, false);
+      !store.can_grow(pending_new_block_count_ + write.counts.written_count, false);
   if (needs_exact_count || write.has_damaged_block) {
     std::vector<ExtentId> ids = list_written_extents(write.base_index, records);
     if (!std::ranges::all_of(ids, std::bind_front(&PoolIndex::is_resident, &store.get_index()))) {
@@ -170,7 +175,7 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
     return;
   }
   const uint64_t new_count =
-      needs_exact_count ? count_new_blocks(write.base_index, records) : write.block_count;
+      needs_exact_count ? count_new_blocks(write.base_index, records) : write.counts.written_count;
   const bool is_syncing = !is_in_sync(write.base_index);
   const auto can_grow = [&](uint64_t block_count) {
     return is_syncing || write.has_auxiliary_block ||
@@ -190,16 +195,20 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
   space_checker_.release_promises(write.base_index, records);
   if (write.request.marker_version != 0) append_marker(write);
   pending_new_block_count_ += new_count;
-  store.get_log().commit([this, origin = write.origin, new_count](int error) {
-    pending_new_block_count_ -= new_count;
-    context_.send_reply(origin, get_write_status(error));
-  });
+  pending_replaced_counts_ += write.counts;
+  store.get_log().commit(
+      [this, origin = write.origin, new_count, counts = write.counts](int error) {
+        pending_replaced_counts_ -= counts;
+        pending_new_block_count_ -= new_count;
+        context_.send_reply(origin, get_write_status(error));
+      });
 }
 
 Task<> HomeRequests::load_and_start_write(WaitingWrite waiting, std::vector<ExtentId> ids) {
   PoolStore& store = context_.store;
   const Write& write = waiting.write;
   waiting_size_ += waiting.records.size();
+  pending_replaced_counts_ += write.counts;
   ExtentPins pins(store.get_index().get_cache());
   store.get_loader().pin_extents(ids, pins);
   const bool is_loaded = co_await store.get_loader().load_pinned_extents(pins);
@@ -207,6 +216,7 @@ Task<> HomeRequests::load_and_start_write(WaitingWrite waiting, std::vector<Exte
     co_await context_.scheduler.wait_for_change();
   }
   waiting_size_ -= waiting.records.size();
+  pending_replaced_counts_ -= write.counts;
   if (!is_loaded) {
     context_.send_reply(write.origin, PoolStatus::kUnavailable);
   } else if (context_.messenger.find_channel(write.origin.channel_id) != nullptr) {

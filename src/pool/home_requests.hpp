@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "pool/catch_up.hpp"
+#include "pool/overwrite_confirmer.hpp"
 #include "pool/space_checker.hpp"
 #include "pool/verified_read.hpp"
 
@@ -11,8 +12,11 @@ namespace symblock::pool {
 
 class HomeRequests {
  public:
-  HomeRequests(PullResources& resources, CatchUp& catch_up)
-      : resources_(resources), context_(resources.context), catch_up_(catch_up) {}
+  HomeRequests(PullResources& resources, CatchUp& catch_up, OverwriteConfirmer& overwrites)
+      : resources_(resources),
+        context_(resources.context),
+        catch_up_(catch_up),
+        overwrites_(overwrites) {}
 
   bool handle_write(const RequestOrigin& origin, ByteSpan body);
   bool handle_read(const RequestOrigin& origin, ByteSpan body);
@@ -27,7 +31,7 @@ class HomeRequests {
     PoolWriteRequest request;
     uint32_t base_index = 0;
     uint64_t slot_count = 0;
-    uint64_t block_count = 0;
+    ReplacedBlockCounts counts;
     bool has_damaged_block = false;  // One that is BlockIntegrity::kMarkedDamaged.
     bool has_auxiliary_block = false;
     WriteVersion first_version = UINT64_MAX;
@@ -58,6 +62,8 @@ class HomeRequests {
   // Returns the status of a host's write whose commit has ended with the errno value `error`.
   [[nodiscard]] PoolStatus get_write_status(int error) const;
 
+  // Returns whether the log has space for `write`, and for the versions that it may replace.
+  bool admit_write(const Write& write);
   void start_waiting_writes();
   void start_write(const Write& write, ByteSpan records);
   Task<> load_and_start_write(WaitingWrite waiting, std::vector<ExtentId> ids);
@@ -89,11 +95,13 @@ class HomeRequests {
   PullResources& resources_;
   ShardContext& context_;
   CatchUp& catch_up_;
+  OverwriteConfirmer& overwrites_;
   SpaceChecker space_checker_{context_};
   std::deque<WaitingWrite> waiting_urgent_writes_;
   std::deque<WaitingWrite> waiting_destage_writes_;
   size_t waiting_size_ = 0;
   uint64_t pending_new_block_count_ = 0;  // An upper bound.
+  ReplacedBlockCounts pending_replaced_counts_;
   std::deque<WaitingRead> waiting_reads_;
   size_t active_read_count_ = 0;
   std::vector<std::unique_ptr<ReadState>> free_read_states_;

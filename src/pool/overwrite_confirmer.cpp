@@ -1,14 +1,13 @@
 #include "pool/overwrite_confirmer.hpp"
 
-#include <numeric>
-
 #include "base/test_hooks.hpp"
-#include "pool/replica_pull.hpp"
+#include "pool/catch_up.hpp"
 
 namespace symblock::pool {
 namespace {
 
 constexpr size_t kLargeBatchBlockCount = 4096;
+constexpr size_t kMaxKeptBlockCount = size_t{1} << 20;  // Bounds the memory.
 
 }  // namespace
 
@@ -41,8 +40,63 @@ void OverwriteConfirmer::handle_tick() {
   }
 }
 
-void OverwriteConfirmer::confirm_large_batch() {
-  if (overwritten_.get_new_block_count() >= kLargeBatchBlockCount) confirm_new_blocks();
+void OverwriteConfirmer::confirm_urgent_batch() {
+  if (overwritten_.get_new_block_count() >= (has_blocked_write() ? 1 : kLargeBatchBlockCount)) {
+    confirm_new_blocks();
+  }
+}
+
+bool OverwriteConfirmer::admit_write(const ReplacedBlockCounts& write,
+                                     const ReplacedBlockCounts& pending) {
+  const uint64_t kept_count = overwritten_.get_block_count();
+  const bool is_within_limits =
+      kept_count + pending.written_count + write.written_count <=
+          context_.store.get_overwritten_block_limit() &&
+      kept_count + pending.get_total() + write.get_total() <= kMaxKeptBlockCount;
+  // One write at a time fits into the log's headroom. It does not wait for another slice's outage.
+  const uint64_t ignored_count =
+      is_rule_enabled("pool.ignore_inactive_overwrites") ? inactive_block_count_ : 0;
+  const bool is_alone = pending.get_total() == 0 && kept_count <= ignored_count;
+  if (is_within_limits || is_alone || write.get_total() == 0 ||
+      !is_rule_enabled("pool.limit_overwrites")) {
+    return true;
+  }
+  record_probe("pool.write_waits_for_confirmation");
+  blocked_until_ = context_.scheduler.get_time() + 2 * context_.scheduler.get_tick_interval();
+  return false;
+}
+
+bool OverwriteConfirmer::has_blocked_write() const {
+  return context_.scheduler.get_time() < blocked_until_;
+}
+
+bool OverwriteConfirmer::is_inactive(const StoredBlock& block) const {
+  const PoolReplica* own = context_.find_own_replica(block.base_index);
+  return own == nullptr || !is_active(*own) ||
+         count_pool_replicas(context_.get_base(block.base_index), ReplicaState::kInSync) == 0;
+}
+
+std::optional<std::vector<ShardId>> OverwriteConfirmer::list_confirming_peers(
+    uint32_t base_index) const {
+  const ClusterMap& map = context_.get_map();
+  const BaseSlice& base = context_.get_base(base_index);
+  // Any other replica copies from these before it is in sync.
+  if (count_pool_replicas(base, ReplicaState::kInSync) != 0) {
+    return list_active_peers(base, context_.get_shard_id());
+  }
+  // After a restart, collection keeps every recent overwrite, and the merge may need their space.
+  if (!context_.store.is_space_short() || !is_rule_enabled("pool.confirm_before_merge")) {
+    return std::nullopt;
+  }
+  // An undo returns only to the versions of a replica that can become in sync without this one.
+  const bool skips_down_nodes = can_merge_without_down_nodes(map, base);
+  std::vector<ShardId> peers = list_unmerged_replicas(context_, base_index);
+  std::erase_if(peers, [&](ShardId peer) {
+    const PoolReplica& replica = *std::ranges::find(base.pool_replicas, peer, &PoolReplica::shard);
+    return is_partial(replica) || replica.is_rolled_back ||
+           (skips_down_nodes && !map.is_node_up(peer.node));
+  });
+  return peers;
 }
 
 void OverwriteConfirmer::confirm_new_blocks() {
@@ -51,56 +105,52 @@ void OverwriteConfirmer::confirm_new_blocks() {
 
 Task<> OverwriteConfirmer::confirm_batch(std::vector<StoredBlock> blocks) {
   Scheduler& scheduler = context_.scheduler;
-  const auto count = unconfirmed_counts_.insert(unconfirmed_counts_.end(), 0);
+  uint64_t inactive_count = 0;
   for (Duration delay{0}; !blocks.empty();
        delay =
            std::clamp(2 * delay, scheduler.get_tick_interval(), context_.options.failure_timeout)) {
     co_await scheduler.wait_until(scheduler.get_time() + delay);
     if (!context_.is_serving) continue;
-    std::vector<StoredBlock> unconfirmed_blocks;
-    co_await confirm_blocks(std::move(blocks), unconfirmed_blocks);
-    blocks = std::move(unconfirmed_blocks);
-    // Two full shards would otherwise each wait for space for the writes that the other has stored.
-    const uint64_t limit = context_.store.get_overwritten_block_limit();
-    const size_t older_count = std::reduce(unconfirmed_counts_.begin(), count);
-    for (; !blocks.empty() && older_count + blocks.size() > limit; blocks.pop_back()) {
-      overwritten_.release_block(blocks.back());
-    }
-    *count = blocks.size();
+    // At the first attempt, the home's write is usually still on its way to the other replicas.
+    const bool needs_copy = delay != Duration{0} && has_blocked_write();
+    Attempt attempt{.request = {.flags = needs_copy ? kConfirmBlocksWrites : 0}};
+    co_await confirm_blocks(std::move(blocks), attempt);
+    blocks = std::move(attempt.unconfirmed_blocks);
+    inactive_block_count_ -= inactive_count;
+    inactive_count =
+        std::ranges::count_if(blocks, std::bind_front(&OverwriteConfirmer::is_inactive, this));
+    inactive_block_count_ += inactive_count;
   }
-  unconfirmed_counts_.erase(count);
 }
 
-Task<> OverwriteConfirmer::confirm_blocks(std::vector<StoredBlock> blocks,
-                                          std::vector<StoredBlock>& unconfirmed_blocks) {
+Task<> OverwriteConfirmer::confirm_blocks(std::vector<StoredBlock> blocks, Attempt& attempt) {
   std::map<std::vector<ShardId>, std::vector<StoredBlock>> blocks_by_peers;
   for (const StoredBlock& block : blocks) {
-    const BaseSlice& base = context_.get_base(block.base_index);
     if (context_.find_own_replica(block.base_index) == nullptr) {
       overwritten_.release_block(block);
-    } else if (count_pool_replicas(base, ReplicaState::kInSync) == 0) {
-      unconfirmed_blocks.push_back(block);
+    } else if (const auto peers = list_confirming_peers(block.base_index)) {
+      blocks_by_peers[*peers].push_back(block);
     } else {
-      // Any other replica copies from these before it is in sync.
-      blocks_by_peers[list_active_peers(base, context_.get_shard_id())].push_back(block);
+      attempt.unconfirmed_blocks.push_back(block);
     }
   }
   std::vector<Task<>> queries;
   queries.reserve(blocks_by_peers.size());
   for (auto& [peers, shared_blocks] : blocks_by_peers) {
-    queries.push_back(query_peers(peers, std::move(shared_blocks), unconfirmed_blocks));
+    queries.push_back(query_peers(peers, std::move(shared_blocks), attempt));
   }
   for (Task<>& query : queries) co_await query;
+  context_.scheduler.notify_change();
 }
 
 Task<> OverwriteConfirmer::query_peers(std::vector<ShardId> peers, std::vector<StoredBlock> blocks,
-                                       std::vector<StoredBlock>& unconfirmed_blocks) {
+                                       Attempt& attempt) {
   for (std::span<const StoredBlock> rest(blocks); !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxFetchedBlockCount));
     rest = rest.subspan(part.size());
     ByteVector confirmations(part.size(), std::byte{1});
     for (const ShardId peer : peers) {
-      const ByteVector reply = co_await peers_.confirm_overwrites(peer, part);
+      const ByteVector reply = co_await peers_.confirm_overwrites(peer, attempt.request, part);
       std::ranges::transform(confirmations, reply, confirmations.begin(), std::bit_and());
     }
     co_await context_.scheduler.acquire_cpu_time(std::ssize(part) * kConfirmationCost);
@@ -116,7 +166,7 @@ Task<> OverwriteConfirmer::query_peers(std::vector<ShardId> peers, std::vector<S
     co_await context_.store.get_loader().load_block_extents(refused_blocks);
     for (const StoredBlock& block : refused_blocks) {
       if (context_.store.get_index().may_restore(block)) {
-        unconfirmed_blocks.push_back(block);
+        attempt.unconfirmed_blocks.push_back(block);
       } else {
         overwritten_.release_block(block);
       }

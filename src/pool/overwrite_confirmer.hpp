@@ -1,9 +1,26 @@
-// Releases each of the OverwrittenBlocks once the other replicas have replaced that version too.
+// Releases each of the OverwrittenBlocks once the other replicas have replaced that version too,
+// and makes homes' writes wait while too many are kept.
 #pragma once
 
 #include "pool/peer_links.hpp"
 
 namespace symblock::pool {
+
+// Upper bounds of the versions that writes replace. Only the written blocks take new slots.
+struct ReplacedBlockCounts {
+  uint64_t written_count = 0;
+  uint64_t trimmed_count = 0;
+
+  [[nodiscard]] uint64_t get_total() const { return written_count + trimmed_count; }
+  void operator+=(const ReplacedBlockCounts& other) {
+    written_count += other.written_count;
+    trimmed_count += other.trimmed_count;
+  }
+  void operator-=(const ReplacedBlockCounts& other) {
+    written_count -= other.written_count;
+    trimmed_count -= other.trimmed_count;
+  }
+};
 
 class OverwriteConfirmer {
  public:
@@ -18,22 +35,37 @@ class OverwriteConfirmer {
   void handle_map(const ClusterMap* previous);
   void handle_tick();
   // Runs after each batch of events.
-  void confirm_large_batch();
+  void confirm_urgent_batch();
+  // Returns whether the versions that `write` replaces can be kept beside those of the `pending`
+  // writes, which are not committed yet. If not, the caller must repeat the call at every tick, and
+  // the other replicas are asked to copy the overwrites that they lack.
+  bool admit_write(const ReplacedBlockCounts& write, const ReplacedBlockCounts& pending);
 
  private:
+  // The result of one attempt to confirm some blocks.
+  struct Attempt {
+    ConfirmRequest request;
+    std::vector<StoredBlock> unconfirmed_blocks;
+  };
+
+  [[nodiscard]] bool has_blocked_write() const;
+  // Whether the block's replica takes no writes, so that only a catch-up can release it.
+  [[nodiscard]] bool is_inactive(const StoredBlock& block) const;
+  // Returns the replicas that must confirm, or nothing if no answer could release a version now.
+  [[nodiscard]] std::optional<std::vector<ShardId>> list_confirming_peers(
+      uint32_t base_index) const;
   void confirm_new_blocks();
   // Repeats confirm_blocks until all are released.
   Task<> confirm_batch(std::vector<StoredBlock> blocks);
-  // These release the confirmed blocks, and append the others to `unconfirmed_blocks`.
-  Task<> confirm_blocks(std::vector<StoredBlock> blocks,
-                        std::vector<StoredBlock>& unconfirmed_blocks);
-  Task<> query_peers(std::vector<ShardId> peers, std::vector<StoredBlock> blocks,
-                     std::vector<StoredBlock>& unconfirmed_blocks);
+  // These release the confirmed blocks, and append the others to attempt.unconfirmed_blocks.
+  Task<> confirm_blocks(std::vector<StoredBlock> blocks, Attempt& attempt);
+  Task<> query_peers(std::vector<ShardId> peers, std::vector<StoredBlock> blocks, Attempt& attempt);
 
   ShardContext& context_;
   PeerLinks& peers_;
   OverwrittenBlocks& overwritten_;
-  std::list<size_t> unconfirmed_counts_;  // Of each batch after its last attempt, oldest first.
+  uint64_t inactive_block_count_ = 0;  // As of the last attempt of each batch.
+  Timestamp blocked_until_{0};
 };
 
 }  // namespace symblock::pool

@@ -1,17 +1,10 @@
 #include "pool/overwritten_blocks.hpp"
 
 namespace symblock::pool {
-namespace {
-
-constexpr size_t kMaxKeptBlockCount = size_t{1} << 20;  // Bounds the memory.
-
-}  // namespace
 
 void OverwrittenBlocks::add_block(const StoredBlock& block) {
-  if (!is_enabled_ || slots_.size() == kMaxKeptBlockCount ||
-      !slots_.try_emplace({block.address, block.version}, block.slot).second) {
+  if (!is_enabled_ || !slots_.try_emplace({block.address, block.version}, block.slot).second)
     return;
-  }
   segments_.add_live_slot(block.slot);
   new_blocks_.emplace_back(block).slot = kNoSlot;
 }

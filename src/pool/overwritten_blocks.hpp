@@ -19,6 +19,7 @@ class OverwrittenBlocks {
   // Until this call, add_block does nothing. The caller must release the blocks.
   void enable_tracking() { is_enabled_ = true; }
   void add_block(const StoredBlock& block);
+  [[nodiscard]] size_t get_block_count() const { return slots_.size(); }
   // Returns those that were added since the last call, without their slots.
   std::vector<StoredBlock> take_new_blocks() { return std::exchange(new_blocks_, {}); }
   [[nodiscard]] size_t get_new_block_count() const { return new_blocks_.size(); }

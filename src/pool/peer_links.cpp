@@ -61,10 +61,10 @@ Task<PeerReply> PeerLinks::fetch_blocks(ShardId peer, std::span<const StoredBloc
   co_return reply;
 }
 
-Task<ByteVector> PeerLinks::confirm_overwrites(ShardId peer, std::span<const StoredBlock> blocks) {
-  const FetchRequest request{.flags = kFetchConfirmsOverwrites};
+Task<ByteVector> PeerLinks::confirm_overwrites(ShardId peer, ConfirmRequest request,
+                                               std::span<const StoredBlock> blocks) {
   PeerReply reply =
-      co_await send_request(peer, MessageType::kReplicaFetch, request, std::as_bytes(blocks));
+      co_await send_request(peer, MessageType::kReplicaConfirm, request, std::as_bytes(blocks));
   reply.payload.resize(blocks.size(), std::byte{0});
   co_return std::move(reply.payload);
 }

@@ -28,8 +28,9 @@ class PeerLinks {
                                   std::span<const ExtentDigest> digests);
   // Takes at most kMaxFetchedBlockCount blocks.
   Task<PeerReply> fetch_blocks(ShardId peer, std::span<const StoredBlock> blocks);
-  // Likewise, with kFetchConfirmsOverwrites. A failure confirms none.
-  Task<ByteVector> confirm_overwrites(ShardId peer, std::span<const StoredBlock> blocks);
+  // Likewise. A failure confirms none.
+  Task<ByteVector> confirm_overwrites(ShardId peer, ConfirmRequest request,
+                                      std::span<const StoredBlock> blocks);
 
   bool handle_reply(Channel& channel, ByteSpan body);
   void handle_close(Channel& channel);

@@ -3,6 +3,7 @@
 #include "pool/extent_listing.hpp"
 #include "pool/file_system_monitor.hpp"
 #include "pool/home_requests.hpp"
+#include "pool/overwrite_completer.hpp"
 #include "pool/overwrite_confirmer.hpp"
 #include "pool/replica_source.hpp"
 #include "pool/scrubber.hpp"
@@ -48,7 +49,8 @@ class PoolShard::Implementation final : public MessageHandler {
                                      message.type,
                                      context_.scheduler.get_time()};
     if (message.type != MessageType::kReplicaCompare &&
-        message.type != MessageType::kReplicaFetch) {
+        message.type != MessageType::kReplicaFetch &&
+        message.type != MessageType::kReplicaConfirm) {
       context_.space_reporter.add_channel(origin.channel_id);
     }
     switch (message.type) {
@@ -71,6 +73,8 @@ class PoolShard::Implementation final : public MessageHandler {
         return pool::handle_compare_request(context_, origin, message.body);
       case MessageType::kReplicaFetch:
         return pool::handle_fetch_request(context_, origin, message.body);
+      case MessageType::kReplicaConfirm:
+        return overwrite_completer_.handle_request(origin, message.body);
       default:
         return false;
     }
@@ -148,7 +152,7 @@ class PoolShard::Implementation final : public MessageHandler {
   void finish_batch() {
     if (!is_open_) return;
     resume_waiting_work();
-    overwrite_confirmer_.confirm_large_batch();
+    overwrite_confirmer_.confirm_urgent_batch();
     store_.flush();
     context_.publish_sequence_number();
     resume_waiting_work();  // Sealing a group frees space in the next.
@@ -172,9 +176,10 @@ class PoolShard::Implementation final : public MessageHandler {
   pool::PeerLinks peers_{context_};
   pool::PullResources pull_resources_{context_, peers_};
   pool::CatchUp catch_up_{pull_resources_};
-  pool::HomeRequests home_requests_{pull_resources_, catch_up_};
-  pool::Scrubber scrubber_{context_, peers_};
   pool::OverwriteConfirmer overwrite_confirmer_{context_, peers_};
+  pool::OverwriteCompleter overwrite_completer_{pull_resources_, catch_up_};
+  pool::HomeRequests home_requests_{pull_resources_, catch_up_, overwrite_confirmer_};
+  pool::Scrubber scrubber_{context_, peers_};
   bool is_open_ = false;
   bool has_served_ = false;
   std::unique_ptr<Registration> timer_;

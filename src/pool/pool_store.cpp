@@ -22,7 +22,6 @@ constexpr uint64_t kReservableDataPercent = 80;
 constexpr uint64_t kDestagePercent = 85;
 constexpr uint64_t kReservablePercent = 89;
 constexpr uint64_t kUrgentPercent = 90;
-constexpr uint64_t kOverwrittenPercent = 92;
 constexpr uint64_t kPromisedPercent = 93;
 constexpr uint64_t kMinFreePercent = 2;
 constexpr uint32_t kMaxVictimPercent = 94;
@@ -327,9 +326,9 @@ bool PoolStore::is_space_short() const {
 }
 
 uint64_t PoolStore::get_overwritten_block_limit() const {
-  if (!is_space_short()) return UINT64_MAX;
-  const uint64_t limit = get_usable_slot_count() * kOverwrittenPercent / 100;
-  return (limit - std::min(limit, index_.get_block_count())) / 2;
+  const uint64_t usable_count = get_usable_slot_count();
+  const uint64_t limit = usable_count * kPromisedPercent / 100;
+  return std::max(limit - std::min(limit, index_.get_block_count()), usable_count / 100);
 }
 
 void PoolStore::raise_state(uint32_t base_index, const StoredReplicaState& minimum) {

@@ -58,6 +58,8 @@ class PoolStore {
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
   // The limit beside partial replicas, which may take all that can_grow allows.
   [[nodiscard]] bool can_store_promised_blocks(uint64_t block_count) const;
+  // Whether garbage collection runs for lack of free segments.
+  [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] bool is_almost_full() const;
   // Whether hosts may only overwrite.
   [[nodiscard]] bool is_full() const;
@@ -103,7 +105,6 @@ class PoolStore {
   [[nodiscard]] bool should_pace_log() const;
   [[nodiscard]] bool should_pace_background() const;
   [[nodiscard]] bool has_background_space() const;
-  [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] bool can_write_pages() const;
   [[nodiscard]] bool should_write_pages() const;
 

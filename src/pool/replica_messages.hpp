@@ -57,11 +57,20 @@ struct ExtentListing {
 // finds a version that has been overwritten since. The reply has a FetchedBlock and 4 KiB for each.
 struct FetchRequest {
   uint64_t tag = 0;
+};
+static_assert(sizeof(FetchRequest) == 8);
+
+// kReplicaConfirm: followed by the StoredBlocks of versions that the sender has overwritten. The
+// reply has one byte for each: 1 if no undo can make the sender return to that version for the
+// receiver, normally because the receiver has durably replaced it too.
+struct ConfirmRequest {
+  uint64_t tag = 0;
   uint64_t flags = 0;
 };
+static_assert(sizeof(ConfirmRequest) == 16);
 
-// The reply has only one byte per block: 1 if the source has durably replaced that version.
-inline constexpr uint64_t kFetchConfirmsOverwrites = 1U << 0;
+// Writes wait for the slots of these versions, so the receiver copies the overwrites that it lacks.
+inline constexpr uint64_t kConfirmBlocksWrites = 1U << 0;
 
 enum class FetchOutcome : uint32_t {
   kIntact = 0,

@@ -202,26 +202,6 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
   }
 }
 
-Task<> confirm_overwrites(ShardContext& context, RequestOrigin origin,
-                          std::vector<StoredBlock> blocks) {
-  PoolIndex& index = context.store.get_index();
-  co_await context.store.get_log().commit();
-  co_await context.scheduler.acquire_cpu_time(std::ssize(blocks) * kConfirmationCost);
-  co_await context.store.get_loader().load_block_extents(blocks);
-  ByteVector reply;
-  for (const StoredBlock& block : blocks) {
-    const Replica& replica = index.get_replica(block.base_index);
-    bool is_replaced = false;
-    if (index.is_resident(get_extent_id(block))) {
-      const WriteVersion version = replica.get_entry(block.address).version;
-      is_replaced =
-          version == 0 ? block.version <= replica.state.complete_floor : block.version < version;
-    }
-    reply.push_back(static_cast<std::byte>(is_replaced));
-  }
-  context.send_reply(origin, PoolStatus::kOk, reply);
-}
-
 }  // namespace
 
 bool handle_compare_request(ShardContext& context, const RequestOrigin& origin, ByteSpan body) {
@@ -234,19 +214,24 @@ bool handle_compare_request(ShardContext& context, const RequestOrigin& origin, 
   return true;
 }
 
-bool handle_fetch_request(ShardContext& context, const RequestOrigin& origin, ByteSpan body) {
-  const auto request = consume_value<FetchRequest>(body);
-  auto blocks = load_values<StoredBlock>(body);
-  if (!request || !blocks || blocks->size() > kMaxFetchedBlockCount) return false;
+std::optional<std::vector<StoredBlock>> load_requested_blocks(const ShardContext& context,
+                                                              ByteSpan input) {
+  auto blocks = load_values<StoredBlock>(input);
+  if (!blocks || blocks->size() > kMaxFetchedBlockCount) return std::nullopt;
   for (const StoredBlock& block : *blocks) {
     if (block.base_index >= context.get_map().base_slices.size() ||
         (block.slot != kNoSlot && block.slot >= context.store.get_slot_count())) {
-      return false;
+      return std::nullopt;
     }
   }
-  const auto answer_request =
-      (request->flags & kFetchConfirmsOverwrites) != 0 ? confirm_overwrites : fetch_blocks;
-  context.scheduler.add_task(answer_request(context, origin, std::move(*blocks)));
+  return blocks;
+}
+
+bool handle_fetch_request(ShardContext& context, const RequestOrigin& origin, ByteSpan body) {
+  const auto request = consume_value<FetchRequest>(body);
+  auto blocks = load_requested_blocks(context, body);
+  if (!request || !blocks) return false;
+  context.scheduler.add_task(fetch_blocks(context, origin, std::move(*blocks)));
   return true;
 }
 

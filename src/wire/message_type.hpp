@@ -69,6 +69,7 @@ enum class MessageType : uint16_t {
   kPoolReserve = 71,
 
   // Between pool shards: pool/replica_messages.hpp.
+  kReplicaConfirm = 72,
   kReplicaCompare = 80,
   kReplicaFetch = 81,
 

@@ -143,6 +143,8 @@ void add_pool_seeds(std::vector<ByteVector>& seeds) {
           .send(PeerId::kController, kPoolRead,
                 pack_values(PoolReadRequest{2, kVolumeId, find_block(role), 2}))
           .send(PeerId::kOtherPool, kReplicaFetch, pack_values(pool::FetchRequest{3}, block))
+          .send(PeerId::kOtherPool, kReplicaConfirm,
+                pack_values(pool::ConfirmRequest{4, pool::kConfirmBlocksWrites}, block))
           .send(PeerId::kOtherPool, kReplicaCompare,
                 pack_values(pool::CompareRequest{4}, pool::ExtentDigest{{0, kVolumeId}, 1}))
           .send(PeerId::kController, kPoolWrite,

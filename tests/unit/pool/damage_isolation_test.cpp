@@ -236,7 +236,6 @@ TEST_F(DamageIsolation, InterruptedTrimKeepsTheOnlyIntactCopyThroughARestart) {
   }
 }
 
-// Expected to fail: the unconfirmed overwrites exceed half of the shard's unused space.
 TEST_F(DamageIsolation, FullShardKeepsEveryOverwrittenBlock) {
   const std::array<uint64_t, 5> first_blocks{1024, 1280, 1536, 1792, 0};
   for (const uint64_t block : first_blocks) write_blocks(block, kBlocksPerExtent, 1);
@@ -250,8 +249,7 @@ TEST_F(DamageIsolation, FullShardKeepsEveryOverwrittenBlock) {
   home->take_over();
   cluster->start_node(2);
   ASSERT_TRUE(cluster->wait_until_healthy());
-  const PoolStatus read_status = home->read_from(1, kBlock, 1).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_status, PoolStatus::kOk), "read_status");
+  EXPECT_EQ(home->read_from(1, kBlock, 1).status, PoolStatus::kOk);
 }
 
 TEST_F(DamageIsolation, FullShardUndoesAnInterruptedOverwrite) {

@@ -306,15 +306,15 @@ TEST_F(PoolStorage, WritesThatFillTheFileDuringACheckpointStartAnother) {
     start_cluster({});
     write_blocks(0, 200, 1);
     // Each step of a checkpoint shares its group with all the writes that have queued up.
-    cluster->get_node(1).disk.get_options() = {.min_delay = 10ms, .max_delay = 10ms};
+    cluster->get_node(1).disk.get_options() = {.min_delay = 20ms, .max_delay = 20ms};
     uint64_t tag = 0;
-    for (WriteVersion version = 2; version <= 60; ++version) {
-      tag = home->send_write(1, 0, {{TestHome::make_put(0, 200, version)}});
+    for (WriteVersion version = 2; version <= 46; ++version) {
+      tag = home->send_write(1, 0, {{TestHome::make_put(0, 256, version)}});
     }
     const bool has_timed_out = home->wait_for_reply(tag).is_closed;
     EXPECT_EQ(has_timed_out, !disabled_rule.empty());
   }
-  EXPECT_EQ(home->read_from(1, 0, 200).versions, BlockVersions(200, 60));
+  EXPECT_EQ(home->read_from(1, 0, 200).versions, BlockVersions(200, 46));
 }
 
 TEST_F(PoolStorage, RefusesAnotherFormatVersionClusterOrShard) {
@@ -351,7 +351,8 @@ TEST_F(PoolStorage, MalformedRequestsCloseTheChannelAndChangeNothing) {
   EXPECT_TRUE(home->write_to(1, {{valid, TestHome::make_put(1, 1, 0)}}).is_closed);
   for (const MessageType type :
        {MessageType::kPoolWrite, MessageType::kPoolRead, MessageType::kPoolRecover,
-        MessageType::kReplicaCompare, MessageType::kReplicaFetch, MessageType::kIoRequest}) {
+        MessageType::kReplicaCompare, MessageType::kReplicaFetch, MessageType::kReplicaConfirm,
+        MessageType::kIoRequest}) {
     EXPECT_TRUE(home->wait_for_reply(home->send_request(1, type, ByteVector(9))).is_closed);
   }
   expect_versions(0, {1, 0});

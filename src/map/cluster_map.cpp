@@ -55,6 +55,13 @@ const Receipt* ClusterMap::find_receipt(uint64_t token) const {
   return receipts->find_value(token);
 }
 
+const Snapshot* ClusterMap::find_snapshot(SnapshotId id) const { return snapshots->find_value(id); }
+
+SnapshotCuts ClusterMap::get_cuts(VolumeId id) const {
+  const std::vector<SnapshotCut>* cuts = volume_cuts->find_value(id);
+  return cuts == nullptr ? SnapshotCuts() : *cuts;
+}
+
 bool ClusterMap::is_node_up(NodeId id) const {
   const Node* node = find_node(id);
   return node != nullptr && node->is_up;

@@ -18,6 +18,7 @@
 #include "base/result.hpp"
 #include "base/types.hpp"
 #include "block/routing.hpp"
+#include "block/snapshot_cut.hpp"
 #include "io/reactor.hpp"
 
 namespace symblock {
@@ -231,6 +232,33 @@ struct Volume {
   // The last revocation of a grant of this volume.
   HostId revoked_host_id = 0;
   MapVersion revocation_version = 0;
+  // Its snapshots with a close_version up to this one have all their blocks in the pool.
+  MapVersion durable_version = 0;
+  // The pool drops the block versions that no snapshot of this map version needs.
+  MapVersion prune_version = 0;
+};
+
+using SnapshotId = uint64_t;  // Starts at 1 and is never reused.
+
+enum class SnapshotState : uint8_t {
+  kPreparing,  // It has only a prepare_version.
+  kCut,        // It has no close_version yet.
+  kCached,     // Some of its blocks may be only in the caches.
+  kDurable,    // The pool has the blocks of all its volumes.
+};
+
+// One instant of a group of volumes (block/snapshot_cut.hpp).
+struct Snapshot {
+  SnapshotId id = 0;
+  std::string name;
+  uint64_t creation_time = 0;  // In nanoseconds since the Unix epoch.
+  SnapshotState state = SnapshotState::kPreparing;
+  // The map versions of its first three states, or 0.
+  MapVersion prepare_version = 0;
+  MapVersion cut_version = 0;
+  MapVersion close_version = 0;
+  ShardId arbiter;  // The controller shard whose adoption of cut_version is the instant.
+  std::vector<VolumeId> volume_ids;  // Ascending, and not empty.
 };
 
 // A map version for each kind of loss (map/data_loss.hpp).
@@ -333,6 +361,7 @@ struct ClusterSettings {
   bool may_have_unstaged_writes = false;
   // Programs write and send only what this version of the formats and the protocol allows.
   uint32_t cluster_version = kFirstClusterVersion;
+  SnapshotId next_snapshot_id = 1;
 };
 
 // Ordered, so that iteration is deterministic.
@@ -358,7 +387,9 @@ struct ClusterMap {
   EntryTable<HostId, Host> hosts;
   EntryTable<AttachmentId, Attachment> attachments;
   EntryTable<uint64_t, Proposer> proposers;
-  EntryTable<std::string, VolumeId> volume_ids;  // By name; derived from `volumes`.
+  EntryTable<SnapshotId, Snapshot> snapshots;
+  EntryTable<std::string, VolumeId> volume_ids;                // By name; derived from `volumes`.
+  EntryTable<VolumeId, std::vector<SnapshotCut>> volume_cuts;  // Derived from `snapshots`.
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
   // across a snapshot.
   PersistentVector<std::shared_ptr<const BaseSlice>> base_slices;
@@ -407,6 +438,10 @@ struct ClusterMap {
   [[nodiscard]] const Host* find_host(std::string_view name) const;
   [[nodiscard]] const Attachment* find_attachment(AttachmentId id) const;
   [[nodiscard]] const Receipt* find_receipt(uint64_t token) const;
+  [[nodiscard]] const Snapshot* find_snapshot(SnapshotId id) const;
+
+  // Returns one cut for each snapshot of the volume that has a cut_version.
+  [[nodiscard]] SnapshotCuts get_cuts(VolumeId id) const;
 
   [[nodiscard]] bool is_node_up(NodeId id) const;
   // Returns the nodes of `role` that are up, ordered by ID.

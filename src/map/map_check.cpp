@@ -8,6 +8,7 @@
 
 #include "map/pool_placement.hpp"
 #include "map/slice_transitions.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock {
 namespace {
@@ -176,6 +177,7 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
   if (checked_map != nullptr &&
       (map.settings.next_node_id < checked_map->settings.next_node_id ||
        map.settings.next_volume_id < checked_map->settings.next_volume_id ||
+       map.settings.next_snapshot_id < checked_map->settings.next_snapshot_id ||
        map.settings.next_host_id < checked_map->settings.next_host_id)) {
     return make_error(EBADMSG, "map version {} would reuse IDs", map.version);
   }
@@ -205,7 +207,7 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
                         map.version, defect);
     }
   }
-  return {};
+  return check_snapshots(map, checked_map);
 }
 
 Result<void> check_map(const ClusterMap& map) {

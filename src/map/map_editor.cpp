@@ -6,6 +6,7 @@
 #include "map/map_format.hpp"
 
 #include "map/pool_replicas.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock {
 namespace {
@@ -127,6 +128,18 @@ void MapEditor::erase_proposer(uint64_t id) {
   edit_table(&ClusterMap::proposers).erase(id);
 }
 
+void MapEditor::put_snapshot(const Snapshot& snapshot) {
+  edited_snapshots_.insert(snapshot.id);
+  edit_table(&ClusterMap::snapshots).insert_or_assign(snapshot.id, snapshot);
+  map_.volume_cuts = index_volume_cuts(map_, predecessor_.get());
+}
+
+void MapEditor::erase_snapshot(SnapshotId id) {
+  edited_snapshots_.insert(id);
+  edit_table(&ClusterMap::snapshots).erase(id);
+  map_.volume_cuts = index_volume_cuts(map_, predecessor_.get());
+}
+
 void MapEditor::put_host(const Host& host) {
   edited_hosts_.insert(host.id);
   edit_table(&ClusterMap::hosts).insert_or_assign(host.id, host);
@@ -158,6 +171,22 @@ void MapEditor::erase_volume(VolumeId id) {
   edited_volumes_.insert(id);
   edit_table(&ClusterMap::volume_ids).erase(volume->name);
   edit_table(&ClusterMap::volumes).erase(id);
+  std::vector<Snapshot> snapshots;
+  for (const Snapshot& snapshot : std::views::values(*map_.snapshots)) {
+    if (std::ranges::binary_search(snapshot.volume_ids, id)) snapshots.push_back(snapshot);
+  }
+  if (snapshots.empty()) return;
+  auto& table = edit_table(&ClusterMap::snapshots);
+  for (Snapshot& snapshot : snapshots) {
+    edited_snapshots_.insert(snapshot.id);
+    std::erase(snapshot.volume_ids, id);
+    if (snapshot.volume_ids.empty()) {
+      table.erase(snapshot.id);
+    } else {
+      table.insert_or_assign(snapshot.id, snapshot);
+    }
+  }
+  map_.volume_cuts = index_volume_cuts(map_, predecessor_.get());
 }
 
 void MapEditor::erase_session(SessionId id) {
@@ -184,7 +213,8 @@ ByteVector MapEditor::encode_delta() const {
                    .receipts = collect_table_change(map_.receipts, edited_receipts_),
                    .hosts = collect_table_change(map_.hosts, edited_hosts_),
                    .attachments = collect_table_change(map_.attachments, edited_attachments_),
-                   .proposers = collect_table_change(map_.proposers, edited_proposers_)};
+                   .proposers = collect_table_change(map_.proposers, edited_proposers_),
+                   .snapshots = collect_table_change(map_.snapshots, edited_snapshots_)};
   const std::vector<size_t> indexes = map_.list_changed_bases(predecessor_.get());
   change.base_slices.reserve(indexes.size());
   for (const size_t index : indexes) {

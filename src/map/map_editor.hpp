@@ -49,10 +49,13 @@ class MapEditor {
   void put_host(const Host& host);
   void put_attachment(const Attachment& attachment);
   void put_proposer(const Proposer& proposer);
+  void put_snapshot(const Snapshot& snapshot);
+  void erase_snapshot(SnapshotId id);
   void erase_proposer(uint64_t id);
   void erase_attachment(AttachmentId id);
   void erase_host(HostId id);
   void erase_node(NodeId id);
+  // Also removes it from its snapshots, and erases those that have no other volume.
   void erase_volume(VolumeId id);
   void erase_session(SessionId id);
   void erase_receipt(uint64_t token);
@@ -79,6 +82,7 @@ class MapEditor {
   std::set<HostId> edited_hosts_;
   std::set<AttachmentId> edited_attachments_;
   std::set<uint64_t> edited_proposers_;
+  std::set<SnapshotId> edited_snapshots_;
   uint32_t allocated_session_count_ = 0;
   uint64_t edit_count_ = 0;
 };

@@ -6,6 +6,7 @@
 #include "base/serialization.hpp"
 #include "map/data_loss.hpp"
 #include "map/map_check.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock {
 namespace {
@@ -98,7 +99,8 @@ ByteVector encode_map_snapshot(const ClusterMap& map) {
                    .receipts = list_entries(map.receipts),
                    .hosts = list_entries(map.hosts),
                    .attachments = list_entries(map.attachments),
-                   .proposers = list_entries(map.proposers)};
+                   .proposers = list_entries(map.proposers),
+                   .snapshots = list_entries(map.snapshots)};
   for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
     change.base_slices.push_back({index, *map.base_slices[index]});
   }
@@ -156,6 +158,8 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   apply_table_change(map->hosts, body->hosts);
   apply_table_change(map->attachments, body->attachments);
   apply_table_change(map->proposers, body->proposers);
+  apply_table_change(map->snapshots, body->snapshots);
+  map->volume_cuts = index_volume_cuts(*map, base);
 
   if (base == nullptr) map->base_slices.append_defaults(body->base_slices.size());
   map->base_homes.resize(map->base_slices.size());

@@ -53,6 +53,7 @@ struct MapChange {
   TableChange<Host> hosts;
   TableChange<Attachment> attachments;
   TableChange<Proposer> proposers;
+  TableChange<Snapshot> snapshots;
 };
 
 // One change of an update, whose checksum has been verified.

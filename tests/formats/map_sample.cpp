@@ -1,4 +1,5 @@
 #include "formats/samples.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock::formats {
 namespace {
@@ -130,6 +131,8 @@ ClusterMap make_sample_map() {
   map.hosts = make_table(change.hosts);
   map.attachments = make_table(change.attachments);
   map.proposers = make_table(change.proposers);
+  map.snapshots = make_table(change.snapshots);
+  map.volume_cuts = index_volume_cuts(map, nullptr);
   for (const BaseSliceChange& base : change.base_slices) {
     map.base_slices.push_back(std::make_shared<const BaseSlice>(base.base_slice));
   }

@@ -1,0 +1,51 @@
+// A snapshot is a threshold on write versions. Caches and pools keep a replaced version of a block
+// while a snapshot contains it and not its successor.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <limits>
+#include <span>
+
+#include "base/types.hpp"
+
+namespace symblock {
+
+inline constexpr size_t kMaxVolumeSnapshotCount = 256;
+inline constexpr MapVersion kOpenCloseVersion = std::numeric_limits<MapVersion>::max();
+
+struct SnapshotCut {
+  MapVersion cut_version = 0;
+  MapVersion close_version = kOpenCloseVersion;
+
+  friend auto operator<=>(const SnapshotCut&, const SnapshotCut&) = default;
+};
+
+// The cuts of one volume, ascending. Two are equal, or one closes before the other begins, so each
+// snapshot contains every version that an earlier one does.
+using SnapshotCuts = std::span<const SnapshotCut>;
+
+// From cut_version until close_version, an odd version belongs to a write across slices that began
+// before the cut, and every other write has an even one.
+constexpr bool is_in_snapshot(WriteVersion version, SnapshotCut cut) {
+  return get_map_version(version) < (version % 2 == 1 ? cut.close_version : cut.cut_version);
+}
+
+constexpr bool is_in_any_snapshot(WriteVersion version, SnapshotCuts cuts) {
+  return !cuts.empty() && is_in_snapshot(version, cuts.back());
+}
+
+// Whether a snapshot contains `version` and not `next_version`, a higher one of the same block.
+constexpr bool is_retained(WriteVersion version, WriteVersion next_version, SnapshotCuts cuts) {
+  const auto oldest = std::ranges::partition_point(
+      cuts, [version](SnapshotCut cut) { return !is_in_snapshot(version, cut); });
+  return oldest != cuts.end() && !is_in_snapshot(next_version, *oldest);
+}
+
+// Returns null if no cut has `cut_version`.
+constexpr const SnapshotCut* find_cut(SnapshotCuts cuts, MapVersion cut_version) {
+  const auto cut = std::ranges::lower_bound(cuts, cut_version, {}, &SnapshotCut::cut_version);
+  return cut != cuts.end() && cut->cut_version == cut_version ? &*cut : nullptr;
+}
+
+}  // namespace symblock

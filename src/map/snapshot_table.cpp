@@ -1,0 +1,127 @@
+#include "map/snapshot_table.hpp"
+
+#include <cerrno>
+
+#include "map/map_check.hpp"
+
+namespace symblock {
+namespace {
+
+std::optional<SnapshotCut> get_snapshot_cut(const Snapshot* snapshot) {
+  if (snapshot == nullptr || snapshot->cut_version == 0) return std::nullopt;
+  return SnapshotCut{snapshot->cut_version,
+                     snapshot->close_version == 0 ? kOpenCloseVersion : snapshot->close_version};
+}
+
+bool has_ordered_versions(const Snapshot& snapshot, MapVersion map_version) {
+  const bool is_cut = snapshot.state >= SnapshotState::kCut;
+  const bool is_closed = snapshot.state >= SnapshotState::kCached;
+  return snapshot.prepare_version != 0 &&
+         (is_cut ? snapshot.cut_version > snapshot.prepare_version : snapshot.cut_version == 0) &&
+         (is_closed ? snapshot.close_version > snapshot.cut_version
+                    : snapshot.close_version == 0) &&
+         std::max({snapshot.prepare_version, snapshot.cut_version, snapshot.close_version}) <=
+             map_version;
+}
+
+// Each find_*_defect function returns the rule that is violated, or null.
+const char* find_snapshot_defect(const ClusterMap& map, const Snapshot& snapshot) {
+  if (snapshot.id == 0 || snapshot.id >= map.settings.next_snapshot_id) {
+    return "its ID is unallocated";
+  }
+  if (snapshot.name.size() > kMaxSnapshotNameSize || !check_name(snapshot.name, "snapshot")) {
+    return "its name is malformed";
+  }
+  if (snapshot.state > SnapshotState::kDurable) return "its state is unknown";
+  if (!has_ordered_versions(snapshot, map.version)) return "its versions do not match its state";
+  const std::vector<VolumeId>& ids = snapshot.volume_ids;
+  if (ids.empty() || std::ranges::adjacent_find(ids, std::greater_equal()) != ids.end()) {
+    return "its volume IDs are missing or out of order";
+  }
+  const auto has_volume = [&](VolumeId id) { return map.volumes->contains(id); };
+  return std::ranges::all_of(ids, has_volume) ? nullptr : "one of its volumes does not exist";
+}
+
+const char* find_cuts_defect(SnapshotCuts cuts) {
+  if (cuts.size() > kMaxVolumeSnapshotCount) return "it has too many snapshots";
+  const auto are_overlapping = [](SnapshotCut earlier, SnapshotCut later) {
+    return earlier != later && earlier.close_version > later.cut_version;
+  };
+  return std::ranges::adjacent_find(cuts, are_overlapping) == cuts.end() ? nullptr
+                                                                         : "its cuts overlap";
+}
+
+bool has_volumes_of(const ClusterMap& map, const ClusterMap& previous) {
+  bool has_all = true;
+  if (map.volumes == previous.volumes) return has_all;
+  map.volumes->for_each_change(previous.volumes.get(), [&](VolumeId /*id*/, const Volume* volume) {
+    has_all = has_all && volume != nullptr;
+  });
+  return has_all;
+}
+
+}  // namespace
+
+EntryTable<VolumeId, std::vector<SnapshotCut>> index_volume_cuts(const ClusterMap& map,
+                                                                 const ClusterMap* base) {
+  if (base != nullptr && base->snapshots == map.snapshots) return base->volume_cuts;
+  std::map<VolumeId, std::vector<SnapshotCut>> edited_cuts;
+  const auto edit_cuts = [&](VolumeId id) -> std::vector<SnapshotCut>& {
+    const auto [entry, is_new] = edited_cuts.try_emplace(id);
+    if (is_new && base != nullptr) {
+      std::ranges::copy(base->get_cuts(id), std::back_inserter(entry->second));
+    }
+    return entry->second;
+  };
+  map.snapshots->for_each_change(
+      find_table(base, &ClusterMap::snapshots), [&](SnapshotId id, const Snapshot* snapshot) {
+        const Snapshot* previous = base == nullptr ? nullptr : base->find_snapshot(id);
+        const std::optional<SnapshotCut> previous_cut = get_snapshot_cut(previous);
+        const std::optional<SnapshotCut> cut = get_snapshot_cut(snapshot);
+        if (cut && cut == previous_cut && snapshot->volume_ids == previous->volume_ids) return;
+        for (size_t index = 0; previous_cut && index < previous->volume_ids.size(); ++index) {
+          std::vector<SnapshotCut>& cuts = edit_cuts(previous->volume_ids[index]);
+          cuts.erase(std::ranges::find(cuts, *previous_cut));
+        }
+        for (size_t index = 0; cut && index < snapshot->volume_ids.size(); ++index) {
+          edit_cuts(snapshot->volume_ids[index]).push_back(*cut);
+        }
+      });
+  if (base != nullptr && edited_cuts.empty()) return base->volume_cuts;
+  auto table = std::make_shared<PersistentMap<VolumeId, std::vector<SnapshotCut>>>();
+  if (base != nullptr) *table = *base->volume_cuts;
+  for (auto& [id, cuts] : edited_cuts) {
+    std::ranges::sort(cuts);
+    if (cuts.empty()) {
+      table->erase(id);
+    } else {
+      table->insert_or_assign(id, std::move(cuts));
+    }
+  }
+  return table;
+}
+
+Result<void> check_snapshots(const ClusterMap& map, const ClusterMap* checked_map) {
+  Result<void> result;
+  if (map.snapshots->empty()) return result;
+  const auto record_defect = [&](std::string_view kind, uint64_t id, const char* defect) {
+    if (!result || defect == nullptr) return;
+    result = make_error(EBADMSG, "{} {} of map version {} is invalid: {}", kind, id, map.version,
+                        defect);
+  };
+  const bool keeps_volumes = checked_map != nullptr && has_volumes_of(map, *checked_map);
+  map.snapshots->for_each_change(keeps_volumes ? checked_map->snapshots.get() : nullptr,
+                                 [&](SnapshotId id, const Snapshot* snapshot) {
+                                   if (snapshot != nullptr)
+                                     record_defect("snapshot", id,
+                                                   find_snapshot_defect(map, *snapshot));
+                                 });
+  map.volume_cuts->for_each_change(find_table(checked_map, &ClusterMap::volume_cuts),
+                                   [&](VolumeId id, const std::vector<SnapshotCut>* cuts) {
+                                     if (cuts != nullptr)
+                                       record_defect("volume", id, find_cuts_defect(*cuts));
+                                   });
+  return result;
+}
+
+}  // namespace symblock

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <set>
 
+#include "admin/admin_operations.hpp"
 #include "base/resource_shortage.hpp"
 #include "base/retry_stride.hpp"
 #include "io/endpoint_text.hpp"
@@ -20,6 +21,7 @@ constexpr size_t kMaxSearchCount = 8;
 
 // Keeps a delayed request from changing other volumes that have taken over its names.
 void add_volume_ids(const ClusterMap& map, AdminRequest& request) {
+  if (!request.ids.empty()) return;
   for (const std::string& name : request.names) {
     const Volume* volume = map.find_volume(name);
     request.ids.push_back(volume != nullptr ? volume->id : 0);
@@ -35,8 +37,9 @@ bool can_replace_envelope(const AdminRequest& request, uint32_t send_count,
       (operation == AdminOperation::kCloseSessions && request.name.empty())) {
     return reply.error.code == ESTALE;
   }
-  return reply.is_base_version_expired && send_count == 1 && !needs_current_map(operation) &&
-         operation != AdminOperation::kAcceptLoss && operation != AdminOperation::kDetachClients;
+  const Freshness freshness = get_operation_traits(operation).freshness;
+  return reply.is_base_version_expired && send_count == 1 && freshness != Freshness::kFetchedMap &&
+         freshness != Freshness::kSendersMap;
 }
 
 }  // namespace
@@ -48,12 +51,11 @@ AdminClient::AdminClient(Reactor& reactor, MapStore& store, Identity identity,
       messenger_(reactor, store, std::move(identity), *this) {}
 
 void AdminClient::submit(AdminRequest request, Duration timeout, Callback callback) {
-  const bool needs_volume_id = request.operation == AdminOperation::kRenameVolume ||
-                               request.operation == AdminOperation::kResizeVolume;
-  if (!needs_volume_id && !needs_current_map(request.operation)) {
+  const Freshness freshness = get_operation_traits(request.operation).freshness;
+  if (freshness != Freshness::kNamedVolumeId && freshness != Freshness::kFetchedMap) {
     return enqueue_request(std::move(request), timeout, std::move(callback));
   }
-  if (needs_volume_id) request.names = {request.name};
+  if (freshness == Freshness::kNamedVolumeId) request.names = {request.name};
   const Timestamp start_time = reactor_.get_time();
   enqueue_request({.operation = AdminOperation::kFetchMap}, timeout,
                   [=, this](const Result<AdminReply>& reply) mutable {

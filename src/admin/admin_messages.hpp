@@ -49,7 +49,8 @@ struct OpenVolumePage {
   std::vector<WriterId> library_ids;  // Of the library processes whose reports are current.
 };
 
-// Each operation names the fields of AdminRequest that it uses.
+// Each operation names the fields of AdminRequest that it uses. admin/admin_operations.hpp has its
+// other properties.
 enum class AdminOperation : uint8_t {
   // Changes nothing. Afterward the caller's map includes every change that completed before.
   kFetchMap = 1,
@@ -77,7 +78,7 @@ enum class AdminOperation : uint8_t {
   kResumeCluster = 12,
   kDrainNode = 13,   // name. Returns at once; the copies move in the background.
   kResumeNode = 14,  // name.
-  // name, accept_data_loss. The node must be down or drained.
+  // name, accept_data_loss. The node must be down or drained. ENOTEMPTY asks for accept_data_loss.
   kRemoveNode = 15,
   // name of a pool node, or empty for all. Starts a scrub, and replies with those nodes' metrics.
   kScrubPool = 17,
@@ -93,6 +94,8 @@ enum class AdminOperation : uint8_t {
   kListOpenVolumes = 27,
   // The steps of map/volume_seals.hpp. Each uses names and ids, as kDeleteVolumes does.
   // The first returns once no write can take effect, and AdminReply::first_id is its seal_version.
+  // With returns_at_commit it does not wait. With detaches_clients, NBD connections are no
+  // obstacle.
   kSealVolumes = 28,
   kUnsealVolumes = 29,        // seal_version.
   kDeleteSealedVolumes = 30,  // seal_version.
@@ -117,14 +120,6 @@ enum class AdminOperation : uint8_t {
   kDetachClients = 81,
 };
 
-// Whether the request is refused if it would undo a change that its sender has not seen.
-constexpr bool needs_current_map(AdminOperation operation) {
-  using enum AdminOperation;
-  return operation == kUnfenceHost || operation == kGrantVolumes || operation == kRekeyHost ||
-         operation == kDeleteHost || operation == kSetVolumePolicy || operation == kResumeCluster ||
-         operation == kRemoveNode || operation == kResumeNode;
-}
-
 struct AdminRequest {
   AdminOperation operation{};
   std::string name;
@@ -146,6 +141,7 @@ struct AdminRequest {
   MapVersion seal_version = 0;
   VolumeId awaited_volume_id = 0;
   bool returns_at_commit = false;
+  bool detaches_clients = false;  // The option --detach.
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

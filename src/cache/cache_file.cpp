@@ -39,6 +39,11 @@ Result<void> check_cache_format(ByteSpan first_block) {
                     header.format_version, kCacheFormatVersion);
 }
 
+uint64_t get_cache_id(ByteSpan first_block) {
+  const auto header = load_value<CacheHeader>(first_block.data());
+  return load_value<uint64_t>(first_block.data()) == kCacheMagic ? header.cache_id : 0;
+}
+
 Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdentity& identity) {
   if (identity.shard_count == 0 || memory.size() / identity.shard_count < 16 * size_t{kBlockSize}) {
     return make_error(EINVAL, "a cache of {} bytes is too small for {} shards", memory.size(),

@@ -22,6 +22,9 @@ bool is_cache_formatted(ByteSpan first_block);
 // Fails unless the cache is unformatted or has a format version that this release reads.
 Result<void> check_cache_format(ByteSpan first_block);
 
+// Returns 0 unless the cache is formatted.
+uint64_t get_cache_id(ByteSpan first_block);
+
 // Formats `memory` with `identity` if it is unformatted, in which case it must be all zeros, and
 // returns the stored identity. Converts an older format version. Fails for an unknown one, and for
 // another cluster, size or shard count.

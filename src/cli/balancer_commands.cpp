@@ -45,14 +45,10 @@ void add_balancer_commands(CLI::App& root, CommandOptions& client) {
                        const Json balancer = describe_balancer(status);
                        client.is_json ? print_json(balancer) : print_balancer(status, balancer);
                      });
-  add_client_command(noun, "pause", "Start no more moves, except for repairs and drains", client,
-                     [](ClusterConnection& connection) {
-                       connection.apply_change({.operation = AdminOperation::kPauseBalancer});
-                     });
-  add_client_command(noun, "resume", "Balance the load again", client,
-                     [](ClusterConnection& connection) {
-                       connection.apply_change({.operation = AdminOperation::kResumeBalancer});
-                     });
+  add_change_command(noun, "pause", "Start no more moves, except for repairs and drains", client,
+                     AdminOperation::kPauseBalancer);
+  add_change_command(noun, "resume", "Balance the load again", client,
+                     AdminOperation::kResumeBalancer);
 }
 
 }  // namespace symblock

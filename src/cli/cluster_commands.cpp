@@ -1,11 +1,10 @@
 #include "cli/command.hpp"
 #include "cli/local/running_nodes.hpp"
+#include "cli/output.hpp"
 #include "config/cluster_config.hpp"
 #include "config/key_file.hpp"
 #include "management/cluster_destage.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
-#include "map/data_loss.hpp"
 
 namespace symblock {
 namespace {
@@ -14,19 +13,20 @@ namespace {
 void require_stopped_nodes(const ClusterConfig& config, bool ignores_unreachable) {
   auto names_by_state = probe_nodes(config);
   if (const auto& names = names_by_state[EndpointState::kListening]; !names.empty()) {
-    throw CommandError("the key is unchanged, because these nodes must be stopped first: {}",
+    throw CommandError(EBUSY, "the key is unchanged, because these nodes must be stopped first: {}",
                        format_name_list(names));
   }
   if (const auto& names = names_by_state[EndpointState::kUnreachable];
       !names.empty() && !ignores_unreachable) {
-    throw CommandError(
+    throw GuardError(
+        {"--ignore-unreachable"},
         "the key is unchanged, because these nodes are unreachable and may run: {}. If they are "
         "stopped, add --ignore-unreachable",
         format_name_list(names));
   }
 }
 
-void add_rekey_command(CLI::App& noun) {
+void add_rekey_command(CLI::App& noun, CommandOptions& client) {
   const auto path = std::make_shared<std::filesystem::path>();
   CLI::App& command = *noun.add_subcommand("rekey", "Replace the key file of a stopped cluster");
   add_cluster_file_option(command, *path)->required();
@@ -36,10 +36,11 @@ void add_rekey_command(CLI::App& noun) {
   const CLI::Option* ignore_option =
       command.add_flag("--ignore-unreachable")
           ->description("Confirm that unreachable nodes are stopped");
-  command.callback([path, ignore_option] {
+  command.callback([path, ignore_option, &client] {
     const ClusterConfig config = require_success(load_cluster_config(*path));
     require_stopped_nodes(config, ignore_option->as<bool>());
     require_success(save_cluster_key(config.key_path, config.cluster_id, generate_key()));
+    if (client.is_json) return print_json({{"key_file", config.key_path}});
     fmt::print(
         "Wrote {}. Every node needs it before it starts, and every administrator and host needs a "
         "new client file.\n",
@@ -47,15 +48,7 @@ void add_rekey_command(CLI::App& noun) {
   });
 }
 
-std::string describe_stored_data(const ClusterMap& map) {
-  std::vector<std::string> names;
-  for (const auto& [id, volume] : *map.volumes) {
-    // A flush during the destage has cleared has_unreported_damage.
-    if (volume.has_unreported_damage || volume.damage_version > map.settings.stop_version ||
-        has_unaccepted_loss(map, volume)) {
-      names.push_back(volume.name);
-    }
-  }
+std::string describe_stored_data(const std::vector<std::string>& names) {
   if (names.empty()) return "All data is in the pool.";
   return fmt::format("Writes to {} are lost or damaged. The other data is in the pool.",
                      format_name_list(names));
@@ -65,17 +58,18 @@ std::string describe_stored_data(const ClusterMap& map) {
 
 void add_cluster_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "cluster", "Stop, resume or rekey the whole cluster");
+  const auto stop_cluster = [&client](ClusterConnection& connection) {
+    const std::vector<std::string> damaged_names = destage_cluster(connection);
+    print_message(describe_stored_data(damaged_names) + " The machines can be powered off.");
+    if (!client.is_json) return;
+    print_json(
+        {{"map_version", connection.get_map()->version}, {"damaged_volumes", damaged_names}});
+  };
   add_client_command(noun, "stop", "Destage everything, so that all machines can be powered off",
-                     client, [](ClusterConnection& connection) {
-                       destage_cluster(connection);
-                       print_message(fmt::format("{} The machines can be powered off.",
-                                                 describe_stored_data(*connection.get_map())));
-                     });
-  add_client_command(noun, "resume", "Cache writes again after a stop", client,
-                     [](ClusterConnection& connection) {
-                       connection.apply_change({.operation = AdminOperation::kResumeCluster});
-                     });
-  add_rekey_command(noun);
+                     client, stop_cluster);
+  add_change_command(noun, "resume", "Cache writes again after a stop", client,
+                     AdminOperation::kResumeCluster);
+  add_rekey_command(noun, client);
 }
 
 }  // namespace symblock

@@ -1,8 +1,8 @@
 #include "cli/command.hpp"
 
 #include "base/units.hpp"
+#include "cli/output.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
 
 namespace symblock {
 namespace {
@@ -33,9 +33,9 @@ CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              std::function<void(ClusterConnection&)> action) {
   CLI::App& command = *parent.add_subcommand(name, description);
   add_config_option(command, client);
-  add_json_flag(command, client);
   command.callback([&client, action = std::move(action)] {
-    ClusterConnection connection(require_success(load_client_config(client.config_path)));
+    ClusterConnection connection(require_success(load_client_config(client.config_path)),
+                                 make_notice_printer());
     action(connection);
   });
   return command;

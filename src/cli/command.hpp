@@ -7,15 +7,16 @@
 #include <functional>
 #include <string>
 
+#include "cli/output.hpp"
 #include "cli/program.hpp"
 #include "management/cluster_connection.hpp"
 
 namespace symblock {
 
-void add_local_commands(CLI::App& root);
-void add_init_command(CLI::App& root);
+void add_local_commands(CLI::App& root, CommandOptions& client);
+void add_init_command(CLI::App& root, CommandOptions& client);
 void add_run_commands(CLI::App& root);
-void add_etcd_commands(CLI::App& root);
+void add_etcd_commands(CLI::App& root, CommandOptions& client);
 void add_status_command(CLI::App& root, CommandOptions& client);
 void add_volume_commands(CLI::App& root, CommandOptions& client);
 void add_host_commands(CLI::App& root, CommandOptions& client);
@@ -33,7 +34,7 @@ CLI::App& add_noun(CLI::App& root, const std::string& name, const std::string& d
 
 CLI::Option* add_cluster_file_option(CLI::App& command, std::filesystem::path& path);
 
-// Adds a command with --config and --json. `action` runs after parsing.
+// Adds a command with --config. `action` runs after parsing.
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              const std::string& description, CommandOptions& client,
                              std::function<void(ClusterConnection&)> action);
@@ -47,6 +48,20 @@ std::pair<CLI::App&, AdminRequest&> add_change_command(
 
 // Prints the result of a change, if it was asked for with --json.
 void print_map_version(const ClusterConnection& connection, const CommandOptions& client);
+
+// Adds a command that calls `operation` with the returned arguments, once its options have filled
+// them in.
+template <typename Arguments>
+std::pair<CLI::App&, Arguments&> add_operation_command(
+    CLI::App& noun, const std::string& name, const std::string& description, CommandOptions& client,
+    void (*operation)(ClusterConnection&, const Arguments&)) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto run_operation = [arguments, operation, &client](ClusterConnection& connection) {
+    operation(connection, *arguments);
+    print_map_version(connection, client);
+  };
+  return {add_client_command(noun, name, description, client, run_operation), *arguments};
+}
 
 // Restricts a numeric option to the range from 1 to `max_count`, and returns it.
 CLI::Option* accept_count(CLI::Option* option, uint32_t max_count);

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "cli/output.hpp"
 #include "config/cluster_config.hpp"
-#include "management/output.hpp"
 
 namespace symblock {
 

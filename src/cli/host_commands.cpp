@@ -5,9 +5,9 @@
 
 #include "base/files.hpp"
 #include "cli/command.hpp"
-#include "cli/session_commands.hpp"
+#include "cli/output.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
+#include "management/session_operations.hpp"
 #include "management/volume_usage.hpp"
 #include "map/map_check.hpp"
 

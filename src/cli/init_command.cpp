@@ -5,11 +5,11 @@
 #include "cli/command.hpp"
 #include "cli/deployment_bundles.hpp"
 #include "cli/local/lock_file.hpp"
+#include "cli/output.hpp"
 #include "cli/size_options.hpp"
 #include "config/deployment.hpp"
 #include "config/key_file.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
 #include "map/failure_domains.hpp"
 #include "node/process.hpp"
 
@@ -68,12 +68,12 @@ void create_deployment(const InitOptions& options, const std::filesystem::path& 
   require_success(create_private_directory(options.directory));
   const FileDescriptor lock = acquire_lock_file(options.directory / "lock");
   if (exists(cluster_path)) {
-    throw CommandError("{} already exists; pass --update to add machines to that cluster",
+    throw CommandError(EEXIST, "{} already exists; pass --update to add machines to that cluster",
                        cluster_path.string());
   }
   const std::filesystem::path key_path = options.directory / config.key_path;
   if (exists(key_path)) {
-    throw CommandError("{} may be the key of another cluster; choose another --dir",
+    throw CommandError(EEXIST, "{} may be the key of another cluster; choose another --dir",
                        key_path.string());
   }
   config.credential.key = generate_key();
@@ -90,11 +90,11 @@ void check_edited_members(const ClusterConfig& config, const std::filesystem::pa
                    checked.error().message);
 }
 
-void run_init(const InitOptions& options) {
+void run_init(const InitOptions& options, bool is_json) {
   const std::filesystem::path cluster_path = get_cluster_file_path(options.directory);
   if (!options.is_update) create_deployment(options, cluster_path);
   if (!exists(cluster_path)) {
-    throw CommandError("{} does not exist; omit --update to create a cluster",
+    throw CommandError(ENOENT, "{} does not exist; omit --update to create a cluster",
                        cluster_path.string());
   }
   const FileDescriptor lock = acquire_lock_file(options.directory / "lock");
@@ -104,8 +104,8 @@ void run_init(const InitOptions& options) {
     require_success<UsageError>(add_machines(options.request, config));
     require_success(extend_cluster_file(config, cluster_path));
   }
-  print_table(write_bundles(config, options.directory),
-              {{"MACHINE", "name"}, {"ROLES", "roles"}, {"BUNDLE", "bundle"}});
+  print_rows(write_bundles(config, options.directory),
+             {{"MACHINE", "name"}, {"ROLES", "roles"}, {"BUNDLE", "bundle"}}, is_json);
   warn_about_few_domains("controllers", config.controllers);
   warn_about_few_domains("pool nodes", config.pools);
   warn_about_etcd_quorum(config, options.request.etcd_machines);
@@ -113,7 +113,7 @@ void run_init(const InitOptions& options) {
 
 }  // namespace
 
-void add_init_command(CLI::App& root) {
+void add_init_command(CLI::App& root, CommandOptions& client) {
   const auto options = std::make_shared<InitOptions>();
   DeploymentRequest& request = options->request;
   CLI::App& command = *root.add_subcommand("init", "Write the files of a cluster of machines");
@@ -146,7 +146,7 @@ void add_init_command(CLI::App& root) {
                     .cache_size = "required for a new cluster",
                     .pool_shard_count = "default: 2",
                     .pool_capacity = "required for a new cluster"});
-  command.callback([options] { run_init(*options); });
+  command.callback([options, &client] { run_init(*options, client.is_json); });
 }
 
 }  // namespace symblock

@@ -16,13 +16,13 @@ namespace {
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("symblock-bench");
   execv(path.c_str(), arguments);
   const int error = errno;
-  throw CommandError("cannot execute the load generator {}: {}", path.string(),
+  throw CommandError(error, "cannot execute the load generator {}: {}", path.string(),
                      describe_system_error(error));
 }
 
 void add_commands(CLI::App& root, CommandOptions& client, char** arguments) {
-  add_local_commands(root);
-  add_init_command(root);
+  add_local_commands(root, client);
+  add_init_command(root, client);
   add_run_commands(root);
   add_status_command(root, client);
   add_top_command(root, client);
@@ -34,7 +34,7 @@ void add_commands(CLI::App& root, CommandOptions& client, char** arguments) {
   add_slice_commands(root, client);
   add_balancer_commands(root, client);
   add_cluster_commands(root, client);
-  add_etcd_commands(root);
+  add_etcd_commands(root, client);
   add_recover_command(root, client);
   add_bench_command(root).preparse_callback(
       [arguments](size_t) { execute_load_generator(arguments); });

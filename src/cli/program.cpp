@@ -6,16 +6,17 @@
 #include <sys/auxv.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
 #include <filesystem>
 #include <new>
 #include <span>
+#include <sstream>
 
-#include "base/resource_shortage.hpp"
+#include "cli/output.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
 
 namespace symblock {
 namespace {
@@ -23,9 +24,25 @@ namespace {
 constexpr int kFailureStatus = 1;
 constexpr int kUsageStatus = 2;
 
-int report_error(std::string_view message, int exit_status) {
-  print_message(fmt::format("symblock: {}", message));
-  return exit_status;
+// Read from the arguments, because a usage error may precede the flag.
+bool has_json_flag(std::span<char*> arguments) {
+  const auto end = std::ranges::find(arguments, std::string_view("--"));
+  return std::ranges::find(arguments.begin(), end, std::string_view("--json")) != end;
+}
+
+// A check that has printed its report, as `pool scrub` does, fails without a second JSON value.
+int report_error(const std::exception& error, bool is_json) {
+  const Json description = describe_error(error);
+  print_message("symblock: " + description["message"].get<std::string>());
+  if (is_json && !has_printed_json()) print_json({{"error", description}});
+  return dynamic_cast<const UsageError*>(&error) != nullptr ? kUsageStatus : kFailureStatus;
+}
+
+// Prints the help or the version.
+void print_requested_text(const CLI::App& root, const CLI::Success& request, bool is_json) {
+  std::ostringstream text;
+  root.exit(request, text);
+  is_json ? print_json({{"text", text.str()}}) : fmt::print("{}", text.str());
 }
 
 // No thread can continue without memory, and unwinding its stack would allocate more.
@@ -35,7 +52,7 @@ int report_error(std::string_view message, int exit_status) {
 }
 
 // CLI11 reports a missing subcommand before the unknown word that was meant to be one.
-int report_parse_error(const CLI::App& root, const CLI::ParseError& error) {
+UsageError make_usage_error(const CLI::App& root, const CLI::ParseError& error) {
   const std::vector<std::string> unknown_arguments = root.remaining(true);
   std::string command_name = root.get_name();
   for (const CLI::App* command = &root; !command->get_subcommands().empty();) {
@@ -45,8 +62,7 @@ int report_parse_error(const CLI::App& root, const CLI::ParseError& error) {
   const std::string cause = unknown_arguments.empty()
                                 ? error.what()
                                 : fmt::format("unknown argument '{}'", unknown_arguments.front());
-  return report_error(fmt::format("{}\nRun '{} --help' for usage.", cause, command_name),
-                      kUsageStatus);
+  return UsageError("{}\nRun '{} --help' for usage.", cause, command_name);
 }
 
 // CLI11 would read "[a,b]" as two values, so that one name could select other volumes.
@@ -55,6 +71,15 @@ void refuse_bracketed_arguments(std::span<char*> arguments) {
     if (!argument.starts_with('[') || !argument.ends_with(']')) continue;
     throw UsageError("argument {:?} must not be enclosed in brackets", argument);
   }
+}
+
+// Gives --json to `command` and to each of its subcommands, unless they have it.
+void add_json_flags(CLI::App& command, CommandOptions& client) {
+  const bool is_option_group = command.get_name().empty();
+  if (!is_option_group && command.get_option_no_throw("--json") == nullptr) {
+    command.add_flag("--json", client.is_json, "Print one JSON value, also for an error");
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) add_json_flags(*subcommand, client);
 }
 
 void configure_process() {
@@ -74,10 +99,6 @@ void configure_process() {
 void add_config_option(CLI::App& command, CommandOptions& client) {
   command.add_option("--config", client.config_path, "Client file (default: $SYMBLOCK_CONFIG)")
       ->type_name("FILE");
-}
-
-void add_json_flag(CLI::App& command, CommandOptions& client) {
-  command.add_flag("--json", client.is_json, "Print JSON");
 }
 
 CLI::App& add_bench_command(CLI::App& root) {
@@ -103,21 +124,22 @@ int run_program(int argument_count, char** arguments,
   root.require_subcommand(1);
   root.set_version_flag("--version", "symblock " SYMBLOCK_VERSION);
   add_config_option(root, client);
-  add_json_flag(root, client);
   add_commands(root, client);
+  add_json_flags(root, client);
+  const std::span argument_list(arguments, argument_count);
+  const bool is_json = has_json_flag(argument_list);
   try {
-    refuse_bracketed_arguments(std::span(arguments, argument_count));
+    refuse_bracketed_arguments(argument_list);
     root.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
-    return root.exit(request);
+    print_requested_text(root, request, is_json);
   } catch (const CLI::ParseError& error) {
-    return report_parse_error(root, error);
-  } catch (const UsageError& error) {
-    return report_error(error.what(), kUsageStatus);
+    return report_error(make_usage_error(root, error), is_json);
   } catch (const std::exception& error) {
-    return report_error(describe_exception(error), kFailureStatus);
+    return report_error(error, is_json || client.is_json);
   }
-  return std::fflush(stdout) == 0 ? 0 : report_error("cannot write to stdout", kFailureStatus);
+  if (client.is_json && !has_printed_json()) print_json(Json::object());
+  return std::fflush(stdout) == 0 ? 0 : report_error(CommandError("cannot write to stdout"), false);
 }
 
 }  // namespace symblock

@@ -15,9 +15,8 @@ struct CommandOptions {
   bool is_json = false;
 };
 
-// --config and --json are accepted both before and after the command.
+// --config is accepted both before and after the command.
 void add_config_option(CLI::App& command, CommandOptions& client);
-void add_json_flag(CLI::App& command, CommandOptions& client);
 
 // Adds the command without its options, which only `symblock-bench` has.
 CLI::App& add_bench_command(CLI::App& root);
@@ -26,6 +25,7 @@ CLI::App& add_bench_command(CLI::App& root);
 void restart_with_huge_pages(char** arguments);
 
 // Runs the one of `add_commands`' commands that `arguments` select, and returns the exit status.
+// Every command accepts --json. One that then prints no value itself gets the empty object.
 int run_program(int argument_count, char** arguments,
                 const std::function<void(CLI::App& root, CommandOptions& client)>& add_commands);
 

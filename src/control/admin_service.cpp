@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "admin/admin_operations.hpp"
 #include "base/test_hooks.hpp"
 #include "control/admin_transition.hpp"
 #include "control/node_selection.hpp"
@@ -21,17 +22,6 @@ std::vector<NodeId> list_reporting_nodes(const ClusterMap& map) {
     if (node.is_up || node.role == NodeRole::kPool) ids.push_back(id);
   }
   return ids;
-}
-
-// Whether the request returns only once the writes that it forbids have finished or been undone.
-bool needs_fencing(const AdminRequest& request) {
-  const AdminOperation operation = request.operation;
-  if (operation == AdminOperation::kCloseSessions) return !request.returns_at_commit;
-  return operation == AdminOperation::kRekeyHost || operation == AdminOperation::kDeleteHost ||
-         operation == AdminOperation::kFenceHost || operation == AdminOperation::kRevokeVolumes ||
-         operation == AdminOperation::kSealVolumes ||
-         operation == AdminOperation::kSetVolumePolicy ||
-         (operation == AdminOperation::kGrantVolumes && request.grant_mode == GrantMode::kReadOnly);
 }
 
 // Returns nothing while a volume that has become write-through may still be dirty.

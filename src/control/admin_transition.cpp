@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <set>
 
+#include "admin/admin_operations.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/loss_transitions.hpp"
@@ -93,15 +94,14 @@ Result<void> execute_drain(MapEditor& editor, std::string_view name) {
 
 // A request whose sender has timed out may arrive after that administrator's later commands. It
 // must neither undo a newer policy, stop, drain or restriction of a host, nor destroy anything that
-// has taken over a name. needs_current_map lists the operations whose base_version is checked.
+// has taken over a name.
 Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& envelope) {
   const AdminRequest& request = envelope.request;
+  const Freshness freshness = get_operation_traits(request.operation).freshness;
+  if (freshness == Freshness::kVolumeIds || freshness == Freshness::kNamedVolumeId) {
+    return check_volume_ids(map, request);
+  }
   switch (request.operation) {
-    case AdminOperation::kDeleteVolumes:
-    case AdminOperation::kSealVolumes:
-    case AdminOperation::kDeleteSealedVolumes:
-    case AdminOperation::kRenameVolume:
-    case AdminOperation::kResizeVolume:
     case AdminOperation::kAcceptLoss:
       return check_volume_ids(map, request);
     case AdminOperation::kSetVolumePolicy:
@@ -194,12 +194,13 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return delete_volumes(editor, request.names);
     case AdminOperation::kSealVolumes:
       first_id = editor.get_map().version;
-      return seal_volumes(editor, request.names);
+      return seal_volumes(editor, request.names, request.detaches_clients);
     case AdminOperation::kUnsealVolumes:
       unseal_volumes(editor, request.ids, request.seal_version);
       return {};
     case AdminOperation::kDeleteSealedVolumes:
-      return delete_sealed_volumes(editor, request.names, request.seal_version);
+      return delete_sealed_volumes(editor, request.names, request.seal_version,
+                                   request.detaches_clients);
     case AdminOperation::kSetVolumePolicy:
       return set_volume_policy(editor, request.names, request.policy);
     case AdminOperation::kAcceptLoss:

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "admin/admin_operations.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -20,16 +21,14 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
                                               size_t pending_count, Timestamp now,
                                               AdminRequest& request) {
   const AdminOperation operation = request.operation;
-  if (operation == AdminOperation::kReportOpenVolumes) {
-    request.host_name = host.name;
-    return {};
-  }
-  if (operation != AdminOperation::kFetchMap && operation != AdminOperation::kOpenSessions &&
-      operation != AdminOperation::kCloseSessions && operation != AdminOperation::kRenewSessions &&
-      operation != AdminOperation::kUpdateAttachments) {
+  if (get_operation_traits(operation).sender != AdminSender::kAnyHost) {
     return make_error(EPERM,
                       "the command needs an administrator's client file, not that of host {:?}",
                       host.name);
+  }
+  if (operation == AdminOperation::kReportOpenVolumes) {
+    request.host_name = host.name;
+    return {};
   }
   std::erase_if(request.ids, [&](SessionId id) {
     const Session* session = map.find_session(id);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "management/cluster_status.hpp"
-#include "management/output.hpp"
+#include "management/description.hpp"
 
 namespace symblock {
 

@@ -5,7 +5,6 @@
 #include <cerrno>
 
 #include "management/command_error.hpp"
-#include "management/output.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
@@ -15,8 +14,9 @@ constexpr Duration kDatabaseTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
-ClusterConnection::ClusterConnection(const ClientConfig& config)
+ClusterConnection::ClusterConnection(const ClientConfig& config, NoticeHandler notice_handler)
     : config_(config),
+      notice_handler_(std::move(notice_handler)),
       reactor_(require_success(UringReactor::create(kControlReactorOptions))),
       client_(*reactor_, store_, make_client_identity(config),
               {.endpoints = config.controller_endpoints}) {}
@@ -63,8 +63,8 @@ MapPointer ClusterConnection::fetch_map() {
       submit_request({.operation = AdminOperation::kFetchMap}, kAdminTimeout);
   while (!wait_for_reply(reply, kDatabaseTimeout)) {
     if (get_map() == nullptr) continue;
-    print_warning(fmt::format("etcd has not confirmed map version {}, which may be stale",
-                              get_map()->version));
+    report_warning(fmt::format("etcd has not confirmed map version {}, which may be stale",
+                               get_map()->version));
     return get_map();
   }
   require_success(**reply);
@@ -73,6 +73,14 @@ MapPointer ClusterConnection::fetch_map() {
 
 std::string ClusterConnection::get_host_name() const {
   return std::string(make_client_identity(config_).get_host_name());
+}
+
+void ClusterConnection::require_administrator() const {
+  if (const std::string host_name = get_host_name(); !host_name.empty()) {
+    throw CommandError(EPERM,
+                       "the command needs an administrator's client file, not that of host {:?}",
+                       host_name);
+  }
 }
 
 const Volume& require_volume(const ClusterMap& map, const std::string& name,
@@ -84,7 +92,7 @@ const Host& require_host(const ClusterMap& map, const std::string& name,
                          std::string_view own_host_name) {
   const Host* host = map.find_host(name);
   if (host == nullptr || (!own_host_name.empty() && name != own_host_name)) {
-    throw CommandError("host {:?} does not exist", name);
+    throw CommandError(ENOENT, "host {:?} does not exist", name);
   }
   return *host;
 }
@@ -92,7 +100,7 @@ const Host& require_host(const ClusterMap& map, const std::string& name,
 const Node& require_node(const ClusterMap& map, const std::string& name, NodeRole role) {
   const Node* node = map.find_node(name);
   if (node == nullptr || node->role != role) {
-    throw CommandError("{} '{}' does not exist",
+    throw CommandError(ENOENT, "{} '{}' does not exist",
                        role == NodeRole::kController ? "controller" : "pool node",
                        absl::CHexEscape(name));
   }

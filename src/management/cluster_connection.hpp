@@ -8,6 +8,7 @@
 #include "admin/admin_client.hpp"
 #include "config/client_config.hpp"
 #include "io/uring_reactor.hpp"
+#include "management/notice.hpp"
 
 namespace symblock {
 
@@ -19,7 +20,12 @@ class ClusterConnection {
   // Empty until the request has an outcome.
   using PendingReply = std::shared_ptr<const std::optional<Result<AdminReply>>>;
 
-  explicit ClusterConnection(const ClientConfig& config);
+  ClusterConnection(const ClientConfig& config, NoticeHandler notice_handler);
+
+  // For the operations that use this connection.
+  void report_progress(std::string_view text) { notice_handler_(NoticeKind::kProgress, text); }
+  void report_warning(std::string_view text) { notice_handler_(NoticeKind::kWarning, text); }
+  [[nodiscard]] const NoticeHandler& get_notice_handler() const { return notice_handler_; }
 
   // Requests make progress only inside the methods that wait.
   PendingReply submit_request(AdminRequest request, Duration timeout);
@@ -29,7 +35,7 @@ class ClusterConnection {
 
   // Throws CommandError unless the change is committed. Returns a map that includes it.
   MapPointer apply_change(AdminRequest request);
-  // Returns a map that includes every completed change. While etcd is unavailable, it prints a
+  // Returns a map that includes every completed change. While etcd is unavailable, it reports a
   // warning and returns one controller's map. Throws CommandError if no controller answers.
   MapPointer fetch_map();
   // Returns the newest map received so far, or null.
@@ -37,12 +43,15 @@ class ClusterConnection {
   [[nodiscard]] const ClientConfig& get_config() const { return config_; }
   // Returns the host whose client file is in use, or "" for an administrator's.
   [[nodiscard]] std::string get_host_name() const;
+  // Throws CommandError if a host's client file is in use.
+  void require_administrator() const;
   // For a Client that shares this connection's event loop and map.
   [[nodiscard]] UringReactor& get_reactor() const { return *reactor_; }
   [[nodiscard]] MapStore& get_store() { return store_; }
 
  private:
   ClientConfig config_;
+  NoticeHandler notice_handler_;
   std::unique_ptr<UringReactor> reactor_;
   MapStore store_;
   AdminClient client_;

@@ -5,8 +5,8 @@
 #include "base/units.hpp"
 #include "management/cluster_status.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
 #include "management/polling.hpp"
+#include "map/data_loss.hpp"
 #include "map/drain_transitions.hpp"
 
 namespace symblock {
@@ -28,12 +28,23 @@ std::vector<std::string> list_stall_causes(const ClusterStatus& status) {
   return causes;
 }
 
+std::vector<std::string> list_damaged_volumes(const ClusterMap& map) {
+  std::vector<std::string> names;
+  for (const auto& [id, volume] : *map.volumes) {
+    // A flush during the destage has cleared has_unreported_damage.
+    if (volume.has_unreported_damage || volume.damage_version > map.settings.stop_version ||
+        has_unaccepted_loss(map, volume)) {
+      names.push_back(volume.name);
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
-void destage_cluster(ClusterConnection& connection) {
+std::vector<std::string> destage_cluster(ClusterConnection& connection) {
   const auto reply = connection.submit_request({.operation = AdminOperation::kStopCluster},
                                                AdminClient::kNoTimeout);
-  ProgressPrinter progress;
   std::pair<uint64_t, uint32_t> last_counts;
   auto progress_time = Clock::now();
   while (!connection.wait_for_reply(reply, kDestagePollInterval)) {
@@ -44,16 +55,17 @@ void destage_cluster(ClusterConnection& connection) {
         status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes);
     const std::string state = fmt::format("{} in {} slices left to destage",
                                           format_size(dirty_bytes), status.summary.dirty_count);
-    progress.report_progress(state);
+    connection.report_progress(state);
     const std::pair counts(dirty_bytes, status.summary.dirty_count);
     if (std::exchange(last_counts, counts) != counts) progress_time = Clock::now();
     if (Clock::now() - progress_time > kDestageProgressTimeout) {
-      throw CommandError("no progress for {}, with {}\n  {}",
+      throw CommandError(ETIMEDOUT, "no progress for {}, with {}\n  {}",
                          format_duration(kDestageProgressTimeout), state,
                          fmt::join(list_stall_causes(status), "\n  "));
     }
   }
   require_success(**reply);
+  return list_damaged_volumes(*connection.get_map());
 }
 
 }  // namespace symblock

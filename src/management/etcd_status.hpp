@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "management/cluster_status.hpp"
-#include "management/output.hpp"
+#include "management/description.hpp"
 #include "management/risk_list.hpp"
 
 namespace symblock {

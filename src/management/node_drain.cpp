@@ -8,7 +8,7 @@
 #include "base/units.hpp"
 #include "management/cluster_status.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
+#include "management/description.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/pool_replicas.hpp"
 
@@ -26,7 +26,8 @@ size_t count_remaining_copies(const ClusterMap& map, const std::vector<std::stri
   for (const std::string& name : names) {
     const Node* node = map.find_node(name);
     if (node == nullptr) continue;
-    if (!node->is_draining) throw CommandError("{} was resumed before it was drained", name);
+    if (!node->is_draining)
+      throw CommandError(ECANCELED, "{} was resumed before it was drained", name);
     count += count_node_copies(map, *node);
   }
   return count;
@@ -42,7 +43,7 @@ uint64_t estimate_stored_bytes(const ClusterStatus& status) {
     });
   }
   if (replica_count == 0)
-    throw CommandError("no pool node with replicas has reported its used space");
+    throw CommandError(EAGAIN, "no pool node with replicas has reported its used space");
   const uint64_t used_bytes = status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes);
   return kPoolReplicaCount * (used_bytes / replica_count * status.map->base_slices.size() +
                               status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes));
@@ -54,6 +55,7 @@ void check_pool_space(const ClusterStatus& status, const std::vector<std::string
     if (status.find_metrics(node->id) == nullptr && !node->is_draining &&
         std::ranges::count(names, node->name) == 0) {
       throw CommandError(
+          EAGAIN,
           "pool node {} is unresponsive, so the remaining capacity is unknown; repeat the command "
           "once it is up or down",
           node->name);
@@ -63,9 +65,9 @@ void check_pool_space(const ClusterStatus& status, const std::vector<std::string
   const uint64_t used_bytes = estimate_stored_bytes(status);
   if (used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
     throw CommandError(
+        ENOSPC,
         "the pool must store {}, which is more than {}% of the {} that would remain without {}; "
-        "add a "
-        "pool node first",
+        "add a pool node first",
         format_size(used_bytes), kMaxPoolPercentAfterDrain, format_size(remaining_capacity),
         format_name_list(names));
   }
@@ -84,7 +86,39 @@ uint64_t sum_copy_rates(const ClusterStatus& status, const std::vector<std::stri
   return rate;
 }
 
+void require_nodes(ClusterConnection& connection, const NodeSelection& nodes) {
+  const MapPointer map = connection.fetch_map();
+  for (const std::string& name : nodes.names) require_node(*map, name, nodes.role);
+}
+
 }  // namespace
+
+void drain_nodes(ClusterConnection& connection, const NodeDrain& drain) {
+  require_nodes(connection, drain.nodes);
+  start_drains(connection, drain.nodes.names);
+  if (!drain.returns_at_once) wait_for_drains(connection, drain.nodes.names);
+}
+
+void resume_nodes(ClusterConnection& connection, const NodeSelection& nodes) {
+  require_nodes(connection, nodes);
+  for (const std::string& name : nodes.names) {
+    connection.apply_change({.operation = AdminOperation::kResumeNode, .name = name});
+  }
+}
+
+Node remove_node(ClusterConnection& connection, NodeRole role, const std::string& name,
+                 bool accept_data_loss) {
+  Node node = require_node(*connection.fetch_map(), name, role);
+  const Result<AdminReply> reply =
+      connection.send_request({.operation = AdminOperation::kRemoveNode,
+                               .name = name,
+                               .accept_data_loss = accept_data_loss});
+  if (!reply && reply.error().code == ENOTEMPTY) {
+    throw GuardError({"--accept-data-loss"}, "{}", reply.error().message);
+  }
+  require_success(reply);
+  return node;
+}
 
 void start_drains(ClusterConnection& connection, const std::vector<std::string>& names) {
   const ClusterStatus status = require_success(fetch_status(connection));
@@ -115,20 +149,20 @@ void wait_for_drains(ClusterConnection& connection, const std::vector<std::strin
   const size_t initial_count = count_remaining_copies(*connection.get_map(), names);
   size_t lowest_count = initial_count;
   auto progress_time = Clock::now();
-  for (ProgressPrinter progress;; std::this_thread::sleep_for(kDrainPollInterval)) {
+  for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
     const ClusterStatus status = require_success(fetch_status(connection));
     const size_t count = count_remaining_copies(*status.map, names);
     if (count == 0) return;
     const uint64_t copy_rate = sum_copy_rates(status, names);
     if (count < lowest_count || copy_rate != 0) progress_time = Clock::now();
     lowest_count = std::min(lowest_count, count);
-    progress.report_progress(fmt::format("Draining {}: {} of {} slice copies left, copying {}/s",
-                                         format_name_list(names), count, initial_count,
-                                         format_size(copy_rate)));
+    connection.report_progress(fmt::format("Draining {}: {} of {} slice copies left, copying {}/s",
+                                           format_name_list(names), count, initial_count,
+                                           format_size(copy_rate)));
     if (Clock::now() - progress_time > kProgressTimeout) {
-      throw CommandError("no progress for {}, with {} slice copies left; the drain continues\n  {}",
-                         format_duration(kProgressTimeout), count,
-                         fmt::join(status.list_risks(), "\n  "));
+      throw CommandError(
+          ETIMEDOUT, "no progress for {}, with {} slice copies left; the drain continues\n  {}",
+          format_duration(kProgressTimeout), count, fmt::join(status.list_risks(), "\n  "));
     }
   }
 }

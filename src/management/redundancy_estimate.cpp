@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/units.hpp"
-#include "management/output.hpp"
+#include "management/description.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/pool_replicas.hpp"
 #include "map/shutdown_transitions.hpp"

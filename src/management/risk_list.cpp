@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "management/output.hpp"
+#include "management/description.hpp"
 
 namespace symblock {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "management/output.hpp"
+#include "management/description.hpp"
 #include "map/cluster_map.hpp"
 
 namespace symblock {

@@ -210,6 +210,13 @@ enum class DirtyMark : uint8_t {
 
 using HostId = uint32_t;  // Starts at 1 and is never reused.
 
+// The losses of pool data that have been accepted for a volume. Their ranges follow from each
+// BaseSlice::pool_loss_version, so this takes constant space.
+struct AcceptedPoolLosses {
+  MapVersion after_version = 0;  // Losses up to this map version did not affect the volume.
+  uint64_t volume_size = 0;      // At the last acceptance, or 0 if there was none.
+};
+
 struct Volume {
   VolumeId id = 0;
   std::string name;
@@ -236,6 +243,7 @@ struct Volume {
   MapVersion durable_version = 0;
   // The pool drops the block versions that no snapshot of this map version needs.
   MapVersion prune_version = 0;
+  AcceptedPoolLosses accepted_pool_losses;
 };
 
 using SnapshotId = uint64_t;  // Starts at 1 and is never reused.

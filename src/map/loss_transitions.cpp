@@ -53,6 +53,14 @@ void exempt_volumes(MapEditor& editor, std::vector<Volume> volumes) {
   }
 }
 
+void record_accepted_pool_loss(const ClusterMap& map, Volume& volume) {
+  const MapVersion ignored_version = get_ignored_losses(volume).pool;
+  if (map.newest_losses.pool <= ignored_version) return;
+  AcceptedPoolLosses& losses = volume.accepted_pool_losses;
+  if (losses.volume_size == 0) losses.after_version = ignored_version;
+  losses.volume_size = volume.size;
+}
+
 }  // namespace
 
 void exempt_unaffected_volumes(MapEditor& editor) {
@@ -81,6 +89,7 @@ Result<void> accept_loss(MapEditor& editor, std::span<const std::string> names,
   return get_volumes(map, names).map([&](std::vector<Volume> volumes) {
     for (Volume& volume : volumes) {
       if (!has_unaccepted_loss(map, volume)) continue;
+      record_accepted_pool_loss(map, volume);
       volume.accepted_loss_version = std::max(volume.accepted_loss_version, known_version);
       volume.recovery_version = map.version;
       // The homes' earlier reports have left out the volume, because it was lost.

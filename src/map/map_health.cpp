@@ -1,9 +1,7 @@
 #include "map/map_health.hpp"
 
 #include <algorithm>
-#include <optional>
 #include <set>
-#include <utility>
 
 #include "map/data_loss.hpp"
 #include "map/pool_replicas.hpp"
@@ -11,34 +9,11 @@
 namespace symblock {
 namespace {
 
-constexpr uint64_t kMaxExaminedSize = uint64_t{1} << 40;
-
 size_t count_serving_replicas(const BaseSlice& base) {
   return count_pool_replicas(base, ReplicaState::kInSync);
 }
 
 bool has_serving_home(const Slice& slice) { return slice.home && !slice.is_recovering; }
-
-enum class RangeState : uint8_t { kOnline, kWaiting, kLost };
-
-RangeState get_range_state(const BaseSlice& base, const Slice& slice, const Volume& volume) {
-  if (is_range_lost(get_range_losses(base, slice), get_ignored_losses(volume)))
-    return RangeState::kLost;
-  const bool is_served = has_serving_home(slice) && count_serving_replicas(base) != 0;
-  return is_served ? RangeState::kOnline : RangeState::kWaiting;
-}
-
-// Returns the state that all slices have for `volume`, as after a site's power loss.
-std::optional<RangeState> find_common_state(const ClusterMap& map, const Volume& volume) {
-  std::optional<RangeState> common_state;
-  for (const auto& base : map.base_slices) {
-    for (const Slice& slice : base->slices) {
-      const RangeState state = get_range_state(*base, slice, volume);
-      if (std::exchange(common_state, state).value_or(state) != state) return std::nullopt;
-    }
-  }
-  return common_state;
-}
 
 std::vector<NodeId> list_awaited_nodes(const ClusterMap& map) {
   std::set<NodeId> nodes;
@@ -95,33 +70,6 @@ HealthSummary summarize_health(const ClusterMap& map) {
     summary.health = Health::kDegraded;
   }
   return summary;
-}
-
-std::vector<AffectedRange> list_affected_ranges(const ClusterMap& map, const Volume& volume,
-                                                size_t max_count) {
-  if (const std::optional<RangeState> state = find_common_state(map, volume)) {
-    if (state == RangeState::kOnline) return {};
-    return {{0, volume.size, state == RangeState::kLost}};
-  }
-  std::vector<AffectedRange> ranges;
-  const uint64_t end = std::min(volume.size, kMaxExaminedSize);
-  for (uint64_t offset = 0, length = 0; offset < end; offset += length) {
-    const RoutingKey key = get_routing_key(volume.id, offset / kBlockSize);
-    const Slice& slice = map.get_slice(key);
-    length = std::min<uint64_t>(count_blocks_in_slice(slice, key) * kBlockSize, end - offset);
-    const RangeState state = get_range_state(map.get_base_slice(key), slice, volume);
-    if (state == RangeState::kOnline) continue;
-    const bool is_lost = state == RangeState::kLost;
-    if (!ranges.empty() && ranges.back().is_lost == is_lost &&
-        ranges.back().offset + ranges.back().length == offset) {
-      ranges.back().length += length;
-    } else if (ranges.size() < max_count) {
-      ranges.push_back({offset, length, is_lost});
-    } else {
-      break;
-    }
-  }
-  return ranges;
 }
 
 }  // namespace symblock

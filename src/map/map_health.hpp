@@ -33,15 +33,4 @@ struct HealthSummary {
 
 HealthSummary summarize_health(const ClusterMap& map);
 
-struct AffectedRange {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-  bool is_lost = false;  // Otherwise requests wait for a node to return.
-};
-
-// Returns the first `max_count` byte ranges of `volume` that are lost or offline, in order.
-// Examines at most the first TiB, unless all slices are affected alike.
-std::vector<AffectedRange> list_affected_ranges(const ClusterMap& map, const Volume& volume,
-                                                size_t max_count);
-
 }  // namespace symblock

@@ -83,7 +83,7 @@ Result<void> remove_cached_copies(MapEditor& editor, const Node& node, bool acce
   }
   if (copy_count != 0 && !accept_data_loss) {
     return make_error(
-        EBUSY,
+        ENOTEMPTY,
         "controller {:?} may have the only intact copy of {} dirty slices: "
         "start it, wait until they are mirrored or destaged, or remove it with --accept-data-loss",
         node.name, copy_count);

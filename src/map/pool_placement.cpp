@@ -307,7 +307,7 @@ Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_da
     return count_pool_replicas(*map.base_slices[index], ReplicaState::kInSync) == 0;
   });
   if (offline_count != 0 && !accept_data_loss) {
-    return make_error(EBUSY,
+    return make_error(ENOTEMPTY,
                       "pool node '{}' may hold the only copy of data in {} base slices; start it "
                       "again, or remove it with --accept-data-loss",
                       name, offline_count);
@@ -316,7 +316,7 @@ Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_da
   if (!accept_data_loss) {
     const auto in_sync = std::ranges::find(map.base_slices[indexes.back()]->pool_replicas,
                                            ReplicaState::kInSync, &PoolReplica::state);
-    return make_error(EBUSY,
+    return make_error(ENOTEMPTY,
                       "pool node '{}' is not rebuilt yet, and may hold the only intact copy of "
                       "blocks that are damaged on '{}'; start it again, let other pool nodes "
                       "rebuild its replicas, or remove it with --accept-data-loss",

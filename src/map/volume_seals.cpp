@@ -11,7 +11,9 @@ namespace symblock {
 namespace {
 
 Result<std::vector<Volume>> get_detached_volumes(const ClusterMap& map,
-                                                 std::span<const std::string> names) {
+                                                 std::span<const std::string> names,
+                                                 bool allows_attached) {
+  if (allows_attached) return get_volumes(map, names);
   const std::set<std::string_view> name_set(names.begin(), names.end());
   for (const auto& [id, attachment] : *map.attachments) {
     const Volume* volume = map.find_volume(attachment.volume_id);
@@ -25,13 +27,15 @@ Result<std::vector<Volume>> get_detached_volumes(const ClusterMap& map,
 
 }  // namespace
 
-Result<void> seal_volumes(MapEditor& editor, std::span<const std::string> names) {
-  return get_detached_volumes(editor.get_map(), names).map([&](std::vector<Volume> volumes) {
-    for (Volume& volume : volumes) {
-      volume.seal_version = editor.get_map().version;
-      editor.put_volume(volume);
-    }
-  });
+Result<void> seal_volumes(MapEditor& editor, std::span<const std::string> names,
+                          bool allows_attached) {
+  return get_detached_volumes(editor.get_map(), names, allows_attached)
+      .map([&](std::vector<Volume> volumes) {
+        for (Volume& volume : volumes) {
+          volume.seal_version = editor.get_map().version;
+          editor.put_volume(volume);
+        }
+      });
 }
 
 void unseal_volumes(MapEditor& editor, std::span<const VolumeId> ids, MapVersion seal_version) {
@@ -47,8 +51,9 @@ void unseal_volumes(MapEditor& editor, std::span<const VolumeId> ids, MapVersion
 }
 
 Result<void> delete_sealed_volumes(MapEditor& editor, std::span<const std::string> names,
-                                   MapVersion seal_version) {
-  const Result<std::vector<Volume>> volumes = get_detached_volumes(editor.get_map(), names);
+                                   MapVersion seal_version, bool allows_attached) {
+  const Result<std::vector<Volume>> volumes =
+      get_detached_volumes(editor.get_map(), names, allows_attached);
   if (!volumes) return tl::unexpected(volumes.error());
   for (const Volume& volume : *volumes) {
     if (volume.seal_version != 0 && volume.seal_version == seal_version) continue;

@@ -10,14 +10,15 @@
 namespace symblock {
 
 // The edited version becomes the seal_version of the volumes, and replaces an earlier seal. Fails
-// with EBUSY, and edits nothing, if one has an NBD connection.
-Result<void> seal_volumes(MapEditor& editor, std::span<const std::string> names);
+// with EBUSY, and edits nothing, if one has an NBD connection and `allows_attached` is false.
+Result<void> seal_volumes(MapEditor& editor, std::span<const std::string> names,
+                          bool allows_attached = false);
 
 // Unseals those of `ids` whose seal_version is at most `seal_version`.
 void unseal_volumes(MapEditor& editor, std::span<const VolumeId> ids, MapVersion seal_version);
 
-// Edits nothing unless every volume still has `seal_version`, and none has an NBD connection.
+// Edits nothing unless every volume still has `seal_version`, and passes the check of seal_volumes.
 Result<void> delete_sealed_volumes(MapEditor& editor, std::span<const std::string> names,
-                                   MapVersion seal_version);
+                                   MapVersion seal_version, bool allows_attached = false);
 
 }  // namespace symblock

@@ -14,10 +14,12 @@
 #include "etcd/quorum_check.hpp"
 #include "io/endpoint_text.hpp"
 #include "io/uring_reactor.hpp"
+#include "management/command_error.hpp"
 #include "map/map_format.hpp"
 #include "map/map_lineage.hpp"
 #include "map/rollback.hpp"
 #include "node/stored_map.hpp"
+#include "node/surviving_cache.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
@@ -262,39 +264,43 @@ MapVersion fetch_newest_node_version(const ClusterConfig& config) {
   return store.get_version();
 }
 
-Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignores_unreachable) {
+ReseedReport reseed_map_database(const ClusterConfig& config, const ReseedOptions& options) {
   MapStore store;
-  auto unreachable_nodes = collect_maps(config, store);
-  if (!unreachable_nodes) return tl::unexpected(unreachable_nodes.error());
+  std::vector<std::string> unreachable_nodes = require_success(collect_maps(config, store));
   const MapPointer map = store.get_map();
-  if (map == nullptr) return make_error(ENOENT, "no controller or pool node provided a map");
+  if (map == nullptr) throw CommandError(ENOENT, "no controller or pool node provided a map");
   const ByteVector snapshot = store.encode_update(0);
 
   EtcdCluster cluster(config);
   cluster.request_timeout = kEtcdTimeout;
   EtcdMapClient client(cluster);
-  const auto history = read_history_from_any_member(config, client, map->version);
-  if (!history) return tl::unexpected(history.error());
-  if (auto checked = check_format_versions(*history); !checked) {
-    return tl::unexpected(checked.error());
-  }
-  ReseedReport report{.previous_version = history->head.version,
-                      .version = history->head.version,
-                      .unreachable_nodes = std::move(*unreachable_nodes)};
-  if (extends_history(*history, store)) return report;
+  const MapHistory history =
+      require_success(read_history_from_any_member(config, client, map->version));
+  require_success(check_format_versions(history));
+  ReseedReport report{.previous_version = history.head.version,
+                      .version = history.head.version,
+                      .unreachable_nodes = std::move(unreachable_nodes)};
+  if (extends_history(history, store)) return report;
   std::ranges::move(list_members_outside_quorum(config),
                     std::back_inserter(report.unreachable_nodes));
-  if (!report.unreachable_nodes.empty() && !ignores_unreachable) {
-    return make_error(EHOSTUNREACH,
-                      "{} provided no map, and may have a newer one than version {}; start them, "
-                      "or pass --ignore-unreachable",
-                      fmt::join(report.unreachable_nodes, ", "), map->version);
+  if (!report.unreachable_nodes.empty() && !options.ignores_unreachable) {
+    throw GuardError({"--ignore-unreachable"},
+                     "{} provided no map, and may have a newer one than version {}; start them, "
+                     "or pass --ignore-unreachable",
+                     fmt::join(report.unreachable_nodes, ", "), map->version);
+  }
+  if (!options.accept_data_loss && !has_surviving_cache(config, *map)) {
+    throw GuardError(
+        {"--accept-data-loss"},
+        "no controller is known to have kept its cache, so nothing would detect pool "
+        "disks that were restored from an older copy, and reads would return their old data; if no "
+        "disk was restored or replaced by a copy, add --accept-data-loss");
   }
   report.version = map->version;
   report.has_changed = true;
-  return repair_node_records(client, history->head, *map, {}, /*is_rolled_back=*/true)
-      .and_then([&] { return client.reseed_history(history->head, map->get_head(), snapshot); })
-      .map([&] { return report; });
+  require_success(repair_node_records(client, history.head, *map, {}, /*is_rolled_back=*/true));
+  require_success(client.reseed_history(history.head, map->get_head(), snapshot));
+  return report;
 }
 
 }  // namespace symblock

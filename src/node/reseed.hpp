@@ -12,6 +12,11 @@ namespace symblock {
 
 class EtcdMapClient;
 
+struct ReseedOptions {
+  bool ignores_unreachable = false;
+  bool accept_data_loss = false;
+};
+
 struct ReseedReport {
   MapVersion previous_version = 0;  // etcd's; 0 if it was empty.
   MapVersion version = 0;
@@ -20,10 +25,12 @@ struct ReseedReport {
 };
 
 // Writes the newest map of the controllers and pool nodes to etcd, unless etcd has that map or a
-// successor. A node's map comes from its process, or from its data directory on this machine. Fails
-// if some node has neither, or an etcd member is outside the quorum, since those may have a newer
-// map, unless `ignores_unreachable` is set.
-Result<ReseedReport> reseed_map_database(const ClusterConfig& config, bool ignores_unreachable);
+// successor. A node's map comes from its process, or from its data directory on this machine.
+// Throws CommandError, or GuardError in two cases that `options` can override:
+// - Some node has neither, or an etcd member is outside the quorum. Those may have a newer map.
+// - No controller is known to have its cache. With etcd's sequence records, that was the last
+//   evidence of a rollback of the pool's disks (journal/undecidable-histories.md).
+ReseedReport reseed_map_database(const ClusterConfig& config, const ReseedOptions& options);
 
 // The HistoryRestorer of a starting etcd member: writes the member's stored map to a quorum that is
 // behind it. The nodes' newest map takes its place if it is the next version, or if all nodes

@@ -145,7 +145,7 @@ def test_volume_has_one_writer_unless_it_is_shared(cluster):
     cluster.run_command("host", "grant", "db-2", "disk", "--shared")
     assert [host["read_write_volumes"] for host in cluster.run_query("host", "list")] == [
         ["disk"], ["disk"]]
-    cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
+    cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--detach")
     cluster.create_volume("disk", MIB)
     assert [host["read_write_volumes"] for host in cluster.run_query("host", "list")] == [[], []]
 

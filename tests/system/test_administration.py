@@ -53,7 +53,8 @@ def test_a_deletion_names_the_hosts_and_every_change_is_logged(cluster, library)
     disk = open_disk(cluster, "other")
     disk.write(b"x" * BLOCK_SIZE)
     wait_for_attachment(cluster, "other")
-    message = cluster.run_command("volume", "delete", "other", "--accept-data-loss").stderr
+    message = cluster.run_command("volume", "delete", "other", "--accept-data-loss",
+                                  "--detach").stderr
     assert "attached by agent" in message
     cluster.run_command("volume", "create", "a\naudit: b", "--size", "1M", expected_status=1)
 
@@ -62,7 +63,8 @@ def test_a_deletion_names_the_hosts_and_every_change_is_logged(cluster, library)
     assert {(line.split(", from ")[0], line.endswith("done")) for line in lines} == {
         ('volume create "disk" "other" --size 1MiB --policy write-back', True),
         ('host create "web"', True), ('host grant "web" "disk"', True),
-        ('volume delete "disk"', True), ('volume delete "other" --accept-data-loss', True),
+        ('volume delete "disk"', True),
+        ('volume delete "other" --accept-data-loss --detach', True),
         (r'volume create "a\naudit: b" --size 1MiB --policy write-back', False)}
 
 

@@ -113,7 +113,7 @@ def test_handle_follows_growth_and_never_reaches_a_successor(library, cluster, h
     assert size.value == 2 * VOLUME_SIZE
     host.write(VOLUME_SIZE, b"x" * 512)
 
-    cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
+    cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--detach")
     cluster.create_volume("disk", VOLUME_SIZE)
     with expect_error(errno.ENODEV, "deleted"):
         call_function(library.symblock_get_volume_size, host.volume, ctypes.byref(size))

@@ -1,5 +1,7 @@
 """Exit statuses, error messages and the queries about nodes."""
 
+import json
+
 import pytest
 
 from volume_data import assert_contents, create_filled_volume, overwrite_volume
@@ -36,7 +38,8 @@ def test_version_and_help_need_no_cluster(define_cluster):
 def test_an_unreachable_cluster_is_an_error(cluster):
     cluster.stop()
     result = cluster.run_command("status", "--json", expected_status=1)
-    assert "controller" in result.stderr and result.stdout == ""
+    assert "controller" in result.stderr
+    assert json.loads(result.stdout)["error"]["code"] == "timeout"
 
 
 def test_the_config_option_overrides_the_environment(cluster, define_cluster):

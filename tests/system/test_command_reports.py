@@ -1,22 +1,11 @@
 """What commands report to scripts and operators. All tests are expected to fail."""
 
-import json
-
 import pytest
 
 from test_pool_failures import SMALL_POOL, corrupt_block, get_block
 from volume_data import MIB, assert_read_fails, create_filled_volume, empty_caches
 
 DAMAGE_RISK = "unrepairable blocks"
-
-
-@pytest.mark.xfail(strict=True, raises=json.JSONDecodeError,
-                   reason="these commands ignore --json, and print plain text or nothing")
-@pytest.mark.parametrize("command", ["add controller --dir {}", "balancer pause", "cluster stop"],
-                         ids=lambda command: command.split()[0])
-def test_command_prints_json(cluster, command):
-    arguments = [word.format(cluster.directory) for word in command.split()]
-    json.loads(cluster.run_command("--json", *arguments).stdout)
 
 
 @pytest.fixture

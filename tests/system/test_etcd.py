@@ -2,6 +2,7 @@
 
 import base64
 import itertools
+import os
 import re
 import shutil
 import struct
@@ -169,7 +170,26 @@ def test_a_wholly_lost_etcd_is_reseeded_after_a_restart(start_cluster, are_nodes
         for name in cluster.get_node_names("controller") + cluster.get_node_names("pool"):
             cluster.start_node(name)
     assert wait_for_member(cluster, "etcd-1")["header"]["revision"] == "1"
-    cluster.run_command("etcd", "reseed", "--dir", cluster.directory)
+    command = ("etcd", "reseed", "--dir", cluster.directory)
+    assert cluster.get_error(*command)["options"] == ["--accept-data-loss"]
+    assert wait_for_member(cluster, "etcd-1")["header"]["revision"] == "1"
+    assert cluster.run_query(*command, "--accept-data-loss")["has_changed"]
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
+@pytest.mark.parametrize("survivor", ["process", "file"])
+def test_reseeding_needs_no_option_while_one_cache_survives(cluster, survivor):
+    data = create_filled_volume(cluster, "disk", MIB, "write-through")
+    other_names = ["controller-1", "controller-2"]
+    cluster.kill_nodes("etcd-1", *other_names, *(["controller-3"] if survivor == "file" else []))
+    cluster.erase_storage("etcd-1")
+    # Without its file, the running controller is like one on another machine.
+    for name in other_names + (["controller-3"] if survivor == "process" else []):
+        os.unlink(cluster.get_node(name).cache_path)
+    cluster.start_node("etcd-1", "--bootstrap")
+    wait_for_member(cluster, "etcd-1")
+    assert cluster.run_query("etcd", "reseed", "--dir", cluster.directory)["has_changed"]
     cluster.start()
     assert_contents(cluster, "disk", data)
 

@@ -137,7 +137,7 @@ def test_writes_before_a_disconnect_request_are_executed_and_answered(disk_clust
 
 def test_deleted_volume_fails_instead_of_reaching_its_successor(disk_cluster):
     handle = connect(disk_cluster, "agent")
-    disk_cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
+    disk_cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--detach")
     disk_cluster.create_volume("successor", VOLUME_SIZE)
     disk_cluster.run_command("volume", "rename", "successor", "disk", expected_status=1)
     with expect_error("EIO"):

@@ -86,7 +86,7 @@ def test_cached_blocks_do_not_hide_an_accepted_pool_loss(start_cluster):
         cluster.start_node(pool_name)
         cluster.wait_for_state(pool_name, "up")
     assert_read_fails(cluster, "disk")
-    cluster.run_command("recover", "disk", "--accept-data-loss")
+    cluster.run_command("recover", "disk", "--accept-data-loss", "--zero-lost-data")
     cluster.wait_for_health()
     assert_contents(cluster, "disk", bytes(4 * MIB))
     cluster.destroy_nodes("controller-1")

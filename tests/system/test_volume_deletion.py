@@ -14,7 +14,7 @@ import nbd
 import pytest
 
 from harness import find_binary, wait_until
-from library_host import LIBRARY_PATH, Host, expect_error, open_handle
+from library_host import LIBRARY_PATH, Host, call_function, expect_error, open_handle
 from volume_data import BLOCK_SIZE, MIB, open_disk
 
 REPORT_TIMEOUT_SECONDS = 3
@@ -164,14 +164,45 @@ def test_deletion_refuses_a_paused_process_without_a_queue_until_it_exits(cluste
     cluster.run_command("volume", "delete", "disk")
 
 
-@pytest.mark.xfail(reason="only its connection shows a silent process that has no session",
-                   strict=True, raises=pytest.fail.Exception)
-def test_deletion_refuses_a_paused_process_without_a_queue_after_a_restart(start_cluster):
+def write_after_pause(config_path, pipe):
+    """Opens the volume "empty", and its queue only when `pipe` asks for the write."""
+    library = ctypes.CDLL(str(LIBRARY_PATH))
+    cluster = open_handle(library.symblock_open_cluster, os.fsencode(config_path))
+    volume = open_handle(library.symblock_open_volume, cluster, b"empty")
+    pipe.send("open")
+    pipe.recv()
+    queue = open_handle(library.symblock_open_queue, cluster, 1)
+    try:
+        call_function(library.symblock_write, queue, volume, 0, BLOCK_SIZE, b"2" * BLOCK_SIZE)
+        pipe.send(0)
+    except OSError as error:
+        pipe.send(error.errno)
+
+
+def test_a_handle_that_deletion_cannot_see_loses_no_data(start_cluster):
+    """Only its connection shows a silent process without a queue, and a restart ends that."""
     cluster = start_cluster(controllers=2)
-    with pause_process_without_queue(cluster):
-        names = "controller-1", "controller-2"
-        cluster.kill_nodes(*names)
-        for name in names:
-            cluster.start_node(name)
-        cluster.wait_for_health("ok")
-        expect_refused_deletion(cluster)
+    cluster.run_command("volume", "create", "empty", "written", "--size", MIB)
+    open_disk(cluster, "written").write(b"1" * BLOCK_SIZE)
+    config_path = cluster.create_host("web", "empty", "written")
+    context = multiprocessing.get_context("spawn")
+    pipe, process_pipe = context.Pipe()
+    process = context.Process(target=write_after_pause, args=[config_path, process_pipe])
+    process.start()
+    try:
+        assert pipe.poll(60) and pipe.recv() == "open"
+        os.kill(process.pid, signal.SIGSTOP)
+        cluster.kill_nodes("controller-1", "controller-2")
+        cluster.start()
+        assert cluster.get_error("volume", "delete", "written")["options"] == ["--accept-data-loss"]
+        cluster.run_command("volume", "delete", "empty")
+        cluster.create_volume("empty", MIB)
+        cluster.run_command("host", "grant", "web", "empty")
+        os.kill(process.pid, signal.SIGCONT)
+        pipe.send("write")
+        assert pipe.poll(60) and pipe.recv() == errno.ENODEV
+    finally:
+        process.kill()
+        process.join()
+    assert open_disk(cluster, "empty").read(BLOCK_SIZE) == bytes(BLOCK_SIZE)
+    assert open_disk(cluster, "written").read(BLOCK_SIZE) == b"1" * BLOCK_SIZE

@@ -93,7 +93,7 @@ def test_a_reused_name_has_none_of_the_old_data(cluster, library):
     old_host = Host(library, cluster.config_path)
     block = os.urandom(BLOCK_SIZE)
     with cluster.pause_node(cluster.locate_offset("disk", 0)["pool_nodes"][0]):
-        cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
+        cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--detach")
         with pytest.raises(nbd.Error):
             old_disk.write(os.urandom(BLOCK_SIZE))
         with pytest.raises(nbd.Error):

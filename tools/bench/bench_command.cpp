@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "bench/benchmark.hpp"
+#include "cli/output.hpp"
 #include "history/checker.hpp"
 
 namespace symblock::bench {
@@ -44,9 +45,9 @@ Result<void> check_history_file(const BenchOptions& options) {
         {{"kind", get_violation_name(violation.kind)}, {"message", violation.message}});
     if (!options.prints_json) fmt::print("{}\n", violation.message);
   }
-  fmt::print("{}\n", options.prints_json ? format_json(report)
-                                         : fmt::format("Checked {} operations: {} violations",
-                                                       operation_count, violations.size()));
+  options.prints_json
+      ? print_json(report)
+      : fmt::print("Checked {} operations: {} violations\n", operation_count, violations.size());
   if (violations.empty()) return {};
   return make_error(EIO, "{} violates the promises", options.check_history_path);
 }

@@ -12,6 +12,7 @@
 #include "base/machine_resources.hpp"
 #include "base/units.hpp"
 #include "bench/state_file.hpp"
+#include "cli/output.hpp"
 #include "client/operation.hpp"
 
 namespace symblock::bench {
@@ -83,7 +84,7 @@ Result<void> Benchmark::run_workload(const Workload& workload) {
     report.update(measurement_);
     report["io_errors"] = error_count_;
     report["wrong_answers"] = wrong_answer_count_;
-    fmt::print("{}\n", options_.prints_json ? format_json(report) : format_report(report));
+    options_.prints_json ? print_json(report) : fmt::print("{}\n", format_report(report));
     std::fflush(stdout);
   }
   return combine_results(combine_results(check_answers(), result),
@@ -134,11 +135,10 @@ Result<void> Benchmark::verify_kept_volumes() {
                     {"verified_bytes", verified_size},
                     {"io_errors", error_count_},
                     {"wrong_answers", wrong_answer_count_}};
-  fmt::print("{}\n", options_.prints_json
-                         ? format_json(report)
-                         : fmt::format("Read {} in {} volumes: {} I/O errors, {} wrong answers",
-                                       format_size(verified_size), volume_names_.size(),
-                                       error_count_, wrong_answer_count_));
+  options_.prints_json ? print_json(report)
+                       : fmt::print("Read {} in {} volumes: {} I/O errors, {} wrong answers\n",
+                                    format_size(verified_size), volume_names_.size(), error_count_,
+                                    wrong_answer_count_);
   auto result = combine_results(check_answers(), scan_result);
   return result && options_.removes_volumes ? delete_volumes() : result;
 }

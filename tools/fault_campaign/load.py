@@ -74,7 +74,8 @@ class Load:
     def wait_for_report(self) -> int:
         """Returns the exit status."""
         exit_status = self.process.wait(PREFILL_TIMEOUT_SECONDS)
-        self.report = json.loads(self.report_path.read_text() or "{}")
+        report = json.loads(self.report_path.read_text() or "{}")
+        self.report = {} if "error" in report else report
         return exit_status
 
     def collect_result(self) -> dict[str, Any]:
@@ -83,8 +84,10 @@ class Load:
         output = self.cluster.run_command(
             "bench", "--check-history", self.history_path, "--json", expected_status=None,
             timeout_seconds=10 * COMMAND_TIMEOUT_SECONDS)
-        check = json.loads(output.stdout) if output.stdout else {
-            "operations": 0, "violations": [{"kind": "invalid_history", "message": output.stderr}]}
+        check = json.loads(output.stdout or "{}")
+        if "violations" not in check:
+            check = {"operations": 0,
+                     "violations": [{"kind": "invalid_history", "message": output.stderr}]}
         fields = ("ops_per_second", "p99_us", "longest_stall_us", "io_errors", "wrong_answers")
         return {"name": self.name, **dataclasses.asdict(self.options), "exit_status": exit_status,
                 **{field: self.report.get(field) for field in fields}, **check}

@@ -118,6 +118,11 @@ class Cluster:
     def run_query(self, *arguments: object) -> Any:
         return json.loads(self.run_command(*arguments, "--json").stdout)
 
+    def get_error(self, *arguments: object, expected_status: int = 1) -> Any:
+        """Runs a command that must fail, and returns its error object."""
+        result = self.run_command(*arguments, "--json", expected_status=expected_status)
+        return json.loads(result.stdout)["error"]
+
     def start(self) -> None:
         """Creates the cluster, or starts its stopped nodes, and waits until it serves I/O."""
         self.run_command("up", "--dir", self.directory, "--detach",
@@ -216,8 +221,8 @@ class Cluster:
 
     def try_get_status(self) -> Any:
         """Returns None if no controller answers."""
-        output = self.run_command("status", "--json", expected_status=None).stdout
-        return json.loads(output) if output else None
+        result = self.run_command("status", "--json", expected_status=None)
+        return json.loads(result.stdout) if result.returncode == 0 else None
 
     def get_node_status(self, name: str) -> Any:
         status = self.get_status()

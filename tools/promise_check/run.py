@@ -186,7 +186,7 @@ class Run:
         if "pool_full" in plan:
             self.scan_volumes("read")
             self.lifecycle.change_volume(FILLER_NAME, None, "delete", FILLER_NAME,
-                                         "--accept-data-loss")
+                                         "--accept-data-loss", "--detach")
             self.check_recovery()
             self.full_pool_times.append((start_time, time.monotonic()))
         if "controller_damage" in plan:
@@ -261,15 +261,16 @@ class Run:
             self.target.start_node(name)
         self.scan_volumes("read")
         self.scan_volumes("flush")
-        if "Accepted" in self.target.run_command("recover", "--all", "--accept-data-loss",
-                                                 expected_status=None).stdout:
+        command = ["recover", "--all", "--accept-data-loss",
+                   *(["--zero-lost-data"] if role == "pool" else [])]
+        if "Accepted" in self.target.run_command(*command, expected_status=None).stdout:
             raise Violation("a loss was accepted although a host had stayed attached")
         volume_names: set[str] = set()
         lost_ranges: set[tuple[str, int, int]] = set()
 
         def try_recovery() -> bool:
-            recovery = self.target.run_query("recover", "--all", "--accept-data-loss",
-                                             "--ignore-attached", "--max-ranges", MAX_RANGE_COUNT)
+            recovery = self.target.run_query(*command, "--ignore-attached", "--max-ranges",
+                                             MAX_RANGE_COUNT)
             lost_ranges.update((volume["name"], entry["offset"] // SECTOR_SIZE,
                                 (entry["offset"] + entry["length"]) // SECTOR_SIZE)
                                for volume in recovery["volumes"] for entry in volume["ranges"]

@@ -90,7 +90,7 @@ class VolumeLifecycle:
     def grow_volume(self, volume: Volume, boundaries: list[int]) -> None:
         volume.boundaries = boundaries
         self.change_volume(REUSED_NAME, volume.get_size(), "resize", REUSED_NAME, "--size",
-                           volume.get_size())
+                           volume.get_size(), "--allow-large-growth")
 
         def try_query() -> int | None:
             with contextlib.suppress(ConnectionError):
@@ -112,20 +112,21 @@ class VolumeLifecycle:
         self.send_request(volume, "read", volume.boundaries[-2])
         read = self.recorder.history[-1]
         if any(write_id != ZEROS for _, _, write_id in read.runs) and self.target.run_command(
-                "volume", "delete", REUSED_NAME, expected_status=None).returncode == 0:
+                "volume", "delete", REUSED_NAME, "--detach", expected_status=None).returncode == 0:
             raise Violation("a volume with data was deleted without --accept-data-loss", read)
 
     def delete_volume(self, volume: Volume) -> None:
         """Requests race with the deletion, and get no error but ENODEV, or ENOSPC."""
-        with self.target.start_command("volume", "delete", REUSED_NAME,
-                                       "--accept-data-loss") as process:
+        with self.target.start_command("volume", "delete", REUSED_NAME, "--accept-data-loss",
+                                       "--detach") as process:
             self.recorder.history = []
             # A submission is refused once the host has adopted the deletion.
             with contextlib.suppress(ConnectionError):
                 self.send_requests(itertools.takewhile(lambda _: process.poll() is None,
                                                        self.requests))
         if process.returncode != 0:
-            self.change_volume(REUSED_NAME, None, "delete", REUSED_NAME, "--accept-data-loss")
+            self.change_volume(REUSED_NAME, None, "delete", REUSED_NAME, "--accept-data-loss",
+                               "--detach")
 
         def poll_replies() -> bool:
             for request, result, data in self.connection.poll_replies(0):

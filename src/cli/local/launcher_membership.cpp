@@ -1,13 +1,11 @@
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <csignal>
 
 #include "cli/local/launcher.hpp"
 #include "cli/local/local_cluster.hpp"
+#include "cli/output.hpp"
 #include "management/command_error.hpp"
 #include "management/node_drain.hpp"
-#include "management/output.hpp"
 #include "node/cache_file_removal.hpp"
 
 namespace symblock {
@@ -48,10 +46,10 @@ LocalNodes select_named_nodes(LocalCluster& cluster, const std::vector<std::stri
 
 }  // namespace
 
-void add_local_nodes(const fs::path& directory, NodeRole role, uint32_t count) {
+std::vector<std::string> add_local_nodes(const fs::path& directory, NodeRole role, uint32_t count) {
   const FileDescriptor lock = lock_existing_cluster(directory);
   const ClusterConfig old_config = LocalCluster(directory).get_config();
-  ClusterConnection connection(make_client_config(old_config));
+  ClusterConnection connection(make_client_config(old_config), make_notice_printer());
   connection.fetch_map();
   ClusterConfig config = old_config;
   std::vector<std::string> names(count);
@@ -67,7 +65,7 @@ void add_local_nodes(const fs::path& directory, NodeRole role, uint32_t count) {
   }
   ProgressPrinter progress;
   wait_for_admission(connection, nodes, progress);
-  fmt::print("{}\n", fmt::join(names, "\n"));
+  return names;
 }
 
 void remove_local_nodes(const fs::path& directory, const std::vector<std::string>& names) {
@@ -77,12 +75,13 @@ void remove_local_nodes(const fs::path& directory, const std::vector<std::string
   for (const std::string& name : names) {
     const auto has_name = [&name](const NodeConfig& node) { return node.name == name; };
     if (std::erase_if(config.controllers, has_name) + std::erase_if(config.pools, has_name) == 0) {
-      throw CommandError("{} has no controller or pool node '{}'", directory.string(), name);
+      throw CommandError(ENOENT, "{} has no controller or pool node '{}'", directory.string(),
+                         name);
     }
   }
   require_success(validate_cluster_config(config));
 
-  ClusterConnection connection(make_client_config(cluster.get_config()));
+  ClusterConnection connection(make_client_config(cluster.get_config()), make_notice_printer());
   const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
   std::vector<std::string> listed_names = names;
   std::erase_if(listed_names, [&](const auto& name) { return map->find_node(name) == nullptr; });

@@ -9,10 +9,10 @@
 #include "base/units.hpp"
 #include "cli/local/launcher.hpp"
 #include "cli/local/local_cluster.hpp"
+#include "cli/output.hpp"
 #include "config/key_file.hpp"
 #include "management/cluster_status.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
 #include "management/polling.hpp"
 #include "node/storage_id.hpp"
 
@@ -34,7 +34,8 @@ void create_cluster_file(const fs::path& directory, const LocalSettings& setting
   const ClusterConfig config = make_local_config(settings, directory);
   const auto check_absent = [](const fs::path& path) {
     if (!fs::exists(path)) return;
-    throw CommandError("{} exists, but cluster.toml does not; use another --dir", path.string());
+    throw CommandError(EEXIST, "{} exists, but cluster.toml does not; use another --dir",
+                       path.string());
   };
   for (const char* name : kClusterFileNames) check_absent(directory / name);
   for (const NodeConfig& node : list_storage_nodes(config)) {
@@ -55,7 +56,7 @@ class ClusterStart {
 
   // Returns once every node is admitted.
   ClusterStatus start_nodes() {
-    connection_.emplace(make_client_config(cluster_.get_config()));
+    connection_.emplace(make_client_config(cluster_.get_config()), make_notice_printer());
     started_nodes_ = cluster_.collect_stopped_nodes();
     LocalNodes etcd_members;
     LocalNodes other_nodes;
@@ -70,7 +71,7 @@ class ClusterStart {
     cluster_.spawn_nodes(other_nodes, false);
     for (const LocalNode* node : other_nodes) {
       if (!wait_interruptibly([node] { return node->is_listening(); }, kListenTimeout)) {
-        throw CommandError("{} does not listen after {}", node->name,
+        throw CommandError(ETIMEDOUT, "{} does not listen after {}", node->name,
                            format_duration(kListenTimeout));
       }
     }
@@ -143,10 +144,17 @@ void print_summary(LocalCluster& cluster, const ClusterStatus& status) {
   }
   fmt::print("Client commands need --config or SYMBLOCK_CONFIG set to {}\n",
              get_client_file_path(cluster.get_directory()).string());
-  std::fflush(stdout);
 }
 
-LocalCluster start_cluster(const fs::path& directory, const LocalSettings& settings) {
+Json describe_local_cluster(LocalCluster& cluster, const ClusterStatus& status) {
+  const LocalNodes agents = cluster.select_nodes(&LocalNode::is_agent);
+  return {{"health", get_health_name(status.get_health())},
+          {"risks", status.list_risks()},
+          {"client_file", get_client_file_path(cluster.get_directory())},
+          {"nbd_uri", agents.empty() ? Json() : Json(agents.front()->nbd_uri)}};
+}
+
+LocalCluster start_cluster(const fs::path& directory, const LocalSettings& settings, bool is_json) {
   require_success(create_private_directory(directory));
   const FileDescriptor lock = lock_directory(directory);
   block_termination_signals();
@@ -164,22 +172,25 @@ LocalCluster start_cluster(const fs::path& directory, const LocalSettings& setti
     start.roll_back();
     throw;
   }
-  print_summary(cluster, status);
+  if (!is_json) print_summary(cluster, status);
   if (status.summary.without_home_count + status.summary.pool_offline_count > 0) {
-    throw CommandError("all nodes keep running, but some slices are still offline after {}",
+    throw CommandError(ETIMEDOUT,
+                       "all nodes keep running, but some slices are still offline after {}",
                        format_duration(kRedundancyTimeout));
   }
+  if (is_json) print_json(describe_local_cluster(cluster, status));
+  std::fflush(stdout);
   return cluster;
 }
 
 }  // namespace
 
-void start_local_cluster(const fs::path& directory, const LocalSettings& settings,
-                         bool is_detached) {
+void start_local_cluster(const fs::path& directory, const LocalSettings& settings, bool is_detached,
+                         bool is_json) {
   // Nodes that exit leave no zombies, and a closed pipe cannot interrupt a rollback or a stop.
   std::signal(SIGCHLD, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
-  LocalCluster cluster = start_cluster(directory, settings);
+  LocalCluster cluster = start_cluster(directory, settings, is_json);
   if (is_detached) return;
   print_message("Press Ctrl-C to destage and stop.");
   const auto is_active = [](const LocalNode& node) {
@@ -198,11 +209,12 @@ void start_local_node(const fs::path& directory, const std::string& name, bool i
   LocalCluster cluster(directory);
   const LocalNodes nodes =
       cluster.select_nodes([&name](const LocalNode& node) { return node.name == name; });
-  if (nodes.empty()) throw CommandError("{} has no node '{}'", directory.string(), name);
+  if (nodes.empty()) throw CommandError(ENOENT, "{} has no node '{}'", directory.string(), name);
   const LocalNode& node = *nodes.front();
   if (node.process.is_exiting()) stop_nodes(nodes, SIGKILL);
   if (node.process.is_running()) {
-    throw CommandError("{} is already running, with pid {}", name, *node.process.read_last_pid());
+    throw CommandError(EEXIST, "{} is already running, with pid {}", name,
+                       *node.process.read_last_pid());
   }
   cluster.spawn_nodes(nodes, is_etcd_bootstrap);
   if (!wait_until([&node] { return node.is_listening(); },

@@ -4,9 +4,9 @@
 #include "base/units.hpp"
 #include "cli/local/launcher.hpp"
 #include "cli/local/local_cluster.hpp"
+#include "cli/output.hpp"
 #include "management/cluster_destage.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
 #include "management/polling.hpp"
 #include "node/cache_file_removal.hpp"
 #include "node/cache_image.hpp"
@@ -44,7 +44,7 @@ void wait_for_restarted_nodes(ClusterConnection& connection, const LocalNodes& n
 
 void destage_local_cluster(LocalCluster& cluster) {
   try {
-    ClusterConnection connection(make_client_config(cluster.get_config()));
+    ClusterConnection connection(make_client_config(cluster.get_config()), make_notice_printer());
     const LocalNodes stopped_nodes = cluster.collect_stopped_nodes();
     restart_for_destage(cluster, stopped_nodes);
     if (!stopped_nodes.empty()) wait_for_restarted_nodes(connection, stopped_nodes);
@@ -55,7 +55,8 @@ void destage_local_cluster(LocalCluster& cluster) {
       if (node->is_agent()) continue;
       message += fmt::format("\n{} is not running:{}", node->name, node->process.read_log_tail());
     }
-    throw CommandError(
+    throw GuardError(
+        {"--accept-data-loss"},
         "{}\nThe caches and processes are kept. Remove the cause and run 'down' again, or discard "
         "the dirty data with --accept-data-loss.",
         message);

@@ -10,10 +10,10 @@
 #include "cli/local/lock_file.hpp"
 #include "cli/local/loopback_ports.hpp"
 #include "cli/local/running_nodes.hpp"
+#include "cli/output.hpp"
 #include "io/endpoint_text.hpp"
 #include "management/command_error.hpp"
 #include "management/etcd_status.hpp"
-#include "management/output.hpp"
 #include "management/polling.hpp"
 #include "node/cache_image.hpp"
 #include "node/cache_owner.hpp"
@@ -62,13 +62,15 @@ void check_resources(const LocalNodes& nodes) {
     if (!node->has_cache_file()) required_size += node->cache_size;
     for (const uint16_t port : node->ports) {
       if (!wait_until([port] { return is_port_free(port); }, kPortReleaseTimeout)) {
-        throw CommandError("port {} of {} is in use by another process", port, node->name);
+        throw CommandError(EADDRINUSE, "port {} of {} is in use by another process", port,
+                           node->name);
       }
     }
   }
   if (const uint64_t available_size = get_available_cache_memory();
       required_size > available_size) {
     throw CommandError(
+        ENOSPC,
         "not enough shared memory: the caches need {} (--cache-size is per controller), and {} is "
         "available in /dev/shm",
         format_size(required_size), format_size(available_size));
@@ -234,7 +236,7 @@ ClusterStatus wait_for_admission(ClusterConnection& connection, const LocalNodes
   };
   if (wait_interruptibly(have_all_joined, kAdmissionTimeout)) return *status;
   const LocalNode& node = **std::ranges::find_if_not(nodes, has_joined);
-  throw CommandError("{} has not joined after {}; {} ends with:{}", node.name,
+  throw CommandError(ETIMEDOUT, "{} has not joined after {}; {} ends with:{}", node.name,
                      format_duration(kAdmissionTimeout), node.process.get_log_path().string(),
                      node.process.read_log_tail());
 }

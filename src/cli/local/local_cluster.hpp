@@ -8,9 +8,9 @@
 
 #include "base/file_descriptor.hpp"
 #include "cli/local/node_process.hpp"
+#include "cli/output.hpp"
 #include "config/cluster_config.hpp"
 #include "management/cluster_status.hpp"
-#include "management/output.hpp"
 
 namespace symblock {
 

@@ -1,9 +1,11 @@
+#include <fmt/format.h>
+
 #include "cli/command.hpp"
 #include "cli/deployment_bundles.hpp"
 #include "cli/local/launcher.hpp"
+#include "cli/output.hpp"
 #include "cli/size_options.hpp"
 #include "management/command_error.hpp"
-#include "management/output.hpp"
 
 namespace symblock {
 namespace {
@@ -11,6 +13,7 @@ namespace {
 constexpr uint32_t kMaxLocalNodeCount = 256;
 
 struct LocalOptions {
+  const CommandOptions& client;
   std::filesystem::path directory;
   LocalSettings settings;
   std::string node_name;
@@ -27,14 +30,15 @@ void require_utf8_path(const std::filesystem::path& directory) {
   try {
     std::ignore = Json(directory).dump();
   } catch (const Json::type_error&) {
-    throw CommandError("--dir {:?} is not valid UTF-8", directory.string());
+    throw CommandError(EINVAL, "--dir {:?} is not valid UTF-8", directory.string());
   }
 }
 
 // These commands would start other machines' nodes here, or delete the cache of a running service.
 void refuse_deployment_directory(const std::filesystem::path& directory) {
   if (!has_deployment_files(directory)) return;
-  throw CommandError("--dir {} has the files of 'symblock init', not those of a local cluster",
+  throw CommandError(EINVAL,
+                     "--dir {} has the files of 'symblock init', not those of a local cluster",
                      directory.string());
 }
 
@@ -83,7 +87,9 @@ void add_membership_commands(CLI::App& root, const std::shared_ptr<LocalOptions>
   CLI::App& add = add_local_command(
       root, "add", "Add nodes to a running local cluster", options, [](const LocalOptions& parsed) {
         const NodeRole role = parsed.role == "pool" ? NodeRole::kPool : NodeRole::kController;
-        add_local_nodes(parsed.directory, role, parsed.node_count);
+        const auto names = add_local_nodes(parsed.directory, role, parsed.node_count);
+        parsed.client.is_json ? print_json({{"names", names}})
+                              : fmt::print("{}\n", fmt::join(names, "\n"));
       });
   add.add_option("ROLE", options->role, "The role of the new nodes")
       ->check(CLI::IsMember({"controller", "pool"}))
@@ -100,13 +106,14 @@ void add_membership_commands(CLI::App& root, const std::shared_ptr<LocalOptions>
 
 }  // namespace
 
-void add_local_commands(CLI::App& root) {
-  const auto options = std::make_shared<LocalOptions>();
+void add_local_commands(CLI::App& root, CommandOptions& client) {
+  const auto options = std::make_shared<LocalOptions>(LocalOptions{.client = client});
 
-  CLI::App& up = add_local_command(
-      root, "up", "Create or restart a local cluster", options, [](const LocalOptions& parsed) {
-        start_local_cluster(parsed.directory, parsed.settings, parsed.is_detached);
-      });
+  CLI::App& up = add_local_command(root, "up", "Create or restart a local cluster", options,
+                                   [](const LocalOptions& parsed) {
+                                     start_local_cluster(parsed.directory, parsed.settings,
+                                                         parsed.is_detached, parsed.client.is_json);
+                                   });
   up.add_flag("--detach", options->is_detached, "Return once the cluster serves I/O");
   add_settings_options(up, options->settings);
 

@@ -94,7 +94,8 @@ template <typename Value, typename Formatter>
 void check_setting(std::string_view option, const std::optional<Value>& given,
                    std::type_identity_t<Value> stored, Formatter format_value) {
   if (!given || *given == stored) return;
-  throw CommandError("{} {} conflicts with the existing cluster, which has {}; omit the option",
+  throw CommandError(EINVAL,
+                     "{} {} conflicts with the existing cluster, which has {}; omit the option",
                      option, format_value(*given), format_value(stored));
 }
 

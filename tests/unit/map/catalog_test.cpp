@@ -1,4 +1,5 @@
 #include "control/admin_transition.hpp"
+#include "map/affected_ranges.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/map_health.hpp"
 #include "map/mark_transitions.hpp"

@@ -36,13 +36,13 @@ TEST_F(NodeRemovalTest, ControllerStaysWhileTheOtherHolderIsDown) {
   evict("c2");
   converge();
   EXPECT_EQ(try_removal("c1"), EBUSY);
-  EXPECT_EQ(try_removal("c2"), EBUSY);
+  EXPECT_EQ(try_removal("c2"), ENOTEMPTY);
   EXPECT_EQ(try_removal("c1", true), 0);
 }
 
 TEST_F(NodeRemovalTest, ControllerStaysUntilItsSlicesAreMirroredOrDestaged) {
   evict("c1");
-  EXPECT_EQ(try_removal("c1"), EBUSY);
+  EXPECT_EQ(try_removal("c1"), ENOTEMPTY);
   converge();
   EXPECT_EQ(try_removal("c1"), 0);
 }

@@ -132,9 +132,9 @@ TEST_F(SliceTransitionTest, RemovalOfTheLastCopyNeedsConsent) {
   EXPECT_EQ(remove("c9", true), ENOENT);
   evict("c1");
   evict("c2");
-  EXPECT_EQ(remove("c1", false), EBUSY);
+  EXPECT_EQ(remove("c1", false), ENOTEMPTY);
   EXPECT_EQ(remove("c1", true), 0);
-  EXPECT_EQ(remove("c2", false), EBUSY);
+  EXPECT_EQ(remove("c2", false), ENOTEMPTY);
   EXPECT_EQ(remove("c2", true), 0);
   run_transition(plan_report({}));
   EXPECT_NE(get_slice().loss_version, 0);

@@ -203,7 +203,7 @@ TEST_F(PoolPlacement, RemovingTheLastCopyNeedsTheOperatorsConsent) {
   evict(2);
   EXPECT_FALSE(remove("pool-1", false));
   EXPECT_TRUE(remove("pool-1", true));
-  EXPECT_EQ(remove("pool-2", false).error().code, EBUSY);
+  EXPECT_EQ(remove("pool-2", false).error().code, ENOTEMPTY);
   EXPECT_EQ(store.get_map()->base_slices[0]->pool_loss_version, 0);
   EXPECT_TRUE(remove("pool-2", true));
   EXPECT_EQ(store.get_map()->base_slices[0]->pool_loss_version, store.get_map()->version);

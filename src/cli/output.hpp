@@ -1,27 +1,24 @@
 // Results go to stdout, as a table or as JSON. Messages and progress go to stderr.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
 #include <chrono>
 #include <string>
 #include <string_view>
 #include <vector>
 
-namespace symblock {
+#include "management/description.hpp"
+#include "management/notice.hpp"
 
-using Json = nlohmann::ordered_json;
+namespace symblock {
 
 struct Column {
   std::string_view title;
   std::string_view key;  // In each row. A key that ends in "_bytes" is shown as a size.
 };
 
-// Each of `rows` is an object with the key "name".
-[[nodiscard]] Json::array_t sort_by_name(Json::array_t rows);
-
-// Prints one line.
+// Prints one line, at most once per process.
 void print_json(const Json& value);
+[[nodiscard]] bool has_printed_json();
 // `rows` is an array of objects.
 void print_table(const Json& rows, const std::vector<Column>& columns);
 void print_rows(const Json& rows, const std::vector<Column>& columns, bool is_json);
@@ -32,9 +29,6 @@ void print_object(const Json& object, bool is_json);
 void print_message(std::string_view text);
 void print_warning(std::string_view text);
 
-// Joins the first few names, and counts the others.
-std::string format_name_list(const std::vector<std::string>& names);
-
 // Prints at most one message per second, and none in the first second.
 class ProgressPrinter {
  public:
@@ -43,5 +37,8 @@ class ProgressPrinter {
  private:
   std::chrono::steady_clock::time_point print_time_ = std::chrono::steady_clock::now();
 };
+
+// Returns a handler that prints warnings, and progress as a ProgressPrinter does.
+NoticeHandler make_notice_printer();
 
 }  // namespace symblock

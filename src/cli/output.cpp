@@ -1,17 +1,18 @@
-#include "management/output.hpp"
+#include "cli/output.hpp"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <iostream>
-#include <span>
+#include <utility>
 
+#include "base/result.hpp"
 #include "base/units.hpp"
 
 namespace symblock {
 namespace {
 
-constexpr size_t kMaxListedNameCount = 6;
+bool is_json_printed = false;
 
 using Cells = std::vector<std::string>;
 
@@ -45,13 +46,10 @@ void print_aligned(const std::vector<Cells>& lines) {
 
 }  // namespace
 
-Json::array_t sort_by_name(Json::array_t rows) {
-  std::ranges::sort(
-      rows, [](const Json& left, const Json& right) { return left["name"] < right["name"]; });
-  return rows;
-}
+bool has_printed_json() { return is_json_printed; }
 
 void print_json(const Json& value) {
+  SYMBLOCK_CHECK(!std::exchange(is_json_printed, true));
   fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
@@ -87,18 +85,17 @@ void print_warning(std::string_view text) {
   print_message(fmt::format("symblock: warning: {}", text));
 }
 
-std::string format_name_list(const std::vector<std::string>& names) {
-  const size_t listed_count = std::min(names.size(), kMaxListedNameCount);
-  std::string text = fmt::format("{}", fmt::join(std::span(names).first(listed_count), ", "));
-  if (listed_count < names.size()) text += fmt::format(" and {} more", names.size() - listed_count);
-  return text;
-}
-
 void ProgressPrinter::report_progress(std::string_view text) {
   const auto now = std::chrono::steady_clock::now();
   if (now - print_time_ < std::chrono::seconds(1)) return;
   print_time_ = now;
   print_message(text);
+}
+
+NoticeHandler make_notice_printer() {
+  return [progress = ProgressPrinter()](NoticeKind kind, std::string_view text) mutable {
+    kind == NoticeKind::kProgress ? progress.report_progress(text) : print_warning(text);
+  };
 }
 
 }  // namespace symblock

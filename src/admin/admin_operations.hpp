@@ -1,0 +1,39 @@
+// The properties of each admin operation, in one table.
+#pragma once
+
+#include <string_view>
+
+#include "admin/admin_messages.hpp"
+
+namespace symblock {
+
+// Who may send the operation.
+enum class AdminSender : uint8_t { kAdministrator, kAnyHost };
+
+// Whether the reply waits until the writes that the request forbids have finished or been undone.
+enum class Fencing : uint8_t { kUnfenced, kAwaited };
+
+// What keeps a delayed request from undoing a change that its sender has not seen.
+// control/admin_transition.cpp has the check of each operation.
+enum class Freshness : uint8_t {
+  kUnchecked,
+  kVolumeIds,      // Each name must still have the ID that the sender has set.
+  kNamedVolumeId,  // AdminClient fetches the map, and sets the ID of `name`.
+  kFetchedMap,     // AdminClient fetches the map, sets the IDs of `names`, and keeps base_version.
+  kSendersMap,     // base_version is the map that the sender has examined, and is kept.
+};
+
+struct AdminOperationTraits {
+  std::string_view name;  // Its command in the audit log, or empty if it is not logged.
+  AdminSender sender = AdminSender::kAdministrator;
+  Fencing fencing = Fencing::kUnfenced;
+  Freshness freshness = Freshness::kUnchecked;
+};
+
+// An unknown operation has the defaults.
+[[nodiscard]] AdminOperationTraits get_operation_traits(AdminOperation operation);
+
+// Fencing::kAwaited, unless the arguments of `request` waive it or forbid no write.
+[[nodiscard]] bool needs_fencing(const AdminRequest& request);
+
+}  // namespace symblock

@@ -1,0 +1,42 @@
+#include "management/status_description.hpp"
+
+#include "management/cluster_risks.hpp"
+#include "management/etcd_status.hpp"
+#include "management/node_description.hpp"
+#include "management/redundancy_estimate.hpp"
+#include "map/volume_access.hpp"
+
+namespace symblock {
+
+Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
+  const HealthSummary& summary = status.summary;
+  const auto sum_controllers = [&status](uint64_t ShardSample::* field) {
+    return status.sum_metric(NodeRole::kController, field);
+  };
+  const std::optional<uint64_t> seconds = estimate_redundancy(status).remaining_seconds;
+  return {{"health", get_health_name(status.get_health())},
+          {"map_version", status.map->version},
+          {"is_stopping", status.map->settings.is_stopping},
+          {"volume_count", status.map->volumes->size()},
+          {"provisioned_bytes", compute_provisioned_bytes(*status.map)},
+          {"usable_bytes", status.estimate_storable_bytes()},
+          {"session_count", status.map->sessions->size()},
+          {"dirty_bytes", sum_controllers(&ShardSample::dirty_bytes)},
+          {"single_copy_bytes", sum_controllers(&ShardSample::single_copy_bytes)},
+          {"seconds_until_redundant", seconds ? Json(*seconds) : Json()},
+          {"slices",
+           {{"total", summary.slice_count},
+            {"may_be_dirty", summary.dirty_count},
+            {"syncing", summary.syncing_count},
+            {"unmirrored", summary.unmirrored_count},
+            {"pool_degraded", summary.pool_degraded_count},
+            {"without_home", summary.without_home_count},
+            {"pool_offline", summary.pool_offline_count},
+            {"lost", summary.lost_count}}},
+          {"risks", find_risks(status).format_entries(is_abbreviated)},
+          {"etcd_members", describe_etcd_members(status)},
+          {"controllers", describe_nodes(status, NodeRole::kController)},
+          {"pool_nodes", describe_nodes(status, NodeRole::kPool)}};
+}
+
+}  // namespace symblock

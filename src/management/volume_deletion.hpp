@@ -1,0 +1,20 @@
+// Deletes volumes, with one guard for their data and another for their clients.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "management/cluster_connection.hpp"
+
+namespace symblock {
+
+struct VolumeDeletion {
+  std::vector<std::string> names;
+  bool accept_data_loss = false;  // Even if a volume holds data, or may.
+  bool detaches = false;          // Even if a volume is attached, or may be.
+};
+
+// Deletes all or none. Throws GuardError or CommandError.
+void delete_volumes(ClusterConnection& connection, const VolumeDeletion& deletion);
+
+}  // namespace symblock

@@ -1,0 +1,119 @@
+#include "management/volume_operations.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "base/units.hpp"
+#include "management/command_error.hpp"
+#include "management/slice_description.hpp"
+#include "management/volume_usage.hpp"
+#include "map/map_check.hpp"
+#include "map/map_health.hpp"
+#include "map/volume_access.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr int kReservedNameRetryCount = 5;
+constexpr Duration kReservedNameRetryDelay = std::chrono::milliseconds(50);
+// A wrong unit multiplies a size by 1024.
+constexpr uint64_t kLargeGrowthFactor = 100;
+constexpr uint64_t kMinLargeGrowthSize = uint64_t{1} << 40;
+// Indexed by DirtyMark.
+constexpr std::array kMarkNames{"clear", "set", "clearing"};
+
+Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeUsage& usage) {
+  const bool is_lost = std::ranges::count(summary.lost_volumes, volume.id) > 0;
+  return {{"name", volume.name},
+          {"id", volume.id},
+          {"size_bytes", volume.size},
+          {"used_bytes", usage.used_bytes ? Json((*usage.used_bytes)[volume.id]) : Json()},
+          {"policy", get_policy_name(volume.policy)},
+          {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
+          {"has_lost_data", is_lost},
+          {"read_write_hosts", usage.read_write_hosts[volume.id]},
+          {"read_only_hosts", usage.read_only_hosts[volume.id]},
+          {"attached_hosts", usage.attached_hosts[volume.id]}};
+}
+
+}  // namespace
+
+Json describe_volumes(ClusterConnection& connection) {
+  const MapPointer map = connection.fetch_map();
+  VolumeUsage usage = fetch_volume_usage(connection);
+  const HealthSummary summary = summarize_health(*map);
+  Json::array_t rows;
+  for (const Volume* volume : VolumeView(*map, connection.get_host_name()).list_volumes()) {
+    rows.push_back(describe_volume(*volume, summary, usage));
+  }
+  return sort_by_name(std::move(rows));
+}
+
+Json describe_volume(ClusterConnection& connection, const std::string& name) {
+  const MapPointer map = connection.fetch_map();
+  VolumeUsage usage = fetch_volume_usage(connection);
+  return describe_volume(require_volume(*map, name, connection.get_host_name()),
+                         summarize_health(*map), usage);
+}
+
+Json describe_location(ClusterConnection& connection, const std::string& name, uint64_t offset) {
+  const MapPointer map = connection.fetch_map();
+  const Volume& volume = require_volume(*map, name, connection.get_host_name());
+  if (offset >= volume.size) {
+    throw CommandError(EINVAL, "offset {} is outside volume '{}', which has {} bytes", offset,
+                       volume.name, volume.size);
+  }
+  const RoutingKey key = get_routing_key(volume.id, offset / kBlockSize);
+  Json location = {
+      {"volume", volume.name}, {"offset", offset}, {"routing_key", fmt::format("{:016x}", key)}};
+  location.update(describe_slice(*map, map->get_slice(key)));
+  return location;
+}
+
+// A name stays reserved until the server has recorded that its NBD client has disconnected.
+void apply_naming_change(ClusterConnection& connection, const AdminRequest& request) {
+  for (int attempt = 0; attempt < kReservedNameRetryCount; ++attempt) {
+    const Result<AdminReply> reply = connection.send_request(request);
+    if (reply) return;
+    if (reply.error().code != EBUSY) require_success(reply);
+    std::this_thread::sleep_for(kReservedNameRetryDelay * (1 << attempt));
+  }
+  connection.apply_change(request);
+}
+
+void apply_policy_change(ClusterConnection& connection, const AdminRequest& request) {
+  // The change has no timeout, because it may destage, so check first that the cluster answers.
+  connection.apply_change({.operation = AdminOperation::kFetchMap});
+  const auto reply = connection.submit_request(request, AdminClient::kNoTimeout);
+  while (!connection.wait_for_reply(reply, kAdminTimeout)) {
+    connection.report_progress(
+        "Waiting for every slice to apply the policy; see 'symblock status'.");
+  }
+  require_success(**reply);
+}
+
+void grow_volume(ClusterConnection& connection, const VolumeGrowth& growth) {
+  connection.require_administrator();
+  const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+  const Volume& volume = require_volume(*map, growth.name);
+  Volume grown_volume = volume;
+  grown_volume.size = growth.size;
+  require_success(check_volume(grown_volume));
+  if (const uint64_t factor = growth.size / volume.size; factor >= kLargeGrowthFactor &&
+                                                         growth.size >= kMinLargeGrowthSize &&
+                                                         !growth.allows_large_growth) {
+    throw GuardError({"--allow-large-growth"},
+                     "volume '{}' would grow {} times, from {} to {}, and can never shrink; if "
+                     "that size is right, add --allow-large-growth",
+                     volume.name, factor, format_size(volume.size), format_size(growth.size));
+  }
+  connection.apply_change({.operation = AdminOperation::kResizeVolume,
+                           .name = volume.name,
+                           .ids = {volume.id},
+                           .size = growth.size});
+}
+
+}  // namespace symblock

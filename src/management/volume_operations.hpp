@@ -1,0 +1,30 @@
+// Queries and changes of volumes, except their deletion and recovery. All throw CommandError.
+#pragma once
+
+#include <string>
+
+#include "management/cluster_connection.hpp"
+#include "management/description.hpp"
+
+namespace symblock {
+
+// A host sees only the volumes that are granted to it.
+Json describe_volumes(ClusterConnection& connection);
+Json describe_volume(ClusterConnection& connection, const std::string& name);
+// Returns the slice and the nodes that hold the byte `offset` of the volume.
+Json describe_location(ClusterConnection& connection, const std::string& name, uint64_t offset);
+
+// `request` is a kCreateVolumes or a kRenameVolume.
+void apply_naming_change(ClusterConnection& connection, const AdminRequest& request);
+// `request` is a kSetVolumePolicy. Waits without a timeout.
+void apply_policy_change(ClusterConnection& connection, const AdminRequest& request);
+
+struct VolumeGrowth {
+  std::string name;
+  uint64_t size = 0;
+  bool allows_large_growth = false;  // To 100 times the size and 1 TiB, or more.
+};
+
+void grow_volume(ClusterConnection& connection, const VolumeGrowth& growth);
+
+}  // namespace symblock

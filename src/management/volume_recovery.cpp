@@ -1,0 +1,209 @@
+#include "management/volume_recovery.hpp"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "management/attached_hosts.hpp"
+#include "management/cluster_status.hpp"
+#include "management/command_error.hpp"
+#include "management/polling.hpp"
+#include "map/affected_ranges.hpp"
+#include "map/attachments.hpp"
+#include "map/data_loss.hpp"
+#include "map/map_health.hpp"
+#include "map/pool_replicas.hpp"
+
+namespace symblock {
+namespace {
+
+// Longer than a recovery waits for another holder (ControlOptions::startup_timeout).
+constexpr Duration kListingTimeout = std::chrono::seconds(3);
+
+// Returns the named volumes or, without names, all volumes.
+std::vector<const Volume*> select_volumes(const ClusterMap& map, const RecoveryOptions& options) {
+  std::vector<const Volume*> volumes;
+  volumes.reserve(map.volumes->size());
+  for (const std::string& name : options.volume_names) {
+    volumes.push_back(&require_volume(map, name));
+  }
+  if (!volumes.empty()) return volumes;
+  for (const auto& [id, volume] : *map.volumes) volumes.push_back(&volume);
+  return volumes;
+}
+
+Json describe_range(const AffectedRange& range) {
+  Json description = {
+      {"offset", range.offset}, {"length", range.length}, {"state", "waiting"}, {"cause", nullptr}};
+  if (range.state == RangeState::kWaiting) return description;
+  description["state"] = range.state == RangeState::kAcceptedInPool ? "accepted" : "lost";
+  description["cause"] = range.state == RangeState::kLostInCaches ? "cache" : "pool";
+  return description;
+}
+
+Json describe_affected_volumes(const ClusterMap& map, const RecoveryOptions& options,
+                               std::map<VolumeId, AttachedHosts> attached_hosts) {
+  Json volumes = Json::array();
+  const bool is_offline = summarize_health(map).health == Health::kOffline;
+  const size_t max_count = options.max_range_count.value_or(options.volume_names.empty() ? 4 : 64);
+  // The map also has the NBD clients of hosts that have crashed.
+  for (const auto& [id, attachment] : *map.attachments) {
+    attached_hosts[attachment.volume_id].names.insert(get_client_name(map, attachment));
+  }
+  for (const Volume* volume : select_volumes(map, options)) {
+    std::vector<AffectedRange> ranges;
+    if (is_offline) ranges = list_affected_ranges(map, *volume, max_count + 1);
+    const bool has_loss = has_unaccepted_loss(map, *volume);
+    const bool is_loss_unlisted = has_loss && ranges.empty();
+    std::ranges::copy(list_accepted_ranges(map, *volume, max_count + 1),
+                      std::back_inserter(ranges));
+    if (ranges.empty() && !has_loss) continue;
+    Json::array_t rows;
+    std::ranges::transform(std::views::take(ranges, static_cast<ptrdiff_t>(max_count)),
+                           std::back_inserter(rows), describe_range);
+    volumes.push_back({{"name", volume->name},
+                       {"ranges", rows},
+                       {"is_truncated", ranges.size() > max_count || is_loss_unlisted},
+                       {"has_lost_data", has_loss},
+                       {"has_lost_pool_data", has_unaccepted_pool_loss(map, *volume)},
+                       {"attached_hosts", attached_hosts[volume->id].names}});
+  }
+  return volumes;
+}
+
+// Unlike a loss of caches, this one is no crash that a file system or a database survives.
+void require_no_pool_loss(const ClusterMap& map, const std::set<VolumeId>& lost_ids) {
+  std::vector<std::string> names;
+  for (const VolumeId id : lost_ids) {
+    const Volume& volume = *map.find_volume(id);
+    if (has_unaccepted_pool_loss(map, volume)) names.push_back(volume.name);
+  }
+  if (names.empty()) return;
+  throw GuardError(
+      {"--zero-lost-data"},
+      "no loss was accepted, because pool disks were lost, and not only caches: in {}, flushed "
+      "data "
+      "of any age is gone, and would read as zeros or as older contents. 'symblock recover' lists "
+      "the ranges. To accept that, add --zero-lost-data, and then restore the volumes from a "
+      "backup.",
+      format_name_list(names));
+}
+
+// An old connection only gets errors, but a client that reconnects by itself would miss the
+// rollback.
+Result<void> check_detachment(const ClusterMap& map, const HostReports& reports) {
+  std::string lines;
+  for (const auto& [id, hosts] : reports.attached_hosts) {
+    if (hosts.pre_loss_names.empty()) continue;
+    lines += fmt::format("  volume '{}': {}\n", map.find_volume(id)->name,
+                         format_host_names(hosts.pre_loss_names));
+  }
+  if (lines.empty()) {
+    if (reports.completeness) return {};
+    return make_error(EAGAIN, "no loss was accepted, because {}; repeat the command",
+                      reports.completeness.error().message);
+  }
+  return make_error(
+      EBUSY,
+      "no loss was accepted, because these hosts have stayed attached since before it:\n{}"
+      "Unmount and disconnect the volumes there, or run 'symblock host fence', and repeat the "
+      "command. If none of their clients reconnects by itself, you can add --ignore-attached "
+      "instead.",
+      lines);
+}
+
+// Returns the hosts of the volumes `lost_ids`, and throws if they prevent the acceptance.
+std::map<VolumeId, AttachedHosts> fetch_lost_volume_hosts(ClusterConnection& connection,
+                                                          const ClusterMap& map,
+                                                          const std::set<VolumeId>& lost_ids,
+                                                          bool needs_detachment) {
+  if (lost_ids.empty()) return {};
+  // Another connection keeps this one at `map`, so that no later loss is accepted unseen.
+  ClusterConnection query_connection(connection.get_config(), connection.get_notice_handler());
+  HostReports reports;
+  const Result<void> detachment = wait_for_detachment([&] {
+    reports = fetch_host_reports(query_connection);
+    std::erase_if(reports.attached_hosts,
+                  [&](const auto& entry) { return !lost_ids.contains(entry.first); });
+    return needs_detachment ? check_detachment(map, reports) : reports.completeness;
+  });
+  if (!detachment && detachment.error().code == EBUSY) {
+    throw GuardError({"--ignore-attached"}, "{}", detachment.error().message);
+  }
+  if (needs_detachment) require_success(detachment);
+  if (!detachment) connection.report_warning(detachment.error().message);
+  return std::move(reports.attached_hosts);
+}
+
+// Counts the slices that may still be declared lost, in the caches or in the pool.
+size_t count_undecided_slices(const ClusterMap& map) {
+  size_t count = 0;
+  for (const auto& base : map.base_slices) {
+    const bool has_replica = count_pool_replicas(*base, ReplicaState::kInSync) != 0;
+    for (const Slice& slice : base->slices) {
+      count += !has_replica || (slice.may_be_dirty && !slice.home);
+    }
+  }
+  return count;
+}
+
+// Waits until the map has every loss. After a restart, it first lists the former processes as up,
+// and then awaits the new ones' reports. Each decided slice restarts `timeout`.
+MapPointer fetch_decided_map(ClusterConnection& connection, Duration timeout) {
+  MapPointer map;
+  bool is_decided = false;
+  size_t min_undecided_count = SIZE_MAX;
+  const auto check_progress = [&] {
+    const ClusterStatus status = require_success(fetch_status(connection));
+    // Without etcd no loss is recorded, so an unconfirmed map would list none after a power loss.
+    map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+    const size_t undecided_count = count_undecided_slices(*map);
+    is_decided = status.list_nodes_in_state("unresponsive").empty() && undecided_count == 0;
+    if (undecided_count == 0 || undecided_count >= min_undecided_count) return is_decided;
+    min_undecided_count = undecided_count;
+    return true;
+  };
+  while (wait_until(check_progress, timeout)) {
+    if (is_decided) return map;
+  }
+  connection.report_warning(
+      "some slices still wait for nodes, and may be lost too; "
+      "'symblock status' names those nodes");
+  return map;
+}
+
+}  // namespace
+
+std::string format_host_names(const std::set<std::string>& names) {
+  std::vector<std::string> escaped_names;
+  escaped_names.reserve(names.size());
+  for (const std::string& name : names) escaped_names.push_back(absl::CHexEscape(name));
+  return names.empty() ? "-" : fmt::to_string(fmt::join(escaped_names, ", "));
+}
+
+RecoveryReport recover_volumes(ClusterConnection& connection, const RecoveryOptions& options) {
+  if (options.accept_data_loss && options.volume_names.empty() && !options.selects_all) {
+    throw UsageError("--accept-data-loss requires the names of the volumes, or --all");
+  }
+  connection.require_administrator();
+  const MapPointer map =
+      fetch_decided_map(connection, options.accept_data_loss ? kAdminTimeout : kListingTimeout);
+  std::set<VolumeId> lost_ids;
+  AdminRequest request{.operation = AdminOperation::kAcceptLoss};
+  for (const Volume* volume : select_volumes(*map, options)) {
+    if (has_unaccepted_loss(*map, *volume) && lost_ids.insert(volume->id).second) {
+      request.names.push_back(volume->name);
+      request.ids.push_back(volume->id);
+    }
+  }
+  if (options.accept_data_loss && !options.zeroes_lost_data) require_no_pool_loss(*map, lost_ids);
+  const bool needs_detachment = options.accept_data_loss && !options.ignores_attached;
+  RecoveryReport report{
+      .volumes = describe_affected_volumes(
+          *map, options, fetch_lost_volume_hosts(connection, *map, lost_ids, needs_detachment))};
+  if (!options.accept_data_loss || lost_ids.empty()) return report;
+  connection.apply_change(request);
+  report.accepted_names = std::move(request.names);
+  return report;
+}
+
+}  // namespace symblock

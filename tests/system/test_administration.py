@@ -120,7 +120,7 @@ def test_health_is_not_ok_while_writes_fail(start_cluster):
         return find_risk(status, "lack of pool space") and status["health"]
 
     assert wait_until(get_health_after_failure, "the risk") == "degraded"
-    cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
+    cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--detach")
     cluster.wait_for_health()
 
 

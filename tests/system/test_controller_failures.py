@@ -155,7 +155,8 @@ def test_the_loss_of_all_caches_is_accepted_per_volume(start_cluster):
     assert_read_fails(cluster, "first")
     losses = cluster.run_query("recover")["volumes"]
     assert [loss["name"] for loss in losses] == ["first", "second"]
-    assert losses[0]["ranges"] == [{"offset": 0, "length": 4 * MIB, "state": "lost"}]
+    assert losses[0]["ranges"] == [
+        {"offset": 0, "length": 4 * MIB, "state": "lost", "cause": "cache"}]
 
     cluster.run_command("recover", "first")
     cluster.run_command("recover", "--accept-data-loss", expected_status=2)

@@ -61,7 +61,7 @@ def test_a_reseed_keeps_no_exact_record_of_an_earlier_stop(start_cluster, scratc
         cluster.start_node("pool-1")
         log_path = Path(cluster.get_node("pool-1").log_path)
         wait_until(lambda: "behind version" in log_path.read_text(), "the refusal of etcd")
-    cluster.run_command("etcd", "reseed", "--dir", cluster.directory)
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--accept-data-loss")
     start_nodes(cluster, ["agent"] if starts_before_reseed else ["pool-1", "agent"])
     disk = open_disk(cluster, "disk")
     cookie, _buffer = disk.submit_read(BLOCK_SIZE, 0)

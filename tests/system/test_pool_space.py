@@ -39,7 +39,7 @@ def test_a_full_pool_serves_reads_and_deletes_volumes(start_cluster):
     assert filler.read(len(filler_data)) == filler_data
     assert_contents(cluster, "kept", kept_data)
 
-    cluster.run_command("volume", "delete", "filler", "--accept-data-loss")
+    cluster.run_command("volume", "delete", "filler", "--accept-data-loss", "--detach")
     cluster.create_volume("new", 64 * MIB)
 
     def overwrite_new_volume():

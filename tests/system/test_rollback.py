@@ -57,11 +57,12 @@ def start_nodes(cluster, node_names):
         cluster.start_node(name)
 
 
-def assert_loss_keeps_contents(cluster, expected):
+def assert_loss_keeps_contents(cluster, expected, *recover_options):
     for offset in range(0, VOLUME_SIZE, MIB):
         assert_read_fails(cluster, "disk", offset + BLOCK_SIZE)
     assert cluster.get_status()["health"] == "offline"
-    cluster.run_command("recover", "disk", "--accept-data-loss", "--ignore-attached")
+    cluster.run_command("recover", "disk", "--accept-data-loss", "--ignore-attached",
+                        *recover_options)
     cluster.run_command("volume", "detach", "disk", expected_status=None)
     cluster.wait_for_health()
     assert_contents(cluster, "disk", expected)
@@ -88,7 +89,7 @@ def test_an_old_and_an_empty_disk_are_a_loss(cluster, scratch_directory, start_o
     snapshot.restore_files()
     cluster.erase_storage("pool-2")
     start_nodes(cluster, start_order)
-    assert_loss_keeps_contents(cluster, data)
+    assert_loss_keeps_contents(cluster, data, "--zero-lost-data")
     log = (cluster.directory / "logs" / "pool-1.log").read_text()
     assert "older than its recorded sequence number" in log
 
@@ -104,7 +105,7 @@ def test_two_old_disks_in_a_stopped_cluster_are_a_loss(cluster, scratch_director
     for snapshot in snapshots:
         snapshot.restore_files()
     start_nodes(cluster, cluster.get_node_names())
-    assert_loss_keeps_contents(cluster, data)
+    assert_loss_keeps_contents(cluster, data, "--zero-lost-data")
 
 
 def test_a_start_without_etcd_leaves_the_only_cache_trusted(cluster):

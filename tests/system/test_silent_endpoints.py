@@ -52,7 +52,7 @@ def test_etcd_is_reseeded_while_the_first_member_hangs(start_cluster):
         wait_for_etcd_member(cluster.directory, name)
     with cluster.pause_node("etcd-1"):
         result = cluster.run_command("etcd", "reseed", "--dir", cluster.directory,
-                                     "--ignore-unreachable")
+                                     "--ignore-unreachable", "--accept-data-loss")
     assert "Replaced map version 0" in result.stdout
 
 

@@ -10,7 +10,7 @@ JOBS ?= $(call count_jobs,1,2)
 # Each system test runs a whole cluster.
 SYSTEM_TEST_JOBS ?= $(call count_jobs,4,6)
 
-FUZZ_TARGETS ?= cache datagram map native nbd pool
+FUZZ_TARGETS ?= cache datagram map native nbd nvme pool
 FUZZ_SECONDS ?= 600
 
 CONFIGURE := cmake -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
@@ -56,7 +56,8 @@ fuzz: packages-build packages-test packages-fuzz
 	cd build/fuzz && printf '%s\n' $(FUZZ_TARGETS) | xargs -P $(JOBS) -I NAME env bin/NAME_fuzzer \
 		-max_total_time=$(FUZZ_SECONDS) -max_len=16384 -timeout=60 -artifact_prefix=NAME- corpus/NAME
 
-system-test: package packages-test build/guest-kernel
+system-test: package configure-tests build/guest-kernel
+	cmake --build build/test -j $(JOBS) --target nvme_target
 	$(PYTHON) -m pytest -n $(SYSTEM_TEST_JOBS) tests/system
 
 lint: configure-tests packages-lint

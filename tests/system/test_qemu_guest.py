@@ -3,32 +3,12 @@
 import contextlib
 import hashlib
 import re
-import shutil
 import subprocess
 import urllib.parse
-from pathlib import Path
 
-from harness import find_binary, wait_until
+from harness import wait_until
+from linux_guest import make_qemu_command
 from volume_data import BLOCK_SIZE, TOOL_TIMEOUT_SECONDS, run_tool
-
-KERNEL_DIRECTORY = find_binary().parents[1] / "guest-kernel"
-# In load order.
-MODULE_NAMES = ("virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev",
-                "virtio_pci", "virtio_blk")
-
-
-def build_initramfs(directory):
-    root = directory / "initramfs"
-    for name in ("bin", "dev", "mnt", "modules", "proc"):
-        (root / name).mkdir(parents=True)
-    shutil.copy("/bin/busybox", root / "bin")
-    shutil.copy(Path(__file__).parent / "guest" / "init", root)
-    for index, name in enumerate(MODULE_NAMES):
-        shutil.copy(next(KERNEL_DIRECTORY.rglob(f"{name}.ko")), root / "modules" / f"{index}.ko")
-    archive_path = directory / "initramfs.cpio"
-    run_tool("cpio", "--create", "--format=newc", "-O", archive_path, cwd=root,
-             input="".join(f"{path.relative_to(root)}\n" for path in sorted(root.rglob("*"))))
-    return archive_path
 
 
 class Guest:
@@ -61,12 +41,8 @@ class Guest:
 @contextlib.contextmanager
 def start_guest(directory, uri):
     address = urllib.parse.urlsplit(uri)
-    command = ["qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-no-reboot",
-               "-display", "none", "-serial", "stdio",
-               "-kernel", next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*")),
-               "-initrd", build_initramfs(directory),
-               # The timer check fails at random when the emulator gets little CPU time.
-               "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
+    command = [*make_qemu_command(directory, "init", ["virtio_pci", "virtio_blk"]),
+               "-serial", "stdio",
                "-device", "virtio-blk-pci,drive=disk,werror=report",
                "-blockdev", "driver=nbd,node-name=disk,discard=unmap,reconnect-delay=600,"
                f"export={address.path[1:]},server.type=inet,server.host={address.hostname},"

@@ -1,0 +1,1 @@
+add_symblock_library(nvme symblock_base)

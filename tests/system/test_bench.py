@@ -20,6 +20,19 @@ def run_bench(cluster, workload, *arguments):
     return cluster.run_query("bench", "--workload", workload, *SHORT_RUN, *arguments)
 
 
+def test_commits_are_verified_and_reported_apart(cluster):
+    options = ("--rate", 500, "--duration", 2, "--read-back")
+    report = cluster.run_query("bench", "--workload", "vireo-databases", *SHORT_RUN[:-2], *options,
+                               "--set", "commit_logs=2")
+    assert (report["io_errors"], report["wrong_answers"]) == (0, 0)
+    assert report["commits"]["count"] > 0 and report["commits_per_second"] > 0
+    assert report["log_writes"]["count"] == 0
+    assert 0 < report["flushes"]["count"] <= 2 * report["volumes"]
+    assert report["count"] == sum(report[name]["count"] for name in ("reads", "writes", "flushes"))
+    report = run_bench(cluster, "vireo-databases", "--rate", 500, "--set", "commit_logs=0")
+    assert report["commits"]["count"] == 0 and report["flushes"]["count"] > 0
+
+
 def test_workloads_repeat_on_one_cluster_and_leave_other_volumes_alone(cluster):
     cluster.create_volume("bench-0", "1M")
     Disk(cluster.get_volume_uri("bench-0")).write(b"x" * 4096)

@@ -205,8 +205,8 @@ Result<std::vector<VolumeId>> Benchmark::create_volumes(const Workload& workload
       continue;
     }
     AdminRequest request{.operation = AdminOperation::kCreateVolumes, .size = sizes[ids.size()]};
-    for (size_t index = ids.size();
-         index < std::max<size_t>(ids.size() + 1, layout.data_volume_count); ++index) {
+    const size_t end_index = std::max<size_t>(ids.size() + 1, layout.data_volume_count);
+    for (size_t index = ids.size(); index < end_index && sizes[index] == request.size; ++index) {
       request.names.push_back(fmt::format("{}-{}", run_name_, get_suffix(index)));
     }
     const auto reply = admin_.send_request(request);

@@ -12,6 +12,7 @@ struct HostShare {
   std::vector<uint32_t> volume_indexes;
   std::vector<double> volume_weights;
   double weight = 0;
+  bool is_owner = false;
 };
 
 // Round robin. Hosts share volumes only if there are more hosts than volumes.
@@ -22,6 +23,7 @@ std::vector<HostShare> assign_volumes(uint32_t host_count, std::span<const doubl
     const auto volume_index = static_cast<uint32_t>(index % volume_weights.size());
     host.volume_indexes.push_back(volume_index);
     host.volume_weights.push_back(volume_weights[volume_index]);
+    host.is_owner = index < volume_weights.size();
     host.weight += volume_weights[volume_index];
   }
   std::ranges::stable_sort(hosts, std::greater(), &HostShare::weight);
@@ -60,10 +62,15 @@ HostBursts::HostBursts(const Workload& workload, std::span<const double> volume_
   const std::vector<HostShare> own_hosts = select_hosts(all_hosts, thread);
   std::vector<double> weights;
   for (const HostShare& host : own_hosts) {
+    for (const uint32_t volume_index : host.volume_indexes) {
+      if (host.is_owner)
+        owned_volumes_.push_back({volume_index, static_cast<uint32_t>(hosts_.size())});
+    }
     hosts_.push_back(
         {host.volume_indexes, {host.volume_weights.begin(), host.volume_weights.end()}});
     weights.push_back(host.weight);
   }
+  std::ranges::sort(owned_volumes_, {}, &OwnedVolume::volume_index);
   host_distribution_ = {weights.begin(), weights.end()};
   const double mean_length = (1.0 + workload.max_host_burst) / 2;
   burst_interval_factor_ =

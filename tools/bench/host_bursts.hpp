@@ -17,6 +17,11 @@ struct ThreadPosition {
   uint32_t count = 1;
 };
 
+struct OwnedVolume {
+  uint32_t volume_index = 0;
+  uint32_t host_index = 0;  // In the thread.
+};
+
 // The bursts of one thread's hosts. Over all threads, each volume keeps its share of the requests.
 class HostBursts {
  public:
@@ -32,6 +37,8 @@ class HostBursts {
   [[nodiscard]] double get_interval_factor() const {
     return remaining_count_ > 0 ? 0 : burst_interval_factor_;
   }
+  // In ascending order. Of the hosts that share a volume, only the first owns it.
+  [[nodiscard]] const std::vector<OwnedVolume>& get_owned_volumes() const { return owned_volumes_; }
 
  private:
   struct Host {
@@ -40,6 +47,7 @@ class HostBursts {
   };
 
   std::vector<Host> hosts_;
+  std::vector<OwnedVolume> owned_volumes_;
   boost::random::discrete_distribution<uint32_t> host_distribution_;
   std::uniform_int_distribution<uint32_t> length_distribution_;
   double burst_interval_factor_ = 0;

@@ -33,6 +33,11 @@ void LoadThread::run_phase(const Phase& phase, RequestSource& source, WindowColl
   progress_time_ = phase.start_time;
   Timestamp window_end = phase.start_time + kWindowLength;
   bool is_sending = true;
+  completed_commit_requests_.clear();
+  for (const RequestPlan& plan : source.start_commits()) {
+    const Timestamp now = read_clock();
+    send_request(plan, now, now);
+  }
   while (is_sending || in_flight_count_ > 0) {
     const Timestamp now = read_clock();
     const Timestamp end_time = phase.end_time.load(std::memory_order_relaxed);
@@ -44,6 +49,7 @@ void LoadThread::run_phase(const Phase& phase, RequestSource& source, WindowColl
       add_problem(fmt::format("{} requests had no response at the timeout", in_flight_count_));
       break;
     }
+    if (now < end_time) send_commits(source, now);
     is_sending = is_sending && now < end_time && send_due_requests(source, now);
     Duration timeout = kMaxPollTimeout;
     if (is_sending && can_send()) {
@@ -76,6 +82,14 @@ bool LoadThread::send_due_requests(RequestSource& source, Timestamp now) {
     send_request(*plan, intended_time, now);
   }
   return true;
+}
+
+// Commits are a closed loop, which neither the rate nor the limits apply to.
+void LoadThread::send_commits(RequestSource& source, Timestamp now) {
+  for (const auto& [completed_plan, start_time] : std::exchange(completed_commit_requests_, {})) {
+    const RequestPlan plan = source.continue_commits(completed_plan);
+    send_request(plan, plan.request_class == RequestClass::kFlush ? start_time : now, now);
+  }
 }
 
 void LoadThread::schedule_next_request(double interval_factor) {
@@ -147,8 +161,8 @@ void LoadThread::handle_completion(BlockRequest& block_request, int error) {
 void LoadThread::finish_request(Request& request, history::Outcome outcome, int error) {
   const Timestamp now = read_clock();
   const RequestPlan& plan = request.plan;
-  const Duration latency = now - request.intended_time;
-  window_.longest_stall = std::max(window_.longest_stall, latency);
+  window_.longest_stall = std::max(window_.longest_stall, now - request.intended_time);
+  if (plan.is_commit) completed_commit_requests_.emplace_back(plan, request.intended_time);
   runs_.clear();
   if (error != 0) {
     ++window_.error_count;
@@ -156,11 +170,7 @@ void LoadThread::finish_request(Request& request, history::Outcome outcome, int 
                             kRequestNames.at(static_cast<size_t>(plan.request_class)),
                             request.volume.id, plan.offset, plan.length, std::strerror(error)));
   } else {
-    window_.latencies[static_cast<size_t>(plan.request_class)].add_sample(latency);
-    if (now < phase_->end_time.load(std::memory_order_relaxed)) {
-      ++window_.operation_count;
-      window_.byte_count += plan.length;
-    }
+    record_latency(request, now);
     if (request.type == RequestType::kRead) {
       verify_read(request);
     } else if (request.type == RequestType::kWrite) {
@@ -175,6 +185,20 @@ void LoadThread::finish_request(Request& request, history::Outcome outcome, int 
   --in_flight_count_;
   in_flight_bytes_ -= plan.length;
   get_free_list(plan.length).push_back(&request);
+}
+
+void LoadThread::record_latency(const Request& request, Timestamp now) {
+  const RequestPlan& plan = request.plan;
+  const Duration latency = now - request.intended_time;
+  if (plan.is_commit) {
+    if (request.type == RequestType::kFlush) window_.commit_latencies.add_sample(latency);
+    return;
+  }
+  window_.latencies[static_cast<size_t>(plan.request_class)].add_sample(latency);
+  if (now < phase_->end_time.load(std::memory_order_relaxed)) {
+    ++window_.operation_count;
+    window_.byte_count += plan.length;
+  }
 }
 
 void LoadThread::verify_read(const Request& request) {

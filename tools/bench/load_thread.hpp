@@ -9,6 +9,7 @@
 #include <memory>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "bench/request_source.hpp"
@@ -67,6 +68,7 @@ class LoadThread final : private CompletionHandler {
 
   void handle_completion(BlockRequest& block_request, int error) override;
   void finish_request(Request& request, history::Outcome outcome, int error);
+  void record_latency(const Request& request, Timestamp now);
   void verify_read(const Request& request);
   void record_operation(const Request& request, history::Outcome outcome, int error,
                         history::EventTime response_time);
@@ -75,6 +77,7 @@ class LoadThread final : private CompletionHandler {
   [[nodiscard]] bool can_send() const;
   // Returns false once `source` has ended.
   bool send_due_requests(RequestSource& source, Timestamp now);
+  void send_commits(RequestSource& source, Timestamp now);
   void schedule_next_request(double interval_factor);
   void send_request(const RequestPlan& plan, Timestamp intended_time, Timestamp now);
   std::vector<Request*>& get_free_list(uint32_t length);
@@ -94,6 +97,8 @@ class LoadThread final : private CompletionHandler {
   uint32_t in_flight_count_ = 0;
   uint64_t in_flight_bytes_ = 0;
   Window window_;
+  // The completed requests of commit logs, and the start times of their commits.
+  std::vector<std::pair<RequestPlan, Timestamp>> completed_commit_requests_;
 
   std::deque<Request> requests_;
   std::array<std::vector<Request*>, 32> free_lists_;  // By the logarithm of the storage size.

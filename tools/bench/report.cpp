@@ -23,7 +23,8 @@ Json describe_latency(const LatencyHistogram& histogram) {
           {"p50_us", convert_to_microseconds(histogram.get_quantile(0.5))},
           {"p99_us", convert_to_microseconds(histogram.get_quantile(0.99))},
           {"p999_us", convert_to_microseconds(histogram.get_quantile(0.999))},
-          {"max_us", convert_to_microseconds(histogram.get_maximum())}};
+          {"max_us", convert_to_microseconds(histogram.get_maximum())},
+          {"count_above_1ms", histogram.count_samples_above(std::chrono::milliseconds(1))}};
 }
 
 std::string format_field(const Json& object, const char* key) {
@@ -48,9 +49,7 @@ Json describe_window(const Window& window, Duration length) {
   };
   Json fields{{"ops_per_second", compute_rate(window.operation_count)},
               {"bytes_per_second", compute_rate(window.byte_count)}};
-  const LatencyHistogram latencies = window.merge_latencies();
-  fields.update(describe_latency(latencies));
-  fields["count_above_1ms"] = latencies.count_samples_above(std::chrono::milliseconds(1));
+  fields.update(describe_latency(window.merge_latencies()));
   fields["longest_stall_us"] = convert_to_microseconds(window.longest_stall);
   fields["io_errors"] = window.error_count;
   fields["wrong_answers"] = window.wrong_answer_count;
@@ -59,6 +58,8 @@ Json describe_window(const Window& window, Duration length) {
   for (size_t index = 0; index < kRequestClassCount; ++index) {
     fields[kClassNames[index]] = describe_latency(window.latencies[index]);
   }
+  fields["commits"] = describe_latency(window.commit_latencies);
+  fields["commits_per_second"] = compute_rate(window.commit_latencies.get_count());
   return fields;
 }
 
@@ -99,6 +100,10 @@ std::string format_report(const Json& report) {
   text += format_latency_row("all", report);
   for (const char* name : kClassNames) {
     if (report.at(name).at("count") != 0) text += format_latency_row(name, report.at(name));
+  }
+  if (report.at("commits").at("count") != 0) {
+    text += format_latency_row("commits", report.at("commits"));
+    text += fmt::format("Commits        {}/s\n", get("commits_per_second"));
   }
   return text + fmt::format(
                     "Longest stall  {} us\n"

@@ -57,27 +57,83 @@ TrafficGenerator::TrafficGenerator(const Workload& workload, const DataLayout& l
       random_(seed),
       volume_distribution_(
           compute_zipf_weights(layout.data_volume_count, workload.volume_zipf_exponent)),
-      hot_data_size_(compute_hot_data_size(workload, layout.volume_sizes.front())) {
+      data_size_(get_data_size(workload, layout)),
+      hot_data_size_(compute_hot_data_size(workload, data_size_)) {
   if (workload.max_host_burst > 1) {
     host_bursts_.emplace(workload, volume_distribution_.probabilities(), thread);
+    flushed_volumes_ = host_bursts_->get_owned_volumes();
+    // The first host flushes the volumes that all hosts share.
+    for (uint32_t index = layout.data_volume_count;
+         thread.index == 0 && index < layout.volume_sizes.size(); ++index) {
+      flushed_volumes_.push_back({index, 0});
+    }
   }
 }
 
 // The volumes take turns, evenly spaced over the interval.
 std::optional<RequestPlan> TrafficGenerator::take_due_flush(Duration elapsed) {
   if (workload_.flush_interval == Duration{}) return std::nullopt;
-  const size_t volume_count = layout_.volume_sizes.size();
   const double due_count = std::chrono::duration<double>(elapsed) / workload_.flush_interval *
-                           static_cast<double>(volume_count);
+                           static_cast<double>(layout_.volume_sizes.size());
+  while (auto plan = host_bursts_ ? take_owned_turn(due_count) : take_shared_turn(due_count)) {
+    // The flushed volumes are evenly spread over the ranks.
+    const double fraction = workload_.flushed_volume_fraction;
+    if (std::ceil((plan->volume_index + 1) * fraction) ==
+        std::ceil(plan->volume_index * fraction)) {
+      continue;
+    }
+    plan->request_class = RequestClass::kFlush;
+    plan->interval_factor = 0;  // Flushes are in addition to the offered rate.
+    return plan;
+  }
+  return std::nullopt;
+}
+
+std::optional<RequestPlan> TrafficGenerator::take_shared_turn(double due_count) {
   uint64_t count = position_.flush_count.load(std::memory_order_relaxed);
   if (static_cast<double>(count) >= due_count ||
       !position_.flush_count.compare_exchange_strong(count, count + 1)) {
     return std::nullopt;
   }
-  // Flushes are in addition to the offered rate.
-  return RequestPlan{.request_class = RequestClass::kFlush,
-                     .volume_index = static_cast<uint32_t>(count % volume_count),
-                     .interval_factor = 0};
+  return RequestPlan{.volume_index = static_cast<uint32_t>(count % layout_.volume_sizes.size())};
+}
+
+std::optional<RequestPlan> TrafficGenerator::take_owned_turn(double due_count) {
+  if (flushed_volumes_.empty()) return std::nullopt;
+  const OwnedVolume& volume = flushed_volumes_[owned_turn_count_ % flushed_volumes_.size()];
+  const uint64_t interval_count = owned_turn_count_ / flushed_volumes_.size();
+  const uint64_t count = (interval_count * layout_.volume_sizes.size()) + volume.volume_index;
+  if (static_cast<double>(count) >= due_count) return std::nullopt;
+  ++owned_turn_count_;
+  return RequestPlan{.volume_index = volume.volume_index, .host_index = volume.host_index};
+}
+
+std::vector<RequestPlan> TrafficGenerator::start_commits() {
+  std::vector<RequestPlan> plans;
+  if (workload_.commit_log_count == 0) return plans;
+  for (const OwnedVolume& volume : host_bursts_.value().get_owned_volumes()) {
+    if (volume.volume_index >= workload_.commit_log_count) break;
+    plans.push_back({.request_class = RequestClass::kLogWrite,
+                     .volume_index = volume.volume_index,
+                     .offset = data_size_,
+                     .length = static_cast<uint32_t>(workload_.log_write_size),
+                     .is_commit = true,
+                     .host_index = volume.host_index});
+  }
+  return plans;
+}
+
+// A commit's flush keeps the offset of its write.
+RequestPlan TrafficGenerator::continue_commits(RequestPlan plan) {
+  if (plan.request_class == RequestClass::kLogWrite) {
+    plan.request_class = RequestClass::kFlush;
+    plan.length = 0;
+    return plan;
+  }
+  plan.request_class = RequestClass::kLogWrite;
+  plan.length = static_cast<uint32_t>(workload_.log_write_size);
+  plan.offset = data_size_ + ((plan.offset - data_size_ + plan.length) % workload_.log_size);
+  return plan;
 }
 
 std::optional<RequestPlan> TrafficGenerator::generate_request(Duration elapsed) {
@@ -114,13 +170,12 @@ RequestPlan TrafficGenerator::generate_read_or_write(Duration elapsed) {
     return plan;
   }
   plan.volume_index = choose_volume(elapsed);
-  const uint64_t volume_size = layout_.volume_sizes.front();
   if (workload_.hot_access_fraction == 0) {
-    choose_range(0, volume_size, plan);
+    choose_range(0, data_size_, plan);
   } else if (generate_fraction() < workload_.hot_access_fraction) {
     choose_range(0, hot_data_size_, plan);
   } else {
-    choose_range(hot_data_size_, volume_size - hot_data_size_, plan);
+    choose_range(hot_data_size_, data_size_ - hot_data_size_, plan);
   }
   return plan;
 }

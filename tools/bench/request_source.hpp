@@ -23,6 +23,7 @@ struct RequestPlan {
   uint64_t offset = 0;
   uint32_t length = 0;
   bool is_fua = false;
+  bool is_commit = false;              // A write to a commit log, or the flush that follows it.
   std::optional<uint32_t> host_index;  // In the thread. Without one, any host sends the request.
   // The mean time until the next request, over the mean interval at the thread's offered rate.
   double interval_factor = 1;
@@ -33,6 +34,10 @@ class RequestSource {
   virtual ~RequestSource() = default;
   // `elapsed` is the time since the start of the phase. Returns nothing at the end.
   virtual std::optional<RequestPlan> generate_request(Duration elapsed) = 0;
+  // Returns the first request of each commit log.
+  virtual std::vector<RequestPlan> start_commits() { return {}; }
+  // Returns the request that follows the completion of `plan` in its commit log.
+  virtual RequestPlan continue_commits(RequestPlan plan) { return plan; }
 };
 
 // Reads or writes every volume once, in order. Threads share one scan.
@@ -61,9 +66,14 @@ class TrafficGenerator final : public RequestSource {
   TrafficGenerator(const Workload& workload, const DataLayout& layout, TrafficPosition& position,
                    std::seed_seq& seed, ThreadPosition thread = {});
   std::optional<RequestPlan> generate_request(Duration elapsed) override;
+  std::vector<RequestPlan> start_commits() override;
+  RequestPlan continue_commits(RequestPlan plan) override;
 
  private:
   std::optional<RequestPlan> take_due_flush(Duration elapsed);
+  // Both return the next volume whose turn is before `due_count`, which counts all volumes' turns.
+  std::optional<RequestPlan> take_shared_turn(double due_count);
+  std::optional<RequestPlan> take_owned_turn(double due_count);
   RequestPlan generate_read_or_write(Duration elapsed);
   double generate_fraction();
   bool generate_chance(double probability);
@@ -77,8 +87,11 @@ class TrafficGenerator final : public RequestSource {
   TrafficPosition& position_;
   std::mt19937_64 random_;
   boost::random::discrete_distribution<uint32_t> volume_distribution_;  // An alias table.
+  uint64_t data_size_;                                                  // Of each data volume.
   uint64_t hot_data_size_;
   std::optional<HostBursts> host_bursts_;
+  std::vector<OwnedVolume> flushed_volumes_;  // With host_bursts_. In ascending order.
+  uint64_t owned_turn_count_ = 0;
 };
 
 }  // namespace symblock::bench

@@ -8,6 +8,7 @@ void Window::add_window(const Window& other) {
   for (size_t index = 0; index < latencies.size(); ++index) {
     latencies[index].add_histogram(other.latencies[index]);
   }
+  commit_latencies.add_histogram(other.commit_latencies);
   operation_count += other.operation_count;
   byte_count += other.byte_count;
   error_count += other.error_count;

@@ -19,6 +19,8 @@ inline constexpr Duration kWindowLength = std::chrono::seconds(1);
 struct Window {
   // Of successful requests. A phase's last window includes those that completed after its end.
   std::array<LatencyHistogram, kRequestClassCount> latencies;
+  // From the write of a commit to the end of its flush. No other latency or count includes those.
+  LatencyHistogram commit_latencies;
   uint64_t operation_count = 0;  // Successful, and within the interval.
   uint64_t byte_count = 0;
   uint64_t error_count = 0;

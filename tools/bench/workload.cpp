@@ -113,6 +113,10 @@ void read_keys(TableReader& reader, Workload& workload) {
   keys.read_number("unaligned_fraction", workload.unaligned_fraction);
   keys.read_number("fua_fraction", workload.fua_fraction);
   reader.read_duration("flush_interval", workload.flush_interval);
+  keys.read_number("flushed_volume_fraction", workload.flushed_volume_fraction);
+  reader.read_integer("commit_logs", workload.commit_log_count);
+  keys.check_key("commit_logs", workload.commit_log_count <= kMaxWorkloadCount,
+                 fmt::format("expected 0 to {}", kMaxWorkloadCount));
   keys.read_number("volume_zipf_exponent", workload.volume_zipf_exponent, 0, 10);
   keys.read_number("hot_data_fraction", workload.hot_data_fraction);
   keys.read_number("hot_access_fraction", workload.hot_access_fraction);
@@ -121,6 +125,8 @@ void read_keys(TableReader& reader, Workload& workload) {
   reader.read_duration("burst_interval", workload.burst_interval);
   keys.check_key("burst_interval", workload.burst_interval > Duration{}, "expected more than 0s");
   keys.read_count("max_host_burst", workload.max_host_burst);
+  keys.check_key("commit_logs", workload.commit_log_count == 0 || workload.max_host_burst > 1,
+                 "needs max_host_burst above 1, which gives each volume a host");
   keys.read_number("log_fraction", workload.log_fraction);
   keys.read_size("log_size", workload.log_size, uint64_t{1} << 40);
   keys.read_size("log_write_size", workload.log_write_size, kMaxRequestSize);
@@ -157,6 +163,10 @@ Result<void> check_key_relations(const Workload& workload) {
                       relation.lower_name, relation.lower, relation.upper_name, relation.upper);
   }
   return {};
+}
+
+uint64_t get_commit_log_space(const Workload& workload) {
+  return workload.commit_log_count == 0 ? 0 : std::max<uint64_t>(workload.log_size, kBlockSize);
 }
 
 }  // namespace
@@ -207,6 +217,7 @@ Result<Workload> select_part(Workload workload, uint32_t index, uint32_t count, 
   };
   workload.host_count = static_cast<uint32_t>(get_share(workload.host_count));
   workload.volume_count = static_cast<uint32_t>(get_share(workload.volume_count));
+  workload.commit_log_count = static_cast<uint32_t>(get_share(workload.commit_log_count));
   workload.data_size = (workload.data_size + count - 1) / count;
   workload.data_cache_ratio /= count;
   if (shares_log) {
@@ -218,6 +229,10 @@ Result<Workload> select_part(Workload workload, uint32_t index, uint32_t count, 
 
 uint64_t DataLayout::get_total_size() const {
   return std::accumulate(volume_sizes.begin(), volume_sizes.end(), uint64_t{0});
+}
+
+uint64_t get_data_size(const Workload& workload, const DataLayout& layout) {
+  return layout.volume_sizes.front() - get_commit_log_space(workload);
 }
 
 Result<DataLayout> plan_layout(const Workload& workload, uint64_t cache_capacity) {
@@ -241,6 +256,11 @@ Result<DataLayout> plan_layout(const Workload& workload, uint64_t cache_capacity
   layout.volume_sizes.assign(layout.data_volume_count, block_count * kBlockSize);
 
   uint64_t min_size = workload.unaligned_fraction > 0 ? kSectorSize : workload.min_request_size;
+  for (uint32_t index = 0; index < std::min(workload.commit_log_count, layout.data_volume_count);
+       ++index) {
+    layout.volume_sizes[index] += get_commit_log_space(workload);
+    min_size = std::min(min_size, workload.log_write_size);
+  }
   if (workload.log_fraction > 0) {
     layout.volume_sizes.push_back(workload.log_size);
     layout.log_offset = workload.log_offset;

@@ -30,6 +30,9 @@ struct Workload {
   double unaligned_fraction = 0;
   double fua_fraction = 0;    // Of the writes, except the log's.
   Duration flush_interval{};  // Of each volume. With 0 there are no flushes.
+  double flushed_volume_fraction = 1;
+  // The busiest volumes each end with a log of log_size, to which their host commits.
+  uint32_t commit_log_count = 0;
 
   double volume_zipf_exponent = 0;
   double hot_data_fraction = 0;
@@ -63,7 +66,8 @@ std::vector<std::string> list_workload_names();
 Result<Workload> select_part(Workload workload, uint32_t index, uint32_t count, bool shares_log);
 
 struct DataLayout {
-  // The data volumes, which are equal in size, then the log's and the hot spot's, if any.
+  // The data volumes, which differ only by their commit logs, then the log's and the hot spot's, if
+  // any.
   std::vector<uint64_t> volume_sizes;
   uint32_t data_volume_count = 0;
   uint32_t alignment = kBlockSize;  // Of the offset and length of every request.
@@ -71,6 +75,9 @@ struct DataLayout {
 
   [[nodiscard]] uint64_t get_total_size() const;
 };
+
+// Returns the size of a data volume without its commit log.
+uint64_t get_data_size(const Workload& workload, const DataLayout& layout);
 
 // `cache_capacity` is the sum over all controllers. Has fewer data volumes than the workload asks
 // for if each would otherwise be smaller than four of the largest requests.

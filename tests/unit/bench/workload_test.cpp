@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "bench/request_source.hpp"
@@ -42,10 +43,10 @@ struct Traffic {
 bool is_read(const RequestPlan& plan) { return plan.request_class == RequestClass::kRead; }
 
 TEST(WorkloadTest, EveryBuiltInWorkloadStaysAlignedAndInRange) {
-  EXPECT_THAT(
-      list_workload_names(),
-      testing::UnorderedElementsAre("log-hot-spot", "mixed", "narrow-hot-spot", "uniform", "vireo",
-                                    "vireo-bursty", "vireo-durable", "vireo-sustained"));
+  EXPECT_THAT(list_workload_names(),
+              testing::UnorderedElementsAre("log-hot-spot", "mixed", "narrow-hot-spot", "uniform",
+                                            "vireo", "vireo-bursty", "vireo-databases",
+                                            "vireo-durable", "vireo-sustained"));
   for (const std::string& name : list_workload_names()) {
     const Traffic traffic(name);
     const DataLayout& layout = traffic.layout;
@@ -90,6 +91,63 @@ TEST(WorkloadTest, DurableHasFuaOnTheLogAndFlushesEachVolumeOncePerInterval) {
     if (plan.request_class == RequestClass::kFlush) ++flush_counts.at(plan.volume_index);
   }
   EXPECT_THAT(flush_counts, testing::Each(2));
+}
+
+TEST(WorkloadTest, OnlyTheFlushedFractionOfTheVolumesIsFlushed) {
+  const Traffic traffic("vireo", {"flush_interval=1s", "flushed_volume_fraction=0.5"},
+                        std::chrono::seconds(2));
+  std::vector<int> flush_counts(traffic.layout.volume_sizes.size());
+  for (const RequestPlan& plan : traffic.plans) {
+    if (plan.request_class == RequestClass::kFlush) ++flush_counts.at(plan.volume_index);
+  }
+  for (size_t index = 0; index < flush_counts.size(); ++index) {
+    ASSERT_EQ(flush_counts[index], index % 2 == 0 ? 2 : 0) << index;
+  }
+}
+
+TEST(WorkloadTest, DatabaseHostsFlushAndCommitTheirOwnVolumes) {
+  constexpr uint32_t kThreadCount = 8;
+  const Workload workload = load_workload("vireo-databases", {}).value();
+  const DataLayout layout = plan_layout(workload, kCacheCapacity).value();
+  ASSERT_EQ(layout.volume_sizes.size(), 3000U);
+  const uint64_t data_size = layout.volume_sizes.back();
+  std::map<uint32_t, std::set<std::pair<uint32_t, uint32_t>>> hosts_by_volume;
+  std::vector<int> flush_counts(layout.volume_sizes.size());
+  std::multiset<uint32_t> committing_volumes;
+  TrafficPosition position;
+  for (uint32_t thread_index = 0; thread_index < kThreadCount; ++thread_index) {
+    std::seed_seq seed{thread_index};
+    TrafficGenerator generator(workload, layout, position, seed, {thread_index, kThreadCount});
+    for (int count = 0; count < 100'000; ++count) {
+      const RequestPlan plan = generator.generate_request(std::chrono::seconds(3)).value();
+      hosts_by_volume[plan.volume_index].emplace(thread_index, plan.host_index.value());
+      ASSERT_LE(plan.offset + plan.length, data_size);
+      if (plan.request_class == RequestClass::kFlush) ++flush_counts[plan.volume_index];
+    }
+    for (RequestPlan plan : generator.start_commits()) {
+      committing_volumes.insert(plan.volume_index);
+      ASSERT_EQ(layout.volume_sizes[plan.volume_index], data_size + kExtentSize);
+      for (uint64_t index = 0; index < 2 * kBlocksPerExtent; ++index) {
+        hosts_by_volume[plan.volume_index].emplace(thread_index, plan.host_index.value());
+        ASSERT_EQ(plan.request_class, RequestClass::kLogWrite);
+        ASSERT_EQ(plan.offset, data_size + (index % kBlocksPerExtent * kBlockSize));
+        ASSERT_EQ(plan.length, kBlockSize);
+        plan = generator.continue_commits(plan);
+        ASSERT_TRUE(plan.request_class == RequestClass::kFlush && plan.is_commit);
+        plan = generator.continue_commits(plan);
+      }
+    }
+  }
+  EXPECT_THAT(flush_counts, testing::Each(3));
+  EXPECT_THAT(hosts_by_volume, testing::Each(testing::Pair(testing::_, testing::SizeIs(1))));
+  EXPECT_TRUE(std::ranges::equal(committing_volumes, std::views::iota(0U, 30U)));
+}
+
+TEST(WorkloadTest, CommitLogsCanBeRemovedAndNeedHostsWithVolumesOfTheirOwn) {
+  const Traffic traffic("vireo-databases", {"commit_logs=0"});
+  EXPECT_THAT(traffic.layout.volume_sizes, testing::Each(traffic.layout.volume_sizes.front()));
+  EXPECT_THAT(load_workload("vireo", {"commit_logs=1"}).error().message,
+              HasSubstr("max_host_burst"));
 }
 
 TEST(WorkloadTest, BurstyHostsOwnTheirVolumesAndKeepTheRateAndTheSkew) {

@@ -14,6 +14,7 @@ from fault_campaign.load import Load, LoadExitError, LoadOptions
 from fault_campaign.slice_mover import SliceMover, create_hot_spot_load
 from fault_campaign.target import STATUS_DELAY_SECONDS, NodeExitError, Target
 from harness import CommandError
+from harness.bench import format_flush_options
 
 MAX_OVERLAP_COUNT = 3
 
@@ -66,7 +67,9 @@ class Campaign:
                 mover.start()
                 stack.callback(mover.stop)
             for index, options in enumerate(load_options):
-                arguments = [f"--seed={self.options.seed + index}", *self.options.bench_arguments]
+                arguments = [f"--seed={self.options.seed + index}",
+                             *format_flush_options(options.workload),
+                             *self.options.bench_arguments]
                 self.loads.append(Load(self.target, f"load-{index + 1}", options, arguments))
                 stack.callback(self.loads[-1].kill)
             failures = self.inject_faults()

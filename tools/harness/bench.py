@@ -8,6 +8,19 @@ from typing import Any
 
 from harness.cluster import Cluster, CommandError, find_binary
 
+# The workloads that send flushes by themselves.
+FLUSHING_WORKLOADS = ("vireo-databases", "vireo-durable")
+
+
+def format_flush_options(workload: str) -> list[str]:
+    """Makes every fault meet flushes. The other half of the volumes keeps the caches dirty.
+
+    A later `--set flush_interval=0s` removes them.
+    """
+    if workload in FLUSHING_WORKLOADS:
+        return []
+    return ["--set=flush_interval=1s", "--set=flushed_volume_fraction=0.5"]
+
 
 def run_observed_bench(cluster: Cluster, arguments: Sequence[object],
                        handle_second: Callable[[Any], None],

@@ -16,6 +16,7 @@ import signal
 import statistics
 import sys
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,7 @@ from fault_campaign.load import PREFILL_TIMEOUT_SECONDS, Load, LoadOptions
 from fault_campaign.network import Network
 from fault_campaign.target import Target
 from harness import ClusterOptions, wait_until
+from harness.bench import format_flush_options
 from performance.measurement import count_evictions, print_json
 
 DEFAULT_KINDS = ["controller_crash", "controller_pause", "controller_crash", "controller_cutoff",
@@ -38,6 +40,7 @@ HOLD_SECONDS = 5
 MIN_LOAD_FRACTION = 0.85
 BALANCE_TIMEOUT_SECONDS = 30
 LOG_OFFSETS = range(0, 1 << 20, 1 << 18)
+PLAIN_CLASSES = ("reads", "writes", "log_writes")
 
 
 @dataclasses.dataclass
@@ -64,6 +67,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--dir", type=Path, required=True, help="a new directory on a disk, for data and logs")
     add("--kinds", nargs="+", choices=FAULT_KINDS, default=DEFAULT_KINDS, metavar="KIND",
         help="the kinds of fault, which take turns")
+    add("--workload", default="vireo",
+        help="during the faults; unless it has flushes, half of its volumes get one per second")
     add("--faults", type=int, default=20, help="the number of faults")
     add("--controllers", type=int, default=8)
     add("--cache-size", default="4G", help="per controller")
@@ -119,7 +124,7 @@ def plan_fault(target: Target, kind: str, index: int) -> Fault:
     if FAULT_KINDS[kind].selectors[0] != "controller":
         return Fault(kind, victims, "none")
     log_copies = [target.find_log_copies(offset) for offset in LOG_OFFSETS]
-    role = ("home", "mirror", "any")[index % 3]
+    role = ("home", "mirror", "any")[index % 3] if all(log_copies) else "any"
     used_bytes = {node["name"]: node["used_bytes"] for node in target.get_status()["controllers"]}
     names = list(used_bytes) if role == "any" else [copies[index % 3] for copies in log_copies]
     victims[0] = max(set(names) - set(victims[1:]), key=used_bytes.__getitem__)
@@ -168,9 +173,12 @@ def run_fault(target: Target, fault: Fault) -> None:
 
 
 def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
-    def get_max_ms(start_ns: int, end_ns: int, field: str = "longest_stall_us") -> int:
+    def get_max_ms(start_ns: int, end_ns: int, field: str = "longest_stall_us",
+                   classes: Sequence[str] = ()) -> int:
+        """Of the request classes, or of all requests."""
         windows = load.get_windows(start_ns, end_ns)
-        return round(float(max(window[field] for window in windows)) / 1000)
+        figures = [window[name] for window in windows for name in classes] or windows
+        return round(float(max(figure[field] for figure in figures)) / 1000)
 
     def get_throughput(start_ns: int, end_ns: int) -> float:
         windows = load.get_windows(start_ns, end_ns)
@@ -181,6 +189,8 @@ def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
         "kind": fault.kind, "log_role": fault.log_role, "dirty_mib": fault.used_bytes >> 20,
         "baseline_stall_ms": get_max_ms(*baseline),
         "stall_ms": get_max_ms(fault.injection_ns, fault.repair_ns - 10**9),
+        "plain_stall_ms": get_max_ms(fault.injection_ns, fault.repair_ns - 10**9, "max_us",
+                                     PLAIN_CLASSES),
         "rejoin_stall_ms": get_max_ms(fault.repair_ns, fault.end_ns),
         "evictions": fault.eviction_count, "steal_fraction": round(fault.steal_fraction, 3),
         "disk_write_ms": round(fault.disk_write_ms, 1)}
@@ -189,7 +199,8 @@ def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
         throughput = get_throughput(fault.injection_ns, fault.redundancy_ns)
         description.update(redundancy_seconds=round(duration_ns / 1e9, 2),
                            remirror_gb_per_second=round(fault.synced_bytes / duration_ns, 2),
-                           p99_ms=get_max_ms(fault.injection_ns, fault.redundancy_ns, "p99_us"),
+                           p99_ms=get_max_ms(fault.injection_ns, fault.redundancy_ns, "p99_us",
+                                             PLAIN_CLASSES),
                            throughput_ratio=round(throughput / get_throughput(*baseline), 2))
     return description
 
@@ -197,8 +208,9 @@ def describe_fault(fault: Fault, load: Load) -> dict[str, Any]:
 def measure_faults(target: Target, arguments: argparse.Namespace, rate: int) -> int:
     """Returns the load's exit status."""
     target.wait_for_destage()
-    options = LoadOptions("vireo", "library", rate, records_history=False)
-    load = Load(target, "load", options, arguments.bench_arguments)
+    options = LoadOptions(arguments.workload, "library", rate, records_history=False)
+    load = Load(target, "load", options,
+                [*format_flush_options(arguments.workload), *arguments.bench_arguments])
     faults = []
     with contextlib.ExitStack() as stack:
         stack.callback(load.kill)

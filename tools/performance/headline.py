@@ -1,9 +1,10 @@
 """Finds the highest offered rate of a workload at which p99 stays within 1 ms.
 
 A trial starts a cluster, offers one rate, and destroys the home of the log in the middle of the
-run. It passes if p99 is within the limit both before the crash and from 5 s after it. The transport
-ceiling is searched by the same rule, without a crash. Prints one line of JSON per trial, and one
-with the result of each search. Unknown options go to `symblock bench`.
+run, or without a log the busiest controller. It passes if the p99 of reads and writes is within the
+limit both before the crash and from 5 s after it. The transport ceiling is searched by the same
+rule, without a crash. Prints one line of JSON per trial, and one with the result of each search.
+Unknown options go to `symblock bench`. `--workload vireo-databases` measures it with flushes.
 
 Usage: PYTHONPATH=tools python3 -m performance.headline
 """
@@ -24,7 +25,7 @@ RECOVERY_SECONDS = 5
 def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
     parser.add_argument("--workload", default="vireo", help="a name or a file")
-    parser.add_argument("--no-crash", action="store_true", help="for a workload without a log")
+    parser.add_argument("--no-crash", action="store_true")
     parser.add_argument("--duration", type=int, default=30,
                         help="the seconds that count before the crash, and again after it")
     parser.add_argument("--min-rate", type=int, default=25_000)
@@ -38,8 +39,11 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def compute_percent_above_limit(windows: list[Any]) -> float:
-    slow_count: int = sum(window["count_above_1ms"] for window in windows)
-    count: int = sum(window["count"] for window in windows)
+    def count_without_flushes(field: str) -> int:
+        # Before 0.4.0, a request class had no count_above_1ms.
+        return sum(window[field] - window["flushes"].get(field, 0) for window in windows)
+
+    slow_count, count = count_without_flushes("count_above_1ms"), count_without_flushes("count")
     return 100 * slow_count / count if count else 100
 
 
@@ -56,7 +60,8 @@ def try_cluster(arguments: argparse.Namespace, rate: int) -> dict[str, Any]:
     return {"passed": max(percents) <= 1 and report["io_errors"] == 0,
             "percent_above_1ms": [round(percent, 2) for percent in percents],
             **select_fields(report, "p50_us", "longest_stall_us", "io_errors", "steal_fraction",
-                            "cpu_us_per_op")}
+                            "cpu_us_per_op", "flushes"),
+            "commits": report.get("commits")}
 
 
 def try_ceiling(arguments: argparse.Namespace, rate: int) -> dict[str, Any]:

@@ -99,9 +99,18 @@ def run_disk_job(directory: Path, direction: str, *options: str) -> Any:
 
 
 def plan_crash(cluster: Target, second: int) -> tuple[list[str], dict[int, Callable[[], object]]]:
-    """Returns a list that will name the home of the log, and the actions that destroy that node."""
+    """Returns a list that will name the victim, and the actions that destroy that node.
+
+    It is the home of the shared log or, without one, the controller with the most operations.
+    """
+    def choose_victim() -> str:
+        if log_copies := cluster.find_log_copies():
+            return log_copies[0]
+        nodes = cluster.get_status()["controllers"]
+        return str(max(nodes, key=lambda node: node["host_ops_total"])["name"])
+
     victims: list[str] = []
-    return victims, {second - 1: lambda: victims.append(cluster.find_log_copies()[0]),
+    return victims, {second - 1: lambda: victims.append(choose_victim()),
                      second: lambda: cluster.destroy_nodes(*victims)}
 
 

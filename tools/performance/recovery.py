@@ -1,7 +1,8 @@
 """Times re-mirroring under load and a warm restart, for each size of dirty data.
 
-Nothing is destaged for its age, so all data is dirty. One controller is destroyed under `vireo`.
-Then the others are killed, and restart from their caches. Prints one line of JSON per size.
+Nothing is destaged for its age, so all data is dirty, except in the half of the volumes that is
+flushed. One controller is destroyed under `vireo`. Then the others are killed, and restart from
+their caches. Prints one line of JSON per size.
 
 Usage: PYTHONPATH=tools python3 -m performance.recovery --cache-size 12G --data-sizes 2G 20G
 """
@@ -11,6 +12,7 @@ import time
 from typing import Any
 
 from fault_campaign.target import Target
+from harness.bench import format_flush_options
 from performance.measurement import (create_parser, format_host_options, print_json, run_bench,
                                      select_fields, start_cluster)
 
@@ -53,7 +55,7 @@ def measure_size(arguments: argparse.Namespace, data_size: str) -> dict[str, Any
             cluster,
             ["--workload=vireo", f"--set=data_size={data_size}", f"--rate={arguments.rate}",
              f"--duration={arguments.duration}", f"--keep={state_path}",
-             *format_host_options(arguments)],
+             *format_flush_options("vireo"), *format_host_options(arguments)],
             {CRASH_SECOND: lambda: result.update(measure_remirroring(cluster, victim))})
         result.update(select_fields(report, "longest_stall_us", "io_errors", "steal_fraction"))
         result["min_ops_per_second"] = min(window["ops_per_second"] for window in report["windows"])

@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from harness.bench import format_flush_options
 from harness.cluster import Cluster, ClusterOptions
 from performance.measurement import run_bench, run_disk_job
 
@@ -75,6 +76,7 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace,
         if arguments.kill:
             actions[max(2, arguments.duration // 4)] = lambda: faults.append(
                 executor.submit(inject_fault, cluster, arguments))
+            bench_options = [*format_flush_options(arguments.workload), *bench_options]
         report = run_bench(cluster, ["--workload", arguments.workload,
                                      f"--duration={arguments.duration}", *bench_options], actions)
     first, last = samples

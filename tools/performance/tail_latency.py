@@ -62,10 +62,13 @@ class Scenario:
     inject: Callable[[Target, list[str]], AbstractContextManager[None]]
     events: dict[str, int]
     duration_seconds: int
+    bench_options: tuple[str, ...] = ()
 
 
 SCENARIOS = {
     "crash": Scenario(crash_and_erase, {"crash": START_SECOND, "rejoin": 12}, 24),
+    "crash-with-flushes": Scenario(crash_and_erase, {"crash": START_SECOND, "rejoin": 12}, 24,
+                                   ("--set=flush_interval=1s",)),
     "pause": Scenario(pause_node, {"pause": START_SECOND, "resume": 8}, 16),
     "slow-node": Scenario(slow_down_node, {"slow node": START_SECOND, "end": 16}, 20),
     "bulk-writer": Scenario(run_bulk_writer, {"bulk writer": START_SECOND, "end": 16}, 20),
@@ -97,7 +100,7 @@ def run_scenario(arguments: argparse.Namespace, name: str) -> dict[str, Any]:
         report = run_bench(
             cluster, ["--workload=vireo", f"--rate={arguments.rate}",
                       f"--warmup={arguments.warmup}", f"--duration={scenario.duration_seconds}",
-                      *format_host_options(arguments)],
+                      *format_host_options(arguments), *scenario.bench_options],
             {start_second - 1: lambda: victims.append(cluster.find_log_copies()[0]),
              start_second: lambda: stack.enter_context(scenario.inject(cluster, victims)),
              end_second: stack.close})

@@ -108,6 +108,9 @@ bool Router::has_unanswered_pings() const {
 
 void Router::route_operation(ClientOperation& operation) {
   if (map_ == nullptr) return defer(operation, silence_ticks_);
+  if (operation.type == IoOperation::kFlush) {
+    return enqueue_operation(choose_coordinator(operation), operation);
+  }
   const RoutingKey key =
       get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
   operation.home = map_->get_base_home(key);
@@ -125,6 +128,21 @@ void Router::route_operation(ClientOperation& operation) {
   operation.may_be_combined = link != nullptr;
   if (link == nullptr) link = &get_link(operation.home, operation.is_bulk());
   if (link->has_failed()) link = choose_forwarder(operation);
+  enqueue_operation(link, operation);
+}
+
+// Any shard can coordinate a flush. The flushes of one tick go to the same one, where they share
+// messages, and over time each shard gets its share of the key space.
+Router::Link* Router::choose_coordinator(ClientOperation& flush) {
+  const auto& home = map_->get_slice(IntegerHash{}(IntegerHash{}(session_id_) + tick_)).home;
+  flush.home = home ? home->shard : ShardId{};
+  Link* link = home ? &get_link(flush.home, false) : nullptr;
+  if (link == nullptr || link->has_failed()) link = choose_forwarder(flush);
+  if (link != nullptr) flush.home = link->get_shard();
+  return link;
+}
+
+void Router::enqueue_operation(Link* link, ClientOperation& operation) {
   if (link == nullptr) return defer(operation, silence_ticks_);
   Flow& flow = get_flow(*link, operation);
   flow.enqueue_operation(operation);

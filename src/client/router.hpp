@@ -137,6 +137,9 @@ class Router final : private MessageHandler {
   void route_deferred(uint64_t due_tick);
   [[nodiscard]] bool is_route_current(const Attempt& attempt);
   void supersede(Attempt& attempt);
+  // Defers `operation` if `link` is null.
+  void enqueue_operation(Link* link, ClientOperation& operation);
+  Link* choose_coordinator(ClientOperation& flush);
   Link* choose_forwarder(const ClientOperation& operation);
   [[nodiscard]] uint64_t get_timeout_ticks(uint32_t failure_count) const;
   void check_link(Link& link);

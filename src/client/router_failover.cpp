@@ -183,6 +183,7 @@ void Router::reroute_all() {
 
 bool Router::is_route_current(const Attempt& attempt) {
   const ClientOperation& operation = *attempt.operation;
+  if (operation.type == IoOperation::kFlush) return true;  // Its coordinator needs no slice.
   const RoutingKey key =
       get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
   if (map_->get_base_home(key) != operation.home) {
@@ -276,7 +277,7 @@ bool Router::check_attempts() {
     // A home that answers pings is applying back-pressure, but a forwarder that does may be unable
     // to reach the home.
     if (operation == nullptr || attempt.link->get_shard() == operation->home) continue;
-    // The second limit has no maximum, because each attempt of a flush starts over.
+    // The second limit has no maximum, because an attempt may start over, as a listing does.
     const uint64_t timeout_ticks = std::max(get_timeout_ticks(operation->attempt_count),
                                             silence_ticks_ << operation->forwarder_timeout_count);
     if (tick_ - attempt.sent_tick >= kForwardingTimeoutFactor * timeout_ticks) {

@@ -55,9 +55,11 @@ class ControllerShard::Implementation final : public MessageHandler {
     if (channel.get_peer().kind != PeerKind::kNode) return false;
     switch (message.type) {
       case MessageType::kPartRequest:
-      case MessageType::kShardFlush:
       case MessageType::kShardListExtents:
         return context_.router.handle_message(channel, message);
+      case MessageType::kShardFlush:
+        return context_.flusher.handle_requests(channel, message.body);
+      case MessageType::kShardFlushReply:
       case MessageType::kIoReply:
       case MessageType::kActivateReply:
       case MessageType::kMirrorAck:
@@ -87,6 +89,7 @@ class ControllerShard::Implementation final : public MessageHandler {
 
   void handle_map(const ClusterMap* previous) override {
     const ClusterMap& map = context_.get_map();
+    context_.flush_coordinator.adopt_map();
     // Until its admission, the roles in the map are those of the previous process.
     const Node* node = map.find_node(context_.get_shard_id().node);
     if (!is_admitted_) {
@@ -108,7 +111,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     for (const HomePointer& home : context_.runnable_homes) {
       if (!home->is_closed()) home->handle_map();
     }
-    context_.flush_coordinator.retry_flushes();
+    context_.flush_coordinator.handle_map();
     // Hosts learn of a planned move from the replies to their requests, which are forwarded.
     if (has_resumed_slice || (previous != nullptr && previous->nodes != map.nodes)) {
       context_.admission.announce_map_to_hosts();
@@ -141,12 +144,13 @@ class ControllerShard::Implementation final : public MessageHandler {
     });
     link_monitor_.handle_tick();
     request_markers();
+    context_.flush_coordinator.handle_tick();
     tick_homes();
     context_.admission.handle_tick();
     context_.router.handle_tick();
     context_.scheduler.handle_tick();
     context_.mark_reporter.handle_tick();
-    context_.flush_coordinator.retry_flushes();
+    context_.flusher.handle_tick();
     context_.cache.arena.release_dropped_batch();
     scrub_cache();
     context_.cache.shrink_logged_requests();
@@ -219,6 +223,8 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.sync_scheduler.advance_copies();
     context_.copy_receiver.advance_copies();
     context_.mirror_server.announce_space();
+    context_.flusher.send_replies();
+    context_.flush_coordinator.get_sender().send_requests();
     for (PeerLink* link : context_.barrier_links) link->flush_barrier();
     context_.barrier_links.clear();
     if (!context_.runnable_homes.empty()) context_.request_batch();

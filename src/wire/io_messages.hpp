@@ -39,8 +39,8 @@ enum class IoOperation : uint8_t {
   // Answered at once by any shard. Only the tag is used. Up to kPingPaddingSize bytes may follow,
   // and the reply returns them.
   kPing = 5,
-  // Sent to the home of the volume's first block, with an offset and a length of 0. Answered once
-  // every write to the volume that was acknowledged before it is on two disks.
+  // Sent to any shard, with an offset and a length of 0. Answered once every write to the volume
+  // that was acknowledged before it is on two disks.
   kFlush = 6,
   // Answered by any shard. The offset is that of an extent, and the length counts extents. The
   // reply is an ExtentList (wire/extent_list.hpp), padded to kBlockSize.

@@ -48,7 +48,8 @@ enum class MessageType : uint16_t {
   kSyncEnd = 40,
   kPartRequest = 41,
   kVolumeProgress = 42,
-  kShardFlush = 43,
+  kShardFlush = 43,  // controller/durability/flush_messages.hpp
+  kShardFlushReply = 52,
   kShardListExtents = 60,
   kBlockFetch = 44,
   kSyncList = 48,

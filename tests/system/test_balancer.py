@@ -107,6 +107,21 @@ def test_top_and_status_name_a_hot_block(cluster):
         assert block["volume"] in cluster.run_command("top").stdout
 
 
+def test_flushes_are_no_load_on_a_block_and_reach_every_controller(cluster):
+    def has_spread_flushes():
+        """The reads and writes are uniform, and show that the balancer gets samples."""
+        assert get_balancer(cluster)["hot_blocks"] == []
+        if cluster.run_query("top")["volumes"]:
+            rounds.append(read_counters(cluster, "flushes_total"))
+        return len(rounds) >= 5 and min(rounds[-1].values()) >= 1500
+
+    rounds = []
+    with run_verified_loads(
+            cluster, [LoadOptions("uniform", "library", 500)],
+            ["--threads=1", "--hosts=1", "--volumes=1", '--set=flush_interval="1ms"']):
+        wait_until(has_spread_flushes, "1,500 flushes at each controller")
+
+
 def test_top_refreshes_on_a_terminal(cluster):
     reader, terminal = pty.openpty()
     process = subprocess.Popen([find_binary(), "top"], env=cluster.get_environment(),

@@ -3,11 +3,15 @@
 Each case has a volume of its own, so that no other flush covers its writes.
 """
 
+import contextlib
 import os
+import time
+from pathlib import Path
 
 import nbd
 import pytest
 
+from fault_campaign.load import Load, LoadOptions
 from harness import wait_until
 from library_host import WRITE_FUA, Host
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, LONG_FAILURE_TIMEOUT, MIB, assert_contents,
@@ -140,3 +144,43 @@ def test_only_a_battery_backed_volume_flushes_without_the_pool(cluster):
         assert not default_disk.poll_request(cookie, 0.3)
     default_disk.wait_for_request(cookie)
     assert_contents(cluster, "disk", data)
+
+
+def sum_counter(cluster, key):
+    return sum(node[key] for node in cluster.get_status()["controllers"] if node["state"] == "up")
+
+
+def test_takeover_under_flushes_of_many_volumes_evicts_no_running_controller(start_cluster):
+    """The failure timeout is the default, and only flushes destage."""
+    cluster = start_cluster(controllers=4, slices=4096, cache_size="256M",
+                            destage_age=LONG_DESTAGE_AGE)
+    cluster.wait_for_health()
+    disk, data = create_dirty_volume(cluster, "disk")
+    options = LoadOptions("vireo-databases", "library", 2000)
+    load = Load(cluster, "load", options,
+                ["--hosts=16", "--threads=1", "--set=data_size=64M", "--set=commit_logs=2"])
+    with contextlib.ExitStack() as stack:
+        stack.callback(load.kill)
+        load.wait_for_traffic()
+        assert cluster.get_status()["dirty_bytes"] >= VOLUME_SIZE
+        cluster.destroy_nodes("controller-2")
+        flush_disk(disk)
+        cluster.wait_for_state("controller-2", "down")
+        eviction_ns = time.monotonic_ns()
+        destaged_bytes = sum_counter(cluster, "destaged_bytes_total")
+        cluster.wait_for_health()
+        # The load has 3,000 volumes.
+        wait_until(lambda: sum_counter(cluster, "destaged_bytes_total")
+                   >= destaged_bytes + 3000 * BLOCK_SIZE, "flushes of dirty volumes")
+        load.check_running()
+        load.interrupt()
+        result = load.collect_result()
+    assert result["violations"] == []
+    assert result["exit_status"] == result["io_errors"] == result["wrong_answers"] == 0
+    windows = load.get_windows(eviction_ns, time.monotonic_ns())
+    for name in ("reads", "writes", "flushes", "commits"):
+        assert sum(window[name]["count"] for window in windows) > 0, name
+    assert [node.name for node in cluster.get_nodes()
+            if " has been evicted" in Path(node.log_path).read_text()] == []
+    disk.handle.shutdown()
+    assert_durable(cluster, {"disk": data})

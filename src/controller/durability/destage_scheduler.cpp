@@ -124,7 +124,10 @@ void DestageScheduler::send_flush_batches() {
     flush_queue_.pop_front();
     if (!pass || home->is_closed()) continue;
     pass->is_queued = false;
-    home->get_destager().send_batch(pass, WorkClass::kFlush, kFlushBatchSize);
+    if (home->get_destager().send_batch(pass, WorkClass::kFlush, kFlushBatchSize) == 0 &&
+        pass->handle_progress) {
+      pass->handle_progress();
+    }
     if (home->get_destager().can_queue_pass(*pass)) enqueue_flush(*home, pass);
   }
 }

@@ -169,6 +169,7 @@ size_t Destager::send_batch(const PassPointer& pass, WorkClass work_class, size_
   };
   const auto handle_reply = [this, pass, blocks = std::move(blocks)](PoolStatus status, ByteSpan) {
     --pass->in_flight_count;
+    if (pass->handle_progress) pass->handle_progress();
     if (status == PoolStatus::kOk) {
       home_.shard.metrics.destaged_bytes += blocks.size() * kBlockSize;
       if (!pass->is_for_single_replica) mark_blocks_clean(blocks);

@@ -1,6 +1,7 @@
 // Writes a slice's committed dirty blocks to the pool: by age, for space, and for flushes.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -19,6 +20,8 @@ struct DestagePass {
   bool is_queued = false;  // In the DestageScheduler.
   bool was_pool_full = false;
   bool is_for_single_replica = false;  // For a shutdown. Its blocks stay dirty.
+  // If set, it runs after each reply, and after each turn in which the pass has sent nothing.
+  std::function<void()> handle_progress;
 
   [[nodiscard]] bool is_finished() const { return blocks.empty() && in_flight_count == 0; }
 };

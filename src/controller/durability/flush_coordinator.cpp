@@ -1,6 +1,7 @@
 #include "controller/durability/flush_coordinator.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
@@ -10,124 +11,115 @@
 #include "map/write_damage.hpp"
 
 namespace symblock {
+namespace {
 
-void FlushCoordinator::start_flush(const FlushRequest& request) {
-  const auto flush = std::make_shared<PendingFlush>(PendingFlush{request});
-  if (const auto& blocks = request.blocks) {
-    KeyRanges ranges;
-    for (const RangePiece& piece : list_range_pieces(context_.get_map(), *blocks)) {
-      ranges.emplace_back(piece.key, piece.key + piece.block_count - 1);
-    }
-    return send_requests(flush, group_ranges(ranges, 0));
-  }
-  send_requests(flush, get_all_ranges());
-}
+constexpr uint16_t kValidFlushFlags =
+    kIoFua | kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog | kIoBarrier;
 
-const FlushCoordinator::RangesByShard& FlushCoordinator::get_all_ranges() {
-  const MapVersion version = context_.get_map().version;
-  if (std::exchange(all_ranges_version_, version) != version) {
-    all_ranges_ = group_ranges({{0, UINT64_MAX}}, 0);
-  }
-  return all_ranges_;
-}
+}  // namespace
 
-void FlushCoordinator::start_barrier(const ReplyTarget& reply, const IoRequest& header,
-                                     MapVersion map_version) {
+FlushCoordinator::FlushCoordinator(ShardContext& context)
+    : context_(context),
+      sender_(context, [this](const ShardFlushReply& reply) { handle_reply(reply); }) {}
+
+void FlushCoordinator::handle_request(const ReplyTarget& reply, const IoRequest& header,
+                                      ByteSpan payload, MapVersion map_version) {
   const FlushRequest request{.reply = reply,
                              .session_id = header.session_id,
                              .volume_id = header.volume_id,
                              .map_version = map_version,
-                             .is_barrier = true};
-  // A barrier must cover the writes from before its open_version.
-  const IoStatus status =
-      map_version < header.open_version
-          ? IoStatus::kRetry
-          : check_flush(request, context_.get_map().find_volume(header.volume_id));
+                             .open_version = header.open_version,
+                             .submit_version = static_cast<MapVersion>(header.watermark),
+                             .is_barrier = (header.flags & kIoBarrier) != 0};
+  IoStatus status = check_access(request);
+  if ((header.flags & ~kValidFlushFlags) != 0 || header.offset != 0 || header.length != 0 ||
+      !payload.empty()) {
+    status = IoStatus::kInvalid;
+  } else if (request.is_barrier && map_version < header.open_version) {
+    status = IoStatus::kRetry;  // A barrier must cover the writes from before its open_version.
+  }
   if (status == IoStatus::kOk) return start_flush(request);
   context_.router.send_reply(reply, status);
 }
 
-FlushCoordinator::RangesByShard FlushCoordinator::group_ranges(const KeyRanges& ranges,
-                                                               MapVersion covered_version) const {
-  RangesByShard ranges_by_shard;
-  for (auto [first_key, last_key] : ranges) {
-    for (bool is_last = false; !is_last;) {
-      const Slice& slice = context_.get_map().get_slice(first_key);
-      if (slice.epoch > covered_version || !slice.home) {
-        auto& shard_ranges = ranges_by_shard[slice.home ? slice.home->shard : ShardId{}];
-        if (!shard_ranges) shard_ranges = std::make_shared<KeyRanges>();
-        shard_ranges->emplace_back(first_key, std::min(last_key, slice.last_key));
-      }
-      is_last = slice.last_key >= last_key;
-      first_key = slice.last_key + 1;
+void FlushCoordinator::start_flush(const FlushRequest& request) {
+  const uint64_t tag = next_tag_++;
+  PendingFlush& flush = flushes_[tag] = {.request = request, .action = FlushAction::kDestage};
+  if (request.blocks) {
+    KeyRanges ranges;
+    for (const RangePiece& piece : list_range_pieces(context_.get_map(), *request.blocks)) {
+      ranges.emplace_back(piece.key, piece.key + piece.block_count - 1);
     }
-  }
-  return ranges_by_shard;
-}
-
-void FlushCoordinator::send_requests(const FlushPointer& flush,
-                                     const RangesByShard& ranges_by_shard) {
-  const IoRequest header{.session_id = flush->request.session_id,
-                         .volume_id = flush->request.volume_id,
-                         .operation = IoOperation::kFlush,
-                         .flags = flush->request.is_barrier ? kIoBarrier : uint16_t{0}};
-  for (const auto& [shard, ranges] : ranges_by_shard) {
-    const auto handle_shard_reply = [this, flush, sent_ranges = ranges,
-                                     version = context_.get_map().version](const IoReply& reply,
-                                                                           ByteSpan) {
-      handle_reply(flush, *sent_ranges, version, reply.status);
-    };
-    if (shard.node != 0 &&
-        context_.get_peer_link(shard).send_request(MessageType::kShardFlush, header, 0,
-                                                   handle_shard_reply) != nullptr) {
-      ++flush->awaited_reply_count;
-    } else if (is_rule_enabled("flush_awaits_offline_ranges")) {
-      defer_ranges(flush, *ranges);
-    }
-  }
-  finish_if_covered(*flush);
-}
-
-void FlushCoordinator::finish_if_covered(const PendingFlush& flush) {
-  if (flush.awaited_reply_count == 0 && flush.deferred_ranges.empty()) finish_flush(flush.request);
-}
-
-// This shard has adopted the reply's map. A slice with the same epoch in it had the same home
-// throughout.
-void FlushCoordinator::handle_reply(const FlushPointer& flush, const KeyRanges& ranges,
-                                    MapVersion sent_version, IoStatus status) {
-  --flush->awaited_reply_count;
-  if (!context_.admission.is_connected(flush->request.reply)) return;
-  if (status == IoStatus::kRetry) {
-    defer_ranges(flush, ranges);
-  } else if (status != IoStatus::kOk) {
-    context_.router.send_reply(std::exchange(flush->request.reply, {}), status);
-  } else if (context_.get_map().version != sent_version &&
-             is_rule_enabled("flush_follows_slices")) {
-    record_probe("controller.flush_across_map_versions");
-    send_requests(flush, group_ranges(ranges, sent_version));
+    flush.plan = planner_.plan_ranges(std::move(ranges), /*needs_witnesses=*/true);
+  } else if (request.is_barrier) {
+    flush.action = FlushAction::kBarrier;
+    flush.plan = planner_.plan_all_ranges(/*needs_witnesses=*/false);
+  } else if (is_battery_backed(request)) {
+    // This shard may have missed the end of that policy, so one slice confirms it, as for a read.
+    const RoutingKey key = get_routing_key(request.volume_id, 0);
+    flush.action = FlushAction::kConfirm;
+    flush.plan = planner_.plan_ranges({{key, key}}, /*needs_witnesses=*/true);
   } else {
-    finish_if_covered(*flush);
+    flush.plan = planner_.plan_all_ranges(/*needs_witnesses=*/true);
   }
+  send_requests(tag, flush);
 }
 
-void FlushCoordinator::defer_ranges(const FlushPointer& flush, const KeyRanges& ranges) {
+// A witness confirms an epoch as it does for a read: it replies, with its map, after the flush has
+// arrived. It need not reply to the home, so the request that flushes its own homes suffices.
+void FlushCoordinator::send_requests(uint64_t tag, PendingFlush& flush) {
+  const FlushPlan& plan = *flush.plan;
+  const VolumeId volume_id = flush.request.volume_id;
+  for (const ShardId shard : plan.homes) sender_.add_request(shard, {tag, volume_id, flush.action});
+  for (const ShardId shard : plan.witnesses) {
+    sender_.add_request(shard, {tag, volume_id, FlushAction::kConfirm});
+  }
+  flush.awaited_reply_count = plan.homes.size() + plan.witnesses.size();
+  if (flush.awaited_reply_count != 0) return;
+  if (plan.blocked_ranges.empty()) return advance_flush(tag);
   record_probe("controller.flush_deferred");
-  if (flush->deferred_ranges.empty()) deferred_flushes_.push_back(flush);
-  flush->deferred_ranges.insert(flush->deferred_ranges.end(), ranges.begin(), ranges.end());
+  blocked_tags_.push_back(tag);
 }
 
-void FlushCoordinator::retry_flushes() {
-  context_.flusher.answer_barriers();
-  for (const FlushRequest& request : std::exchange(offline_flushes_, {})) {
-    if (!context_.admission.is_connected(request.reply)) continue;
-    const Volume* volume = context_.get_map().find_volume(request.volume_id);
-    if (volume != nullptr && volume->policy != WritePolicy::kBatteryBacked) {
-      start_flush(request);
-    } else {
-      finish_flush(request);
-    }
+void FlushCoordinator::handle_reply(const ShardFlushReply& reply) {
+  PendingFlush& flush = flushes_.at(reply.tag);
+  if (reply.status == IoStatus::kRetry) {
+    flush.has_missing_reply = true;
+  } else if (reply.status != IoStatus::kOk) {
+    context_.router.send_reply(std::exchange(flush.request.reply, {}), reply.status);
   }
+  if (--flush.awaited_reply_count == 0) advance_flush(reply.tag);
+}
+
+void FlushCoordinator::advance_flush(uint64_t tag) {
+  record_probe("controller.flush_step");
+  PendingFlush& flush = flushes_.at(tag);
+  if (context_.admission.is_connected(flush.request.reply)) {
+    FlushPlanPointer plan = std::exchange(flush.has_missing_reply, false)
+                                ? planner_.plan_repetition(flush.plan)
+                                : planner_.plan_remainder(flush.plan);
+    if (flush.action == FlushAction::kConfirm && !is_battery_backed(flush.request)) {
+      flush.action = FlushAction::kDestage;
+      plan = planner_.plan_all_ranges(/*needs_witnesses=*/true);
+    }
+    // A battery-backed flush asks only one home, and a slice without one may have lost both caches.
+    const bool awaits_offline_slice =
+        !plan && flush.action == FlushAction::kConfirm &&
+        !planner_.plan_all_ranges(/*needs_witnesses=*/false)->blocked_ranges.empty();
+    if ((plan || awaits_offline_slice) && check_flush(flush.request) == IoStatus::kOk) {
+      if (awaits_offline_slice) return blocked_tags_.push_back(tag);
+      if (plan->map != flush.plan->map) record_probe("controller.flush_across_map_versions");
+      flush.plan = std::move(plan);
+      return send_requests(tag, flush);
+    }
+    finish_flush(flush.request);
+  }
+  flushes_.erase(tag);
+}
+
+void FlushCoordinator::adopt_map() { planner_.adopt_map(context_.messenger.get_map()); }
+
+void FlushCoordinator::handle_map() {
   std::erase_if(reporting_flushes_, [this](const FlushRequest& request) {
     const Volume* volume = context_.get_map().find_volume(request.volume_id);
     if (volume != nullptr && volume->damage_version <= request.map_version) {
@@ -136,37 +128,61 @@ void FlushCoordinator::retry_flushes() {
     context_.router.send_reply(request.reply, IoStatus::kDataLost);
     return true;
   });
-  for (const FlushPointer& flush : std::exchange(deferred_flushes_, {})) {
-    const Volume* volume = context_.get_map().find_volume(flush->request.volume_id);
-    if (const IoStatus status = check_flush(flush->request, volume); status != IoStatus::kOk) {
-      context_.router.send_reply(std::exchange(flush->request.reply, {}), status);
-    } else if (context_.admission.is_connected(flush->request.reply)) {
-      send_requests(flush, group_ranges(std::exchange(flush->deferred_ranges, {}), 0));
-    }
+  for (const uint64_t tag : std::exchange(blocked_tags_, {})) advance_flush(tag);
+}
+
+void FlushCoordinator::handle_tick() {
+  if (context_.has_lost_requester) {
+    std::erase_if(blocked_tags_, [this](uint64_t tag) {
+      return !context_.admission.is_connected(flushes_.at(tag).request.reply) &&
+             flushes_.erase(tag) != 0;
+    });
+  }
+  if (!context_.get_map().settings.is_stopping) return;
+  std::set<const FlushPlan*> visited_plans;
+  for (const uint64_t tag : blocked_tags_) {
+    const FlushPlan& plan = *flushes_.at(tag).plan;
+    if (!visited_plans.insert(&plan).second) continue;
+    for (const auto& range : plan.blocked_ranges) context_.pool.confirm_sole_replica(range.first);
   }
 }
 
-IoStatus FlushCoordinator::check_flush(const FlushRequest& request, const Volume* volume) const {
+bool FlushCoordinator::is_battery_backed(const FlushRequest& request) const {
+  const auto* volume = context_.router.find_volume(request.volume_id);
+  return volume != nullptr && volume->policy == WritePolicy::kBatteryBacked;
+}
+
+IoStatus FlushCoordinator::check_access(const FlushRequest& request) const {
   const IoStatus status = context_.router.get_access_table().check_request(
       request.session_id, request.volume_id, false, request.map_version);
   if (status != IoStatus::kOk) return status;
+  const Volume* volume = context_.get_map().find_volume(request.volume_id);
   if (volume == nullptr) return IoStatus::kNoVolume;
-  if (request.is_barrier) return IoStatus::kOk;
-  if (!request.blocks && volume->damage_version > request.submit_version &&
+  return !request.is_barrier && is_opened_before_recovery(*volume, request.open_version) &&
+                 is_rule_enabled("flush_fails_after_loss")
+             ? IoStatus::kDataLost
+             : IoStatus::kOk;
+}
+
+IoStatus FlushCoordinator::check_flush(const FlushRequest& request) const {
+  const IoStatus status = check_access(request);
+  if (status != IoStatus::kOk || request.is_barrier) return status;
+  const ClusterMap& map = context_.get_map();
+  const Volume& volume = *map.find_volume(request.volume_id);
+  if (!request.blocks && volume.damage_version > request.submit_version &&
       is_rule_enabled("retried_flush_reports_damage")) {
     return IoStatus::kDataLost;
   }
-  if (!is_rule_enabled("flush_fails_after_loss")) return IoStatus::kOk;
-  const bool is_lost = request.blocks ? has_lost_block(context_.get_map(), *request.blocks)
-                                      : has_unaccepted_loss(context_.get_map(), *volume);
-  return is_lost || is_opened_before_recovery(*volume, request.open_version) ? IoStatus::kDataLost
-                                                                             : IoStatus::kOk;
+  const bool is_lost =
+      request.blocks ? has_lost_block(map, *request.blocks) : has_unaccepted_loss(map, volume);
+  return is_lost && is_rule_enabled("flush_fails_after_loss") ? IoStatus::kDataLost : IoStatus::kOk;
 }
 
 void FlushCoordinator::verify_blocks(const FlushRequest& request, const Volume& volume) {
   const ClusterMap& map = context_.get_map();
   const auto pieces = list_range_pieces(map, *request.blocks);
-  const auto flush = std::make_shared<PendingFlush>(PendingFlush{request, pieces.size()});
+  const auto flush = std::make_shared<PendingFlush>(
+      PendingFlush{.request = request, .awaited_reply_count = pieces.size()});
   const auto handle_read_reply = [this, flush](const IoReply& reply, ByteSpan) {
     if (--flush->awaited_reply_count == 0 || reply.status != IoStatus::kOk) {
       context_.router.send_reply(std::exchange(flush->request.reply, {}), reply.status);
@@ -190,13 +206,7 @@ void FlushCoordinator::verify_blocks(const FlushRequest& request, const Volume& 
 void FlushCoordinator::finish_flush(const FlushRequest& request) {
   const ClusterMap& map = context_.get_map();
   const Volume* volume = map.find_volume(request.volume_id);
-  const IoStatus status = check_flush(request, volume);
-  // A battery-backed flush asks no home, and a slice without one may have lost both caches.
-  if (status == IoStatus::kOk && volume != nullptr &&
-      volume->policy == WritePolicy::kBatteryBacked && !request.blocks && !request.is_barrier &&
-      get_all_ranges().contains(ShardId{}) && is_rule_enabled("flush_awaits_offline_ranges")) {
-    return offline_flushes_.push_back(request);
-  }
+  const IoStatus status = check_flush(request);
   if (!request.is_barrier) ++context_.metrics.flush_count;
   // The map does not say which blocks were damaged.
   if (status == IoStatus::kOk && request.blocks && volume != nullptr &&

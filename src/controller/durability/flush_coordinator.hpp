@@ -1,20 +1,18 @@
-// Completes a host's flush once the replies of the homes' shards cover every key range.
+// Completes a flush once the replies of homes and witnesses cover every key range.
 #pragma once
 
-#include <map>
-#include <memory>
 #include <optional>
-#include <utility>
+#include <unordered_map>
 #include <vector>
 
 #include "cache/block_range.hpp"
 #include "cache/shard_cache.hpp"
-#include "wire/io_messages.hpp"
+#include "controller/durability/flush_planner.hpp"
+#include "controller/durability/flush_sender.hpp"
 
 namespace symblock {
 
 struct ShardContext;
-struct Volume;
 
 struct FlushRequest {
   ReplyTarget reply;
@@ -29,47 +27,49 @@ struct FlushRequest {
 
 class FlushCoordinator {
  public:
-  explicit FlushCoordinator(ShardContext& context) : context_(context) {}
+  explicit FlushCoordinator(ShardContext& context);
 
+  [[nodiscard]] FlushSender& get_sender() { return sender_; }
+
+  // Takes a host's kFlush. `payload` is what follows `header`.
+  void handle_request(const ReplyTarget& reply, const IoRequest& header, ByteSpan payload,
+                      MapVersion map_version);
   void start_flush(const FlushRequest& request);
-  void start_barrier(const ReplyTarget& reply, const IoRequest& header, MapVersion map_version);
-  // Answers `request` with success, unless its volume has lost data or it is no longer allowed.
-  void finish_flush(const FlushRequest& request);
-  // Asks again for the ranges that had no home that could answer.
-  void retry_flushes();
+  // Runs before anything else can start or advance a flush at the new version.
+  void adopt_map();
+  // Continues the flushes that wait for a new map version.
+  void handle_map();
+  void handle_tick();
 
  private:
-  using KeyRanges = std::vector<std::pair<RoutingKey, RoutingKey>>;  // First and last keys.
-  // By the shard of their home. Those without a home have node 0.
-  using RangesByShard = std::map<ShardId, std::shared_ptr<KeyRanges>>;
-
   struct PendingFlush {
     FlushRequest request;
+    FlushAction action{};  // For the homes.
+    FlushPlanPointer plan;
     size_t awaited_reply_count = 0;
-    KeyRanges deferred_ranges;
+    bool has_missing_reply = false;  // A shard of `plan` went down.
   };
-  using FlushPointer = std::shared_ptr<PendingFlush>;
 
-  // Leaves out the slices whose epoch is at most `covered_version`.
-  [[nodiscard]] RangesByShard group_ranges(const KeyRanges& ranges,
-                                           MapVersion covered_version) const;
-  [[nodiscard]] const RangesByShard& get_all_ranges();
-  void send_requests(const FlushPointer& flush, const RangesByShard& ranges_by_shard);
-  void handle_reply(const FlushPointer& flush, const KeyRanges& ranges, MapVersion sent_version,
-                    IoStatus status);
-  void defer_ranges(const FlushPointer& flush, const KeyRanges& ranges);
-  void finish_if_covered(const PendingFlush& flush);
+  // Asks the shards of the flush's plan.
+  void send_requests(uint64_t tag, PendingFlush& flush);
+  void handle_reply(const ShardFlushReply& reply);
+  // Call it once no reply is awaited.
+  void advance_flush(uint64_t tag);
+  // Answers `request` with success, unless its volume has lost data or it is no longer allowed.
+  void finish_flush(const FlushRequest& request);
   // Answers `request` with success if none of its blocks is damaged.
   void verify_blocks(const FlushRequest& request, const Volume& volume);
-  // `volume` is null if it was deleted.
-  [[nodiscard]] IoStatus check_flush(const FlushRequest& request, const Volume* volume) const;
+  [[nodiscard]] IoStatus check_access(const FlushRequest& request) const;
+  [[nodiscard]] IoStatus check_flush(const FlushRequest& request) const;
+  [[nodiscard]] bool is_battery_backed(const FlushRequest& request) const;
 
   ShardContext& context_;
-  std::vector<FlushPointer> deferred_flushes_;
+  FlushPlanner planner_;
+  FlushSender sender_;
+  std::unordered_map<uint64_t, PendingFlush> flushes_;  // By the tag.
+  uint64_t next_tag_ = 1;
+  std::vector<uint64_t> blocked_tags_;           // Their flushes wait for a new map version.
   std::vector<FlushRequest> reporting_flushes_;  // Fail once the map shows the damage as reported.
-  std::vector<FlushRequest> offline_flushes_;  // Battery-backed. Wait until every slice has a home.
-  RangesByShard all_ranges_;
-  MapVersion all_ranges_version_ = 0;
 };
 
 }  // namespace symblock

@@ -197,13 +197,23 @@ bool PoolClient::send_reservation(ShardId shard, PoolReserveRequest request, Cal
   PoolLink& link = get_link(shard);
   Channel* channel = link.get_channel();
   if (channel == nullptr) return false;
-  request.tag = next_tag_++;
-  ++link.pending_count;
-  operations_.emplace(
-      request.tag,
-      PoolOperation{.callback = std::move(callback), .pending_links = {&link}, .source = &link});
+  request.tag = add_shard_operation(link, std::move(callback));
   channel->send(MessageType::kPoolReserve, request);
   return true;
+}
+
+void PoolClient::send_shard_ping(ShardId shard, Callback callback) {
+  PoolLink& link = get_link(shard);
+  const PoolPingRequest request{add_shard_operation(link, std::move(callback))};
+  link.get_channel()->send(MessageType::kPoolPing, request);
+}
+
+uint64_t PoolClient::add_shard_operation(PoolLink& link, Callback callback) {
+  ++link.pending_count;
+  operations_.emplace(
+      next_tag_,
+      PoolOperation{.callback = std::move(callback), .pending_links = {&link}, .source = &link});
+  return next_tag_++;
 }
 
 void PoolClient::handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body) {

@@ -55,6 +55,11 @@ class PoolClient {
   [[nodiscard]] bool send_space_check(RoutingKey key, PoolSpaceRequest request, Callback callback);
   // It belongs to no pool epoch, and its callback gets the body with any status.
   [[nodiscard]] bool send_reservation(ShardId shard, PoolReserveRequest request, Callback callback);
+  [[nodiscard]] bool can_ping_shard(ShardId shard) {
+    return get_trusted_channel(get_link(shard)) != nullptr;
+  }
+  // Requires can_ping_shard. It belongs to no pool epoch.
+  void send_shard_ping(ShardId shard, Callback callback);
 
   // For a waiting request. In a stopped cluster, confirms the sole replica once it has answered a
   // ping, since the replica defers that unless the map shows a host.
@@ -107,6 +112,8 @@ class PoolClient {
   // The same, but returns nothing while a sole replica is unconfirmed.
   std::optional<PoolOperation> address_all_replicas(RoutingKey key);
   uint64_t add_operation(PoolOperation operation, RoutingKey key, Callback callback);
+  // For an operation that belongs to no pool epoch.
+  uint64_t add_shard_operation(PoolLink& link, Callback callback);
   void handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body);
   void finish_operation(uint64_t tag, PoolStatus status, ByteSpan body);
   void fail_operations(PoolStatus status,

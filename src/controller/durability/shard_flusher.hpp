@@ -1,24 +1,33 @@
-// Answers kShardFlush: flushes one volume in all the slices whose home is this shard.
+// Answers kShardFlush: flushes volumes in the slices whose home is this shard.
 #pragma once
+
+#include <absl/container/btree_set.h>
 
 #include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
-#include "cache/shard_cache.hpp"
-#include "wire/io_messages.hpp"
+#include "block/routing.hpp"
+#include "controller/durability/flush_messages.hpp"
+#include "wire/messenger.hpp"
 
 namespace symblock {
 
 struct ShardContext;
 
+struct FlushRequester {
+  ChannelId channel_id = 0;
+  uint64_t tag = 0;
+};
+
 // One flush of a volume, for all the requests that arrived before it started.
 struct FlushRound {
   VolumeId volume_id = 0;
-  std::vector<ReplyTarget> replies;
+  std::vector<FlushRequester> requesters;
   size_t pending_part_count = 0;
 
-  [[nodiscard]] bool is_finished() const { return replies.empty(); }
+  [[nodiscard]] bool is_finished() const { return requesters.empty(); }
 };
 
 using RoundPointer = std::shared_ptr<FlushRound>;
@@ -27,32 +36,43 @@ class ShardFlusher {
  public:
   explicit ShardFlusher(ShardContext& context) : context_(context) {}
 
-  void add_request(const ReplyTarget& reply, VolumeId volume_id);
-  // Answers once no home can apply a write of the volume that spans slices and that started before
-  // its last accepted loss.
-  void add_barrier(const ReplyTarget& reply, VolumeId volume_id);
-  // Runs at each tick.
-  void answer_barriers();
-  // Runs at the end of each batch, before the homes.
+  bool handle_requests(const Channel& channel, ByteSpan body);
+  void handle_tick() { should_check_barriers_ = true; }
+  // Both run at the end of each batch: before the homes, and after them.
   void start_rounds();
-  // The last part ends the round, and so does any failure.
+  void send_replies();
+  // The last part ends the round, and so does any failure. After kRetry, it starts again.
   void finish_part(FlushRound& round, IoStatus status);
 
+  // The home with `first_key` has inherited records of the volume, or no longer has any.
+  void add_inherited_volume(VolumeId volume_id, RoutingKey first_key) {
+    inherited_volumes_.emplace(volume_id, first_key);
+  }
+  void remove_inherited_volume(VolumeId volume_id, RoutingKey first_key) {
+    inherited_volumes_.erase({volume_id, first_key});
+  }
+
  private:
+  // Answered once no home can apply a write of the volume that spans slices and that started before
+  // `version`, its last accepted loss.
   struct Barrier {
-    ReplyTarget reply;
+    FlushRequester requester;
     VolumeId volume_id = 0;
     MapVersion version = 0;
   };
 
   void start_round(const RoundPointer& round);
-  bool try_answer_barrier(const Barrier& barrier);
+  void answer_barriers();
+  void add_reply(const FlushRequester& requester, IoStatus status);
 
   ShardContext& context_;
   // The requests of the next round, for each volume that is ready or has a round in progress.
-  std::map<VolumeId, std::vector<ReplyTarget>> next_replies_;
+  std::map<VolumeId, std::vector<FlushRequester>> next_requesters_;
   std::vector<VolumeId> ready_volumes_;
+  absl::btree_set<std::pair<VolumeId, RoutingKey>> inherited_volumes_;
   std::vector<Barrier> barriers_;
+  bool should_check_barriers_ = false;
+  std::map<ChannelId, std::vector<ShardFlushReply>> unsent_replies_;
 };
 
 }  // namespace symblock

@@ -1,6 +1,7 @@
 // A home's part in the flushes of its shard.
 #pragma once
 
+#include <list>
 #include <vector>
 
 #include "controller/durability/destager.hpp"
@@ -10,30 +11,37 @@ namespace symblock {
 
 class SliceFlusher {
  public:
-  SliceFlusher(HomeContext& home, ReplicatedLog& log, Destager& destager)
-      : home_(home), log_(log), destager_(destager) {}
+  // Every record in the log of `home` is inherited.
+  SliceFlusher(HomeContext& home, ReplicatedLog& log, Destager& destager);
 
   // Finishes a part of `round` once every write of its volume that this slice has acknowledged is
-  // in the pool, and the witnesses have confirmed that no other home has acknowledged any.
+  // in the pool.
   void start_flush(const RoundPointer& round);
   void advance_flushes();
   void close();
-  [[nodiscard]] bool is_idle() const { return flushes_.empty(); }
+  [[nodiscard]] bool is_idle() const {
+    return waiting_flushes_.empty() && sending_flushes_.empty() && inherited_volumes_.empty();
+  }
 
  private:
   struct SliceFlush {
     RoundPointer round;
     PassPointer pass;  // Null until the volume's inherited records have committed.
-    uint64_t read_sequence = 0;
+    bool is_sending = false;
   };
+  using FlushPosition = std::list<SliceFlush>::iterator;
 
-  // Returns true once the flush has ended.
-  bool advance_flush(SliceFlush& flush);
+  void advance_flush(FlushPosition flush);
+  void start_pass(FlushPosition flush);
+  void set_sending(FlushPosition flush, bool is_sending);
+  void remove_inherited_volumes();
 
   HomeContext& home_;
   ReplicatedLog& log_;
   Destager& destager_;
-  std::vector<SliceFlush> flushes_;
+  std::list<SliceFlush> waiting_flushes_;    // Each full run examines them.
+  std::list<SliceFlush> sending_flushes_;    // Their passes are queued, or have batches in flight.
+  std::vector<VolumeId> inherited_volumes_;  // Sorted. Empty once all their records have committed.
 };
 
 }  // namespace symblock

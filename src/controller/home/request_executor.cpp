@@ -263,7 +263,6 @@ RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {
     return finish_request(request, status);
   }
   if (!home_.is_active()) return Outcome::kNeedsEvent;
-  if (request.header.operation == IoOperation::kFlush) return try_flush(request);
   if (request.part.operation == PartOperation::kReadStaged &&
       !locate_staged_blocks(locks_, request)) {
     return finish_request(request, IoStatus::kDataLost);
@@ -301,25 +300,6 @@ RequestExecutor::Outcome RequestExecutor::confirm_read(Request& request) {
   request.read_sequence = log_.allocate_read_sequence();
   unconfirmed_reads_.push_back(request);
   reader_.prefetch_blocks(request);
-  return Outcome::kHandled;
-}
-
-// A former home may have missed the end of the battery-backed policy, so that needs a confirmation.
-RequestExecutor::Outcome RequestExecutor::try_flush(Request& request) {
-  const FlushRequest flush{request.reply,
-                           request.header.session_id,
-                           request.header.volume_id,
-                           request.map_version,
-                           request.header.open_version,
-                           static_cast<MapVersion>(request.header.watermark)};
-  if (request.policy != WritePolicy::kBatteryBacked) {
-    home_.shard.flush_coordinator.start_flush(flush);
-  } else if (request.read_sequence == 0) {
-    return confirm_read(request);
-  } else {
-    home_.shard.flush_coordinator.finish_flush(flush);
-  }
-  home_.shard.router.release_request(request);
   return Outcome::kHandled;
 }
 

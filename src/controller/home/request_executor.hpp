@@ -31,7 +31,7 @@ class RequestExecutor {
 
  private:
   enum class Outcome : uint8_t {
-    kHandled,     // Answered, logged, or owned by an intent, a flush, a pool read or a wait group.
+    kHandled,     // Answered, logged, or owned by an intent, a pool read or a wait group.
     kNeedsSpace,  // In this cache or in a follower's window.
     kNeedsEvent,  // A commit, an unlock, an older request, a repair, the activation or a tick.
   };
@@ -47,7 +47,6 @@ class RequestExecutor {
   Outcome confirm_read(Request& request);
   Outcome try_read(Request& request);
   Outcome try_query(Request& request);
-  Outcome try_flush(Request& request);
   Outcome try_write(Request& request);
   ShardTime get_activation_time();
   // False if the request's process may have ended before another one wrote its blocks.

@@ -98,6 +98,9 @@ bool PeerLink::handle_reply(const Message& message) {
     }
     return true;
   }
+  if (message.type == MessageType::kShardFlushReply) {
+    return context_.flush_coordinator.get_sender().handle_replies(get_shard(), body);
+  }
   const auto reply = consume_value<IoReply>(body);
   if (message.type != MessageType::kIoReply || !reply) return false;
   handle_io_reply(*reply, body);
@@ -145,6 +148,7 @@ void PeerLink::handle_disconnect() {
   // The peer may have closed the connection because it had no room.
   if (context_.get_map().is_node_up(get_shard().node)) context_.destage_scheduler.check_pressure();
   context_.slices.restart_homes([this](SliceHome& home) { return home.get_log().is_using(*this); });
+  context_.flush_coordinator.get_sender().handle_disconnect(get_shard());
   request_bytes_ = 0;
   for (auto& [tag, request] : std::exchange(requests_, {})) {
     request.callback({.status = IoStatus::kRetry}, {});
@@ -152,7 +156,8 @@ void PeerLink::handle_disconnect() {
 }
 
 bool PeerLink::is_waiting() const {
-  return acknowledged_barrier_number_ < sent_barrier_number_ || !requests_.empty();
+  return acknowledged_barrier_number_ < sent_barrier_number_ || !requests_.empty() ||
+         context_.flush_coordinator.get_sender().is_waiting_for(get_shard());
 }
 
 }  // namespace symblock

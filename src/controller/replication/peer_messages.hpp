@@ -46,9 +46,6 @@ struct VolumeProgress {
   WriteVersion cached_version = 0;  // As in MirrorRecordHeader.
 };
 
-// kShardFlush is an IoRequest with a volume. A successful kIoReply covers each slice whose home is
-// the receiver and whose epoch, in the reply's map, is not newer than the request's map version.
-
 // kBlockFetch: an IoRequest, of which only the tag is used, and this. Any shard answers it. If its
 // cache has that version, the kIoReply has the checksum, the contents and the version. Otherwise it
 // has only the last version of the shard's copy of the slice, which is 0 without one.

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <queue>
 #include <utility>
 
+#include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
 
@@ -20,6 +22,9 @@ constexpr size_t kCopyOverheadBlockCount = 64;
 // that it never waits for one.
 constexpr size_t kMinStartedCopyCount = 2;
 constexpr size_t kMinStartedBlockCount = 8192;
+// A batch starts copies until it has listed this many blocks, at 150 ns each. A limit on the copies
+// would slow a repair of many small slices in proportion to the batches' length.
+constexpr size_t kListedBlocksPerBatch = 2048;
 
 // Slices with one copy come before planned moves. Among them, the most requests per copied block
 // come first, which ends the most write-through soonest.
@@ -55,7 +60,6 @@ void SyncScheduler::advance_copies() {
 
 void SyncScheduler::send_copies() {
   bool has_repair = false;
-  bool has_started = false;
   for (auto& [shard, target] : targets_) {
     for (const HomePointer& home : target.copying_homes) {
       while (!home->is_closed() && context_.scheduler.can_send_copy() &&
@@ -65,12 +69,22 @@ void SyncScheduler::send_copies() {
     std::erase_if(target.copying_homes, [](const HomePointer& home) {
       return home->is_closed() || !home->get_copier().is_copying();
     });
-    // Listing a slice takes about as long as a batch of requests, so a batch lists only one.
-    has_started = has_started || start_next_copy(target);
+    std::erase_if(target.waiting_homes, [](const HomePointer& home) { return home->is_closed(); });
     has_repair = has_repair || !std::ranges::all_of(target.copying_homes, &SliceHome::has_mirror) ||
                  !std::ranges::all_of(target.waiting_homes, &SliceHome::has_mirror);
   }
-  if (has_started) context_.request_batch();
+  size_t work_budget = is_rule_enabled("start_several_copies") ? kListedBlocksPerBatch : 1;
+  bool has_started = false;
+  first_target_index_ = (first_target_index_ + 1) % targets_.size();
+  auto entry = std::next(targets_.begin(), static_cast<ptrdiff_t>(first_target_index_));
+  for (size_t count = 0; count < targets_.size() && work_budget != 0; ++count) {
+    has_started |= start_copies(entry->second, work_budget);
+    if (++entry == targets_.end()) entry = targets_.begin();
+  }
+  if (has_started) {
+    record_probe("controller.copies_started");
+    context_.request_batch();
+  }
   std::erase_if(targets_, [](const auto& entry) {
     return entry.second.waiting_homes.empty() && entry.second.copying_homes.empty();
   });
@@ -82,27 +96,35 @@ void SyncScheduler::send_copies() {
   }
 }
 
-bool SyncScheduler::start_next_copy(Target& target) {
+bool SyncScheduler::start_copies(Target& target, size_t& work_budget) {
   size_t block_count = 0;
   for (const HomePointer& home : target.copying_homes) {
     block_count += home->get_copier().get_remaining_count() + kCopyOverheadBlockCount;
   }
-  if (target.copying_homes.size() >= kMinStartedCopyCount && block_count >= kMinStartedBlockCount) {
-    return false;
-  }
+  const auto can_start_more = [&] {
+    return work_budget != 0 && (target.copying_homes.size() < kMinStartedCopyCount ||
+                                block_count < kMinStartedBlockCount);
+  };
+  if (!can_start_more()) return false;
   std::vector<HomePointer>& homes = target.waiting_homes;
-  std::erase_if(homes, [](const HomePointer& home) { return home->is_closed(); });
-  auto best = homes.end();
-  for (auto home = homes.begin(); home != homes.end(); ++home) {
-    if ((best == homes.end() || get_copy_priority(**home) > get_copy_priority(**best)) &&
-        (*home)->get_copier().can_start_copy()) {
-      best = home;
+  // Among equal priorities, the lowest index is the greatest.
+  std::vector<std::pair<std::pair<bool, float>, ptrdiff_t>> candidates;
+  for (ptrdiff_t index = 0; index < std::ssize(homes); ++index) {
+    if (homes[index]->get_copier().can_start_copy()) {
+      candidates.emplace_back(get_copy_priority(*homes[index]), -index);
     }
   }
-  if (best == homes.end() || !(*best)->get_copier().start_copy()) return false;
-  target.copying_homes.push_back(*best);
-  homes.erase(best);
-  return true;
+  std::priority_queue queue(std::less<>{}, std::move(candidates));
+  for (; !queue.empty() && can_start_more(); queue.pop()) {
+    HomePointer& home = homes[-queue.top().second];
+    // Each copy's metadata takes some of the link's window.
+    if (!home->get_copier().can_start_copy() || !home->get_copier().start_copy()) break;
+    const size_t work = home->get_copier().get_remaining_count() + kCopyOverheadBlockCount;
+    block_count += work;
+    work_budget -= std::min(work_budget, work);
+    target.copying_homes.push_back(std::exchange(home, nullptr));
+  }
+  return std::erase(homes, nullptr) != 0;
 }
 
 }  // namespace symblock

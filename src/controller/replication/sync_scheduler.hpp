@@ -27,10 +27,12 @@ class SyncScheduler {
   };
 
   void send_copies();
-  static bool start_next_copy(Target& target);
+  // Returns whether it started any. Each lowers `work_budget`, which is in blocks.
+  static bool start_copies(Target& target, size_t& work_budget);
 
   ShardContext& context_;
   std::map<ShardId, Target> targets_;
+  size_t first_target_index_ = 0;  // The targets take turns at using a batch's budget first.
   std::vector<SliceReport> held_reports_;
   Timestamp report_time_{};  // Of held_reports_.
 };

@@ -26,10 +26,6 @@ bool is_well_formed(const Request& request) {
   if ((header.flags & kIoCombine) != 0 && !get_request_range(header).can_combine(header.flags)) {
     return false;
   }
-  if (header.operation == IoOperation::kFlush) {
-    return !request.is_part() && request.payload.empty() && header.offset == 0 &&
-           header.length == 0;
-  }
   if (header.length == 0 || header.length > kMaxRequestSize || header.offset > kMaxVolumeSize ||
       header.offset % kSectorSize != 0 || header.length % kSectorSize != 0) {
     return false;

@@ -62,24 +62,14 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
       store_bytes(output, body);
     return true;
   }
-  const bool is_barrier =
-      header->operation == IoOperation::kFlush && (header->flags & kIoBarrier) != 0;
-  if (message.type == MessageType::kShardFlush) {
-    if (is_barrier) {
-      context_.flusher.add_barrier(reply, header->volume_id);
-    } else {
-      context_.flusher.add_request(reply, header->volume_id);
-    }
-    return true;
-  }
 
   if (const HostId host_id = channel.get_peer().host_id;
       host_id != 0 && !access_.is_session_of(header->session_id, host_id)) [[unlikely]] {
     send_reply(reply, IoStatus::kSessionClosed);
     return true;
   }
-  if (is_barrier) [[unlikely]] {
-    context_.flush_coordinator.start_barrier(reply, *header, message.map_version);
+  if (header->operation == IoOperation::kFlush) [[unlikely]] {
+    context_.flush_coordinator.handle_request(reply, *header, body, message.map_version);
     return true;
   }
   if (header->operation == IoOperation::kListExtents) [[unlikely]] {

@@ -33,7 +33,7 @@ class RequestRouter final : public ScheduledRequestHandler {
 
   explicit RequestRouter(ShardContext& context);
 
-  // Handles kIoRequest, kPartRequest, kShardFlush and kShardListExtents.
+  // Handles kIoRequest, kPartRequest and kShardListExtents.
   void prefetch_request(ChannelId channel_id, const IoRequest& header, PrefetchStage stage);
   bool handle_message(Channel& channel, const Message& message);
   void handle_map(const ClusterMap* previous);

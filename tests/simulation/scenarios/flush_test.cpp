@@ -6,6 +6,7 @@
 #include <array>
 #include <cerrno>
 
+#include "map/slice_transitions.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
@@ -85,7 +86,7 @@ void change_slice(Scenario& scenario, FlushedSliceChange change, uint64_t block)
 
 class ChangeDuringFlush : public testing::TestWithParam<FlushedSliceChange> {};
 
-// The home of kBlock also coordinates the flush.
+// With some seeds, a controller that has a copy of the slice also coordinates the flush.
 TEST_P(ChangeDuringFlush, LosesNoCoveredWrite) {
   for (const MessageType delayed_type :
        {MessageType::kShardFlush, MessageType::kPoolWrite, MessageType::kPoolReply}) {
@@ -156,8 +157,121 @@ TEST(Flush, IsolatedHomeDoesNotAnswerForItsSuccessorsWrites) {
   });
 }
 
+// Its slices are clean and have no mirror, so they get new homes without its knowledge.
+TEST(Flush, IsolatedHomeWithoutMirrorsDoesNotAnswerForItsSuccessorsWrites) {
+  run_scenario("pool_confirms_flushes", [](Scenario& scenario) {
+    const SimulatedNode& home = scenario.get_home();
+    for (SimulatedNode* node : {&scenario.get_mirror(), &scenario.get_spare_node()}) {
+      node->kill();
+      scenario.wait_for_eviction(*node);
+      scenario.run_for(5 * kFailureTimeout);
+    }
+    scenario.poll_until("every slice is clean", [&] {
+      const MapPointer map = scenario.get_map();
+      return std::ranges::all_of(
+          map->get_slices(), [](const Slice& slice) { return slice.home && !slice.may_be_dirty; });
+    });
+    scenario.flush(0);
+    scenario.cut_off({home.get_host(), "host-1"});
+    scenario.start_all();
+    scenario.wait_for_eviction(home);
+    scenario.wait_until("the slice has a mirror",
+                        [&] { return scenario.get_slice().mirror.has_value(); });
+    scenario.write(1);
+    scenario.submit_flush(0);
+    scenario.run_for(5 * kFailureTimeout);
+    scenario.lose_all_caches();
+  });
+}
+
+// By their own map, the two isolated controllers are the home and the mirror of every slice.
+TEST(Flush, IsolatedPairDoesNotAnswerForTheWritesOfItsSyncingCopy) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& home = scenario.get_home();
+    const SimulatedNode& mirror = scenario.get_mirror();
+    const ShardId mirror_shard = scenario.get_shard(mirror);
+    move_all_homes(scenario, scenario.get_shard(home));
+    const MapPointer map = scenario.get_map();
+    for (const Slice& slice : map->get_slices()) {
+      if (slice.mirror->shard == mirror_shard) continue;
+      scenario.propose(make_forced_copy(slice.first_key, mirror_shard));
+      scenario.wait_until("the slice has the common mirror", [&] {
+        return scenario.get_map()->get_slice(slice.first_key).mirror->shard == mirror_shard;
+      });
+    }
+    home.set_proposals_held(true);
+    scenario.start_copy(scenario.get_spare_node());
+    scenario.run_for(kFailureTimeout);
+    scenario.flush(0);
+    scenario.cut_off({home.get_host(), mirror.get_host(), "host-1"});
+    const Slice slice = scenario.get_slice();
+    scenario.propose(make_in_sync_transition(slice.first_key, slice.epoch));
+    scenario.wait_for_eviction(home);
+    scenario.wait_for_eviction(mirror);
+    scenario.wait_until("the slice has a mirror",
+                        [&] { return scenario.get_slice().mirror.has_value(); });
+    scenario.write(1);
+    scenario.submit_flush(0);
+    scenario.run_for(5 * kFailureTimeout);
+    scenario.lose_all_caches();
+  };
+  run_scenario("syncing_copy_confirms_flushes", script, make_six_controller_options());
+}
+
+TEST(Flush, ContinuesAfterTheHomeHasLostItsMirrorConnection) {
+  run_scenario("flush_follows_restarted_home", [](Scenario& scenario) {
+    FrameTrap& record = scenario.add_trap(match_frames(MessageType::kMirrorRecord));
+    const RequestPointer write = scenario.submit(0, kWrite);
+    scenario.wait_for_trap(record);
+    const StreamId mirror_stream = *record.held_streams.begin();
+    scenario.release_trap(record);
+    scenario.wait_for(write);
+    FrameTrap& destage = scenario.add_trap(match_frames(MessageType::kPoolWrite));
+    const RequestPointer flush = scenario.submit_flush(1);
+    scenario.wait_for_trap(destage);
+    scenario.get_network().reset_connection(mirror_stream);
+    if (!scenario.run_until([&] { return flush->is_complete; }, 2 * kShortDelay)) {
+      scenario.release_trap(destage);
+    }
+    scenario.wait_for(flush);
+    scenario.lose_all_caches();
+  });
+}
+
+TEST(Flush, DoesNotWaitForAnotherVolumeInTheSameMessage) {
+  run_scenario({}, [](Scenario& scenario) {
+    const Volume dirty_volume = scenario.volume;
+    scenario.write(0);
+    scenario.use_new_volume(WritePolicy::kWriteBack);
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPoolWrite));
+    const RequestPointer dirty_flush = make_request(kFlush, dirty_volume, 0, 0);
+    scenario.get_host(0).submit(dirty_flush);
+    scenario.flush(0);
+    Scenario::require(!dirty_flush->is_complete, "no reply to the flush of the dirty volume");
+    scenario.wait_for_trap(trap);
+    scenario.release_trap(trap);
+    scenario.wait_for(dirty_flush);
+    scenario.lose_all_caches();
+  });
+}
+
+TEST(Flush, EveryControllerCoordinatesFlushesOfOneVolume) {
+  run_scenario({}, [](Scenario& scenario) {
+    const auto coordinators = std::make_shared<std::set<const SimulatedReactor*>>();
+    scenario.add_trap([coordinators](const Frame& frame) {
+      if (frame.header.type == MessageType::kShardFlush) coordinators->insert(frame.stream.source);
+      return false;
+    });
+    for (int count = 0; count < 64; ++count) {
+      scenario.flush(0);
+      scenario.run_for(kShortDelay);
+    }
+    Scenario::require(coordinators->size() == 3, "flushes at all three controllers");
+  });
+}
+
 TEST(Flush, WaitsForAnAcknowledgedRecordThatTheNewHomeHasNotCommitted) {
-  run_scenario("flush_awaits_inherited", [](Scenario& scenario) {
+  const auto script = [](Scenario& scenario) {
     scenario.get_mirror().set_proposals_held(true);
     scenario.write(0);
     scenario.destroy_node(scenario.get_home());
@@ -169,7 +283,9 @@ TEST(Flush, WaitsForAnAcknowledgedRecordThatTheNewHomeHasNotCommitted) {
     scenario.flush(1);
     for (SimulatedNode* replica : replicas) replica->get_disks().front().get_options() = {};
     scenario.lose_all_caches();
-  });
+  };
+  run_scenario("flush_awaits_inherited", script);
+  run_scenario("flush_finds_inherited", script);
 }
 
 TEST(Flush, WaitsForAnOfflineRange) {

@@ -35,9 +35,22 @@ TEST_F(FlushTest, FlushIsSentAgainAfterATakeover) {
   const TestRequest& flush = submit(kFlush, 0, 0);
   ASSERT_TRUE(wait_for_request_count(1));
   cluster.choose_status = nullptr;
+  cluster.get_process(1).kill();
   cluster.set_home(2);
   EXPECT_EQ(wait_for_completion(flush), 0);
-  EXPECT_EQ(cluster.requests.back().node, 2U);
+  ASSERT_EQ(cluster.requests.size(), 2U);
+  EXPECT_NE(cluster.requests.back().node, 1U);
+}
+
+TEST_F(FlushTest, FlushStaysWithItsCoordinatorWhileSlicesMove) {
+  cluster.choose_status = fake::hold_request;
+  const TestRequest& flush = submit(kFlush, 0, 0);
+  ASSERT_TRUE(wait_for_request_count(1));
+  cluster.set_home(2);
+  EXPECT_EQ(wait_for_completion(flush, 5s), -1);
+  EXPECT_EQ(cluster.requests.size(), 1U);
+  cluster.answer_all();
+  EXPECT_EQ(wait_for_completion(flush), 0);
 }
 
 TEST_F(FlushTest, SlowFlushThroughAForwarderCompletes) {

@@ -1,0 +1,35 @@
+// The messages between a flush's coordinator and the other controller shards.
+#pragma once
+
+#include <cstdint>
+
+#include "base/types.hpp"
+#include "wire/io_messages.hpp"
+
+namespace symblock {
+
+enum class FlushAction : uint32_t {
+  kConfirm = 1,  // Only the reply's map version matters.
+  kDestage = 2,  // Stores the volume's acknowledged writes in the pool.
+  kBarrier = 3,  // See kIoBarrier.
+};
+
+// kShardFlush is an array of these. The action applies to each slice whose home is the receiver and
+// whose epoch, in the reply's map, is not newer than the request's map version.
+struct ShardFlushRequest {
+  uint64_t tag = 0;
+  VolumeId volume_id = 0;
+  FlushAction action{};
+  uint32_t reserved = 0;
+};
+static_assert(sizeof(ShardFlushRequest) == 24);
+
+// kShardFlushReply is an array of these, for requests of any earlier frames, in any order.
+struct ShardFlushReply {
+  uint64_t tag = 0;
+  IoStatus status{};  // kOk or kNoSpace.
+  uint32_t reserved = 0;
+};
+static_assert(sizeof(ShardFlushReply) == 16);
+
+}  // namespace symblock

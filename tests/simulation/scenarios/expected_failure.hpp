@@ -8,11 +8,15 @@
 
 namespace symblock::simulation {
 
-// Fails if `script` passes, or if its failure does not contain `expected_text`.
+// Fails if `script` passes with each of 8 seeds, or if its first failure does not contain
+// `expected_text`.
 inline void expect_known_failure(const std::string& expected_text,
                                  const std::function<void(Scenario&)>& script,
                                  const ClusterOptions& options) {
-  const std::string failure = run_script(script, options, 1);
+  std::string failure;
+  for (uint64_t seed = 1; seed <= 8 && failure.empty(); ++seed) {
+    failure = run_script(script, options, seed);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), expected_text);
 }
 

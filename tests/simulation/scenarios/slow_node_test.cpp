@@ -103,10 +103,11 @@ TEST(SlowNode, ControllerThatLosesDatagramsToHostsIsDrained) {
                                 &SimulatedNode::get_host) != 0 ||
              !scenario.get_world().get_random().draw_chance(0.05);
     });
-    for (uint64_t step = 0; step < 4000; ++step) {
+    // A slow window needs 5 losses, which a quarter of this rate gives only with some seeds.
+    for (uint64_t step = 0; step < 16000; ++step) {
       scenario.submit(step % 3, RequestType::kRead,
                       step * kBlocksPerExtent % (scenario.volume.size / kBlockSize));
-      scenario.run_for(1ms);
+      scenario.run_for(250us);
     }
     network.set_filter({});
     require_sole_drain(scenario, node);

@@ -37,7 +37,7 @@ void crash_replica(Scenario& scenario) {
   scenario.wait_for_eviction(leaving_node);
 }
 
-// With seed 1, the mirror leaves the map while its crashed home still counts as up.
+// With some seeds, the mirror leaves the map while its crashed home still counts as up.
 void crash_home(Scenario& scenario) {
   SimulatedNode& home = scenario.get_home();
   SimulatedNode& mirror = scenario.get_mirror();
